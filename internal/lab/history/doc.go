@@ -34,4 +34,5 @@ package history
 // An answer is either a `code` with `retry`, or what the reply said: `status`, `height`, `hash` (of the block at that
 // height), `depth`, `balance`, `nonce`, `anchored_height`, `final_height`, `base_height`, `base_hash`, `cut_off`. The codes
 // are the gateway's, and three more: `broken` (the connection failed, or the reply made no sense), `timeout`, and `shed` (a
-// read or junk that the load had no room for).
+// read or junk that the load had no room for). With `--proofs`, `proof` is `checked`, `unchecked`, `missing` or `false`.
+// After the last two, a transfer's further tries ask for its receipt.

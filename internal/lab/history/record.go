@@ -31,6 +31,14 @@ const (
 	CodeUnsigned = "unsigned" // not sent: the shipped client gave an error
 )
 
+// What became of the proof that a bare request asked for.
+const (
+	ProofChecked   = "checked"   // it shows what the answer says
+	ProofUnchecked = "unchecked" // it came, and was not among those drawn to be checked
+	ProofMissing   = "missing"
+	ProofFalse     = "false"
+)
+
 // A Record is one line of a history. Times are Unix microseconds, taken from a clock that never goes back.
 type Record struct {
 	Op     string `json:"op"`
@@ -100,6 +108,7 @@ type Answer struct {
 	Height uint64 `json:"height,omitempty"`
 	Hash   string `json:"hash,omitempty"` // of the block at Height
 	Depth  uint64 `json:"depth,omitempty"`
+	Proof  string `json:"proof,omitempty"`
 
 	Balance uint64 `json:"balance,omitempty,string"`
 	Nonce   uint64 `json:"nonce,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyport/quillway/internal/lab/history"
 )
@@ -35,23 +36,23 @@ type backlog struct {
 	waiting chan func() // has room for as many as its user lets wait
 }
 
-// run starts a job, or queues it if too many are running. It never blocks. The group is done when every
-// job is.
-func (b *backlog) run(group *sync.WaitGroup, job func()) {
+// run starts a job, or queues it if too many are open. The job must not block, and must see that end is called.
+func (b *backlog) run(start func()) {
 	if b.open.Add(1) > b.room {
-		b.waiting <- job
-		return
+		b.waiting <- start
+	} else {
+		start()
 	}
-	group.Go(func() {
-		job()
-		for b.open.Add(-1) >= b.room {
-			(<-b.waiting)()
-		}
-	})
 }
 
-// spread returns many contexts that end with ctx. Every request takes its context's lock, so sharing one
-// would make that lock a bottleneck.
+func (b *backlog) end() {
+	if b.open.Add(-1) >= b.room {
+		go (<-b.waiting)()
+	}
+}
+
+// spread returns many contexts that end with ctx. Every request of the shipped clients takes its context's lock,
+// so sharing one would make that lock a bottleneck.
 func spread(ctx context.Context) (contexts []context.Context) {
 	for range 256 {
 		child, cancel := context.WithCancel(ctx)
@@ -61,39 +62,35 @@ func spread(ctx context.Context) (contexts []context.Context) {
 	return contexts
 }
 
-// A recorder takes records from every wallet, and counts and writes them on one goroutine.
+const recorderRest = 5 * time.Millisecond
+
+// A recorder takes records from every wallet, and counts them on one goroutine.
 type recorder struct {
-	records chan encoded
-	history *history.Writer // nil if none is kept
+	records chan []*history.Record
 	done    sync.WaitGroup
 }
 
-type encoded struct {
-	*history.Record
-	line []byte
-}
-
+// startRecorder is given no writer if no history is kept.
 func startRecorder(t *tally, w *history.Writer) *recorder {
-	r := &recorder{records: make(chan encoded, maxOpenSubmissions), history: w}
+	r := &recorder{records: make(chan []*history.Record, maxOpenSubmissions)}
 	r.done.Go(func() {
-		for e := range r.records {
-			t.add(e.Record)
-			if w != nil {
-				w.WriteLine(e.line)
+		for records := range r.records {
+			for _, record := range records {
+				t.add(record)
+				if w != nil {
+					w.Write(record)
+				}
+			}
+			if len(r.records) == 0 {
+				time.Sleep(recorderRest) // or each record would have to wake it
 			}
 		}
 	})
 	return r
 }
 
-// record takes a record that must not change afterwards.
-func (r *recorder) record(record *history.Record) {
-	e := encoded{Record: record}
-	if r.history != nil {
-		e.line = record.Line()
-	}
-	r.records <- e
-}
+// record takes records that must not change afterwards.
+func (r *recorder) record(records ...*history.Record) { r.records <- records }
 
 func (r *recorder) stop() {
 	close(r.records)

@@ -1,16 +1,17 @@
 package load
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"io"
-	"net/http"
+	"errors"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/segmentio/encoding/json"
+
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/lab/load/mux"
 )
 
 const (
@@ -19,9 +20,10 @@ const (
 	// retryGapUs is the least time between two tries of one request.
 	retryGapUs = secondUs
 	// maxTries bounds the tries that one record keeps. Past it, each replaces the last.
-	maxTries      = 32
-	maxReplyBytes = 16 << 20
+	maxTries = 32
 )
+
+var seenField = strings.ToLower(api.SeenHeader)
 
 // A caller is a named client, which keeps the newest token it was given. The nil caller keeps none.
 type caller struct {
@@ -64,60 +66,86 @@ type request struct {
 
 // try makes one request. If the try has no Code, reply has been filled in.
 func (r *run) try(ctx context.Context, g *gateway, q request, reply any) history.Try {
-	try := history.Try{Via: g.index, SentUs: r.nowUs()}
-	r.travel(q.client, g)
-	try.Answer = g.call(ctx, q, reply)
-	r.travel(q.client, g)
-	try.AtUs = r.nowUs()
-	if q.lane != laneJunk && ctx.Err() == nil && isDown(try.Code) {
-		g.failed.Store(true) // until its watcher gets an answer
+	tried := make(chan history.Try, 1)
+	r.startTry(ctx, g, q, reply, func(try *history.Try) { tried <- *try })
+	return <-tried
+}
+
+// startTry is try for a caller that must not wait. It takes no goroutine, so then must not block.
+func (r *run) startTry(ctx context.Context, g *gateway, q request, reply any, then func(*history.Try)) {
+	c := &call{run: r, ctx: ctx, gateway: g, request: q, reply: reply, then: then}
+	c.outcome.Via, c.outcome.SentUs = g.index, r.nowUs()
+	c.afterTravel((*call).send)
+}
+
+// A call is a try that is under way.
+type call struct {
+	run     *run
+	ctx     context.Context
+	gateway *gateway
+	request
+	reply   any
+	then    func(*history.Try)
+	outcome history.Try
+}
+
+func (c *call) afterTravel(next func(*call)) {
+	if delay := c.run.distance(c.client, c.gateway); delay > 0 {
+		time.AfterFunc(delay, func() { next(c) })
+	} else {
+		next(c)
 	}
-	return try
+}
+
+func (c *call) send() {
+	header := make([]mux.Field, 0, 2)
+	if c.body != nil {
+		header = append(header, mux.Field{Name: "content-type", Value: "application/json"})
+	}
+	if token := c.client.see(""); token != "" {
+		header = append(header, mux.Field{Name: seenField, Value: token})
+	}
+	q := mux.Request{Path: c.path, Header: header, Body: c.body}
+	c.body = nil // so that it is not kept while the request waits
+	c.gateway.start(c.ctx, exchange{q, c.lane, answerTimeout + c.extra, c.receive})
+}
+
+func (c *call) receive(reply *mux.Reply, err error) {
+	switch answer := &c.outcome.Answer; {
+	case err != nil && (c.ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)):
+		answer.Code, answer.Retry = history.CodeTimeout, true
+	case err != nil:
+		answer.Code, answer.Retry = history.CodeBroken, true
+	default:
+		c.client.see(reply.Get(seenField))
+		if problem := decode(reply, c.reply); problem != nil {
+			answer.Code, answer.Retry = problem.Code, problem.Retry
+		}
+	}
+	c.afterTravel((*call).end)
+}
+
+func (c *call) end() {
+	c.outcome.AtUs = c.run.nowUs()
+	if c.lane != laneJunk && isDown(c.outcome.Code) && c.ctx.Err() == nil {
+		c.gateway.failed.Store(true) // until its watcher gets an answer
+	}
+	c.then(&c.outcome)
 }
 
 func isDown(code string) bool {
 	return code == history.CodeBroken || code == history.CodeTimeout || code == api.CodeCatchingUp
 }
 
-func (g *gateway) call(ctx context.Context, q request, reply any) history.Answer {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout+q.extra)
-	defer cancel()
-	status, body, err := g.exchange(ctx, q)
-	var problem api.Problem
-	switch {
-	case err != nil && ctx.Err() != nil:
-		return history.Answer{Code: history.CodeTimeout, Retry: true}
-	case err == nil && status/100 == 2 && json.Unmarshal(body, reply) == nil:
-		return history.Answer{}
-	case err == nil && json.Unmarshal(body, &problem) == nil && problem.Code != "":
-		return history.Answer{Code: problem.Code, Retry: problem.Retry}
+// decode fills in reply, or returns why not.
+func decode(r *mux.Reply, reply any) *api.Problem {
+	if r.Status/100 == 2 && json.Unmarshal(r.Body, reply) == nil {
+		return nil
 	}
-	return history.Answer{Code: history.CodeBroken, Retry: true}
-}
-
-func (g *gateway) exchange(ctx context.Context, q request) (status int, body []byte, err error) {
-	method, content := http.MethodGet, io.Reader(nil)
-	if q.body != nil {
-		method, content = http.MethodPost, bytes.NewReader(q.body)
+	if problem := new(api.Problem); json.Unmarshal(r.Body, problem) == nil && problem.Code != "" {
+		return problem
 	}
-	request, err := http.NewRequestWithContext(ctx, method, g.url+q.path, content)
-	if err != nil {
-		return 0, nil, err
-	}
-	if q.body != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	if token := q.client.see(""); token != "" {
-		request.Header.Set(api.SeenHeader, token)
-	}
-	response, err := g.roundTrip(q.lane, request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	q.client.see(response.Header.Get(api.SeenHeader))
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-	return response.StatusCode, body, err
+	return &api.Problem{Code: history.CodeBroken, Retry: true}
 }
 
 func addTry(record *history.Record, try history.Try) {

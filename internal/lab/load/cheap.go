@@ -1,13 +1,12 @@
 package load
 
 import (
-	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"filippo.io/edwards25519"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -32,19 +31,35 @@ var commitments = sync.OnceValue(func() *[1 << 16]commitment {
 // SignCheaply takes the commitment from a table. That gives away the private key, which for a devnet
 // account everyone knows. The signature is valid, and costs a node as much to check as any other.
 func SignCheaply(chainID ledger.Hash, p ledger.Payment, seed [32]byte, from ledger.Key) ledger.Transfer {
+	key := expand(seed, from)
+	return key.signCheaply(chainID, p)
+}
+
+// An expandedKey is a key pair in the form that signing needs.
+type expandedKey struct {
+	public  ledger.Key
+	private edwards25519.Scalar
+}
+
+func expand(seed [32]byte, public ledger.Key) expandedKey {
+	key, digest := expandedKey{public: public}, sha512.Sum512(seed[:])
+	_, _ = key.private.SetBytesWithClamping(digest[:32]) // it fails only for other lengths
+	return key
+}
+
+func (k *expandedKey) signCheaply(chainID ledger.Hash, p ledger.Payment) ledger.Transfer {
+	from := &k.public
 	const version, memoLength = 1, 0
 	t := append(append(append(make(ledger.Transfer, 0, ledger.MinTransferBytes), version), from[:]...), p.To[:]...)
 	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {
 		t = binary.BigEndian.AppendUint64(t, field)
 	}
 	t = append(t, memoLength)
-	draw := sha256.Sum256(t)
-	r := &commitments()[binary.BigEndian.Uint16(draw[:])]
+	r := &commitments()[uint16(xxhash.Sum64(t))]
 
 	hashed := append(append(make([]byte, 0, 256), r.point[:]...), from[:]...)
-	digest, expanded := sha512.Sum512(t[:cap(t)].AppendMessage(hashed, chainID)), sha512.Sum512(seed[:])
-	var challenge, private edwards25519.Scalar
-	_, _ = challenge.SetUniformBytes(digest[:]) // these two fail only for other lengths
-	_, _ = private.SetBytesWithClamping(expanded[:32])
-	return append(t, slices.Concat(r.point[:], challenge.MultiplyAdd(&challenge, &private, &r.secret).Bytes())...)
+	digest := sha512.Sum512(t[:cap(t)].AppendMessage(hashed, chainID))
+	var challenge edwards25519.Scalar
+	_, _ = challenge.SetUniformBytes(digest[:]) // it fails only for other lengths
+	return append(append(t, r.point[:]...), challenge.MultiplyAdd(&challenge, &k.private, &r.secret).Bytes()...)
 }

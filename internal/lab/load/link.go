@@ -8,12 +8,14 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/lab/load/mux"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
 )
@@ -72,30 +74,44 @@ func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (l *link) exchange(g *gateway, request *http.Request) (response *http.Response, body []byte, err error) {
-	switch {
-	case l.own != nil:
+	if l.own == nil {
+		response, body, err = sharedTrip(g, request)
+	} else {
 		if !l.connected.Swap(true) {
 			for range handshakeTrips[request.URL.Scheme] * 2 {
 				l.travel(l.from, g)
 			}
 		}
-		response, err = l.own.Transport.RoundTrip(request)
-	case request.Method == http.MethodPost:
-		response, err = g.roundTrip(laneSubmit, request)
-	default:
-		response, err = g.roundTrip(laneRead, request)
+		response, body, err = wholeTrip(l.own.Transport, request)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	defer response.Body.Close()
-	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxReplyBytes)+bytes.MinRead))
-	if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxReplyBytes)); err != nil {
-		return nil, nil, err
-	}
 	whole := *response
-	whole.Body = io.NopCloser(bytes.NewReader(buffer.Bytes()))
-	return &whole, buffer.Bytes(), nil
+	whole.Body = io.NopCloser(bytes.NewReader(body))
+	return &whole, body, nil
+}
+
+// sharedTrip is wholeTrip on the run's connections. The request's context holds its timeout.
+func sharedTrip(g *gateway, request *http.Request) (response *http.Response, body []byte, err error) {
+	l, q := laneRead, mux.Request{Path: strings.TrimPrefix(request.URL.RequestURI(), g.prefix), Header: fieldsOf(request.Header)}
+	if request.Method == http.MethodPost {
+		defer request.Body.Close()
+		l = laneSubmit
+		if q.Body, err = io.ReadAll(request.Body); err != nil {
+			return nil, nil, err
+		}
+	}
+	g.do(request.Context(), exchange{q, l, longestWait, func(r *mux.Reply, failure error) {
+		if err = failure; err != nil {
+			return
+		}
+		body = bytes.Clone(r.Body)
+		response = &http.Response{
+			StatusCode: r.Status, Status: http.StatusText(r.Status), Header: headerOf(r.Header), ContentLength: int64(len(body)), Request: request,
+		}
+	}})
+	return response, body, err
 }
 
 // handshakeTrips is how many round trips a new connection takes: TCP's, and that of TLS 1.3.

@@ -3,10 +3,10 @@ package load
 import (
 	"context"
 	"iter"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -33,9 +33,10 @@ type op struct {
 	from, to      uint64 // devnet indexes; a read is of from
 	amount, nonce uint64
 	group         string
-	batched       bool  // may share a request with its sender's others
-	rival         bool  // another op has the same nonce
-	resendAfterUs int64 // if not 0, a nervous wallet sends it again
+	batched       bool   // may share a request with its submitter's others
+	submitter     uint64 // of a batched transfer: its sender, or a service that passes on the transfers of many
+	rival         bool   // another op has the same nonce
+	resendAfterUs int64  // if not 0, a nervous wallet sends it again
 
 	name  string // of the junk or the fault
 	fault *fault.Spec
@@ -76,31 +77,34 @@ func (r *run) signAhead(ctx context.Context, plan plan) <-chan second {
 	return seconds
 }
 
-// signAll leaves half of the cores alone, and yields often: replies that wait
-// for a core would make the network look slower than it is.
+// signAll leaves half of the cores alone: replies that wait for a core would make the network look slower than it is.
 func (r *run) signAll(ops []op) {
-	shares := make(chan []op)
+	inShares(len(ops), max(1, runtime.GOMAXPROCS(0)/2), func(i int) { r.signer.fill(&ops[i]) })
+}
+
+// inShares calls do with each number below n, on goroutines that yield often.
+func inShares(n, goroutines int, do func(i int)) {
+	var taken atomic.Int64
 	var workers sync.WaitGroup
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
+	for range goroutines {
 		workers.Go(func() {
-			for share := range shares {
-				for i := range share {
-					r.signer.fill(&share[i])
+			for end, yielded := 0, time.Now(); end < n; {
+				if time.Since(yielded) > time.Millisecond { // any more often, and a crowd of retries would starve it
+					runtime.Gosched()
+					yielded = time.Now()
 				}
-				runtime.Gosched()
+				end = int(taken.Add(signingShare))
+				for i := end - signingShare; i < min(end, n); i++ {
+					do(i)
+				}
 			}
 		})
 	}
-	for share := range slices.Chunk(ops, signingShare) {
-		shares <- share
-	}
-	close(shares)
 	workers.Wait()
 }
 
 // dispatch starts each operation when it is due, and returns when the plan ended.
 func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs int64) {
-	contexts := spread(ctx)
 	for more := true; more; s, more = <-rest {
 		r.awaitRivals(ctx, s.ops)
 		for ops := s.ops; len(ops) > 0; {
@@ -111,7 +115,7 @@ func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs
 			for due < len(ops) && ops[due].atUs <= elapsedUs {
 				due++
 			}
-			r.launch(contexts[rand.IntN(len(contexts))], ops[:due])
+			r.launch(ctx, ops[:due])
 			ops = ops[due:]
 		}
 		endUs = r.startUs + s.endUs
@@ -131,13 +135,13 @@ func (r *run) stopped() bool {
 
 func roundUp(n, step int64) int64 { return (n + step - 1) / step * step }
 
-// launch starts the operations that are due. Only transfers of one sender share a batch: a batch is
+// launch starts the operations that are due. Only transfers of one submitter share a batch: a batch is
 // answered when all of it is confirmed, and those wait for each other anyway.
 func (r *run) launch(ctx context.Context, ops []op) {
 	type route struct {
-		from   uint64
-		via    int
-		client string
+		submitter uint64
+		via       int
+		client    string
 	}
 	batches := map[route][]*op{}
 	for i := range ops {
@@ -150,7 +154,7 @@ func (r *run) launch(ctx context.Context, ops []op) {
 			r.startFault(ctx, o)
 		case r.devices != nil: // they make the payments
 		case o.batched:
-			key := route{o.from, o.via % len(r.gateways), o.client}
+			key := route{o.submitter, o.via % len(r.gateways), o.client}
 			batches[key] = append(batches[key], o)
 		default:
 			r.startTransfers(ctx, []*op{o})

@@ -47,6 +47,7 @@ type Result struct {
 	Groups   map[string]Group `json:"groups,omitempty"`   // if there is a special one
 	Refusals map[string]int64 `json:"refusals,omitempty"` // tries of transfers and reads, by code
 	Junk     map[string]int64 `json:"junk,omitempty"`     // by the code or status that it got
+	Proofs   map[string]int64 `json:"proofs,omitempty"`   // answers that should have had one: checked, unchecked, missing or false
 
 	// From is when the figures begin, and Series has each second from then on.
 	From   time.Time `json:"-"`
@@ -141,6 +142,9 @@ func (r *Result) Print(w io.Writer) {
 	line("retries", "%d, of which %d after cut_off", r.Retries, r.CutOff)
 	if len(r.Refusals) > 0 {
 		line("refusals", "%s", counts(r.Refusals))
+	}
+	if len(r.Proofs) > 0 {
+		line("proofs", "%s", counts(r.Proofs))
 	}
 	if len(r.Junk) > 0 {
 		line("junk", "%s", counts(r.Junk))

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/lab/wan"
 )
@@ -25,6 +24,42 @@ func (r *run) waitQuery(misses int) (query string, extra time.Duration) {
 	return fmt.Sprintf("?wait=confirmed&timeout=%dms", hold.Milliseconds()), hold
 }
 
+// An errand is what a wallet takes to one gateway after another, until it is done. While it waits for an answer it has
+// no goroutine: starting and waking one for each request would cost the load as much as a gateway spends on it.
+type errand interface {
+	// next returns a request, and what to decode its reply into. That holds the given proof, if the request asks for one.
+	next(proof) (request, any)
+	// hear takes the outcome of that request, and reports whether the errand is done.
+	hear(context.Context, *history.Try) bool
+	// giveUp records what is still open at the end of the run.
+	giveUp()
+}
+
+// pursue makes an errand's next try, and calls ended after its last. It never blocks.
+func (r *run) pursue(ctx context.Context, e errand, via, tries int, ended func()) {
+	p := r.drawProof()
+	q, reply := e.next(p)
+	hear := func(try *history.Try) {
+		if e.hear(ctx, try) {
+			ended()
+			return
+		}
+		go func() {
+			if r.pause(ctx, *try, tries+1) {
+				r.pursue(ctx, e, try.Via+1, tries+1, ended)
+			} else {
+				e.giveUp()
+				ended()
+			}
+		}()
+	}
+	then := hear
+	if p.drawn { // checking it would hold up the connection's other replies
+		then = func(try *history.Try) { go hear(try) }
+	}
+	r.startTry(ctx, r.gateways.pick(via), q, reply, then)
+}
+
 // pause comes between two tries of one request, and reports false if ctx has ended. The shipped clients
 // go round the gateways once before they pause.
 func (r *run) pause(ctx context.Context, last history.Try, tries int) bool {
@@ -36,8 +71,8 @@ func (r *run) pause(ctx context.Context, last history.Try, tries int) bool {
 
 // noteCutOff makes every wallet avoid a gateway that has said it is cut off, until its status says
 // otherwise. The shipped clients must each find out for themselves.
-func (r *run) noteCutOff(g *gateway, result api.Result) {
-	if result.Reason == api.ReasonCutOff && !r.ShippedRetries {
+func (r *run) noteCutOff(g *gateway, answer history.Answer) {
+	if answer.CutOff && !r.ShippedRetries {
 		g.failed.Store(true)
 	}
 }
@@ -47,9 +82,12 @@ func regionOf(client string) string {
 	return wan.Regions[int(crc32.ChecksumIEEE([]byte(client))%uint32(len(wan.Regions)))]
 }
 
-// travel takes as long as a request, or its answer, is on its way.
-func (r *run) travel(c *caller, g *gateway) {
-	if r.Regions && c != nil {
-		time.Sleep(wan.RoundTrip(c.region, wan.Regions[g.index%len(wan.Regions)]) / 2)
+// distance is how long a request, or its answer, is on its way.
+func (r *run) distance(c *caller, g *gateway) time.Duration {
+	if !r.Regions || c == nil {
+		return 0
 	}
+	return wan.RoundTrip(c.region, wan.Regions[g.index%len(wan.Regions)]) / 2
 }
+
+func (r *run) travel(c *caller, g *gateway) { time.Sleep(r.distance(c, g)) }

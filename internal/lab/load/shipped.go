@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -51,9 +52,8 @@ type Shipped struct {
 // They share one verifier, so a block's certificate is checked once and not by each of them.
 type devices struct {
 	*run
-	verifier *ledger.Verifier
-	readers  sync.Map // name -> *client.Client
-	shards   [keyShards]struct {
+	readers sync.Map // name -> *client.Client
+	shards  [keyShards]struct {
 		sync.Mutex
 		wallets map[uint64]*device
 		stores  map[uint64]*store
@@ -126,7 +126,7 @@ func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 }
 
 func newDevices(r *run) *devices {
-	d := &devices{run: r, verifier: ledger.NewVerifier(r.Genesis)}
+	d := &devices{run: r}
 	for i := range d.shards {
 		d.shards[i].wallets, d.shards[i].stores = map[uint64]*device{}, map[uint64]*store{}
 	}
@@ -253,7 +253,14 @@ func (d *devices) read(ctx context.Context, record *history.Record, account uint
 // describeWallets says what the figures were measured with.
 func (c Config) describeWallets() string {
 	if !c.Shipped.On {
-		return "bare requests, no proof checked, on open connections"
+		proofs, connections := "no proof checked", "open connections"
+		if c.Proofs.On {
+			proofs = fmt.Sprintf("each with a proof, of which 1 in %d is checked", c.Proofs.CheckEvery)
+		}
+		if c.Connections > 0 {
+			connections = fmt.Sprintf("%d open connections to each gateway", c.Connections)
+		}
+		return fmt.Sprintf("bare requests, %s, on %s", proofs, connections)
 	}
 	text := "the Go client, proofs checked, on open connections"
 	if c.Shipped.NewConnections {

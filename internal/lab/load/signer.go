@@ -1,10 +1,12 @@
 package load
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,8 @@ const (
 	keyShards = 64
 	// maxCachedKeys take about 300 MB. Others are derived each time they are needed.
 	maxCachedKeys = 4 << 20
+	// maxDerivedKeys take 2 GB. A great load derives them before it begins.
+	maxDerivedKeys = 32 << 20
 )
 
 // A signer turns devnet indexes into keys, and operations into bytes. Deriving
@@ -25,7 +29,9 @@ type signer struct {
 	chainID ledger.Hash
 	fee     atomic.Uint64
 	cheap   bool
-	shipped bool // wallets sign their own transfers
+	shipped bool   // wallets sign their own transfers
+	first   uint64 // the index of derived[0]
+	derived []expandedKey
 	shards  [keyShards]struct {
 		sync.Mutex
 		keys map[uint64]ledger.Key
@@ -40,7 +46,24 @@ func newSigner(chainID ledger.Hash) *signer {
 	return s
 }
 
+// deriveKeys derives a range of keys on every core. It must come before any other use of the signer.
+func (s *signer) deriveKeys(ctx context.Context, first, count uint64) {
+	keys := make([]expandedKey, min(count, maxDerivedKeys))
+	inShares(len(keys), runtime.GOMAXPROCS(0), func(i int) {
+		if ctx.Err() == nil {
+			key := ledger.DevKey(first + uint64(i))
+			keys[i] = expand([ed25519.SeedSize]byte(key), ledger.KeyOf(key))
+		}
+	})
+	if ctx.Err() == nil {
+		s.first, s.derived = first, keys
+	}
+}
+
 func (s *signer) key(index uint64) ledger.Key {
+	if i := index - s.first; i < uint64(len(s.derived)) {
+		return s.derived[i].public
+	}
 	if index >= firstUnfunded {
 		return ledger.IdleAccount(index) // it only ever receives
 	}
@@ -70,7 +93,11 @@ func (s *signer) private(index uint64) ed25519.PrivateKey {
 }
 
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
-	payment, key := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}, s.private(o.from)
+	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}
+	if i := o.from - s.first; s.cheap && i < uint64(len(s.derived)) {
+		return s.derived[i].signCheaply(chainID, payment)
+	}
+	key := s.private(o.from)
 	if s.cheap {
 		return SignCheaply(chainID, payment, [ed25519.SeedSize]byte(key), ledger.KeyOf(key))
 	}
@@ -99,5 +126,7 @@ func (s *signer) fill(o *op) {
 	default:
 		t = s.sign(s.chainID, o)
 	}
-	o.payload, o.id = hex.EncodeToString(t), t.ID(s.chainID).String()
+	id := t.ID(s.chainID)
+	both := string(hex.AppendEncode(hex.AppendEncode(make([]byte, 0, 512), t), id[:])) // one allocation, where there would be four
+	o.payload, o.id = both[:2*len(t)], both[2*len(t):]
 }

@@ -3,7 +3,6 @@ package load
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -11,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
@@ -76,7 +77,7 @@ func (s *subscriber) stay(ctx context.Context, g *gateway) bool {
 	}
 	record := &history.Record{Op: history.OpStream, DueUs: s.load.nowUs(), Client: s.name,
 		Stream: &history.Stream{Via: g.index, Accounts: s.accounts, LastEventID: s.lastID}}
-	response, err := g.roundTrip(laneWatch, request)
+	response, err := g.streams.RoundTrip(request)
 	if err != nil {
 		return false
 	}

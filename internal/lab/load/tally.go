@@ -51,6 +51,7 @@ type tally struct {
 	shownUs                 map[uint64]int64 // when any gateway first showed each height
 	firstDoneUs, lastDoneUs int64            // of confirmations
 	endUs                   int64
+	falseProofs             int64 // in the warm-up too
 
 	// These count the warm-up too, and are only for showing progress.
 	open      atomic.Int64
@@ -67,7 +68,7 @@ type groupTally struct {
 func newTally(fromUs, untilUs int64) *tally {
 	return &tally{
 		fromUs: fromUs, untilUs: untilUs, firstDoneUs: forever,
-		counts: Result{Refusals: map[string]int64{}, Junk: map[string]int64{}},
+		counts: Result{Refusals: map[string]int64{}, Junk: map[string]int64{}, Proofs: map[string]int64{}},
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
 		groups:  map[string]*groupTally{},
 		seconds: map[int]*hdrhistogram.Histogram{},
@@ -78,6 +79,11 @@ func newTally(fromUs, untilUs int64) *tally {
 func (t *tally) add(r *history.Record) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for i := range r.Tries {
+		if r.Tries[i].Proof == history.ProofFalse {
+			t.falseProofs++
+		}
+	}
 	last := r.Last()
 	switch {
 	case r.Op == history.OpStart:
@@ -89,7 +95,7 @@ func (t *tally) add(r *history.Record) {
 		t.height = max(t.height, last.Height)
 	case r.Op == history.OpTransfer:
 		t.open.Add(-1)
-		if last.Saved() {
+		if last.Paid() {
 			t.confirmed++
 			count(t.recent, r.DoneUs-r.DueUs)
 		}
@@ -119,6 +125,9 @@ func (t *tally) addTries(r *history.Record) {
 		if try.Code != "" && !(r.Rival && try.Never()) {
 			t.counts.Refusals[try.Code]++
 		}
+		if try.Proof != "" {
+			t.counts.Proofs[try.Proof]++
+		}
 		if try.CutOff {
 			t.counts.CutOff++
 		}
@@ -128,7 +137,7 @@ func (t *tally) addTries(r *history.Record) {
 func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	t.counts.Retries += int64(max(len(r.Tries)-1, 0))
 	switch {
-	case last.Saved():
+	case last.Paid():
 		t.counts.Confirmed++
 		t.firstDoneUs, t.lastDoneUs = min(t.firstDoneUs, r.DoneUs), max(t.lastDoneUs, r.DoneUs)
 	case last.Never() && r.Rival:
@@ -154,7 +163,7 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 func (t *tally) addRead(r *history.Record, last history.Answer) {
 	t.counts.Reads++
 	waitUs := r.DoneUs - r.DueUs
-	if last.Code != "" {
+	if last.Code != "" || last.Unproven() {
 		t.counts.ReadsFailed++
 		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}

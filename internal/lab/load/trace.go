@@ -97,6 +97,7 @@ func parseTraceLine(text []byte) (op, error) {
 	switch line.Op {
 	case history.OpTransfer:
 		o.from, o.to, o.amount, o.nonce, o.batched = line.From, line.To, line.Amount, line.Nonce, true
+		o.submitter = o.from
 	case history.OpRead:
 		index, ok := line.Account.(float64)
 		if !ok || index < 0 || index > 1<<53 || index != math.Trunc(index) {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -36,6 +35,39 @@ type Traffic struct {
 	HotSenderRate    int     // of Rate: one sender's, out of order and across gateways
 	HotReceiverShare float64 // go to one account
 	NewAccountShare  float64 // go to accounts that do not exist yet
+	HotGatewayShare  float64 // of clients: use the first gateway, if that is more than an even share
+
+	Senders Senders
+	Surge   Surge
+}
+
+// Senders says who pays. Where senders differ, every person pays once before any pays again, and receivers and reads
+// are spread evenly too. No cache of accounts then helps a node.
+type Senders int
+
+// The choices of senders.
+const (
+	FewAreBusy   Senders = iota // a few people are far busier than the rest, and each batch has one sender
+	PeopleDiffer                // each single payment is from another person
+	AllDiffer                   // and so is each transfer of a batch
+)
+
+// A Surge multiplies the rate of transfers for a time. Reads, junk and the hot sender go on as they were.
+type Surge struct {
+	Factor float64       // 0 or 1 for none
+	At     time.Duration // after the warm-up
+}
+
+// A surge takes surgeRise to reach its height, and stays there for surgeLength.
+const surgeRise, surgeLength = 3 * time.Second, time.Minute
+
+// extra is the share by which a surge raises the second that ends at a time.
+func (s Surge) extra(end time.Duration) float64 {
+	since := end - s.At
+	if s.Factor == 0 || since <= 0 || since >= surgeRise+surgeLength {
+		return 0
+	}
+	return (s.Factor - 1) * min(since.Seconds()/surgeRise.Seconds(), 1)
 }
 
 // DefaultTraffic is the usual mix at a rate.
@@ -45,6 +77,19 @@ func DefaultTraffic(rate int, duration time.Duration) Traffic {
 		ReadRate: -1, Clients: 1000,
 		SingleShare: 0.3, NervousShare: 0.02, RivalShare: 0.002,
 	}
+}
+
+// CountryRate is the transfers a second of one large country.
+const CountryRate = 30_000
+
+// CountryTraffic is a country's mix at a rate. Three quarters of the transfers are single payments. At CountryRate, one
+// payer sends 5,000 a second.
+func CountryTraffic(rate int) Traffic {
+	t := DefaultTraffic(rate, 90*time.Second)
+	t.SingleShare, t.Senders = 0.7, PeopleDiffer
+	t.HotSenderRate, t.HotReceiverShare, t.HotGatewayShare = rate/6, 0.1, 0.25
+	t.Surge = Surge{Factor: 2, At: 10 * time.Second}
+	return t
 }
 
 // The groups whose waits are reported apart.
@@ -63,6 +108,7 @@ const (
 const (
 	readsPerWrite = 4
 	minAccounts   = 8
+	maxSurge      = 100
 	// The busiest of 3 million people makes about 2.5% of their transfers.
 	zipfExponent, zipfOffset = 1.05, 4
 	// scatter is a prime that spreads the busy accounts over the range.
@@ -77,18 +123,24 @@ const (
 	firstUnfunded = 1 << 62
 )
 
+// reads is how many there are each second.
+func (t Traffic) reads() int {
+	if t.ReadRate < 0 {
+		return readsPerWrite * t.Rate
+	}
+	return t.ReadRate
+}
+
 // complete checks the traffic and fills in what was left open.
 func (t Traffic) complete(keyedAccounts uint64) (Traffic, error) {
 	if t.Accounts == 0 && t.FirstAccount < keyedAccounts {
 		t.Accounts = keyedAccounts - t.FirstAccount
 	}
-	if t.ReadRate < 0 {
-		t.ReadRate = readsPerWrite * t.Rate
-	}
+	t.ReadRate = t.reads()
 	for t.Seed == 0 {
 		t.Seed = uint64(rand.Uint32())
 	}
-	shares := []float64{t.SingleShare, t.NervousShare, t.RivalShare, t.HotReceiverShare, t.NewAccountShare, t.HotReceiverShare + t.NewAccountShare}
+	shares := []float64{t.SingleShare, t.NervousShare, t.RivalShare, t.HotReceiverShare, t.NewAccountShare, t.HotGatewayShare, t.HotReceiverShare + t.NewAccountShare}
 	switch {
 	case t.Rate < 0 || t.JunkRate < 0 || t.Rate+t.ReadRate+t.JunkRate == 0 || t.Duration <= 0:
 		return t, errors.New("give a rate and a duration above 0, or a trace")
@@ -96,6 +148,8 @@ func (t Traffic) complete(keyedAccounts uint64) (Traffic, error) {
 		return t, fmt.Errorf("choose at least %d accounts among the network's %d", minAccounts, keyedAccounts)
 	case t.HotSenderRate < 0 || t.HotSenderRate > t.Rate:
 		return t, errors.New("the hot sender's rate is part of the whole rate, so it cannot be higher")
+	case t.Surge.Factor != 0 && !(t.Surge.Factor >= 1 && t.Surge.Factor <= maxSurge) || t.Surge.At < 0:
+		return t, fmt.Errorf("a surge multiplies the rate by 1 to %d, and cannot begin before the warm-up ends", maxSurge)
 	case t.Clients < 1:
 		return t, errors.New("there must be at least one client")
 	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
@@ -123,6 +177,7 @@ type generator struct {
 	zipf    *rand.Zipf
 	bulk    uint64 // how many bulk senders there are
 	people  uint64
+	payers  uint64 // how many have taken their turn, where senders differ
 	clients []string
 	nonces  map[uint64]uint64 // the next of each sender
 	ops     []op
@@ -162,13 +217,13 @@ func (g *generator) second(fromUs, lengthUs int64) second {
 	share := min(float64(fromUs+lengthUs)/float64(max(g.Ramp.Microseconds(), 1)), 1)
 	count := func(rate int) int { return int(float64(int64(rate)*lengthUs/secondUs) * share) }
 	hot := count(g.HotSenderRate)
-	rest := count(g.Rate) - hot
+	rest := count(g.Rate+int(float64(g.Rate)*g.Surge.extra(time.Duration(fromUs+lengthUs)*time.Microsecond))) - hot
 	singles := int(math.Round(float64(rest) * g.SingleShare))
 
 	// Each second draws afresh, and transfers first, so that leaving out reads
 	// and junk changes no transfer.
 	g.source.Seed(g.Seed, g.FirstAccount<<24+uint64(fromUs/secondUs))
-	g.ops = make([]op, 0, count(g.Rate+g.ReadRate+g.JunkRate)+singles/16)
+	g.ops = make([]op, 0, hot+rest+count(g.ReadRate+g.JunkRate)+singles/16)
 	g.addSingles(singles, lengthUs)
 	g.addPayouts(rest-singles, lengthUs)
 	g.sortOps()
@@ -183,23 +238,24 @@ func (g *generator) second(fromUs, lengthUs int64) second {
 	return second{ops: g.ops, endUs: fromUs + lengthUs}
 }
 
-// sortOps sorts by time, keeping the order of equals. It moves each op once,
-// since they are large.
+// sortOps sorts by time, keeping the order of equals. Ops are large, so it sorts their places and then moves each once.
 func (g *generator) sortOps() {
-	type place struct {
-		atUs  int64
-		index int
-	}
-	places := make([]place, len(g.ops))
+	const indexBits, moved = 32, math.MaxUint64
+	places := make([]uint64, len(g.ops))
 	for i := range g.ops {
-		places[i] = place{g.ops[i].atUs, i}
+		places[i] = uint64(g.ops[i].atUs)<<indexBits | uint64(i)
 	}
-	slices.SortFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.atUs, b.atUs), a.index-b.index) })
-	sorted := make([]op, len(places), cap(g.ops))
-	for i, p := range places {
-		sorted[i] = g.ops[p.index]
+	slices.Sort(places)
+	for first := range places {
+		held := g.ops[first]
+		for to := first; places[to] != moved; {
+			from := int(uint32(places[to]))
+			if g.ops[to] = g.ops[from]; from == first {
+				g.ops[to] = held
+			}
+			places[to], to = moved, from
+		}
 	}
-	g.ops = sorted
 }
 
 func (g *generator) addSingles(n int, lengthUs int64) {
@@ -228,17 +284,24 @@ func (g *generator) addPayouts(n int, lengthUs int64) {
 		atUs := g.random.Int64N(lengthUs)
 		for range size {
 			o := g.transfer(from, atUs)
-			o.batched = true
+			o.batched, o.submitter = true, from
 			g.ops = append(g.ops, o)
 		}
 		n -= size
 	}
 }
 
-// numberTransfers hands out nonces in the order of time, and adds the rivals.
+// numberTransfers hands out nonces, and senders that must differ, in the order of time. It also adds the rivals.
 func (g *generator) numberTransfers() {
 	for i := range len(g.ops) {
 		o := &g.ops[i]
+		if g.Senders == AllDiffer || g.Senders == PeopleDiffer && !o.batched {
+			o.from = g.personAt(g.payers % g.people)
+			g.payers++
+			if !o.batched {
+				o.client, o.via = g.home(o.from)
+			}
+		}
 		o.nonce = g.takeNonce(o.from)
 		if o.rival {
 			twin := *o
@@ -311,11 +374,26 @@ func (g *generator) transfer(from uint64, atUs int64) op {
 // home returns the client that an account's owner uses, and its gateway.
 func (g *generator) home(account uint64) (client string, via int) {
 	i := int(account % uint64(len(g.clients)))
-	return g.clients[i], i % g.gateways
+	if g.HotGatewayShare*float64(g.gateways) <= 1 {
+		return g.clients[i], i % g.gateways
+	}
+	hotBefore := int(float64(i) * g.HotGatewayShare) // the first gateway's clients are spaced evenly among the rest
+	if int(float64(i+1)*g.HotGatewayShare) > hotBefore {
+		return g.clients[i], 0
+	}
+	return g.clients[i], 1 + (i-hotBefore)%(g.gateways-1)
 }
 
 func (g *generator) person() uint64 {
-	return g.FirstAccount + 2 + g.bulk + (g.zipf.Uint64()*scatter+g.Seed%g.people)%g.people
+	if g.Senders == FewAreBusy {
+		return g.personAt(g.zipf.Uint64())
+	}
+	return g.personAt(g.random.Uint64N(g.people))
+}
+
+// personAt gives another account for each rank below the number of people.
+func (g *generator) personAt(rank uint64) uint64 {
+	return g.FirstAccount + 2 + g.bulk + (rank*scatter+g.Seed%g.people)%g.people
 }
 
 func (g *generator) unfunded() uint64 { return firstUnfunded + g.random.Uint64N(firstUnfunded) }

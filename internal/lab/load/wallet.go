@@ -26,73 +26,128 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 		}
 		return
 	}
-	r.submissions.run(&r.requests, func() {
-		defer r.openTransfers.give(count)
-		r.submitUntilSettled(ctx, open, via)
+	r.startErrand(ctx, &submission{run: r, open: open, waits: true}, via, count)
+}
+
+// startErrand pursues an errand that counts as so many open transfers, as soon as there is room for one more.
+func (r *run) startErrand(ctx context.Context, e errand, via int, transfers int64) {
+	ended := func() {
+		r.openTransfers.give(transfers)
+		r.submissions.end()
+		r.requests.Done()
+	}
+	r.requests.Add(1)
+	r.submissions.run(func() {
+		if ctx.Err() == nil {
+			r.pursue(ctx, e, via, 0, ended)
+			return
+		}
+		e.giveUp()
+		ended()
 	})
 }
 
-// submitUntilSettled sends what is still open to one gateway after another.
-func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, via int) {
-	c := r.caller(open[0].Client)
-	for tries, misses := 1, 0; ctx.Err() == nil; tries++ {
-		g := r.gateways.pick(via)
-		query, extra := r.waitQuery(misses)
-		try, results := r.submit(ctx, g, request{client: c, path: query, extra: extra}, open)
-		still := open[:0]
-		for i, record := range open {
-			if results != nil {
-				try.Answer = answerOf(results[i])
-				r.noteCutOff(g, results[i])
-			}
-			addTry(record, try)
-			if !try.Saved() && !try.Never() {
-				still = append(still, record)
-				continue
-			}
-			r.finish(record, try.AtUs)
-			if i == 0 && try.Saved() {
-				r.checker.offer(record.ID, try.Height)
-			}
-		}
-		open, via = still, g.index+1
-		if len(open) == 0 {
-			return
-		}
-		if try.Status == api.Pending && !try.CutOff {
-			misses++
-		}
-		r.pause(ctx, try, tries)
-	}
-	for _, record := range open {
-		r.finish(record, r.nowUs())
-	}
+// A submission is the errand of sending one client's transfers until each is settled.
+type submission struct {
+	*run
+	open   []*history.Record
+	waits  bool // for a confirmation
+	misses int  // waits that came to nothing
+
+	single singleReply
+	batch  batchReply
 }
 
-// submit completes a request whose path is only a query. It returns a result for each transfer, or
-// none if the whole request failed.
-func (r *run) submit(ctx context.Context, g *gateway, q request, transfers []*history.Record) (history.Try, []api.Result) {
-	var try history.Try
-	var reply api.BatchReply
-	if len(transfers) == 1 {
-		reply.Results = make([]api.Result, 1)
-		q.lane, q.path, q.body = laneSubmit, "/v1/transfers"+q.path, singleBody(transfers[0].Transfer)
-		try = r.try(ctx, g, q, &reply.Results[0])
-	} else {
-		q.lane, q.path, q.body = laneSubmit, "/v1/transfers/batch"+q.path, batchBody(transfers)
-		try = r.try(ctx, g, q, &reply)
+func (s *submission) next(p proof) (request, any) {
+	q, query := request{client: s.caller(s.open[0].Client)}, ""
+	if s.waits {
+		query, q.extra = s.waitQuery(s.misses)
 	}
-	if try.Code == "" && !answers(reply.Results, transfers) {
+	if s.waits && s.Proofs.On {
+		query += "&proof=true"
+	}
+	if len(s.open) == 1 {
+		q.lane, q.path, q.body = s.personsLane(laneSubmit), "/v1/transfers"+query, singleBody(s.open[0].Transfer)
+		s.single = singleReply{Receipt: p}
+		return q, &s.single
+	}
+	q.lane, q.path, q.body = laneSubmit, "/v1/transfers/batch"+query, batchBody(s.open)
+	s.batch = batchReply{api.BatchReply{Results: make([]api.Result, 0, len(s.open))}, p}
+	return q, &s.batch
+}
+
+// answers returns one for each open transfer, or none if the whole try failed.
+func (s *submission) answers(try *history.Try) []history.Answer {
+	results := s.batch.Results
+	if len(s.open) == 1 {
+		results = []api.Result{s.single.Result}
+	}
+	if try.Code == "" && !areAbout(results, s.open) {
 		try.Answer = history.Answer{Code: history.CodeBroken, Retry: true}
 	}
 	if try.Code != "" {
-		return try, nil
+		return nil
 	}
-	return try, reply.Results
+	answers := make([]history.Answer, len(results))
+	for i, result := range results {
+		answers[i] = answerOf(result)
+	}
+	switch {
+	case !s.waits || !s.Proofs.On:
+	case len(s.open) > 1:
+		s.judgeBundle(&s.batch.Bundle, s.open, answers)
+	case answers[0].Saved():
+		answers[0].Proof = s.judgeReceipt(&s.single.Receipt, s.open[0].ID, answers[0])
+	}
+	return answers
 }
 
-// answers reports whether the results are about these transfers, in order.
-func answers(results []api.Result, transfers []*history.Record) bool {
+func (s *submission) hear(ctx context.Context, try *history.Try) bool {
+	answers, still, settled := s.answers(try), s.open[:0], make([]*history.Record, 0, len(s.open))
+	for i, record := range s.open {
+		if answers != nil {
+			try.Answer = answers[i]
+			s.noteCutOff(s.gateways[try.Via], try.Answer)
+		}
+		addTry(record, *try)
+		switch {
+		case try.Paid() || try.Never():
+			record.DoneUs, settled = try.AtUs, append(settled, record)
+		case !try.Saved():
+			still = append(still, record)
+		case s.openTransfers.take(1):
+			s.startErrand(ctx, &receiptFetch{run: s.run, transfer: record, told: try.Answer}, try.Via, 1)
+		default:
+			s.shed(record)
+		}
+		if i == 0 && try.Saved() {
+			s.checker.offer(record.ID, try.Height)
+		}
+	}
+	s.recorder.record(settled...)
+	if try.Status == api.Pending && !try.CutOff {
+		s.misses++
+	}
+	s.open = still
+	return len(still) == 0
+}
+
+func (s *submission) giveUp() {
+	for _, record := range s.open {
+		s.finish(record, s.nowUs())
+	}
+}
+
+// personsLane is the lane of a single payment or a read.
+func (r *run) personsLane(shared lane) lane {
+	if r.Connections > 0 {
+		return laneOwn
+	}
+	return shared
+}
+
+// areAbout reports whether the results are about these transfers, in order.
+func areAbout(results []api.Result, transfers []*history.Record) bool {
 	if len(results) != len(transfers) {
 		return false
 	}
@@ -134,47 +189,15 @@ func (r *run) startResend(ctx context.Context, o *op) {
 		if !r.sleepUntil(ctx, record.DueUs) {
 			return
 		}
-		try, results := r.submit(ctx, r.gateways.pick(via), request{client: r.caller(record.Client)}, []*history.Record{record})
-		if results != nil {
-			try.Answer = answerOf(results[0])
+		s := &submission{run: r, open: []*history.Record{record}}
+		q, reply := s.next(proof{})
+		try := r.try(ctx, r.gateways.pick(via), q, reply)
+		if answers := s.answers(&try); answers != nil {
+			try.Answer = answers[0]
 		}
 		addTry(record, try)
 		r.finish(record, try.AtUs)
 	})
-}
-
-func (r *run) startRead(ctx context.Context, o *op) {
-	record, account, via := r.newRecord(o), o.from, o.via
-	record.Account = o.payload
-	if !r.openReads.take(1) {
-		r.shed(record)
-		return
-	}
-	r.requests.Go(func() {
-		defer r.openReads.give(1)
-		if r.devices != nil && !r.Shipped.UnprovenReads {
-			r.devices.read(ctx, record, account, via)
-		} else {
-			r.readUntilAnswered(ctx, record, via)
-		}
-		r.finish(record, r.nowUs())
-	})
-}
-
-func (r *run) readUntilAnswered(ctx context.Context, record *history.Record, via int) {
-	q := request{lane: laneRead, client: r.caller(record.Client), path: "/v1/accounts/" + record.Account}
-	for tries := 1; ; tries++ {
-		var account api.Account
-		try := r.try(ctx, r.gateways.pick(via), q, &account)
-		if try.Code == "" {
-			try.Answer = history.Answer{Height: account.Height, Balance: account.Balance, Nonce: account.Nonce}
-		}
-		addTry(record, try)
-		if !try.Retry || !r.pause(ctx, try, tries) {
-			return
-		}
-		via = try.Via + 1
-	}
 }
 
 func (r *run) shed(record *history.Record) {

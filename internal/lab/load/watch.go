@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -59,7 +60,7 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 func (r *run) followFee(ctx context.Context) {
 	for via := 0; wait.For(ctx, time.Second); via++ {
 		var settings api.Settings
-		answer := r.gateways.pick(via).call(ctx, request{lane: laneWatch, client: r.caller("setup"), path: "/v1/settings"}, &settings)
+		answer := r.try(ctx, r.gateways.pick(via), request{lane: laneWatch, client: r.caller("setup"), path: "/v1/settings"}, &settings)
 		if answer.Code == "" {
 			r.signer.fee.Store(max(r.Fee, settings.MinFee))
 		}
@@ -118,17 +119,21 @@ func (r *run) lookUp(ctx context.Context, g *gateway, q request) history.Try {
 // next gateway for every request, and asks about the transfers on either side
 // of finality: the newest that it was told is final, and the oldest that is not.
 type checker struct {
+	height atomic.Uint64 // of the newest sample
+
 	mu      sync.Mutex
 	samples []string // ids, at most one for each height, oldest first
-	height  uint64   // of the newest sample
 	final   string
 }
 
 func (c *checker) offer(id string, height uint64) {
+	if last := c.height.Load(); height <= last || !c.height.CompareAndSwap(last, height) {
+		return // all of a block's wallets come here at once, and only one may take the lock
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if height > c.height && len(c.samples) < maxSamples {
-		c.samples, c.height = append(c.samples, id), height
+	if len(c.samples) < maxSamples {
+		c.samples = append(c.samples, id)
 	}
 }
 

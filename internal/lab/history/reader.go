@@ -4,79 +4,24 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"strings"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/segmentio/encoding/json"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// chunkBytes is how much is written or parsed at a time, and so also the longest line.
+	// chunkBytes is how much is parsed at a time, and so also the longest line.
 	chunkBytes = 1 << 20
 	// compressedSuffix ends the name of a history that is compressed.
 	compressedSuffix = ".zst"
 )
-
-// A Writer appends records to a history. It is safe for concurrent use.
-type Writer struct {
-	mu      sync.Mutex
-	buffer  *bufio.Writer // keeps the first error
-	closers []io.Closer
-}
-
-// Create starts a history at path, compressed if its name ends in .zst.
-func Create(path string) (*Writer, error) {
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, fmt.Errorf("create the history: %w", err)
-	}
-	if !strings.HasSuffix(path, compressedSuffix) {
-		return &Writer{buffer: bufio.NewWriterSize(file, chunkBytes), closers: []io.Closer{file}}, nil
-	}
-	packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &Writer{buffer: bufio.NewWriterSize(packer, chunkBytes), closers: []io.Closer{packer, file}}, nil
-}
-
-// Write appends a record. A failure to write is reported by Close.
-func (w *Writer) Write(r *Record) { w.WriteLine(r.Line()) }
-
-// Line is the record as a history has it, without the end of the line.
-func (r *Record) Line() []byte {
-	line, _ := json.Marshal(r) // a Record holds nothing that JSON cannot
-	return line
-}
-
-// WriteLine is Write for a caller that has made the Line elsewhere.
-func (w *Writer) WriteLine(line []byte) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	_, _ = w.buffer.Write(line)
-	_ = w.buffer.WriteByte('\n')
-}
-
-// Close writes out what is buffered, and reports the first failure to write.
-func (w *Writer) Close() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	err := w.buffer.Flush()
-	for _, c := range w.closers {
-		err = errors.Join(err, c.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("write the history: %w", err)
-	}
-	return nil
-}
 
 // A Reader reads one history.
 type Reader struct {
