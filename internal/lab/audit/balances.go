@@ -15,7 +15,7 @@ import (
 func (a *auditor) openAccounts(ctx context.Context) error {
 	switch opening := a.Genesis.Opening; {
 	case a.Balances != nil:
-		s := &state{seed: maphash.MakeSeed(), versions: map[uint32][]version{}}
+		s := &state{seed: maphash.MakeSeed()}
 		if err := a.Balances(ctx, s.open); err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ func (a *auditor) hearOfThePresent(from source, r *history.Record) {
 		case r.Op == history.OpRead && try.Code == "":
 			everyone.sawAtMost(anyonesHeight, from, try, try.Height)
 		case r.Op == history.OpLookup && (try.Code == api.CodeNotFound || try.Status == api.Pending):
-			if where, inChain := a.chain.places[shorten(parseHash(r.ID))]; inChain {
+			if where, inChain := a.chain.places.get(shorten(parseHash(r.ID))); inChain {
 				everyone.sawAtMost(anyonesHeight, from, try, where.height-1)
 			}
 		}

@@ -174,7 +174,7 @@ func (a *auditor) report() *Report {
 	r := &Report{
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
 		Alarms: slices.Sorted(maps.Keys(a.alarms)),
-		Height: a.chain.height(), Transfers: len(a.chain.places), LastConfirmedHeight: a.said.lastConfirmed.Load(),
+		Height: a.chain.height(), Transfers: a.chain.places.size(), LastConfirmedHeight: a.said.lastConfirmed.Load(),
 		Replayed: a.chain.state != nil, state: a.chain.state, isSound: a.isSettled && violations(a.failed) == a.provenLies,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
 	}

@@ -96,7 +96,7 @@ func (a *auditor) checkStreams() {
 			watched[a.chain.state.find(ledger.Key(parseHash(account)))] = true
 		}
 		delete(watched, absent)
-		for id, p := range a.chain.places {
+		for id, p := range a.chain.places.all() {
 			if p.height > s.first && p.height < s.last && (watched[p.from] || watched[p.to]) && a.fails(CheckStream, s.transfers[id]) {
 				a.violate(CheckStream, "%s: %s heard of blocks %d to %d, but not of its transfer %x… in block %d",
 					name.history, name.name, s.first, s.last, id, p.height)

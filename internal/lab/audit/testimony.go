@@ -157,7 +157,7 @@ func (a *auditor) hear(from source, r *history.Record) {
 }
 
 func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try history.Try) {
-	where, inChain := a.chain.places[shorten(parseHash(r.ID))]
+	where, inChain := a.chain.places.get(shorten(parseHash(r.ID)))
 	switch {
 	case try.Saved():
 		a.checkSaved(from, r.ID, try.Answer)
@@ -193,7 +193,7 @@ func (a *auditor) checkSaved(from source, id string, told history.Answer) {
 	if !a.reaches(CheckSaved, from, told.Height) {
 		return
 	}
-	where, inChain := a.chain.places[shorten(parseHash(id))]
+	where, inChain := a.chain.places.get(shorten(parseHash(id)))
 	switch {
 	case a.fails(CheckSaved, inChain):
 		a.violate(CheckSaved, "%v: transfer %s was %s at height %d, but it is not in the chain", from, id, told.Status, told.Height)
