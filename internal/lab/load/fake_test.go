@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 // A fakeNetwork confirms each transfer in a block of its own, as soon as its nonce is next.
 type fakeNetwork struct {
 	genesis *ledger.Genesis
+	prove   func(*http.Request) any // if not nil, answers the requests for a proof, under the lock
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -64,6 +66,11 @@ func (n *fakeNetwork) submit(text string, wait bool) api.Result {
 }
 
 func (n *fakeNetwork) answer(r *http.Request) any {
+	if n.prove != nil && (r.URL.Query().Has("proof") || strings.HasSuffix(r.URL.Path, "/receipt")) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.prove(r)
+	}
 	var body struct {
 		api.SubmitRequest
 		api.BatchRequest

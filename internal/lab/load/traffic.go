@@ -317,6 +317,9 @@ func (g *generator) addHotSender(n int, lengthUs int64) {
 	for i := range n {
 		o := g.transfer(g.FirstAccount, int64(i)*lengthUs/int64(n))
 		o.group, o.via, o.nonce = GroupHotSender, g.random.IntN(g.gateways), g.takeNonce(o.from)
+		if g.HotGatewayShare > 0 {
+			_, o.via = g.home(g.random.Uint64())
+		}
 		g.ops = append(g.ops, o)
 	}
 	// A run spans at most 10 ms, so the shuffle itself adds little to any wait.
