@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/lab/brief"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -89,7 +90,7 @@ func eachCompany(b *testing.B, w *world, source *chain.Chain, done func(*node) b
 func BenchmarkReplay(b *testing.B) {
 	w := newWorld(b, 2)
 	for range 100 {
-		w.honest.Add(10_000, func(*ledger.Block) {})
+		w.honest.Add(brief.Size(10_000), func(*ledger.Block) {})
 	}
 	eachCompany(b, w, w.holder(w.honest, 100).chain, func(n *node) bool { return n.chain.Tip().Height == 100 })
 }
@@ -101,7 +102,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	genesis, path := ledgertest.NewSigners(0, 1).Genesis(), filepath.Join(b.TempDir(), "balances")
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(b, err)
-	genesis.Opening, err = accounts.DevOpening(40_000_000, ledger.DevOpening{Keyed: 1, Balance: 1}, file)
+	genesis.Opening, err = accounts.DevOpening(brief.Size[uint64](40_000_000), ledger.DevOpening{Keyed: 1, Balance: 1}, file)
 	require.NoError(b, err)
 	require.NoError(b, file.Close())
 	genesis.Opening.Dev, genesis.Base, w.honest.Genesis = nil, w.honest.Genesis.Base, genesis
@@ -115,7 +116,7 @@ func BenchmarkSnapshot(b *testing.B) {
 func BenchmarkLargeBlocks(b *testing.B) {
 	w := newWorld(b, 2)
 	for range 10 {
-		w.honest.Add(200_000, func(*ledger.Block) {})
+		w.honest.Add(brief.Size(200_000), func(*ledger.Block) {})
 	}
 	eachCompany(b, w, w.holder(w.honest, 10).chain, func(n *node) bool { return n.chain.Tip().Height == 10 })
 }

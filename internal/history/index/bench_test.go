@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/lab/brief"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -33,14 +34,15 @@ func BenchmarkPart(b *testing.B) {
 	for _, blockTransfers := range []int{10_000, 400_000} {
 		b.Run(fmt.Sprint("block=", blockTransfers), func(b *testing.B) {
 			for b.Loop() {
-				fillAndRead(b, blockTransfers)
+				fillAndRead(b, brief.Size(blockTransfers))
 			}
 		})
 	}
 }
 
 func fillAndRead(b *testing.B, blockTransfers int) {
-	const total, distinct, accounts = 24_000_000, 4_000_000, 3_000_000
+	const accounts = 3_000_000
+	total, distinct := brief.Size(24_000_000), brief.Size(4_000_000)
 	random, dir := rand.New(rand.NewPCG(1, 0)), b.TempDir()
 	bulk, transfers := rand.NewZipf(random, 1.2, 1, 999), make([]ledger.Transfer, distinct)
 	for i := range transfers {
@@ -58,7 +60,7 @@ func fillAndRead(b *testing.B, blockTransfers int) {
 		return id
 	}
 	x, ids, last := open(b, vfs.Default, dir), make([]ledger.Hash, blockTransfers), uint64(total/blockTransfers)
-	x.partTransfers = total
+	x.partTransfers = uint64(total)
 	began, slowest := processorTime(b), time.Duration(0)
 	for height := uint64(1); height <= last; height++ {
 		block := &ledger.Block{Transfers: blockAt(height)}

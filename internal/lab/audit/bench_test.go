@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tallyport/quillway/internal/lab/brief"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -12,11 +13,12 @@ import (
 // BenchmarkReplay replays blocks of 100,000 transfers among 3 million of 40
 // million accounts. It leaves out signatures, which are checked on other cores.
 func BenchmarkReplay(b *testing.B) {
-	const active, all, blockTransfers = 3_000_000, 40_000_000, 100_000
+	active, all, blockTransfers := brief.Size[uint64](3_000_000), brief.Size[uint64](40_000_000), brief.Size(100_000)
 	genesis := ledgertest.NewSigners(0, 1).Genesis()
 	genesis.Opening = ledger.Opening{Accounts: all, Dev: &ledger.DevOpening{Balance: 1e9}}
 	a := &auditor{Config: Config{Genesis: genesis}, findings: newFindings()}
 	a.openChain()
+	a.chain.state = newDevState(all, genesis.Opening.Dev)
 	template, nonces := ledger.Payment{Amount: 1}.Sign(a.chainID, ledger.DevKey(0)), make([]uint64, active)
 
 	var header ledger.Header
