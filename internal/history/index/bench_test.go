@@ -75,7 +75,7 @@ func fillAndRead(b *testing.B, blockTransfers int) {
 	for before := began; processorTime(b)-before > 50*time.Millisecond; time.Sleep(time.Second) {
 		before = processorTime(b)
 	}
-	b.ReportMetric(float64(processorTime(b)-began)/total, "cpu-ns/transfer")
+	b.ReportMetric(float64(processorTime(b)-began)/float64(total), "cpu-ns/transfer")
 	b.ReportMetric(float64(slowest.Milliseconds()), "slowest-block-ms")
 	var diskBytes int64
 	require.NoError(b, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
@@ -84,7 +84,7 @@ func fillAndRead(b *testing.B, blockTransfers int) {
 		}
 		return err
 	}))
-	b.ReportMetric(float64(diskBytes)/total, "disk-B/transfer")
+	b.ReportMetric(float64(diskBytes)/float64(total), "disk-B/transfer")
 
 	for name, isRight := range map[string]func(chain.Place) bool{
 		"id-us": func(place chain.Place) bool {
