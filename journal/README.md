@@ -35,6 +35,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [The pool](pool.md) | No gossip: the gateway remembers and resends, and only stranded transfers are evicted. |
 | [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender; eight lanes where there is IFMA, with the library as judge. |
 | [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy; relays drawn by weight. |
+| [A cheap load](cheap-load.md) | Requests that wait as data, on a small HTTP/2 client; proofs checked by sample. |
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
 | [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |
