@@ -36,6 +36,8 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender; eight lanes where there is IFMA, with the library as judge. |
 | [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy; relays drawn by weight. |
 | [A cheap load](cheap-load.md) | Requests that wait as data, on a small HTTP/2 client; proofs checked by sample. |
+| [Stripes](stripes.md) | Erasure coding after all, with shares by weight up to a cap. It replaced both trees. |
+| [Stripes over real TCP](stripes-over-tcp.md) | A far link keeps its window under BBR, but its first burst is two round trips late. |
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
 | [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |
@@ -141,7 +143,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 
 | The pool, and blocks | |
 |---|---|
-| [pool-1](bug-pool-1.md) | A flood and mute relays together stopped blocks, and got honest producers blamed. **Open.** |
+| [pool-1](bug-pool-1.md) | A flood and mute relays together stopped blocks, and got honest producers blamed. |
 | [pool-2](bug-pool-2.md) | On slow links, blocks stayed stopped after an outage had ended. |
 | [pool-3](bug-pool-3.md) | A funded wallet could have an honest producer replaced, through a far gateway. **Open.** |
 | [pool-4](bug-pool-4.md) | A busy gateway never sent again a transfer that its sponsor or producer had dropped. |
@@ -153,7 +155,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hand-off cost further honest producers their turns. **Open.** |
 | [pool-lost-batches-silenced-a-gateway](bug-pool-lost-batches-silenced-a-gateway.md) | A few dropped batches silenced a gateway for 12 s. |
 | [pool-size-fixed-at-start](bug-pool-size-fixed-at-start.md) | A producer's pool kept the size that it had at the start. |
-| [relay-asks-of-forgers](bug-relay-asks-of-forgers.md) | Forgers could take a signer past its budget of bytes (partly open). **Open.** |
+| [relay-asks-of-forgers](bug-relay-asks-of-forgers.md) | Forgers could take a signer past its budget of bytes. |
 | [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | A region that lacked a chunk asked the producer all at once. |
 
 | Disks and the archive | |

@@ -33,6 +33,8 @@ Under smaller promises, a backlog between 4 and 16 MiB now costs the producer's 
 
 ## Large promises
 
+This section and the next describe what stayed open until [stripes](stripes.md) replaced the trees.
+
 Promises that add up to over 27,000 a second still allow the deep tree, so the bug is open for them. `TestABlockOfLargePromisesSpreadsThoughRelaysAreMute`
 spreads one block of 50,000 a second past mute relays, and is expected to fail: a quorum usually lacks the block 5 s after its seal. With honest relays the same test passes.
 `TestALargeBacklogSpreadsThoughRelaysAreMute` shows the same of a block of over 16 MiB under the default promises. That takes long memos after a long stall, or blocks slower than 2 s.
@@ -51,7 +53,7 @@ To spare links such a load is the deep tree's whole purpose.
 
 ## Short streams
 
-**This is still open.** Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of four chunks for each copy. Among 40 signers of equal weight
+Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of four chunks for each copy. Among 40 signers of equal weight
 that is about 50 chunks, and among 200 about 250. In a shorter stream a search rests on lots, as it did at 59b8f94. With every neighbour mute, 51 of 150 searches took over 420 ms; with no chunk held yet, the worst took 740 ms.
 Asking them all regardless had no late search, but broke the budget. `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` is expected to fail.
 

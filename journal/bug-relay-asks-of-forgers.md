@@ -1,4 +1,4 @@
-# Forgers could take a signer past its budget of bytes (partly open)
+# Forgers could take a signer past its budget of bytes
 
 **Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
 
@@ -13,7 +13,7 @@ one run in 1,745 sent a signer over three times a short stream, which is the bud
 
 **Cost.** None.
 
-**Still open.** The excess is rarer, and still possible. Every forger is listened to once, and a search does not wait for a far answer before it asks again. With the worst of those runs' relays, 2 of 1,095 draws of
+**What stayed open,** until [stripes](stripes.md) replaced the searches. The excess is rarer, and still possible. Every forger is listened to once, and a search does not wait for a far answer before it asks again. With the worst of those runs' relays, 2 of 1,095 draws of
 repairs sent a signer 3.05 times the stream. `TestTheBudgetOfBytesHoldsHoweverTheLotsFall` replays them, and is expected to fail.
 It failed in all of 600 runs, 200 of them under the race detector. In the 200 whose output we read, the excess was the same to the byte.
 No rule can bound what forgers send, since they need not wait to be asked. So the first test keeps its fixed lots: it shows the budget for those, and not for all.

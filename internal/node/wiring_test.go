@@ -138,14 +138,3 @@ func TestANodeThatIsBehindASwitchDialsTheNewSignersAndKeepsNoMandateOfTheOld(t *
 		require.Empty(t, n.FalseMandates())
 	})
 }
-
-func TestOnlySoManyStrangersAreRelayedTo(t *testing.T) {
-	n, crowd := new(Node), &cluster{sockets: map[ledger.Key]*socket{}}
-	n.members.Store(&map[ledger.Key]slots{{1}: make(slots)})
-	for i := range byte(2 * maxNonMembersInTree) {
-		crowd.sockets[ledger.Key{1 + i}] = nil
-	}
-	relayedTo := relayNetwork{&socket{cluster: crowd}, n}.Connected()
-	require.Len(t, relayedTo, 1+maxNonMembersInTree)
-	require.Contains(t, relayedTo, ledger.Key{1})
-}

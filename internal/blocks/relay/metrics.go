@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	payloadBytes, sentBytes, receivedBytes, asked, forged prometheus.Counter
+	payloadBytes, sentBytes, receivedBytes, asked, forged, spoilt prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -15,9 +15,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		payloadBytes:  counter("quillway_relay_payload_bytes_total", "Payload of distinct chunks, published or received."),
-		sentBytes:     counter("quillway_relay_sent_bytes_total", "Bytes sent to spread and repair chunks."),
-		receivedBytes: counter("quillway_relay_received_bytes_total", "Bytes received, second copies included."),
+		sentBytes:     counter("quillway_relay_sent_bytes_total", "Bytes sent to spread chunks."),
+		receivedBytes: counter("quillway_relay_received_bytes_total", "Bytes received, spare pieces included."),
 		asked:         counter("quillway_relay_asked_total", "Chunks asked for because they had not come."),
-		forged:        counter("quillway_relay_forged_total", "Chunks whose signature was not the producer's."),
+		forged:        counter("quillway_relay_forged_total", "Parcels and chunks that were not what the producer signed."),
+		spoilt:        counter("quillway_relay_spoilt_total", "Chunks that the producer coded wrongly, or that overfilled their stream."),
 	}
 }

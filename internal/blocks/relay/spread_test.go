@@ -1,143 +1,233 @@
-//go:build unix
-
 package relay
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"slices"
-	"syscall"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	transferBytes = 162
+	never         = 5 * time.Second
+)
+
+// casts names the ways in which 30% of the weight can lie: see cast.
+var casts = strings.Fields("none lightest heaviest region greediest nearest forging fickle choosy needy")
+
+// enlist makes liars of the signers that are keenest, skipping any that would leave the rest short of a quorum.
+func (w *network) enlist(conduct conduct, keenness func(signer int) float64) {
+	order := make([]int, len(w.signers.Signers))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(keenness(b), keenness(a)) })
+	honestWeight := w.signers.Total()
+	for _, i := range order {
+		if rest := honestWeight - w.signers.Signers[i].Weight; keenness(i) > 0 && w.signers.IsQuorum(rest) {
+			honestWeight, w.nodes[i].conduct = rest, conduct
+		}
+	}
+}
+
+// cast chooses the liars for a block that will be sealed at sealAt.
+func (w *network) cast(name string, sealAt time.Time) {
+	weight := func(i int) float64 { return float64(w.signers.Signers[i].Weight) }
+	greed := func(i int) float64 { return float64(CodeOf(w.signers).of(i)) / weight(i) }
+	switch name {
+	case "lightest":
+		w.enlist(dead, func(i int) float64 { return 1 / weight(i) })
+	case "heaviest":
+		w.enlist(dead, weight)
+	case "region": // the producer's, and then those nearest to it
+		w.enlist(dead, func(i int) float64 { return 1 / w.nodes[i].RoundTrip(w.producer.key).Seconds() })
+	case "greediest": // with the most pieces for their weight
+		w.enlist(dead, greed)
+	case "nearest": // greedy and near the producer, so that far pieces are needed
+		w.enlist(dead, func(i int) float64 { return greed(i) / (1 + w.nodes[i].RoundTrip(w.producer.key).Seconds()) })
+	case "forging":
+		w.enlist(forging, greed)
+	case "fickle": // honest until the seal is near
+		w.enlist(choosy, greed)
+		w.drop(func(from, _ *node) bool { return from.conduct == choosy && time.Until(sealAt) < 250*time.Millisecond })
+	case "choosy": // they serve each other, and every second honest node
+		w.enlist(choosy, greed)
+		w.drop(func(from, to *node) bool { return from.conduct == choosy && to.conduct == honest && to.key[0]%2 == 0 })
+	case "needy": // mute, and just before the seal they ask everyone for everything
+		w.cast("lightest", sealAt)
+		time.AfterFunc(time.Until(sealAt)-10*time.Millisecond, func() {
+			for _, liar := range w.nodes {
+				if liar.conduct != honest {
+					liar.askForAll(w.nodes...)
+				}
+			}
+		})
+	}
+}
+
+// fill publishes one block much as a builder does.
+func (w *network) fill(perSecond int, interval time.Duration) {
+	const tick = 50 * time.Millisecond
+	code, unsentBytes := CodeOf(w.signers), 0
+	for left := interval - tick; left >= 0; left -= tick {
+		time.Sleep(tick)
+		unsentBytes += perSecond * transferBytes / int(time.Second/tick)
+		if unsentBytes >= code.WorthwhileBytes() || left == 4*tick || left == 0 {
+			for chunks := 1 + unsentBytes/code.MaxChunkBytes(); chunks > 0; chunks-- {
+				unsentBytes -= len(w.publishNext(firstStream, unsentBytes/chunks))
+			}
+		}
+	}
+	w.propose(firstStream)
+}
+
+// A trial is one block on one network.
+type trial struct {
+	shape
+	liars     string
+	perSecond int
+	interval  time.Duration
+	lossShare float64
+}
+
+// An outcome has times from the seal, and bytes as copies of the block. Only honest nodes count.
+type outcome struct {
+	quorum, last                                 time.Duration
+	producerSent, mostSent, mostReceived, abroad float64
+	mostFrames                                   int
+}
+
+func (trial trial) run(t *testing.T) (o outcome) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newNetwork(t, trial.shape)
+		w.locked(func() { w.lossShare = trial.lossShare })
+		w.cast(trial.liars, time.Now().Add(trial.interval))
+		w.follow(firstTurn, 0)
+		w.fill(trial.perSecond, trial.interval)
+		sealedAt := time.Now()
+		time.Sleep(never)
+		w.locked(func() { o = w.outcome(sealedAt, float64(trial.perSecond*transferBytes)*trial.interval.Seconds()) })
+	})
+	return o
+}
+
+func (w *network) outcome(sealedAt time.Time, blockBytes float64) (o outcome) {
+	took := func(n *node) time.Duration {
+		if !sameChunks(n.delivered[firstStream], w.published[firstStream]) {
+			return never
+		}
+		return n.lastDelivery.Sub(sealedAt)
+	}
+	var weight uint64
+	for _, n := range slices.SortedFunc(slices.Values(w.nodes), func(a, b *node) int { return cmp.Compare(took(a), took(b)) }) {
+		if n.conduct != honest {
+			continue
+		}
+		o.mostSent, o.mostReceived = max(o.mostSent, float64(n.sentBytes)/blockBytes), max(o.mostReceived, float64(n.receivedBytes)/blockBytes)
+		o.abroad, o.mostFrames = o.abroad+float64(n.abroadBytes)/blockBytes, max(o.mostFrames, n.receivedFrames)
+		if i, signer := w.signers.Index(n.key); signer && !w.signers.IsQuorum(weight) {
+			weight, o.quorum = weight+w.signers.Signers[i].Weight, took(n)
+		}
+		if n != w.producer {
+			o.last = took(n)
+		}
+	}
+	o.producerSent = float64(w.producer.sentBytes) / blockBytes
+	return o
+}
+
+func (o outcome) requireOnTarget(t *testing.T, mostSent float64) {
+	require.LessOrEqual(t, o.last, 350*time.Millisecond)
+	require.LessOrEqual(t, o.mostSent, mostSent)
+	require.LessOrEqual(t, o.producerSent, 3.5)
+	require.LessOrEqual(t, o.mostReceived, 3.0)
+}
+
+func TestAPeakBlockSpreadsWhicheverThirtyPercentLie(t *testing.T) {
+	for _, liars := range casts {
+		t.Run(liars, func(t *testing.T) {
+			if testing.Short() && liars != "needy" && liars != "forging" {
+				t.Skip("it plays 200 signers again")
+			}
+			t.Parallel()
+			trial{shape: shape{signers: 200, gateways: 15, gigabits: 1}, liars: liars, perSecond: 5000, interval: 2 * time.Second}.run(t).requireOnTarget(t, 8)
+		})
+	}
+}
+
+func TestBlocksOfAnySizeSpreadAmongAnyNumberOfSignersThoughThirtyPercentAreMute(t *testing.T) {
+	sevenHeavy := func(signer int) uint64 { return 17 - 14*uint64(min(signer/7, 1)) }
+	for name, c := range map[string]struct {
+		shape
+		perSecond int
+		interval  time.Duration
+		mostSent  float64
+	}{
+		"a large backlog": {shape{signers: 24, gateways: 6, gigabits: 1, weight: sevenHeavy}, 90_000, 2 * time.Second, 8},
+		"large promises":  {shape{signers: 24, gateways: 6, gigabits: 3, weight: sevenHeavy, streamBytes: 240 << 20}, 250_000, 2 * time.Second, 8},
+		"one signer":      {shape{signers: 1, gateways: 2, gigabits: 1}, 5000, 2 * time.Second, 8},
+		"4 signers":       {shape{signers: 4, gateways: 5, gigabits: 1, weight: equal}, 60_000, 2 * time.Second, 8},
+		"1,000 signers":   {shape{signers: 1000, gateways: 15, gigabits: 1}, 50_000, 200 * time.Millisecond, 10},
+		"100 ms blocks":   {shape{signers: 26, gateways: 5, gigabits: 1}, 5000, 100 * time.Millisecond, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && c.signers*c.perSecond > 1e6 {
+				t.Skip("it spreads many bytes")
+			}
+			t.Parallel()
+			trial{shape: c.shape, liars: "lightest", perSecond: c.perSecond, interval: c.interval}.run(t).requireOnTarget(t, c.mostSent)
+		})
+	}
+}
+
+func TestTheHeaviestSignerSendsWhatIsForetold(t *testing.T) {
+	for _, s := range []shape{{signers: 4, gateways: 20, gigabits: 1, weight: equal}, {signers: 40, gateways: 5, gigabits: 1, weight: skewed}} {
+		o := trial{shape: s, perSecond: 5000, interval: 2 * time.Second}.run(t)
+		require.InEpsilon(t, o.mostSent, CodeOf(setOf(s.signers, s.weight)).MostCopies(s.gateways), 0.1)
+	}
+}
+
+var (
+	measure  = flag.String("measure", "", "networks for TestMeasureSpreading, such as 200:60000:1: signers, transfers a second and Gbit/s")
+	liars    = flag.String("liars", strings.Join(casts, ","), "the casts to measure")
+	interval = flag.Duration("interval", 2*time.Second, "of the block to measure")
+	loss     = flag.Float64("loss", 0, "the share of packets between regions that are lost")
 )
 
 // TestMeasureSpreading is a benchmark, which has to be a test to get a simulated clock:
 //
-//	go test ./internal/blocks/relay -run Measure -measure -v
+//	go test ./internal/blocks/relay -v -timeout 2h -run Measure -measure 200:60000:1,200:250000:3
 //
-// Each row is one block of a second, in ten chunks, from a producer in each region in turn, with other
-// bad signers each time. Times are the network's alone, from the last chunk's Publish, as mean/worst.
-// CPU is real, for the whole process, and has no sockets or TLS in it: see bench/mesh for those.
+// Each figure is the worst of five blocks, one from each region. There are 15 gateways, and every node does all its own
+// arithmetic. That takes no simulated time: see BenchmarkStripe and bench/mesh for what it costs.
 func TestMeasureSpreading(t *testing.T) {
-	if !*measure {
+	if *measure == "" {
 		t.Skip("a benchmark; pass -measure")
 	}
-	fmt.Println("| MB/s | uplink Gbit/s | bad relays | 70% of weight, ms | gateways, ms | received, mean/most | producer sends | frames a chunk | CPU ms a node a second |")
-	for _, load := range []struct{ megabytes, gigabits float64 }{{0.8, 1}, {8, 10}, {8, 1}} {
-		for _, fault := range []struct {
-			name     string
-			share    float64
-			conducts []conduct
-		}{{"none", 0, nil}, {"30% dead", 0.3, []conduct{dead}}, {"30% lying", 0.3, []conduct{forging}}} {
-			var trials []trial
-			for region := range roundTripMS {
-				synctest.Test(t, func(t *testing.T) {
-					w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: load.gigabits})
-					w.spoilAtMost30PercentOfWeight(uint64(region), fault.share, fault.conducts)
-					trials = append(trials, w.spread(t, int(load.megabytes*1e6), 10))
-				})
+	fmt.Println("| Network | Liars | Quorum, ms | Last honest node, ms | Producer sends | Most sent | Most received | Most frames | Between regions |")
+	for network := range strings.SplitSeq(*measure, ",") {
+		trial := trial{shape: shape{gateways: 15, streamBytes: 2 * ledger.MaxBlockBytes}, interval: *interval, lossShare: *loss}
+		_, err := fmt.Sscanf(network, "%d:%d:%g", &trial.signers, &trial.perSecond, &trial.gigabits)
+		require.NoError(t, err)
+		for trial.liars = range strings.SplitSeq(*liars, ",") {
+			var worst outcome
+			for trial.producerRegion = range roundTripMS {
+				o := trial.run(t)
+				worst = outcome{
+					max(worst.quorum, o.quorum), max(worst.last, o.last), max(worst.producerSent, o.producerSent), max(worst.mostSent, o.mostSent),
+					max(worst.mostReceived, o.mostReceived), max(worst.abroad, o.abroad), max(worst.mostFrames, o.mostFrames),
+				}
 			}
-			fmt.Printf("| %v | %v | %s | %s\n", load.megabytes, load.gigabits, fault.name, summarise(trials))
+			fmt.Printf("| %s | %s | %d | %d | %.1f | %.1f | %.2f | %d | %.0f |\n", network, trial.liars, worst.quorum.Milliseconds(), worst.last.Milliseconds(),
+				worst.producerSent, worst.mostSent, worst.mostReceived, worst.mostFrames, worst.abroad)
 		}
 	}
-}
-
-// TestMeasureBusySpreading is the same for a second at 200,000 transfers a second, on uplinks of 2 Gbit/s.
-func TestMeasureBusySpreading(t *testing.T) {
-	if !*measure {
-		t.Skip("a benchmark; pass -measure")
-	}
-	for _, fault := range []struct {
-		name    string
-		share   float64
-		conduct conduct
-	}{{"none", 0, honest}, {"10% dead", 0.1, dead}, {"10% lying", 0.1, forging}, {"30% dead", 0.3, dead}, {"30% lying", 0.3, forging}} {
-		var trials []trial
-		for _, region := range []int{0, 3} {
-			synctest.Test(t, func(t *testing.T) {
-				w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: 2})
-				w.spoilAtMost30PercentOfWeight(uint64(region), fault.share, []conduct{fault.conduct})
-				w.producer.busy(2 * busyBytes)
-				trials = append(trials, w.spread(t, 32_400_000, 660))
-			})
-		}
-		fmt.Printf("| %s | %s\n", fault.name, summarise(trials))
-	}
-}
-
-// spoilAtMost30PercentOfWeight draws until the honest signers are a quorum.
-func (w *network) spoilAtMost30PercentOfWeight(seed uint64, share float64, conducts []conduct) {
-	for draw := seed << 32; ; draw++ {
-		w.spoil(draw, share, conducts...)
-		var weight uint64
-		for i, signer := range w.signers.Signers {
-			if w.nodes[i].conduct == honest {
-				weight += signer.Weight
-			}
-		}
-		if w.signers.IsQuorum(weight) {
-			return
-		}
-		for _, n := range w.nodes {
-			n.conduct = honest
-		}
-	}
-}
-
-type trial struct {
-	quorumMS, gatewaysMS, meanReceived, mostReceived, sent, frames, cpuMS float64
-}
-
-func (w *network) spread(t *testing.T, blockBytes, chunksPerBlock int) (result trial) {
-	w.follow(firstTurn, 0)
-	before := cpuTime(t)
-	payloads := w.publish(firstStream, chunksPerBlock, blockBytes/chunksPerBlock, time.Second/time.Duration(chunksPerBlock))
-	sealed := time.Now()
-	time.Sleep(time.Minute)
-	result.cpuMS = (cpuTime(t) - before).Seconds() * 1000 / float64(len(w.nodes))
-	w.requireHonestHave(t, firstStream, payloads)
-
-	result.sent = float64(w.producer.sentBytes) / float64(blockBytes)
-	listeners := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.conduct != honest || n == w.producer })
-	slices.SortFunc(listeners, func(a, b *node) int { return a.lastDelivery.Compare(b.lastDelivery) })
-	var weight uint64
-	for _, n := range listeners {
-		tookMS, copies := n.lastDelivery.Sub(sealed).Seconds()*1000, float64(n.receivedBytes)/float64(blockBytes)
-		if i, ok := w.signers.Index(n.key); !ok {
-			result.gatewaysMS = tookMS
-		} else if !w.signers.IsQuorum(weight) {
-			weight, result.quorumMS = weight+w.signers.Signers[i].Weight, tookMS
-		}
-		result.meanReceived += copies / float64(len(listeners))
-		result.mostReceived = max(result.mostReceived, copies)
-		result.frames += float64(n.receivedFrames) / float64(chunksPerBlock) / float64(len(listeners))
-	}
-	return result
-}
-
-func summarise(trials []trial) string {
-	mean := func(of func(trial) float64) (sum float64) {
-		for _, t := range trials {
-			sum += of(t)
-		}
-		return sum / float64(len(trials))
-	}
-	worst := func(of func(trial) float64) float64 {
-		return of(slices.MaxFunc(trials, func(a, b trial) int { return cmp.Compare(of(a), of(b)) }))
-	}
-	quorum, gateways := func(t trial) float64 { return t.quorumMS }, func(t trial) float64 { return t.gatewaysMS }
-	return fmt.Sprintf("%.0f / %.0f | %.0f / %.0f | %.2f / %.2f | %.1f | %.1f | %.1f |",
-		mean(quorum), worst(quorum), mean(gateways), worst(gateways),
-		mean(func(t trial) float64 { return t.meanReceived }), worst(func(t trial) float64 { return t.mostReceived }),
-		worst(func(t trial) float64 { return t.sent }),
-		mean(func(t trial) float64 { return t.frames }), mean(func(t trial) float64 { return t.cpuMS }))
-}
-
-func cpuTime(t *testing.T) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -71,6 +71,7 @@ var kinds = map[string]kind{
 	"silence_producer": lyingProducer,
 	"equivocate":       lyingProducer,
 	"bad_block":        lyingProducer,
+	"bad_stripes":      lyingProducer,
 	"censor":           lyingProducer,
 	"hold_up":          {aim: (*Devnet).aimHoldUp, follow: (*Devnet).followDeeds, lift: (*Devnet).proveLies, lasting: true},
 	"omit_switch":      lyingProducer,

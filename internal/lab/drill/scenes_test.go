@@ -33,7 +33,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall(), handOffInFlood(), minuteAtPeak()} {
+	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), hostileStripes(), floodInStall(), handOffInFlood(), minuteAtPeak()} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {
@@ -258,7 +258,7 @@ func farGateway() *Drill {
 	}
 }
 
-// The lightest 30% of the weight relay nothing, while a flood offers more than the shallow tree carries.
+// The lightest 30% of the weight relay nothing, while a flood offers many times the promised rate.
 func muteFlood() *Drill {
 	return &Drill{
 		Name: "mute-flood", Weights: sevenHeavyManyLight, MinSigners: 24,

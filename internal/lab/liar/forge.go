@@ -151,9 +151,10 @@ func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, added ledge
 	v := newVersion(block)
 	p := &tenure.Proposal{Mandate: honest.Mandate, Head: block.Head, Chunks: honest.Chunks}
 	if added != nil {
-		chunk := relay.Chunk{Stream: relay.Stream{Turn: block.Turn, Height: block.Height}, Index: p.Chunks, Payload: blocks.Payload(false, []ledger.Transfer{added})}
-		chunk.Sign(l.chainID(), l.Key)
-		v.chunk, p.Chunks = chunk.Frame(), p.Chunks+1
+		id := relay.Stream{Turn: block.Turn, Height: block.Height}
+		v.stripe = relay.CodeOf(l.chain().Tip().Signers).Stripe(id, p.Chunks, blocks.Payload(false, []ledger.Transfer{added}))
+		v.stripe.Sign(l.chainID(), l.Key)
+		p.Chunks++
 	}
 	p.Signature = ledger.Sign(l.Key, p.Statement().Message(l.chainID()))
 	v.proposal = tenure.Encode(p)

@@ -9,7 +9,7 @@ import (
 // A Lie is one way in which a node is to misbehave.
 type Lie struct {
 	ID   int    `json:"id"`   // under which its deeds are counted
-	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor, hold_up, abet, miss_elections, meddle, lying_signers or mute_signers
+	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, bad_stripes, censor, hold_up, abet, miss_elections, meddle, lying_signers or mute_signers
 
 	// Sides say who gets which version of a block; anyone else gets the first.
 	// Lying signers that are given them back each version before its own side.
@@ -19,7 +19,7 @@ type Lie struct {
 	// Accomplices are lying signers, who get every version; or the producers that a helper abets.
 	Accomplices []ledger.Key `json:"accomplices,omitempty"`
 
-	Tactic  string     `json:"tactic,omitempty"`  // of hold_up and abet
+	Tactic  string     `json:"tactic,omitempty"`  // of hold_up, abet, bad_stripes and mute_signers
 	Padding int        `json:"padding,omitempty"` // the transfers that SlowServe adds to one block
 	Seed    uint64     `json:"seed,omitempty"`    // of meddle
 	Flaw    string     `json:"flaw,omitempty"`

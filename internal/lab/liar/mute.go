@@ -2,49 +2,58 @@ package liar
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A mute signer looks alive and does no work. It keeps its links and sends its status, so it is drawn as a
-// relay and asked for what is missing, which a dead one is not. It passes on no chunk, casts no vote,
-// reports no progress and answers no call. And it asks for chunks that it has, to use up the repairs
-// that others will need.
+// A mute signer looks alive and does no work. It keeps its links and sends its status, so it is sent parcels
+// and asked for blocks, which a dead one is not. It passes on no parcel, casts no vote, reports no progress and
+// answers no call. And it asks again for every parcel that it gets, to spend the others' uplinks and resends.
+
+// With one of these tactics, a mute signer does pass on some of its parcels.
+const (
+	choosy = "choosy"  // to every second signer only
+	atSeal = "at_seal" // until the seal is near, when there is no time left to make up for them
+)
+
+// sealIsNear is how long before a block is due that the tactic atSeal turns mute.
+const sealIsNear = 300 * time.Millisecond
 
 // mutes reports whether the frame is to be dropped.
-func (l *Liar) mutes(frame []byte) bool {
+func (l *Liar) mutes(to ledger.Key, frame []byte) bool {
 	lie := l.lie("mute_signers")
 	if lie == nil || frame[0] == statusFrame || relay.IsAsk(frame) {
 		return false
 	}
-	if relay.CarriesChunk(frame) {
-		l.count(lie, "chunks_dropped")
-	} else {
+	switch parcel, err := relay.ParseParcel(frame); {
+	case err != nil:
 		l.count(lie, "messages_withheld")
+	case l.serves(lie.Tactic, to, parcel.Stream.Height):
+		return false
+	default:
+		l.count(lie, "chunks_dropped")
 	}
 	return true
 }
 
-// wasteRepairs asks the producer and the heaviest other signer for a chunk that has just come from the producer.
-func (l *Liar) wasteRepairs(from ledger.Key, frame []byte) {
+func (l *Liar) serves(tactic string, to ledger.Key, height uint64) bool {
+	tip := l.chain().Tip()
+	i, signer := tip.Signers.Index(to)
+	due := tip.Time().Add(time.Duration(height-tip.Height) * tip.Genesis.BlockInterval())
+	return tactic == choosy && signer && i%2 == 0 || tactic == atSeal && time.Until(due) > sealIsNear
+}
+
+// wasteResends asks the sender of a parcel for that parcel.
+func (l *Liar) wasteResends(from ledger.Key, frame []byte) {
 	lie := l.lie("mute_signers")
 	if lie == nil {
 		return
 	}
-	chunk, err := relay.ParseChunk(frame)
-	if err != nil || chunk.Route == nil {
-		return
-	}
-	var heaviest ledger.Signer
-	for _, signer := range l.chain().Tip().Signers.Signers {
-		if signer.Weight > heaviest.Weight && signer.Key != l.self {
-			heaviest = signer
-		}
-	}
-	for _, to := range []ledger.Key{from, heaviest.Key} {
-		l.network.Send(to, peer.Bulk, relay.AskFrame(chunk.Stream, chunk.Index))
+	if parcel, err := relay.ParseParcel(frame); err == nil {
+		l.network.Send(from, peer.Bulk, relay.AskFrame(parcel.Stream, parcel.Index))
 		l.count(lie, "needless_asks")
 	}
 }

@@ -1,0 +1,58 @@
+package blocks
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+func TestAFewTransfersGoOutInOneChunkAtTheSeal(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		for nonce := range uint64(10) {
+			w.pay(nonce)
+		}
+		w.requireStreamed(t, 10)
+		require.Len(t, w.heardChunks(), 1)
+	})
+}
+
+func TestWhatIsHeldBackGoesOutOnceShortlyBeforeTheSeal(t *testing.T) {
+	code, dueAt := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
+	f := &filling{dueAt: dueAt, bytes: code.WorthwhileBytes() / 2}
+	require.False(t, f.isWorthSending(code, dueAt.Add(-2*lastChunkPeriod)))
+	require.True(t, f.isWorthSending(code, dueAt.Add(-lastChunkPeriod)))
+	f.sentAt = dueAt.Add(-lastChunkPeriod)
+	require.False(t, f.isWorthSending(code, dueAt.Add(-lastChunkPeriod/2)))
+}
+
+// Among 1,000 signers, a worthwhile chunk is larger than the window at rest.
+func TestNothingIsHeldBackWhileTheWindowWaitsForReports(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.unreported(new(window).limit() - 1)
+		w.pay(0)
+		require.Len(t, w.heardChunks(), 1)
+	})
+}
+
+// Chunks on top of it would be coded for signers that may never vote on them.
+func TestNothingIsStreamedOnTopOfASwitchBlockUntilItIsSigned(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		tip := w.chain.Tip()
+		w.Offer(story.Signers[0].Approve(story.Genesis.ChainID(), tip.NextEpoch().Number+1, nil, tip.Settings))
+		block, _ := w.sealNext(t)
+		require.NotNil(t, block.Switch)
+		w.fillChunk(0)
+		require.Empty(t, w.heardChunks())
+	})
+}
