@@ -87,6 +87,8 @@ var kinds = map[string]kind{
 	"full_disk":        {aim: aimVictims, lift: (*Devnet).proveFullDisk, lasting: true},
 	"failed_sync":      {aim: aimVictims, lasting: true},
 	"hung_disk":        {aim: aimHungDisk, lasting: true},
+	"hung_log":         {aim: aimVictims, lasting: true},
+	"hung_bucket":      {aim: aimVictims, lasting: true},
 	"forget":           {aim: aimVictims},
 	"wipe":             {aim: aimVictims, strike: (*Devnet).wipe},
 	"corrupt":          {aim: aimVictims, strike: (*Devnet).corrupt},

@@ -34,6 +34,8 @@ type Checkup struct {
 	Unready   standing.Reason  `json:"unready,omitempty"` // as /readyz says
 	Convicted int              `json:"convicted"`         // proofs of lying that it holds
 
+	DropsLog bool `json:"drops_log,omitempty"` // its log's reader has stalled or gone
+
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
 	BaseError    string        `json:"base_error,omitempty"`
@@ -77,12 +79,13 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		alarms = append(alarms, finality.Alarm{Kind: finality.AlarmKind(a.Kind), Detail: a.Detail})
 	}
 	own := s.own(n)
+	_, dropsLog := s.spool.Dropped()
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: own.Condition,
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		Complaints: n.Complaints(), Unready: own.Unready(time.Now()),
+		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog,
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),
 		Disk:         n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,

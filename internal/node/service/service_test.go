@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -360,4 +361,15 @@ func FuzzKeys(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = parseKeys(Signer, data) })
+}
+
+func TestABucketsMountThatHangsHoldsUpNoStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.False(t, leadsInto("/mnt/history", "/srv/data", func(path string) string {
+			if path == "/mnt/history" {
+				<-t.Context().Done()
+			}
+			return path
+		}))
+	})
 }

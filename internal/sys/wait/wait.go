@@ -24,3 +24,14 @@ func Unless(ctx context.Context, period time.Duration, news <-chan struct{}) boo
 	}
 	return false
 }
+
+// AtMost runs a task that nothing can interrupt, such as a system call, and reports whether it ended within a period. If not,
+// the task is left behind, and the caller must not read what the task writes.
+func AtMost(period time.Duration, task func()) bool {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		task()
+	}()
+	return !Unless(context.Background(), period, done)
+}

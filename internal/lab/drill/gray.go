@@ -1,0 +1,89 @@
+package drill
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/internal/lab/ports"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/tools/doctor"
+)
+
+// diagnosisTarget is how soon after a fault the doctor should name it.
+const diagnosisTarget = 30 * time.Second
+
+func init() {
+	register(&Drill{
+		Name: "gray", About: "Each thing that a role relies on hangs or crawls, and the doctor must name it",
+		Weights: quarters, MinSigners: 4,
+		Script: func(r *Run) {
+			r.openGatewaysToTheDoctor()
+			r.Scene("no log is read", HandOff, r.hungLogs)
+			r.Scene("every bucket hangs", GatewayLost, r.hungBuckets)
+		},
+	})
+}
+
+// openGatewaysToTheDoctor restarts each gateway with an admin address, which a devnet's lack.
+func (r *Run) openGatewaysToTheDoctor() {
+	claim, err := ports.Find(r.Network.Gateways)
+	r.Must(err)
+	r.atEnd(claim.Close)
+	for i, name := range r.named("gateway") {
+		config := r.configOf(name)
+		config.Admin = claim.Address(i)
+		r.Must(config.Write(r.node(name).ConfigFile()))
+		r.Restart(r.Inject("stop nodes=%s", name))
+	}
+}
+
+// awaitDiagnosis waits until the doctor, run at a node, says all of some phrases.
+func (r *Run) awaitDiagnosis(at string, phrases ...string) {
+	began, said := time.Now(), ""
+	defer func() { r.Say("the doctor at %s says:\n%s", at, said) }()
+	r.Await("the doctor at "+at+" to say: "+strings.Join(phrases, "; "), func() bool {
+		r.SleepUntil(time.Now().Add(time.Second))
+		var checkup service.Checkup
+		var report strings.Builder
+		if call(r.ctx, "http://"+r.configOf(at).Admin+"/checkup", nil, &checkup) != nil {
+			return false
+		}
+		doctor.Diagnose(&checkup).Print(&report)
+		said = report.String()
+		for _, phrase := range phrases {
+			if !strings.Contains(said, phrase) {
+				return false
+			}
+		}
+		return true
+	})
+	r.Time("diagnosed_at_"+at, time.Since(began), diagnosisTarget)
+}
+
+// all names every node of some roles, as a fault's nodes.
+func (r *Run) all(roles ...string) string {
+	var names []string
+	for _, role := range roles {
+		names = append(names, r.named(role)...)
+	}
+	return strings.Join(names, ",")
+}
+
+// hungLogs has every node log a hand-off, and one its start.
+func (r *Run) hungLogs() {
+	hung := r.Inject("hung_log nodes=%s", r.all("signer", "producer", "gateway"))
+	dead := r.Inject("kill role=producer pick=current")
+	r.AwaitHandOff(dead.Victims[0])
+	r.Restart(dead)
+	r.Heal(hung)
+}
+
+// hungBuckets also has a gateway start beside its hung bucket.
+func (r *Run) hungBuckets() {
+	r.Prove(r.Network.Bucket == "" && !r.Network.BucketsInData, "the drill hangs the devnet's own buckets; give it no others")
+	hung := r.Inject("hung_bucket nodes=%s", r.all("gateway"))
+	dead := r.Inject("kill role=gateway")
+	r.Restart(dead)
+	r.awaitDiagnosis(dead.Victims[0], "Blocks are flowing", "archive_failing")
+	r.Heal(hung)
+}
