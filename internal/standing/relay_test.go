@@ -104,6 +104,7 @@ func TestAGatewayStaysCurrentIfOneOfManyOthersReachesTheSigners(t *testing.T) {
 	clear(r.askedThrough)
 	r.stays("each has its turn in time", r.current)
 	require.Equal(t, 60*5, sum(r.askedThrough), "it asks five of the fourteen in each round")
+	require.Len(t, r.askedThrough, 14, "any of them may be the one")
 }
 
 func TestAGatewayPassesOnEachSignersAnswerOnceWhateverLiarsSay(t *testing.T) {

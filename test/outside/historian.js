@@ -59,7 +59,7 @@ class Historian {
         note.events.push({ name: event.name, ...placed(event.data), ...(event.name === 'block' && { hash: event.data.hash }) })
         if (--wanted === 0) break
       }
-      const { ok, json } = await call(`${oneOf(this.#witness.gateways)}/v1/status`, { token: id, timeoutMs: 1500 })
+      const { ok, json } = await call(`${oneOf(this.#witness.gateways)}/v1/status?allow_stale=true`, { token: id, timeoutMs: 1500 })
       if (ok) note.reads.push({ after: note.events.length, height: json.height, final: json.final_height })
     }
   }

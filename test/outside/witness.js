@@ -24,6 +24,7 @@ class Witness {
       ...this.#accounts.map((_, i) => this.#pay(i)),
       ...gateways.map((gateway) => this.#read(`only ${gateway}, with no token`, () => gateway, false)),
       ...gateways.map((_, i) => this.#read(`rover ${i}`, (n) => gateways[(i + n) % gateways.length], true)),
+      ...gateways.map((_, i) => this.#read(`rover ${i}, taking old answers`, (n) => gateways[(i + n) % gateways.length], true, '?allow_stale=true')),
     ])
   }
 
@@ -51,15 +52,16 @@ class Witness {
     }
   }
 
-  async #read(reader, pick, keepsToken) {
+  async #read(reader, pick, keepsToken, query = '') {
     for (let n = 0, token; !this.#stopping; n++, await sleep(10)) {
       const account = n % 2 ? [...this.keys, NETWORK_ACCOUNT][(n >> 1) % (ACCOUNTS + 1)] : undefined
       const asked = performance.now()
-      const reply = await call(pick(n) + (account ? `/v1/accounts/${account}` : '/v1/status'), { token, timeoutMs: 1500 })
+      const reply = await call(pick(n) + (account ? `/v1/accounts/${account}` : '/v1/status') + query, { token, timeoutMs: 1500 })
       if (!reply.ok) continue
       if (keepsToken) token = reply.token
       const { height, hash, balance, nonce, final_height: final } = reply.json
-      this.notes.push({ reader, keepsToken, account, height, hash, balance, nonce, final, asked })
+      const age = query && /^height=\d+, age_ms=(\d+)$/.exec(reply.headers.get('Quillway-Stale'))
+      this.notes.push({ reader, keepsToken, account, height, hash, balance, nonce, final, asked, ...(age && { ageMs: Number(age[1]) + 1 }) })
     }
   }
 }
@@ -138,10 +140,10 @@ function checkNotes(notes, chainID, chain, { heights, states, nonces, prices }) 
 }
 
 // checkRecency throws if a read lacked a block that had been confirmed before it was sent, or 2.5 s before that if it had a
-// token. It also throws if it would miss such a read.
+// token. An old answer that was asked for may be as old as it says. It also throws if it would miss such a read.
 function checkRecency(notes) {
   const saved = notes.filter((note) => note.saved) // in the order in which they were heard
-  const isStale = (read) => read.asked - saved.find((note) => note.height > read.height)?.heard > (read.keepsToken ? 2500 : 0)
+  const isStale = (read) => read.asked - saved.find((note) => note.height > read.height)?.heard > Math.max(read.keepsToken ? 2500 : 0, read.ageMs ?? 0)
   for (const keepsToken of [false, true]) {
     const reads = notes.filter((note) => note.reader && note.keepsToken === keepsToken)
     assert.equal(reads.find(isStale), undefined, 'P5: an old answer')
@@ -173,7 +175,7 @@ async function check({ notes, chainID, gateways }, history, payments, sets, open
 
   const count = (kind) => notes.filter((note) => note[kind]).length
   return {
-    blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'),
+    blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'), old_answers: count('ageMs'),
     ...checkHistory(history, chains[0]), ...checkPayments(payments, chainID, chains[0], replayed),
   }
 }

@@ -274,7 +274,15 @@ func (w *world) gateway(blocks []api.Block) string {
 	replayed := opened() // the opening balances are true at height 0
 	mux := http.NewServeMux()
 	handle := func(pattern string, reply func(*http.Request) any) {
-		mux.HandleFunc(pattern, func(out http.ResponseWriter, r *http.Request) { _ = json.NewEncoder(out).Encode(reply(r)) })
+		mux.HandleFunc(pattern, func(out http.ResponseWriter, r *http.Request) {
+			// Nobody vouches for these gateways, and the audit must check them all the same.
+			if (pattern == "/v1/status" || pattern == "/v1/accounts/{key}") && r.FormValue(api.AllowStale) != "true" {
+				out.WriteHeader(http.StatusServiceUnavailable)
+				_ = json.NewEncoder(out).Encode(api.NewProblem(api.CodeBehind, "too few signers vouch for it"))
+				return
+			}
+			_ = json.NewEncoder(out).Encode(reply(r))
+		})
 	}
 	handle("/v1/status", func(*http.Request) any {
 		tip := blocks[len(blocks)-1]

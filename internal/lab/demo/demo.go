@@ -262,7 +262,7 @@ func (d *demo) nameOf(key string) string {
 func (d *demo) keepLiveLine(ctx context.Context) {
 	defer d.screen.setLiveLine("")
 	for d.screen.live && wait.For(ctx, 4*pollInterval) {
-		if status, err := get[api.Status](ctx, d.wallet, "/v1/status"); err == nil {
+		if status, err := get[api.Status](ctx, d.wallet, "/v1/status?allow_stale=true"); err == nil {
 			d.screen.setLiveLine(d.screen.chainStrip(status, d.nameOf(status.Producer)))
 		}
 	}

@@ -134,7 +134,7 @@ func (r *Run) refuse(campaign *forger.Campaign, names ...string) {
 			return len(node.Alarms) > 0 && campaign.Deeds(r.keyOf(name)).Told > 0
 		})
 		if node := r.node(name); node.Role == "gateway" {
-			r.Require(call(r.ctx, node.URL+"/v1/status", nil, new(any)) != nil, "%s answers clients, and has not caught up", name)
+			r.Require(call(r.ctx, node.URL+"/v1/status?allow_stale=true", nil, new(any)) != nil, "%s answers clients, and has not caught up", name)
 		}
 		r.Say("%s refused the forger, which did %+v", name, campaign.Deeds(r.keyOf(name)))
 	}

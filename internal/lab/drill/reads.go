@@ -2,10 +2,8 @@ package drill
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
-	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -17,10 +15,11 @@ func (r *Run) requireOnlyThePast(gateway string) {
 	defer cancel()
 	var shown struct{ Height uint64 }
 	for _, path := range []string{"/v1/accounts/" + ledger.KeyOf(ledger.DevKey(0)).String(), "/v1/status"} {
-		err := web.Call(ctx, gateway+path, nil, &shown)
-		refusal, refused := errors.AsType[*api.Problem](err)
-		r.Require(refused && refusal.Code == api.CodeBehind, "%s%s was not refused as behind, though no quorum vouches for it: %v", gateway, path, err)
 		r.Must(web.Call(ctx, gateway+path+"?allow_stale=true", nil, &shown))
+		for _, token := range [][]string{nil, {fmt.Sprintf("%016x-", shown.Height)}} {
+			_, err := web.Fetch(ctx, gateway+path, nil, token...)
+			r.Require(web.IsBehind(err), "%s%s with the token %q was not refused as behind, though no quorum vouches for it: %v", gateway, path, token, err)
+		}
 	}
 	r.Must(web.Call(ctx, fmt.Sprint(gateway, "/v1/blocks/", shown.Height), nil, &shown))
 }

@@ -33,8 +33,8 @@ func Call(ctx context.Context, url string, body, reply any) error {
 	return json.Unmarshal(data, reply)
 }
 
-// Fetch makes a POST of body in JSON, or a GET if that is nil. A refusal is an error.
-func Fetch(ctx context.Context, url string, body any) ([]byte, error) {
+// Fetch makes a POST of body in JSON, or a GET if that is nil, with a read token if one is given. A refusal is an error.
+func Fetch(ctx context.Context, url string, body any, token ...string) ([]byte, error) {
 	method, content := http.MethodGet, new(bytes.Buffer)
 	if body != nil {
 		method = http.MethodPost
@@ -47,6 +47,7 @@ func Fetch(ctx context.Context, url string, body any) ([]byte, error) {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header[api.SeenHeader] = token
 	response, err := Client().Do(request)
 	if err != nil {
 		return nil, err
