@@ -43,6 +43,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |
 | [A payment in one request](one-request.md) | A tag, a remembered account and the proof in the reply; one queue for each gateway. |
 | [Cut off, and after an outage](after-an-outage.md) | A gateway asks whether the chain can go on without it; a backlog goes oldest first, past the pool's lock. |
+| [Current and ready](vouching.md) | A read of the present needs the word of 70% of the weight. One pure package decides that, and who is ready. |
 | [Links between peers](peer-links.md) | A full mesh with few pings, and a pass before TLS. |
 
 | Keeping state | Chosen |
@@ -250,7 +251,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | The gateway | |
 |---|---|
 | [gateway-1](bug-gateway-1.md) | One address could make a gateway take all the machine's memory. |
-| [gateway-2](bug-gateway-2.md) | A gateway that was cut off, or had just woken, denied confirmed payments and gave old balances. **Open.** |
+| [gateway-2](bug-gateway-2.md) | A gateway that was cut off, or had just woken, denied confirmed payments and gave old balances. |
 | [gateway-3](bug-gateway-3.md) | A halted gateway said `nonce_used` and `expired` on the word of blocks that were not final. |
 | [gateway-4](bug-gateway-4.md) | A bundle named a hole that lay beyond whole payments, and `Incoming` then skipped them. |
 | [gateway-5](bug-gateway-5.md) | Idle and closed connections kept three to five times the memory that they were allowed. |
@@ -267,7 +268,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [gateway-description-race](bug-gateway-description-race.md) | The first readers of /openapi.json raced. |
 | [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. **Open.** |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
-| [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
+| [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. |
 | [gateway-no-sponsor](bug-gateway-no-sponsor.md) | A gateway that reached no listed gateway stayed ready, and kept its wallets waiting. |
 | [gateway-paused-answered-at-once](bug-gateway-paused-answered-at-once.md) | A gateway that had been paused answered from before the pause. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A gateway whose virtual machine had been paused gave old balances. **Open.** |
@@ -276,7 +277,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [gateway-lost-base-node](bug-gateway-lost-base-node.md) | A gateway that had lost its base node stayed ready, and clients gave up true tokens for its own. |
 | [gateway-block-shown-late](bug-gateway-block-shown-late.md) | A payment that was waiting for its block was refused if it woke just before the gateway showed that block. |
 | [gateway-no-time-left-for-the-anchor](bug-gateway-no-time-left-for-the-anchor.md) | A payment that had waited for its block was refused, since signers had read its anchor first. |
-| [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | A gateway that was resumed from a snapshot with its memory took back what it had shown. **Open.** |
+| [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | A gateway that was resumed from a snapshot with its memory took back what it had shown. |
 | [gateway-second-hand](bug-gateway-second-hand.md) | A gateway on a detour took another gateway's word that it was current. |
 | [gateway-slow-stream-missed-a-reorg](bug-gateway-slow-stream-missed-a-reorg.md) | A stream that lagged was not told of the reorg of an anchor that it had shown. |
 | [gateway-unread-base-blocks](bug-gateway-unread-base-blocks.md) | A gateway that could not read an old base block called it orphaned, and left anchors out of receipts. |

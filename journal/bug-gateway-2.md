@@ -1,5 +1,7 @@
 # A gateway that was cut off, or had just woken, denied confirmed payments and gave old balances
 
+What this page calls open was later closed by [one rule for reads](vouching.md), which also says what is left. The rest is as it was written before that.
+
 **Found by** a reviewer of commit 59b8f94.
 
 **How it showed.** A shop asked a cut-off gateway about a confirmed payment, and got `not_found` with `retry: false`. A balance read with no token was the old one.

@@ -1,5 +1,7 @@
 # Lying signers could vouch for a gateway that was behind
 
+What this page calls open was later closed by [one rule for reads](vouching.md), which also says what is left. The rest is as it was written before that.
+
 **How it showed.** A test gave a gateway three kinds of answer. Liars with 30% of the weight said that they had signed nothing new, and so did a late honest signer with 1%. The rest said that they
 had later blocks. The gateway stayed [current](bug-gateway-2.md) for all 20 s of the test, so it would have denied confirmed payments.
 

@@ -1,6 +1,6 @@
 # A gateway that was resumed from a snapshot with its memory took back what it had shown
 
-This bug is partly open.
+What this page calls open was later closed by [one rule for reads](vouching.md), which also says what is left. The rest is as it was written before that.
 
 **How it showed.** A check from outside put a gateway back to an earlier moment, with its memory and clocks. With no token, `/v1/status` then gave height 23 after 52, and a final height of 0 after 17.
 A transfer that had been `final` was `anchored`. Balances and `not_found` were right, and so was every read with a token.
