@@ -231,6 +231,13 @@ func (c *Chain) Account(key ledger.Key) (accounts.Account, uint64) {
 	return c.view.Load().state.Account(key)
 }
 
+// Senders is Account for the sender of each transfer, all at one height.
+func (c *Chain) Senders(transfers []ledger.Transfer, into []accounts.Account) uint64 {
+	c.stateMu.RLock()
+	defer c.stateMu.RUnlock()
+	return c.view.Load().state.Senders(transfers, into)
+}
+
 // ProveAccount returns a proof of an account and the block whose state root it
 // leads to, or accounts.ErrUnknownAccount.
 func (c *Chain) ProveAccount(key ledger.Key) (*ledger.AccountProof, *ledger.Signed, error) {

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"crypto/sha256"
+	"runtime"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger"
@@ -103,4 +104,20 @@ func (p *patch) apply(to *page, changes []change, firstNew uint32) {
 	for i, number := range p.numbers {
 		to.nodes[number] = p.hashes[i]
 	}
+}
+
+// warm reads the leaves of a patch and the nodes above them, for no result, so that their cache misses overlap.
+func (p *patch) warm(old *page) {
+	const cacheLineBytes = 64
+	var sum byte
+	for _, e := range p.edits {
+		leaf := old.leaf(e.leaf())
+		for at := 0; at < len(leaf); at += cacheLineBytes {
+			sum += leaf[at]
+		}
+		for node := pageLeaves + e.leaf(); node > 1; node /= 2 {
+			sum += old.nodes[node][0]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
