@@ -31,6 +31,11 @@ func (s *stage) Account(key ledger.Key) (accounts.Account, uint64) {
 	return s.testLedger.Account(key)
 }
 
+func (s *stage) Senders(transfers []ledger.Transfer, into []accounts.Account) uint64 {
+	s.reads += len(transfers)
+	return s.testLedger.Senders(transfers, into)
+}
+
 // A watchedLock notes the most entries that left a set, or changed their state, without the lock being let go.
 type watchedLock struct {
 	sync.Locker
@@ -76,9 +81,7 @@ func (s *stage) add(transfers ...ledger.Transfer) {
 		s.pool.add(ledger.Key{'g'}, false, batch)
 		s.outbox.mu.Lock()
 		for _, t := range batch {
-			e := newEntry(t)
-			e.id = t.ID(ledger.Hash{})
-			_ = s.outbox.admit(e, Client{ID: uint64(1 + s.outbox.pending.count)}, s.outbox.pending.now())
+			_ = s.outbox.admitUnsigned(t, Client{ID: uint64(1 + s.outbox.pending.count)})
 		}
 		s.outbox.mu.Unlock()
 		s.look()

@@ -21,7 +21,7 @@ func (set *pendingSet) unchecked(transfers []ledger.Transfer) []ledger.Transfer 
 	rest := make([]ledger.Transfer, 0, len(transfers))
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	for _, t := range transfers {
+	for _, t := range set.warmed(transfers) {
 		set.yield()
 		e := set.find(t)
 		if e == nil || !bytes.Equal(e.transfer(), t) {
