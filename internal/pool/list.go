@@ -13,7 +13,7 @@ func (k *link[T]) linked() bool { return k.owner != nil }
 // A list is doubly linked. Its zero value is empty.
 type list[T any] struct {
 	first, last *link[T]
-	length      int
+	length      int // in which an entry counts by its weight
 	cursors     []*cursor[T]
 }
 
@@ -69,7 +69,7 @@ func (l *list[T]) pushBack(k *link[T], owner *T) {
 	*k = link[T]{previous: l.last, owner: owner}
 	*l.after(l.last) = k
 	l.last = k
-	l.length++
+	l.length += weightOf(owner)
 	for _, c := range l.cursors {
 		if c.at == nil {
 			c.at = k
@@ -82,7 +82,7 @@ func (l *list[T]) pushFront(k *link[T], owner *T) {
 	*k = link[T]{next: l.first, owner: owner}
 	*l.before(l.first) = k
 	l.first = k
-	l.length++
+	l.length += weightOf(owner)
 }
 
 // remove does nothing to a value that is not in the list.
@@ -96,8 +96,15 @@ func (l *list[T]) remove(k *link[T]) {
 		}
 	}
 	*l.after(k.previous), *l.before(k.next) = k.next, k.previous
+	l.length -= weightOf(k.owner)
 	*k = link[T]{}
-	l.length--
+}
+
+func weightOf(value any) int {
+	if e, ok := value.(*entry); ok {
+		return e.weight()
+	}
+	return 1
 }
 
 func (l *list[T]) after(k *link[T]) **link[T] {
