@@ -18,9 +18,6 @@ const (
 	chunkRestart      // the block's parent changed, so the earlier chunks are void
 )
 
-// MaxOverheadBytes is what a stream may carry beyond twice the block limit: room for one restart.
-const MaxOverheadBytes = 1 << 16
-
 // Payload encodes a chunk.
 func Payload(restart bool, transfers []ledger.Transfer) []byte {
 	payload := make([]byte, 1, 1+ledger.TransferBytes(transfers))

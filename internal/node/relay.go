@@ -3,8 +3,8 @@ package node
 import (
 	"slices"
 
-	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/budget"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -13,7 +13,7 @@ func (n *Node) newRelay() *relay.Relay {
 	config := relay.Config{
 		ChainID: c.Genesis.ChainID(), Key: c.Key, Network: n.network, IsMember: n.isMember, Feeders: n.feeders, Log: c.Log, Metrics: c.Metrics,
 		Deliver:        func(id relay.Stream, index uint32, chunk []byte) { n.assembler.Deliver(id, index, chunk) },
-		MaxStreamBytes: func() int { return 2*int(n.chain.Tip().Settings.MaxBlockBytes) + blocks.MaxOverheadBytes },
+		MaxStreamBytes: func() int { return budget.After(n.chain.Tip()).StreamBytes() },
 	}
 	if c.Role == Gateway {
 		config.FeedsFirst = func(key ledger.Key) bool { return n.standing.Knows(n.chain.Tip(), key) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/budget"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -157,12 +158,12 @@ func TestOwedTransfersPassSpareOnesOnTheLinkAndInTheChecks(t *testing.T) {
 		spare.pushBack(&e.state, e)
 	}
 	fq := newFairQueue()
-	for batch := f.nextBatch(moment{}); len(batch.transfers) > 0; batch = f.nextBatch(moment{}) {
-		fq.put(f.peer, batch)
+	for batch := f.nextBatch(moment{}, window); len(batch.transfers) > 0; batch = f.nextBatch(moment{}, window) {
+		fq.put(f.peer, batch, 2*window)
 	}
 	picked := spare.last.owner
 	owed.pushBack(&picked.ordered, picked)
-	fq.put(f.peer, f.nextBatch(moment{time: time.Millisecond}))
+	fq.put(f.peer, f.nextBatch(moment{time: time.Millisecond}, window), 2*window)
 	_, first := fq.take()
 	require.Len(t, first, 1)
 	require.True(t, first[0].owed)
@@ -175,7 +176,7 @@ func TestAFloodThatBeginsInAStallIsRefusedToo(t *testing.T) {
 		r.block()
 		r.pass(stall)
 		r.submitAs(1, payments(0, 0, 100*rate)...)
-		require.Equal(r, rate*int((leastRoom+stall-r.interval).Seconds()), r.gateways[0].Len())
+		require.Equal(r, rate*int((budget.LeastRoom+stall-r.interval).Seconds()), r.gateways[0].Len())
 		require.Equal(r, []error{nil}, r.submitAs(2, pay(1, 0)), "a wallet is never refused for load")
 	})
 }

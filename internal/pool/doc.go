@@ -18,7 +18,8 @@ package pool
 //
 // # Bounds: transfers on their way
 //
-// Every rate, room and share counts a transfer by its weight (ledger.Transfer.Weight).
+// Every rate, room and share counts a transfer by its weight (ledger.Transfer.Weight). The figures are for the default
+// promised rate. Package budget says how they grow with a higher one.
 //
 //   - `0x30` batch, to a producer. From: Listed gateways. Anyone else's is dropped unread. Time: 1,024 signatures, on all
 //     cores but one. Gateways take turns. A forger loses its link for 10 s. Memory: 65,536 unchecked transfers for each

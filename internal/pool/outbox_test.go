@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/budget"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -259,7 +260,7 @@ func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
 	}
 	f := newForwarder(ledger.Key{'p'}, [...]*list[entry]{&owed, &none, &none}, moment{})
 	send := func(now moment) (serials []uint64, count int) {
-		for m := f.nextBatch(now); len(m.transfers) > 0; m = f.nextBatch(now) {
+		for m := f.nextBatch(now, window); len(m.transfers) > 0; m = f.nextBatch(now, window) {
 			serials, count = append(serials, m.serial), count+len(m.transfers)
 		}
 		return serials, count
@@ -418,4 +419,15 @@ func TestWhatASponsorDroppedIsSentAgainByABusyGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheFarthestGatewaysLinkCarriesALargePromise(t *testing.T) {
+	const rate = 150_000
+	s := newStage(t, 0)
+	s.settings.Load().PromisedRate = rate
+	s.block()
+	s.outbox.addAs(1, run(0, budget.MostWindow, 0))
+	s.outbox.flush(false)
+	require.GreaterOrEqual(t, s.outbox.forwarders[0].inFlight, int(rate*budget.WidestRoundTrip.Seconds()))
+	require.Greater(t, s.outbox.pending.capacity, int(rate*budget.LeastRoom.Seconds()))
 }

@@ -7,6 +7,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/budget"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -85,7 +86,7 @@ func TestALyingGatewayIsOwedNoMoreThanTwiceItsPromise(t *testing.T) {
 			r.claim(0, payments(0, next, 100)...)
 			next += uint64(len(r.blockOf(r.takeWithin(r.Draft(), Room{ample, ample}, Room{})...)))
 		}
-		require.EqualValues(r, rate*owedBurst.Seconds()+2*rate*9*r.interval.Seconds(), next)
+		require.EqualValues(r, rate*budget.ClaimDepth.Seconds()+2*rate*9*r.interval.Seconds(), next)
 	})
 }
 

@@ -43,7 +43,7 @@ func TestHeavyTransfersFillABlockAndAWindowByTheirWeight(t *testing.T) {
 	s.add(weighing(4, 0, 0, 1000)...)
 	require.Equal(t, weighing(4, 0, 0, 25), take(s.pool, s.Draft(), 100))
 	f := s.outbox.forwarders[0]
-	require.Len(t, f.nextBatch(moment{}).transfers, maxBatchTransfers/4)
+	require.Len(t, f.nextBatch(moment{}, window).transfers, maxBatchTransfers/4)
 	require.Equal(t, maxBatchTransfers, f.inFlight)
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/budget"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/pool"
@@ -69,7 +70,7 @@ func (r *Run) counter(gateway, series string) float64 {
 // nonce. If it takes long, the gateway drops the oldest instead of refusing.
 const (
 	floodNonces  = pool.MaxNonceAhead - 1
-	floodSenders = pool.DefaultMaxTransfers / 2 / pool.MaxNonceAhead * 5 / 4
+	floodSenders = budget.LeastPool / 2 / pool.MaxNonceAhead * 5 / 4
 )
 
 // flood sends every nonce but the first of some funded accounts, as fast as the
