@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"github.com/tallyport/quillway/internal/chain"
 )
 
 // Bounds on how far the heap may grow between two collections. Go's default,
@@ -19,26 +17,32 @@ const (
 	// While the collector walks thousands of stacks, every goroutine that allocates has to help it,
 	// and requests stall. So a gateway with that many HTTP/1.1 connections collects less often.
 	headroomPerStackByte = 16
+	// Each collection walks every waiting transfer. So while blocks are large, which somebody pays for, the heap may
+	// grow by the garbage of a few blocks, and the collector's cost for a transfer does not rise with the rate.
+	headroomPerTransfer = 4 << 10
 )
 
 // paceCollector keeps the headroom within its bounds, unless the operator has
-// set GOGC. The chain is nil unless the node is a gateway.
-func paceCollector(ctx context.Context, gateway *chain.Chain) {
+// set GOGC.
+func (s *service) paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for percent := 100; ; {
+	for percent, transfers := 100, uint32(0); ; {
+		if n := s.opened.Load(); n != nil {
+			transfers = max(n.Chain().Tip().Count, transfers/8*7) // one short block does not end a busy spell
+		}
 		metrics.Read(live)
 		// A new setting stops the world, so small changes are not worth it.
-		if wanted := collectorPercent(live[0].Value.Uint64(), live[1].Value.Uint64()); 4*wanted < 3*percent || 3*wanted > 4*percent {
+		if wanted := collectorPercent(live[0].Value.Uint64(), live[1].Value.Uint64(), transfers); 4*wanted < 3*percent || 3*wanted > 4*percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		if gateway != nil && os.Getenv("GOMEMLIMIT") == "" {
-			wanted := gatewayMemoryLimit(int64(live[0].Value.Uint64()+live[1].Value.Uint64()), gateway.Tip().Count)
+		if s.config.Role == Gateway && os.Getenv("GOMEMLIMIT") == "" {
+			wanted := gatewayMemoryLimit(int64(live[0].Value.Uint64()+live[1].Value.Uint64()), transfers)
 			if old := debug.SetMemoryLimit(-1); wanted > old || wanted < old/8*7 {
 				debug.SetMemoryLimit(wanted)
 			}
@@ -51,9 +55,11 @@ func paceCollector(ctx context.Context, gateway *chain.Chain) {
 	}
 }
 
-func collectorPercent(liveBytes, stackBytes uint64) int {
+func collectorPercent(liveBytes, stackBytes uint64, blockTransfers uint32) int {
 	liveBytes = max(liveBytes, minHeadroomBytes/8)
-	return int(max(100*min(max(liveBytes, headroomPerStackByte*stackBytes, minHeadroomBytes), maxHeadroomBytes)/liveBytes, 1))
+	usual := min(max(liveBytes, headroomPerStackByte*stackBytes, minHeadroomBytes), maxHeadroomBytes)
+	busy := min(2*liveBytes, headroomPerTransfer*uint64(blockTransfers))
+	return int(max(100*max(usual, busy)/liveBytes, 1))
 }
 
 // gatewayMemoryLimit has a gateway that clients have filled collect more often, and so keep within 1 GiB
@@ -62,7 +68,7 @@ func collectorPercent(liveBytes, stackBytes uint64) int {
 func gatewayMemoryLimit(liveBytes int64, blockTransfers uint32) int64 {
 	const usualBytes, largeBlock = 704 << 20, 30_000 // which is three of the peak's
 	if blockTransfers >= largeBlock {
-		return liveBytes/3*4 + 2*maxHeadroomBytes
+		return liveBytes/3*4 + max(2*maxHeadroomBytes, headroomPerTransfer*int64(blockTransfers))
 	}
 	return max(usualBytes, liveBytes/3*4, 2*liveBytes-600<<20)
 }

@@ -338,11 +338,16 @@ func onceCaughtUp(n *node.Node) standing.Reason {
 func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {
 	for _, live := range []uint64{8 << 20, 200 << 20, 3 << 30} {
 		for _, stacks := range []uint64{0, 1 << 30} {
-			headroom := live * uint64(collectorPercent(live, stacks)) / 100
+			headroom := live * uint64(collectorPercent(live, stacks, 10_000)) / 100
 			require.GreaterOrEqual(t, headroom, uint64(minHeadroomBytes))
 			require.LessOrEqual(t, headroom, uint64(maxHeadroomBytes))
 		}
 	}
+}
+
+func TestTheCollectorsHeadroomGrowsWithTheBlocks(t *testing.T) {
+	require.Equal(t, 200, collectorPercent(1<<30, 0, 600_000))
+	require.Greater(t, gatewayMemoryLimit(1<<30, 600_000), int64(3<<30))
 }
 
 func TestAGatewayHasItsHeadroomOnlyWhileBlocksAreLarge(t *testing.T) {
