@@ -168,14 +168,12 @@ func apply(state *accounts.State, settings *ledger.Settings, b *ledger.Block) (*
 // as held once its parent is the tip, if it is valid then. As for Hold, the caller
 // has checked the signatures of their transfers.
 func (c *Chain) Store(blocks ...*ledger.Block) error {
-	const usualHeadBytes = 4 << 10
 	if next := c.Tip().Height + 1; len(blocks) > 0 && blocks[0].Height >= next {
 		defer c.writeTimer.begin(next)()
 	}
 	records := make([]store.LogRecord, len(blocks))
 	for i, b := range blocks {
-		data := codec.Append(make([]byte, 0, usualHeadBytes+ledger.TransferBytes(b.Transfers)), b)
-		records[i] = store.LogRecord{Height: b.Height, Hash: b.Hash(), Data: data}
+		records[i] = store.LogRecord{Height: b.Height, Hash: b.Hash(), Pieces: b.Pieces}
 	}
 	return c.bodies.Append(records...)
 }

@@ -38,6 +38,13 @@ func (n *Node) keepLocked(lock *tenure.Proof) error {
 	return n.locked.Keep(block)
 }
 
+// copyAhead has the copy of a proposed block written while the block is held and pledged for.
+func (n *Node) copyAhead(block *ledger.Block) {
+	if block.Height == n.chain.Tip().Height+1 && !n.lacksRoom() {
+		n.locked.Begin(block)
+	}
+}
+
 // lockedCopy returns a block that was copied beside the votes, or nil.
 func (n *Node) lockedCopy(hash ledger.Hash) *ledger.Block {
 	if n.votes.record.Lock != nil {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -45,6 +46,14 @@ type LogRecord struct {
 	Height uint64
 	Hash   [32]byte
 	Data   []byte
+	Pieces iter.Seq[[]byte] // may be appended in place of Data, and is then ranged over twice
+}
+
+func (r LogRecord) pieces() iter.Seq[[]byte] {
+	if r.Pieces != nil {
+		return r.Pieces
+	}
+	return slices.Chunk(r.Data, copyBytes)
 }
 
 // Log is safe for concurrent use, and reads never wait for a write.

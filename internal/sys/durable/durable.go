@@ -4,6 +4,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -124,4 +125,23 @@ func CreateSecret(path string, contents []byte) error {
 		return err
 	}
 	return SyncDir(vfs.Default, folder)
+}
+
+// Eager returns a writer that sets the disk to work as soon as a few megabytes wait, so that the sync after a long
+// write has little left to do. It makes nothing durable by itself.
+func Eager(file vfs.File) io.WriterAt { return &eager{file: file} }
+
+type eager struct {
+	file    vfs.File
+	waiting int
+}
+
+func (e *eager) WriteAt(data []byte, offset int64) (int, error) {
+	const stepBytes = 8 << 20
+	n, err := e.file.WriteAt(data, offset)
+	if e.waiting += n; err == nil && e.waiting >= stepBytes {
+		e.waiting = 0
+		_, err = e.file.SyncTo(offset + int64(n))
+	}
+	return n, err
 }
