@@ -40,3 +40,8 @@ func ParsePayload(payload []byte) (restart bool, transfers []ledger.Transfer, er
 }
 
 var errForged = errors.New("a transfer in it lacks its sender's signature")
+
+// roomLike returns an empty list with room for a block like one of so many transfers. Growing to that would copy it five times over.
+func roomLike(transfers int) []ledger.Transfer {
+	return make([]ledger.Transfer, 0, transfers+transfers/8)
+}
