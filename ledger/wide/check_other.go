@@ -14,3 +14,5 @@ func All([]Signature) bool { return false }
 
 // Each vouches for nothing in this build.
 func Each(signatures []Signature) []bool { return make([]bool, len(signatures)) }
+
+func digest(signatures []Signature, texts [][]byte) { digestEach(signatures, texts) }

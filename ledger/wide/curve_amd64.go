@@ -7,8 +7,6 @@ import (
 	"math/big"
 )
 
-const lanes = 8
-
 type (
 	// An element is eight numbers modulo p = 2^255 − 19, by limb and then lane. Limbs are below 2^51 + 2^16.
 	element [5][lanes]uint64

@@ -64,6 +64,7 @@ func main() {
 	addPoints()
 	addAffine()
 	doublePoint()
+	compress()
 	Generate()
 }
 
@@ -359,5 +360,62 @@ func doublePoint() {
 		store(z, mul(load(f), load(g)))
 	})
 	store(t, mul(load(e), load(h)))
+	end()
+}
+
+// compress is SHA-512's compression function (FIPS 180-4, section 6.4.2), on a block of each of eight messages.
+func compress() {
+	TEXT("compress", NOSPLIT, "func(state, block, constants *byte)")
+	const xor3, choose, majority = 0x96, 0xca, 0xe8 // truth tables
+	state, block, constants := pointer("state"), pointer("block"), pointer("constants")
+	var v [8]reg.VecVirtual
+	var w [16]reg.VecVirtual
+	for i := range v {
+		v[i] = ZMM()
+		VMOVDQU64(state.Offset(i*vectorBytes), v[i])
+	}
+	for i := range w {
+		w[i] = ZMM()
+		VMOVDQU64(block.Offset(i*vectorBytes), w[i])
+	}
+	addLogic := func(to reg.VecVirtual, table U8, x, y, z reg.VecVirtual) {
+		result := ZMM()
+		VMOVDQA64(x, result)
+		VPTERNLOGQ(table, z, y, result)
+		VPADDQ(result, to, to)
+	}
+	addSigma := func(to, x reg.VecVirtual, first, second U8, third func(...Op), by U8) {
+		a, b, c := ZMM(), ZMM(), ZMM()
+		VPRORQ(first, x, a)
+		VPRORQ(second, x, b)
+		third(by, x, c)
+		VPTERNLOGQ(U8(xor3), c, b, a)
+		VPADDQ(a, to, to)
+	}
+	left := GP64()
+	MOVQ(U32(80/len(w)), left)
+	Label("rounds")
+	for t := range w {
+		a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
+		VPADDQ_BCST(constants.Offset(8*t), h, h)
+		VPADDQ(w[t], h, h)
+		addLogic(h, choose, e, f, g)
+		addSigma(h, e, 14, 18, VPRORQ, 41)
+		VPADDQ(h, d, d)
+		addLogic(h, majority, a, b, c)
+		addSigma(h, a, 28, 34, VPRORQ, 39)
+		v = [8]reg.VecVirtual{h, a, b, c, d, e, f, g}
+
+		addSigma(w[t], w[(t+1)%16], 1, 8, VPSRLQ, 7)
+		addSigma(w[t], w[(t+14)%16], 19, 61, VPSRLQ, 6)
+		VPADDQ(w[(t+9)%16], w[t], w[t])
+	}
+	ADDQ(U32(8*len(w)), constants.Base)
+	DECQ(left)
+	JNZ(LabelRef("rounds"))
+	for i := range v {
+		VPADDQ(state.Offset(i*vectorBytes), v[i], v[i])
+		VMOVDQU64(v[i], state.Offset(i*vectorBytes))
+	}
 	end()
 }

@@ -9,6 +9,8 @@ package wide
 
 import "crypto/sha512"
 
+const lanes = 8
+
 // LeastSummed is the fewest signatures for which All, which can add them up, is cheaper than Each.
 const LeastSummed = 57
 
@@ -20,7 +22,29 @@ type Signature struct {
 
 // NewSignature hashes the message, and keeps no reference to it.
 func NewSignature(key [32]byte, message []byte, signature [64]byte) Signature {
-	const usualBytes = 320
-	hashed := append(append(append(make([]byte, 0, usualBytes), signature[:32]...), key[:]...), message...)
-	return Signature{key: key, r: [32]byte(signature[:32]), s: [32]byte(signature[32:]), digest: sha512.Sum512(hashed)}
+	return NewSignatures(1, func(int) ([32]byte, []byte, [64]byte) { return key, message, signature })[0]
+}
+
+// NewSignatures is NewSignature for many, which it hashes eight at a time. A message need last only until the next is asked for.
+func NewSignatures(count int, parts func(i int) (key [32]byte, message []byte, signature [64]byte)) []Signature {
+	const usualBytes = 3 * sha512.BlockSize
+	signatures, room := make([]Signature, count), make([][usualBytes]byte, min(count, lanes))
+	var texts [lanes][]byte
+	for first := 0; first < count; first += lanes {
+		eight := signatures[first:min(first+lanes, count)]
+		for lane := range eight {
+			key, message, signature := parts(first + lane)
+			s := &eight[lane]
+			s.key, s.r, s.s = key, [32]byte(signature[:32]), [32]byte(signature[32:])
+			texts[lane] = append(append(append(room[lane][:0], s.r[:]...), key[:]...), message...)
+		}
+		digest(eight, texts[:len(eight)])
+	}
+	return signatures
+}
+
+func digestEach(signatures []Signature, texts [][]byte) {
+	for i, text := range texts {
+		signatures[i].digest = sha512.Sum512(text)
+	}
 }
