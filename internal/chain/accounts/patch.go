@@ -53,7 +53,6 @@ func (p *patch) hash(old *page, changes []change) ledger.Hash {
 		most += min(width, len(p.edits))
 	}
 	p.numbers, p.hashes = make([]uint16, 0, most), make([]ledger.Hash, 0, most)
-	p.warm(old)
 	p.hashLeaves(old, changes)
 	children := make([]ledger.Hash, 0, 2*len(p.numbers))
 	for level, start := 0, 0; level < pageDepth; level++ {
@@ -63,7 +62,11 @@ func (p *patch) hash(old *page, changes []change) ledger.Hash {
 }
 
 func (p *patch) hashLeaves(old *page, changes []change) {
-	for i := 0; i < len(p.edits); {
+	for i, warmed := 0, 0; i < len(p.edits); {
+		if i >= warmed {
+			warmed = min(i+lookupBatch, len(p.edits))
+			warmEdits(p.edits[i:warmed], old, changes)
+		}
 		number := p.edits[i].leaf()
 		leaf := *old.leaf(number)
 		for ; i < len(p.edits) && p.edits[i].leaf() == number; i++ {
@@ -106,18 +109,24 @@ func (p *patch) apply(to *page, changes []change, firstNew uint32) {
 	}
 }
 
-// warm reads the leaves of a patch and the nodes above them, for no result, so that their cache misses overlap.
-func (p *patch) warm(old *page) {
+// warmEdits reads what hashing some edits will need, for no result, so that the cache misses overlap.
+func warmEdits(edits []edit, old *page, changes []change) {
 	const cacheLineBytes = 64
 	var sum byte
-	for _, e := range p.edits {
+	for _, e := range edits {
+		c := &changes[e.change()]
+		sum += c.key[0] + byte(c.Nonce)
+	}
+	before := uint32(0)
+	for _, e := range edits {
 		leaf := old.leaf(e.leaf())
 		for at := 0; at < len(leaf); at += cacheLineBytes {
 			sum += leaf[at]
 		}
-		for node := pageLeaves + e.leaf(); node > 1; node /= 2 {
+		for node, read := pageLeaves+e.leaf(), before; node != read; node, read = node/2, read/2 {
 			sum += old.nodes[node][0]
 		}
+		before = pageLeaves + e.leaf()
 	}
 	runtime.KeepAlive(sum)
 }
