@@ -112,7 +112,7 @@ func eitherWay[T interface {
 	ledger.SetWideCheck(true)
 	t.Run("wide", func(t T) {
 		if !wide.Available() {
-			t.Skip("this processor has no AVX-512 IFMA")
+			t.Skip("this processor has no AVX2")
 		}
 		test(t)
 		require.True(t, ledger.UsesWideCheck(), "the library overruled the wide check")

@@ -169,7 +169,7 @@ func shifted(t ledger.Transfer, by *ed.Scalar) ledger.Transfer {
 	return t
 }
 
-// Nodes with different processors must agree on every block. A processor without IFMA tests the library's paths only.
+// Nodes with different processors must agree on every block. A processor without AVX2 tests the library's paths only.
 func FuzzEveryWayToCheckSignaturesAgreesWithTheRule(f *testing.F) {
 	const largest = ledger.BatchSize + 76
 	good := forger{rand.New(rand.NewPCG(0, 0))}.valid(2 * largest)

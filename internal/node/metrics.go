@@ -114,7 +114,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	}
 	g.set("quillway_votes_lost", oneIf[state.LostVotes], "1 while a signer that lost its vote journal sits out.")
 	g.set("quillway_leading", oneIf[state.Leading], "1 while the node is the acting producer.")
-	g.set("quillway_wide_signature_check", oneIf[ledger.UsesWideCheck()], "1 while signatures are checked with AVX-512 IFMA. It falls to 0 if the library ever disagrees.")
+	g.set("quillway_wide_signature_check", oneIf[ledger.UsesWideCheck()], "1 while signatures are checked with AVX-512 IFMA or AVX2. It falls to 0 if the library ever disagrees.")
 	g.set("quillway_backlog_seconds", c.Backlog().Seconds(), "How long wallets have lately waited, if beyond the limit: here, or by a listed gateway's word.")
 	g.set("quillway_evidence", float64(len(c.Evidence())+len(c.FalseMandates())), "Proofs of lying that the node holds.")
 	g.set("quillway_tip_age_seconds", c.TipAge().Seconds(), "Time since the signed tip was sealed.")

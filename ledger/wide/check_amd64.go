@@ -9,11 +9,7 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
-	"golang.org/x/sys/cpu"
 )
-
-// Available reports whether this processor can run All and Each.
-func Available() bool { return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW }
 
 // All reports whether every signature is valid. It errs with a chance of at most 2^−128.
 func All(signatures []Signature) bool {

@@ -4,7 +4,11 @@ package wide
 
 import (
 	"crypto/sha512"
+	"flag"
+	"fmt"
 	"math/big"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -14,7 +18,22 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// The first tests here need no IFMA. To see what a processor without it runs: GODEBUG=cpu.avx512ifma=off go test
+// TestMain runs every test again with AVX2, if it has run them with IFMA. To fuzz or time AVX2: GODEBUG=cpu.avx512ifma=off
+func TestMain(m *testing.M) {
+	if m.Run() == 0 && withIFMA && flag.Lookup("test.bench").Value.String()+flag.Lookup("test.fuzz").Value.String() == "" {
+		withIFMA = false
+		if m.Run() != 0 {
+			fmt.Println("these failures are with AVX2")
+		}
+	}
+}
+
+// A machine that has AVX-512 would run it without a murmur.
+func TestTheCodeForAVX2HasNothingOfAVX512(t *testing.T) {
+	code, err := os.ReadFile("field_amd64.s")
+	require.NoError(t, err)
+	require.Empty(t, regexp.MustCompile(`\b([XY](1[6-9]|[23]\d)|[ZK]\d+)\b|VPBROADCASTQ +([A-D]X|[SD]I|R\d+),`).FindString(string(code)))
+}
 
 func littleEndian(b []byte) *big.Int {
 	b = slices.Clone(b)
@@ -27,7 +46,9 @@ func TestAProcessorThatLacksAnyOfTheInstructionsIsNotUsed(t *testing.T) {
 	defer func() { cpu.X86 = actual }()
 	for has := range 8 {
 		cpu.X86.HasAVX512IFMA, cpu.X86.HasAVX512DQ, cpu.X86.HasAVX512BW = has&1 != 0, has&2 != 0, has&4 != 0
-		require.Equal(t, has == 7, Available(), has)
+		require.Equal(t, has == 7, hasIFMA(), has)
+		cpu.X86.HasAVX2 = has > 0
+		require.Equal(t, has > 0, Available(), has)
 	}
 }
 
@@ -63,7 +84,7 @@ func TestDigitsAndLimbsAddUpToTheirNumber(t *testing.T) {
 }
 
 func TestEachFlawIsFoundInAnyLaneAndAnywhereInASum(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	f := newForger(10)
 	key, offCurve := f.secret(false), [32]byte{2}
 	withTorsion := func(s secret) secret {
@@ -104,7 +125,7 @@ func TestEachFlawIsFoundInAnyLaneAndAnywhereInASum(t *testing.T) {
 
 // A sum must refuse these before its equation, which would most likely fail as well and so hide a missing check.
 func TestASumStopsAtATermThatIsMalformed(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	signatures, w := newForger(11).honest(2, 2), workspaces.New().(*workspace)
 	unreduced := slices.Clone(signatures)
 	unreduced[1].s[31] = 0xff
@@ -118,7 +139,7 @@ func TestASumStopsAtATermThatIsMalformed(t *testing.T) {
 
 // Factors that a forger could foresee, or that two signatures share, would let errors cancel.
 func TestEverySumDrawsFreshFactors(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	signatures, w, drawn := newForger(12).honest(LeastSummed, 1), workspaces.New().(*workspace), map[[8]int8]bool{}
 	for range 2 {
 		require.True(t, w.sumHolds(signatures))
@@ -130,7 +151,7 @@ func TestEverySumDrawsFreshFactors(t *testing.T) {
 }
 
 func TestAResultPassesOnlyIfItIsTheIdentity(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	w := new(workspace)
 	require.Zero(t, w.smallOrder(&w.total), "wiped memory")
 	w.total = identity

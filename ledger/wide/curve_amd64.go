@@ -22,45 +22,6 @@ type (
 	scratch [8]element
 )
 
-// In all of these, a result may be stored over an argument, and a count must be at least 1.
-
-//go:noescape
-func mul(dst, x, y *element)
-
-//go:noescape
-func add(dst, x, y *element)
-
-//go:noescape
-func sub(dst, x, y *element)
-
-// reduce gives x its one form below p.
-//
-//go:noescape
-func reduce(x *element)
-
-// square squares count elements that lie end to end, again and again. Their latencies overlap.
-//
-//go:noescape
-func square(x *element, count, times int)
-
-//go:noescape
-func gather(dst *point, cells *[lanes]*cell)
-
-//go:noescape
-func scatter(src *point, cells *[lanes]*cell)
-
-//go:noescape
-func addPoints(p, q *point, twoD *element, scratch *scratch)
-
-// addAffine adds one lane of an affine, given by its first limb, to every lane of p. It subtracts it
-// from the lanes whose bits are set in negative.
-//
-//go:noescape
-func addAffine(p *point, lane *uint64, negative uint64, scratch *scratch)
-
-//go:noescape
-func doublePoint(p *point, times int, scratch *scratch)
-
 var (
 	zero, one    = constant("0"), constant("1")
 	curveD       = constant("37095705934669439343138083508754565189542113879843219016388785533085940283555")
@@ -116,7 +77,7 @@ type calculator struct {
 	x, y, u, v, uv, low, middle [maxDecoded]element
 }
 
-func (c *calculator) add(p, q *point)            { addPoints(p, q, &twoD, &c.scratch) }
+func (c *calculator) add(p, q *point)            { addPoints(p, q, &c.scratch) }
 func (c *calculator) double(p *point, times int) { doublePoint(p, times, &c.scratch) }
 
 // smallOrder returns a bit for each lane where 8·p is the identity. It overwrites p.

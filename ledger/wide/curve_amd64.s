@@ -4,9 +4,9 @@
 
 #include "textflag.h"
 
-// func mul(dst *byte, x *byte, y *byte)
+// func mulIFMA(dst *byte, x *byte, y *byte)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·mul(SB), NOSPLIT, $0-24
+TEXT ·mulIFMA(SB), NOSPLIT, $0-24
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -130,9 +130,9 @@ TEXT ·mul(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func add(dst *byte, x *byte, y *byte)
+// func addIFMA(dst *byte, x *byte, y *byte)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·add(SB), NOSPLIT, $0-24
+TEXT ·addIFMA(SB), NOSPLIT, $0-24
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -182,9 +182,9 @@ TEXT ·add(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func sub(dst *byte, x *byte, y *byte)
+// func subIFMA(dst *byte, x *byte, y *byte)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·sub(SB), NOSPLIT, $0-24
+TEXT ·subIFMA(SB), NOSPLIT, $0-24
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -239,9 +239,9 @@ TEXT ·sub(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func reduce(x *byte)
+// func reduceIFMA(x *byte)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·reduce(SB), NOSPLIT, $0-8
+TEXT ·reduceIFMA(SB), NOSPLIT, $0-8
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -289,9 +289,9 @@ TEXT ·reduce(SB), NOSPLIT, $0-8
 	VZEROUPPER
 	RET
 
-// func square(x *byte, count int, times int)
+// func squareIFMA(x *byte, count int, times int)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·square(SB), NOSPLIT, $0-24
+TEXT ·squareIFMA(SB), NOSPLIT, $0-24
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -406,9 +406,9 @@ count:
 	VZEROUPPER
 	RET
 
-// func gather(dst *byte, cells *byte)
+// func gatherIFMA(dst *byte, cells *byte)
 // Requires: AVX, AVX512F
-TEXT ·gather(SB), NOSPLIT, $0-16
+TEXT ·gatherIFMA(SB), NOSPLIT, $0-16
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -550,9 +550,9 @@ TEXT ·gather(SB), NOSPLIT, $0-16
 	VZEROUPPER
 	RET
 
-// func scatter(src *byte, cells *byte)
+// func scatterIFMA(src *byte, cells *byte)
 // Requires: AVX, AVX512F
-TEXT ·scatter(SB), NOSPLIT, $0-16
+TEXT ·scatterIFMA(SB), NOSPLIT, $0-16
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -694,9 +694,9 @@ TEXT ·scatter(SB), NOSPLIT, $0-16
 	VZEROUPPER
 	RET
 
-// func addPoints(p *byte, q *byte, twoD *byte, scratch *byte)
+// func addPointsIFMA(p *byte, q *byte, twoD *byte, scratch *byte)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addPoints(SB), NOSPLIT, $0-32
+TEXT ·addPointsIFMA(SB), NOSPLIT, $0-32
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -1989,9 +1989,9 @@ TEXT ·addPoints(SB), NOSPLIT, $0-32
 	VZEROUPPER
 	RET
 
-// func addAffine(p *byte, lane *byte, negative uint64, scratch *byte)
+// func addAffineIFMA(p *byte, lane *byte, negative uint64, scratch *byte)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addAffine(SB), NOSPLIT, $0-32
+TEXT ·addAffineIFMA(SB), NOSPLIT, $0-32
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
@@ -3047,9 +3047,9 @@ TEXT ·addAffine(SB), NOSPLIT, $0-32
 	VZEROUPPER
 	RET
 
-// func doublePoint(p *byte, times int, scratch *byte)
+// func doublePointIFMA(p *byte, times int, scratch *byte)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·doublePoint(SB), NOSPLIT, $0-24
+TEXT ·doublePointIFMA(SB), NOSPLIT, $0-24
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX

@@ -42,7 +42,7 @@ func rootFraction(n, degree int64) uint64 {
 
 // digest gives each of up to eight signatures the SHA-512 of its text. It pads the texts in place.
 func digest(signatures []Signature, texts [][]byte) {
-	if !Available() {
+	if !withIFMA {
 		digestEach(signatures, texts)
 		return
 	}

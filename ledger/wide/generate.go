@@ -69,7 +69,7 @@ func main() {
 }
 
 func begin(name, parameters string) {
-	TEXT(name, NOSPLIT, "func("+parameters+")")
+	TEXT(name+"IFMA", NOSPLIT, "func("+parameters+")")
 	mask51, nineteen, twoP[0], twoP[1] = constant(1<<51-1), constant(19), constant(1<<52-38), constant(1<<52-2)
 }
 

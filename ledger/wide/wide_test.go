@@ -30,9 +30,9 @@ import (
 
 var fuzzed = flag.Int("signatures", 20_000, "how many fuzzed signatures to compare with the library")
 
-func needIFMA(tb testing.TB) {
+func needVectors(tb testing.TB) {
 	if !Available() {
-		tb.Skip("this processor has no AVX-512 IFMA")
+		tb.Skip("this processor has no AVX2")
 	}
 }
 
@@ -201,7 +201,7 @@ func (f forger) compare(samples []sample, spoiledSums int) (valid int, err error
 
 // For a long run: go test ./ledger/wide -run Fuzzed -v -timeout 0 -signatures 100000000
 func TestFuzzedSignaturesGetTheLibrarysVerdict(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	var checked, valid, batches atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -232,7 +232,7 @@ func TestFuzzedSignaturesGetTheLibrarysVerdict(t *testing.T) {
 }
 
 func FuzzAnySignatureGetsTheLibrarysVerdict(f *testing.F) {
-	needIFMA(f)
+	needVectors(f)
 	maker := newForger(1)
 	for range 20 {
 		s := maker.next(maker.secret(true))
@@ -266,7 +266,7 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 }
 
 func TestPublishedVectorsGetTheLibrarysVerdict(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	sets := map[string][]sample{}
 	include := func(set string, key, message, signature []byte) {
 		if len(signature) == 64 { // no other length fits in a transfer
@@ -316,7 +316,7 @@ func TestPublishedVectorsGetTheLibrarysVerdict(t *testing.T) {
 
 // ZIP-215's own vectors all have keys of small order, and so are refused before any arithmetic.
 func TestEveryEncodingOfSmallOrderIsAValidRAndAnInvalidKey(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	f := newForger(2)
 	for _, encoding := range smallOrderEncodings {
 		small := secret{scalar.New(), encoding}
@@ -327,7 +327,7 @@ func TestEveryEncodingOfSmallOrderIsAValidRAndAnInvalidKey(t *testing.T) {
 }
 
 func TestForgeriesCannotCancelEachOtherInASum(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	signatures := newForger(3).honest(100, 1)
 	for i, shift := range []*scalar.Scalar{scalar.One(), scalar.New().Neg(scalar.One())} {
 		s, err := scalar.NewFromCanonicalBytes(signatures[i].s[:])
@@ -340,7 +340,7 @@ func TestForgeriesCannotCancelEachOtherInASum(t *testing.T) {
 }
 
 func TestASumMissesNoPlace(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	signatures := newForger(4).honest(100, 70)
 	for i := range signatures {
 		signatures[i].digest[0]++
@@ -352,7 +352,7 @@ func TestASumMissesNoPlace(t *testing.T) {
 
 // No signature can show this, since an equation with a point off the curve fails anyway.
 func TestPointsDecodeAsTheLibraryDecodesThem(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	f, w, encodings := newForger(7), new(workspace), slices.Clone(edgeEncodings)
 	for range 1000 {
 		encodings = append(encodings, [32]byte(f.bytes(32)))
@@ -378,7 +378,7 @@ func (e *element) number(lane int) *big.Int {
 
 // Random signatures would never bring a limb to its bound.
 func TestFieldArithmeticIsRightAtItsLimits(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	f := newForger(5)
 	edges := []uint64{0, 1, limbMask - 19, limbMask - 18, limbMask, limbMask + 1, limbBound - 1}
 	var numbers [][5]uint64 // every choice of an edge for each limb
@@ -433,7 +433,7 @@ func TestFieldArithmeticIsRightAtItsLimits(t *testing.T) {
 }
 
 func BenchmarkChecks(b *testing.B) {
-	needIFMA(b)
+	needVectors(b)
 	for _, size := range [][2]int{{1, 1}, {8, 8}, {32, 32}, {64, 64}, {256, 256}, {1024, 1024}, {1024, 400}} {
 		signatures := newForger(6).honest(size[0], size[1])
 		for name, check := range map[string]func(){"lanes": func() { Each(signatures) }, "sum": func() { sumHolds(signatures) }} {
