@@ -217,6 +217,9 @@ func (w *workspace) decodeTerms() bool {
 	return true
 }
 
+// With fewTerms or more, one pass through 128 buckets is cheaper than two through 8.
+const fewTerms = 256
+
 // sumHasSmallOrder is Pippenger's bucket method, on eight digits' places at a time. Each place has a
 // lane, so two lanes never share a bucket.
 func (w *workspace) sumHasSmallOrder() bool {
@@ -226,8 +229,17 @@ func (w *workspace) sumHasSmallOrder() bool {
 		if first >= factorBytes {
 			terms = terms[:len(w.scalars)]
 		}
-		w.double(&w.total, 8*lanes)
-		w.addPlaces(terms, first)
+		bits := 8
+		if len(terms) < fewTerms {
+			bits = 4
+		}
+		if first < 32-lanes {
+			w.double(&w.total, 8*(lanes-1))
+		}
+		for shift := 8 - bits; shift >= 0; shift -= bits {
+			w.double(&w.total, bits)
+			w.addPlaces(terms, first, shift, bits)
+		}
 	}
 	cells := w.row(0)
 	scatter(&w.total, &cells)
@@ -243,9 +255,11 @@ func (w *workspace) sumHasSmallOrder() bool {
 	return w.smallOrder(&w.total) == 0xff
 }
 
-// addPlaces adds to each lane of the total Σ digit·point, for the place first + lane.
-func (w *workspace) addPlaces(terms [][32]int8, first int) {
-	for i := range w.cells {
+// addPlaces adds to each lane of the total Σ digit·point, for the place first + lane. With 4 bits it
+// takes a digit as 16 times one signed half plus another, and adds up the halves that the shift chooses.
+func (w *workspace) addPlaces(terms [][32]int8, first, shift, bits int) {
+	largest := 1 << (bits - 1)
+	for i := range largest + 1 {
 		for lane := range lanes {
 			w.cells[i][lane] = identityCell
 		}
@@ -254,6 +268,11 @@ func (w *workspace) addPlaces(terms [][32]int8, first int) {
 	for i := range terms {
 		negative := uint64(0)
 		for lane, digit := range terms[i][first:][:lanes] {
+			if shift > 0 {
+				digit = int8((int(digit) + 8) >> 4)
+			} else if bits == 4 {
+				digit = digit << 4 >> 4
+			}
 			sign := int(digit) >> 8 // −1 or 0: a branch on random digits would cost more than the addition
 			buckets[lane], negative = &w.cells[(int(digit)^sign)-sign][lane], negative|uint64(sign&1)<<lane
 		}
@@ -262,7 +281,7 @@ func (w *workspace) addPlaces(terms [][32]int8, first int) {
 		scatter(&w.addend, &buckets)
 	}
 	w.running = identity
-	for digit := 128; digit > 0; digit-- {
+	for digit := largest; digit > 0; digit-- {
 		buckets = w.row(digit)
 		gather(&w.addend, &buckets)
 		w.add(&w.running, &w.addend)

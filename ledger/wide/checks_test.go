@@ -97,7 +97,7 @@ func TestEachFlawIsFoundInAnyLaneAndAnywhereInASum(t *testing.T) {
 		edit(&s)
 		return s
 	}
-	honest := f.honest(LeastSummed+lanes, 20)
+	honest := f.honest(3*LeastSummed+lanes, 20)
 	for name, test := range map[string]struct {
 		sample
 		valid bool
@@ -140,7 +140,7 @@ func TestASumStopsAtATermThatIsMalformed(t *testing.T) {
 // Factors that a forger could foresee, or that two signatures share, would let errors cancel.
 func TestEverySumDrawsFreshFactors(t *testing.T) {
 	needVectors(t)
-	signatures, w, drawn := newForger(12).honest(LeastSummed, 1), workspaces.New().(*workspace), map[[8]int8]bool{}
+	signatures, w, drawn := newForger(12).honest(3*LeastSummed, 1), workspaces.New().(*workspace), map[[8]int8]bool{}
 	for range 2 {
 		require.True(t, w.sumHolds(signatures))
 		for _, factor := range w.digits[len(w.scalars):] {

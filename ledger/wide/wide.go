@@ -13,7 +13,7 @@ import "crypto/sha512"
 const lanes = 8
 
 // LeastSummed is the fewest signatures for which All, which can add them up, is cheaper than Each.
-const LeastSummed = 57
+const LeastSummed = 20
 
 // A Signature is a signature with all that its check needs.
 type Signature struct {

@@ -434,7 +434,7 @@ func TestFieldArithmeticIsRightAtItsLimits(t *testing.T) {
 
 func BenchmarkChecks(b *testing.B) {
 	needVectors(b)
-	for _, size := range [][2]int{{1, 1}, {8, 8}, {32, 32}, {64, 64}, {256, 256}, {1024, 1024}, {1024, 400}} {
+	for _, size := range [][2]int{{1, 1}, {8, 8}, {16, 16}, {24, 24}, {64, 64}, {250, 250}, {250, 1}, {1024, 1024}, {1024, 400}, {1024, 16}, {2048, 2048}, {2048, 32}} {
 		signatures := newForger(6).honest(size[0], size[1])
 		for name, check := range map[string]func(){"lanes": func() { Each(signatures) }, "sum": func() { sumHolds(signatures) }} {
 			b.Run(fmt.Sprintf("%s/signatures=%d/keys=%d", name, size[0], size[1]), func(b *testing.B) {
