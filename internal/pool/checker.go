@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// pieceTransfers is the most that one caller has checked before the next gets a turn. A piece
-	// of forgeries holds a worker for about 15 ms.
+	// pieceTransfers is the most that one caller has searched for forgeries before the next gets a turn. A piece
+	// of them holds a worker for about 15 ms.
 	pieceTransfers = 256
 	// maxUnchecked bounds the transfers that await a check. Calls of more than one piece get half,
 	// so that wallets still get through when bulk senders are refused.
@@ -21,6 +22,7 @@ const (
 type piece struct {
 	transfers []ledger.Transfer
 	signed    []bool
+	allOrNone bool // if it has a forgery, no verdict is set
 	done      *sync.WaitGroup
 }
 
@@ -65,22 +67,34 @@ func (c *checker) check(ctx context.Context, transfers []ledger.Transfer) (signe
 	if ahead := c.unchecked.Add(int64(count)) - int64(count); ahead >= limit {
 		return nil
 	}
+	// Large batches are the cheapest to check, but finding the forgeries in one would hold a worker for too long.
+	signed = make([]bool, count)
+	if count > pieceTransfers && !c.inPieces(ctx, transfers, signed, ledger.BatchSize) || !c.inPieces(ctx, transfers, signed, pieceTransfers) {
+		return nil
+	}
+	return signed
+}
+
+// inPieces checks each piece of a size that is not yet known to be signed. It reports false if ctx ends first.
+func (c *checker) inPieces(ctx context.Context, transfers []ledger.Transfer, signed []bool, size int) bool {
 	var done sync.WaitGroup
 	defer done.Wait()
-	signed = make([]bool, count)
-	for from := 0; from < count; from += pieceTransfers {
-		to := min(from+pieceTransfers, count)
+	for from := 0; from < len(transfers); from += size {
+		to := min(from+size, len(transfers))
+		if !slices.Contains(signed[from:to], false) {
+			continue
+		}
 		done.Add(1)
 		select {
-		case c.pieces <- piece{transfers[from:to], signed[from:to], &done}:
+		case c.pieces <- piece{transfers[from:to], signed[from:to], size > pieceTransfers, &done}:
 			continue
 		case <-ctx.Done():
 		case <-c.stopped:
 		}
 		done.Done()
-		return nil
+		return false
 	}
-	return signed
+	return true
 }
 
 func (c *checker) gather(first piece) []piece {
@@ -100,7 +114,7 @@ func (c *checker) gather(first piece) []piece {
 // forgery costs an honest caller one more batch check at most.
 func (c *checker) checkTogether(group []piece) {
 	allSigned := false
-	if len(group) > 1 {
+	if len(group) > 1 || group[0].allOrNone {
 		all := make([]ledger.Transfer, 0, 2*pieceTransfers)
 		for _, p := range group {
 			all = append(all, p.transfers...)
@@ -112,7 +126,7 @@ func (c *checker) checkTogether(group []piece) {
 			for i := range p.signed {
 				p.signed[i] = true
 			}
-		} else {
+		} else if !p.allOrNone {
 			copy(p.signed, ledger.CheckSignatures(c.chainID, p.transfers))
 		}
 		p.done.Done()

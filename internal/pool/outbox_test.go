@@ -431,3 +431,14 @@ func TestTheFarthestGatewaysLinkCarriesALargePromise(t *testing.T) {
 	require.GreaterOrEqual(t, s.outbox.forwarders[0].inFlight, int(rate*budget.WidestRoundTrip.Seconds()))
 	require.Greater(t, s.outbox.pending.capacity, int(rate*budget.LeastRoom.Seconds()))
 }
+
+func TestAForgeryAnywhereInALargeCallSpoilsNoOtherTransfer(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		transfers := payments(0, 0, 2*ledger.BatchSize+3)
+		want := make([]error, len(transfers))
+		for _, place := range []int{pieceTransfers + 1, len(transfers) - 1} {
+			transfers[place], want[place] = forged(transfers[place]), ErrBadSignature
+		}
+		require.Equal(r, want, r.gateways[0].Submit(r.Context(), transfers))
+	})
+}

@@ -52,7 +52,7 @@ func timeStages(b *testing.B, perSender uint64) {
 		timed("outbox-admit", transfers, callTransfers, func(batch []ledger.Transfer) {
 			fresh, _ := o.sift(batch, clients, make([]error, len(batch)))
 			o.add(fresh, clients)
-			for f := o.forwarders[0]; o.flush(false); {
+			for f := o.forwarders[0]; o.flush(false) > 0; {
 				for len(f.batches) > 0 {
 					f.acknowledged(f.batches[0].serial, false, moment{})
 				}
