@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
@@ -74,6 +75,8 @@ func (c *Conn) open(f *http2.MetaHeadersFrame) (none arrival, err error) {
 	}
 	if f.StreamEnded() {
 		s.complete, head.Length = true, 0
+	} else if strings.EqualFold(head.Get("expect"), "100-continue") {
+		s.writeHeaders(http.StatusContinue, nil, false)
 	}
 	s.expectedBytes, c.streams[s.id] = head.Length, s
 	return arrival{stream: s, head: head, last: s.complete}, nil
