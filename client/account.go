@@ -64,15 +64,22 @@ func (c *Client) LastKnownAccount(ctx context.Context, key ledger.Key) (Account,
 // An accountRead is an account, and what else its reply has shown.
 type accountRead struct {
 	Account
-	settings string // unchecked
-	isOld    bool
+	settings  string // unchecked
+	isOld     bool
+	isVouched bool // by the gateway's word
 }
 
 // account completes a request whose path is only more of the query. It takes no proof that is older than maxAge.
 func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge time.Duration) (read accountRead, err error) {
 	r.path = "/v1/accounts/" + key.String() + "?proof=true" + r.path
+	if r.oldProofWillDo {
+		r = r.allowingStale()
+	}
 	floor := c.prove(0)
 	_, err = callChecking(ctx, c, c.proving(r), func(reply *api.Account, s stamp) (err error) {
+		if reply.Proof == "" && r.oldProofWillDo && s.stale != nil {
+			return api.NewProblem(api.CodeBehind, "it does not know the account, but the chain may have gone on without it")
+		}
 		if reply.Proof == "" {
 			return c.checkDenial(key, reply, floor)
 		}
@@ -83,7 +90,7 @@ func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge 
 		if err == nil && s.stale != nil {
 			err = oldAnswerError{read.Height}
 		}
-		read.settings, read.isOld = reply.Settings, err != nil
+		read.settings, read.isOld, read.isVouched = reply.Settings, err != nil, s.stale == nil || !r.oldProofWillDo
 		return err
 	})
 	if err != nil {

@@ -13,7 +13,22 @@ var errUnread = errors.New("no gateway has proven the account")
 
 // refresh sees to it that the account was read at a time or later. Concurrent callers share one read.
 func (w *Wallet) refresh(ctx context.Context, since time.Time) error {
-	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, decision.ProveAbsent) })
+	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, decision.ProveAbsent, false) })
+}
+
+// refreshIfVouched is refresh for a wallet that has no account to remember. If the signers vouch for no gateway, it keeps
+// the newest proof that any has. The account then still counts as unread, and mayRestOnOldProof says what may be signed.
+func (w *Wallet) refreshIfVouched(ctx context.Context, since time.Time) error {
+	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, decision.ProveAbsent, true) })
+}
+
+// mayRestOnOldProof reports whether so many payments may be signed before the account has been read. Gateways pay an outage's
+// backlog in the order in which it came, so a payment that waited for a new proof would go last.
+//
+// But an old proof cannot show that the store is behind. So only the proof's own nonce is signed: if the account has made
+// any later transfer, that nonce is used, and nothing can be paid twice. The caller holds w.mu, and has called review.
+func (w *Wallet) mayRestOnOldProof(payments int) bool {
+	return w.tally.off || len(w.open)+payments == 1
 }
 
 // tryRefresh is refresh for a caller that can go on without it. It asks each gateway once, and concurrent callers share a failure too.
@@ -25,7 +40,7 @@ func (w *Wallet) tryRefresh(ctx context.Context, since time.Time) error {
 		if w.triedAt.After(began) {
 			return errUnread
 		}
-		err := w.readAccount(ctx, decision.Try)
+		err := w.readAccount(ctx, decision.Try, false)
 		if err != nil && ctx.Err() == nil {
 			w.triedAt = time.Now()
 		}

@@ -78,3 +78,44 @@ func TestAnUnvouchedGatewayHidesNoReceiver(t *testing.T) {
 		require.ErrorIs(r, err, context.DeadlineExceeded)
 	})
 }
+
+func TestANewWalletHandsOverItsPaymentWhileReadsAreRefused(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.honest.Play(unvouched(r.Network))
+		wallet := r.device().start(r.honest)
+		require.NoError(r, wallet.Prepare(r.minute()))
+		r.pays(wallet, five)
+		wallet.ShareKey()
+		for _, o := range must(wallet.SendAll(r.minute(), []client.Payment{five, five}, client.Options{})) {
+			require.True(r, o.Paid())
+		}
+	})
+}
+
+// The store is from before the rent was paid, and so is the only proof to be had.
+func TestAnOldProofLetsNoRestoredStorePayTwice(t *testing.T) {
+	rent := client.Payment{To: shop, Amount: 700, Ref: "rent"}
+	for _, orders := range [][][]client.Payment{{{five, rent}}, {{five}, {rent}}} {
+		onPaper(t, func(r *rig) {
+			before := unvouched(r.Fork(r.Seal()))
+			r.pays(r.wallet(r.honest), rent)
+			r.honest.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				return request.Method == http.MethodGet && before(w, request, honest)
+			})
+			restored := r.device().start(r.honest)
+			for _, order := range orders {
+				_, _ = restored.SendAll(r.minute(), order, client.Options{}) // it may time out, or leave them pending
+			}
+			_, nonce := r.Account(restored.Key())
+			require.EqualValues(r, 1, nonce, "the rent was paid again")
+		})
+	}
+}
+
+func TestAnOldDenialOfItsAccountRefusesNoPayment(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.honest.Play(unvouched(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { clienttest.Reply(w, api.Account{}) })))
+		_, err := r.wallet(r.honest).Send(r.minute(), five, client.Options{})
+		require.ErrorIs(r, err, context.DeadlineExceeded)
+	})
+}

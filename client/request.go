@@ -48,6 +48,8 @@ type request struct {
 	// tokenless sends none. Whatever a payment depends on goes so: proofs already make payments safe, and a token cannot be
 	// checked, so one lying gateway could stop all payments by handing out a token from the future.
 	tokenless bool
+	// oldProofWillDo takes an account's proof, but not its denial, from a gateway that the signers do not vouch for.
+	oldProofWillDo bool
 	// proves says that the reply will be believed on the signers' word.
 	proves bool
 }

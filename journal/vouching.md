@@ -35,6 +35,16 @@ The later program also had the other changes made since, so the table does not s
 
 So a read with no token now waits for the nearest 70%, where the nearest 30% did. This was not measured at peak load, or with 200 signers.
 
+## A cost that those runs missed
+
+After a minute with no quorum, the longest wait in the simulated scene `minute-at-peak` rose from 60.5 s to 71.7 s. A wallet that had just opened could not read its nonce, so its payment reached a gateway only after the outage, behind the whole backlog.
+
+- Asking again sooner was not tried. The payment would still come last.
+- Signing anything on an old proof would let a [restored store](restored-stores.md) pay twice: the first order takes a used nonce and is rejected, and the second, paid already, gets a free one.
+- So a new wallet signs only the old proof's own nonce, unless it shares its key. That change alone brought the wait to 60.8 s, with the same seed.
+
+The scene's wallets share their keys. A new wallet that does not, and has a batch to send, still waits for the outage to end.
+
 ## What is left
 
 A machine that is paused stops its clocks too. Just after it wakes, a read with a token can rest on vouching that is older than it seems, though it is never older than the token.

@@ -15,6 +15,7 @@ import {
 } from "../src/index.js";
 import { encodeLineage } from "../src/lineage.js";
 import { readBalanceProof, readReceipt } from "../src/proofs.js";
+import { Tally } from "../src/tally.js";
 import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, simulate } from "./simulated.js";
 
 const [payer, order] = [PrivateKey.dev(3), { to: PrivateKey.dev(9).address, amount: 1000n }];
@@ -159,6 +160,21 @@ test("a wallet that knows its nonce hands over its payments while reads are refu
   const tooMuch = wallet.send({ ...order, amount: 2n ** 63n - 1000n }, { timeoutMs: 5000 });
   await assert.rejects(settle(tooMuch), UnreachableError, "only a new proof may refuse a payment");
 });
+
+for (const sharesKey of [false, true]) {
+  test(`on an old proof, a new wallet signs ${sharesKey ? "any nonce if it shares its key" : "only the proof's nonce"}`, async (t) => {
+    const { client, heard, settle } = start(t, { gateway: unvouched(0) });
+    const wallet = Object.assign(client.wallet(payer), { sharesKey });
+    t.mock.method(Tally.prototype, "check", async () => undefined); // as if the store had the first 12 transfers
+    await settle(wallet.prepare({ timeoutMs: 5000 }));
+    for (const _ of [1, 2])
+      await settle(wallet.send(order, { timeoutMs: 5000 })).catch((error) =>
+        assert.ok(error instanceof UnreachableError),
+      );
+    const sent = new Set(heard.flatMap(({ transfers }) => transfers.map(({ nonce }) => nonce)));
+    assert.deepEqual(sent, new Set(sharesKey ? [12, 13] : [12]));
+  });
+}
 
 const forged = proofNamed("signed by a retired set, unbeknown");
 const forger: Gateway = (request) =>
