@@ -62,3 +62,6 @@ The alarms and the disk's outlook are still decided in `node`.
 
 A refusal can pass for a right answer. The audit used a token to read the balances of a gateway that was cut off, so under the new rule it skipped them. Two drills took any refusal of the status for what they were waiting for.
 The outside check's readers saw nothing in an outage. All of them now ask for old answers, and the outside check holds each to the age that it names.
+
+A test that failed by chance showed one more flaw. The signers' word is weighed against the tracker, but replies are made from a state that follows the tracker a moment later. So a resumed gateway could still give a lower status in that moment.
+A read with no token now waits for that state: `TestAGatewayShowsNoLowerStatusThanItsTrackerHadWhenSignersVouched`.

@@ -47,7 +47,8 @@ func (req *request) awaitSettledTransfers(lookups []*lookup) {
 }
 
 func (req *request) hasHigherStatusElsewhere(l *lookup) bool {
-	return l.entry != nil && req.standing().HasHigherStatus(blockOf(l), req.now().progress())
+	s := req.now()
+	return l.entry != nil && (req.standing().HasHigherStatus(blockOf(l), s.progress()) || req.hasYetToPublish(s, blockOf(l)))
 }
 
 func blockOf(l *lookup) standing.Heights {

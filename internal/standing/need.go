@@ -54,8 +54,13 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 
 // HasHigherStatus reports whether more signers than may lie give one of some blocks a higher status than the gateway shows.
 func (v *View) HasHigherStatus(of Heights, shown Progress) bool {
+	return shown.Lacks(of, v.Elsewhere)
+}
+
+// Lacks reports whether another's progress gives one of some blocks a higher status.
+func (p Progress) Lacks(of Heights, other Progress) bool {
 	lacks := func(here, elsewhere uint64) bool { return max(of.First, here+1) <= min(of.Last, elsewhere) }
-	return lacks(shown.Final, v.Elsewhere.Final) || lacks(max(shown.Anchored, shown.Final), v.Elsewhere.Anchored)
+	return lacks(p.Final, other.Final) || lacks(max(p.Anchored, p.Final), other.Anchored)
 }
 
 // Age is how long ago the gateway was last known to be current. If it has not been since it started, that was at its tip's date.
