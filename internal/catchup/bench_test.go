@@ -12,8 +12,8 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/lab/brief"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )

@@ -27,6 +27,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -74,7 +75,7 @@ type Config struct {
 	// MayHoldLater is for any signer. Its chain notes what HoldForGateways would need to know at a later start.
 	MayHoldLater bool
 	// BeforeTip, unless nil, is called once a new tip's head is safely on disk, and before any reader can see that tip.
-	// Open calls it too. Its error counts as a failed write.
+	// Open calls it too, and SaveAhead does while it saves the head. Its error counts as a failed write.
 	BeforeTip func(height uint64) error
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer // may be nil
@@ -109,12 +110,14 @@ type Chain struct {
 	deferred    atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
 	scrubFrom   uint64      // the tip at Open
 
-	dropMu       sync.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
+	dropMu       wait.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
 	droppedBelow uint64
 	grace        grace
 
-	writeMu  sync.Mutex // one change of the tip or the heads at a time
-	schedule schedule
+	writeMu    wait.Mutex // one change of the tip or the heads at a time
+	schedule   schedule
+	savedAhead []*ledger.Signed // by the last write of heads, if that was a SaveAhead
+	slowSyncs  atomic.Bool
 
 	stateMu sync.RWMutex // holds readers back while a snapshot replaces the state
 

@@ -244,8 +244,8 @@ func (c *Chain) CommitUnsaved(b *ledger.Block, certificate ledger.Certificate) e
 // commit needs writeMu.
 func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certificate, began time.Time) error {
 	defer c.writeTimer.begin(held.block.Height)()
-	signed := ledger.Signed{Head: held.block.Head, Certificate: certificate}
-	if err := c.writeHeads([]*ledger.Signed{&signed}); err != nil {
+	signed, err := c.saveHead(ledger.Signed{Head: held.block.Head, Certificate: certificate})
+	if err != nil {
 		return err
 	}
 	// A crash from here on is made good by replay.
@@ -291,27 +291,37 @@ func Forked(height uint64, signed, confirmed ledger.Hash) error {
 		"Keep this node's data, and see \"rival_chain\" in the operators' guide", height, signed.Short(), confirmed.Short())
 }
 
-// writeHeads saves rising heads above the tip. Some may be there already,
+// writeHeads saves rising heads above the tip. It needs writeMu.
+func (c *Chain) writeHeads(heads []*ledger.Signed) error {
+	records, err := c.makeWayFor(heads)
+	if err != nil {
+		return err
+	}
+	return c.appendHeads(records)
+}
+
+// makeWayFor returns the records of heads that are about to be saved. Some may be there already,
 // from AddHeads or from before damage set the tip back; if those are of another
 // chain they go first, so that a height never has two. It needs writeMu.
-func (c *Chain) writeHeads(heads []*ledger.Signed) error {
+func (c *Chain) makeWayFor(heads []*ledger.Signed) ([]store.LogRecord, error) {
+	c.savedAhead = nil
 	records := make([]store.LogRecord, 0, len(heads))
 	for _, head := range heads {
 		hash := head.Hash()
 		switch saved, err := c.heads.Hash(head.Height); {
 		case errors.Is(err, store.ErrMissing):
 		case err != nil:
-			return err
+			return nil, err
 		case saved != hash:
 			if head.Height <= c.confirmed.Load() {
-				return Forked(head.Height, hash, saved)
+				return nil, Forked(head.Height, hash, saved)
 			}
 			c.ahead.Store(nil)
 			if err := c.heads.DropFrom(head.Height); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		records = append(records, store.LogRecord{Height: head.Height, Hash: hash, Data: codec.Encode(head)})
 	}
-	return c.heads.Append(records...)
+	return records, nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -72,7 +73,7 @@ type snapshots struct {
 	writtenBytes atomic.Uint64
 
 	// filesMu belongs to whoever is adding a snapshot, for as long as that takes.
-	filesMu sync.Mutex
+	filesMu wait.Mutex
 
 	mu         sync.Mutex
 	kept       []Snapshot // oldest first

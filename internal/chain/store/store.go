@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const (
@@ -62,7 +63,7 @@ type Log struct {
 	dir               string
 	heightsPerSegment uint64
 
-	writeMu sync.Mutex // taken before mu
+	writeMu wait.Mutex // taken before mu
 	writing *segment   // kept in memory while file is open, so that it is never scanned mid-write
 	file    vfs.File
 	highest uint64 // no segment on disk has a higher number

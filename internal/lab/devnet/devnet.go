@@ -61,7 +61,7 @@ type Devnet struct {
 	tasks    sync.WaitGroup
 	stop     sync.Once
 
-	mu         patientLock
+	mu         wait.Mutex
 	plan       *plan
 	held       []io.Closer // the folder's lock and the ports
 	generation uint64      // of the signer set that the weights are from
@@ -86,7 +86,7 @@ type member struct {
 // Start runs the devnet in options.Dir, founding it first if there is none, and
 // returns once it confirms transfers. ctx bounds only the start: call Stop.
 func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
-	d := &Devnet{program: options.Program, linkMbit: options.LinkMbit, mu: make(patientLock, 1), log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
+	d := &Devnet{program: options.Program, linkMbit: options.LinkMbit, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
 	d.roll.Store(new([]*member))
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/fault"
-	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
@@ -106,13 +105,6 @@ func (d *Devnet) restore(_ context.Context, f *injection) error {
 		}
 		return copyDisk(m.Dir, d.backupFolder(m.Name))
 	})
-}
-
-func aimHungDisk(d *Devnet, ctx context.Context, f *injection, roster fault.Roster) error {
-	if wan.Simulated() != nil {
-		return errors.New("a node holds mutexes while it syncs, so this would stop simulated time")
-	}
-	return aimVictims(d, ctx, f, roster)
 }
 
 func (d *Devnet) proveFullDisk(_ context.Context, f *injection) error {

@@ -134,6 +134,9 @@ func (d *Devnet) applyConditions() error {
 			conditions.FailingSyncs, m.unsynced = true, f
 		}
 		conditions.HungDisk = d.faultOn(m, "hung_disk") != nil
+		if f := d.faultOn(m, "slow_disk"); f != nil {
+			conditions.SyncDelayMs = f.Spec.DelayMs
+		}
 		conditions.HungLog, conditions.HungBucket = d.faultOn(m, "hung_log") != nil, d.faultOn(m, "hung_bucket") != nil
 		if f := d.faultOn(m, "forget"); f != nil {
 			conditions.Network.Forget = f.ID

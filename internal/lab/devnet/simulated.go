@@ -105,10 +105,3 @@ func (n *simulatedNode) end(err error) error {
 	}
 	return nil
 }
-
-// A patientLock is a mutex that may be held while its holder waits. Simulated time goes on while
-// goroutines wait for a channel, but not while one waits for a sync.Mutex.
-type patientLock chan struct{}
-
-func (l patientLock) Lock()   { l <- struct{}{} }
-func (l patientLock) Unlock() { <-l }

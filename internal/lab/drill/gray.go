@@ -1,12 +1,15 @@
 package drill
 
 import (
+	"context"
 	"strings"
 	"time"
 
+	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/doctor"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // diagnosisTarget is how soon after a fault the doctor should name it.
@@ -20,6 +23,7 @@ func init() {
 			r.openGatewaysToTheDoctor()
 			r.Scene("no log is read", HandOff, r.hungLogs)
 			r.Scene("every bucket hangs", GatewayLost, r.hungBuckets)
+			r.Scene("every gateway's syncs take 800 ms", Outage, func() { r.slowDisks(r.all("gateway"), 800, 5*time.Second) })
 		},
 	})
 }
@@ -86,4 +90,28 @@ func (r *Run) hungBuckets() {
 	r.Restart(dead)
 	r.awaitDiagnosis(dead.Victims[0], "Blocks are flowing", "archive_failing")
 	r.Heal(hung)
+}
+
+// slowDisks lasts long enough for a node that loses time on every block to fall well behind.
+func (r *Run) slowDisks(nodes string, syncMs int, target time.Duration) {
+	slow := r.Inject("slow_disk nodes=%s delay_ms=%d", nodes, syncMs)
+	var longest time.Duration
+	for end := time.Now().Add(15 * r.Net.Genesis.BlockInterval()); time.Now().Before(end); r.SleepUntil(time.Now().Add(700 * time.Millisecond)) {
+		longest = max(longest, r.readAsNewcomer())
+	}
+	r.Time("longest_first_read", longest, target)
+	began := time.UnixMilli(slow.BeganMs)
+	lasted, p99 := time.Since(began), r.Time("p99_throughout", 0, target)
+	r.later = append(r.later, func(result *load.Result) { p99.setP99(result.Window(began, lasted)) })
+	r.Heal(slow)
+}
+
+// readAsNewcomer times the read of an account with which a new wallet must begin.
+func (r *Run) readAsNewcomer() time.Duration {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
+	defer cancel()
+	_, err := r.newClient().Account(ctx, ledger.KeyOf(ledger.DevKey(0)))
+	r.Require(err == nil, "a new wallet could not read its account: %v", err)
+	return time.Since(began)
 }

@@ -39,6 +39,7 @@ type FS struct {
 	InstantSyncs bool
 
 	full, warns, failing, hung atomic.Bool
+	delay                      atomic.Int64 // of each sync, in nanoseconds
 
 	mu     sync.Mutex
 	inodes map[inodeID]*inode // open or parked
@@ -62,8 +63,12 @@ func (l *FS) SetFailing(failing bool) { l.failing.Store(failing) }
 // SetHung makes every sync wait, or lets them go on.
 func (l *FS) SetHung(hung bool) { l.hung.Store(hung) }
 
+// SetDelay makes every sync take so much longer.
+func (l *FS) SetDelay(delay time.Duration) { l.delay.Store(int64(delay)) }
+
 // beginSync waits for as long as the disk hangs, and returns an error if this sync is to fail.
 func (l *FS) beginSync(name string) error {
+	time.Sleep(time.Duration(l.delay.Load()))
 	for l.hung.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -1,0 +1,74 @@
+package chain
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// commitGroup saves the next few blocks ahead, and commits them.
+func (s *story) commitGroup(c *Chain, count uint64) error {
+	first := c.Tip().Height + 1
+	var certificates []ledger.Certificate
+	for _, signed := range s.signed[first : first+count] {
+		certificates = append(certificates, signed.Certificate)
+	}
+	err := c.SaveAhead(s.blocks[first:first+count], certificates)
+	for height := first; height < first+count && err == nil; height++ {
+		err = c.Commit(s.blocks[height].Hash(), s.signed[height].Certificate)
+	}
+	return err
+}
+
+func TestAGroupOfBlocksTakesOneSyncsTime(t *testing.T) {
+	s := theStory(t)
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		sync := func() {
+			if slow.Load() {
+				time.Sleep(time.Second)
+			}
+		}
+		var announced uint64
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+				sync()
+			}
+			return nil
+		}))
+		c := s.tell(t, s.open(t, disk, func(config *Config) {
+			config.BeforeTip = func(height uint64) error {
+				if height > announced {
+					announced = height
+					sync()
+				}
+				return nil
+			}
+		}), 1)
+		require.False(t, c.SyncsAreSlow())
+		slow.Store(true)
+		require.True(t, s.tell(t, c, 2).SyncsAreSlow())
+
+		began := time.Now()
+		require.NoError(t, s.commitGroup(c, 12))
+		require.Equal(t, time.Second, time.Since(began))
+		s.requireTrue(t, c)
+	})
+}
+
+func TestAPowerLossInAGroupCommitLosesNoCommittedBlock(t *testing.T) {
+	s := theStory(t)
+	s.atEveryCall(t, vfs.NewCrashableMem(), func(c *Chain) (err error) {
+		for c.Tip().Height < 12 && err == nil {
+			err = s.commitGroup(c, 4)
+		}
+		return err
+	})
+}

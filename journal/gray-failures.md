@@ -1,0 +1,44 @@
+# Things that hang or crawl
+
+Quillway survived nodes that die. Five scripts on real processes showed that it did not survive things that only stall. None lost data.
+The drill `gray` now plays these faults under load. Figures marked *simulated* are from that drill: 4 signers, 2 gateways, 30 transfers a second, 2 s blocks.
+
+## Logs and buckets
+
+With the log readers of two signers of four stalled, a payment was not confirmed in 45 s: the voting loop was writing its line about a hand-off. With a queue of 1 MiB in front of the log, it took 2 s.
+
+The queue drops the newest lines, since the first lines of an incident say the most. Looking for the rest of the kind found four more:
+
+- Go ends a process whose standard error has no reader, so a collector that died killed its node.
+- Libraries logged around the node's logger.
+- A node that had failed could hang on printing why, and so never be restarted.
+- A gateway followed the links in its bucket's path before it started, and a hung mount never answers that.
+
+## Slow disks
+
+A gateway synced three times in a row for each block: the body, the head and its witness mark. At 800 ms that is 2.4 s for each 2 s block, so it fell behind without end.
+
+| Option | Result |
+|---|---|
+| Confirm before the disk has the block | Not built. A gateway's memory of what it confirmed is what exposes signers' old disks. |
+| Write the mark only when heads are fetched ahead | Not built. It moves the limit from 670 ms to 1 s, and the gateway then falls behind as before. |
+| **A group commit: all bodies, all heads and the mark, side by side** | Chosen. Any number of blocks takes one sync's time, so the lag is bounded at any speed. |
+| Also tell the syncer of signers' heights from their vouching | No gain: a p99 of 4.4 s against 4.2 s. Taken out. |
+
+| Every gateway's syncs, simulated | p99 of a payment | Longest first read of a new wallet |
+|---|---|---|
+| 800 ms | 4.2 s | 3.1 s |
+| 1.5 s | 7.7 s | 13.6 s |
+| 3 s | 14.7 s | refused throughout |
+
+The group commit is used only once a head has taken 100 ms to save. It reads each block back to execute it, which a quick disk need not pay for.
+
+Hung disks could not be played in simulated time, since nodes held a `sync.Mutex` while they synced. Five locks became `wait.Mutex`, which queues on a condition variable, and now they can.
+
+### What is still open
+
+**Reads at gateways that all crawl.** A gateway that is over 2.5 s behind refuses to speak of the present, and clients give a request 4 s. Signed payments go on, but a new wallet cannot learn its nonce.
+The gateway could hold each read until it has the blocks that signers named after the read came. Clients would have to wait longer for that, and only when no other gateway is well.
+
+**Signers that all crawl.** A signer saves before each of its three votes, and also saves the block, its copy and the guard. The timeouts of a turn do not allow for that, so hand-offs add to it.
+With every signer at 800 ms the p99 was 10.8 s, at 1.5 s it was 20.6 s, and at 3 s it was 152 s. With every producer so, it was 2.1, 11.3 and 14.4 s.
