@@ -66,6 +66,8 @@ type question struct {
 	claimantsOnly bool       // only peers that claim the request's height are asked
 	old           bool       // few signers keep the answer, so listed gateways are asked before them
 
+	// hashFor, if it is set, gives the request's hash for each part.
+	hashFor func(number uint64) ledger.Hash
 	// take checks an answer and uses it. After errLie or errLacking other peers are tried. Answers for
 	// different parts are taken concurrently.
 	take func(a answer) error
@@ -275,6 +277,9 @@ func (r *round) launch(ctx context.Context, p *part, peers []candidate, hedges b
 func (r *round) put(ctx context.Context, c *call) error {
 	asked := r.request
 	asked.number = c.part.number
+	if r.hashFor != nil {
+		asked.hash = r.hashFor(asked.number)
+	}
 	reply, err := r.network.Call(ctx, c.to, codec.Encode(&asked), asked.maxReplyBytes())
 	c.bytes = len(reply)
 	c.part.mu.Lock()

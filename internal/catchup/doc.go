@@ -19,8 +19,9 @@ package catchup
 //     root and the count in that block's header.
 //   - `0x43` offers. Asks for: the snapshots that the peer can serve. Reply: a list of at most 8 `height:u64 | pieces:u32`.
 //     Checked against: nothing: it is only a hint.
-//   - `0x44` piece. Asks for: piece `number` of the snapshot at `height`. Reply: the piece. Checked against: the state root
-//     in that height's head.
+//   - `0x44` piece. Asks for: piece `number` of the snapshot at `height`. `hash` is zero, or a summary of what the asker
+//     holds of it. Reply: the piece, or its difference from that, as in package accounts. Checked against: the state root in
+//     that height's head.
 //   - `0x45` links. Asks for: the links of the final anchors from base height `height` on. Reply: a list of links, in base
 //     order. Checked against: the anchors on the base chain.
 //   - `0x46` link. Asks for: the link from the head at `height`, which has `hash` unless that is zero, to height `number`.
@@ -62,7 +63,8 @@ package catchup
 //   - `0x42` run. From: Anyone. Time: Its block is read and hashed once, and whoever causes that is charged half the block's
 //     size. Memory: For each queue 32 blocks, and 64 MiB besides the newest. The node sends: 235 KiB.
 //   - `0x43` offers. From: Anyone. Time: No work on disk. The node sends: 1 KiB.
-//   - `0x44` piece. From: Anyone. Time: One read. Memory: The reply. The node sends: 3 MiB.
+//   - `0x44` piece. From: Anyone. Time: The piece is read and hashed, and charged as at least 1.5 MiB. Memory: 13 MiB. The
+//     node sends: 3 MiB.
 //   - `0x46` link. From: Anyone. Time: A few segments of hashes, charged as 512 KiB. Memory: The reply. The node sends: 1
 //     MiB.
 //   - `0x4e` custody. From: Anyone. Time: A look at 4,096 segments in memory. It can have the gateway read its bucket back

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
@@ -29,6 +30,8 @@ const (
 	chargePerAnswerBytes = 16 << 10
 	chargePerHeadBytes   = 2 << 10
 	chargePerLinkBytes   = 256 * chargePerHeadBytes // making one reads the hashes of a few segments of heads
+	// However little of a piece is sent, all of it is read and checked.
+	leastPerPieceBytes = accounts.PieceBytes / 2
 )
 
 // Serve answers a peer's call, whose first byte is from 0x40 to 0x4f.
@@ -120,7 +123,10 @@ func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes i
 			return codec.Encode(&offers), 0
 		}
 	case kindPiece:
-		reply, _ = s.chain.SnapshotPiece(r.height, uint32(min(r.number, math.MaxUint32)))
+		reply, _ = s.chain.SnapshotDifference(r.height, uint32(min(r.number, math.MaxUint32)), r.hash)
+		if len(reply) > 0 {
+			return reply, max(0, leastPerPieceBytes-len(reply))
+		}
 	}
 	return reply, 0
 }

@@ -13,7 +13,7 @@ const (
 	kindTrace                // the head with this height and hash, its ancestors down to number, and some descendants
 	kindRun                  // run number of the block with this height and hash
 	kindOffers               // the snapshots that the peer can serve
-	kindPiece                // piece number of the snapshot at height
+	kindPiece                // piece number of the snapshot at height, less what the summary in hash says the asker has
 	kindLinks                // the links of the final anchors from this base height on
 	kindLink                 // the link from the head at height, which has this hash unless that is zero, to height number
 

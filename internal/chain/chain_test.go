@@ -366,40 +366,6 @@ func FuzzCheckpoint(f *testing.F) {
 	})
 }
 
-func TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem(t *testing.T) {
-	s, disk := theStory(t), vfs.NewMem()
-	c := s.tell(t, s.open(t, disk), 2*every)
-	rewrite(t, disk, keysPath(c.Snapshots()[1].path), func(data []byte) []byte { data[0]++; return data })
-	piece, err := s.tell(t, c, 3*every).SnapshotPiece(3*every, 0)
-	require.NoError(t, err, "it took over damaged keys, and mended them")
-
-	files, err := c.snapshots.create(c.Tip().Height, 4*every)
-	require.NoError(t, err)
-	defer files.Close()
-	keys, values := accounts.Split(nil, nil, piece)
-	_, err = files.keys.WriteAt(keys, 0) // the story has new accounts in each snapshot
-	require.NoError(t, err)
-	written, err := files.writePiece(0, piece)
-	require.NoError(t, err)
-	require.Equal(t, lengthBytes+len(values), written)
-}
-
-// Their sync may have failed, after which Linux shows them and never saves them.
-func TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted(t *testing.T) {
-	s := theStory(t)
-	c := s.tell(t, s.open(t, vfs.NewMem()), every)
-	piece, err := c.SnapshotPiece(every, 0)
-	require.NoError(t, err)
-	keys, values := accounts.Split(nil, nil, piece)
-	for _, height := range []uint64{2 * every, 2 * every, 3 * every} {
-		files, err := c.snapshots.create(c.Tip().Height, height)
-		require.NoError(t, err)
-		written, err := files.writePiece(0, piece)
-		require.NoError(t, errors.Join(err, files.Close()))
-		require.Equal(t, lengthBytes+len(keys)+len(values), written)
-	}
-}
-
 func TestAnOpeningBalanceIsProvenFromTheBalancesFileAfterItHasChanged(t *testing.T) {
 	const count = 140_003 // its last page and its last leaf are short
 	s := newStory(t, count, false, 2)

@@ -14,8 +14,12 @@ package chain
 //     yourself only once the node has fetched its blocks again.
 //   - `heads.converted`, `bodies.converted`. Nothing. It says that the folder has no file of an earlier version left.
 //     Without it, a start refuses a file that it cannot read.
-//   - `snapshots/H.accounts`. The snapshot at height `H`. There are at most two, counting one that is being written, and a
-//     third while one that could not be read is above the tip.
+//   - `snapshots/H.accounts`. The balances and nonces at height `H`. There are at most two, counting one that is being
+//     written, and a third while one that could not be read is above the tip.
+//   - `snapshots/H.keys`. Its accounts' keys, end to end, and perhaps later ones. Usually both snapshots' are one file,
+//     with two hard links.
+//   - `snapshots/H.parity`. What mends the keys of any one piece. A snapshot loads without it.
+//   - `snapshots/fetching.*`. What has been fetched of peers' snapshots, at any heights. It is checked before it is used.
 //   - `snapshots/H.checkpoint`. What a start at `H` needs to know of earlier heads. It can be rebuilt from them.
 //
 //	frame      = "QWL2" | height:u64 | block hash:32 | length:u32 | CRC-32C of data:u32 | mask:16

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -62,8 +61,12 @@ type Install struct {
 	fileMu sync.RWMutex   // shared by writers of pieces
 	file   *snapshotFiles // nil once ended
 
-	mu   sync.Mutex
-	have []bool // nil until a piece has proved how many there are
+	held sync.Map // the halves that Summary has described, by index
+
+	mu      sync.Mutex
+	fetched *fetched
+	have    []bool // nil until a piece has proved how many there are
+	failed  bool   // a write did
 }
 
 var errInstallEnded = fmt.Errorf("the install has ended: %w", ErrStale)
@@ -80,12 +83,15 @@ func (c *Chain) BeginInstall(height uint64) (*Install, error) {
 	if !s.beginInstall() {
 		return nil, fmt.Errorf("another snapshot is being installed: %w", ErrStale)
 	}
-	file, err := s.create(c.Tip().Height, height)
+	file, err := s.create(c.Tip().Height, fetchedName)
 	if err != nil {
 		s.endInstall()
 		return nil, err
 	}
-	return &Install{chain: c, to: to, file: file}, nil
+	if s.fetched == nil || s.fetched.keysPath != file.keysPath {
+		s.fetched = &fetched{keysPath: file.keysPath, keyBytes: map[uint32]int{}}
+	}
+	return &Install{chain: c, to: to, file: file, fetched: s.fetched}, nil
 }
 
 func (c *Chain) headStateAt(height uint64) (*headState, error) {
@@ -134,47 +140,6 @@ func (s *snapshots) endInstall() {
 	s.wake()
 }
 
-// Missing lists the pieces still to be Put. Until one has been, it lists only
-// piece 0, since a peer's word for how many there are proves nothing.
-func (in *Install) Missing() []uint32 {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.have == nil {
-		return []uint32{0}
-	}
-	var missing []uint32
-	for index, have := range in.have {
-		if !have {
-			missing = append(missing, uint32(index))
-		}
-	}
-	return missing
-}
-
-// Put checks that a piece is the one with this index under the signed state root,
-// and saves it. ErrInvalid means that whoever sent it lied.
-func (in *Install) Put(index uint32, piece []byte) error {
-	header, err := accounts.CheckPiece(piece, in.to.tip.StateRoot)
-	if err != nil || header.Index != index {
-		return fmt.Errorf("piece %d of snapshot %d is %w", index, in.to.tip.Height, ErrInvalid)
-	}
-	in.fileMu.RLock()
-	defer in.fileMu.RUnlock()
-	if in.file == nil {
-		return errInstallEnded
-	}
-	if err := in.chain.snapshots.writePiece(in.file, index, piece); err != nil {
-		return err
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.have == nil {
-		in.have = make([]bool, accounts.Pieces(header.Accounts))
-	}
-	in.have[index] = true
-	return nil
-}
-
 // end returns the file to the first caller, who must then call endInstall.
 func (in *Install) end() *snapshotFiles {
 	in.fileMu.Lock()
@@ -184,18 +149,23 @@ func (in *Install) end() *snapshotFiles {
 	return file
 }
 
-// Abort gives up. After Finish it does nothing.
+// Abort gives up, and leaves the pieces for the next install, at whatever height. A disk that has failed, or is short
+// of room, keeps none. After Finish it does nothing.
 func (in *Install) Abort() {
-	if file := in.end(); file != nil {
-		defer in.chain.snapshots.endInstall()
-		in.chain.discard(file)
+	c, file := in.chain, in.end()
+	if file == nil {
+		return
+	}
+	defer c.snapshots.endInstall()
+	if err := errors.Join(file.sync(), file.Close()); err != nil || in.failed || c.Room() != Enough {
+		c.discardFetched()
 	}
 }
 
-// discard ignores errors: what it leaves behind goes before the next snapshot is written.
-func (c *Chain) discard(file *snapshotFiles) {
-	_ = file.Close()
-	_ = c.snapshots.makeRoom(c.Tip().Height, "")
+// discardFetched ignores errors: what it leaves behind goes before the next snapshot is written.
+func (c *Chain) discardFetched() {
+	c.snapshots.fetched = nil
+	_, _ = c.snapshots.makeRoom(c.Tip().Height)
 }
 
 // Finish moves the tip to the snapshot's height, or gives ErrStale if blocks have
@@ -215,9 +185,11 @@ func (in *Install) Finish() error {
 	old := c.view.Load()
 	saved, _ := c.heads.Hash(height) // the heads may have been replaced meanwhile
 	if (!old.missing && old.tip.Height >= height) || (height > 0 && saved != in.to.tip.Hash) {
-		c.discard(file)
+		_ = file.Close() // nothing in it is wanted
+		c.discardFetched()
 		return ErrStale
 	}
+	c.snapshots.fetched = nil
 	if err := c.snapshots.complete(file, in.to, height+1); err != nil {
 		return err
 	}

@@ -41,7 +41,11 @@ func (c *Chain) recover() error {
 		}
 		// A snapshot from before the last install leads nowhere: the blocks after it were skipped.
 		useful := slices.DeleteFunc(saved[max(0, i+1-keptSnapshots):i+1], func(h uint64) bool { return h+1 < start.firstBody })
-		c.snapshots.reset(c.describe(useful))
+		kept := c.describe(useful)
+		if last := len(kept) - 1; last >= 0 && kept[last].Height == height {
+			kept[last].soundKeys = state.Len()
+		}
+		c.snapshots.reset(kept)
 		return c.replay(start, state)
 	}
 	c.snapshots.reset(nil)
@@ -60,8 +64,8 @@ func (c *Chain) retrySnapshot(ctx context.Context) (left bool, err error) {
 	isAhead := func(height uint64) bool { return height > c.Tip().Height || c.NeedsSnapshot() }
 	saved, listErr := c.snapshots.onDisk()
 	candidates := c.describe(slices.DeleteFunc(slices.Clone(saved), func(height uint64) bool { return !isAhead(height) }))
-	if opening := c.config.Genesis.Opening; c.config.Balances != "" && c.NeedsSnapshot() && !c.deferred.Load() {
-		candidates = slices.Insert(candidates, 0, Snapshot{root: opening.Root, path: c.config.Balances})
+	if c.config.Balances != "" && c.NeedsSnapshot() && !c.deferred.Load() {
+		candidates = slices.Insert(candidates, 0, c.opening())
 	}
 	for _, s := range slices.Backward(candidates) {
 		if c.readsWhole(ctx, s) && c.snapshots.beginInstall() {
@@ -79,7 +83,7 @@ func (c *Chain) retrySnapshot(ctx context.Context) (left bool, err error) {
 }
 
 func (c *Chain) readsWhole(ctx context.Context, s Snapshot) bool {
-	file, err := c.openPieces(s.path)
+	file, err := c.openPieces(s)
 	if err != nil {
 		return false
 	}
@@ -134,7 +138,12 @@ func (c *Chain) loadSnapshot(height uint64) (*checkpoint, *accounts.State, error
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := c.loadState(c.snapshots.path(height, accountsSuffix), start.tip)
+	path := c.snapshots.path(height, accountsSuffix)
+	state, err := c.loadState(path, start.tip)
+	if err != nil && !isNoDamage(err) && c.snapshots.mendKeys(height) == nil {
+		c.log.Warn("a snapshot's keys were damaged, and have been mended; check the disk", "height", height, "error", err)
+		state, err = c.loadState(path, start.tip)
+	}
 	return start, state, err
 }
 
@@ -164,7 +173,7 @@ func (c *Chain) walk(h *headState, height uint64) (*headState, error) {
 }
 
 func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) {
-	file, err := c.openPieces(path)
+	file, err := c.openPieces(Snapshot{Height: at.Height, path: path})
 	if err != nil {
 		return nil, err
 	}

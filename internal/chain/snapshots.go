@@ -2,9 +2,9 @@ package chain
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
@@ -24,12 +23,17 @@ const (
 	accountsSuffix   = ".accounts"
 	keysSuffix       = ".keys"
 	checkpointSuffix = ".checkpoint"
+	paritySuffix     = ".parity"
+
+	// Until a snapshot is complete, its files have one of these names in place of its height.
+	ownName     = "writing"
+	fetchedName = "fetching"
 
 	// keptSnapshots counts the one being written: disks are sized for this many.
 	keptSnapshots = 2
-	// snapshotBytesPerSecond paces writing, counted in whole pieces, to leave the disk free for the fsyncs that
-	// votes wait on.
-	snapshotBytesPerSecond = 48 << 20
+	// snapshotBytesPerSecond paces writing, to leave the disk free for the fsyncs that votes wait on. It lets even a
+	// first snapshot of 200 million accounts, which writes every key, end before the next is due.
+	snapshotBytesPerSecond = 80 << 20
 
 	// A snapshot is due after so many blocks, once they have as many transfers as
 	// the state has accounts, or as many as can be replayed in a few seconds.
@@ -62,6 +66,8 @@ type Snapshot struct {
 	Pieces uint32
 	root   ledger.Hash
 	path   string
+	// soundKeys is how many keys the next snapshot may share. It is 0 unless this process has loaded or written them.
+	soundKeys uint64
 }
 
 // snapshots is the folder of snapshots.
@@ -74,6 +80,8 @@ type snapshots struct {
 
 	// filesMu belongs to whoever is adding a snapshot, for as long as that takes.
 	filesMu wait.Mutex
+	fetched *fetched // nil if this process has saved nothing in the files of an install
+	begun   uint32   // how many of its own snapshots this process has begun
 
 	mu         sync.Mutex
 	kept       []Snapshot // oldest first
@@ -85,8 +93,8 @@ type snapshots struct {
 // A pending snapshot exists only in memory so far.
 type pending struct {
 	*headState
-	frozen *accounts.Frozen
-	pieces uint32
+	frozen   *accounts.Frozen
+	accounts uint64
 }
 
 func openSnapshots(fs vfs.FS, dir string) (*snapshots, error) {
@@ -119,13 +127,27 @@ func (c *Chain) describe(heights []uint64) (described []Snapshot) {
 	for _, height := range heights {
 		path := c.snapshots.path(height, accountsSuffix)
 		if start, err := c.checkpointAt(height); err == nil {
-			if info, err := c.config.FS.Stat(path); err == nil {
-				pieces := uint32((info.Size() + int64(slotBytes) - 1) / int64(slotBytes))
+			if pieces, err := c.snapshots.countPieces(height); err == nil {
 				described = append(described, Snapshot{Height: height, Pieces: pieces, root: start.tip.StateRoot, path: path})
 			}
 		}
 	}
 	return described
+}
+
+// countPieces does not go by the file's size, since an install can leave slots of a larger snapshot at its end.
+func (s *snapshots) countPieces(height uint64) (uint32, error) {
+	files, err := s.open(height)
+	if err != nil {
+		return 0, err
+	}
+	defer files.Close()
+	var first accounts.PieceHeader
+	values, err := files.readValues(nil, 0)
+	if err == nil {
+		_, err = binary.Decode(values, binary.BigEndian, &first)
+	}
+	return accounts.Pieces(first.Accounts), err
 }
 
 func (s *snapshots) list() []Snapshot {
@@ -153,200 +175,109 @@ func (s *snapshots) offer(h *headState, state *accounts.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.writing == nil {
-		s.waiting = &pending{headState: h, frozen: state.Freeze(), pieces: accounts.Pieces(state.Len())}
+		s.waiting = &pending{headState: h, frozen: state.Freeze(), accounts: state.Len()}
 		s.wake()
 	}
 }
 
-// makeRoom deletes all but the newest kept snapshot, and whatever else a crash or damage has left in the
-// folder. If reuseAs is not empty, one old file of keys is renamed to it instead of being deleted. It needs
-// filesMu.
+// makeRoom deletes all but the newest kept snapshot and some other files, and so whatever a crash or damage has left
+// in the folder. It returns the snapshot whose keys the next may share, if there is one. It needs filesMu.
 //
 // It spares the newest that seemed damaged, if that is above the tip or no other is kept. The disk may only have been
-// away, and the blocks that led to it may be gone.
-func (s *snapshots) makeRoom(tip uint64, reuseAs string) error {
+// away, and the blocks that led to it may be gone. Nothing is shared then, since nobody knows which keys that one needs.
+func (s *snapshots) makeRoom(tip uint64, keep ...string) (last Snapshot, err error) {
 	saved, err := s.onDisk()
 	if err != nil {
-		return err
+		return last, err
 	}
-	var keep []string
-	spare := func(height uint64) {
-		keep = append(keep, s.path(height, accountsSuffix), s.path(height, keysSuffix), s.path(height, checkpointSuffix))
+	spare := func(snapshot Snapshot) {
+		last = snapshot
+		for _, suffix := range []string{accountsSuffix, keysSuffix, checkpointSuffix, paritySuffix} {
+			keep = append(keep, s.path(snapshot.Height, suffix))
+		}
 	}
 	s.mu.Lock()
 	s.kept = s.kept[max(0, len(s.kept)+1-keptSnapshots):]
-	for _, kept := range s.kept {
-		spare(kept.Height)
+	kept := len(s.kept)
+	for _, snapshot := range s.kept {
+		spare(snapshot)
 	}
 	s.mu.Unlock()
-	if len(saved) > 0 && (slices.Max(saved) > tip || len(keep) == 0) {
-		spare(slices.Max(saved))
+	if len(saved) > 0 && (slices.Max(saved) > tip || kept == 0) {
+		spare(Snapshot{Height: slices.Max(saved)})
 	}
 	names, err := s.fs.List(s.dir)
-	// The keys of a snapshot that failed may read rightly and yet not be saved, and the next would not write them.
-	completed := func(name string) bool {
-		return slices.Contains(names, strings.TrimSuffix(name, keysSuffix)+accountsSuffix)
-	}
-	reused := reuseAs == "" || slices.Contains(names, s.fs.PathBase(reuseAs))
 	for _, name := range names {
-		switch path := s.fs.PathJoin(s.dir, name); {
-		case slices.Contains(keep, path):
-		case strings.HasSuffix(name, keysSuffix) && !completed(name):
-			err = errors.Join(err, s.fs.RemoveAll(path))
-		case path == reuseAs:
-		case strings.HasSuffix(name, keysSuffix) && !reused:
-			reused, err = true, errors.Join(err, s.fs.Rename(path, reuseAs))
-		default:
+		if path := s.fs.PathJoin(s.dir, name); !slices.Contains(keep, path) {
 			err = errors.Join(err, s.fs.RemoveAll(path))
 		}
 	}
-	return err
+	return last, err
 }
 
-// create opens the files of a new snapshot. It needs filesMu.
-func (s *snapshots) create(tip, height uint64) (*snapshotFiles, error) {
-	if err := s.makeRoom(tip, s.path(height, keysSuffix)); err != nil {
-		return nil, err
+// stopSharing has the next snapshot write a file of keys of its own.
+func (s *snapshots) stopSharing() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.kept {
+		s.kept[i].soundKeys = 0
 	}
-	keys, err := s.fs.OpenReadWrite(s.path(height, keysSuffix), vfs.WriteCategoryUnspecified)
+}
+
+// create opens the files of a new snapshot. Those of an install are as the last install left them, unless the node
+// has taken a snapshot of its own since. It needs filesMu.
+func (s *snapshots) create(tip uint64, name string) (*snapshotFiles, error) {
+	stem := s.fs.PathJoin(s.dir, name)
+	f := &snapshotFiles{keysPath: stem + keysSuffix + durable.TemporarySuffix, valuesPath: stem + accountsSuffix + durable.TemporarySuffix}
+	keep := []string{f.keysPath, f.valuesPath}
+	if name != fetchedName {
+		keep, s.fetched = nil, nil
+	}
+	last, err := s.makeRoom(tip, keep...)
 	if err != nil {
 		return nil, err
 	}
-	values, err := s.fs.Create(s.path(height, accountsSuffix+durable.TemporarySuffix), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, errors.Join(err, keys.Close())
+	if _, err := s.fs.Stat(f.keysPath); err != nil && last.soundKeys > 0 {
+		f.keysPath, f.sharedKeys = s.path(last.Height, keysSuffix), last.soundKeys
 	}
-	return &snapshotFiles{keys, values}, nil
+	if f.keys, err = s.fs.OpenReadWrite(f.keysPath, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	info, err := f.keys.Stat()
+	if err == nil {
+		f.sharedKeys = min(f.sharedKeys, uint64(info.Size())/uint64(accounts.KeyBytes)) // it may have been cut short, or deleted
+		f.values, err = s.fs.OpenReadWrite(f.valuesPath, vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.keys.Close())
+	}
+	return f, nil
 }
 
-// complete closes the files. The rename comes last: a crash before it leaves only litter. The keys are
-// synced even if none was written, since a process that was killed may have left them unsynced.
+// complete closes the files. The rename of the values comes last: a crash before it leaves only litter.
 func (s *snapshots) complete(files *snapshotFiles, h *headState, firstBody uint64) error {
-	if err := errors.Join(files.keys.Sync(), files.keys.Close(), s.writeCheckpoint(h, firstBody)); err != nil {
+	err := errors.Join(files.keys.Sync(), files.keys.Close())
+	if err == nil {
+		err = s.nameKeys(files.keysPath, s.path(h.tip.Height, keysSuffix))
+	}
+	if err == nil {
+		err = s.writeCheckpoint(h, firstBody) // which syncs the folder
+	}
+	if err != nil {
 		return errors.Join(err, files.values.Close())
 	}
-	path := s.path(h.tip.Height, accountsSuffix)
-	return durable.Publish(s.fs, files.values, path+durable.TemporarySuffix, path)
+	return durable.Publish(s.fs, files.values, files.valuesPath, s.path(h.tip.Height, accountsSuffix))
 }
 
-func (s *snapshots) writePiece(files *snapshotFiles, index uint32, piece []byte) error {
-	written, err := files.writePiece(index, piece)
+func (s *snapshots) nameKeys(written, path string) error {
+	if strings.HasSuffix(written, durable.TemporarySuffix) {
+		return s.fs.Rename(written, path)
+	}
+	return vfs.LinkOrCopy(s.fs, written, path)
+}
+
+func (s *snapshots) writePiece(files *snapshotFiles, index uint32, b *buffers, skipKeyBytes int) (written int, err error) {
+	written, err = files.writePiece(index, b, skipKeyBytes)
 	s.writtenBytes.Add(uint64(written))
-	return err
-}
-
-func (c *Chain) keepSnapshots(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-c.snapshots.wakeup:
-		}
-		if err := c.writeWaiting(ctx); err != nil {
-			return fmt.Errorf("cannot write a snapshot in %s; free some space or replace the disk, then start again: %w", c.snapshots.dir, err)
-		}
-		if err := c.dropBodies(); err != nil {
-			return err
-		}
-	}
-}
-
-// writeWaiting writes the waiting snapshot, unless an install gets in its way.
-func (c *Chain) writeWaiting(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s, room := c.snapshots, c.Room()
-	s.mu.Lock()
-	p := s.waiting
-	if p == nil || s.installing || room >= Full {
-		s.mu.Unlock()
-		return nil
-	}
-	s.waiting, s.writing = nil, cancel
-	s.mu.Unlock()
-
-	s.filesMu.Lock()
-	defer s.filesMu.Unlock()
-	err := c.writeSnapshot(ctx, p)
-	p.frozen.Release()
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.writing = nil
-	if err == nil {
-		height := p.tip.Height
-		s.kept = append(s.kept, Snapshot{Height: height, Pieces: p.pieces, root: p.tip.StateRoot, path: s.path(height, accountsSuffix)})
-	} else if ctx.Err() == nil && !errors.Is(err, errInterrupted) {
-		return err
-	}
-	return nil
-}
-
-var errInterrupted = errors.New("the snapshot was interrupted")
-
-func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
-	if ctx.Err() != nil {
-		return errInterrupted
-	}
-	file, err := c.snapshots.create(c.Tip().Height, p.tip.Height)
-	if err != nil {
-		return err
-	}
-	pace := rate.NewLimiter(snapshotBytesPerSecond, accounts.PieceBytes)
-	var piece []byte
-	for index := uint32(0); ; index++ {
-		piece, err = p.frozen.NextPiece(piece)
-		if errors.Is(err, io.EOF) {
-			return c.snapshots.complete(file, p.headState, min(c.FirstBody(), p.tip.Height+1)) // later blocks may be unsaved
-		}
-		if err != nil || pace.WaitN(ctx, len(piece)) != nil {
-			return errors.Join(errInterrupted, file.Close())
-		}
-		if err := c.snapshots.writePiece(file, index, piece); err != nil {
-			return errors.Join(err, file.Close())
-		}
-	}
-}
-
-// Snapshots lists the snapshots that this node can serve, newest first. The
-// balances file counts as one, at height 0, until there is a later one.
-func (c *Chain) Snapshots() []Snapshot {
-	kept := c.snapshots.list()
-	if opening := c.config.Genesis.Opening; len(kept) == 0 && c.hasBalances.Load() {
-		return []Snapshot{{Pieces: accounts.Pieces(opening.Accounts), root: opening.Root, path: c.config.Balances}}
-	}
-	slices.Reverse(kept)
-	return kept
-}
-
-// SnapshotPiece returns at most accounts.PieceBytes, for a peer's Install.Put. If
-// the piece is damaged, the snapshot is no longer offered.
-func (c *Chain) SnapshotPiece(height uint64, index uint32) ([]byte, error) {
-	offered := c.Snapshots()
-	i := slices.IndexFunc(offered, func(s Snapshot) bool { return s.Height == height })
-	if i < 0 || index >= offered[i].Pieces {
-		return nil, ErrNotFound
-	}
-	file, err := c.openPieces(offered[i].path)
-	if err != nil {
-		return nil, errors.Join(ErrNotFound, err)
-	}
-	defer file.Close()
-	piece, _, err := accounts.ReadPiece(file, index, offered[i].root)
-	if errors.Is(err, accounts.ErrBadPiece) {
-		c.log.Warn("a snapshot is damaged, and will be replaced by the next; check the disk", "path", offered[i].path, "piece", index)
-		c.withdraw(offered[i])
-		return nil, fmt.Errorf("snapshot %d: %w", height, ErrDamaged)
-	}
-	return piece, err
-}
-
-func (c *Chain) withdraw(damaged Snapshot) {
-	if damaged.path == c.config.Balances {
-		c.hasBalances.Store(false)
-	}
-	s := c.snapshots
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.kept = slices.DeleteFunc(s.kept, func(kept Snapshot) bool { return kept == damaged })
+	return written, err
 }

@@ -1,0 +1,114 @@
+package catchup
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A thinLink carries one reply at a time, from whichever peer.
+type thinLink struct {
+	pace    *rate.Limiter
+	carried atomic.Int64
+}
+
+func (l *thinLink) to(far responder) responder {
+	return func(ctx context.Context, r request) ([]byte, error) {
+		reply, err := far(ctx, r)
+		if r.kind != kindPiece {
+			return reply, err
+		}
+		l.carried.Add(int64(len(reply))) // even if the asker gives up on it
+		return after(l.pace.ReserveN(time.Now(), len(reply)).Delay(), func(context.Context, request) ([]byte, error) { return reply, err })(ctx, r)
+	}
+}
+
+// Peers keep each snapshot for two minutes, and the link needs over four for one.
+func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes thousands of blocks")
+	}
+	const (
+		pieces, blocksApart = 12, 786
+		snapshotBytes       = pieces * 65_536 * 38
+		bytesPerSecond      = 120_000
+	)
+	for name, liar := range map[string]func(responder) responder{
+		"nothing":       func(responder) responder { return deny },
+		"change pieces": tamper,
+		"invent newer snapshots": func(responder) responder {
+			var height atomic.Uint64
+			return offering(func() offerList { return offerList{{height.Add(blocksApart + 1), pieces}} }, hang)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(time.Hour), pieces*65_536-1000, 3, 7))
+				w.honest.Grow(blocksApart - 1)
+				server, n := w.snapshotter(w.honest.Height()).start(), w.holder(w.honest, 0)
+				link := &thinLink{pace: rate.NewLimiter(bytesPerSecond, 4<<20)}
+				var valuesAgain atomic.Int32
+				honest := func(ctx context.Context, r request) ([]byte, error) {
+					reply, err := lacks(server.respond, kindRun, 1)(ctx, r)
+					if r.kind == kindPiece && len(reply) > 100_000 && len(reply) < 1_000_000 {
+						valuesAgain.Add(1)
+					}
+					return reply, err
+				}
+				for _, signer := range w.honest.Genesis.Signers.Signers {
+					if n.linkAs(signer.Key, link.to(honest)); signer.Weight == 3 {
+						n.linkAs(signer.Key, liar(server.respond))
+					}
+				}
+				n.start()
+				for minutes := 0; n.chain.Tip().Height == 0; minutes++ {
+					require.Less(t, minutes, 10)
+					time.Sleep(time.Minute)
+					w.honest.Grow(w.honest.Height()+blocksApart-1).Tell(server.chain, w.honest.Height())
+				}
+				t.Log(link.carried.Load(), snapshotBytes, valuesAgain.Load(), n.chain.FirstBody())
+				require.Greater(t, n.chain.FirstBody(), uint64(3*blocksApart), "the link was not slow")
+				require.Less(t, link.carried.Load(), int64(2*snapshotBytes))
+				require.Zero(t, valuesAgain.Load(), "balances that had not changed were fetched again")
+				n.catchesUp(w.honest.Height(), time.Minute)
+			})
+		})
+	}
+}
+
+func TestOnlyASnapshotThatIsAsSureToExistSucceedsTheChosenOne(t *testing.T) {
+	w, liars := newWorldWithLiars(t, 2)
+	n, member, all := w.holder(w.honest, 0), ledger.Key{1}, backers{}
+	for _, signer := range w.honest.Genesis.Signers.Signers {
+		all[signer.Key] = 0.25
+	}
+	few, liar := backers{member: 0.1, liars[0]: 0.1}, backers{liars[0]: 0.1}
+	chosen, newer := offer{64, 1}, offer{128, 1}
+	for name, c := range map[string]struct {
+		offered, stillOffer, offerNewer backers
+		succeeds                        bool
+	}{
+		"all offer both":                {all, all, all, true},
+		"the same few offer both":       {few, few, few, true},
+		"the same few have moved on":    {few, nil, few, true},
+		"one of the few invents it":     {few, few, liar, false},
+		"another invents it":            {few, nil, backers{liars[1]: 0.1}, false},
+		"one of the many invents it":    {all, nil, liar, false},
+		"all offer it, after those few": {few, few, all, true},
+	} {
+		f := &snapshotFetch{Syncer: n.Syncer, chosen: chosen, offeredBy: c.offered, worthwhile: func(offer) bool { return true }}
+		next, found := f.successor(map[offer]backers{{1, 1}: all, chosen: c.stillOffer, newer: c.offerNewer})
+		require.Equal(t, c.succeeds, found, name)
+		require.Equal(t, c.succeeds, next == newer, name)
+	}
+}
