@@ -33,16 +33,18 @@ type pace struct {
 	wait    time.Duration // before another peer is asked for a part
 	window  int           // the parts that are on their way at once
 	perPeer int           // of which one peer is asked for so many
+	hedges  float64       // the second copies that each good answer pays for
 }
 
 var (
 	// urgent is for what a vote or a wallet may be waiting for.
-	urgent = pace{wait: hedgeDelay, window: 32, perPeer: 8}
+	urgent = pace{wait: hedgeDelay, window: 32, perPeer: 8, hedges: 0.5}
 	// patient is for blocks that are fetched many at a time, and so wait for each other on this node's link. A
 	// peer must read a whole block to serve any of it, so one peer is asked for all of a usual block.
-	patient = pace{wait: time.Second, window: 32, perPeer: 16}
-	// piecemeal is for snapshots. It has 48 MiB in flight, which fills 2 Gbit/s across the world.
-	piecemeal = pace{wait: 1500 * time.Millisecond, window: 16, perPeer: 2}
+	patient = pace{wait: time.Second, window: 32, perPeer: 16, hedges: 0.5}
+	// piecemeal is for snapshots. It has 48 MiB in flight, which fills 2 Gbit/s across the world. Below about
+	// 200 Mbit/s every piece is overdue, so it is sparing with second copies.
+	piecemeal = pace{wait: 1500 * time.Millisecond, window: 16, perPeer: 2, hedges: 0.05}
 )
 
 var (
@@ -68,6 +70,8 @@ type question struct {
 
 	// hashFor, if it is set, gives the request's hash for each part.
 	hashFor func(number uint64) ledger.Hash
+	// enough, if it is set, can end the round early. The parts that are already on their way are still taken.
+	enough func() bool
 	// take checks an answer and uses it. After errLie or errLacking other peers are tried. Answers for
 	// different parts are taken concurrently.
 	take func(a answer) error
@@ -189,6 +193,9 @@ func (r *round) failure() error {
 
 // dispatch makes the calls that are owed or due.
 func (r *round) dispatch(ctx context.Context) {
+	if r.enough != nil && r.enough() {
+		r.later, r.window = nil, slices.DeleteFunc(r.window, func(p *part) bool { return len(p.calls) == 0 })
+	}
 	for len(r.window) < r.pace.window && len(r.later) > 0 {
 		r.window, r.later = append(r.window, &part{number: r.later[0], owed: 1}), r.later[1:]
 	}
@@ -318,7 +325,7 @@ func (r *round) weigh(c *call) error {
 	default:
 		r.count("good", c.bytes)
 		s.favoured, s.activeAt, s.failedAt = true, time.Now(), time.Time{}
-		r.spare += 0.5
+		r.spare += r.pace.hedges
 		if c.hedges { // it overtook an earlier call, so the link was not what was slow
 			r.spare++
 		}

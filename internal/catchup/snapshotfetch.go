@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,6 +18,8 @@ import (
 // surveysToFinish is how near its end a fetch must be to stay with a snapshot once a newer is offered.
 const surveysToFinish = 2
 
+var errSuperseded = errors.New("peers offered a newer one")
+
 // A snapshotFetch is one turn at fetching a snapshot from some peers.
 //
 // Peers keep two snapshots, so on a slow link the chosen one is gone before its last piece has come. The fetch therefore
@@ -30,6 +33,7 @@ type snapshotFetch struct {
 
 	provenPieces int          // of the last snapshot that gave any. A later one has at least as many.
 	left, taken  atomic.Int64 // pieces: still missing, and taken since the last survey
+	movingOn     atomic.Bool
 }
 
 // fetchSnapshot installs the chosen snapshot, or one that succeeds it.
@@ -59,6 +63,7 @@ func (f *snapshotFetch) installWhileBacked(ctx context.Context) error {
 	defer cancel()
 	f.left.Store(0)
 	f.taken.Store(0)
+	f.movingOn.Store(false)
 	watching.Go(func() {
 		for wait.For(ctx, surveyAgain) {
 			offers := f.survey(ctx)
@@ -70,8 +75,10 @@ func (f *snapshotFetch) installWhileBacked(ctx context.Context) error {
 				f.log.Info("still fetching a snapshot", "height", f.chosen.height, "pieces_left", left)
 			}
 			_, superseded := f.successor(offers)
-			movesOn := superseded && (left > surveysToFinish*taken || len(offers[f.chosen]) == 0)
-			if movesOn || !f.hasHonestSigner(offers[f.chosen]) && f.mustYield(offers) {
+			if superseded && left > surveysToFinish*taken {
+				f.movingOn.Store(true) // the pieces on their way would take up the link even if they were cancelled
+			}
+			if superseded && len(offers[f.chosen]) == 0 || !f.hasHonestSigner(offers[f.chosen]) && f.mustYield(offers) {
 				cancel()
 			}
 		}
@@ -155,16 +162,19 @@ func (f *snapshotFetch) install(ctx context.Context, height uint64) error {
 	began := time.Now()
 	// The first piece proves that the snapshot exists, and how many more there are.
 	first, pace := []uint32{0}, urgent
-	for len(first) < min(f.provenPieces, piecemeal.window) {
+	for len(first) < f.provenPieces {
 		first, pace = append(first, uint32(len(first))), piecemeal
 	}
 	err = f.fetchPieces(ctx, install, first, pace)
 	if install.Pieces() == 0 || isFatal(err) {
-		return err
+		return cmp.Or(err, errSuperseded)
 	}
 	f.provenPieces = install.Pieces()
 	f.log.Info("fetching a snapshot from peers", "height", height, "pieces", f.provenPieces)
 	for tries := 1; len(install.Missing()) > 0; tries++ {
+		if f.movingOn.Load() {
+			return errSuperseded
+		}
 		err := f.fetchPieces(ctx, install, install.Missing(), piecemeal)
 		if err != nil && (isFatal(err) || errors.Is(err, chain.ErrStale) || tries == pieceTries || !wait.For(ctx, lastRetry)) {
 			return err
@@ -193,6 +203,7 @@ func (f *snapshotFetch) fetchPieces(ctx context.Context, install *chain.Install,
 		parts:   parts,
 		bytes:   accounts.PieceBytes,
 		pace:    pace,
+		enough:  f.movingOn.Load,
 		hashFor: func(number uint64) ledger.Hash { return install.Summary(uint32(number)) },
 		take: func(a answer) error {
 			err := install.Put(uint32(a.number), a.reply)

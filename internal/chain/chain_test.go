@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -215,7 +214,7 @@ func TestOnlyFinalBodiesBelowBothSnapshotsAreDropped(t *testing.T) {
 	require.Equal(t, []uint64{3 * every, 2 * every}, heightsOf(c.Snapshots()))
 	files, err := disk.List("chain/snapshots")
 	require.NoError(t, err)
-	require.Len(t, files, 3*keptSnapshots)
+	require.Len(t, files, 4*keptSnapshots)
 	for _, step := range []struct{ final, first uint64 }{{0, 1}, {70, 64}, {200, 2 * every}} {
 		c.SetFinal(step.final)
 		require.NoError(t, c.dropBodies())

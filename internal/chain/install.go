@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -84,6 +85,11 @@ func (c *Chain) BeginInstall(height uint64) (*Install, error) {
 		return nil, fmt.Errorf("another snapshot is being installed: %w", ErrStale)
 	}
 	file, err := s.create(c.Tip().Height, fetchedName)
+	if err == nil {
+		if err = durable.SyncDir(s.fs, s.dir); err != nil { // so that a power cut keeps what has been fetched
+			err = errors.Join(err, file.Close())
+		}
+	}
 	if err != nil {
 		s.endInstall()
 		return nil, err
