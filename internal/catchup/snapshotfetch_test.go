@@ -57,14 +57,7 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 				w.honest.Grow(blocksApart - 1)
 				server, n := w.snapshotter(w.honest.Height()).start(), w.holder(w.honest, 0)
 				link := &thinLink{pace: rate.NewLimiter(bytesPerSecond, 4<<20)}
-				var valuesAgain atomic.Int32
-				honest := func(ctx context.Context, r request) ([]byte, error) {
-					reply, err := lacks(server.respond, kindRun, 1)(ctx, r)
-					if r.kind == kindPiece && len(reply) > 100_000 && len(reply) < 1_000_000 {
-						valuesAgain.Add(1)
-					}
-					return reply, err
-				}
+				honest := lacks(server.respond, kindRun, 1)
 				for _, signer := range w.honest.Genesis.Signers.Signers {
 					if n.linkAs(signer.Key, link.to(honest)); signer.Weight == 3 {
 						n.linkAs(signer.Key, liar(server.respond))
@@ -76,10 +69,8 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 					time.Sleep(time.Minute)
 					w.honest.Grow(w.honest.Height()+blocksApart-1).Tell(server.chain, w.honest.Height())
 				}
-				t.Log(link.carried.Load(), snapshotBytes, valuesAgain.Load(), n.chain.FirstBody())
 				require.Greater(t, n.chain.FirstBody(), uint64(3*blocksApart), "the link was not slow")
-				require.Less(t, link.carried.Load(), int64(2*snapshotBytes))
-				require.Zero(t, valuesAgain.Load(), "balances that had not changed were fetched again")
+				require.Less(t, link.carried.Load(), int64(snapshotBytes+snapshotBytes/10), "what had not changed was fetched again")
 				n.catchesUp(w.honest.Height(), time.Minute)
 			})
 		})
