@@ -19,7 +19,7 @@ package catchup
 //     root and the count in that block's header.
 //   - `0x43` offers. Asks for: the snapshots that the peer can serve. Reply: a list of at most 8 `height:u64 | pieces:u32`.
 //     Checked against: nothing: it is only a hint.
-//   - `0x44` piece. Asks for: piece `number` of the snapshot at `height`. `hash` is zero, or a summary of what the asker
+//   - `0x44` piece. Asks for: piece `number` of the snapshot at `height`. `hash` is a summary of what the asker
 //     holds of it. Reply: the piece, or its difference from that, as in package accounts. Checked against: the state root in
 //     that height's head.
 //   - `0x45` links. Asks for: the links of the final anchors from base height `height` on. Reply: a list of links, in base

@@ -70,7 +70,7 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 					w.honest.Grow(w.honest.Height()+blocksApart-1).Tell(server.chain, w.honest.Height())
 				}
 				require.Greater(t, n.chain.FirstBody(), uint64(3*blocksApart), "the link was not slow")
-				require.Less(t, link.carried.Load(), int64(snapshotBytes+snapshotBytes/10), "what had not changed was fetched again")
+				require.Less(t, link.carried.Load(), int64(snapshotBytes+snapshotBytes/25), "what had not changed was fetched again")
 				n.catchesUp(w.honest.Height(), time.Minute)
 			})
 		})

@@ -54,12 +54,11 @@ func (c *Chain) readPiece(s Snapshot, index uint32) ([]byte, error) {
 }
 
 // SnapshotDifference is SnapshotPiece for a peer that has sent its Install.Summary. It leaves out the keys that the
-// peer has, and the balances too if the peer has them from either of this node's snapshots. A summary of zeros asks
-// for the whole piece.
+// peer has, and the balances too if the peer has them from either of this node's snapshots.
 func (c *Chain) SnapshotDifference(height uint64, index uint32, summary ledger.Hash) ([]byte, error) {
 	piece, err := c.SnapshotPiece(height, index)
-	if err != nil || summary == (ledger.Hash{}) {
-		return piece, err
+	if err != nil {
+		return nil, err
 	}
 	b := split(piece)
 	defer spareBuffers.Put(b)
