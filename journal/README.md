@@ -59,6 +59,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [One history](one-history.md) | One reader over memory, index and bucket, and one error for what is missing. |
 | [The simulator's key](signing-the-simulator.md) | It signs its replies, with a challenge, and not its blocks. |
 | [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
+| [Snapshots of a country](snapshots-of-a-country.md) | One file of keys with a parity, and a fetch that asks only for what differs. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
 | [Coming back](coming-back.md) | No opening balances if peers have moved on, old certificates checked together, and final rulings kept. |
@@ -202,7 +203,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
 | [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
 | [storage-retention-lowered](bug-storage-retention-lowered.md) | A signer whose retention was lowered took the blocks that it had skipped for archived. |
-| [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md) | A node on a slow link may never finish a snapshot. **Open.** |
+| [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md) | A node on a slow link might never finish a snapshot. |
 | [storage-torn-and-misread](bug-storage-torn-and-misread.md) | A torn record whose header was misread hid the records after it. |
 | [storage-unlisted-gateway-came-first](bug-storage-unlisted-gateway-came-first.md) | An unlisted gateway wrote a shared bucket's first manifest, and the listed gateway stopped archiving. |
 | [storage-unread-block-ended-vouching](bug-storage-unread-block-ended-vouching.md) | One damaged block on a gateway's disk kept signers from pruning. |

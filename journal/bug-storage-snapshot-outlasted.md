@@ -1,6 +1,4 @@
-# A node on a slow link may never finish a snapshot
-
-**Open.**
+# A node on a slow link might never finish a snapshot
 
 **How it showed.** An empty node needed 40 s for a snapshot, and its peer kept each for 30 s. The node began one after another, and finished none. With a link four times as fast it finished the first.
 
@@ -10,7 +8,6 @@
 a snapshot is 1.92 GB, and a new one comes about every six minutes. So by calculation a link under about 45 Mbit/s may never be quick enough, though following the chain takes far less.
 With empty blocks, snapshots come over an hour apart, and 4 Mbit/s is enough.
 
-**Why it is open.** No fix was written. It needs two changes. Peers would have to keep a snapshot while somebody fetches it, which gives strangers a say in a signer's disk space. And the node would
-then have to replay, where it now takes the next snapshot whenever that looks quicker by processor time alone. Either without the other leaves the node behind. Nothing is lost, and no answer is wrong.
+**Fix.** A fetch keeps its pieces, and [moves on to the next snapshot](snapshots-of-a-country.md#the-fetch) by asking only for the accounts that have changed.
 
-**Tests.** `TestANodeCatchesUpOverALinkThatOutlastsEachSnapshot` is expected to fail. `TestANodeCatchesUpWhileSnapshotsTurnOver` is its control.
+**Tests.** `TestANodeCatchesUpOverALinkThatOutlastsEachSnapshot` and `TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo`.

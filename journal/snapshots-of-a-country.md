@@ -1,0 +1,40 @@
+# Snapshots of a country
+
+**The problem.** With 200 million accounts and 30,000 transfers a second, a snapshot is due every 128 s. By calculation, three things missed:
+
+- It was paced at 48 MiB/s, counting keys that it did not write, and so took 190 s.
+- Each of the two snapshots had its own 6.4 GB of keys: 15.2 GB in all, against a target of 10. Each new one also read all its keys back.
+- A fetch was 9.6 GB and began again whenever its snapshot was replaced. At 100 Mbit/s it needed 13 minutes, and had under four.
+
+## The files
+
+| Option | Verdict |
+|---|---|
+| One file named `keys`, in a new format | Not built. It needs a migration, and gains nothing over the next. |
+| `H.keys` as a hard link to the last snapshot's | **Built.** Every file reads as before, so there is no migration: an old folder has one file of keys after its next snapshot. |
+| Keeping two copies | 15.2 GB |
+
+One copy means that one bad sector would cost both snapshots. So each snapshot that a node takes also saves 2 MiB of parity, from which a start rebuilds the keys of any one piece.
+Each also compares 64 pieces' keys with memory, by turns. **What is given up:** damage to the keys of two pieces at once, or the loss of the whole file, used to cost
+a replay from the older snapshot. It now costs a fetch from peers, of the balances and of the keys that are damaged.
+
+An install appends to the shared file too, since a signer with a full disk has no room for a second. But retired signers can sign a state with other keys, and an anchor can overrule an
+install at its last moment. So an install that would change a shared key stops, and begins again in a file of its own.
+
+## The fetch
+
+| Option | Verdict |
+|---|---|
+| Keep the keys, and fetch all the balances of a newer snapshot | Not enough. They are 1.2 to 1.8 GB, or 96 to 144 s at 100 Mbit/s, and each try has 128 s. |
+| Peers keep a snapshot while somebody fetches it | Not built. Strangers get a say in a signer's disk, and the node must then replay all that it missed, at 4.9 MB a second. |
+| Keep pieces of many heights, and bring each forward by the blocks since | Not built. It needs 620 MB of blocks for each period, and a second way to execute them. |
+| Peers send the difference between their two snapshots | **Built.** At most 4% of the accounts change in a period, which is 70 MB. |
+
+A request carries a digest of whatever the disk holds of the piece: from an earlier fetch, the node's own snapshot, a damaged one or the balances file. The peer leaves out only what matches.
+So there is no record of progress to keep safe, damage costs only a longer reply, and a piece that then fails its check is always the peer's lie.
+
+**Wrong guesses.** The first version cancelled its calls when it moved on. The replies came all the same, and on a link of 1 Mbit/s they took most of each period, so that the test never ended.
+It now waits for them. Second copies were the next surprise: below about 200 Mbit/s every piece is overdue, and each good answer paid for half a copy. Pieces now pay for a twentieth.
+
+**Where it ends.** The pieces on their way, up to 40 MB, must arrive well within a period, or the node misses the difference and fetches its balances again. With two peers, 1 Mbit/s and a period of 60 s,
+it carried 2.3 to 2.6 times the snapshot in three runs of nine, and had not finished after ten minutes in the others. Such a link could not follow the chain at peak anyway.
