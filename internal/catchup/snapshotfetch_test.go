@@ -70,7 +70,11 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 					w.honest.Grow(w.honest.Height()+blocksApart-1).Tell(server.chain, w.honest.Height())
 				}
 				require.Greater(t, n.chain.FirstBody(), uint64(3*blocksApart), "the link was not slow")
-				require.Less(t, link.carried.Load(), int64(snapshotBytes+snapshotBytes/25), "what had not changed was fetched again")
+				spare := snapshotBytes / 3 // a liar can hold a piece up until its difference is no longer to be had
+				if name == "nothing" {
+					spare = snapshotBytes / 25
+				}
+				require.Less(t, link.carried.Load(), int64(snapshotBytes+spare), "what had not changed was fetched again")
 				n.catchesUp(w.honest.Height(), time.Minute)
 			})
 		})
