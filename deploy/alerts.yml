@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: Blocks cannot be dropped, and the disk will be full within a week. quillway doctor says why, and when.
 
+      - alert: QuillwayDiskSlow
+        expr: quillway_disk_delay_seconds > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk keeps the node waiting. Check whether its volume is throttled or failing.
+
       - alert: QuillwayDiskDamaged
         expr: quillway_chain_damaged_records > 0
         for: 5m

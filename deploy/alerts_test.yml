@@ -295,6 +295,19 @@ tests:
             exp_annotations:
               summary: Blocks cannot be dropped, and the disk will be full within a week. quillway doctor says why, and when.
 
+  - name: DiskSlow is quiet through one slow sync
+    interval: 1m
+    input_series:
+      - { series: 'quillway_disk_delay_seconds{instance="n"}', values: 0 3 0 0 0.8x10 }
+    alert_rule_test:
+      - { alertname: QuillwayDiskSlow, eval_time: 3m }
+      - alertname: QuillwayDiskSlow
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: The disk keeps the node waiting. Check whether its volume is throttled or failing.
+
   - name: DiskDamaged is quiet through damage that was mended
     interval: 1m
     input_series:

@@ -42,3 +42,11 @@ The gateway could hold each read until it has the blocks that signers named afte
 
 **Signers that all crawl.** A signer saves before each of its three votes, and also saves the block, its copy and the guard. The timeouts of a turn do not allow for that, so hand-offs add to it.
 With every signer at 800 ms the p99 was 10.8 s, at 1.5 s it was 20.6 s, and at 3 s it was 152 s. With every producer so, it was 2.1, 11.3 and 14.4 s.
+
+## Health
+
+With half the weight hung on its disks, the doctor said that 100% was ready. Each node reported the last state that its loop had published, and a loop that hangs publishes nothing.
+
+A node now times every call to its disk, and every step of its rules, while they run. After 10 s it says so in `/readyz`, in an alarm, and to any doctor that asks. Simulated, the doctor named each hung disk 12 s after the fault.
+
+We did not make "no recent block" fail `/readyz`. Every node would then fail it in a stall, which names nobody, and a proxy would have no gateway left to hold payments.

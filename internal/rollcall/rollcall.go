@@ -6,6 +6,7 @@
 //
 //	release = newest_rule_version:u32 | height:u64 | version:string
 //	condition = phase:u8 | height:u64 | base_height:u64 | time_ms:u64 | base_read:u8 | needs_accounts:u8 | lost_votes:u8 | halted:u8 | disk_full:u8 | vote_key:96 | fetching:u64 | list of awaited:32
+//		| disk_wait_ms:u64 | slowest_disk_ms:u64 | step_ms:u64
 //
 // The phases, from 0, are asking, catching up, sitting out, wary and active. `fetching` is the highest block whose transfers
 // a signer is still fetching, or 0. `awaited` has up to 24 of the members for which its cold start waits.

@@ -1,6 +1,8 @@
 package standing
 
 import (
+	"time"
+
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -24,6 +26,32 @@ type Condition struct {
 	Fetching uint64 `json:"fetching,omitzero"`
 	// Awaited has the first MaxAwaited of the members without which the node will not finish its cold start.
 	Awaited []ledger.Key `json:"awaited,omitempty"`
+
+	DiskWaitMillis    uint64 `json:"disk_wait_ms,omitzero"`    // the age of the oldest call to its disk that has not returned
+	SlowestDiskMillis uint64 `json:"slowest_disk_ms,omitzero"` // the time of the slowest that lately has
+	StepMillis        uint64 `json:"step_ms,omitzero"`         // how long its rules have been busy with one event
+}
+
+// hungMillis is several times what a busy disk takes to sync the largest block.
+const hungMillis = 10_000
+
+// Stalled says why a node that answers questions is getting nothing done, or is Ready. Its phase and height are then only the last that it had.
+func (s *Condition) Stalled() Reason {
+	switch {
+	case s.DiskWaitMillis >= hungMillis:
+		return DiskHung
+	case s.StepMillis >= hungMillis+syncsPerStep*max(s.DiskWaitMillis, s.SlowestDiskMillis):
+		return Stuck
+	}
+	return Ready
+}
+
+// syncsPerStep is the most that one event needs: two for a locked block's copy, two for the journal and one for the guard.
+const syncsPerStep = 5
+
+// DiskDelay is the longest that the node's disk has lately kept it waiting.
+func (s *Condition) DiskDelay() time.Duration {
+	return time.Duration(max(s.DiskWaitMillis, s.SlowestDiskMillis)) * time.Millisecond
 }
 
 // MaxAwaited keeps a Condition within the 1 KiB that a caller accepts.
@@ -43,6 +71,9 @@ func (s *Condition) Code(c *codec.Codec) {
 	c.Fixed(s.VoteKey[:])
 	c.U64(&s.Fetching)
 	codec.List(c, &s.Awaited, MaxAwaited)
+	c.U64(&s.DiskWaitMillis)
+	c.U64(&s.SlowestDiskMillis)
+	c.U64(&s.StepMillis)
 	if s.Phase > tenure.Active {
 		c.Fail("there is no phase %d", uint8(s.Phase))
 	}

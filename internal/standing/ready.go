@@ -19,6 +19,8 @@ const (
 	BaseLags      Reason = "base_lags"
 	WrongVoteKey  Reason = "wrong_vote_key"
 	DiskFull      Reason = "disk_full"
+	DiskHung      Reason = "disk_hung"
+	Stuck         Reason = "stuck"
 	HistoryGap    Reason = "history_gap"
 	LostVotes     Reason = "lost_votes"
 	BaseUnread    Reason = "base_unread"
@@ -52,6 +54,8 @@ func (o Own) Unready(now time.Time) Reason {
 	switch {
 	case o.Halted:
 		return Halted
+	case o.Stalled() != Ready:
+		return o.Stalled()
 	case o.View != nil && o.View.CutOff:
 		return CutOff
 	case o.Phase != tenure.Active:
@@ -78,6 +82,8 @@ func (s *Condition) Unfit(voteKey ledger.VoteKey) Reason {
 		return WrongVoteKey
 	case s.Halted:
 		return Halted
+	case s.Stalled() != Ready:
+		return s.Stalled()
 	case s.LostVotes:
 		return LostVotes
 	case s.DiskFull:

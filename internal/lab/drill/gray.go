@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,26 @@ import (
 // diagnosisTarget is how soon after a fault the doctor should name it.
 const diagnosisTarget = 30 * time.Second
 
+// A grayFault is one that the doctor must name, at its victim and at a healthy signer.
+type grayFault struct {
+	name, fault         string
+	targets             Targets
+	atVictim, elsewhere string // what the doctor must say there, if anything
+	unready             bool   // the victim must fail /readyz
+}
+
+var grayFaults = []grayFault{
+	{"a signer's disk hangs", "hung_disk weight_share=0.3", Unnoticed, "This node's disk hangs", "has a disk that hangs", true},
+	{"the producer's disk hangs", "hung_disk role=producer pick=current", HandOff, "This node's disk hangs", "VICTIM has a disk that hangs", true},
+	{"a gateway's disk hangs", "hung_disk role=gateway", GatewayLost, "This node's disk hangs", "", true},
+	{"a signer's disk crawls", "slow_disk weight_share=0.3 delay_ms=3000", Unnoticed, "this node takes", "VICTIM takes", false},
+	{"the producer's disk crawls", "slow_disk role=producer pick=current delay_ms=3000", HandOff, "this node takes", "VICTIM takes", false},
+	{"a gateway's disk crawls", "slow_disk role=gateway delay_ms=3000", GatewayLost, "this node takes", "", false},
+	{"a signer freezes", "pause weight_share=0.3", Unnoticed, "", "70.0% of the weight is ready", false},
+	{"the base node hangs", "pause role=base", Unnoticed, "", "cannot follow the base chain", false},
+	{"half of the disks hang", "hung_disk weight_share=0.5", Outage, "This node's disk hangs", "50.0% of the weight is ready", true},
+}
+
 func init() {
 	register(&Drill{
 		Name: "gray", About: "Each thing that a role relies on hangs or crawls, and the doctor must name it",
@@ -24,6 +45,9 @@ func init() {
 			r.Scene("no log is read", HandOff, r.hungLogs)
 			r.Scene("every bucket hangs", GatewayLost, r.hungBuckets)
 			r.Scene("every gateway's syncs take 800 ms", Outage, func() { r.slowDisks(r.all("gateway"), 800, 5*time.Second) })
+			for _, f := range grayFaults {
+				r.Scene(f.name, f.targets, func() { r.diagnose(f) })
+			}
 		},
 	})
 }
@@ -39,6 +63,25 @@ func (r *Run) openGatewaysToTheDoctor() {
 		r.Must(config.Write(r.node(name).ConfigFile()))
 		r.Restart(r.Inject("stop nodes=%s", name))
 	}
+}
+
+func (r *Run) diagnose(f grayFault) {
+	end, injected := time.Now().Add(r.Window), r.Inject("%s", f.fault)
+	victim := injected.Victims[0]
+	if f.atVictim != "" {
+		r.awaitDiagnosis(victim, f.atVictim)
+	}
+	if f.elsewhere != "" {
+		healthy := slices.DeleteFunc(r.named("signer"), func(name string) bool { return slices.Contains(injected.Victims, name) })
+		known := victim
+		if node := r.node(victim); node.Role == "producer" { // which the chain gives no name
+			known = node.Address
+		}
+		r.awaitDiagnosis(healthy[0], strings.ReplaceAll(f.elsewhere, "VICTIM", known))
+	}
+	r.Require(!f.unready || r.page(victim, "/readyz") == "", "%s says that it is ready", victim)
+	r.SleepUntil(end)
+	r.Heal(injected)
 }
 
 // awaitDiagnosis waits until the doctor, run at a node, says all of some phrases.

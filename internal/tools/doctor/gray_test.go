@@ -1,0 +1,33 @@
+package doctor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSignersThatAnswerButMakeNoProgressAreMissing(t *testing.T) {
+	c := stopped(1, 1, 1, 1)
+	c.Signers[0].Condition.DiskWaitMillis, c.Signers[0].Condition.StepMillis = 40_000, 40_000
+	c.Signers[1].Condition.StepMillis = 40_000
+	require.Contains(t, say(c), "50.0% of the weight is ready")
+	require.Regexp(t, "s0 .* has a disk that hangs", say(c))
+	require.Regexp(t, "s1 .* is stuck", say(c))
+	require.NotContains(t, say(c), "This node's disk hangs")
+	c.DiskWaitMillis = 40_000
+	require.Contains(t, say(c), "This node's disk hangs")
+}
+
+func TestSlowDisksAreTheCauseOnlyIfEveryBlockNeedsOne(t *testing.T) {
+	const cause = "wait for slow disks"
+	c := stopped(1, 1, 1, 1)
+	c.Signers[0].Condition.SlowestDiskMillis = 1500
+	require.Contains(t, say(c), "s0 takes 1.5s")
+	require.NotContains(t, say(c), cause)
+	c.Signers[1].Connected = false
+	require.Contains(t, say(c), cause)
+
+	c = stopped(1, 1, 1, 1)
+	c.Producers[0].Condition.SlowestDiskMillis = 1500
+	require.Contains(t, say(c), cause)
+}
