@@ -30,7 +30,7 @@ var ErrNoBase = errors.New("anchored and final are proven only against base bloc
 // A BaseNode is a ledger.BaseChain that asks the user's own Bitcoin node, or a devnet's simulator.
 type BaseNode struct {
 	URL  string       // of its JSON-RPC, such as http://user:password@127.0.0.1:8332
-	HTTP *http.Client // nil means http.DefaultClient
+	HTTP *http.Client // nil means the same as in Config
 }
 
 // Holds implements ledger.BaseChain.
@@ -42,7 +42,7 @@ func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	if err != nil {
 		return false, errors.New("the base node's URL is malformed") // the cause would show the password
 	}
-	response, err := cmp.Or(n.HTTP, http.DefaultClient).Do(request)
+	response, err := cmp.Or(n.HTTP, defaultHTTP()).Do(request)
 	if err != nil {
 		return false, fmt.Errorf("the base node: %w", err)
 	}

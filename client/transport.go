@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/tallyport/quillway/client/dial"
 )
 
 // maxRetryAfter bounds how long one gateway's word can keep a client away from it.
@@ -18,6 +20,10 @@ var defaultHTTP = sync.OnceValue(func() *http.Client {
 	transport, ok := http.DefaultTransport.(*http.Transport)
 	if !ok {
 		return http.DefaultClient
+	}
+	transport = transport.Clone()
+	if transport.DialContext != nil { // in a browser it is nil, and must stay so
+		transport.DialContext = dial.Default.DialContext
 	}
 	return NewHTTP(transport)
 })
@@ -38,12 +44,12 @@ func NewHTTP(transport *http.Transport) *http.Client {
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: defaultPatience, PingTimeout: 2 * defaultPatience}
 	// StrictMaxConcurrentRequests would hold reads up too, and deadlocks once more requests wait than the limit allows.
 	for _, field := range []*func(context.Context, string, string) (net.Conn, error){&transport.DialContext, &transport.DialTLSContext} {
-		if dial := *field; dial != nil {
+		if connect := *field; connect != nil {
 			*field = func(ctx context.Context, network, address string) (net.Conn, error) {
 				if ctx.Value(withinCredit{}) != nil {
 					return nil, ErrNoCredit
 				}
-				return dial(ctx, network, address)
+				return connect(ctx, network, address)
 			}
 		}
 	}

@@ -50,3 +50,12 @@ With half the weight hung on its disks, the doctor said that 100% was ready. Eac
 A node now times every call to its disk, and every step of its rules, while they run. After 10 s it says so in `/readyz`, in an alarm, and to any doctor that asks. Simulated, the doctor named each hung disk 12 s after the fault.
 
 We did not make "no recent block" fail `/readyz`. Every node would then fail it in a stall, which names nobody, and a proxy would have no gateway left to hold payments.
+
+## Connections
+
+A gateway whose base node's name had a dead first address was unready for 135 s, which is the kernel's limit on one attempt. And with DNS down, a cut of 8 s stopped payments until DNS came back.
+
+A deadline alone is not enough: Go shares it between the addresses in turn, at 2 s or more each, and the clients give a whole request 4 s. So one dialer now starts an attempt every 250 ms, and puts the winner first for next time.
+An address that accepts and then says nothing goes last. The dialer asks DNS for every connection, and after 250 ms or a failure takes the last answer.
+
+Addresses are remembered only in memory, so a node that starts while DNS is down must wait for it. Node overlaps its attempts by itself. The Python client gives each address 4 s. Neither remembers addresses.

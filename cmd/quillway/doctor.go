@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyport/quillway/client/dial"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/doctor"
 )
@@ -88,7 +89,7 @@ func fetchCheckup(ctx context.Context, admin string) (*service.Checkup, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := (&http.Client{Transport: dial.Transport(1, time.Second)}).Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyport/quillway/client/dial"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -51,7 +52,9 @@ func downloadGenesis(ctx context.Context, url string) (*ledger.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
+	transport := dial.Transport(1, time.Second)
+	transport.Proxy = http.ProxyFromEnvironment
+	response, err := (&http.Client{Transport: transport, Timeout: 10 * time.Second}).Do(request)
 	if err != nil {
 		return nil, err
 	}

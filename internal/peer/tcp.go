@@ -5,14 +5,17 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+
+	"github.com/tallyport/quillway/client/dial"
 )
 
 // TCP is the real network. Its keep-alives are off because links send their own pings.
 type TCP struct{}
 
+var dialer = dial.New(&net.Dialer{KeepAlive: -1, Control: tune})
+
 // Dial implements Sockets.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1, Control: tune}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

@@ -14,6 +14,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/tallyport/quillway/client/dial"
 )
 
 const (
@@ -75,7 +77,7 @@ func OpenS3(location string) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = 64
+	transport.MaxIdleConnsPerHost, transport.DialContext = 64, dial.Default.DialContext
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", Region: query.Get("region"),
 		Transport: boundedTransport{transport}, MaxRetries: 2,

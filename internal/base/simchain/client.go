@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyport/quillway/client/dial"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -34,16 +35,16 @@ type Client struct {
 // NewClient reaches the simulator at a URL such as http://127.0.0.1:7000. A split picks its sides
 // by name.
 func NewClient(address, name string) *Client {
-	transport := &http.Transport{IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: base.BlocksAtOnce}
+	transport := dial.Transport(base.BlocksAtOnce, time.Minute)
 	return &Client{
 		url: strings.TrimSuffix(address, "/"), name: name, http: &http.Client{Transport: transport, Timeout: callTimeout},
 		key: func() ledger.Key { return ledger.Key{} },
 	}
 }
 
-// Via has a new client make its connections with dial, and returns the client.
-func (c *Client) Via(dial func(ctx context.Context, address string) (net.Conn, error)) *Client {
-	c.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
+// Via has a new client make its connections with connect, and returns the client.
+func (c *Client) Via(connect func(ctx context.Context, address string) (net.Conn, error)) *Client {
+	c.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return connect(ctx, address) }
 	return c
 }
 

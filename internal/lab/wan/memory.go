@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyport/quillway/client/dial"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
@@ -73,7 +74,7 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if m := Simulated(); m != nil {
 		return m.lab.Dial(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, address)
+	return dial.Default.DialContext(ctx, network, address)
 }
 
 // DialFrom is Dial for an attacker, which has a loopback address of its own.
