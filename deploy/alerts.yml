@@ -167,3 +167,24 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Damaged blocks have not been replaced. Check the disk, and that some peer keeps all blocks.
+
+      - alert: QuillwayCertificateExpiring
+        expr: quillway_tls_certificate_left_seconds < clamp_max(quillway_tls_certificate_life_seconds / 4, 14 * 86400)
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The gateway's TLS certificate is about to expire. Renew it.
+
+      - alert: QuillwayFilesRunningOut
+        expr: process_open_fds{job="quillway"} > 0.9 * process_max_fds
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The node has nearly all the files and sockets open that it may. Raise its limit.
+
+      - alert: QuillwayLogDropped
+        expr: increase(quillway_log_dropped_lines_total[30m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The node drops lines of its log. Check the log's collector.

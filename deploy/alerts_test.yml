@@ -308,6 +308,47 @@ tests:
             exp_annotations:
               summary: The disk keeps the node waiting. Check whether its volume is throttled or failing.
 
+  - name: CertificateExpiring is quiet until its cause
+    interval: 1m
+    input_series:
+      - { series: 'quillway_tls_certificate_left_seconds{instance="n"}', values: 2000000x9 900000x10 }
+      - { series: 'quillway_tls_certificate_life_seconds{instance="n"}', values: 7776000x20 }
+    alert_rule_test:
+      - { alertname: QuillwayCertificateExpiring, eval_time: 9m }
+      - alertname: QuillwayCertificateExpiring
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n" }
+            exp_annotations:
+              summary: The gateway's TLS certificate is about to expire. Renew it.
+
+  - name: FilesRunningOut is quiet until its cause
+    interval: 1m
+    input_series:
+      - { series: 'process_open_fds{instance="n",job="quillway"}', values: 500x9 950x10 }
+      - { series: 'process_max_fds{instance="n",job="quillway"}', values: 1000x20 }
+    alert_rule_test:
+      - { alertname: QuillwayFilesRunningOut, eval_time: 9m }
+      - alertname: QuillwayFilesRunningOut
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n", job: quillway }
+            exp_annotations:
+              summary: The node has nearly all the files and sockets open that it may. Raise its limit.
+
+  - name: LogDropped is quiet until its cause
+    interval: 1m
+    input_series:
+      - { series: 'quillway_log_dropped_lines_total{instance="n"}', values: 0x9 5x10 }
+    alert_rule_test:
+      - { alertname: QuillwayLogDropped, eval_time: 9m }
+      - alertname: QuillwayLogDropped
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: The node drops lines of its log. Check the log's collector.
+
   - name: DiskDamaged is quiet through damage that was mended
     interval: 1m
     input_series:

@@ -59,3 +59,8 @@ A deadline alone is not enough: Go shares it between the addresses in turn, at 2
 An address that accepts and then says nothing goes last. The dialer asks DNS for every connection, and after 250 ms or a failure takes the last answer.
 
 Addresses are remembered only in memory, so a node that starts while DNS is down must wait for it. Node overlaps its attempts by itself. The Python client gives each address 4 s. Neither remembers addresses.
+
+## What runs out
+
+A gateway's certificate expired, and no log, metric or doctor said so. Now all three warn first. A fixed notice of two weeks would be always on for a certificate of six days, so the notice is at most a quarter of the life.
+Free disk space and open files are warned of too. Memory is not. The certificate's files were also read under a lock that every handshake took, so a hung mount would have stopped all of them.

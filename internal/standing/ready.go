@@ -12,19 +12,20 @@ type Reason string
 
 // The reasons. A node that is still coming back has the name of its tenure.Phase as its reason.
 const (
-	Ready         Reason = ""
-	Halted        Reason = "halted"
-	CutOff        Reason = "cut_off"
-	NotCurrent    Reason = "not_current"
-	BaseLags      Reason = "base_lags"
-	WrongVoteKey  Reason = "wrong_vote_key"
-	DiskFull      Reason = "disk_full"
-	DiskHung      Reason = "disk_hung"
-	Stuck         Reason = "stuck"
-	HistoryGap    Reason = "history_gap"
-	LostVotes     Reason = "lost_votes"
-	BaseUnread    Reason = "base_unread"
-	NeedsAccounts Reason = "needs_accounts"
+	Ready              Reason = ""
+	Halted             Reason = "halted"
+	CutOff             Reason = "cut_off"
+	NotCurrent         Reason = "not_current"
+	BaseLags           Reason = "base_lags"
+	WrongVoteKey       Reason = "wrong_vote_key"
+	DiskFull           Reason = "disk_full"
+	DiskHung           Reason = "disk_hung"
+	Stuck              Reason = "stuck"
+	CertificateInvalid Reason = "certificate_invalid"
+	HistoryGap         Reason = "history_gap"
+	LostVotes          Reason = "lost_votes"
+	BaseUnread         Reason = "base_unread"
+	NeedsAccounts      Reason = "needs_accounts"
 )
 
 // Unready says why a gateway's wallets would do better at another.
@@ -43,10 +44,11 @@ func (v *View) Unready(now time.Time) Reason {
 // Own is what a node knows of its own readiness: the Condition that it tells others, and some more.
 type Own struct {
 	Condition
-	View         *View // nil unless it is a gateway
-	LacksVoteKey bool
-	LacksHistory bool
-	LacksBase    bool // a gateway has yet to read the base block that the signers had when it started
+	View           *View // nil unless it is a gateway
+	LacksVoteKey   bool
+	LacksHistory   bool
+	LacksBase      bool // a gateway has yet to read the base block that the signers had when it started
+	BadCertificate bool // wallets refuse a gateway's TLS certificate for its dates
 }
 
 // Unready is the answer of /readyz, the doctor and the metrics. An operator who restarts nodes in turn waits for Ready.
@@ -60,6 +62,8 @@ func (o Own) Unready(now time.Time) Reason {
 		return CutOff
 	case o.Phase != tenure.Active:
 		return Reason(o.Phase.String())
+	case o.BadCertificate:
+		return CertificateInvalid
 	case o.LacksVoteKey:
 		return WrongVoteKey
 	case o.DiskFull:

@@ -34,7 +34,8 @@ type Checkup struct {
 	Unready   standing.Reason  `json:"unready,omitempty"` // as /readyz says
 	Convicted int              `json:"convicted"`         // proofs of lying that it holds
 
-	DropsLog bool `json:"drops_log,omitempty"` // its log's reader has stalled or gone
+	Shortages []string `json:"shortages,omitempty"` // warnings of what is running out
+	DropsLog  bool     `json:"drops_log,omitempty"` // its log's reader has stalled or gone
 
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
@@ -57,6 +58,7 @@ func (s *service) own(n *node.Node) standing.Own {
 	if g := s.gateway.Load(); g != nil {
 		own.View, _ = n.Standing()
 		own.LacksBase = g.WaitsForBase()
+		own.BadCertificate = s.refusedCertificate() != ""
 	}
 	return own
 }
@@ -85,7 +87,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog,
+		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog, Shortages: s.shortageList(),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),
 		Disk:         n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,

@@ -9,9 +9,11 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // ClientsConfig is how a gateway faces the internet.
@@ -80,8 +82,7 @@ func (c *ClientsConfig) open(log *slog.Logger) (front.Config, error) {
 	}
 	files := &certificateFiles{chain: c.TLSCertificate, key: c.TLSKey, log: log}
 	config.TLS = &tls.Config{GetCertificate: files.get}
-	_, err = files.get(nil)
-	return config, err
+	return config, files.read()
 }
 
 // certificateFiles reads a certificate again now and then, so that a renewal needs no restart.
@@ -89,29 +90,39 @@ type certificateFiles struct {
 	chain, key string
 	log        *slog.Logger
 
-	mu     sync.Mutex
-	last   *tls.Certificate
-	readAt time.Time
+	last    atomic.Pointer[tls.Certificate]
+	reading sync.Mutex // guards readAt
+	readAt  time.Time
 }
 
 const certificateLife = 30 * time.Second
 
-// get keeps the last good certificate, since a renewal replaces its two files one after the other.
+// get waits only a moment for the files, whose mount may hang. Other handshakes do not wait at all.
 func (f *certificateFiles) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.last != nil && time.Since(f.readAt) < certificateLife {
-		return f.last, nil
+	if f.reading.TryLock() {
+		if time.Since(f.readAt) < certificateLife {
+			f.reading.Unlock()
+		} else {
+			wait.AtMost(100*time.Millisecond, f.readAgain)
+		}
 	}
-	f.readAt = time.Now()
-	certificate, err := tls.LoadX509KeyPair(f.chain, f.key)
-	switch {
-	case err == nil:
-		f.last = &certificate
-	case f.last == nil:
-		return nil, fmt.Errorf("%w; set clients.tls_certificate and clients.tls_key to a PEM chain and its key", err)
-	default:
+	return f.last.Load(), nil
+}
+
+// readAgain keeps the last good certificate, since a renewal replaces its two files one after the other.
+func (f *certificateFiles) readAgain() {
+	defer f.reading.Unlock()
+	if err := f.read(); err != nil {
 		f.log.Warn("cannot read the TLS certificate again, so the last one stays in use", "error", err)
 	}
-	return f.last, nil
+}
+
+func (f *certificateFiles) read() error {
+	f.readAt = time.Now()
+	certificate, err := tls.LoadX509KeyPair(f.chain, f.key)
+	if err != nil {
+		return fmt.Errorf("%w; set clients.tls_certificate and clients.tls_key to a PEM chain and its key", err)
+	}
+	f.last.Store(&certificate)
+	return nil
 }

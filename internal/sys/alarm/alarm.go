@@ -28,6 +28,8 @@ const (
 	NoProgress     Kind = "no_progress"     // a call to the disk, or a step of the rules, does not return
 	ArchiveFailing Kind = "archive_failing" // the bucket cannot be read or written
 	ArchiveDamaged Kind = "archive_damaged" // the bucket has lost or changed something
+
+	CertificateInvalid Kind = "certificate_invalid" // a gateway's TLS certificate has expired, or is not valid yet
 )
 
 // An Alarm says what is wrong, and what to do about it.
@@ -52,7 +54,7 @@ type condition struct {
 // NewBoard returns an empty Board. Either argument may be nil.
 func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
 	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]condition{}}
-	for _, kind := range []Kind{FutureTip, BlockWithheld, WrongVoteKey, StartBlocked, BaseWentBack, HistoryGap, DiskFull, NoProgress, ArchiveFailing, ArchiveDamaged} {
+	for _, kind := range []Kind{FutureTip, BlockWithheld, WrongVoteKey, StartBlocked, BaseWentBack, HistoryGap, DiskFull, NoProgress, ArchiveFailing, ArchiveDamaged, CertificateInvalid} {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "quillway_alarm", Help: "1 while an alarm of this kind is raised.", ConstLabels: prometheus.Labels{"kind": string(kind)},
 		}, func() float64 {
