@@ -39,18 +39,9 @@ func account(i int) ledger.Key { return ledger.Key{1, byte(i)} }
 func tell(segments int, seed uint64) *story { return tellWith(segments, seed, 2) }
 
 func tellWith(segments int, seed uint64, blockTransfers int) *story {
-	s := &story{genesis: ledgertest.NewSigners(0, 1).Genesis()}
-	s.blocks = []*ledger.Block{{Head: s.genesis.Tip().Head}}
 	random := rand.New(rand.NewPCG(seed, 0))
-	var stored []tlog.Hash
-	read := tlog.HashReaderFunc((&catalog{}).ReadHashes)
-	for height := 1; height <= segments*SegmentBlocks; height++ {
-		parent := s.blocks[height-1]
-		b := &ledger.Block{Head: ledger.Head{Header: ledger.Header{Height: uint64(height), Parent: parent.Hash(), TimeMillis: parent.TimeMillis + 600_000}}}
-		more, _ := tlog.StoredHashes(int64(height-1), b.Parent[:], read)
-		stored = append(stored, more...)
-		read = (&catalog{tree: stored}).ReadHashes
-		history, _ := tlog.TreeHash(int64(height), read)
+	return chainOf(segments, func(s *story, b *ledger.Block) {
+		height := int(b.Height)
 		count := random.IntN(2 * blockTransfers)
 		if height%200 == 7 {
 			count = 2*PageTransfers + 9
@@ -71,7 +62,25 @@ func tellWith(segments int, seed uint64, blockTransfers int) *story {
 		if height%10 == 1 {
 			b.Mandate, b.Producer = &ledger.Mandate{Ranking: s.genesis.Ranking}, account(height/10%3)
 		}
-		b.History, b.Count, b.TransferRoot, b.Extras = ledger.Hash(history), uint32(count), ledger.TransferRoot(b.Transfers), b.HashExtras()
+		b.Count, b.TransferRoot = uint32(count), ledger.TransferRoot(b.Transfers)
+	})
+}
+
+// chainOf links the blocks that fill gives their contents.
+func chainOf(segments int, fill func(*story, *ledger.Block)) *story {
+	s := &story{genesis: ledgertest.NewSigners(0, 1).Genesis()}
+	s.blocks = []*ledger.Block{{Head: s.genesis.Tip().Head}}
+	var stored []tlog.Hash
+	read := tlog.HashReaderFunc((&catalog{}).ReadHashes)
+	for height := 1; height <= segments*SegmentBlocks; height++ {
+		parent := s.blocks[height-1]
+		b := &ledger.Block{Head: ledger.Head{Header: ledger.Header{Height: uint64(height), Parent: parent.Hash(), TimeMillis: parent.TimeMillis + 600_000}}}
+		more, _ := tlog.StoredHashes(int64(height-1), b.Parent[:], read)
+		stored = append(stored, more...)
+		read = (&catalog{tree: stored}).ReadHashes
+		history, _ := tlog.TreeHash(int64(height), read)
+		fill(s, b)
+		b.History, b.Extras = ledger.Hash(history), b.HashExtras()
 		s.blocks = append(s.blocks, b)
 	}
 	return s
