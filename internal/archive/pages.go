@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -79,21 +80,34 @@ var _ = compressor.EncodeAll([]byte{0}, nil)
 func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageBytes []size) {
 	pages := slices.Collect(slices.Chunk(transfers, PageTransfers))
 	roots := make([]ledger.Hash, len(pages))
-	for i, page := range pages {
-		roots[i] = ledger.TransferRoot(page)
+	packed := make([][]byte, len(pages))
+	var workers sync.WaitGroup
+	for first, step := 0, packers(); first < min(step, len(pages)); first++ {
+		workers.Go(func() {
+			var plain []byte
+			for i := first; i < len(pages); i += step {
+				plain = plain[:0]
+				for _, t := range pages[i] {
+					plain = append(plain, t...)
+				}
+				const frameBytes = 32 // what zstd adds to a page that does not compress
+				roots[i], packed[i] = ledger.TransferRoot(pages[i]), compressor.EncodeAll(plain, make([]byte, 0, len(plain)+frameBytes))
+			}
+		})
 	}
-	var plain []byte
-	for i, path := range allPaths(roots) {
-		start := len(object)
-		object, plain = append(object, byte(len(path))), plain[:0]
+	workers.Wait()
+	paths, total := allPaths(roots), 0
+	for i, path := range paths {
+		pageBytes = append(pageBytes, size(1+len(path)*len(ledger.Hash{})+len(packed[i])))
+		total += int(pageBytes[i])
+	}
+	object = slices.Grow(object, total)
+	for i, path := range paths {
+		object = append(object, byte(len(path)))
 		for _, sibling := range path {
 			object = append(object, sibling[:]...)
 		}
-		for _, t := range pages[i] {
-			plain = append(plain, t...)
-		}
-		object = compressor.EncodeAll(plain, object)
-		pageBytes = append(pageBytes, size(len(object)-start))
+		object = append(object, packed[i]...)
 	}
 	return object, pageBytes
 }

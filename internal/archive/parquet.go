@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,12 +17,15 @@ import (
 // fileRows is where a Parquet file is cut, at the next block's boundary. That makes files of some 20 MB.
 const fileRows = 1 << 18
 
+// cachedRows are written at a time, which is few enough to stay in the processor's cache.
+const cachedRows = 1024
+
 // A row is a transfer as SQL engines see it. Gateways never read these: they are a copy, without signatures.
 type row struct {
 	Height     uint64   `parquet:"height,delta"`
 	Position   uint32   `parquet:"position,delta"`
 	Time       int64    `parquet:"time,timestamp(millisecond),delta"`
-	ID         [32]byte `parquet:"id"`
+	ID         [32]byte `parquet:"id,uncompressed"` // hashes do not compress
 	Sender     [32]byte `parquet:"sender"`
 	Receiver   [32]byte `parquet:"receiver"`
 	Amount     uint64   `parquet:"amount"`
@@ -35,16 +39,21 @@ type row struct {
 // A parquetWriter cuts a segment's transfers into files, each within one day. The cuts and the names
 // depend only on the chain, so a segment that is written twice leaves no row twice.
 type parquetWriter struct {
-	archive *Archive
-	off     bool
-	writer  *parquet.GenericWriter[row]
-	codec   zstd.Codec
-	file    bytes.Buffer
-	rows    []row
+	*uploader
+	off    bool
+	writer *parquet.GenericWriter[row]
+	codec  zstd.Codec
+	file   bytes.Buffer
+	rows   []row
 
 	date  string
 	first uint64 // height
 	count int
+}
+
+// newParquetWriter puts one file at a time, since a segment's last file is taken as the sign that all are there.
+func (a *Archive) newParquetWriter() *parquetWriter {
+	return &parquetWriter{uploader: a.newUploader(1), off: a.config.NoParquet}
 }
 
 func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.Hash) error {
@@ -56,18 +65,24 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 			return err
 		}
 		w.date, w.first = date, b.Height
+	}
+	if w.writer == nil {
 		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&w.codec))
 	}
-	w.rows = w.rows[:0]
 	for i, t := range b.Transfers {
 		w.rows = append(w.rows, row{
 			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
 			Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
 		})
+		if len(w.rows) == cachedRows || i == len(b.Transfers)-1 {
+			if _, err := w.writer.Write(w.rows); err != nil {
+				return err
+			}
+			w.rows = w.rows[:0]
+		}
 	}
-	w.count += len(w.rows)
-	_, err := w.writer.Write(w.rows)
-	return err
+	w.count += len(b.Transfers)
+	return nil
 }
 
 func (w *parquetWriter) flush(ctx context.Context) error {
@@ -75,11 +90,13 @@ func (w *parquetWriter) flush(ctx context.Context) error {
 		return nil
 	}
 	w.count = 0
-	defer w.file.Reset()
 	if err := w.writer.Close(); err != nil {
 		return err
 	}
-	return w.archive.put(ctx, tableFile(w.date, w.first), w.file.Bytes())
+	file := bytes.Clone(w.file.Bytes())
+	w.file.Reset()
+	w.writer = nil
+	return w.put(ctx, tableFile(w.date, w.first), file)
 }
 
 func tableFile(date string, first uint64) string {
@@ -112,11 +129,12 @@ func (a *Archive) completeTable(ctx context.Context, segment uint64) error {
 }
 
 // writeTable writes the files of a whole segment that is in the bucket.
-func (a *Archive) writeTable(ctx context.Context, m *manifest) error {
+func (a *Archive) writeTable(ctx context.Context, m *manifest) (err error) {
 	if a.config.NoParquet || !a.mayWrite() {
 		return nil
 	}
-	table := parquetWriter{archive: a}
+	table := a.newParquetWriter()
+	defer func() { err = cmp.Or(err, table.finish()) }()
 	for i := range m.blocks {
 		block, err := m.blocks[i].read(ctx, a)
 		if err != nil {

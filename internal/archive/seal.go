@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,9 +20,11 @@ const (
 	// objectBytes is where an object of pages is cut, at the next block's boundary. That bounds the memory of
 	// sealing.
 	objectBytes = 16 << 20
-	// A gateway that is behind seals one segment at a time for every coresPerSealer cores, and so leaves most
-	// to wallets.
-	coresPerSealer = 4
+	// Pages are compressed on one core in coresPerPacker. The other stages of sealing then take about as much again, which
+	// leaves half of the cores to wallets.
+	coresPerPacker = 4
+	// objectsAtOnce is how many objects of pages may be on their way to the bucket.
+	objectsAtOnce = 4
 	// So many blocks are read or fetched at once, if they have no more transfers than that.
 	aheadBlocks    = 16
 	aheadTransfers = 100_000
@@ -65,7 +68,7 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
-	sealed := make([]*manifest, min(due-next, uint64(max(1, runtime.GOMAXPROCS(0)/coresPerSealer))))
+	sealed := make([]*manifest, s.together(next, due))
 	errs := make([]error, len(sealed))
 	var sealers errgroup.Group
 	for i := range sealed {
@@ -87,6 +90,20 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 		}
 	}
 	return true, s.check()
+}
+
+func packers() int { return max(1, runtime.GOMAXPROCS(0)/coresPerPacker) }
+
+// together returns how many of the segments that are due to seal at once. Nearly empty ones mostly wait for the bucket, so
+// they go several at a time. A busy one takes all the cores that can be spared, and 52 bytes of memory for each transfer.
+func (s *sealer) together(next, due uint64) (count uint64) {
+	for transfers := 0; count < min(due-next, uint64(packers())) && transfers < aheadTransfers; count++ {
+		heads, _ := s.headsOnDisk(next + count) // sealing the segment reports any error
+		for i := range heads {
+			transfers += int(heads[i].Count)
+		}
+	}
+	return count
 }
 
 const (
@@ -168,35 +185,15 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 
 // seal writes a segment, which is partial if the source lacks some of it. The manifest comes last, so a crash
 // before it leaves only objects that the next try writes again.
-func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (_ *manifest, err error) {
+func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (*manifest, error) {
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}, sound: true}
 	noteReadBack := a.beginReading(m.first)
-	entries, pages, table := make([][]runs.Entry, len(heads)), pageWriter{manifest: m}, parquetWriter{archive: a, off: a.config.NoParquet}
-	var ahead []*ledger.Block
-	for i := range heads {
-		if len(ahead) == 0 {
-			ahead, err = source.readAhead(ctx, heads[i:])
-			if err != nil {
-				return nil, err
-			}
-		}
-		block := ahead[0]
-		ahead = ahead[1:]
-		if block == nil {
-			block, table.off = &ledger.Block{Head: heads[i].Head}, true // or its files would be cut elsewhere than the whole segment's
-			m.missing |= 1 << i
-		}
-		ids := a.idsOf(block)
-		entries[i] = runs.EntriesOf(block, ids)
-		pages.add(&heads[i], block)
-		if len(pages.object) >= objectBytes {
-			err = pages.flush(ctx, a)
-		}
-		if err := errors.Join(err, table.add(ctx, block, ids)); err != nil {
-			return nil, err
-		}
+	pages, table := &pageWriter{uploader: a.newUploader(objectsAtOnce), manifest: m}, a.newParquetWriter()
+	entries, err := a.sealBlocks(ctx, heads, source, pages, table)
+	if err := cmp.Or(err, pages.finish(), table.finish()); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(pages.flush(ctx, a), table.flush(ctx), a.writePeaks(ctx, heads)); err != nil {
+	if err := a.writePeaks(ctx, heads); err != nil {
 		return nil, err
 	}
 	m.missing = m.missing.bridged(heads)
@@ -211,6 +208,50 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 	return m, noteReadBack(ctx)
 }
 
+// sealBlocks gives a segment's blocks to both writers, and returns their entries for the index. Reading, the pages, the
+// table and the entries are stages that work side by side, on a few blocks at a time.
+func (a *Archive) sealBlocks(ctx context.Context, heads []ledger.Signed, source bodySource, pages *pageWriter, table *parquetWriter) (entries [][]runs.Entry, err error) {
+	ahead, err := source.readAhead(ctx, heads)
+	for err == nil && len(ahead) > 0 {
+		first, blocks := len(entries), ahead
+		for i, block := range blocks {
+			if block == nil {
+				blocks[i], table.off = &ledger.Block{Head: heads[first+i].Head}, true // or its files would be cut elsewhere than the whole segment's
+				pages.manifest.missing |= 1 << (first + i)
+			}
+		}
+		var stages errgroup.Group
+		stages.Go(func() (err error) {
+			ahead, err = source.readAhead(ctx, heads[first+len(blocks):])
+			return err
+		})
+		stages.Go(func() (err error) {
+			for i := 0; i < len(blocks) && err == nil; i++ {
+				err = pages.add(ctx, &heads[first+i], blocks[i])
+			}
+			return err
+		})
+		ids := make([][]ledger.Hash, len(blocks))
+		for i, block := range blocks {
+			ids[i] = a.idsOf(block)
+		}
+		stages.Go(func() (err error) {
+			for i := 0; i < len(blocks) && err == nil; i++ {
+				err = table.add(ctx, blocks[i], ids[i])
+			}
+			return err
+		})
+		for i, block := range blocks {
+			entries = append(entries, runs.EntriesOf(block, ids[i]))
+		}
+		err = stages.Wait()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, errors.Join(pages.flush(ctx), table.flush(ctx))
+}
+
 func (a *Archive) idsOf(block *ledger.Block) []ledger.Hash {
 	ids := make([]ledger.Hash, len(block.Transfers))
 	for position, t := range block.Transfers {
@@ -221,18 +262,23 @@ func (a *Archive) idsOf(block *ledger.Block) []ledger.Hash {
 
 // A pageWriter gathers blocks into objects, and records them in a manifest.
 type pageWriter struct {
+	*uploader
 	manifest *manifest
 	object   []byte
 	flushed  int // blocks
 }
 
-func (w *pageWriter) add(signed *ledger.Signed, block *ledger.Block) {
+func (w *pageWriter) add(ctx context.Context, signed *ledger.Signed, block *ledger.Block) error {
 	record := blockRecord{Signed: *signed, offset: uint32(len(w.object))}
 	w.object, record.pageBytes = appendPages(w.object, block.Transfers)
 	w.manifest.blocks = append(w.manifest.blocks, record)
+	if len(w.object) < objectBytes {
+		return nil
+	}
+	return w.flush(ctx)
 }
 
-func (w *pageWriter) flush(ctx context.Context, a *Archive) error {
+func (w *pageWriter) flush(ctx context.Context) error {
 	if len(w.object) == 0 {
 		return nil
 	}
@@ -241,6 +287,6 @@ func (w *pageWriter) flush(ctx context.Context, a *Archive) error {
 		w.manifest.blocks[w.flushed].object = hash
 	}
 	object := w.object
-	w.object = w.object[:0]
-	return a.put(ctx, w.manifest.object("blocks", hash), object)
+	w.object = nil
+	return w.put(ctx, w.manifest.object("blocks", hash), object)
 }
