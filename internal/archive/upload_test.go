@@ -24,7 +24,8 @@ func refusing(part string) *testBucket {
 
 func TestASegmentHasNoManifestUnlessEveryUploadSucceeded(t *testing.T) {
 	far(t, func(t *testing.T) {
-		for _, part := range []string{"/blocks-", ".parquet"} {
+		lastDay := tell(1, 1).blocks[SegmentBlocks-1].Time().UTC().Format(time.DateOnly)
+		for _, part := range []string{"/blocks-", ".parquet", lastDay} {
 			in := refusing(part)
 			_, err := tell(1, 1).open(t, in, "a").sealFromDisk(t.Context(), 0)
 			require.ErrorIs(t, err, errFull, part)
