@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -148,8 +149,23 @@ func decode(r *mux.Reply, reply any) *api.Problem {
 	return &api.Problem{Code: history.CodeBroken, Retry: true}
 }
 
+// addTry copies the earlier tries, since other records may share them.
 func addTry(record *history.Record, try history.Try) {
-	record.Tries = append(record.Tries[:min(len(record.Tries), maxTries-1)], try)
+	record.Tries = slices.Concat(record.Tries[:min(len(record.Tries), maxTries-1)], []history.Try{try})
+}
+
+// sharedTries lets the records of a batch that have fared alike share one list of tries. With a list each, the
+// transfers that an overloaded network keeps refusing would take tens of gigabytes.
+type sharedTries struct{ before, after []history.Try } // of the last record
+
+func (s *sharedTries) add(record *history.Record, try *history.Try) {
+	had := record.Tries
+	if s.after != nil && len(had) == len(s.before) && (len(had) == 0 || &had[0] == &s.before[0]) && s.after[len(s.after)-1] == *try {
+		record.Tries = s.after
+		return
+	}
+	addTry(record, *try)
+	s.before, s.after = had, record.Tries
 }
 
 // finish records a request whose client has stopped waiting.

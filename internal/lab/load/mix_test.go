@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -80,5 +81,21 @@ func TestKeysThatWereDerivedFirstSignForTheSameAccounts(t *testing.T) {
 		transfer := s.sign(s.chainID, &op{from: from, to: from + 1, amount: 1})
 		require.True(t, transfer.Verify(s.chainID))
 		require.Equal(t, []ledger.Key{ledger.KeyOf(ledger.DevKey(from)), ledger.KeyOf(ledger.DevKey(from + 1))}, []ledger.Key{transfer.From(), transfer.To()})
+	}
+}
+
+func TestEachTransferOfABatchKeepsItsOwnTries(t *testing.T) {
+	random, records := rand.New(rand.NewPCG(1, 0)), make([]history.Record, 50)
+	want := make([][]history.Try, len(records))
+	for round := range maxTries + 3 {
+		var tries sharedTries
+		for i := range records {
+			try := history.Try{Via: round, Answer: history.Answer{Retry: random.IntN(40) == 0}}
+			tries.add(&records[i], &try)
+			want[i] = append(want[i][:min(round, maxTries-1)], try)
+		}
+		for i := range records {
+			require.Equal(t, want[i], records[i].Tries)
+		}
 	}
 }

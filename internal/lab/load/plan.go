@@ -21,6 +21,8 @@ const (
 	tickUs = 1000
 	// signingShare is how many operations a signing goroutine takes at a time.
 	signingShare = 64
+	// Each launchShare of the requests that are due is begun on a goroutine of its own, since one could not begin them all.
+	launchShare = 128
 )
 
 // An op is one thing to do at one time.
@@ -144,10 +146,11 @@ func (r *run) launch(ctx context.Context, ops []op) {
 		client    string
 	}
 	batches := map[route][]*op{}
+	var alone []*op // reads and single payments
 	for i := range ops {
 		switch o := &ops[i]; {
 		case o.kind == history.OpRead:
-			r.startRead(ctx, o)
+			alone = append(alone, o)
 		case o.kind == history.OpJunk:
 			r.startJunk(ctx, o)
 		case o.kind == history.OpFault:
@@ -157,12 +160,29 @@ func (r *run) launch(ctx context.Context, ops []op) {
 			key := route{o.submitter, o.via % len(r.gateways), o.client}
 			batches[key] = append(batches[key], o)
 		default:
-			r.startTransfers(ctx, []*op{o})
+			alone = append(alone, o)
+		}
+	}
+	for share := range slices.Chunk(alone, launchShare) {
+		if len(share) == launchShare {
+			r.requests.Go(func() { r.startEach(ctx, share) })
+		} else {
+			r.startEach(ctx, share)
 		}
 	}
 	for _, all := range batches {
 		for batch := range slices.Chunk(all, api.MaxBatch) {
 			r.startTransfers(ctx, batch)
+		}
+	}
+}
+
+func (r *run) startEach(ctx context.Context, ops []*op) {
+	for i, o := range ops {
+		if o.kind == history.OpRead {
+			r.startRead(ctx, o)
+		} else {
+			r.startTransfers(ctx, ops[i:i+1])
 		}
 	}
 }

@@ -104,12 +104,13 @@ func (s *submission) answers(try *history.Try) []history.Answer {
 
 func (s *submission) hear(ctx context.Context, try *history.Try) bool {
 	answers, still, settled := s.answers(try), s.open[:0], make([]*history.Record, 0, len(s.open))
+	var tries sharedTries
 	for i, record := range s.open {
 		if answers != nil {
 			try.Answer = answers[i]
 			s.noteCutOff(s.gateways[try.Via], try.Answer)
 		}
-		addTry(record, *try)
+		tries.add(record, try)
 		switch {
 		case try.Paid() || try.Never():
 			record.DoneUs, settled = try.AtUs, append(settled, record)
