@@ -147,6 +147,13 @@ groups:
         annotations:
           summary: A request met a bug. The gateway's log has its stack.
 
+      - alert: QuillwayCoinsRunningOut
+        expr: predict_linear(quillway_bitcoin_satoshis[6h], 7 * 86400) < 0 or quillway_bitcoin_satoshis < 1000000
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: A producer's bitcoins will be spent within a week, or are under 0.01. Pay it another coin.
+
       - alert: QuillwayDiskFilling
         expr: quillway_disk_days_left < 7
         for: 5m

@@ -349,6 +349,19 @@ tests:
             exp_annotations:
               summary: The node drops lines of its log. Check the log's collector.
 
+  - name: CoinsRunningOut is quiet while they will last
+    interval: 1m
+    input_series:
+      - { series: 'quillway_bitcoin_satoshis{instance="n",use="bids"}', values: 9000000-1250x120 }
+      - { series: 'quillway_bitcoin_satoshis{instance="n",use="anchors"}', values: 90000000-2500x120 }
+    alert_rule_test:
+      - alertname: QuillwayCoinsRunningOut
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n", use: bids }
+            exp_annotations:
+              summary: A producer's bitcoins will be spent within a week, or are under 0.01. Pay it another coin.
+
   - name: DiskDamaged is quiet through damage that was mended
     interval: 1m
     input_series:

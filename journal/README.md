@@ -24,6 +24,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | Settling | Chosen |
 |---|---|
 | [The base chain](base-chain.md) | Raw Bitcoin blocks from both sources, kept in one append-only file. |
+| [What Bitcoin, S3 and HTTP expect](public-bitcoin.md) | Market fees within bounds, sending again, and a checkpoint that is ignored when in doubt. |
 | [Adoption](adoption.md) | A reorg's orphaned blocks are kept as they are, and not replayed. |
 | [Sortition](sortition.md) | The lower median of six burns; copies and order count for nothing. |
 | [Anchors that an outsider posts](hostile-anchors.md) | One reader of a transaction, no skipped switch, final only on a trusted base chain, and a place for each standing producer. |

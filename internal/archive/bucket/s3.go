@@ -70,7 +70,7 @@ func OpenS3(location string) (*S3, error) {
 		return nil, errors.New("a bucket's endpoint is a URL such as http://127.0.0.1:8333")
 	}
 	providers := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}
-	if !query.Has("endpoint") { // only AWS knows its machines' roles
+	if isAWS(endpoint.Hostname()) { // only AWS knows its machines' roles
 		providers = append(providers, new(credentials.IAM))
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
@@ -85,6 +85,11 @@ func OpenS3(location string) (*S3, error) {
 	return &S3{core: core, name: u.Host, prefix: strings.Trim(u.Path, "/")}, err
 }
 
+// isAWS reports whether a host is one of AWS's, as its regional and private endpoints are.
+func isAWS(host string) bool {
+	return strings.HasSuffix(host, ".amazonaws.com") || strings.HasSuffix(host, ".amazonaws.com.cn")
+}
+
 // Create makes the bucket, unless it is there.
 func (s *S3) Create(ctx context.Context) error {
 	exists, err := s.core.BucketExists(ctx, s.name)
@@ -96,7 +101,8 @@ func (s *S3) Create(ctx context.Context) error {
 
 // Put implements Bucket.
 func (s *S3) Put(ctx context.Context, name string, data []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true, ContentType: "application/octet-stream"}
+	// A bucket with Object Lock refuses an upload that has no checksum.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ContentType: "application/octet-stream"}
 	_, err := s.core.Client.PutObject(ctx, s.name, path.Join(s.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	return err
 }

@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"fmt"
 
 	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 )
@@ -37,6 +39,15 @@ func (k *Key) UnmarshalText(text []byte) error {
 // Script returns the P2WPKH script of an output that funds this key.
 func (k Key) Script() []byte {
 	return append([]byte{txscript.OP_0, txscript.OP_DATA_20}, address.Hash160(k.public())...)
+}
+
+// Addresses says in words where to send coins for this key. A key is made before it is known which network it will be used on.
+func (k Key) Addresses() string {
+	on := func(network *chaincfg.Params) string {
+		a, _ := address.NewAddressWitnessPubKeyHash(address.Hash160(k.public()), network) // it fails only for a hash of the wrong length
+		return a.EncodeAddress()
+	}
+	return fmt.Sprintf("%s (on testnet or signet %s, on regtest %s)", on(&chaincfg.MainNetParams), on(&chaincfg.SigNetParams), on(&chaincfg.RegressionNetParams))
 }
 
 func (k Key) public() []byte {

@@ -17,6 +17,7 @@ const maxRequestBytes = 1 << 20
 // sourceMethods is all that a bitcoin.Source, a wallet and the audit call. The rest of btcd's RPC would control the chain.
 var sourceMethods = []string{
 	"getblockchaininfo", "getblockhash", "getblock", "getrawmempool", "getrawtransaction", "sendrawtransaction", "getbestblockhash", "getblockheader",
+	"getmempoolinfo", "estimatesmartfee",
 }
 
 // proxy stands between the nodes and btcd. While it is broken, btcd still acts on each call, but

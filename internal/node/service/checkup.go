@@ -40,6 +40,7 @@ type Checkup struct {
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
 	BaseError    string        `json:"base_error,omitempty"`
+	BaseFaults   []string      `json:"base_faults,omitempty"` // in its Bitcoin node's settings
 	BaseAge      time.Duration `json:"base_age_ns"`
 	BaseInterval time.Duration `json:"base_interval_ns"`
 
@@ -89,8 +90,8 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog, Shortages: s.shortageList(),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
-		BaseInterval: s.genesis.BaseInterval(),
-		Disk:         n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
+		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx),
+		Disk: n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
 	}
 }
 

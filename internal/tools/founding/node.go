@@ -144,6 +144,8 @@ func (n Node) check() error {
 		return cmp.Or(checkDialable(n.Address), set.Validate())
 	case n.Role == service.Gateway && n.History == "":
 		return errors.New("a gateway needs --history.\n\n" + HistoryChoices)
+	case n.Role == service.Producer && n.Base.Source == service.Bitcoin && n.Base.FundedHeight == 0:
+		return errors.New("give --funded-height Bitcoin's present height, or the producer would read all of Bitcoin before its first bid")
 	case n.Role == service.Producer || n.Address != "":
 		return checkDialable(n.Address)
 	}
