@@ -92,6 +92,9 @@ func TestADevnetOnBitcoinCarriesOnAfterARestart(t *testing.T) {
 		}, devnettest.Timeout, 50*time.Millisecond)
 	}
 	awaitAnchor(network)
+	require.Eventually(t, func() bool {
+		return strings.Contains(bench{network, t, t.Context()}.get("producer-0", "/metrics"), `quillway_bitcoin_satoshis{use="bids"}`)
+	}, devnettest.Timeout, 50*time.Millisecond)
 	devnettest.Suspend(t, network)
 	awaitAnchor(devnettest.Start(t, devnet.Options{Dir: network.Dir}))
 }

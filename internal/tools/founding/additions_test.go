@@ -75,3 +75,14 @@ func TestASimulatorThatHasNoKeyIsGivenOneOnceAndKeepsItsConfig(t *testing.T) {
 	_, err = ReadSimulator(config.Key)
 	require.ErrorContains(t, err, "is not the base.json")
 }
+
+func TestAProducerOnBitcoinMustSayWhereItsCoinsBegin(t *testing.T) {
+	n := newNode(t, service.Producer, "p")
+	n.Base.Source = service.Bitcoin
+	_, err := Init(n)
+	require.ErrorContains(t, err, "--funded-height")
+	n.Base.FundedHeight = 900_000
+	made, err := Init(n)
+	require.NoError(t, err)
+	require.NotNil(t, made.Wallet)
+}
