@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -60,4 +61,45 @@ func TestAnUnlistedGatewayIsFedByAListedOneOrElseFetchesFromIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLiarsCannotSpendTheActingProducersUplinkByFetching(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start()
+		c.confirm(0)
+		c.until("the producer has the block", func() bool { return c.producer.Chain().Tip().Count == 1 })
+		call := catchup.CallForRun(&c.producer.Chain().Tip().Head, 0)
+		fetch := func(from *host) error {
+			_, err := (*handler)(from.Node).Serve(t.Context(), c.signers[0].key(), call)
+			return err
+		}
+		require.NoError(t, fetch(c.producer))
+		for c.producer.builder.Spares(100) {
+		}
+		require.ErrorContains(t, fetch(c.producer), "ask another")
+		require.NoError(t, fetch(c.gateway))
+	})
+}
+
+// noParcels is a network on which signers cannot pass their parcels on.
+type noParcels struct{ peer.Network }
+
+func (n noParcels) Send(to ledger.Key, lane peer.Lane, frame []byte) {
+	if !relay.IsParcel(frame) {
+		n.Network.Send(to, lane, frame)
+	}
+}
+
+func TestBlocksFlowThoughNoParcelGetsFromOneSignerToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		for _, h := range c.signers {
+			h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return noParcels{c.plug(h.key(), handler)}, nil }
+		}
+		c.start()
+		for nonce := range uint64(3) {
+			c.confirm(nonce)
+		}
+	})
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -17,6 +19,12 @@ import (
 const (
 	choosy = "choosy"  // to every second signer only
 	atSeal = "at_seal" // until the seal is near, when there is no time left to make up for them
+)
+
+// With the tactic greedy, a mute signer also fetches each proposed block from its producer, greedyCopies times.
+const (
+	greedy       = "greedy"
+	greedyCopies = 4
 )
 
 // sealIsNear is how long before a block is due that the tactic atSeal turns mute.
@@ -46,7 +54,7 @@ func (l *Liar) serves(tactic string, to ledger.Key, height uint64) bool {
 	return tactic == choosy && signer && i%2 == 0 || tactic == atSeal && time.Until(due) > sealIsNear
 }
 
-// wasteResends asks the sender of a parcel for that parcel.
+// wasteResends asks the sender of a parcel for that parcel, and may ask the sender of a proposal for its block.
 func (l *Liar) wasteResends(from ledger.Key, frame []byte) {
 	lie := l.lie("mute_signers")
 	if lie == nil {
@@ -55,6 +63,19 @@ func (l *Liar) wasteResends(from ledger.Key, frame []byte) {
 	if parcel, err := relay.ParseParcel(frame); err == nil {
 		l.network.Send(from, peer.Bulk, relay.AskFrame(parcel.Stream, parcel.Index))
 		l.count(lie, "needless_asks")
+	} else if p := decode[tenure.Proposal](proposalFrame, frame); p != nil && lie.Tactic == greedy {
+		for range greedyCopies {
+			go l.wasteFetch(lie, from, &p.Head)
+		}
+	}
+}
+
+func (l *Liar) wasteFetch(lie *Lie, from ledger.Key, head *ledger.Head) {
+	ctx, cancel := context.WithTimeout(context.Background(), l.chain().Tip().Genesis.BlockInterval())
+	defer cancel()
+	for run := uint64(0); run*ledger.RunTransfers < uint64(head.Count) && ctx.Err() == nil; run++ {
+		_, _ = l.network.Call(ctx, from, catchup.CallForRun(head, run), peer.MaxReplyBytes) // it has no use for the answer
+		l.count(lie, "needless_fetches")
 	}
 }
 
