@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -14,6 +16,10 @@ const (
 	// overdueAfter is how long a stream may stand still, while more of it is known to exist, before the rest is asked for.
 	// It is longer than three hops round the world, and leaves time for an answer before the block is fetched whole.
 	overdueAfter = 400 * time.Millisecond
+
+	// The producer sends an owner its parcels again for only so many bytes of chunks in each overdueAfter. Otherwise liars
+	// could save up their asks, and have a whole copy of the block queued in front of its last stripe.
+	redealtBytes = 4 << 20
 
 	// An owner sends its parcel a second time to one in listenersPerResend of its listeners, and to at least minResends.
 	listenersPerResend = 8
@@ -105,11 +111,25 @@ func (r *Relay) answer(to ledger.Key, a *ask) {
 
 // dealtParcels is a stripe as its producer keeps it. An owner can have only its own parcel again, so all
 // that liars can draw from the producer is less than one more copy.
-type dealtParcels map[ledger.Key][]byte
+type dealtParcels struct {
+	frames     map[ledger.Key][]byte
+	chunkBytes int
+	paces      map[ledger.Key]*rate.Limiter // shared by all stripes
+}
 
-func (d dealtParcels) resend(to ledger.Key) []byte {
-	defer delete(d, to)
-	return d[to]
+func (d *dealtParcels) resend(to ledger.Key) []byte {
+	frame := d.frames[to]
+	if frame == nil {
+		return nil
+	}
+	if d.paces[to] == nil {
+		d.paces[to] = rate.NewLimiter(rate.Limit(redealtBytes/overdueAfter.Seconds()), redealtBytes)
+	}
+	if !d.paces[to].AllowN(time.Now(), d.chunkBytes) {
+		return nil
+	}
+	delete(d.frames, to)
+	return frame
 }
 
 // An ownParcel is a parcel as its owner keeps it.

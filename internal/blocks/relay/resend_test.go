@@ -115,6 +115,17 @@ func TestNobodyCanHaveMoreOfTheProducerThanItsOwnParcelsOnce(t *testing.T) {
 	})
 }
 
+func TestAsksThatWereSavedUpDrawNoBurstFromTheProducer(t *testing.T) {
+	const chunks, chunkBytes = 48, redealtBytes / 32
+	scene(t, shape{signers: 4, weight: equal}, func(t *testing.T, w *network) {
+		w.publish(firstStream, chunks, chunkBytes)
+		parcelBytes := w.producer.spent() / chunks / 4
+		require.Equal(t, 32*parcelBytes, w.nodes[0].askForAll(w.producer, w.producer))
+		time.Sleep(overdueAfter)
+		require.Equal(t, 16*parcelBytes, w.nodes[0].askForAll(w.producer), "the rest is only put off")
+	})
+}
+
 func TestLiarsWhoAskForEverythingGetLittleAndLeaveSomeForOthers(t *testing.T) {
 	scene(t, shape{signers: 200, gateways: 1, unlisted: 1}, func(t *testing.T, w *network) {
 		const owner = 30
