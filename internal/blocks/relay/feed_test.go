@@ -56,6 +56,21 @@ func TestASubscriberLeavesAFeederThatFailsItAndStillHasTheBlockInTime(t *testing
 	}
 }
 
+// Where round trips are short, a block is signed and fetched whole before any chunk is overdue.
+func TestASubscriberLeavesAFeederWhoseBlockItHadToFetch(t *testing.T) {
+	scene(t, shape{signers: 4, gateways: 2, unlisted: 1}, func(t *testing.T, w *network) {
+		subscriber := w.nodes[6]
+		subscriber.subscribe(w.nodes[4])
+		subscriber.subscribe(w.nodes[4:6]...)
+		w.nodes[4].conduct = dead
+		subscriber.Expect(firstStream, 1)
+		w.follow(firstTurn, 1)
+		time.Sleep(never)
+		w.publish(Stream{firstTurn, 2}, 3, 1000)
+		w.requireHonestHave(t, Stream{firstTurn, 2}, 350*time.Millisecond)
+	})
+}
+
 func TestOnlyAFeederIsHeardAndOnlyForWhatTheProducerSigned(t *testing.T) {
 	scene(t, shape{signers: 4, gateways: 1, unlisted: 1}, func(t *testing.T, w *network) {
 		feeder, subscriber, chunk := w.nodes[4], w.nodes[5], []byte("chunk")
