@@ -53,6 +53,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Accounts](accounts.md) | A flat array off the heap, in pages with their own subtrees. |
 | [Prices](prices.md) | A reserve and a fee that nobody receives; a rise rejects nothing, and a replacement is the same payment. |
 | [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
+| [Sealing](sealing.md) | Stages side by side and uploads in the background, with the same pages as before. |
 | [The archive](archive.md) | Signed segments in any bucket, indexes merged by fours, and signers that wait for gateways. |
 | [Holes in history](holes.md) | A segment is written with whatever there is of it, and gateways vouch only for what they have read back. |
 | [When signers may drop a block](keepers.md) | Once every keeper has it, in two buckets. The settings name the keepers. |

@@ -14,6 +14,12 @@ reads a second over TLS, with no history. "Batches" is 120,000 a second, with a 
 |---|---|---|
 | Before | 146; 3,564 ms | 36.6; 358 ms |
 | A small HTTP/2 client, `segmentio/encoding` for JSON, keys derived before the run, the history encoded in chunks | 52; 63 ms | 15.9; 47 ms |
+| No goroutine for a request, fewer threads, requests kept together in one write, and remembered headers | 28; 149 ms | not run |
+
+The parts of each step were not timed apart. With proofs, on shared connections, the load took 26 µs a request where the gateways took 129.
+
+**A connection for each wallet costs both sides.** With `--connections 4000` and proofs, the first step took 113 µs a request and the second 63, where the gateway took 156. Most
+of what is left is TLS, system calls and waking the reader, which the gateway pays too.
 
 **A wrong guess: that goroutines are cheap enough.** The first step kept one for each request. At 30,000 singles with proofs it still ran 10.7 s
 late, while using only 2.9 cores. A fifth of its time was `select`, and a tenth was waking threads. So a waiting request became plain data (an
@@ -21,6 +27,14 @@ late, while using only 2.9 cores. A fifth of its time was `select`, and a tenth 
 
 **Patience with a full pool.** With a pool for each wallet, a swamped gateway lowered its credit and every pool dialled more connections. Handshakes then took a tenth of
 the load's time. A wallet now has one connection, and its requests queue there.
+
+**A network that refuses for a minute.** Offered 250,000 a second, a network collapsed, and two million open transfers each kept up to 32 tries. The load took 40 GB and ran
+6.8 s late. The records of a batch now share their tries. At 150,000 requests a second, on a machine that was 85% busy, the one dispatcher ran 1.7 s late, so a crowd of requests is now begun on several cores.
+
+## The audit
+
+It now looks up a block's accounts and ids on every core, and checks one block's signatures on every core. Three million transfers took 34 s on four cores, or 38 µs of a core for each.
+Most of that is signatures. The nodes' own check is five times quicker, but the audit is a second opinion, so it keeps the library's.
 
 ## What stays honest
 
