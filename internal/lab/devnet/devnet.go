@@ -51,10 +51,11 @@ type Devnet struct {
 	Dir     string // absolute
 	Genesis *ledger.Genesis
 
-	program  string
-	linkMbit int
-	log      *slog.Logger
-	roll     atomic.Pointer[[]*member] // replaced, under mu, when a node is added
+	program      string
+	linkMbit     int
+	producerMbit int
+	log          *slog.Logger
+	roll         atomic.Pointer[[]*member] // replaced, under mu, when a node is added
 
 	lifetime context.Context // ends at Stop
 	end      context.CancelFunc
@@ -86,7 +87,7 @@ type member struct {
 // Start runs the devnet in options.Dir, founding it first if there is none, and
 // returns once it confirms transfers. ctx bounds only the start: call Stop.
 func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
-	d := &Devnet{program: options.Program, linkMbit: options.LinkMbit, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
+	d := &Devnet{program: options.Program, linkMbit: options.LinkMbit, producerMbit: options.ProducerMbit, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
 	d.roll.Store(new([]*member))
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {

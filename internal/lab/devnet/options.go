@@ -14,7 +14,7 @@ import (
 )
 
 // Options describe a new devnet. One that already exists keeps its shape, and
-// heeds only Dir, LinkMbit, Program and Log. WithDefaults says what zero means.
+// heeds only Dir, the links' speeds, Program and Log. WithDefaults says what zero means.
 type Options struct {
 	Dir string // empty picks a new temporary folder
 
@@ -67,7 +67,8 @@ type Options struct {
 	Keepers *int
 	Window  string // of the gateways' archives; empty leaves the default
 
-	LinkMbit int // of each node, each way, in simulated time; 0 is unlimited
+	LinkMbit     int // of each node, each way, in simulated time; 0 is unlimited
+	ProducerMbit int // gives the producers faster links than that
 
 	Program string       // the quillway binary; empty means this one
 	Log     *slog.Logger // for faults and crashes; may be nil

@@ -44,10 +44,14 @@ func (d *Devnet) simulate(m *member, network *wan.Memory) (*process, error) {
 		return nil, err
 	}
 	index, folder := slices.Index(d.members(), m), RigFolder(d.Dir, m.Name)
+	mbit := d.linkMbit
+	if m.Role == "producer" {
+		mbit = max(mbit, d.producerMbit)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	n := &simulatedNode{
 		dir: m.Dir, image: filepath.Join(folder, "power-loss"), stop: stop,
-		host: network.Host(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index), 1}), d.linkMbit),
+		host: network.Host(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index), 1}), mbit),
 	}
 	p := &process{pid: simulatedPID, send: n.signal, exited: make(chan struct{})}
 	go func() {

@@ -2,7 +2,9 @@ package liar
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/peer"
@@ -14,6 +16,7 @@ const (
 	twoVersions = "equivocate" // every second signer gets its parcel of another chunk
 	miscode     = "miscode"    // the pieces lie under the signed root, but are no codeword
 	starve      = "starve"     // every second signer gets no parcel
+	swamp       = "swamp"      // the heaviest signers also get parcels of three full blocks of junk, to pass on
 )
 
 // forgeryAudience is how many peers a lying signer sends each forgery that it invents.
@@ -33,6 +36,10 @@ func (l *Liar) spoilStripe(frame []byte) []byte {
 	}
 	p, err := relay.ParseParcel(frame)
 	signers := l.chain().Tip().Signers
+	if err == nil && lie.Tactic == swamp {
+		l.swamp(lie, signers, p.Stream)
+		return frame
+	}
 	if err != nil || p.Signers != signers.Hash() || lie.Tactic != miscode && p.Owner%2 == 1 {
 		return frame
 	}
@@ -51,6 +58,30 @@ func (l *Liar) spoilStripe(frame []byte) []byte {
 		made.stripe.Sign(l.chainID(), l.Key)
 	}
 	return made.stripe[p.Owner].Frame()
+}
+
+// swamp sends junk once for each stream, as the last chunks of the next. Only the heaviest signers get it, up to half
+// of the weight. So the producer's uplink is spent where it fills most of theirs.
+func (l *Liar) swamp(lie *Lie, signers *ledger.SignerSet, id relay.Stream) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if id.Height++; l.producer.swamped == id {
+		return
+	}
+	l.producer.swamped = id
+	victims := slices.SortedFunc(slices.Values(signers.Signers), func(a, b ledger.Signer) int { return cmp.Compare(b.Weight, a.Weight) })
+	code := relay.CodeOf(signers)
+	junk := code.Stripe(id, 0, make([]byte, code.MaxChunkBytes()))
+	for i := range 3 * int(l.chain().Tip().Settings.MaxBlockBytes) / code.MaxChunkBytes() {
+		junk[0].Index = uint32(relay.MaxChunks - 1 - i)
+		junk.Sign(l.chainID(), l.Key)
+		for next, weight := 0, uint64(0); weight < signers.Total()/2; next++ {
+			owner, _ := signers.Index(victims[next].Key)
+			l.network.Send(victims[next].Key, peer.Bulk, junk[owner].Frame())
+			l.did(lie, "parcels_spoilt")
+			weight += victims[next].Weight
+		}
+	}
 }
 
 // tampered returns the frame of a parcel whose pieces are not those that the producer signed.
