@@ -39,6 +39,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy; relays drawn by weight. |
 | [A cheap load](cheap-load.md) | Requests that wait as data, on a small HTTP/2 client; proofs checked by sample. |
 | [Stripes](stripes.md) | Erasure coding after all, with shares by weight up to a cap. It replaced both trees. |
+| [Testing the redesigns](testing-the-redesigns.md) | What was tried against stripes, the pool, the AVX2 check and snapshots, and what it found. |
 | [Stripes over real TCP](stripes-over-tcp.md) | A far link keeps its window under BBR, but its first burst is two round trips late. |
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
