@@ -757,3 +757,24 @@ func TestAGatewayWhoseDiskHangsDoesNotBlameTheProducer(t *testing.T) {
 		})
 	}
 }
+
+// Its operator has excused the dead gateway, so nothing but the disk holds the signer back.
+func TestAFullSignerThatRestartsSpendsNoReserveOnPayments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, ballastBytes := newCluster(t, 1), new(atomic.Uint64)
+		c.genesis.Settings.Gateways = append(c.genesis.Settings.Gateways, ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+		signer := c.signers[0]
+		require.NoError(t, signer.config.FS.MkdirAll("data", 0o700))
+		signer.config.FS = fillingDisk{signer.config.FS, ballastBytes}
+		c.start()
+		c.confirm(0)
+		free, total := signer.Chain().DiskSpace()
+		ballastBytes.Store(free - total/8)
+		c.until("the signer says that it is full", func() bool { return signer.Alarms().Raised(alarm.DiskFull) })
+		signer.stop()
+		excuseMissing(signer)
+		signer.start()
+		stopped := signer.Chain().Tip().Height
+		c.never("the signer stores a new block", time.Minute, func() bool { return signer.Chain().Tip().Height > stopped })
+	})
+}

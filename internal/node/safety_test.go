@@ -162,6 +162,7 @@ func TestANodeThatCannotReadTheBaseChainIsNotCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signer := newCluster(t, 1).signers[0]
 		signer.config.Source = silentSource{signer.config.Source}
+		excuseMissing(signer)
 		signer.start()
 		require.NoError(t, signer.Chain().BuildOpening()) // so that it lacks nothing else
 		time.Sleep(aWhile)
