@@ -71,6 +71,13 @@ func (c *conn) regainCredit() {
 	}
 }
 
+// MustQueue reports whether a read that Handler.Serve could answer at once should take a slot instead. It should when
+// there is too little time for everything, since only in a queue does it give way to payments, and use credit.
+func (r *Request) MustQueue() bool {
+	s := r.conn.server
+	return r.Began.Sub(r.conn.socket.arrivedAt) > maxLag/2 || s.queues[Reads].Len() > MaxConnectionStreams
+}
+
 // SetBehind says whether the process is behind with work that must come before its clients', such as
 // following the chain. The longer that lasts, the less time clients get.
 func (s *Server) SetBehind(behind bool) {

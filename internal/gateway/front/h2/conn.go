@@ -101,8 +101,7 @@ type Conn struct {
 	flushTimer *time.Timer
 	writers    []*Stream // that wait for a window
 	changed    []*Stream // whose receivers are to be told, once mu is unlocked
-	encoder    *hpack.Encoder
-	encoded    bytes.Buffer
+	encoder    encoder
 
 	sendWindow       int64
 	streamSendWindow int64 // the client's setting, to which each stream adds its own credit
@@ -116,11 +115,9 @@ type Conn struct {
 // NewConn greets a client whose preface has been read. Serve must follow.
 func NewConn(host Host, config *Config) *Conn {
 	c := &Conn{
-		config: config, host: host, streams: map[uint32]*Stream{},
+		config: config, host: host, streams: map[uint32]*Stream{}, encoder: encoder{maxBytes: replyTableBytes},
 		sendWindow: firstWindowBytes, streamSendWindow: firstWindowBytes, receiveWindow: window{size: connectionWindowBytes},
 	}
-	c.encoder = hpack.NewEncoder(&c.encoded)
-	c.encoder.SetMaxDynamicTableSizeLimit(replyTableBytes)
 	c.framer = http2.NewFramer((*output)(c), bufio.NewReader((*input)(c)))
 	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), uint32(config.MaxHeaderBytes)
 	c.framer.SetMaxReadFrameSize(frameBytes)
@@ -387,7 +384,7 @@ func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
 		case http2.SettingInitialWindowSize:
 			c.streamSendWindow = int64(setting.Val)
 		case http2.SettingHeaderTableSize:
-			c.encoder.SetMaxDynamicTableSize(setting.Val)
+			c.encoder.limit(setting.Val)
 		}
 		return setting.Valid()
 	})

@@ -112,8 +112,11 @@ func (s *Stream) receive(data []byte, frameLength int, last bool) (none arrival,
 	return arrival{stream: s, body: data, last: last}, nil
 }
 
+// CopiedBytes is the largest body that may be overwritten as soon as Send has returned.
+const CopiedBytes = 8 << 10
+
 // Send sends a part of the reply, and never blocks. Only the first has a status and a header, whose
-// names must be in lower case. It keeps the body until the client's windows have room for it; then the
+// names must be in lower case. It keeps the body, or a copy of a small one, until the client's windows have room for it; then the
 // receiver hears Sent or Closed, and only then may there be another part.
 func (s *Stream) Send(status int, header []hpack.HeaderField, body []byte, last bool) {
 	c := s.conn
@@ -142,6 +145,9 @@ func (s *Stream) Send(status int, header []hpack.HeaderField, body []byte, last 
 	for s.writeFrame() { //nolint:revive // it does the work
 	}
 	if len(s.unsent) > 0 {
+		if len(body) <= CopiedBytes {
+			s.unsent = bytes.Clone(s.unsent)
+		}
 		c.writers = append(c.writers, s)
 	}
 }
@@ -164,7 +170,7 @@ func (s *Stream) writeFrame() bool {
 	}
 	c.sendWindow -= n
 	s.sendCredit -= n
-	c.writeData(s.id, s.last && n == int64(len(s.unsent)), s.unsent[:n])
+	c.writeRaw(http2.FrameData, endsStream(s.last && n == int64(len(s.unsent))), s.id, s.unsent[:n])
 	s.unsent = s.unsent[n:]
 	if len(s.unsent) == 0 {
 		s.finishPart()
@@ -172,16 +178,21 @@ func (s *Stream) writeFrame() bool {
 	return true
 }
 
-// writeData goes round the framer, which would keep a buffer of the largest frame that it had ever written.
-func (c *Conn) writeData(id uint32, last bool, data []byte) {
-	var header [9]byte // the length in three bytes, the type (0), the flags and the stream
-	binary.BigEndian.PutUint32(header[:], uint32(len(data))<<8)
+func endsStream(last bool) http2.Flags {
 	if last {
-		header[4] = byte(http2.FlagDataEndStream)
+		return http2.FlagDataEndStream // which is the same bit for headers
 	}
+	return 0
+}
+
+// writeRaw goes round the framer, which would keep a buffer of the largest frame that it had ever written.
+func (c *Conn) writeRaw(kind http2.FrameType, flags http2.Flags, id uint32, payload []byte) {
+	var header [9]byte // the length in three bytes, the type, the flags and the stream
+	binary.BigEndian.PutUint32(header[:], uint32(len(payload))<<8)
+	header[3], header[4] = byte(kind), byte(flags)
 	binary.BigEndian.PutUint32(header[5:], id)
 	_, _ = (*output)(c).Write(header[:])
-	_, _ = (*output)(c).Write(data)
+	_, _ = (*output)(c).Write(payload)
 }
 
 // resumeWriters gives each a frame in turn, so that a small reply need not wait for a large one.
@@ -233,21 +244,24 @@ func (s *Stream) close() {
 }
 
 func (s *Stream) writeHeaders(status int, fields []hpack.HeaderField, last bool) {
+	const usualBytes = 256
 	c := s.conn
-	c.encoded.Reset()
-	_ = c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
+	block := c.encoder.appendField(make([]byte, 0, usualBytes), hpack.HeaderField{Name: ":status", Value: StatusText(status)})
 	for _, field := range fields {
-		_ = c.encoder.WriteField(field)
+		block = c.encoder.appendField(block, field)
 	}
-	framer := c.framer
-	if c.encoded.Len() > smallFrameBytes { // a redirect can repeat a long URL, and no buffer may stay that large
-		framer = http2.NewFramer((*output)(c), nil)
-		defer func() { c.encoded = bytes.Buffer{} }()
+	kind, flags := http2.FrameHeaders, endsStream(last)
+	for ; len(block) > frameBytes; block = block[frameBytes:] { // a redirect can repeat a long URL
+		c.writeRaw(kind, flags, s.id, block[:frameBytes])
+		kind, flags = http2.FrameContinuation, 0
 	}
-	first := c.encoded.Next(frameBytes)
-	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndStream: last, EndHeaders: c.encoded.Len() == 0})
-	for c.encoded.Len() > 0 {
-		next := c.encoded.Next(frameBytes)
-		_ = framer.WriteContinuation(s.id, c.encoded.Len() == 0, next)
+	c.writeRaw(kind, flags|http2.FlagHeadersEndHeaders, s.id, block)
+}
+
+// StatusText returns a status in digits.
+func StatusText(status int) string {
+	if status == http.StatusOK {
+		return "200"
 	}
+	return strconv.Itoa(status)
 }
