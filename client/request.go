@@ -120,11 +120,12 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, reply 
 		return stamp{}, err
 	}
 	defer response.Body.Close()
-	return stampOf(response, askedAt), c.readReply(ctx, gateway, r, response.Body, reply)
+	return stampOf(response, askedAt), c.readReply(ctx, gateway, r, response, reply)
 }
 
-func (c *Client) readReply(ctx context.Context, gateway string, r request, body io.Reader, reply any) error {
+func (c *Client) readReply(ctx context.Context, gateway string, r request, response *http.Response, reply any) error {
 	var data bytes.Buffer
+	body := response.Body
 	small, most := smallReplyBytes+4*len(r.body), cmp.Or(r.mostBytes, maxReplyBytes)+r.listed*(2*ledger.MaxTransferBytes+3)
 	_, err := data.ReadFrom(io.LimitReader(body, int64(small)))
 	if err == nil && data.Len() == small {
@@ -141,10 +142,17 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, body 
 	} else if err != nil {
 		return err
 	}
-	if data.Len() >= most || bytes.Count(data.Bytes(), []byte(",")) > maxReplyValues+r.listed {
+	text, proof, attached := data.Bytes(), []byte(nil), response.Header.Get("Content-Type") == api.AttachedType
+	if attached {
+		text, proof, _ = bytes.Cut(text, []byte("\n"))
+	}
+	if data.Len()+len(proof) >= most || bytes.Count(text, []byte(",")) > maxReplyValues+r.listed { // a proof counts as its hex would
 		return errors.New("its reply is too large")
 	}
-	return json.Unmarshal(data.Bytes(), reply)
+	if err := json.Unmarshal(text, reply); err != nil || !attached {
+		return err
+	}
+	return api.Attach(reply, proof)
 }
 
 // open returns a successful response, or else the gateway's problem if it gave one.
@@ -159,6 +167,9 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	}
 	if r.body != nil {
 		outgoing.Header.Set("Content-Type", "application/json")
+	}
+	if strings.Contains(r.path, "proof=true") {
+		outgoing.Header.Set("Accept", api.AcceptAttached)
 	}
 	if seen := cmp.Or(r.token, c.tokenFor(gateway)); !r.tokenless && seen != "" {
 		outgoing.Header.Set(api.SeenHeader, seen)

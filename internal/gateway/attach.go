@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/hex"
 	"slices"
 
 	"github.com/tallyport/quillway/client/api"
@@ -19,20 +18,20 @@ type ProofParams struct {
 	Proof bool `query:"proof" doc:"Add the proof of what is confirmed. It is left out for a transfer that was confirmed long ago."`
 }
 
-// attachedReceipt returns a transfer's receipt in hex, or nothing.
-func (req *request) attachedReceipt(l *lookup, v verdict, known string) string {
+// attachedReceipt returns a transfer's receipt, or nil.
+func (req *request) attachedReceipt(l *lookup, v verdict, known string) codec.Value {
 	if l.entry == nil || !req.history.InMemory(v.Height) {
-		return ""
+		return nil
 	}
 	receipt, err := req.prover(v.state, known).Receipt(l.entry)
 	if err != nil {
-		return ""
+		return nil
 	}
-	return req.attach(receipt)
+	return receipt
 }
 
-// attachedBundle returns the bundle of a batch's confirmed transfers in hex, or nothing.
-func (s *submission) attachedBundle(lookups []*lookup, results []api.Result) string {
+// attachedBundle returns the bundle of a batch's confirmed transfers, or nil.
+func (s *submission) attachedBundle(lookups []*lookup, results []api.Result) codec.Value {
 	now := s.now()
 	var entries []*history.Entry
 	for i, l := range lookups {
@@ -44,15 +43,7 @@ func (s *submission) attachedBundle(lookups []*lookup, results []api.Result) str
 	entries = slices.CompactFunc(entries, func(a, b *history.Entry) bool { return a.Place == b.Place })
 	bundle, err := s.prover(now, s.knownSigners).BundleOf(entries, cmp.Or(s.goal.status, api.Confirmed) != api.Confirmed)
 	if err != nil || len(entries) == 0 {
-		return ""
+		return nil
 	}
-	return s.attach(bundle)
-}
-
-func (req *request) attach(proof codec.Value) string {
-	data := codec.Encode(proof)
-	if req.hold(4*len(data)) != nil { // in hex, and again in the reply
-		return ""
-	}
-	return hex.EncodeToString(data)
+	return bundle
 }

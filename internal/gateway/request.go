@@ -68,6 +68,8 @@ type request struct {
 	allowStale bool       // its client takes an answer that too few signers vouch for
 	stale      *api.Stale // is set if it gets one
 
+	wantsBytes bool // its client takes a proof as api.AttachedType
+
 	history history.Reader
 }
 

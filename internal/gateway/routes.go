@@ -77,11 +77,11 @@ func (g *Gateway) routes() *http.ServeMux {
 	r := router{gateway: g, api: humago.New(mux, config), describer: humago.New(http.NewServeMux(), config)}
 	r.api.UseMiddleware(requireKnownQuery)
 
-	own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*request).submit)
-	own[batchInput, api.BatchReply](r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*request).submitBatch)
+	attaches(own[accountInput, api.Account](r, "GET /v1/accounts/{address}", "getAccount", "A balance and nonce. An unknown account has zeros.", (*request).account), "proof")
+	attaches(own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*request).submit), "receipt")
+	attaches(own[batchInput, api.BatchReply](r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*request).submitBatch), "bundle")
 	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*request).transfer)
 	own[receiptInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*request).receipt)
-	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*request).account)
 	route(r, "GET /v1/accounts/{address}/opening", "getOpening", "The balance that the genesis gave an account, with a proof.", (*request).opening)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*request).accountHistory)
 	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)
@@ -166,7 +166,7 @@ func route[In, Out any, P interface {
 	}, options...)
 }
 
-// An ownRoute is an operation that may wait or stream, which huma cannot. Its handler is given the one
+// An ownRoute is an operation that huma cannot serve, since it may wait or stream or must be cheap. Its handler is given the one
 // parameter of its path, if it has one. It begins on the goroutine that reads the connection.
 type ownRoute struct {
 	pattern string
@@ -194,9 +194,10 @@ func (o *ownRoute) parseQuery(text string) (url.Values, *api.Problem) {
 }
 
 // own serves such an operation, and has huma describe it as taking In and giving Out.
-func own[In, Out any](r router, pattern, id, summary string, handle func(*request, string, url.Values) front.Result) {
+func own[In, Out any](r router, pattern, id, summary string, handle func(*request, string, url.Values) front.Result) *huma.Operation {
 	op := register(r.describer, pattern, id, summary, func(context.Context, *In) (*output[Out], error) { return nil, nil })
 	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: pattern, op: op, handle: handle})
+	return op
 }
 
 func (o *ownRoute) match(path string) (parameter string, ok bool) {

@@ -1,17 +1,17 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"github.com/segmentio/encoding/json"
+
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/gateway/front/h2"
 )
 
 // The bounds on requests' bodies.
@@ -45,23 +45,18 @@ func (*handler) MaxBodyBytes(r *front.Request) int {
 }
 
 // Serve routes a request. Those that may wait or stream have handlers of their own, and so does the
-// read of a balance, which costs no more than a refusal. Huma serves the rest.
+// read of a balance, which is most of all requests. Huma serves the rest.
 func (h *handler) Serve(r *front.Request) front.Result {
 	req := (*Gateway)(h).newRequest(r)
 	req.inline = true
 	path, query, _ := strings.Cut(r.Target, "?")
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
-	if address, ok := strings.CutPrefix(r.Target, accountPrefix); ok && reads && len(address) <= maxAddressBytes {
-		if account, ok := req.plainBalance(address); ok {
-			return req.reply(account, nil)
-		}
-	}
 	for _, route := range h.ownRoutes {
 		parameter, ok := route.match(path)
 		if !ok || route.op.Method != r.Method && (route.op.Method != http.MethodGet || !reads) {
 			continue
 		}
-		req.route = route.pattern
+		req.route, req.wantsBytes = route.pattern, wantsBytes(r.Get("accept"))
 		values, refusal := route.parseQuery(query)
 		if refusal != nil {
 			return req.refuse(refusal)
@@ -85,23 +80,7 @@ func (h *handler) Serve(r *front.Request) front.Result {
 	return req.inSlot(class, req.serveOrdinary)
 }
 
-const (
-	accountRoute    = "GET /v1/accounts/{address}"
-	genesisRoute    = "GET /v1/genesis"
-	accountPrefix   = "/v1/accounts/"
-	maxAddressBytes = 90 // bech32m's limit
-)
-
-// plainBalance answers a read of a balance without a slot. It reports false for one that needs a proof, a wait
-// or a refusal.
-func (req *request) plainBalance(address string) (api.Account, bool) {
-	if strings.ContainsAny(address, "/?") || req.begin(req.raw.Get(seenField)) != nil {
-		return api.Account{}, false
-	}
-	account, err := req.account(&accountInput{Address: address})
-	req.route = accountRoute
-	return account, err == nil
-}
+const genesisRoute = "GET /v1/genesis"
 
 type requestKey struct{}
 
@@ -134,6 +113,9 @@ func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
 func (req *request) reply(body any, err error) front.Result {
 	if err != nil {
 		return req.refuse(err)
+	}
+	if p, ok := body.(proven); ok {
+		return req.replyProven(p)
 	}
 	return req.respond(http.StatusOK, jsonType, encode(body))
 }
@@ -174,23 +156,18 @@ func (req *request) complete(response front.Response) front.Response {
 	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
 		header = append(header, front.Field{Name: "retry-after", Value: "1"})
 	}
-	req.metrics.requests.WithLabelValues(req.route, statusText(response.Status)).Observe(time.Since(req.raw.Began).Seconds())
+	req.metrics.requests.WithLabelValues(req.route, h2.StatusText(response.Status)).Observe(time.Since(req.raw.Began).Seconds())
 	response.Header = header
 	return response
 }
 
-func statusText(status int) string {
-	if status == http.StatusOK {
-		return "200"
-	}
-	return strconv.Itoa(status)
-}
-
 // encode writes JSON as huma does.
 func encode(body any) []byte {
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(body) // replies have only numbers, strings and lists
-	return encoded.Bytes()
+	const usualBytes = 256
+	return append(appendJSON(make([]byte, 0, usualBytes), body), '\n')
+}
+
+func appendJSON(buffer []byte, value any) []byte {
+	buffer, _ = json.Append(buffer, value, json.SortMapKeys) // replies have only numbers, strings and lists
+	return buffer
 }

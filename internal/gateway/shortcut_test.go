@@ -10,12 +10,13 @@ import (
 
 func TestTheShortcutForBalancesAnswersAsTheRouteDoes(t *testing.T) {
 	t.Parallel()
+	const accountPrefix = "/v1/accounts/"
 	s := newWorld(t).open()
 	s.seal(s.pay(0, 1, 0))
 	s.eventually(func() bool { return s.now().tip.Height == 1 })
 	short := s.over(true)
 	compare := func(rest string, seen ...string) string {
-		want := s.get(accountPrefix+rest+"?proof=false", seen...) // only the route reads a query
+		want := s.get(accountPrefix+rest+"?allow_stale=true", seen...) // which always takes a slot
 		want.header.Del("Date")
 		for _, got := range []answer{s.get(accountPrefix+rest, seen...), short.get(accountPrefix+rest, seen...)} {
 			require.NotEmpty(t, got.header.Get("Date"))

@@ -265,21 +265,23 @@ func (s *submission) wait(lookups []*lookup) front.Result {
 
 func (s *submission) answer(lookups []*lookup) (any, error) {
 	if s.batch {
-		reply := api.BatchReply{Results: s.results(lookups)}
+		results := s.results(lookups)
+		answer := proven{reply: &api.BatchReply{Results: results}, member: "bundle", optional: true}
 		if s.proof {
-			reply.Bundle = s.attachedBundle(lookups, reply.Results)
+			answer.proof = s.attachedBundle(lookups, results)
 		}
-		return reply, nil
+		return answer, nil
 	}
 	v, refusal := s.conclude(lookups[0])
 	if refusal != nil {
 		s.metrics.refusals.WithLabelValues(refusal.Code).Inc()
 		return nil, refusal
 	}
+	answer := proven{reply: &v.Result, member: "receipt", optional: true}
 	if s.proof {
-		v.Receipt = s.attachedReceipt(lookups[0], v, s.knownSigners)
+		answer.proof = s.attachedReceipt(lookups[0], v, s.knownSigners)
 	}
-	return &v.Result, nil
+	return answer, nil
 }
 
 func (req *request) results(lookups []*lookup) []api.Result {

@@ -47,3 +47,9 @@ func (s *Store) SwitchesThrough(height uint64, known string) (ledger.Lineage, er
 	}
 	return l.switchesFor(height, known).Below(height + 1), nil
 }
+
+// KnowsAllSigners reports whether it is plain, without reading the disk, that a client's proofs need no changes of signers.
+func (s *Store) KnowsAllSigners(known string) bool {
+	l := s.lastLineage.Load()
+	return l != nil && l.newest == s.chain.Tip().NextSigners && l.counts[known] == len(l.blocks)
+}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -99,7 +100,10 @@ func (c *call) afterTravel(next func(*call)) {
 }
 
 func (c *call) send() {
-	header := make([]mux.Field, 0, 2)
+	header := make([]mux.Field, 0, 3)
+	if _, ok := c.reply.(provenReply); ok && c.run.Proofs.On && !c.run.Proofs.Hex {
+		header = append(header, mux.Field{Name: "accept", Value: api.AcceptAttached})
+	}
 	if c.body != nil {
 		header = append(header, mux.Field{Name: "content-type", Value: "application/json"})
 	}
@@ -140,7 +144,13 @@ func isDown(code string) bool {
 
 // decode fills in reply, or returns why not.
 func decode(r *mux.Reply, reply any) *api.Problem {
-	if r.Status/100 == 2 && json.Unmarshal(r.Body, reply) == nil {
+	body := r.Body
+	if proven, ok := reply.(provenReply); ok && r.Get("content-type") == api.AttachedType {
+		var data []byte
+		body, data, _ = bytes.Cut(body, []byte("\n"))
+		proven.proofField().attach(data)
+	}
+	if r.Status/100 == 2 && json.Unmarshal(body, reply) == nil {
 		return nil
 	}
 	if problem := new(api.Problem); json.Unmarshal(r.Body, problem) == nil && problem.Code != "" {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -22,6 +23,9 @@ type Proofs struct {
 	// CheckEvery is how many replies there are for each whose proof is checked, drawn at random. The others must have
 	// a proof, and the audit checks what they say. 0 means DefaultCheckEvery.
 	CheckEvery int
+	// Hex asks for proofs inside the JSON, which doubles their size. It is off because the shipped clients take them as bytes.
+	// Turn it on to size gateways for wallets that do not. See journal/serving.md.
+	Hex bool
 }
 
 // A proof is that field of a reply. Its bytes are kept only if it has been drawn to be checked.
@@ -40,6 +44,13 @@ func (p *proof) UnmarshalJSON(text []byte) error {
 		p.data, _ = hex.AppendDecode(nil, text[1:len(text)-1]) // what is cut short fails its check
 	}
 	return nil
+}
+
+// attach is UnmarshalJSON for a proof that came as bytes.
+func (p *proof) attach(data []byte) {
+	if p.present = len(data) > 0; p.drawn {
+		p.data = bytes.Clone(data)
+	}
 }
 
 var errOtherClaim = errors.New("the proof does not show what the reply says")
@@ -169,3 +180,10 @@ type (
 		Proof proof `json:"proof"`
 	}
 )
+
+// A provenReply is one whose proof may come as bytes.
+type provenReply interface{ proofField() *proof }
+
+func (r *singleReply) proofField() *proof  { return &r.Receipt }
+func (r *batchReply) proofField() *proof   { return &r.Bundle }
+func (r *accountReply) proofField() *proof { return &r.Proof }

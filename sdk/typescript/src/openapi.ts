@@ -1165,6 +1165,7 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Account"];
+                    "application/vnd.quillway.attached": string;
                 };
             };
             /** @description Error */
@@ -2008,6 +2009,7 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Result"];
+                    "application/vnd.quillway.attached": string;
                 };
             };
             /** @description Error */
@@ -2061,6 +2063,7 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["BatchReply"];
+                    "application/vnd.quillway.attached": string;
                 };
             };
             /** @description Error */

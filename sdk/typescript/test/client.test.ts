@@ -24,7 +24,7 @@ import {
 } from "../src/index.js";
 import { fileSignerCache, FileStore } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
-import { here, OPENING, outwait, PATIENCE_MS, run, startDevnet, typesOf } from "./devnet.js";
+import { here, OPENING, outwait, PATIENCE_MS, run, startDevnet, typesOf, fetchJSON } from "./devnet.js";
 
 const devnet = await startDevnet();
 const honest = devnet.connect();
@@ -48,9 +48,9 @@ function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity, list
   const timeout = new AbortController();
   const front: typeof fetch = async (url, init) => {
     if (init?.method === "POST" && --timesOutAtPost === 0) timeout.abort();
-    const forward = () => fetch(url, init);
+    const forward = () => fetchJSON(url, init);
     const { origin, pathname } = new URL(String(url));
-    return (origin === gateways[0] && !timeout.signal.aborted && (await trick(pathname, forward))) || forward();
+    return (origin === gateways[0] && !timeout.signal.aborted && (await trick(pathname, forward))) || fetch(url, init);
   };
   // If it gave up on a slow reply, it would use up a post without having heard the trick.
   const patienceMs = timesOutAtPost === Infinity ? 1000 : 30_000;
@@ -267,7 +267,7 @@ describe("a client", () => {
   promise("decides new transfers at a gateway that has an old hole", async (me, to) => {
     const lost = { code: "unavailable", detail: "it has a hole", retry: true };
     const holed: typeof fetch = async (url, init) => {
-      const response = await fetch(url, init);
+      const response = await fetchJSON(url, init);
       if (response.status === 404) return Response.json(lost, { status: 503 });
       if (!response.ok || init?.method !== "POST") return response;
       const reply = await response.json();

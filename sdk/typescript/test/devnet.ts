@@ -81,3 +81,10 @@ export async function serve(listener: RequestListener): Promise<{ url: string; s
   await once(server, "listening");
   return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, server };
 }
+
+/** A fetch that has every proof sent inside the JSON, for a test that reads or alters replies. */
+export const fetchJSON: typeof fetch = (url, init) => {
+  const headers = new Headers(init?.headers);
+  headers.delete("Accept");
+  return fetch(url, { ...init, headers });
+};

@@ -24,7 +24,7 @@ import {
 } from "../src/index.js";
 import { fileSignerCache } from "../src/node.js";
 import { readReceipt } from "../src/proofs.js";
-import { here, outwait, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+import { here, outwait, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
 
 const vectors = JSON.parse(readFileSync(here("../../client/testdata/vectors.json"), "utf8"));
 const genesis = new Genesis(vectors.genesis);
@@ -153,7 +153,7 @@ test("a payment's bytes do not grow, and no change can be hidden", { timeout: PA
   }
   let [requests, bytes] = [0, 0];
   const counting: typeof fetch = async (url, init) => {
-    const body = await (await fetch(url, init)).text();
+    const body = await (await fetchJSON(url, init)).text();
     [requests, bytes] = [requests + 1, bytes + String(url).length + String(init?.body ?? "").length + body.length];
     return new Response(body);
   };
@@ -193,7 +193,7 @@ test("a payment's bytes do not grow, and no change can be hidden", { timeout: PA
   const { since_height } = await (await outwait(`${gateways[0]}/v1/settings`)).json();
   const { raw } = await (await fetch(`${gateways[0]}/v1/settings?height=${since_height - 1}`)).json();
   const lying: typeof fetch = async (url, init) => {
-    const reply = await (await fetch(String(url).replace("http://liar", gateways[0]!), init)).json();
+    const reply = await (await fetchJSON(String(url).replace("http://liar", gateways[0]!), init)).json();
     return Response.json(String(url).startsWith("http://liar") ? { ...reply, raw } : reply);
   };
   const wary = start({ gateways: ["http://liar", ...gateways], fetch: lying });

@@ -469,3 +469,27 @@ test("a stream names the hole that ends first", async () => {
   const first = new Client({ genesis, gateways, fetch }).events({ from: 1 }).next();
   await assert.rejects(first, { hole: { first_height: 1, last_height: 5, lost: true } });
 });
+
+test("a proof that comes as bytes is read as its hex would be, however the reply is cut", async () => {
+  const ask = (body: BodyInit) => {
+    const fetch = async (_: unknown, init?: RequestInit) =>
+      new Response(body, { headers: { "Content-Type": new Headers(init?.headers).get("Accept")!.split(",")[0]! } });
+    return new Gateways({ gateways: ["http://gateway"], patienceMs: 600_000, fetch }).ask(
+      0,
+      { path: "/?proof=true" },
+      never,
+    );
+  };
+  const line = '{"nonce":3,"attached":"proof"}\n';
+  const whole = Uint8Array.of(...new TextEncoder().encode(line), 0xff, 0x0a, 0x2c, 0x00);
+  for (let cut = 0; cut <= whole.length; cut++) {
+    const start = (stream: ReadableStreamDefaultController) => (
+      stream.enqueue(whole.slice(0, cut)),
+      stream.enqueue(whole.slice(cut)),
+      stream.close()
+    );
+    assert.deepEqual(await ask(new ReadableStream({ start })), { nonce: 3, proof: "ff0a2c00" });
+  }
+  await assert.rejects(ask('{"attached":"status"}\nab'), /what is attached/);
+  await assert.rejects(ask(repeating(line, " ".repeat(1 << 20), 17, " ")), /too large/);
+});

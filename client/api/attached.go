@@ -1,0 +1,31 @@
+package api
+
+import (
+	"encoding/hex"
+	"errors"
+)
+
+// AttachedType is the media type of a reply whose proof comes as bytes, which takes half the room of hex. Such a reply is
+// the usual JSON on one line, with the member "attached" in place of the proof's, then a newline, and then the proof.
+// "attached" has the name of the member that it stands for.
+//
+// A client asks for it by naming it first in Accept. A reply that has no proof is plain JSON all the same.
+const AttachedType = "application/vnd.quillway.attached"
+
+// AcceptAttached is the Accept header of a client that takes proofs as bytes.
+const AcceptAttached = AttachedType + ", application/json"
+
+// Attach puts a proof that came as bytes where the JSON form of its reply has it.
+func Attach(reply any, proof []byte) error {
+	switch reply := reply.(type) {
+	case *Account:
+		reply.Proof = hex.EncodeToString(proof)
+	case *Result:
+		reply.Receipt = hex.EncodeToString(proof)
+	case *BatchReply:
+		reply.Bundle = hex.EncodeToString(proof)
+	default:
+		return errors.New("a proof is attached to a reply that takes none")
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"errors"
+	"net/url"
+	"sync"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+type accountInput struct {
+	SeenParam
+	KnownSignersParam
+	Address       string `path:"address" doc:"Bech32m, or 64 hex digits."`
+	Proof         bool   `query:"proof" doc:"Add a proof that can be checked offline."`
+	KnownSettings string `query:"known_settings" doc:"The hash of the settings that you have. With proof=true, the reply then brings any others that are in force, which saves a wallet a request."`
+}
+
+// A balanceQuery is what an accountInput asks for.
+type balanceQuery struct {
+	key                         ledger.Key
+	proof                       bool
+	knownSigners, knownSettings string
+}
+
+// account answers on the goroutine that read the request if it can, since to queue for a slot costs more than the
+// answer does. A read that needs a wait, the disk or a refusal takes a slot, and so does any when the gateway is busy.
+func (req *request) account(address string, query url.Values) front.Result {
+	q, err := parseBalanceQuery(address, query)
+	if err != nil {
+		return req.refuse(err)
+	}
+	if req.isQuick(q) {
+		if reply, err := req.balance(q); err == nil {
+			return req.replyProven(reply)
+		}
+	}
+	return req.inSlot(front.Reads, func() front.Result { return req.reply(req.balance(q)) })
+}
+
+func parseBalanceQuery(address string, query url.Values) (q balanceQuery, err error) {
+	if address, err = url.PathUnescape(address); err == nil {
+		q.key, err = ledger.ParseAddress(address)
+	}
+	if err != nil {
+		return q, malformed("%v", err)
+	}
+	q.knownSigners, q.knownSettings = query.Get(api.KnownSignersParam), query.Get("known_settings")
+	q.proof, err = parseFlag(query, "proof")
+	return q, err
+}
+
+// isQuick reports whether a read may be tried without a slot. Only one that may wait finds out whether its answer is stale.
+// One with no proof costs no more than its refusal would, however busy the gateway is.
+func (req *request) isQuick(q balanceQuery) bool {
+	if req.allowStale || req.now().view.Halted || !req.isCurrent() {
+		return false
+	}
+	return !q.proof || !req.raw.MustQueue() && req.store.KnowsAllSigners(q.knownSigners)
+}
+
+func (req *request) balance(q balanceQuery) (proven, error) {
+	if err := req.awaitPresent(); err != nil {
+		return proven{}, err
+	}
+	// Balances come straight from the chain, which may be a moment ahead of the state.
+	if req.seen.height > req.chain.Tip().Height {
+		if _, err := req.blocks(); err != nil {
+			return proven{}, err
+		}
+	}
+	// This comes before the proof, or an account that has just been opened could have a balance and no proof.
+	account, height := req.chain.Account(q.key)
+	reply := &api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: height}
+	answer := proven{reply: reply, member: "proof"}
+	if q.proof {
+		if proof, err := req.proveBalance(q); err == nil {
+			reply.Balance, reply.Nonce = proof.path.Claim()
+			reply.Height, reply.Settings, answer.proof = proof.block.Height, req.otherSettings(q.knownSettings, &proof.block.Header), proof
+		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
+			return proven{}, err
+		}
+	}
+	if s := req.now(); s.view.Halted && reply.Height > s.finalHeight() {
+		return proven{}, errHalted
+	}
+	return answer, nil
+}
+
+// A balanceProof is a ledger.BalanceProof that shares its block with every other, until it is encoded.
+type balanceProof struct {
+	path     *ledger.AccountProof
+	block    *ledger.Signed
+	switches ledger.Lineage
+}
+
+var wholeProofs = sync.Pool{New: func() any { return new(ledger.BalanceProof) }}
+
+// Code implements codec.Value, for encoding only.
+func (p *balanceProof) Code(c *codec.Codec) {
+	whole := wholeProofs.Get().(*ledger.BalanceProof)
+	defer wholeProofs.Put(whole)
+	*whole = ledger.BalanceProof{Account: *p.path, Header: p.block.Header, Certificate: p.block.Certificate, Switches: p.switches}
+	whole.Code(c)
+}
+
+func (req *request) proveBalance(q balanceQuery) (*balanceProof, error) {
+	path, block, err := req.chain.ProveAccount(q.key)
+	if err != nil {
+		return nil, err
+	}
+	switches, err := req.history.SwitchesThrough(block.Height, q.knownSigners)
+	return &balanceProof{path, block, switches}, err
+}
+
+// otherSettings returns the settings that a header names, in hex, if the client has said that it knows others.
+// If a switch has come since that header, the client asks for them itself.
+func (req *request) otherSettings(known string, header *ledger.Header) string {
+	if tip := req.chain.Tip(); known != "" && known != header.NextSettings.String() && tip.NextSettings == header.NextSettings {
+		return raw(tip.Settings)
+	}
+	return ""
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A proven is a reply and its proof. They are kept apart so that the proof, which is most of the bytes, never passes
+// through the JSON encoder, and can be sent either in hex or as it is (api.AttachedType).
+type proven struct {
+	reply    any         // has at least one member, and lacks the proof's
+	member   string      // the proof's name in JSON
+	proof    codec.Value // may be nil
+	optional bool        // the proof is left out if the client has no room for it
+}
+
+func (req *request) replyProven(p proven) front.Result {
+	if p.proof == nil {
+		return req.reply(p.reply, nil)
+	}
+	buffer, contentType := front.NewBuffer(), jsonType
+	body := appendJSON(buffer.Body[:0], p.reply)
+	body = body[:len(body)-len("}")]
+	if req.wantsBytes {
+		body = append(append(append(body, `,"attached":"`...), p.member...), "\"}\n"...)
+		body, contentType = codec.Append(body, p.proof), api.AttachedType
+	} else {
+		const usualBytes = 2 << 10
+		body = append(append(append(body, `,"`...), p.member...), `":"`...)
+		body = append(hex.AppendEncode(body, codec.Append(make([]byte, 0, usualBytes), p.proof)), "\"}\n"...)
+	}
+	if p.optional && req.hold(2*len(body)) != nil { // here, and on its way out
+		return req.reply(p.reply, nil)
+	}
+	header := append(buffer.Header[:0], front.Field{Name: "content-type", Value: contentType})
+	return front.Result{Response: req.complete(front.Response{Status: http.StatusOK, Header: header, Body: slices.Clip(body), Buffer: buffer})}
+}
+
+// wantsBytes reports whether an Accept header puts api.AttachedType first, and does not mark it down.
+func wantsBytes(accept string) bool {
+	first, _, _ := strings.Cut(accept, ",")
+	return first == api.AttachedType
+}
+
+// attaches describes the second form of an operation's reply.
+func attaches(op *huma.Operation, member string) {
+	op.Responses["200"].Content[api.AttachedType] = &huma.MediaType{Schema: &huma.Schema{
+		Type: huma.TypeString, Format: "binary",
+		Description: `If Accept begins with this type, and there is a proof: the JSON on one line, with "attached":"` + member + `" in place of that member; a newline; and the proof's bytes.`,
+	}}
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+// accepting adds an Accept header to each request.
+type accepting struct {
+	http.RoundTripper
+	types string
+}
+
+func (a accepting) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Accept", a.types)
+	return a.RoundTripper.RoundTrip(request)
+}
+
+func TestAReplyWithItsProofAsBytesSaysWhatItsJSONDoes(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.switchSigners()
+	paid := s.pay(0, 1, 0)
+	s.seal(paid)
+	binary := s.settle().over(true)
+	binary.client = &http.Client{Transport: accepting{binary.client.Transport, api.AttachedType}}
+	for member, ask := range map[string]func(*site, string) answer{
+		"proof":   func(s *site, query string) answer { return s.get("/v1/accounts/" + key(0).String() + query) },
+		"receipt": func(s *site, query string) answer { return s.send(paid, query) },
+		"bundle": func(s *site, query string) answer {
+			return s.post("/v1/transfers/batch"+query, api.BatchRequest{Transfers: []string{hex.EncodeToString(paid)}})
+		},
+	} {
+		got := ask(binary, "?proof=true")
+		require.Equal(t, api.AttachedType, got.header.Get("Content-Type"))
+		line, proof, _ := bytes.Cut(got.body, []byte("\n"))
+		var reply map[string]any
+		require.NoError(t, json.Unmarshal(line, &reply))
+		require.Equal(t, member, reply["attached"])
+		delete(reply, "attached")
+		reply[member] = hex.EncodeToString(proof)
+		require.Equal(t, as[map[string]any](ask(s, "?proof=true")), reply)
+		require.Equal(t, jsonType, ask(binary, "").header.Get("Content-Type"), "there is no proof to attach")
+	}
+}
+
+func TestOnlyAClientThatPrefersBytesGetsThem(t *testing.T) {
+	for accept, want := range map[string]bool{
+		"": false, "*/*": false, "application/*": false, jsonType: false,
+		api.AttachedType: true, api.AttachedType + ", application/json;q=0.5": true,
+		api.AttachedType + ";q=0.5, application/json": false, api.AttachedType + ";q=0": false,
+	} {
+		require.Equal(t, want, wantsBytes(accept), accept)
+	}
+}
