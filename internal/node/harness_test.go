@@ -184,6 +184,8 @@ func (s *socket) Close() error {
 	return nil
 }
 
+func (*socket) Withdraw(peer.Lane, func([]byte) bool) {}
+
 func (s *socket) Send(to ledger.Key, _ peer.Lane, frame []byte) {
 	s.cluster.mu.Lock()
 	defer s.cluster.mu.Unlock()

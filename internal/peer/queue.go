@@ -1,6 +1,9 @@
 package peer
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // maxQueuedBytes bounds what waits for one peer on each lane.
 var maxQueuedBytes = [laneCount]int{Votes: 4 << 20, Bulk: 32 << 20, calls: maxCalls*MaxReplyBytes + 1<<20}
@@ -38,13 +41,29 @@ func (q *queue) push(m message) bool {
 	return true
 }
 
-// take returns all that waits. It counts against the bound until it is released.
+// take returns about one write of what waits, so that the rest can still be withdrawn. It counts against the bound until it is released.
 func (q *queue) take() []message {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	batch := q.waiting
-	q.waiting = nil
+	count := 0
+	for bytes := 0; count < len(q.waiting) && bytes < flushBytes; count++ {
+		bytes += headerBytes + len(q.waiting[count].body)
+	}
+	batch := q.waiting[:count:count]
+	q.waiting = q.waiting[count:]
 	return batch
+}
+
+func (q *queue) withdraw(stale func(frame []byte) bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = slices.DeleteFunc(q.waiting, func(m message) bool {
+		if m.kind != kindFrame || !stale(m.body) {
+			return false
+		}
+		q.bytes -= len(m.body) + slotBytes
+		return true
+	})
 }
 
 func (q *queue) release(batch []message) {
@@ -53,6 +72,7 @@ func (q *queue) release(batch []message) {
 	for _, m := range batch {
 		q.bytes -= len(m.body) + slotBytes
 	}
+	clear(batch) // it shares an array with those that still wait
 }
 
 func (q *queue) size() int {

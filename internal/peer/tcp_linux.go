@@ -13,6 +13,11 @@ func tuneSocket(fd int, loopback bool) {
 	}
 	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestion)
 
+	// What the kernel has taken cannot be withdrawn, so it is to hold only about one write that it has yet to send.
+	if !loopback {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, flushBytes)
+	}
+
 	// A dialled connection may borrow the port of a node that is down on the same machine. This lets
 	// that node listen there again.
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)

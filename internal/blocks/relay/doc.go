@@ -27,7 +27,7 @@ package relay
 //     for each new head, and one decoding for each index. An owner is heard once for each index. A forger goes unheard for
 //     10 s. Memory: Each owner's parcels of three full blocks and 256 small stripes; for each stream 16,384 chunks, and twice
 //     `max_block_bytes`. A chunk has at most 10 KB for each owner, or 128 KiB if that is more. The node sends: Its own parcel,
-//     once to each member.
+//     once to each member. What is still queued when the height or the turn has passed is withdrawn.
 //   - Parcels and chunks that come early. From: Members. Time: Kept for 3 s. Memory: 32 MiB and 8,000 frames. Whoever has most
 //     loses its oldest.
 //   - `0x22` ask. From: Anyone. Time: 256 look-ups. The node sends: The producer, each owner's own parcel once more. An
