@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // swampedSigners has the links that operators are told to provide. The liar dies, so all who follow it are honest.
@@ -39,9 +38,6 @@ func swampedSigners() *Drill {
 func TestAProducersJunkDoesNotOutlastItsTurn(t *testing.T) {
 	if testing.Short() {
 		t.Skip("carries a gigabyte of junk")
-	}
-	if knownbug.Expect(t, "after the liar: p99") {
-		return
 	}
 	d := swampedSigners()
 	devnettest.Simulate(t, func(t *testing.T) {
