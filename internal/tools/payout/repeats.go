@@ -153,7 +153,7 @@ func RefuseChanges(rows []Row, signed map[string]ledger.Transfer) error {
 		return nil
 	}
 	return fmt.Errorf("line %d: the ref %q may be %q as a spreadsheet changes it, and that was already signed for the same receiver. %s. "+
-		"If this is another payment, give it a ref that begins with a word", rows[first].Line, rows[first].Ref, earlier, restoreRefs)
+		"If this is another payment, give it a ref that begins with a word such as invoice", rows[first].Line, rows[first].Ref, earlier, restoreRefs)
 }
 
 const restoreRefs = "Nothing was sent. Put the refs back as they were, and have the spreadsheet keep that column as text"

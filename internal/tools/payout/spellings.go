@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
@@ -17,9 +18,13 @@ import (
 const (
 	keptDigits   = 15 // of a number, in a spreadsheet
 	plainDigits  = 11 // a longer number is shown with an exponent
+	longestMonth = 5  // letters, in the short form that a spreadsheet writes
 	firstDayRead = 20_000
 	lastDayRead  = 80_000 // a spreadsheet counts days from 1900, so numbers between these two may be dates
 )
+
+// unreadMonth is the layout of a date whose month is a word that may stand for any.
+const unreadMonth = "unread"
 
 var (
 	// ruined matches what a spreadsheet writes for many different cells: 1.23457E+15, #NAME? or ####.
@@ -28,8 +33,12 @@ var (
 	keptAsText = regexp.MustCompile(`^(?:'(.+)|="(.+)")$`)
 	numeral    = regexp.MustCompile(`^[-+(]?\p{Sc}?(\d[\d.,]*|\.\d+)([eE][-+]?\d{1,3})?[)%]?$`)
 	grouped    = regexp.MustCompile(`^\d{1,3}(,\d{3})+(\.\d*)?$`)
-	datePart   = regexp.MustCompile(`\d+|\pL+`)
-	dateLayout = regexp.MustCompile(`^[nm]([-/.,: ]*[nm])+ ?$`)
+	// groupedAbroad matches thousands as other countries mark them: 4.471,00 or 4 471 or 4'471.
+	groupedAbroad = regexp.MustCompile(`^(\d{1,3}(?:[.'’\p{Zs}]\d{3})+)([.,]0{1,2})?$`)
+	// foreignDate matches the layouts of Okt 27 and 04-avr, whose word may be a month in any language.
+	foreignDate = regexp.MustCompile(`^(w[-. ]+n|n[-. ]+w\.?([-. ]+n)?)$`)
+	datePart    = regexp.MustCompile(`\d+|\pL+`)
+	dateLayout  = regexp.MustCompile(`^[nm]([-/.,: ]*[nm])+ ?$`)
 )
 
 // A spelling is what a spreadsheet makes of a cell. It takes whatever looks like a number or a date for one, and saves
@@ -53,6 +62,9 @@ func spell(cell string) spelling {
 	}
 	s.readDate(cell)
 	s.readNumber(cell)
+	if match := groupedAbroad.FindStringSubmatch(cell); match != nil {
+		s.values = append(s.values, strings.Join(datePart.FindAllString(match[1], -1), ""))
+	}
 	return s
 }
 
@@ -114,8 +126,14 @@ func (s *spelling) readDate(cell string) {
 		if part == "am" || part == "pm" {
 			return ""
 		}
+		if first, _ := utf8.DecodeRuneInString(part); unicode.IsLetter(first) && utf8.RuneCountInString(part) <= longestMonth {
+			return "w"
+		}
 		return "?"
 	})
+	if foreignDate.MatchString(layout) && slices.Equal(parts, exact) {
+		s.layout, s.parts = unreadMonth, parts // one layout for all, or inv-27 would stop pay 27
+	}
 	if dateLayout.MatchString(layout) {
 		s.layout, s.parts = layout, parts
 		s.values = append(s.values, fmt.Sprint(layout, exact))
@@ -133,6 +151,23 @@ func isWithin(parts, whole []int) bool {
 		left[part]--
 		return left[part] < 0
 	})
+}
+
+// mayBeDate reports whether a date may be one in another layout.
+func (s *spelling) mayBeDate(layout string, parts []int) bool {
+	overlap := func(a, b []int) bool { return isWithin(a, b) || isWithin(b, a) }
+	monthless, other := s.parts, parts
+	if layout == unreadMonth {
+		monthless, other = parts, s.parts
+	} else if s.layout != unreadMonth {
+		return overlap(s.parts, parts)
+	}
+	for month := 1; month <= int(time.December); month++ {
+		if overlap(append([]int{month}, monthless...), other) {
+			return true
+		}
+	}
+	return false
 }
 
 // spellings finds, among many cells, one that may be another cell before or after a spreadsheet saved it.
@@ -192,7 +227,7 @@ func (all *spellings) find(cell string) (id int, found bool) {
 			continue
 		}
 		for _, date := range dates {
-			if isWithin(s.parts, date.parts) || isWithin(date.parts, s.parts) {
+			if s.mayBeDate(layout, date.parts) {
 				return date.id, true
 			}
 		}

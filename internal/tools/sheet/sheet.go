@@ -38,6 +38,7 @@ type Column []string
 // puts the columns in any order. Empty rows, empty cells at the end of a row and lines that begin with # are skipped.
 type Reader struct {
 	csv     *csv.Reader
+	notes   *noteWatcher
 	columns []Column
 	order   []int // the column of each cell of a row, or -1 where the header has none
 	cells   []string
@@ -58,7 +59,8 @@ func NewReader(text io.Reader, columns ...Column) (*Reader, error) {
 			return nil, fmt.Errorf("line 1: %w", err)
 		}
 	}
-	r := &Reader{csv: csv.NewReader(buffered), columns: columns, cells: make([]string, len(columns))}
+	notes := &noteWatcher{text: buffered}
+	r := &Reader{csv: csv.NewReader(notes), notes: notes, columns: columns, cells: make([]string, len(columns))}
 	head, marked := bytes.CutPrefix(head, []byte(byteOrderMark))
 	r.csv.Comma, r.csv.Comment, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separatorOf(head), '#', -1, true
 	r.csv.TrimLeadingSpace = r.csv.Comma != '\t' // it would swallow an empty cell between two tabs
@@ -101,7 +103,9 @@ func (e *RowError) Unwrap() error { return e.Err }
 func (r *Reader) Read() (Row, error) {
 	for {
 		fields, err := r.csv.Read()
-		if err != nil {
+		if failed := r.notes.failed; failed != nil && r.csv.Comment != 0 {
+			return Row{}, failed
+		} else if err != nil {
 			return Row{}, err
 		}
 		line, _ := r.csv.FieldPos(0)

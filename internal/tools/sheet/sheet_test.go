@@ -63,6 +63,17 @@ func TestAFileThatCannotBeReadIsRefusedWithItsLineAndCause(t *testing.T) {
 	}
 }
 
+func TestARowThatBeginsWithASpreadsheetsErrorIsNoNote(t *testing.T) {
+	for _, cell := range []string{"#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV", "#BEZUG!", "#N/D", "#¡REF!", "#Н/Д", "########"} {
+		for _, separator := range []string{",", ";", "\t"} {
+			for _, rest := range []string{"~5", "~5\nC~9\n"} {
+				_, err := readAll(strings.ReplaceAll("####\n#TO,AMOUNT\nB~7\n"+cell+rest, "~", separator))
+				assert.ErrorContains(t, err, `line 4: "`+cell+`" is a spreadsheet's error`)
+			}
+		}
+	}
+}
+
 func TestACellThatIsNotWhatItsColumnHoldsIsRefusedWithItsCause(t *testing.T) {
 	address := ledger.Key{1}.Address()
 	for cell, want := range map[string]string{"Total": "a title, a total or a note", address + ";5": "separate the cells", address + "q": "typo"} {
