@@ -12,7 +12,8 @@ import (
 // An old proof is still true, and nothing in it says that later blocks exist. So a proof of the present is also held to the
 // blocks that the client knows of, and to the client's clock.
 
-// anyAge is for the steps of a payment and of Incoming. An old proof costs those only time, and a wrong clock must not stop them.
+// anyAge is for the steps of a payment and of Incoming. A wrong clock must not stop them, and an old proof costs them only
+// time: see Wallet.maySign.
 const anyAge time.Duration = math.MaxInt64
 
 var (

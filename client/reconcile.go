@@ -24,9 +24,15 @@ const (
 // new, so the wallet signs no new payment until Reconcile is called.
 type StoreBehindError struct {
 	First, End uint64 // the missing transfers have nonces from First up to, and not including, End
+	// InHole says that the gateways lack blocks which the check needs, so the store may be whole after all.
+	InHole bool
 }
 
 func (e *StoreBehindError) Error() string {
+	if e.InHole {
+		return fmt.Sprintf("this store may lack payments among nonces %d to %d, and no gateway gives the blocks that would show it; "+
+			"list a gateway with history, or reconcile the store", e.First, e.End-1)
+	}
 	return fmt.Sprintf("the account has made payments that this store lacks, among nonces %d to %d, so a new order may be paid already; reconcile the store first", e.First, e.End-1)
 }
 

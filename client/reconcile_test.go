@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -201,7 +202,43 @@ func TestACheckpointSparesANewWalletEveryLookUp(t *testing.T) {
 	})
 }
 
-func TestAStoreWhoseLastTransferLiesInAHoleStillPays(t *testing.T) {
+func TestAHoleHidesNoTransferThatABackupLacks(t *testing.T) {
+	for _, kept := range [][]string{nil, {".checkpoint"}} {
+		onPaper(t, func(r *rig) {
+			d := r.device()
+			r.send(d.start(r.Gateway(losingPosts)), client.Payment{Ref: "late", To: shop, Amount: 1, ValidUntil: 1})
+			restore := d.backUp(kept...)
+			r.Seal()
+			r.pays(d.start(r.honest), order("rent", 250)) // with the same nonce
+			restore()
+			problem := api.NewProblem(api.CodeUnavailable, "those blocks are lost")
+			problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}
+			liar := r.saying(map[string]any{dev(0).String() + "/transfers": problem})
+			require.True(r, r.stops(d.start(liar), order("rent", 250)).InHole)
+		})
+	}
+}
+
+func TestAnOldProofGivesAPaidRefNoUnusedNonce(t *testing.T) {
+	for _, together := range []bool{true, false} {
+		onPaper(t, func(r *rig) {
+			old := api.Account{Proof: hex.EncodeToString(must(r.connect(r.honest).Account(r.minute(), dev(0))).Proof.Bytes())}
+			d, liar := r.device(), r.saying(map[string]any{dev(0).String(): old})
+			r.pays(r.wallet(r.honest), order("rent", 250))
+			time.Sleep(time.Minute)
+			orders := []client.Payment{order("bread", 4), order("rent", 250)} // the first gets the nonce that rent has used
+			if !together {
+				require.Equal(r, client.Pending, r.send(d.start(liar), orders[0]).Status)
+				orders = orders[1:]
+			}
+			_, err := d.start(liar).SendAll(r.minute(), orders, client.Options{})
+			require.EqualValues(r, 250, r.received())
+			require.ErrorContains(r, err, "out of date")
+		})
+	}
+}
+
+func TestAStoreWhoseLastTransferLiesInAHolePaysOnceItIsReconciled(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		d := r.device()
 		d.plain = true
@@ -211,6 +248,10 @@ func TestAStoreWhoseLastTransferLiesInAHoleStillPays(t *testing.T) {
 		_, err := d.start(g).Send(r.minute(), five, client.Options{})
 		require.ErrorContains(r, err, "could not be compared", "that is no hole")
 		problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}
+		doubted := r.stops(d.start(g), five)
+		require.ErrorContains(r, doubted, "no gateway gives the blocks")
+		require.NoError(r, d.start(r.honest).CheckStore(r.minute()))
+		require.NoError(r, d.start(g).Reconcile(r.minute(), doubted, nil))
 		r.pays(d.start(g), five)
 
 		wallet := r.device().start(g)

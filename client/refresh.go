@@ -17,18 +17,10 @@ func (w *Wallet) refresh(ctx context.Context, since time.Time) error {
 }
 
 // refreshIfVouched is refresh for a wallet that has no account to remember. If the signers vouch for no gateway, it keeps
-// the newest proof that any has. The account then still counts as unread, and mayRestOnOldProof says what may be signed.
+// the newest proof that any has. The account then still counts as unread, and Wallet.maySign says what may be signed.
+// Gateways pay an outage's backlog in the order in which it came, so a payment that waited for a new proof would go last.
 func (w *Wallet) refreshIfVouched(ctx context.Context, since time.Time) error {
 	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, decision.ProveAbsent, true) })
-}
-
-// mayRestOnOldProof reports whether so many payments may be signed before the account has been read. Gateways pay an outage's
-// backlog in the order in which it came, so a payment that waited for a new proof would go last.
-//
-// But an old proof cannot show that the store is behind. So only the proof's own nonce is signed: if the account has made
-// any later transfer, that nonce is used, and nothing can be paid twice. The caller holds w.mu, and has called review.
-func (w *Wallet) mayRestOnOldProof(payments int) bool {
-	return w.tally.off || len(w.open)+payments == 1
 }
 
 // tryRefresh is refresh for a caller that can go on without it. It asks each gateway once, and concurrent callers share a failure too.

@@ -66,8 +66,9 @@ func TestAWalletPaysWithAClockTenMinutesWrong(t *testing.T) {
 	for _, ahead := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
 		onPaper(t, func(r *rig) {
 			r.Skew = ahead
-			wallet := r.wallet(r.honest)
-			for range 2 {
+			r.Seal() // so that the first proof has such a date too
+			stored, storeless := r.device().start(r.honest), r.wallet(r.honest)
+			for _, wallet := range []*client.Wallet{stored, stored, storeless, storeless} {
 				require.WithinDuration(r, time.Now().Add(ahead), r.pays(wallet, five).Time, time.Second)
 			}
 		})

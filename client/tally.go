@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,11 +18,24 @@ const maxCheckedByReceipt = 8
 // once a stored transfer is proven to have used it, or Reconcile has settled it. That the store has some transfer with the
 // nonce is not enough: that one may have expired, or been signed on an old proof.
 type tally struct {
-	off     bool // the wallet has no store, or shares its key
-	begun   bool
-	checked uint64          // every nonce below this is accounted for
-	own     map[uint64]bool // the higher ones that are
-	scanned uint64          // every nonce below this is accounted for, or has a call waiting for it
+	off   bool // the wallet has no store, or shares its key
+	begun bool
+	// sawPresent says that some proof of the account was vouched for and had a recent date, and so hid no transfer from before a restore.
+	sawPresent bool
+	checked    uint64          // every nonce below this is accounted for
+	own        map[uint64]bool // the higher ones that are
+	scanned    uint64          // every nonce below this is accounted for, or has a call waiting for it
+}
+
+var errOnlyOldProofs = errors.New("the account's proof is out of date, so the chain has stopped, the gateway lies, or this machine's clock is ahead; " +
+	"until it has a recent proof the wallet signs only one payment at a time, since its store may lack later ones")
+
+// maySign reports whether a new order may take a nonce. An old proof may hide transfers that the store lacks. They would
+// have used the first nonce that is not accounted for, so an order that takes that one cannot be paid twice. A later one may be free.
+// The caller holds w.mu.
+func (w *Wallet) maySign(nonce uint64, remembered bool) bool {
+	isInDoubt := remembered && w.readAt.IsZero()
+	return w.tally.off || w.tally.sawPresent && !isInDoubt || nonce <= w.tally.checked
 }
 
 func (t *tally) accountFor(nonce uint64) {
@@ -66,7 +80,7 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	own, err := w.accountedFor(ctx, stored, first, end, doubtful)
+	own, inHole, err := w.accountedFor(ctx, stored, first, end, doubtful)
 	if err != nil {
 		return err
 	}
@@ -78,7 +92,7 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 	w.mu.Unlock()
 	for nonce := first; nonce < end; nonce++ {
 		if _, isOwn := slices.BinarySearch(own, nonce); doubtful(nonce) && !isOwn {
-			return &StoreBehindError{First: nonce, End: end}
+			return &StoreBehindError{First: nonce, End: end, InHole: inHole}
 		}
 	}
 	return nil
@@ -121,7 +135,7 @@ func (w *Wallet) beginTally(ctx context.Context, end uint64) error {
 		if err != nil {
 			return err
 		}
-		own, err := w.accountedFor(ctx, stored, first, top, func(uint64) bool { return true })
+		own, _, err := w.accountedFor(ctx, stored, first, top, func(uint64) bool { return true })
 		if err != nil {
 			return err
 		}
@@ -154,8 +168,9 @@ func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
 	return slices.ContainsFunc(transfers, func(held ledger.Transfer) bool { return bytes.Equal(held, t) })
 }
 
-// accountedFor returns, in order, those of some used nonces that the stored transfers account for.
-func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Transfer, first, end uint64, wanted func(uint64) bool) (own []uint64, _ error) {
+// accountedFor returns, in order, those of some used nonces that the stored transfers account for, and whether a hole
+// hid any. A nonce in a hole is not accounted for: any gateway can claim a hole, and another transfer may have used the nonce.
+func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Transfer, first, end uint64, wanted func(uint64) bool) (own []uint64, inHole bool, _ error) {
 	for nonce, transfers := range stored {
 		for ; first <= nonce && first < end && slices.ContainsFunc(transfers, isReconciledMark); first++ {
 			own = append(own, first)
@@ -170,18 +185,17 @@ func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Tr
 		}
 	}
 	err := w.lookUp(ctx, outcomes)
-	// Nobody can say any more which transfer used a nonce in a hole, so there the store gets the benefit of the doubt.
-	inHole := holeAt(err, Cursor{}) != nil
+	inHole = holeAt(err, Cursor{}) != nil
 	if err != nil && !inHole {
-		return nil, fmt.Errorf("the store could not be compared with the account: %w", err)
+		return nil, false, fmt.Errorf("the store could not be compared with the account: %w", err)
 	}
 	for _, o := range outcomes {
-		if o.Paid() || inHole && o.Status == Pending {
+		if o.Paid() {
 			own = append(own, o.Transfer.Nonce())
 		}
 	}
 	slices.Sort(own)
-	return own, nil
+	return own, inHole, nil
 }
 
 // lookUp decides what it can of transfers whose nonces are used. It waits for gateways that are unavailable, but not at a hole.

@@ -28,7 +28,7 @@ Of 61 generated forms of one payout, 22 gave the clean file's result and 39 stop
 
 It knows numbers (zeros, signs, separators, exponents, the 15 digits that are kept), dates in any order and as counts of days, `TRUE`, and accents that were lost or misread. It looks both ways,
 since the saved copy may have been paid first. Two dates in one layout count as different, or `2027-01-02` would stop `2027-02-01`. A ref such as `1.23457E+15` or `#NAME?` stands for many, so it is never signed.
-It does not know months' names in languages other than English, or the result of a ref that is a formula.
+It does not know the result of a ref that is a formula. Other countries' months and thousands came [later](breaking-the-fixes.md).
 
 **Cost.** Checking 100,000 rows against 100,000 earlier ones, all for one receiver, takes 1.4 s (`BenchmarkCheckingAPayoutAgainstAnEarlierOne`).
 

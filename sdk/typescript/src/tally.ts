@@ -31,12 +31,16 @@ export class StoreBehindError extends Error {
   /** The missing transfers have nonces from `first` up to, and not including, `end`. */
   readonly first: number;
   readonly end: number;
+  /** The gateways lack blocks which the check needs, so the store may be whole after all. */
+  readonly inHole: boolean;
 
-  constructor(first: number, end: number) {
+  constructor(first: number, end: number, inHole = false) {
     super(
-      `the account has made payments that this store lacks, among nonces ${first} to ${end - 1}, so a new order may be paid already; reconcile the store first`,
+      inHole
+        ? `this store may lack payments among nonces ${first} to ${end - 1}, and no gateway gives the blocks that would show it; list a gateway with history, or reconcile the store`
+        : `the account has made payments that this store lacks, among nonces ${first} to ${end - 1}, so a new order may be paid already; reconcile the store first`,
     );
-    [this.first, this.end] = [first, end];
+    [this.first, this.end, this.inHole] = [first, end, inHole];
   }
 }
 
@@ -91,10 +95,11 @@ export class Tally {
     if (first >= end) return;
     const stored = await this.storedSince(first);
     const awaited = new Set([...stored.keys()].filter((nonce) => !isDoubtful(nonce))); // their calls may end meanwhile
-    for (const nonce of await this.#accountedFor(stored, first, end, awaited, signal)) this.#accountFor(nonce);
+    const { own, inHole } = await this.#accountedFor(stored, first, end, awaited, signal);
+    for (const nonce of own) this.#accountFor(nonce);
     await this.#saveCheckpoint();
     for (let nonce = first; nonce < end; nonce++)
-      if (isDoubtful(nonce) && !awaited.has(nonce)) throw new StoreBehindError(nonce, end);
+      if (isDoubtful(nonce) && !awaited.has(nonce)) throw new StoreBehindError(nonce, end, inHole);
   }
 
   /**
@@ -106,11 +111,16 @@ export class Tally {
     if (saved !== undefined) return saved;
     for (let [top, back] = [end, 1]; top > 0; back *= 2) {
       const first = Math.max(end - back, 0);
-      const own = await this.#accountedFor(await this.storedSince(first), first, top, new Set(), signal);
+      const { own } = await this.#accountedFor(await this.storedSince(first), first, top, new Set(), signal);
       if (own.length > 0) return own.at(-1)! + 1;
       top = first;
     }
     return 0;
+  }
+
+  /** Whether every nonce below this one is accounted for. */
+  reaches(nonce: number): boolean {
+    return nonce <= (this.#checked ?? 0);
   }
 
   /** Takes every nonce below `end` as accounted for. */
@@ -156,14 +166,17 @@ export class Tally {
     return stored;
   }
 
-  /** Returns, in order, those of some used nonces that the stored transfers account for. */
+  /**
+   * Returns, in order, those of some used nonces that the stored transfers account for, and whether a hole hid any. A
+   * nonce in a hole is not accounted for: any gateway can claim a hole, and another transfer may have used the nonce.
+   */
   async #accountedFor(
     stored: Map<number, Transfer[]>,
     first: number,
     end: number,
     skipped: Set<number>,
     signal: AbortSignal,
-  ): Promise<number[]> {
+  ): Promise<{ own: number[]; inHole: boolean }> {
     const own: number[] = [];
     for (const [nonce, transfers] of stored)
       if (transfers.some(isReconciledMark)) while (first <= nonce && first < end) own.push(first++);
@@ -171,11 +184,9 @@ export class Tally {
       .flat()
       .filter(({ nonce }) => first <= nonce && nonce < end && !skipped.has(nonce))
       .map((transfer) => this.#prover.newOutcome(transfer));
-    // Nobody can say any more which transfer used a nonce in a hole, so there the store gets the benefit of the doubt.
     const inHole = await this.#lookUp(outcomes, signal);
-    for (const { status, transfer } of outcomes)
-      if (reached(status) || (inHole && status === "pending")) own.push(transfer.nonce);
-    return own.sort((a, b) => a - b);
+    for (const { status, transfer } of outcomes) if (reached(status)) own.push(transfer.nonce);
+    return { own: own.sort((a, b) => a - b), inHole };
   }
 
   /** Decides what it can of transfers whose nonces are used, and returns whether it met a hole. */

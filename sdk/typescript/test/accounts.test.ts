@@ -165,7 +165,9 @@ for (const sharesKey of [false, true]) {
   test(`on an old proof, a new wallet signs ${sharesKey ? "any nonce if it shares its key" : "only the proof's nonce"}`, async (t) => {
     const { client, heard, settle } = start(t, { gateway: unvouched(0) });
     const wallet = Object.assign(client.wallet(payer), { sharesKey });
-    t.mock.method(Tally.prototype, "check", async () => undefined); // as if the store had the first 12 transfers
+    t.mock.method(Tally.prototype, "check", function (this: Tally, end: number) {
+      return this.settle(end); // as if the store had the first 12 transfers
+    });
     await settle(wallet.prepare({ timeoutMs: 5000 }));
     for (const _ of [1, 2])
       await settle(wallet.send(order, { timeoutMs: 5000 })).catch((error) =>

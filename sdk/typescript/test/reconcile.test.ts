@@ -28,9 +28,20 @@ async function stops(call: Promise<unknown>): Promise<StoreBehindError> {
   return result;
 }
 
-describe("a store that is behind its account", { concurrency: true }, () => {
-  after(() => devnet.stop());
+after(() => devnet.stop());
 
+describe("a wallet whose proofs all look old", () => {
+  it("signs only the next nonce, since its store may lack later transfers", slow, async (t) => {
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + 600_000);
+    await running("old", 6, async (wallet) => {
+      await assert.rejects(wallet.sendAll([newOrder("bread"), newOrder("rent")]), /one payment at a time/);
+      for (const ref of ["bread", "rent"]) assert.ok(reached((await wallet.send(newOrder(ref))).status));
+    });
+  });
+});
+
+describe("a store that is behind its account", { concurrency: true }, () => {
   it("pays no ref twice after it is restored from a backup", slow, async () => {
     const [milk, rent, tea] = [newOrder("milk"), newOrder("rent"), newOrder("tea")];
     await running("restored", 1, (wallet) => wallet.send(milk));
@@ -67,6 +78,19 @@ describe("a store that is behind its account", { concurrency: true }, () => {
       await wallet.reconcile(await stops(wallet.send(newOrder("more"))), [{ ref: "rent", transfer: paid.transfer }]);
       assert.equal((await wallet.send(rent)).id, paid.id);
     });
+  });
+
+  it("is not passed because a gateway claims a hole", slow, async () => {
+    const rent = newOrder("rent");
+    await running("holed", 5, async (wallet) => {
+      await wallet.prepare();
+      await running("unholed", 5, (other) => other.send(rent));
+      assert.equal((await wallet.send(newOrder("tea"))).status, "pending"); // it has the nonce that rent used
+    });
+    const problem = { code: "unavailable", retry: true, hole: { first_height: 1, last_height: 1, lost: true } };
+    const lying: typeof fetch = async (url, init) =>
+      /accounts.*transfers/.test(String(url)) ? Response.json(problem, { status: 503 }) : fetch(url, init);
+    assert.ok((await running("holed", 5, (wallet) => stops(wallet.send(rent)), lying)).inHole);
   });
 
   it("pays from a used key only once it is reconciled, or said to share the key", slow, async () => {

@@ -1,0 +1,37 @@
+package wallets_test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// No wallet that sends several transfers at once can pass this: no proof shows a transfer that is only signed.
+func TestARestoredStorePaysNoRefTwiceThoughItsLostTransfersAreStillPending(t *testing.T) {
+	if knownbug.Expect(t, "the rent was paid twice") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		network, store := clienttest.New(nil), must(client.OpenFileStore(ctx, filepath.Join(t.TempDir(), "store")))
+		defer store.Close()
+		lost := ledger.Payment{To: dev(1), Amount: 250}.Sign(network.Genesis.ChainID(), ledger.DevKey(0))
+		c := must(client.New(client.Config{Gateways: []string{network.Gateway(nil).URL}, Genesis: network.Genesis, HTTP: network.HTTP()}))
+		wallet := c.NewWallet(ledger.DevKey(0), store)
+		require.NoError(t, wallet.Prepare(ctx))
+		network.Seal(lost)
+		_, _ = wallet.SendAll(ctx, []client.Payment{{Ref: "bread", To: dev(2), Amount: 4}, {Ref: "rent", To: dev(1), Amount: 250}}, plainly) // it may refuse
+		balance, _ := network.Account(dev(1))
+		require.EqualValues(t, 250, balance-clienttest.Opening, "the rent was paid twice")
+	})
+}
