@@ -31,6 +31,11 @@ the load's time. A wallet now has one connection, and its requests queue there.
 **A network that refuses for a minute.** Offered 250,000 a second, a network collapsed, and two million open transfers each kept up to 32 tries. The load took 40 GB and ran
 6.8 s late. The records of a batch now share their tries. At 150,000 requests a second, on a machine that was 85% busy, the one dispatcher ran 1.7 s late, so a crowd of requests is now begun on several cores.
 
+Neither of those two changes has been timed on a quiet machine.
+
+**Planning one second while the last is signed** showed no gain, and was dropped. On four busy cores, shared with a mock gateway, 250,000 a second in batches ran 0.6 to 3.7 s late with
+it (four runs), and 1.0 to 2.1 s late without (four runs). The load used about 12 µs for a transfer there, history included.
+
 ## The audit
 
 It now looks up a block's accounts and ids on every core, and checks one block's signatures on every core. Three million transfers took 34 s on four cores, or 38 µs of a core for each.
