@@ -64,3 +64,8 @@ Addresses are remembered only in memory, so a node that starts while DNS is down
 
 A gateway's certificate expired, and no log, metric or doctor said so. Now all three warn first. A fixed notice of two weeks would be always on for a certificate of six days, so the notice is at most a quarter of the life.
 Free disk space and open files are warned of too. Memory is not. The certificate's files were also read under a lock that every handshake took, so a hung mount would have stopped all of them.
+
+## Versions
+
+Between nodes of two releases TLS failed with no reason that either could read, so the doctor blamed the firewall. A node now offers every version that there has been, finishes the handshake, and only then hangs up on one that it does not speak.
+That names even a node of 82e19f7, which knows nothing of this. Reading the version from the other side's first message would have been simpler, but anybody can send that under any key.

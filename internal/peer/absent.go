@@ -20,6 +20,18 @@ const (
 	absentNamed   = 3
 )
 
+// WhyAbsent returns the error of the last attempt to dial a member that has no link, or nil.
+func (m *Mesh) WhyAbsent(key ledger.Key) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if member := m.members[key]; member != nil && !m.links[key].alive() {
+		if why := member.failure.Load(); why != nil {
+			return *why
+		}
+	}
+	return nil
+}
+
 // keepReportingAbsence logs the members that are out of reach together, since they are lost by the region.
 func (m *Mesh) keepReportingAbsence() {
 	var reported absence

@@ -7,11 +7,14 @@ package peer
 //
 // A link is three TCP connections from one dialler, one for each lane: 0 votes, 1 bulk, 2 calls. Each begins:
 //
-// 1. The dialler sends `key:32 | pass:16` in the clear. The pass is the first 16 bytes of `HMAC-SHA-256(secret, protocol |
-// key)`, where `secret` is X25519 between the two node keys. It only lets a member skip the non-members' queue. 2. TLS 1.3
-// with X25519. Each side shows a self-signed certificate for its ed25519 node key, which must be the key expected.
-// `protocol`, the ALPN name, is `quillway/5/` and the chain id in hex. 3. The dialler sends `lane:u8 | attempt:u64`. The
-// attempt is random, and the same on all three.
+//  1. The dialler sends `key:32 | pass:16` in the clear. The pass is the first 16 bytes of `HMAC-SHA-256(secret, label | key)`,
+//     where `secret` is X25519 between the two node keys, and `label` is `quillway/5/` and the chain id in hex. It only lets a
+//     member skip the non-members' queue.
+//  2. TLS 1.3 with X25519. Each side shows a self-signed certificate for its ed25519 node key, which must be the key expected.
+//     Its common name is a URL query, with the node's `release` and the `oldest` version that it speaks. The ALPN names are
+//     `quillway/N/` and the chain id in hex, for every N from the node's newest version down to 1. If the agreed version is
+//     below either side's oldest, both hang up.
+//  3. The dialler sends `lane:u8 | attempt:u64`. The attempt is random, and the same on all three.
 //
 // Then, on the votes connection, the side with the higher key sends `incarnation:8`, drawn at random when it started. The
 // side with the lower key accepts the link by sending its own, or closes it. After that come messages:

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -8,9 +9,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -21,31 +24,34 @@ import (
 
 // An identity proves this node's key and chain to others, and checks theirs.
 type identity struct {
-	key      ledger.Key
-	protocol string // the ALPN name, which puts the chain id under both sides' signatures
-	tls      *tls.Config
-	exchange []byte // the node key as an X25519 scalar
+	key       ledger.Key
+	versions  versions
+	passLabel string
+	tls       *tls.Config // its ALPN names put the chain id under both sides' signatures
+	exchange  []byte      // the node key as an X25519 scalar
 }
 
-func newIdentity(chainID ledger.Hash, private ed25519.PrivateKey) (*identity, error) {
+func newIdentity(config Config) (*identity, error) {
+	private, speaks := config.Key, cmp.Or(config.versions, spoken)
 	if len(private) != ed25519.PrivateKeySize {
 		return nil, errors.New("the node key is not an ed25519 private key")
 	}
-	// The certificate only carries the key: nobody looks at its names, dates or issuer.
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	// The certificate only carries the key and the card: nobody looks at its dates or issuer.
+	own := card{release: config.Release, oldest: speaks.oldest}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: own.String()}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		return nil, fmt.Errorf("make a TLS certificate from the node key: %w", err)
 	}
-	protocol := fmt.Sprintf("quillway/5/%x", chainID[:])
 	return &identity{
-		key:      ledger.KeyOf(private),
-		protocol: protocol,
-		exchange: x25519.EdPrivateKeyToX25519(voi.PrivateKey(private)),
+		key:       ledger.KeyOf(private),
+		versions:  speaks,
+		passLabel: protocolName(passVersion, config.ChainID),
+		exchange:  x25519.EdPrivateKeyToX25519(voi.PrivateKey(private)),
 		tls: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
-			NextProtos:                  []string{protocol},
+			NextProtos:                  speaks.names(config.ChainID),
 			CurvePreferences:            []tls.CurveID{tls.X25519},
 			ClientAuth:                  tls.RequireAnyClientCert,
 			InsecureSkipVerify:          true, // TLS proves that the peer holds its key; secure checks which key
@@ -56,13 +62,13 @@ func newIdentity(chainID ledger.Hash, private ed25519.PrivateKey) (*identity, er
 }
 
 // secure runs the TLS handshake, and succeeds only if the other end holds the key want and is on
-// this chain.
+// this chain, with a version in common.
 func (id *identity) secure(ctx context.Context, conn *tls.Conn, want ledger.Key) error {
 	if err := conn.HandshakeContext(ctx); err != nil {
-		return fmt.Errorf("TLS handshake (do both nodes have the same genesis and version?): %w", err)
+		return fmt.Errorf("TLS handshake (do both nodes have the same genesis?): %w", err)
 	}
 	state := conn.ConnectionState()
-	if state.NegotiatedProtocol != id.protocol {
+	if !slices.Contains(id.tls.NextProtos, state.NegotiatedProtocol) {
 		return errors.New("the peer did not name this chain")
 	}
 	got, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -74,7 +80,7 @@ func (id *identity) secure(ctx context.Context, conn *tls.Conn, want ledger.Key)
 	if err != nil || point.IsSmallOrder() {
 		return errors.New("anyone can sign for the peer's key")
 	}
-	return nil
+	return id.checkVersion(state)
 }
 
 // A pass is shown before TLS begins, so that a listener can tell a member from a non-member without
@@ -96,7 +102,7 @@ func (id *identity) passes(other ledger.Key) (passes, error) {
 	}
 	shownBy := func(key ledger.Key) pass {
 		mac := hmac.New(sha256.New, secret)
-		mac.Write([]byte(id.protocol))
+		mac.Write([]byte(id.passLabel))
 		mac.Write(key[:])
 		return pass(mac.Sum(nil))
 	}

@@ -29,6 +29,7 @@ type member struct {
 	passes     func() (passes, error) // computed on first use
 	handshakes *rate.Limiter
 	dismiss    context.CancelFunc
+	failure    atomic.Pointer[error] // of the last attempt since it had a link
 	absent     atomic.Pointer[error] // why, once it has long been out of reach
 	// lastTurnAt is when dialInTurn last dialled it, in Unix nanoseconds, or 0. A turn that made a link counts too, or a
 	// member could get ahead of others again and again by linking slowly.

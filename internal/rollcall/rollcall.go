@@ -54,6 +54,9 @@ type Member struct {
 	Ahead     time.Duration       `json:"clock_ahead_ns,omitempty"` // of this node's clock, at least; negative if behind
 
 	VoteKey ledger.VoteKey `json:"vote_key,omitzero"` // a signer's, in the set
+
+	DialError    string `json:"dial_error,omitempty"`    // why it is not connected, if that is known
+	OtherVersion bool   `json:"other_version,omitempty"` // it answers, but shares no version of the protocol with this node
 }
 
 // A Roll is one node's end of roll calls: it asks others, and answers for itself.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/rollcall"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/sys/alarm"
@@ -75,6 +77,8 @@ func (s *service) registerReadiness(n *node.Node) {
 
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
 	signers, producers := n.RollCall(ctx)
+	s.explainAbsence(signers)
+	s.explainAbsence(producers)
 	checking := n.Archive() != nil && n.Archive().IsChecking() // before the alarms, which a check raises before it ends
 	view := n.Tracker().View()
 	alarms := slices.Clone(view.Alarms)
@@ -92,6 +96,14 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx),
 		Disk: n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
+	}
+}
+
+func (s *service) explainAbsence(members []rollcall.Member) {
+	for i := range members {
+		why := s.mesh.WhyAbsent(members[i].Key)
+		_, members[i].OtherVersion = errors.AsType[*peer.VersionError](why)
+		members[i].DialError = textOf(why)
 	}
 }
 

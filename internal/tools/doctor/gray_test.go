@@ -31,3 +31,14 @@ func TestSlowDisksAreTheCauseOnlyIfEveryBlockNeedsOne(t *testing.T) {
 	c.Producers[0].Condition.SlowestDiskMillis = 1500
 	require.Contains(t, say(c), cause)
 }
+
+func TestAPeerOfAnotherVersionIsNotBlamedOnTheFirewall(t *testing.T) {
+	c := stopped(1, 1)
+	c.Producers[0].Connected, c.Signers[0].Connected, c.Signers[1].Connected = false, false, false
+	c.Signers[1].DialError = "lookup s1.example: no such host"
+	require.Contains(t, say(c), "firewall")
+	require.Contains(t, say(c), "cannot be reached (lookup s1.example: no such host)")
+	c.Signers[0].OtherVersion, c.Signers[0].DialError = true, "it speaks quillway/4"
+	require.NotContains(t, say(c), "firewall")
+	require.Contains(t, say(c), "One is s0: it speaks quillway/4.")
+}
