@@ -69,3 +69,10 @@ Free disk space and open files are warned of too. Memory is not. The certificate
 
 Between nodes of two releases TLS failed with no reason that either could read, so the doctor blamed the firewall. A node now offers every version that there has been, finishes the handshake, and only then hangs up on one that it does not speak.
 That names even a node of 82e19f7, which knows nothing of this. Reading the version from the other side's first message would have been simpler, but anybody can send that under any key.
+
+## A region at new addresses
+
+Signers that had all moved reached those that had stayed, but not each other. The change that records their addresses needs a block, and so their votes.
+
+We considered signed records of addresses, spread by gossip. That needs a new setting, a store and a rule for which record is newest. Instead a node asks a member where a lost peer's link comes from, which needs no state.
+It does not work through address translation, where `peers` in the config remains the way.

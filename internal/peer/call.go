@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -95,7 +96,11 @@ func (l *link) answer(body []byte) (reply []byte, err error) {
 	ctx, cancel := context.WithTimeout(l.ctx, serveLimit)
 	defer cancel()
 	work := func() int {
-		reply, err = l.mesh.handler.Serve(ctx, l.key, request)
+		if key, ok := bytes.CutPrefix(request, []byte(whereCall)); ok && len(key) == len(ledger.Key{}) && !l.nonMember.Load() {
+			reply = l.mesh.whereIs(ledger.Key(key))
+		} else {
+			reply, err = l.mesh.handler.Serve(ctx, l.key, request)
+		}
 		return len(reply)
 	}
 	if !l.nonMember.Load() {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -37,7 +38,8 @@ func newIdentity(config Config) (*identity, error) {
 		return nil, errors.New("the node key is not an ed25519 private key")
 	}
 	// The certificate only carries the key and the card: nobody looks at its dates or issuer.
-	own := card{release: config.Release, oldest: speaks.oldest}
+	_, port, _ := net.SplitHostPort(config.Listen) // a node need not listen
+	own := card{release: config.Release, oldest: speaks.oldest, port: parsePort(port)}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: own.String()}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {

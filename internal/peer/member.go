@@ -35,6 +35,7 @@ type member struct {
 	// member could get ahead of others again and again by linking slowly.
 	lastTurnAt atomic.Int64
 	silent     atomic.Bool // it did not answer the last knock
+	sought     atomic.Bool // a search for it is under way
 
 	// Handshakes are most of what it costs to form a mesh, so two members avoid making them both ways
 	// at once. This only saves work: join settles the crossings that remain.

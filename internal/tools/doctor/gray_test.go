@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
 )
 
 func TestSignersThatAnswerButMakeNoProgressAreMissing(t *testing.T) {
@@ -41,4 +43,11 @@ func TestAPeerOfAnotherVersionIsNotBlamedOnTheFirewall(t *testing.T) {
 	c.Signers[0].OtherVersion, c.Signers[0].DialError = true, "it speaks quillway/4"
 	require.NotContains(t, say(c), "firewall")
 	require.Contains(t, say(c), "One is s0: it speaks quillway/4.")
+}
+
+func TestSignersThatDoNotReachEachOtherAreNotJustWaitedFor(t *testing.T) {
+	c := stopped(1, 1, 1, 1)
+	c.Signers[0].Condition.Phase, c.Signers[1].Condition.Phase = tenure.Asking, tenure.Asking
+	require.Contains(t, say(c), "New addresses")
+	require.NotContains(t, say(c), "by themselves")
 }
