@@ -75,7 +75,7 @@ func (n *Node) facts() standing.Facts {
 	view := n.tracker.View() // before the tip, which must be no older
 	return standing.Facts{
 		Tip: n.chain.Tip(), LastSigned: rules.Signed, Anchored: view.AnchoredHeight, Final: view.FinalHeight, Base: view.Fork.Tip().Height,
-		CaughtUp: isCaughtUp(rules), Contact: contact,
+		CaughtUp: isCaughtUp(rules), Unfit: n.unfit.Load(), Contact: contact,
 	}
 }
 

@@ -7,7 +7,7 @@ package standing
 //	question      = 0x54 | nonce:16 | relayed:u8
 //	answer        = 0x55 | nonce:16 | report | optional (signer:32 | signature:64)
 //	relay request = 0x56 | nonce:16
-//	report        = height:u64 | anchored:u64 | final:u64 | base:u64 | last_signed:u64 | catching_up:u8 | in_touch:u8 | forwards:u8
+//	report        = height:u64 | anchored:u64 | final:u64 | base:u64 | last_signed:u64 | catching_up:u8 | in_touch:u8 | forwards:u8 | unfit:u8
 //
 // Only the answer to a relayed question is signed. The signer's node key signs `"quillway/answer/v1" | chain_id | nonce | report`.
 //

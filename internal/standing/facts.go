@@ -30,7 +30,7 @@ type Facts struct {
 	Tip                   *ledger.Tip
 	LastSigned            uint64
 	Anchored, Final, Base uint64
-	CaughtUp              bool
+	CaughtUp, Unfit       bool
 	Contact
 }
 
@@ -75,7 +75,7 @@ func (c Config) Answer(now time.Time, f Facts, from ledger.Key, q *Question) *An
 	inTouch := f.inTouch(now)
 	a := &Answer{Nonce: q.Nonce, Report: Report{
 		Progress:   Progress{Height: f.Tip.Height, Anchored: f.Anchored, Final: f.Final, Base: f.Base},
-		LastSigned: f.LastSigned, CatchingUp: !f.CaughtUp, InTouch: inTouch, Forwards: inTouch && c.Helps(f, from),
+		LastSigned: f.LastSigned, CatchingUp: !f.CaughtUp, InTouch: inTouch, Forwards: inTouch && c.Helps(f, from), Unfit: f.Unfit,
 	}}
 	if q.Relayed {
 		a.Signed = &Attestation{Signer: c.Self, Signature: c.Sign(a.signedText(c.ChainID))}

@@ -102,6 +102,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2)
 		out.Sends = m.askAtTick(now, calm)
 		m.findRoute(now, calm)
+		m.view.Missing = m.missing(now)
 		m.staleTicks++
 	}
 	out.Sends = append(out.Sends, m.askForReads(now)...)

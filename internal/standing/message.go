@@ -62,6 +62,7 @@ type Report struct {
 	CatchingUp bool
 	InTouch    bool
 	Forwards   bool // it is a gateway that will pass the asker's transfers on
+	Unfit      bool // it answers, but cannot vote: see Condition.Unfit. That is only shown to people.
 }
 
 func (*Question) frameKind() byte     { return frameQuestion }
@@ -123,6 +124,7 @@ func (r *Report) Code(c *codec.Codec) {
 	c.Bool(&r.CatchingUp)
 	c.Bool(&r.InTouch)
 	c.Bool(&r.Forwards)
+	c.Bool(&r.Unfit)
 }
 
 // signedText is what an Attestation signs.

@@ -30,6 +30,7 @@ const (
 type survey struct {
 	rounds  map[Nonce]*round
 	heardAt map[ledger.Key]time.Time // when each signer last answered, itself and caught up
+	fitAt   map[ledger.Key]time.Time // when it last said, by any route, that it can vote
 
 	askedAt  time.Time // when the signers were last asked
 	wantedAt time.Time // when a read last began to wait
@@ -44,7 +45,7 @@ type round struct {
 }
 
 func newSurvey() survey {
-	return survey{rounds: map[Nonce]*round{}, heardAt: map[ledger.Key]time.Time{}}
+	return survey{rounds: map[Nonce]*round{}, heardAt: map[ledger.Key]time.Time{}, fitAt: map[ledger.Key]time.Time{}}
 }
 
 // roundGap is the least time between two rounds of questions to the signers.
@@ -157,6 +158,7 @@ func (m *Machine) hear(now time.Time, from ledger.Key, a *Answer) {
 	}
 	if signer && !m.claims.hasAnswered(author, r.askedAt) && (a.Signed == nil || m.verify(r, from, a)) {
 		m.claims.add(author, a.Report, r.askedAt, now)
+		m.notePresence(now, author, a.Report)
 		m.unweighed = true
 	}
 }

@@ -27,6 +27,7 @@ type View struct {
 	CutOff   bool       // the chain may well be going on without the gateway, so its wallets should pay elsewhere
 	Lagging  bool       // it is CutOff because it takes blocks in more slowly than they come
 	BaseLags bool       // signers have long had more of the base chain, as when the gateway's base node is down
+	Missing  Signers    // of the tip's set, those that do not answer or cannot vote
 	Detour   ledger.Key // another gateway that is to get this one's transfers, if any
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -70,4 +71,29 @@ func TestASearchForgivesQuotesAndSpacesAndKeepsWhatWasTyped(t *testing.T) {
 		v.see("h1", heading)
 		require.Equal(t, typed, v.evaluate(`() => document.querySelector('#search input').value`))
 	}
+}
+
+func TestInAnOutageTheSignersPageShowsWhoIsMissing(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("signers")
+	v.see(".attendance", "Nobody is missing")
+	v.inject(fault.Spec{Kind: "hung_disk", Nodes: []string{"signer-2"}})
+	v.inject(fault.Spec{Kind: "kill", Nodes: []string{"signer-3"}})
+	v.see(".attendance", `^50(\.0)?% of the weight is ready, and blocks need 70%\. 2 signers cannot vote`)
+	v.see("main .badge", "no quorum")
+	v.see("tbody tr:nth-child(1)", `signer-2.*missing`)
+	v.see("tbody tr:nth-child(2)", `signer-3.*missing`)
+	v.inject(fault.Spec{Kind: "heal"})
+	v.see(".attendance", "Nobody is missing")
+}
+
+func TestTheExplorerSaysWhenFinalityHasStopped(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.inject(fault.Spec{Kind: "halt_base"})
+	v.see("#alarms", "Finality has stopped. The last base block came")
+	v.inject(fault.Spec{Kind: "heal"})
+	v.see("#network .final", "")
 }

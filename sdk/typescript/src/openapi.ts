@@ -925,6 +925,8 @@ export interface components {
              * @description Of the newest confirmed block.
              */
             height: number;
+            /** @description The indexes of the signers that have not told this gateway for 4 s that they can vote. Nothing proves it. */
+            missing_signers?: number[];
             /**
              * Format: int32
              * @description The last that this gateway's program knows.

@@ -6,6 +6,7 @@ import {duration, icon, number, sentence, untrusted} from './parts.js';
 
 const LATE_MS = 3000; // beyond the block interval; about what a hand-off takes
 const SILENT_MS = 3000; // that the gateway may take to answer
+const PATIENT_BASE_INTERVALS = 6; // by chance, so many pass with no base block once in 400 blocks
 
 // troubles returns what is wrong, the worst first. Each has a word for the badge and the page's title.
 export function troubles() {
@@ -25,6 +26,8 @@ export function troubles() {
     heard?.stale && !status.halted && trouble('handoff', 'Stale', 'What you see may be old.',
       `Too few signers vouch that block ${number(status.height)} is the newest, so balances may have changed, and transfers may be missing.`),
     status?.base_lags && trouble('handoff', 'Behind', 'This gateway is behind the base chain.', 'Payments may be anchored or final already, though it does not show them so. Try another gateway.'),
+    status && chain.baseAgeMs > PATIENT_BASE_INTERVALS * chain.genesis.base.interval_ms + LATE_MS && trouble('handoff', 'Not final', 'Finality has stopped.',
+      `The last base block came ${duration(chain.baseAgeMs)} ago. Confirmed payments stay confirmed, but none becomes anchored or final until more come.`),
     status && isLate(status.backlog_ms) && trouble('handoff', 'Backlog', 'Backlog: wallets are waiting.',
       `${stopped ? 'The' : 'Blocks are flowing, but the'} oldest payment at this gateway has waited ${duration(status.backlog_ms)}.`),
   ].filter(Boolean);

@@ -61,6 +61,7 @@ export const chain = {
   settings: undefined,
   names: new Map(), // of the producers that are or were standing ones, by key
   base: [], // lowest first, of every fork
+  baseAgeMs: 0, // of the newest base block, at the last reading
   tenures: [], // oldest first
   blocks: new Map(), // by height, lowest first. A block never changes, but its status does: see statusOf.
   problem: undefined, // why the last reading failed
@@ -131,6 +132,7 @@ async function readRecent(status) {
     readSettings(status.signer_epoch, before),
   ]);
   chain.base = base.blocks;
+  chain.baseAgeMs = gatewayNowMs - (base.blocks.findLast(block => !block.orphaned)?.time_ms ?? gatewayNowMs);
   chain.tenures = tenures.reverse();
   for (const block of blocks.reverse()) chain.blocks.set(block.height, block);
   chain.blocks = new Map([...chain.blocks].slice(-BLOCKS));

@@ -18,7 +18,7 @@ export async function signerSet(height) {
 }
 
 // weightBar lays the weights end to end, those that signed first, against the mark that they must reach.
-export function weightBar(set, signed) {
+export function weightBar(set, signed, label = 'The weight that signed') {
   let x = 0;
   const pieces = set.signers.toSorted((a, b) => signed.has(b.index) - signed.has(a.index)).map(signer => {
     const share = signer.weight / set.total_weight;
@@ -28,7 +28,7 @@ export function weightBar(set, signed) {
       svg('title', `${signer.name}: ${percent(share)}`));
   });
   const mark = `${100 * QUORUM}%`;
-  return html('div.weights', svg('svg', {width: '100%', height: 54, role: 'img', 'aria-label': 'The weight that signed, against the 70% needed'},
+  return html('div.weights', svg('svg', {width: '100%', height: 54, role: 'img', 'aria-label': `${label}, against the 70% needed`},
     pieces, svg('line', {x1: mark, x2: mark, y1: 0, y2: 38}), svg('text', {x: mark, y: 52}, '70% needed')));
 }
 
@@ -38,7 +38,9 @@ export async function signersPage(_, query, once) {
   const blocks = recentBlocks(WATCHED_BLOCKS).filter(block => block.height > since);
   const certificates = blocks.map(block => new Set(block.certificate.signers));
   const filter = query.get('q') ?? '';
-  const shown = set.signers.filter(signer => signer.name.toLowerCase().includes(filter.toLowerCase()) || signer.key.startsWith(filter));
+  const missing = new Set(chain.status.missing_signers);
+  const shown = set.signers.filter(signer => signer.name.toLowerCase().includes(filter.toLowerCase()) || signer.key.startsWith(filter))
+    .sort((a, b) => missing.has(b.index) - missing.has(a.index));
   const oninput = event => location.replace(`#/signers?${new URLSearchParams({q: event.target.value})}`);
   return [
     heading('Signers', 'Each checks every block for itself, and signs one block per height, ever.'),
@@ -47,16 +49,30 @@ export async function signersPage(_, query, once) {
       stat('Fewest to confirm', fewest(set, weight => 10 * weight >= 7 * set.total_weight), 'with 70% of weight'),
       stat('Fewest to stall', fewest(set, weight => 10 * weight > 3 * set.total_weight), 'with over 30%'),
       stat('Fewest to fork', fewest(set, weight => 10 * weight >= 4 * set.total_weight), `with ${Math.round(100 * LIARS_TOLERATED)}%, all lying`)),
+    !chain.status.halted && attendance(set, missing),
     blocks.length > 0 && card('The newest certificate', html('span.muted', 'Block ', blockLink(blocks.at(-1).height)), weightBar(set, certificates.at(-1))),
     card('Members', html('input', {type: 'search', value: filter, oninput, placeholder: 'Name or key', 'aria-label': 'Filter the signers'}),
       html('p.note.muted', 'A certificate is closed once it has 70%, so a signer that is missing from one may only be further away.'),
       shown.length === 0 ? empty('No such signer', 'No name or key matches.') : table(shown, signer => signer.key,
         ['Name', signer => untrusted(signer.name), 'clipped'],
+        ['Now', signer => (missing.has(signer.index) ? badge('orphaned', 'missing') : html('span.muted', chain.status.halted ? '–' : 'ready'))],
         ['Key', signer => html('code', {title: signer.key}, short(signer.key)), 'wide'],
         ['Weight', signer => number(signer.weight), 'right.wide'],
         ['Share', signer => percent(signer.weight / set.total_weight), 'right'],
         [`Last ${counted(blocks.length, 'block')}`, signer => presence(certificates.map(signed => signed.has(signer.index))), 'right'])),
   ];
+}
+
+// attendance goes by what the signers tell the gateway now. The last certificates of a chain that has stopped are full of those who then died.
+function attendance(set, missing) {
+  const ready = set.signers.filter(signer => !missing.has(signer.index));
+  const weight = ready.reduce((sum, signer) => sum + signer.weight, 0);
+  const enough = 10 * weight >= 7 * set.total_weight;
+  const share = Math.floor(1000 * weight / set.total_weight) / 1000; // so that less than a quorum never reads as 70%
+  return card('Ready to sign now', enough ? badge('final', 'a quorum') : badge('orphaned', 'no quorum'),
+    html('p.note.attendance', html('b', `${percent(share)} of the weight is ready, and blocks need 70%. `),
+      missing.size === 0 ? 'Nobody is missing.' : `${counted(missing.size, 'signer')} cannot vote, or cannot be reached from this gateway.`),
+    weightBar(set, new Set(ready.map(signer => signer.index)), 'The weight that is ready'));
 }
 
 // fewest counts the heaviest signers that it takes to have enough weight.
