@@ -1,18 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/dial"
-	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -25,15 +27,27 @@ type targetFlags struct {
 func (f *targetFlags) bind(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder of a running devnet, in place of --gateways")
 	cmd.Flags().StringSliceVar(&f.gateways, "gateways", nil, "gateways' URLs")
-	cmd.Flags().StringVar(&f.genesis, "genesis", "", "with --gateways: the genesis file (default: ask a gateway for it)")
+	cmd.Flags().StringVar(&f.genesis, "genesis", "", "with --gateways: the genesis file or chain id (default: ask a gateway for it)")
 	cmd.Flag("dir").Hidden = !hasLab
 	cmd.MarkFlagsOneRequired("dir", "gateways")
 	cmd.MarkFlagsMutuallyExclusive("dir", "gateways")
 }
 
+// fillFromEnvironment lets the wallet commands' variables stand in for flags. Only the audit uses it: load must never reach a network by accident.
+func (f *targetFlags) fillFromEnvironment(cmd *cobra.Command, _ []string) error {
+	if f.dir != "" {
+		return nil
+	}
+	f.genesis = cmp.Or(f.genesis, os.Getenv("QUILLWAY_GENESIS"))
+	if listed := gatewaysFromEnvironment(); f.gateways == nil && listed != nil {
+		return cmd.Flags().Set("gateways", strings.Join(listed, ","))
+	}
+	return nil
+}
+
 func (f *targetFlags) readGenesis(ctx context.Context) (*ledger.Genesis, error) {
 	if f.genesis != "" {
-		return service.LoadGenesis(f.genesis)
+		return namedGenesis(ctx, client.Config{Gateways: f.gateways}, f.genesis)
 	}
 	failures := errors.New("no gateway gave the genesis; check --gateways, or give --genesis")
 	for _, url := range f.gateways {
