@@ -52,6 +52,7 @@ type Member struct {
 	Condition *standing.Condition `json:"condition,omitempty"`      // nil if it did not answer
 	Release   *Release            `json:"release,omitempty"`        // likewise
 	Ahead     time.Duration       `json:"clock_ahead_ns,omitempty"` // of this node's clock, at least; negative if behind
+	Took      time.Duration       `json:"took_ns,omitempty"`        // to answer
 
 	VoteKey ledger.VoteKey `json:"vote_key,omitzero"` // a signer's, in the set
 
@@ -112,6 +113,7 @@ func (r *Roll) Ask(ctx context.Context, m *Member) {
 	if err != nil {
 		return
 	}
+	m.Took = time.Since(asked)
 	// Its clock was read at some moment of the call, so only what lies outside the call is skew.
 	theirs := time.UnixMilli(int64(condition.TimeMillis))
 	m.Condition, m.Ahead = condition, max(time.Until(theirs), 0)+min(theirs.Sub(asked), 0)

@@ -32,7 +32,12 @@ var grayFaults = []grayFault{
 	{"the producer's disk crawls", "slow_disk role=producer pick=current delay_ms=3000", HandOff, "this node takes", "VICTIM takes", false},
 	{"a gateway's disk crawls", "slow_disk role=gateway delay_ms=3000", GatewayLost, "this node takes", "", false},
 	{"a signer freezes", "pause weight_share=0.3", Unnoticed, "", "70.0% of the weight is ready", false},
+	{"the producer freezes", "pause role=producer pick=current", HandOff, "", "VICTIM cannot be reached", false},
+	{"a signer's link crawls", "slow weight_share=0.3 delay_ms=1200", Unnoticed, "", "VICTIM answers in", false},
+	{"the producer's link crawls", "slow role=producer pick=current delay_ms=1200", HandOff, "", "VICTIM answers in", false},
+	{"a gateway's link crawls", "slow role=gateway delay_ms=1200", GatewayLost, "Some peers are slow", "", false},
 	{"the base node hangs", "pause role=base", Unnoticed, "", "cannot follow the base chain", false},
+	{"half of the disks crawl", "slow_disk weight_share=0.5 delay_ms=2000", Outage, "", "wait for slow disks", false},
 	{"half of the disks hang", "hung_disk weight_share=0.5", Outage, "This node's disk hangs", "50.0% of the weight is ready", true},
 }
 
@@ -66,6 +71,7 @@ func (r *Run) openGatewaysToTheDoctor() {
 }
 
 func (r *Run) diagnose(f grayFault) {
+	r.SleepUntil(time.Now().Add(time.Duration(r.Random.Int64N(int64(r.Net.Genesis.BlockInterval()))))) // a scene begins just after a block
 	end, injected := time.Now().Add(r.Window), r.Inject("%s", f.fault)
 	victim := injected.Victims[0]
 	if f.atVictim != "" {

@@ -58,3 +58,13 @@ func (r *Report) orSlowDisks(c *service.Checkup, guess string) string {
 	}
 	return guess
 }
+
+// slowAnswers names the peers that took several times any round trip on Earth to answer.
+func slowAnswers(c *service.Checkup) (slow []string) {
+	for _, m := range slices.Concat(c.Signers, c.Producers) {
+		if m.Took >= time.Second {
+			slow = append(slow, fmt.Sprintf("%s answers in %s", nameOf(m), m.Took.Round(100*time.Millisecond)))
+		}
+	}
+	return slow
+}
