@@ -40,8 +40,8 @@ Hung disks could not be played in simulated time, since nodes held a `sync.Mutex
 **Reads at gateways that all crawl.** A gateway that is over 2.5 s behind refuses to speak of the present, and clients give a request 4 s. Signed payments go on, but a new wallet cannot learn its nonce.
 The gateway could hold each read until it has the blocks that signers named after the read came. Clients would have to wait longer for that, and only when no other gateway is well.
 
-**Signers that all crawl.** A signer saves before each of its three votes, and also saves the block, its copy and the guard. The timeouts of a turn do not allow for that, so hand-offs add to it.
-With every signer at 800 ms the p99 was 10.8 s, at 1.5 s it was 20.6 s, and at 3 s it was 152 s. With every producer so, it was 2.1, 11.3 and 14.4 s.
+**Signers that all crawl.** A signer saves before each of its three votes, and also saves the block, its copy and the guard. We suspect that turns also time out, and that hand-offs add to it.
+With every signer at 800 ms the p99 was 10.8 s, at 1.5 s it was 20.6 s, and at 3 s it was 32 to 152 s in four runs. With every producer so, it was 2.1, 11.3 and 14.4 s.
 
 ## Health
 
@@ -76,3 +76,5 @@ Signers that had all moved reached those that had stayed, but not each other. Th
 
 We considered signed records of addresses, spread by gossip. That needs a new setting, a store and a rule for which record is newest. Instead a node asks a member where a lost peer's link comes from, which needs no state.
 It does not work through address translation, where `peers` in the config remains the way.
+
+On real processes, with three signers of six and a producer moved, a payment was confirmed 33 s after they started. Before, it was not in 105 s.
