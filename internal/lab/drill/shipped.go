@@ -33,8 +33,8 @@ func shippedClients(r *Run) {
 		r.AwaitHandOff(silence.Victims[0])
 		r.Heal(silence)
 	})
-	// Each failed request adds to these, so they are a little above 1 and 2.
-	proven, fresh := r.Figure("requests_of_a_proven_wallet", 0, "", 1.5), r.Figure("requests_of_a_new_wallet", 0, "", 2.9)
+	// Each failed request adds to these, so they are a little above 1 and 2. A new wallet also asks each gateway, once, for newer signers.
+	proven, fresh := r.Figure("requests_of_a_proven_wallet", 0, "", 1.5), r.Figure("requests_of_a_new_wallet", 0, "", 2.9+float64(r.Network.Gateways))
 	r.later = append(r.later, func(result *load.Result) {
 		proven.Value, fresh.Value = result.Groups[load.GroupProven].RequestsEach, result.Groups[load.GroupNew].RequestsEach
 	})
