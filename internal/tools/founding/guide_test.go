@@ -79,6 +79,7 @@ func (n *network) start() {
 // pay sends 250 to an account that opened with 7, and returns its balance.
 func (n *network) pay(gateway *machine) string {
 	n.founder.vars["GATEWAY_URL"], n.founder.vars["PAYEE"] = "http://"+gateway.vars["API"], ledger.IdleAccount(69_999).Address()
+	n.founder.vars["AMOUNT"] = "250"
 	return n.founder.follow("Pay, with the key of an account in the CSV.")
 }
 
