@@ -136,14 +136,23 @@ func parsePage(signed *ledger.Signed, number int, data []byte) *Page {
 	if len(data) == 0 || len(data) < 1+int(data[0])*hashBytes {
 		return nil
 	}
-	p, pathEnd := &Page{Signed: signed, number: number}, 1+int(data[0])*hashBytes
+	var path []ledger.Hash
+	pathEnd := 1 + int(data[0])*hashBytes
 	for sibling := range slices.Chunk(data[1:pathEnd], hashBytes) {
-		p.path = append(p.path, ledger.Hash(sibling))
+		path = append(path, ledger.Hash(sibling))
 	}
 	plain, err := decompressor.DecodeAll(data[pathEnd:], nil)
-	if err == nil {
-		p.Transfers, err = ledger.SplitTransfers(make([]ledger.Transfer, 0, PageTransfers), plain)
+	if err != nil {
+		return nil
 	}
+	return CheckPage(signed, number, plain, path)
+}
+
+// CheckPage returns nil unless some transfers, end to end, are the page with this number and path in a block.
+func CheckPage(signed *ledger.Signed, number int, transfers []byte, path []ledger.Hash) *Page {
+	p := &Page{Signed: signed, number: number, path: path}
+	var err error
+	p.Transfers, err = ledger.SplitTransfers(make([]ledger.Transfer, 0, PageTransfers), transfers)
 	if err != nil || len(p.Transfers) != min(PageTransfers, int(signed.Count)-number*PageTransfers) ||
 		ledger.CheckMerklePath(signed.TransferRoot, ledger.TransferRoot(p.Transfers), uint64(number), uint64(pagesOf(signed.Count)), p.path) != nil {
 		return nil

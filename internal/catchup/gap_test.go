@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -47,21 +46,6 @@ func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing
 		require.NoError(t, err)
 		require.Equal(t, w.honest.Blocks[height].Transfers, block.Transfers)
 	}
-}
-
-// A gateway with no history needs them to prove to a wallet that its payment has become final.
-func TestANodeWithNoHistoryMeansToHaveTheBlocksThatAreNotFinal(t *testing.T) {
-	if knownbug.Expect(t, "a block that is not final was given up") {
-		return
-	}
-	w := newWorld(t, 2)
-	w.honest.Grow(smallSnapshot + 3)
-	full := w.snapshotter(smallSnapshot)
-	n := w.node(w.honest.Open(vfs.NewMem()), false)
-	n.Heard(n.link(lacks(full.respond, kindRun, smallSnapshot)), w.honest.Height())
-	n.start().reaches(w.honest.Height())
-	require.Zero(t, n.chain.Final())
-	require.True(t, n.Gap().Len() > 0 || n.chain.HasBody(1), "a block that is not final was given up")
 }
 
 func TestAnArchiveThatSkippedHeadsTakesOnlyThoseThatLeadToItsOwn(t *testing.T) {

@@ -14,12 +14,13 @@ type Missing struct {
 // A Cause says why blocks are missing.
 type Cause string
 
-// The first four end by themselves. The last two make a hole: blocks whose transfers may be nowhere.
+// The first five end by themselves. The last two make a hole: blocks whose transfers may be nowhere.
 const (
 	NotIndexed Cause = "this gateway is still indexing them; try again, or ask another"
 	NotRead    Cause = "they are not on this gateway's disk, nor in what it has read of its archive; try again, or ask another"
 	NotAudited Cause = "this gateway is still checking its archive's index of them; try again, or ask another"
 	NotFetched Cause = "this gateway is still fetching them; try again, or ask another"
+	NotLent    Cause = "this gateway keeps no history, and a keeper that it needs has not answered; try again, or ask another"
 	Sought     Cause = "this gateway lacks their transfers, and is looking for a copy; try again, or ask another"
 	GivenUp    Cause = "their transfers are lost, says this gateway's operator; ask about other blocks, or ask another gateway"
 )

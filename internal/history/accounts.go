@@ -87,7 +87,7 @@ func (r *Reader) indexedHistory(q chain.Query) (entries []*Entry, rest *chain.Qu
 
 func (r *Reader) archivedHistory(q chain.Query) (entries []*Entry, rest *chain.Query, err error) {
 	found, err := fromArchive(r, (q.High - 1).Height(), func(ctx context.Context) (found []*archive.Found, err error) {
-		found, rest, err = r.archive.History(ctx, q)
+		found, rest, err = r.older.History(ctx, q)
 		return found, err
 	})
 	if err != nil {

@@ -39,7 +39,7 @@ func (r *Reader) Signed(height uint64) (signed *ledger.Signed, err error) {
 	}
 	r.lastHead, err = r.chain.Signed(height)
 	if r.inArchive(height, err) {
-		r.lastHead, err = fromArchive(r, height, func(ctx context.Context) (*ledger.Signed, error) { return r.archive.Signed(ctx, height) })
+		r.lastHead, err = fromArchive(r, height, func(ctx context.Context) (*ledger.Signed, error) { return r.older.Signed(ctx, height) })
 	}
 	return r.lastHead, err
 }
@@ -63,10 +63,10 @@ func (r *Reader) Block(height uint64) (*ledger.Block, error) {
 	}
 	block, err := r.chain.Block(height)
 	if r.inArchive(height, err) {
-		return fromArchive(r, height, func(ctx context.Context) (*ledger.Block, error) { return r.archive.Block(ctx, height) })
+		return fromArchive(r, height, func(ctx context.Context) (*ledger.Block, error) { return r.older.Block(ctx, height) })
 	}
-	if r.archive == nil && errors.Is(err, chain.ErrPruned) && r.gap().Len() == 0 {
-		return nil, dropped(max(height, r.chain.FirstBody()-1))
+	if r.older == nil && errors.Is(err, chain.ErrPruned) && r.gap().Len() == 0 {
+		return nil, dropped(chain.Span{First: 1, Last: max(height, r.chain.FirstBody()-1)})
 	}
 	return block, err
 }
@@ -117,8 +117,8 @@ func (r *Reader) pageAt(place chain.Place) ([]ledger.Transfer, error) {
 		return archived.Transfers[first:min(first+index.PageTransfers, len(archived.Transfers))], nil
 	}
 	if place.Height() <= r.index.Floor() {
-		if r.archive == nil {
-			return nil, dropped(max(place.Height(), r.index.Floor()))
+		if r.older == nil {
+			return nil, dropped(chain.Span{First: 1, Last: max(place.Height(), r.index.Floor())})
 		}
 		return nil, &chain.Missing{Span: chain.Span{First: place.Height(), Last: r.index.Floor()}, Cause: chain.NotRead}
 	}
@@ -162,7 +162,7 @@ func (r *Reader) archivedPage(place chain.Place) (*archive.Page, error) {
 		return p, nil
 	}
 	var err error
-	r.lastPage, err = fromArchive(r, place.Height(), func(ctx context.Context) (*archive.Page, error) { return r.archive.Page(ctx, place) })
+	r.lastPage, err = fromArchive(r, place.Height(), func(ctx context.Context) (*archive.Page, error) { return r.older.Page(ctx, place) })
 	if err == nil {
 		r.lastHead = r.lastPage.Signed
 	}

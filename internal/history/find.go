@@ -38,7 +38,7 @@ func (r *Reader) Find(id ledger.Hash, in chain.Span) (*Entry, error) {
 	archived, archiveErr := fromArchive(r, floor, func(ctx context.Context) (*archive.Found, error) {
 		ctx, stop := r.untilInMemory(ctx, id, later)
 		defer stop()
-		return r.archive.Find(ctx, id, above, floor)
+		return r.older.Find(ctx, id, above, floor)
 	})
 	if archived != nil {
 		return entryOf(archived), nil

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/history/index"
 	"github.com/tallyport/quillway/ledger"
@@ -107,7 +108,9 @@ func (r *Reader) subtreeRoots(header *ledger.Header, subtrees [][2]int) ([]ledge
 		return b.tree().roots(subtrees), nil
 	}
 	if header.Height < r.chain.FirstBody() && header.Height <= r.archivedThrough() {
-		return fromArchive(r, header.Height, func(ctx context.Context) ([]ledger.Hash, error) { return r.archive.Subtrees(ctx, header, subtrees) })
+		return fromArchive(r, header.Height, func(ctx context.Context) ([]ledger.Hash, error) {
+			return archive.Subtrees(ctx, r.older.Page, header, subtrees)
+		})
 	}
 	const perPage = index.PageTransfers
 	var hashes, pageRoots []ledger.Hash
@@ -165,9 +168,9 @@ func (r *Reader) proveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) 
 	path, err := r.chain.ProveHistory(height, inHeaderAt)
 	// A block a little above the archive may have been fetched after the heads around it were skipped.
 	const aboveBlocks = 1 << 14
-	if err != nil && r.archive != nil && height <= r.archivedThrough()+aboveBlocks {
+	if err != nil && r.older != nil && height <= r.archivedThrough()+aboveBlocks {
 		return fromArchive(r, height, func(ctx context.Context) ([]ledger.Hash, error) {
-			return r.archive.ProveHistory(ctx, height, inHeaderAt)
+			return r.older.ProveHistory(ctx, height, inHeaderAt)
 		})
 	}
 	return path, err

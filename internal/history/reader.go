@@ -66,8 +66,8 @@ func (r *Reader) fromIndex(read func() error) error {
 
 // fromArchive runs a read of the archive, for blocks up to a height.
 func fromArchive[T any](r *Reader, through uint64, read func(context.Context) (T, error)) (result T, err error) {
-	if r.archive == nil {
-		return result, dropped(through)
+	if r.older == nil {
+		return result, dropped(chain.Span{First: 1, Last: through})
 	}
 	began := time.Now()
 	err = r.caller.AskBucket(BucketPatience-r.bucketSpent, func(ctx context.Context) (err error) {
@@ -80,6 +80,6 @@ func fromArchive[T any](r *Reader, through uint64, read func(context.Context) (T
 
 // dropped is the error of a gateway with no archive. Unless it is told of a hole, a client takes the failure for a passing
 // one, and asks again for ever.
-func dropped(through uint64) error {
-	return fmt.Errorf("this gateway keeps only recent blocks: %w", &chain.Missing{Span: chain.Span{First: 1, Last: through}, Cause: chain.GivenUp})
+func dropped(blocks chain.Span) error {
+	return fmt.Errorf("this gateway keeps only recent blocks: %w", &chain.Missing{Span: blocks, Cause: chain.GivenUp})
 }

@@ -2,6 +2,7 @@
 //
 // A gateway has its blocks in three tiers. The newest are in memory (memory.go). A window of older ones is on its
 // disk, with an index that may lag or be rebuilt (indexer.go). All that are final are in its archive's bucket.
+// A gateway with no archive borrows that third tier from the keepers (borrow.go), which lend it (lend.go).
 // Callers never choose a tier: they ask a Reader. An answer that would rest on blocks which no tier can speak for
 // fails with a *chain.Missing, so a Reader never says that a transfer does not exist unless it knows.
 //
@@ -10,6 +11,7 @@
 package history
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/history/index"
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -26,6 +29,7 @@ import (
 type Config struct {
 	Chain   *chain.Chain
 	Archive *archive.Archive // nil on a gateway that keeps only recent blocks
+	Keepers Keepers          // stand in for a missing Archive; may be nil
 	// Gap returns the blocks that a snapshot skipped, and that the node is fetching. It ends just below the chain's first body.
 	Gap func() chain.Span
 	FS  vfs.FS
@@ -33,12 +37,27 @@ type Config struct {
 	Log *slog.Logger
 }
 
+// olderBlocks is the third tier. Its methods are described at archive.Archive.
+type olderBlocks interface {
+	Through() uint64
+	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
+	Block(ctx context.Context, height uint64) (*ledger.Block, error)
+	Page(ctx context.Context, place chain.Place) (*archive.Page, error)
+	Find(ctx context.Context, id ledger.Hash, above, through uint64) (*archive.Found, error)
+	History(ctx context.Context, q chain.Query) ([]*archive.Found, *chain.Query, error)
+	ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error)
+	Tenures(ctx context.Context, in chain.Span, producer *ledger.Key, backward bool, limit int) ([]uint64, error)
+	Prefetch(ctx context.Context, heights []uint64) (covered int)
+}
+
 // A Store is what all Readers share. It is safe for concurrent use.
 type Store struct {
 	chainID ledger.Hash
 	chain   *chain.Chain
 	index   *index.Index
-	archive *archive.Archive
+	archive *archive.Archive // may be nil
+	older   olderBlocks      // the archive, or else the keepers, or else nil
+	loans   *fair.Queue
 	gap     func() chain.Span
 
 	memory  atomic.Pointer[memory]
@@ -62,6 +81,11 @@ func Open(config Config) (*Store, error) {
 	if err := s.checkIndex(); err != nil {
 		s.Close()
 		return nil, err
+	}
+	if s.archive != nil {
+		s.older, s.loans = s.archive, fair.NewQueue(loansAtOnce)
+	} else if config.Keepers != nil {
+		s.older = s.borrowFrom(config.Keepers)
 	}
 	s.announceIndex()
 	s.memory.Store(&memory{tip: tip.Height, replaced: make(chan struct{})})
@@ -98,10 +122,10 @@ func (s *Store) notIndexed() *chain.Missing {
 
 // archivedThrough is the height up to which the archive answers, or 0.
 func (s *Store) archivedThrough() uint64 {
-	if s.archive == nil {
+	if s.older == nil {
 		return 0
 	}
-	return s.archive.Through()
+	return s.older.Through()
 }
 
 // floor is the height above which questions go to the index, and not to the archive.

@@ -70,7 +70,7 @@ func (r *Reader) archivedTenures(in chain.Span, producer *ledger.Key, backward b
 		return nil, nil
 	}
 	return fromArchive(r, in.Last, func(ctx context.Context) ([]uint64, error) {
-		return r.archive.Tenures(ctx, in, producer, backward, limit)
+		return r.older.Tenures(ctx, in, producer, backward, limit)
 	})
 }
 
@@ -81,6 +81,6 @@ func (r *Reader) PrefetchHeads(heights []uint64) (int, error) {
 	if onDisk < 0 {
 		return len(heights), nil
 	}
-	covered, err := fromArchive(r, heights[onDisk], func(ctx context.Context) (int, error) { return r.archive.Prefetch(ctx, heights[onDisk:]), nil })
+	covered, err := fromArchive(r, heights[onDisk], func(ctx context.Context) (int, error) { return r.older.Prefetch(ctx, heights[onDisk:]), nil })
 	return onDisk + covered, err
 }
