@@ -65,6 +65,8 @@ type Config struct {
 	// DeferOpening leaves a chain that has no use for the opening balances yet without them,
 	// until BuildOpening or an install. They take long to build, and peers may have moved on.
 	DeferOpening bool
+	// MemoryBytes, unless 0, is the most that the process may use. The chain refuses to load accounts that need more.
+	MemoryBytes uint64
 	// KeepBodies stops the chain from dropping any body that Release has not allowed it to.
 	KeepBodies bool
 	// FinalGrace is the least time for which a body is kept after it has become final, so that clients can prove that it is.
@@ -142,7 +144,10 @@ func Open(config Config) (*Chain, error) {
 		c.config.BeforeTip = func(uint64) error { return nil }
 	}
 	fs := config.FS
-	var err error
+	err := c.checkMemory(config.Genesis.Opening.Accounts)
+	if err != nil {
+		return nil, err
+	}
 	if c.snapshots, err = openSnapshots(fs, fs.PathJoin(config.Dir, "snapshots")); err != nil {
 		return nil, err
 	}

@@ -178,6 +178,13 @@ func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) 
 		return nil, err
 	}
 	defer file.Close()
+	_, first, err := accounts.ReadPiece(file, 0, at.StateRoot)
+	if err == nil {
+		err = c.checkMemory(first.Accounts)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return accounts.Load(file, at.Height, at.StateRoot)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -74,13 +75,26 @@ type Builder struct {
 	supply uint64
 }
 
-// NewBuilder returns a builder with no rows.
-func NewBuilder() (*Builder, error) {
-	s, err := assemble(0, nil, nil)
+// NewBuilder returns a builder with no rows. It takes more than are expected, but more slowly.
+func NewBuilder(expectedRows uint64) (*Builder, error) {
+	index, err := newIndex(uint32(min(expectedRows, ledger.MaxAccounts-1)))
 	if err != nil {
 		return nil, err
 	}
-	return &Builder{state: s}, nil
+	return &Builder{state: &State{index: index}}, nil
+}
+
+// Expect makes adding these keys quicker, by waiting for all their places in the index at once.
+func (b *Builder) Expect(keys []ledger.Key) {
+	var slots [32]int
+	for batch := range slices.Chunk(keys, len(slots)) {
+		for i := range batch {
+			slots[i], _ = b.state.index.home(&batch[i])
+		}
+		for _, slot := range slots[:len(batch)] {
+			b.state.index.slots[slot].Load()
+		}
+	}
 }
 
 // Add adds a row, or refuses it with a *DuplicateError, ErrSupply or ErrFull.

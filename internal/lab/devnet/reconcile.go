@@ -182,7 +182,7 @@ func (d *Devnet) networkConditions() (network wan.Conditions) {
 		switch {
 		case !f.inForce:
 		case f.Spec.Kind == "slow":
-			network.Slow = append(network.Slow, wan.Slow{Nodes: f.Victims, DelayMS: f.Spec.DelayMs, LossPercent: f.Spec.LossPercent})
+			network.Slow = append(network.Slow, wan.Slow{Nodes: f.Victims, DelayMS: f.Spec.DelayMs, LossPercent: f.Spec.LossPercent, Mbit: f.Spec.Mbit})
 		case f.Spec.Kind == "partition":
 			var partition wan.Partition
 			for _, side := range f.Sides {

@@ -57,6 +57,7 @@ type Slow struct {
 	Nodes       []string `json:"nodes"`
 	DelayMS     int      `json:"delay_ms"`
 	LossPercent float64  `json:"loss_percent"`
+	Mbit        uint32   `json:"mbit,omitempty"` // caps what each receives, unless it is 0
 }
 
 // A path is what the conditions come to from this node to one other.

@@ -4,7 +4,7 @@
 //
 // It imitates what TCP makes of such a network. Nothing is lost or reordered on a connection;
 // data is late, and what a partition held back arrives at the next retransmission, which backs off.
-// It does not imitate congestion control. Bandwidth is limited only in simulated time, where a Memory
+// It does not imitate congestion control. Uplinks are limited only in simulated time, where a Memory
 // takes the place of loopback.
 package wan
 
@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -23,10 +25,11 @@ import (
 // Sockets are one lab node's way to the others. They add nothing to the bytes sent, so the other end
 // may be an ordinary node.
 type Sockets struct {
-	name   string
-	under  peer.Sockets
-	routes atomic.Pointer[routes]
-	forget atomic.Int64 // the last Conditions.Forget
+	name     string
+	under    peer.Sockets
+	routes   atomic.Pointer[routes]
+	forget   atomic.Int64                 // the last Conditions.Forget
+	downlink atomic.Pointer[rate.Limiter] // of bytes; nil for no limit
 }
 
 var _ peer.Sockets = (*Sockets)(nil)
@@ -58,6 +61,7 @@ func (s *Sockets) Set(conditions Conditions) {
 		r.byAddress[node.Address], r.byKey[node.Key] = p, p
 	}
 	s.routes.Store(r)
+	s.downlink.Store(conditions.downlinkOf(s.name))
 	if conditions.Forget > 0 {
 		s.forget.Store(int64(conditions.Forget))
 	}
@@ -67,7 +71,7 @@ func (s *Sockets) Set(conditions Conditions) {
 func (s *Sockets) wrap(raw net.Conn, route func() path) net.Conn {
 	opened, doomed := s.forget.Load(), rand.IntN(2) == 0
 	forgotten := func() bool { return doomed && s.forget.Load() != opened }
-	return newConn(forgettable{raw, forgotten}, func() path {
+	return newConn(forgettable{capped{raw, &s.downlink}, forgotten}, func() path {
 		p := route()
 		p.cut = p.cut || forgotten()
 		return p

@@ -107,6 +107,25 @@ func TestABadRowIsNamedByItsLineAndNothingIsWritten(t *testing.T) {
 	}
 }
 
+func TestRowsKeepTheirOrderAndLinesAcrossBatches(t *testing.T) {
+	const count = 3*batchRows + 1
+	var text strings.Builder
+	for i := range uint64(count) {
+		fmt.Fprintf(&text, "%s,7\n", ledger.IdleAccount(i))
+	}
+	want, err := accounts.DevOpening(count, ledger.DevOpening{Balance: 7}, nil)
+	require.NoError(t, err)
+	want.Dev = nil
+	var shares []float64
+	balances := Balances{CSV: write(t, text.String()), Progress: func(_ Stage, share float64) { shares = append(shares, share) }}
+	require.NoError(t, Check(t.Context(), &ledger.Genesis{Opening: want}, balances, t.TempDir()))
+	require.InDeltaSlice(t, []float64{0.33, 0.67, 1, 1, 1}, shares, 0.01)
+
+	fmt.Fprintf(&text, "%s,7\n", ledger.IdleAccount(batchRows))
+	require.ErrorContains(t, Check(t.Context(), &ledger.Genesis{Opening: want}, Balances{CSV: write(t, text.String())}, t.TempDir()),
+		fmt.Sprintf("line %d: the account already has an opening balance, on line %d", count+1, batchRows+1))
+}
+
 func TestABadDescriptorIsNamedByItsFile(t *testing.T) {
 	good := smallest(t)
 	signer, heavy := read(t, good[0]), newNode(t, service.Signer, "heavy")
@@ -188,7 +207,7 @@ func FuzzDescriptor(f *testing.F) {
 func FuzzBalances(f *testing.F) {
 	f.Add(fmt.Sprintf("address,amount\n%s,1\n\n%[1]s,2\n", ledger.IdleAccount(0)))
 	f.Fuzz(func(t *testing.T, text string) {
-		builder, err := accounts.NewBuilder()
+		builder, err := accounts.NewBuilder(0)
 		require.NoError(t, err)
 		defer builder.Close()
 		_ = (&table{open: builder.Add}).read(t.Context(), strings.NewReader(text), func(int64) {})

@@ -1,0 +1,158 @@
+package founding
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sort"
+
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/tools/sheet"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// maxFaults are reported at once, since a large file takes minutes to read again.
+	maxFaults = 20
+	batchRows = 1 << 12
+)
+
+// A batch is consecutive rows. One goroutine cuts the text into batches, each is parsed on a core of its own, and
+// they are added in order.
+type batch struct {
+	rows   []row
+	keys   []ledger.Key // of the rows
+	offset int64        // in the file, after the last row
+	end    error        // why no batch follows, which is io.EOF if all is well
+	parsed chan struct{}
+}
+
+type row struct {
+	line             int
+	address, balance string
+	amount           uint64
+	fault            error
+}
+
+func readBatch(reader *sheet.Reader) *batch {
+	b := &batch{rows: make([]row, 0, batchRows), parsed: make(chan struct{})}
+	for len(b.rows) < batchRows && b.end == nil {
+		if read, err := reader.Read(); err == nil {
+			b.rows = append(b.rows, row{line: read.Line, address: read.Cells[0], balance: read.Cells[1]})
+		} else if ofOneRow, ok := errors.AsType[*sheet.RowError](err); ok {
+			b.rows = append(b.rows, row{line: ofOneRow.Line, fault: ofOneRow.Err})
+		} else {
+			b.end = err
+		}
+	}
+	b.offset = reader.Offset()
+	return b
+}
+
+func (b *batch) parse() {
+	defer close(b.parsed)
+	b.keys = make([]ledger.Key, len(b.rows))
+	for i := range b.rows {
+		r := &b.rows[i]
+		if r.fault == nil {
+			b.keys[i], r.fault = sheet.Address(r.address)
+		}
+		if r.fault == nil {
+			r.amount, r.fault = sheet.Amount(r.balance)
+		}
+	}
+}
+
+// batchesOf yields a file's batches in order, until one has an end, or ctx does.
+func batchesOf(ctx context.Context, reader *sheet.Reader) <-chan *batch {
+	batches := make(chan *batch, 4*runtime.GOMAXPROCS(0))
+	go func() {
+		for ended := false; !ended; {
+			b := readBatch(reader)
+			go b.parse()
+			select {
+			case batches <- b:
+				ended = b.end != nil
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return batches
+}
+
+// A table passes rows to open, and remembers which line each came from.
+type table struct {
+	open   func(ledger.Key, uint64) error
+	expect func([]ledger.Key) // hears of keys a little before open does; may be nil
+	rows   uint64
+	runs   []run
+}
+
+// A run is rows on consecutive lines, named by its first. Most files are one run.
+type run struct{ row, line uint64 }
+
+var errRestUnread = errors.New("the rest was not read")
+
+// read returns an error that names the lines which could not be read, or which open refused.
+func (t *table) read(ctx context.Context, text io.Reader, progress func(offset int64)) error {
+	reader, err := sheet.NewReader(text, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var faults []error
+	for batches := batchesOf(ctx, reader); ctx.Err() == nil; {
+		var b *batch
+		select {
+		case b = <-batches:
+			<-b.parsed
+		case <-ctx.Done():
+			continue
+		}
+		if t.expect != nil {
+			t.expect(b.keys)
+		}
+		for i := range b.rows {
+			if err := t.add(&b.rows[i], b.keys[i]); err != nil {
+				faults = append(faults, &sheet.RowError{Line: b.rows[i].line, Err: err})
+			}
+			if len(faults) == maxFaults {
+				return errors.Join(append(faults, errRestUnread)...)
+			}
+		}
+		if progress(b.offset); errors.Is(b.end, io.EOF) {
+			return errors.Join(faults...)
+		} else if b.end != nil {
+			return errors.Join(append(faults, b.end)...)
+		}
+	}
+	return errors.Join(append(faults, ctx.Err(), errRestUnread)...)
+}
+
+func (t *table) add(r *row, key ledger.Key) error {
+	if r.fault != nil {
+		return r.fault
+	}
+	if err := t.open(key, r.amount); err != nil {
+		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {
+			return fmt.Errorf("%w, on line %d; keep one of the two", err, t.lineOf(duplicate.Row))
+		}
+		return err
+	}
+	if len(t.runs) == 0 || t.runs[len(t.runs)-1].lineOf(t.rows) != uint64(r.line) {
+		t.runs = append(t.runs, run{t.rows, uint64(r.line)})
+	}
+	t.rows++
+	return nil
+}
+
+func (t *table) lineOf(row uint64) uint64 {
+	after := sort.Search(len(t.runs), func(i int) bool { return t.runs[i].row > row })
+	return t.runs[after-1].lineOf(row)
+}
+
+func (r run) lineOf(row uint64) uint64 { return r.line + row - r.row }
