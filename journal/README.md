@@ -62,6 +62,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [One history](one-history.md) | One reader over memory, index and bucket, and one error for what is missing. |
 | [The simulator's key](signing-the-simulator.md) | It signs its replies, with a challenge, and not its blocks. |
 | [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
+| [Borrowing history](borrowing-history.md) | A gateway with no archive asks the keepers, and does not read their buckets itself. |
 | [Snapshots of a country](snapshots-of-a-country.md) | One file of keys with a parity, and a fetch that asks only for what differs. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
@@ -273,7 +274,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients (partly open). **Open.** |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
 | [gateway-description-race](bug-gateway-description-race.md) | The first readers of /openapi.json raced. |
-| [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. **Open.** |
+| [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
 | [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. |
 | [gateway-no-sponsor](bug-gateway-no-sponsor.md) | A gateway that reached no listed gateway stayed ready, and kept its wallets waiting. |

@@ -13,10 +13,9 @@ It takes a chain on which finality comes later than two snapshots, as it does on
 
 **Cost.** Such a gateway holds a few base intervals more of blocks. By calculation that is 0.5 GB for each, at 5,000 transfers a second on Bitcoin.
 
-## What is still open
+## After an absence
 
 A tester of this fix found the same symptom after an absence. Such a gateway was away for 30 s of 100 ms blocks. It skipped to a snapshot, and named all before that as lost, though none of it was final. A `send --wait final` there never ended.
-The grace guards only the dropping of blocks, and a node that keeps no history never fetches what a snapshot skipped. `TestANodeWithNoHistoryMeansToHaveTheBlocksThatAreNotFinal` shows it.
+The grace guards only the dropping of blocks, and a node that keeps no history never fetches what a snapshot skipped.
 
-No fix has been tried. The likely one is to have `Syncer.Gap` begin above the final height at such a gateway, since signers keep every block that is not final. But a gap makes a gateway not ready until it is filled,
-which on Bitcoin is an hour of blocks, and the final height is not yet known when a node has just started. That needs its own fault tests.
+Such a gateway now [borrows those blocks' proofs](borrowing-history.md) from the keepers. `TestAGatewayWithNoHistoryProvesFinalWhatWasPaidWhileItWasAway` shows it. A network in which no listed gateway keeps history still cannot give them.
