@@ -17,6 +17,6 @@ func TestANodeWithTooLittleMemorySaysSoAtItsStart(t *testing.T) {
 	require.NoError(t, openWithRoomFor(20))
 
 	require.NoError(t, s.tell(t, s.open(t, disk), every).Close())
-	require.ErrorContains(t, openWithRoomFor(21), "22 accounts", "the network has grown")
-	require.NoError(t, openWithRoomFor(22))
+	require.ErrorContains(t, openWithRoomFor(22), "23 accounts", "the network has grown")
+	require.NoError(t, openWithRoomFor(23))
 }

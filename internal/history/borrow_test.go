@@ -203,8 +203,11 @@ func TestABorrowerNamesAHoleOnlyIfNoKeeperHasTheBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLibrary(t)
 		none := lending(l.store(l.skipped, nil))
-		_, err := wholeHistory(l.readerWith(none, lending(l.keeper, func(l *loan) { l.lacks = &lostBlocks{0, 9} })), false)
+		holed := lending(l.keeper, func(l *loan) { l.lacks = &lostBlocks{0, 9} })
+		_, err := wholeHistory(l.readerWith(none, holed), false)
 		require.Equal(t, &chain.Missing{Span: chain.Span{First: 1, Last: 9}, Cause: chain.GivenUp}, chain.HoleIn(err))
+		_, err = wholeHistory(l.readerWith(l.liars()["denies everything"], holed), false)
+		require.ErrorIs(t, err, chain.NotLent, "a liar passed a hole off as blocks without the account")
 		_, err = l.readerWith(none, silent).Block(5)
 		require.ErrorIs(t, err, chain.NotLent)
 	})

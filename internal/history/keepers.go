@@ -95,8 +95,8 @@ func askAny[T any](ctx context.Context, b *borrowed, q question, about chain.Spa
 	return none, b.unlent(about, failures)
 }
 
-// askAll returns the answer of every keeper that keeps the blocks. Nothing proves that a list is whole, so the one
-// that is silent could be the only one that is honest.
+// askAll returns the answer of every keeper that has an archive. Nothing proves that a list is whole, and one that
+// is silent, or has a hole, could be the only one that is honest.
 func (b *borrowed) askAll(ctx context.Context, q question, about chain.Span) ([]*loan, error) {
 	keepers := b.keepers.Keepers()
 	loans, failures := make([]*loan, len(keepers)), make([]error, len(keepers))
@@ -112,6 +112,9 @@ func (b *borrowed) askAll(ctx context.Context, q question, about chain.Span) ([]
 	err := askers.Wait()
 	if loans = slices.DeleteFunc(loans, func(l *loan) bool { return l == nil }); err != nil || len(loans) == 0 {
 		return nil, b.unlent(about, failures)
+	}
+	if slices.ContainsFunc(failures, func(err error) bool { return err != nil && chain.HoleIn(err).Last < chain.MaxHeight }) {
+		return nil, &chain.Missing{Span: about, Cause: chain.NotLent}
 	}
 	return loans, nil
 }
