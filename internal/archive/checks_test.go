@@ -325,7 +325,7 @@ func TestTheSubtreesOfABundleComeFromItsOwnPages(t *testing.T) {
 			subtrees := ledger.OtherSubtrees(int(b.Count), placed)
 			x.Forget()
 			in.reads.Store(0)
-			roots, err := x.Subtrees(t.Context(), &b.Header, subtrees)
+			roots, err := Subtrees(t.Context(), x.Page, &b.Header, subtrees)
 			require.NoError(t, err)
 			require.EqualValues(t, len(pages), in.reads.Load())
 			for i, subtree := range subtrees {

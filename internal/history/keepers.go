@@ -109,12 +109,14 @@ func (b *borrowed) askAll(ctx context.Context, q question, about chain.Span) ([]
 			return failures[i]
 		})
 	}
-	err := askers.Wait()
-	if loans = slices.DeleteFunc(loans, func(l *loan) bool { return l == nil }); err != nil || len(loans) == 0 {
+	_ = askers.Wait() // failures has them
+	if loans = slices.DeleteFunc(loans, func(l *loan) bool { return l == nil }); len(loans) == 0 {
 		return nil, b.unlent(about, failures)
 	}
-	if slices.ContainsFunc(failures, func(err error) bool { return err != nil && chain.HoleIn(err).Last < chain.MaxHeight }) {
-		return nil, &chain.Missing{Span: about, Cause: chain.NotLent}
+	for _, err := range failures {
+		if hole := chain.HoleIn(err); err != nil && (hole == nil || hole.Last < chain.MaxHeight) {
+			return nil, &chain.Missing{Span: about, Cause: chain.NotLent}
+		}
 	}
 	return loans, nil
 }
