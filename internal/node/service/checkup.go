@@ -87,15 +87,20 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	}
 	own := s.own(n)
 	_, dropsLog := s.spool.Dropped()
+	var disk node.DiskOutlook
+	var shortages []string
+	if own.Stalled() != standing.DiskHung { // these read the disk, and the doctor must hear that it hangs
+		disk, shortages = n.DiskOutlook(), s.shortageList()
+	}
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: own.Condition,
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog, Shortages: s.shortageList(),
+		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx),
-		Disk: n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
+		Disk: disk, CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
 	}
 }
 
