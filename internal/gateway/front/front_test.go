@@ -33,6 +33,7 @@ type site struct {
 	news    Event
 	dear    atomic.Int64 // requests that have taken their time
 	blocked atomic.Int64
+	lent    atomic.Pointer[Buffer]
 	trust   *tls.Config
 }
 
@@ -67,6 +68,10 @@ func (s *site) Serve(r *Request) Result {
 	case "/dear":
 		s.dear.Add(1)
 		time.Sleep(time.Millisecond)
+	case "/buffered":
+		buffer := NewBuffer()
+		s.lent.Store(buffer)
+		return Result{Response: Response{Status: http.StatusOK, Body: append(buffer.Body[:0], "mine"...), Buffer: buffer}}
 	case "/count":
 		return text(fmt.Sprint(s.dear.Load()))
 	case "/large":

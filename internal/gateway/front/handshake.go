@@ -24,6 +24,8 @@ func forClients(config *tls.Config) *tls.Config {
 	config.NextProtos = []string{"h2", "http/1.1"}
 	// The client chooses among these. Every client has P-256, and P-521 costs twenty times as much.
 	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+	// Otherwise a young connection, as every wallet's is, takes a write for each 1,200 bytes of a proof.
+	config.DynamicRecordSizingDisabled = true
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*socket).awaitHandshake()
 	}
@@ -35,7 +37,7 @@ func (s *socket) awaitHandshake() error {
 	defer s.excuseDelay(time.Now())
 	s.changeQueue(handshakes)
 	s.greeted = s.slot.AcquireOrRefuse(func() { s.conn.closeFor(NoTime) }, s.conn.closed)
-	if !s.greeted {
+	if !s.greeted || s.hasHungUp() { // in a storm, many have given up by their turn
 		return net.ErrClosed
 	}
 	return nil

@@ -21,7 +21,7 @@ const (
 
 // firstCredit is small for a client whose other requests are waiting, since one that is held back opens more.
 func (c *conn) firstCredit() int32 {
-	for _, class := range []Class{transport, Reads, Submissions} {
+	for _, class := range []Class{transport, crowding, Reads, Submissions} {
 		if c.server.queues[class].Backlogged(c.client()) > maxLag/10 {
 			return leastCredit
 		}
@@ -39,18 +39,25 @@ func (c *conn) noteLag(lag time.Duration) {
 
 // noteQueued counts a request that waits for its first slot. It costs nothing on a connection that a proxy shares
 // among its clients, or one of them could use up the credit of all.
-func (c *conn) noteQueued() {
-	if !c.forwards {
-		c.unbegun.Add(1)
+func (c *conn) noteQueued(class Class) {
+	if c.forwards {
+		return
+	}
+	c.unbegun.Add(1)
+	if class == Reads {
+		c.unbegunReads.Add(1)
 	}
 }
 
 // noteBegun is told how long such a request waited, whether or not it got a slot.
-func (c *conn) noteBegun(waited time.Duration) {
+func (c *conn) noteBegun(class Class, waited time.Duration) {
 	if c.forwards {
 		return
 	}
 	c.unbegun.Add(-1)
+	if class == Reads {
+		c.unbegunReads.Add(-1)
+	}
 	if waited <= maxLag {
 		c.earnCredit()
 	} else {
@@ -69,6 +76,16 @@ func (c *conn) regainCredit() {
 	if !c.socket.queued.Load() && c.unbegun.Load() == 0 {
 		c.credit.Store(min(4*c.credit.Load(), MaxConnectionStreams))
 	}
+}
+
+// readingClass is the queue in which the connection waits to be read. Credit cannot stop a flood that gives up on its reads
+// and sends new ones, and thousands of such connections would make every round of the queue take seconds. So they wait
+// apart from the wallets, which have a read or two open at most.
+func (c *conn) readingClass() Class {
+	if c.unbegunReads.Load() >= leastCredit/2 {
+		return crowding
+	}
+	return transport
 }
 
 // MustQueue reports whether a read that Handler.Serve could answer at once should take a slot instead. It should when
@@ -109,7 +126,7 @@ func (s *Server) rest(class Class, client fair.Client, worked time.Duration) tim
 	const step, mostSteps, longest = 100 * time.Millisecond, 7, 50 * time.Millisecond
 	behind := max(s.Behind(), s.queues[Replies].Backlogged(client))
 	if class == Reads {
-		behind = max(behind, s.queues[transport].Backlogged(client), s.queues[Submissions].Backlogged(client))
+		behind = max(behind, s.queues[transport].Backlogged(client), s.queues[crowding].Backlogged(client), s.queues[Submissions].Backlogged(client))
 	}
 	return min(worked*min(max(behind/step-1, 0), mostSteps), longest)
 }

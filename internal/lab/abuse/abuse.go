@@ -63,9 +63,9 @@ func (t *Target) Scout(ctx context.Context) error {
 		return fmt.Errorf("%s is not a gateway of this devnet, and no other may be attacked", t.URL)
 	}
 	mentions := map[ledger.Key]int{}
-	for height, full := status.Height, 0; err == nil && height > 1 && full < fullBlocks && status.Height-height < mostBlocks; height-- {
+	for height, full := status.Height, 0; err == nil && height > 0 && full < fullBlocks && status.Height-height < mostBlocks; height-- {
 		var block api.Block
-		err = web.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?transfers=true", t.URL, height-1), nil, &block)
+		err = web.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?transfers=true", t.URL, height), nil, &block)
 		full += min(len(block.Transfers), 1)
 		for _, text := range block.Transfers {
 			t.old, _ = hex.DecodeString(text) // a devnet's gateway does not lie

@@ -187,7 +187,7 @@ func TestOnlyThoseWhoHoldSlotsAreReadyToRun(t *testing.T) {
 			slot := q.Slot(hog)
 			for round := range 10 {
 				slot.Acquire()
-				slot.worked = yieldEvery
+				slot.since = slot.since.Add(-yieldEvery)
 				mu.Lock()
 				metrics.Read(runnable)
 				if round > 2 {

@@ -20,7 +20,8 @@ const (
 	// Tasks are refused many at a time, since refusals that share a write are far cheaper.
 	shedEvery = MaxWait / 10
 	// Go's scheduler has no priorities, and would let each holder of a slot run for 10 ms while the
-	// node's own goroutines wait. They give up the processor this often instead.
+	// node's own goroutines wait. They give up the processor this often instead. The time is counted for
+	// the whole queue, or a string of goroutines that each work briefly would never yield.
 	yieldEvery = time.Millisecond
 	// tasksPerWorker keeps a burst of small tasks from waking every core.
 	tasksPerWorker = 64
@@ -36,6 +37,7 @@ type Queue struct {
 	// Rest, if it is set before the queue is used, says how long a slot stays idle after some work.
 	Rest func(client Client, worked time.Duration) time.Duration
 	owed atomic.Int64 // rest that is too short to be worth a sleep yet
+	busy atomic.Bool  // tasks wait; it spares most questions the lock
 
 	mu          sync.Mutex
 	slots, free int
@@ -44,6 +46,7 @@ type Queue struct {
 	waiting     ordered[*flow] // the flows that have tasks
 	queued      int            // tasks
 	clock       time.Duration  // what a client that had been busy all along would have been charged
+	worked      time.Duration  // in all slots, since the holder of one last yielded
 	sweepAt     int            // the number of flows at which idle ones are next forgotten
 	shedding    bool           // shed is due
 }
@@ -102,7 +105,7 @@ type Slot struct {
 	flow    *flow // nil unless it is held
 	since   time.Time
 	advance time.Duration // charged when it was acquired
-	worked  time.Duration // since its goroutine last yielded
+	yields  bool          // its holder must give up the processor before it begins
 	granted chan struct{}
 }
 
@@ -120,6 +123,9 @@ func (q *Queue) Resize(slots int) {
 
 // Len is how many tasks wait.
 func (q *Queue) Len() int {
+	if !q.busy.Load() {
+		return 0
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.queued
@@ -127,6 +133,9 @@ func (q *Queue) Len() int {
 
 // Backlogged is for how long a client has had tasks waiting without a break.
 func (q *Queue) Backlogged(client Client) time.Duration {
+	if !q.busy.Load() {
+		return 0
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if f := q.flows[client]; f != nil && f.queued() > 0 {
@@ -266,8 +275,7 @@ func (s *Slot) rest() (rested time.Duration) {
 
 // yield must come while the slot is held, or any number of goroutines could be ready to run.
 func (s *Slot) yield() {
-	if s.worked >= yieldEvery {
-		s.worked = 0
+	if s.yields {
 		runtime.Gosched()
 	}
 }
@@ -279,7 +287,9 @@ func (q *Queue) add(t *Task) {
 	} else {
 		t.element = f.tasks.PushBack(t)
 	}
-	q.queued++
+	if q.queued++; q.queued == 1 {
+		q.busy.Store(true)
+	}
 	if f.queued() == 1 {
 		f.since = time.Now()
 		heap.Push(&q.waiting, f)
@@ -302,7 +312,9 @@ func (q *Queue) remove(f *flow, t *Task) {
 		f.tasks.Remove(t.element)
 		t.element = nil
 	}
-	q.queued--
+	if q.queued--; q.queued == 0 {
+		q.busy.Store(false)
+	}
 	if t.Refuse != nil {
 		f.refusable[t.Size]--
 	}
@@ -350,13 +362,16 @@ func (q *Queue) take(s *Slot, f *flow) {
 	q.clock = max(q.clock, f.charged)
 	s.client, s.flow, s.advance = f.client, f, f.lastCost
 	q.charge(f, s.advance)
+	if s.yields = q.worked >= yieldEvery; s.yields {
+		q.worked = 0
+	}
 }
 
 func (q *Queue) give(s *Slot, rested time.Duration) {
 	f, cost := s.flow, min(time.Since(s.since)-rested, q.maxCharge)+rested
 	q.free++
 	f.running--
-	f.lastCost, s.flow, s.worked = cost, nil, s.worked+cost
+	f.lastCost, s.flow, q.worked = cost, nil, q.worked+cost
 	q.charge(f, cost-s.advance)
 	// The clock moves even if every task is a newcomer's. Otherwise an attacker with endless
 	// addresses would always be ahead of a client that has been served once.
@@ -400,7 +415,7 @@ func (q *Queue) work(s *Slot, t *Task) {
 		if q.free > 0 && q.queued > 0 {
 			t = q.next(s)
 		}
-		if q.free > 0 && q.queued > 0 && s.worked >= yieldEvery { // the burst was not so small
+		if q.free > 0 && q.queued > 0 && s.yields { // the burst was not so small
 			q.startNext()
 		}
 		q.mu.Unlock()
