@@ -57,9 +57,3 @@ func doublePointIFMA(p *point, times int, scratch *scratch)
 
 //go:noescape
 func spreadAVX2(dst *[3]element, lane *uint64, negative uint64)
-
-//go:noescape
-func compressAVX512(state *[8][lanes]uint64, block *[16][lanes]uint64, constants *[80]uint64)
-
-//go:noescape
-func compressAVX2(state *[8][lanes]uint64, block *[16][lanes]uint64, constants *[80]uint64)

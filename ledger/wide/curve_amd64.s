@@ -4088,9 +4088,9 @@ times:
 	VZEROUPPER
 	RET
 
-// func compressAVX512(state *byte, block *byte, constants *byte)
+// func compress(state *byte, block *byte, constants *byte)
 // Requires: AVX, AVX512F
-TEXT ·compressAVX512(SB), NOSPLIT, $0-24
+TEXT ·compress(SB), NOSPLIT, $0-24
 	MOVQ      state+0(FP), AX
 	MOVQ      block+8(FP), CX
 	MOVQ      constants+16(FP), DX

@@ -9,6 +9,9 @@ import (
 	"sync"
 )
 
+//go:noescape
+func compress(state *[8][lanes]uint64, block *[16][lanes]uint64, constants *[80]uint64)
+
 // sha512Constants are the first 64 bits of the fractions of roots of the first primes: square roots for the initial
 // state, and cube roots for the rounds.
 var sha512Constants = sync.OnceValues(func() (initial *[8][lanes]uint64, rounds *[80]uint64) {
@@ -39,7 +42,7 @@ func rootFraction(n, degree int64) uint64 {
 
 // digest gives each of up to eight signatures the SHA-512 of its text. It pads the texts in place.
 func digest(signatures []Signature, texts [][]byte) {
-	if !Available() {
+	if !withIFMA {
 		digestEach(signatures, texts)
 		return
 	}
@@ -63,11 +66,7 @@ func digest(signatures []Signature, texts [][]byte) {
 				}
 			}
 		}
-		if withIFMA {
-			compressAVX512(&state, &block, rounds)
-		} else {
-			compressAVX2(&state, &block, rounds)
-		}
+		compress(&state, &block, rounds)
 		for lane, text := range texts {
 			if at+sha512.BlockSize == len(text) {
 				for word := range state {

@@ -365,7 +365,7 @@ func doublePoint() {
 
 // compress is SHA-512's compression function (FIPS 180-4, section 6.4.2), on a block of each of eight messages.
 func compress() {
-	TEXT("compressAVX512", NOSPLIT, "func(state, block, constants *byte)")
+	TEXT("compress", NOSPLIT, "func(state, block, constants *byte)")
 	const xor3, choose, majority = 0x96, 0xca, 0xe8 // truth tables
 	state, block, constants := pointer("state"), pointer("block"), pointer("constants")
 	var v [8]reg.VecVirtual

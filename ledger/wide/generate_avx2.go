@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This writes field_amd64.s: the field's arithmetic, and SHA-512, for processors that have AVX2 and no IFMA.
+// This writes field_amd64.s: the field's arithmetic for processors that have AVX2 and no IFMA.
 //
 // In memory an element is just what generate.go makes of it, with the same bounds. A register holds four lanes, so each
 // routine runs twice. AVX2 multiplies only 32 bits by 32, so a product cuts each limb into 26 bits and 25, and joins them again.
@@ -63,7 +63,6 @@ func main() {
 	transposePoint("gather", "dst", false)
 	transposePoint("scatter", "src", true)
 	spread()
-	compress()
 	Generate()
 }
 
@@ -117,13 +116,7 @@ func of(instruction func(...Op), operands ...Op) reg.VecVirtual {
 	return result
 }
 
-func xor(x, y reg.VecVirtual) reg.VecVirtual {
-	result := YMM()
-	VPXOR(x, y, result)
-	return result
-}
-
-func and(mask Op, x reg.VecVirtual) reg.VecVirtual {
+func and(mask Mem, x reg.VecVirtual) reg.VecVirtual {
 	result := YMM()
 	VPAND(mask, x, result)
 	return result
@@ -330,55 +323,4 @@ func spread() {
 		}
 	}, dst, shifts)
 	end()
-}
-
-// compress is SHA-512's compression function (FIPS 180-4, section 6.4.2), on a block of each of eight messages. The
-// block is overwritten by the message's schedule, for which there are no registers.
-func compress() {
-	begin("compress", "state, block, constants *byte")
-	state, block := pointer("state"), pointer("block")
-	w := func(t int) Mem { return limb(block, t%16) }
-	eachHalf(func() {
-		var v [8]reg.VecVirtual
-		for i := range v {
-			v[i] = load(limb(state, i))
-		}
-		constants, left := pointer("constants"), GP64()
-		MOVQ(U32(80/16), left)
-		countDown("rounds", left, func() {
-			for t := range 16 {
-				a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
-				VPADDQ(of(VPADDQ, w(t), of(VPBROADCASTQ, constants.Offset(8*t))), h, h)
-				VPADDQ(xor(g, and(e, xor(f, g))), h, h)
-				VPADDQ(rotations(e, 14, 18, 41), h, h)
-				VPADDQ(h, d, d)
-				VPADDQ(xor(b, and(xor(a, b), xor(b, c))), h, h)
-				VPADDQ(rotations(a, 28, 34, 39), h, h)
-				v = [8]reg.VecVirtual{h, a, b, c, d, e, f, g}
-
-				early := load(w(t + 1))
-				sum := of(VPADDQ, w(t), xor(rotations(early, 1, 8), of(VPSRLQ, U8(7), early)))
-				late := load(w(t + 14))
-				VPADDQ(xor(rotations(late, 19, 61), of(VPSRLQ, U8(6), late)), sum, sum)
-				VMOVDQU(of(VPADDQ, w(t+9), sum), w(t))
-			}
-			ADDQ(U32(8*16), constants.Base)
-		})
-		for i := range v {
-			VMOVDQU(of(VPADDQ, limb(state, i), v[i]), limb(state, i))
-		}
-	}, state, block)
-	end()
-}
-
-// rotations returns the exclusive or of x rotated right by each of the distances.
-func rotations(x reg.VecVirtual, distances ...U8) (result reg.VecVirtual) {
-	for _, distance := range distances {
-		rotated := xor(of(VPSRLQ, distance, x), of(VPSLLQ, 64-distance, x))
-		if result != nil {
-			rotated = xor(result, rotated)
-		}
-		result = rotated
-	}
-	return result
 }
