@@ -45,6 +45,12 @@ After a minute with no quorum, the longest wait in the simulated scene `minute-a
 
 The scene's wallets share their keys. A new wallet that does not, and has a batch to send, still waits for the outage to end.
 
+## What the mark also did
+
+A review of the removed tests found that the mark had a second job. A gateway that has [lost its base node](bug-gateway-lost-base-node.md) still gives balances, and with them a token. Unmarked, that token bought `confirmed` for a transfer that was final elsewhere, with no warning, for as long as the base node was away.
+Now no token excuses a lower status once the base chain has lagged for 5 s: `TestATokenFromAGatewayThatHasLostItsBaseNodeBuysNoOldStatus`. Refusing at once would make reads with a token wait at each base block, so those 5 s are left.
+The price is that an older token gets no history or status from that gateway either.
+
 ## What is left
 
 A machine that is paused stops its clocks too. Just after it wakes, a read with a token can rest on vouching that is older than it seems, though it is never older than the token.

@@ -40,10 +40,11 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 		return Unheard
 	}
 	switch vouched := !v.VouchedAt.Before(need.Came); {
+	// A token excuses only a base block that is a moment late. A gateway whose base chain lags may have given that token itself.
+	case v.HasHigherStatus(need.Statuses, shown) && (v.BaseLags || !need.HasToken):
+		return Outdated
 	case need.HasToken:
 		return Met
-	case v.HasHigherStatus(need.Statuses, shown):
-		return Outdated
 	case vouched:
 		return Met
 	case !need.Present && !v.SettledAt.Before(need.Came): // the nearest signers will do, so that no payment waits for a quorum

@@ -12,6 +12,7 @@ func TestTheRuleForReads(t *testing.T) {
 	after, lately, long := came.Add(time.Millisecond), came.Add(-2*time.Second), came.Add(-MaxStaleness)
 	present, withToken, past := Need{Present: true}, Need{Present: true, HasToken: true}, Need{}
 	block := func(height uint64) Need { return Need{Statuses: Heights{height, height}} }
+	statusesWithToken := Need{HasToken: true, Statuses: Heights{1, 30}}
 	further := View{VouchedAt: after, Elsewhere: Progress{Anchored: 25, Final: 15}}
 	for name, c := range map[string]struct {
 		view View
@@ -33,6 +34,8 @@ func TestTheRuleForReads(t *testing.T) {
 		"a block is final only elsewhere":       {further, block(11), Outdated},
 		"a block is anchored everywhere":        {further, block(16), Met},
 		"a block is anchored only elsewhere":    {further, block(25), Outdated},
+		"a token waits for no base block":       {further, statusesWithToken, Met},
+		"but excuses no lost base node":         {View{VouchedAt: after, Elsewhere: further.Elsewhere, BaseLags: true}, statusesWithToken, Outdated},
 		"a block is anchored nowhere":           {further, block(26), Met},
 	} {
 		c.need.Came = came
