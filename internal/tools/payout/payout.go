@@ -104,8 +104,8 @@ var (
 	decimals  = regexp.MustCompile(`^(\d+,\d\d)` + endOfAmount)
 )
 
-// endOfAmount allows for a currency, such as €, USD, kr or 円, and for the dash that says that there are no cents.
-const endOfAmount = `\s*(\p{Sc}|[A-Z]{3}|\pL{1,2}\.?|/?-)?(,|$)`
+// endOfAmount allows for one word, which may be a currency such as €, US$, euros or 円, and for the dash that says that there are no cents.
+const endOfAmount = `\s*(\pL*[\p{Sc}.]?|/?-)(,|$)`
 
 // checkComma fails if a comma that was read as the end of the amount may be a part of it. The row's own text decides,
 // since quotes or another separator leave no doubt.

@@ -52,7 +52,8 @@ func TestAnErrorNamesItsLine(t *testing.T) {
 func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.T) {
 	for _, text := range []string{
 		"to,amount,memo\nANN,4,120", "to,amount,memo\nANN,4,120,", "to,amount,memo\nANN, 4, 120.00", "to,amount,ref\nANN,4,120",
-		"to,amount,memo,ref\nANN,4,120,rent", "ANN,4,120 USD", "ANN,4,120 kr", "ANN,4,120/-", "ANN,4,120円", "ANN,4,50", "ANN,4,50 €", "to,amount,ref,memo\nANN,4,20,000", "ref,to,amount,memo\nr,ANN,4,120",
+		"to,amount,memo,ref\nANN,4,120,rent", "ANN,4,120 USD", "ANN,4,120 kr", "ANN,4,120 usd", "ANN,4,120 euros", "ANN,4,120 руб.", "ANN,4,120 US$",
+		"ANN,4,120/-", "ANN,4,120円", "ANN,4,50", "ANN,4,50 €", "to,amount,ref,memo\nANN,4,20,000", "ref,to,amount,memo\nr,ANN,4,120",
 	} {
 		_, err := parse(text, "pay")
 		require.ErrorContains(t, err, "could be one amount, or 4 with the", text)

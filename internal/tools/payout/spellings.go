@@ -36,9 +36,11 @@ var (
 	// groupedAbroad matches thousands as other countries mark them: 4.471,00 or 4 471 or 4'471.
 	groupedAbroad = regexp.MustCompile(`^(\d{1,3}(?:[.'’\p{Zs}]\d{3})+)([.,]0{1,2})?$`)
 	// foreignDate matches the layouts of Okt 27 and 04-avr, whose word may be a month in any language.
-	foreignDate = regexp.MustCompile(`^(w[-. ]+n|n[-. ]+w\.?([-. ]+n)?)$`)
+	foreignDate = regexp.MustCompile(`^(w[-/. ]+n|n[-/. ]+w\.?([-/. ]+n)?)$`)
 	datePart    = regexp.MustCompile(`\d+|\pL+`)
-	dateLayout  = regexp.MustCompile(`^[nm]([-/.,: ]*[nm])+ ?$`)
+	dateLayout  = regexp.MustCompile(`^[nm]([-/.,: ]*[nm])+[. ]*$`)
+	// dateUnit matches a number and the word for year, month or day that some languages write after it: 2027年10月, or 2027 г.
+	dateUnit = regexp.MustCompile(`(\d) ?(?:[年月日년월일]|[гр]\.)`)
 )
 
 // A spelling is what a spreadsheet makes of a cell. It takes whatever looks like a number or a date for one, and saves
@@ -109,7 +111,7 @@ func (s *spelling) readNumber(cell string) {
 
 func (s *spelling) readDate(cell string) {
 	var parts, exact []int // a year may be saved as two digits, but 4471-01 and 4571-01 are two refs
-	layout := datePart.ReplaceAllStringFunc(strings.ToLower(cell), func(part string) string {
+	layout := datePart.ReplaceAllStringFunc(dateUnit.ReplaceAllString(strings.ToLower(cell), "$1 "), func(part string) string {
 		if n, err := strconv.Atoi(part); err == nil && (n < 100 || 1900 <= n && n <= 9999) {
 			if 1930 <= n && n < 2100 {
 				n %= 100

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 )
 
-// failedRow matches a row whose first cell is a spreadsheet's error, in any language, and whose second is an amount or an address.
-var failedRow = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}/0_]{1,20}[!?]?|#{3,})[,;\t]+[ "]*(?i:\d|qw1|[0-9a-f]{64})`)
+// failedRow matches a row whose first cell is a spreadsheet's error, in any language. Most errors have a mark that gives them
+// away. One such as #NV could begin a note, so a later cell must be an amount, an address or another error.
+var failedRow = regexp.MustCompile(`^(?:(#[¡¿]?[\p{Lu}/0]+[!?]|#\p{Lu}/\p{Lu})[,;\t]|` +
+	`(#\p{Lu}[\p{Lu}/0_.]{1,20}|#{3,})(?:[,;\t].*)?[,;\t][ "]*(?:#\p{Lu}|(?i:\d|qw1|[0-9a-f]{64})))`)
 
 // A noteWatcher passes text on unchanged, and finds the first line that looks like a note but is a row. A spreadsheet writes
 // #N/A for an address that it could not look up, and to skip that row would leave somebody unpaid in silence.
@@ -41,6 +44,6 @@ func (w *noteWatcher) beginLine() {
 		return
 	}
 	if match := failedRow.FindSubmatch(w.rest); match != nil {
-		w.failed = fmt.Errorf("line %d: %q is a spreadsheet's error; mend that cell, or delete the row. If the line is a note, put a space after its first #", w.line, match[1])
+		w.failed = fmt.Errorf("line %d: %q is a spreadsheet's error; mend that cell, or delete the row. If the line is a note, put a space after its first #", w.line, slices.Concat(match[1:]...))
 	}
 }

@@ -72,6 +72,11 @@ func TestARowThatBeginsWithASpreadsheetsErrorIsNoNote(t *testing.T) {
 			}
 		}
 	}
+	// One failed look-up spoils the amount too, and the amount need not be the second cell.
+	for _, row := range []string{"#N/A,#N/A", "#NV,#NV", "#REF!,#REF!,rent", "#N/A,", "#N/A,€5", "#NV,rent,5", "#NIET.BESCHIKBAAR,5"} {
+		_, err := readAll("B,7\n" + row)
+		assert.ErrorContains(t, err, "is a spreadsheet's error", row)
+	}
 }
 
 func TestACellThatIsNotWhatItsColumnHoldsIsRefusedWithItsCause(t *testing.T) {
