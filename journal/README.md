@@ -199,7 +199,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
 | [storage-misread-copy](bug-storage-misread-copy.md) | Wrong bytes that a start read replaced a sound file of blocks. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
-| [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md) | An object that an S3 server could not read was never mended. **Open.** |
+| [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md) | An object that an S3 server could not read was never mended. |
 | [storage-old-files-put-back](bug-storage-old-files-put-back.md) | A backup from before the upgrade, put back over `data`, left a gateway that answered no look-up. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
 | [storage-read-that-fails-once](bug-storage-read-that-fails-once.md) | A read that failed once could cost a log two saved records. |

@@ -70,7 +70,7 @@ Every run of the two checks from outside, with each failure and its cause, and t
 | **D53** | guarantees.md | held: its tests passed. Fixed: storage-11. Also fixed: [unread base blocks that were called orphaned](bug-gateway-unread-base-blocks.md) | 0795c6c |
 | **D54** | guarantees.md | **broken:** [storage-4](bug-storage-4.md), [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md). Its tests passed. Fixed: storage-1, storage-12. Also fixed: [a refused manifest that ended the watch on a bucket](bug-storage-refused-manifest.md); [skipped blocks that were taken for archived](bug-storage-retention-lowered.md); [a doctor that missed an unread bucket](bug-operators-unread-bucket.md); [a bucket that went back unnoticed](bug-storage-bucket-went-back.md); [last copies that were dropped while reads failed](bug-storage-unread-copies-dropped.md); [blocks that were dropped after a read of wrong bytes](bug-storage-wrong-bytes.md) | 0795c6c |
 | **D55** | guarantees.md | held: its tests passed. Fixed: storage-3, storage-9, gateway-4, clients-10. Also fixed: [an old hole that left new transfers undecided](bug-clients-old-hole-left-new-transfers-undecided.md); [a damaged block that kept signers from pruning](bug-storage-unread-block-ended-vouching.md) | 0795c6c |
-| **D56** | guarantees.md | **broken:** [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md). Its tests passed. Fixed: storage-10. Also fixed: [a bucket that went back unnoticed](bug-storage-bucket-went-back.md) | 0795c6c |
+| **D56** | guarantees.md | held. Fixed: storage-10, [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md). Also fixed: [a bucket that went back unnoticed](bug-storage-bucket-went-back.md) | 0795c6c |
 | **D57** | guarantees.md | held: its tests passed | 0795c6c |
 | **D58** | guarantees.md | **broken:** [gateway-busy](bug-gateway-busy.md), [gateway-paused-machine](bug-gateway-paused-machine.md), [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md). Its tests passed | 0795c6c |
 | **D59** | guarantees.md | held: its tests passed. Fixed: gateway-1, gateway-5, gateway-6 | 0795c6c |

@@ -16,7 +16,7 @@ package archive
 //	transfers/date=DAY/FIRST.parquet
 //	name                              32 random bytes
 //	listed                            one byte, by which a listed gateway claims a bucket, which may have no manifest yet
-//	probe                             one byte, written only to learn whether a server that fails to read an object works otherwise
+//	probe                             random bytes, written only to learn whether a server that fails to read an object works otherwise
 //
 // Lists and integers are as in docs/reference/formats.md.
 //

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -15,11 +17,18 @@ import (
 //
 // The object counts as lost only if the server itself keeps saying that it cannot read it, and each time takes a new
 // object and gives that back. A bucket that is slow says no such thing, and one that is down takes nothing.
+//
+// A server may also hang on one object, or cut its reply short. So does a slow one, so that object gets far longer, and is
+// lost only if the server then gives the same range of a new object back in the usual time.
 const (
 	probeObject = "probe"
 	// An object is read every examineInterval, and is lost once the server has failed for unreadablePatience.
 	examineInterval    = 5 * time.Second
 	unreadablePatience = 20 * time.Second
+	// stalledPatience takes the place of unreadablePatience if the server gives no verdict.
+	stalledPatience = 5 * time.Minute
+	// maxProbeBytes bounds the memory that a range from a false manifest can take.
+	maxProbeBytes = 8 * objectBytes
 	// maxFailedReads bounds the list. A read that finds it full is noted when it fails again.
 	maxFailedReads = 1024
 )
@@ -27,7 +36,7 @@ const (
 type failedRead struct {
 	offset, length int64
 	due            time.Time
-	since          time.Time // when the server first said that it cannot read this, while it could read the probe
+	since          time.Time // when the server first failed to read this, while it could read the probe
 	lost           bool
 }
 
@@ -75,16 +84,21 @@ func (f *failedReads) next() (name string, next *failedRead) {
 	return name, next
 }
 
-// failedAgain reports whether the object has only now come to count as lost.
-func (f *failedReads) failedAgain(read *failedRead) (newlyLost bool) {
+// failedAgain reports whether an object that does not yet count as lost has failed for as long as patience.
+func (f *failedReads) failedAgain(read *failedRead, patience time.Duration) (overdue bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if read.since.IsZero() {
 		read.since = time.Now()
 	}
-	was := read.lost
-	read.lost, read.due = time.Since(read.since) >= unreadablePatience, time.Now().Add(examineInterval)
-	return read.lost && !was
+	read.due = time.Now().Add(examineInterval)
+	return !read.lost && time.Since(read.since) >= patience
+}
+
+func (f *failedReads) lose(read *failedRead) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	read.lost = true
 }
 
 // examine tries one failed read again. It never claims to have worked, so that it adds little to the load on a bucket
@@ -94,9 +108,19 @@ func (a *Archive) examine(ctx context.Context) (worked bool, _ error) {
 	if read == nil {
 		return false, nil
 	}
-	if _, err := a.bucket.GetPatiently(ctx, name, read.offset, read.length); !errors.Is(err, bucket.ErrUnreadable) || !a.bucketWorks(ctx) {
+	_, err := a.bucket.GetPatiently(ctx, name, read.offset, read.length)
+	stalled, patience := a.isStall(err), unreadablePatience
+	if stalled {
+		patience = stalledPatience
+	}
+	switch {
+	case !stalled && !errors.Is(err, bucket.ErrUnreadable) || !a.bucketWorks(ctx):
 		a.failedReads.forget(name)
-	} else if a.failedReads.failedAgain(read) {
+	case !a.failedReads.failedAgain(read, patience):
+	case stalled && !a.servesRange(ctx, read.offset, read.length):
+		a.failedReads.forget(name)
+	default:
+		a.failedReads.lose(read)
 		a.log.Warn("the bucket's server cannot read an object, which now counts as damaged", "object", name)
 		var height uint64
 		if _, err := fmt.Sscanf(name, "segments/%d/", &height); err == nil { // the scrub may not come by again for months
@@ -106,11 +130,25 @@ func (a *Archive) examine(ctx context.Context) (worked bool, _ error) {
 	return false, nil
 }
 
-// bucketWorks writes before it reads, since a server whose disks are all away may still answer from its cache.
-func (a *Archive) bucketWorks(ctx context.Context) bool {
-	if a.bucket.Put(ctx, probeObject, []byte{0}) != nil {
+// isStall reports whether a server has left a read unfinished. A folder's reads do not count: each that hangs keeps a thread,
+// so to repeat one without end would at last stop the whole bucket.
+func (a *Archive) isStall(err error) bool {
+	_, isFolder := a.bucket.Bucket.(bucket.Folder)
+	return !isFolder && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.ErrUnexpectedEOF))
+}
+
+func (a *Archive) bucketWorks(ctx context.Context) bool { return a.servesRange(ctx, 0, 1) }
+
+// servesRange writes before it reads, since a server whose disks are all away may still answer from its cache.
+func (a *Archive) servesRange(ctx context.Context, offset, length int64) bool {
+	if offset+length > maxProbeBytes {
 		return false
 	}
-	_, err := a.bucket.Get(ctx, probeObject, 0, 1)
-	return err == nil
+	probe := make([]byte, offset+length)
+	_, _ = rand.Read(probe) // so that no compression makes it quicker than a real object
+	if a.bucket.Put(ctx, probeObject, probe) != nil {
+		return false
+	}
+	data, err := a.bucket.Get(ctx, probeObject, offset, length)
+	return err == nil && int64(len(data)) == length
 }

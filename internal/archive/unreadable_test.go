@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,8 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
+
+// errHangs has a checkingServer give no answer for as long as a reader waits.
+var errHangs = errors.New("it hangs")
+
+const largeReadBytes = 100
 
 // A checkingServer fails to read some objects until they are replaced, and says so only after a reader has given up.
 type checkingServer struct {
@@ -20,6 +25,7 @@ type checkingServer struct {
 	bad          sync.Map // the error, by name
 	refusesPuts  atomic.Bool
 	refusesProbe atomic.Bool
+	crawls       atomic.Bool // no read of largeReadBytes ends in time, of any object
 }
 
 func (s *checkingServer) Put(ctx context.Context, name string, data []byte) error {
@@ -35,7 +41,12 @@ func (s *checkingServer) Get(ctx context.Context, name string, offset, length in
 		return nil, bucket.ErrUnreadable
 	}
 	bad, _ := s.bad.Load(name)
-	if err, ok := bad.(error); ok {
+	err, _ := bad.(error)
+	if errors.Is(err, errHangs) || s.crawls.Load() && length >= largeReadBytes {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if err != nil {
 		time.Sleep(13 * time.Second)
 		return nil, err
 	}
@@ -44,17 +55,7 @@ func (s *checkingServer) Get(ctx context.Context, name string, offset, length in
 
 func TestAnObjectThatAServerCannotReadIsMended(t *testing.T) {
 	t.Run("the newest manifest, at a restart", func(t *testing.T) {
-		far(t, func(t *testing.T) {
-			s, in := tell(7, 41), &checkingServer{testBucket: newBucket()}
-			before := (&story{s.genesis, s.blocks[:5*SegmentBlocks+1]}).open(t, in, "a").settle()
-			in.bad.Store(span{4, 1}.manifestName(0), bucket.ErrUnreadable)
-			before.disk.story = s
-			x := before.restarted(5 * SegmentBlocks).run(s)
-			time.Sleep(5 * time.Minute)
-			require.Equal(t, s.last(), x.Through())
-			require.Empty(t, x.lost())
-			require.Empty(t, x.config.Alarms.List())
-		})
+		restartWithBadManifest(t, bucket.ErrUnreadable, 5*time.Minute)
 	})
 	t.Run("old blocks, after one reader that did not wait", func(t *testing.T) {
 		far(t, func(t *testing.T) {
@@ -69,16 +70,46 @@ func TestAnObjectThatAServerCannotReadIsMended(t *testing.T) {
 	})
 }
 
-func TestAnObjectOnWhichAServerHangsForEverIsMended(t *testing.T) {
-	if knownbug.Expect(t, "it was not written again") {
-		return
-	}
+func restartWithBadManifest(t *testing.T, failure error, mendedWithin time.Duration) {
 	far(t, func(t *testing.T) {
-		x, in, name := serverWithBadBlocks(t, context.DeadlineExceeded)
-		x.run(x.disk.story)
-		time.Sleep(time.Hour)
-		_, bad := in.bad.Load(name)
-		require.False(t, bad, "it was not written again")
+		s, in := tell(7, 41), &checkingServer{testBucket: newBucket()}
+		before := (&story{s.genesis, s.blocks[:5*SegmentBlocks+1]}).open(t, in, "a").settle()
+		in.bad.Store(span{4, 1}.manifestName(0), failure)
+		before.disk.story = s
+		x := before.restarted(5 * SegmentBlocks).run(s)
+		time.Sleep(mendedWithin)
+		require.Equal(t, s.last(), x.Through())
+		require.Empty(t, x.lost())
+		require.Empty(t, x.config.Alarms.List())
+	})
+}
+
+func TestAnObjectOnWhichAServerHangsForEverIsMended(t *testing.T) {
+	for name, failure := range map[string]error{"it times out": context.DeadlineExceeded, "it never answers": errHangs, "it cuts its reply short": io.ErrUnexpectedEOF} {
+		t.Run(name, func(t *testing.T) {
+			far(t, func(t *testing.T) {
+				x, in, name := serverWithBadBlocks(t, failure)
+				x.run(x.disk.story)
+				time.Sleep(10 * time.Minute)
+				_, bad := in.bad.Load(name)
+				require.False(t, bad, "it was not written again")
+			})
+		})
+	}
+	t.Run("the newest manifest, at a restart", func(t *testing.T) { restartWithBadManifest(t, errHangs, 15*time.Minute) })
+}
+
+func TestABucketThatIsTooSlowForLargeReadsIsNotDamaged(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := &checkingServer{testBucket: newBucket()}
+		x := tell(2, 42).open(t, in, "a").settle().emptied().settle()
+		name := in.named(span{1, 1}.folder() + "/blocks")[0]
+		in.crawls.Store(true)
+		for began := time.Now(); time.Since(began) < time.Hour; x.examineFor(time.Second) {
+			_, err := x.get(t.Context(), name, 0, largeReadBytes)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		require.Empty(t, x.damage.items)
 	})
 }
 
@@ -102,7 +133,9 @@ func TestASlowOrFailingBucketIsNotDamaged(t *testing.T) {
 		refusesPuts, refusesProbe bool
 		lasts                     time.Duration
 	}{
-		"too slow for large objects":      {err: context.DeadlineExceeded, lasts: time.Hour},
+		"too busy for one object":         {err: errors.New("slow down"), lasts: time.Hour},
+		"one object hangs for some while": {err: errHangs, lasts: 4 * time.Minute},
+		"it hangs, and takes nothing":     {err: errHangs, refusesPuts: true, lasts: time.Hour},
 		"down, but for what is cached":    {err: bucket.ErrUnreadable, refusesPuts: true, lasts: time.Hour},
 		"every read fails":                {err: bucket.ErrUnreadable, refusesProbe: true, lasts: time.Hour},
 		"one object fails for some while": {err: bucket.ErrUnreadable, lasts: 15 * time.Second},
