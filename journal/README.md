@@ -34,6 +34,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | Moving transfers | Chosen |
 |---|---|
 | [Owed and spare](owed-and-spare.md) | In full blocks a producer answers for a promised rate that each gateway picks, and not for the queue. |
+| [Founders state one number](one-number.md) | A rate for each gateway, and promises that cover the peak with a third of them lost. |
 | [The pool](pool.md) | No gossip: the gateway remembers and resends, and only stranded transfers are evicted. |
 | [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender; eight lanes where there is IFMA, with the library as judge. |
 | [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy; relays drawn by weight. |

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,20 @@ type Additions struct {
 	NonKeepers []Key
 	// Simulator is the key with which the simulated base chain signs. If it is zero, nodes believe any simulator.
 	Simulator Key
+	// Rates are promised to these listed gateways in place of Settings.PromisedRate. They are in the order of their listing.
+	Rates []GatewayRate
+}
+
+// A GatewayRate is the promise to one listed gateway, in transfers a second.
+type GatewayRate struct {
+	Gateway Key    `json:"gateway"`
+	Rate    uint32 `json:"rate"`
+}
+
+// Code implements codec.Value.
+func (r *GatewayRate) Code(c *codec.Codec) {
+	r.Gateway.Code(c)
+	c.U32(&r.Rate)
 }
 
 // fields gives the layout of each addition. Its tag is its place in the list, counted from 1.
@@ -30,6 +45,7 @@ func (a *Additions) fields() []layout {
 	return []layout{
 		func(c *codec.Codec) { codec.List(c, &a.NonKeepers, MaxListedGateways) },
 		a.Simulator.Code,
+		func(c *codec.Codec) { codec.List(c, &a.Rates, MaxListedGateways) },
 	}
 }
 
@@ -103,6 +119,42 @@ func (s *Settings) SetSimulator(key Key) {
 	s.More = a.More()
 }
 
+// RateOf returns the transfers a second that are promised to a gateway.
+func (s *Settings) RateOf(gateway Key) uint32 {
+	return cmp.Or(lastRate(s.Additions().Rates, gateway), s.PromisedRate)
+}
+
+// Rates returns RateOf for each listed gateway.
+func (s *Settings) Rates() []uint32 {
+	own, rates := s.Additions().Rates, make([]uint32, len(s.Gateways))
+	for i, g := range s.Gateways {
+		rates[i] = cmp.Or(lastRate(own, g.Key), s.PromisedRate)
+	}
+	return rates
+}
+
+// SetRates gives listed gateways rates of their own, or takes one away with 0. Call it after any change to Gateways.
+func (s *Settings) SetRates(changes ...GatewayRate) {
+	a := s.Additions()
+	wanted := slices.Concat(a.Rates, changes)
+	a.Rates = nil
+	for _, g := range s.Gateways {
+		if rate := lastRate(wanted, g.Key); rate > 0 {
+			a.Rates = append(a.Rates, GatewayRate{g.Key, rate})
+		}
+	}
+	s.More = a.More()
+}
+
+func lastRate(rates []GatewayRate, gateway Key) uint32 {
+	for _, r := range slices.Backward(rates) {
+		if r.Gateway == gateway {
+			return r.Rate
+		}
+	}
+	return 0
+}
+
 // validateAdditions passes a version that this program does not know, so that it can follow a switch to it, and stop.
 func (s *Settings) validateAdditions() error {
 	if s.RuleVersion == FirstRuleVersion || s.RuleVersion > NewestRuleVersion {
@@ -112,7 +164,8 @@ func (s *Settings) validateAdditions() error {
 		return fmt.Errorf("more does not hold settings of rule version %d: %w", s.RuleVersion, err)
 	}
 	keepers, again := s.Keepers(), *s
-	if again.SetKeepers(keepers.Keys()); !bytes.Equal(again.More, s.More) {
+	again.SetKeepers(keepers.Keys())
+	if again.SetRates(); !bytes.Equal(again.More, s.More) {
 		return errors.New("more must have rising tags and no setting that is zero, and name only listed gateways, each once and in their order")
 	}
 	if len(keepers) > 0 && len(keepers) < MinKeepers {

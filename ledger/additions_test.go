@@ -40,6 +40,9 @@ func TestEveryAdditionSurvivesItsEncoding(t *testing.T) {
 		if len(a.NonKeepers) == 0 {
 			a.NonKeepers = nil
 		}
+		if len(a.Rates) == 0 {
+			a.Rates = nil
+		}
 		return reflect.DeepEqual(a, (&ledger.Settings{More: a.More()}).Additions())
 	}, nil))
 }

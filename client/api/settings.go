@@ -10,7 +10,8 @@ type Settings struct {
 	MaxBlockBytes  uint64   `json:"max_block_bytes" doc:"Of transfers."`
 	MinFee         uint64   `json:"min_fee,string" doc:"The least fee of a transfer."`
 	Reserve        uint64   `json:"reserve,string" doc:"The least amount that can create an account."`
-	PromisedRate   uint32   `json:"promised_rate" doc:"Transfers a second that producers must take from each listed gateway."`
+	PromisedRate   uint32   `json:"promised_rate" doc:"Transfers a second that producers must take from a listed gateway that has no rate of its own."`
+	GatewayRates   []uint32 `json:"gateway_rates" nullable:"false" doc:"What they must take from each of gateways, in that order."`
 	NetworkAccount string   `json:"network_account" doc:"It receives the least fee of each transfer, and nobody can spend from it."`
 	Standing       []Member `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
 	Gateways       []Member `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`

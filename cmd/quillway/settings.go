@@ -65,9 +65,10 @@ func newShowSettingsCommand() *cobra.Command {
 func spelledOut(s *ledger.Settings) any {
 	return struct {
 		*ledger.Settings
-		Keepers   ledger.Members `json:"keepers"`
-		Simulator ledger.Key     `json:"simulator_key,omitzero"`
-	}{s, append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator}
+		Keepers   ledger.Members       `json:"keepers"`
+		Simulator ledger.Key           `json:"simulator_key,omitzero"`
+		Rates     []ledger.GatewayRate `json:"own_rates,omitempty"`
+	}{s, append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator, s.Additions().Rates}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -91,10 +92,19 @@ type settingsFlags struct {
 	addStanding, removeStanding, addGateways, removeGateways []string
 	keepers                                                  []string
 	simulator                                                string
+	promises                                                 succession.Promises
+}
+
+const peakUsage = "the whole network's peak `RATE`, in transfers a second, from which the promises and the size of blocks are worked out"
+
+func bindPromises(set *pflag.FlagSet, p *succession.Promises) {
+	set.Uint32Var(&p.Peak, "peak", 0, peakUsage)
+	set.StringArrayVar(&p.Rates, "gateway-rate", nil, "`GATEWAY=RATE` promises one listed gateway a rate of its own; 0 gives it the others' again")
 }
 
 func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	f.set = set
+	bindPromises(set, &f.promises)
 	set.Uint64Var(&f.numbers.MinFee, "min-fee", 0, "the new least fee of a transfer")
 	set.Uint64Var(&f.numbers.Reserve, "reserve", 0, "what a new account must receive, and a sender keep, from then on")
 	set.Uint64Var(&f.numbers.MaxBlockBytes, "max-block-bytes", 0, "the new limit on the bytes of transfers in a block")
@@ -114,6 +124,9 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 		MaxBlockBytes: given(f.set, "max-block-bytes", &f.numbers.MaxBlockBytes), RuleVersion: given(f.set, "rule-version", &f.numbers.RuleVersion),
 		PromisedRate: given(f.set, "promised-rate", &f.numbers.PromisedRate),
 		Standing:     succession.MemberEdits{Remove: f.removeStanding}, Gateways: succession.MemberEdits{Remove: f.removeGateways},
+	}
+	if edits.Promises = f.promises; f.promises.Peak > 0 && edits.PromisedRate != nil {
+		return edits, errors.New("--peak works out the promised rate; give only one of the two")
 	}
 	edits.Keepers, edits.NoBucket = f.keepers, founding.WithoutBuckets(f.addGateways)
 	if edits.Simulator = given(f.set, "simulator", new(ledger.Key)); edits.Simulator != nil && f.simulator != succession.None {

@@ -83,8 +83,8 @@ func (b Budget) Pool() int {
 }
 
 // Gateway returns the limits of one gateway.
-func (b Budget) Gateway() Gateway {
-	return Gateway{rate: float64(b.settings.PromisedRate), stretch: max(b.interval.Seconds()/2, 1)}
+func (b Budget) Gateway(key ledger.Key) Gateway {
+	return Gateway{rate: float64(b.settings.RateOf(key)), stretch: max(b.interval.Seconds()/2, 1)}
 }
 
 // A Gateway is one gateway's part of a Budget. Its outbox and the producers' pools both go by it.

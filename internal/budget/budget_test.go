@@ -21,7 +21,7 @@ func TestEachLimitLeavesRoomForWhatItsNeighboursAllow(t *testing.T) {
 		settings.PromisedRate = max(uint32(most)/rapid.Uint32Range(1, 100).Draw(t, "part"), 1)
 		require.NoError(t, settings.CheckPromises(interval))
 		b := Of(settings, interval)
-		g := b.Gateway()
+		g := b.Gateway(ledger.Key{})
 		claimRate, claims := g.Claims()
 
 		require.GreaterOrEqual(t, g.Owed(), g.Promised(2*interval), "the block being signed and the next are both owed")

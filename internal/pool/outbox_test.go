@@ -424,7 +424,9 @@ func TestWhatASponsorDroppedIsSentAgainByABusyGateway(t *testing.T) {
 func TestTheFarthestGatewaysLinkCarriesALargePromise(t *testing.T) {
 	const rate = 150_000
 	s := newStage(t, 0)
-	s.settings.Load().PromisedRate = rate
+	next := *s.settings.Load()
+	next.PromisedRate = rate
+	s.settings.Store(&next)
 	s.block()
 	s.outbox.addAs(1, run(0, budget.MostWindow, 0))
 	s.outbox.flush(false)

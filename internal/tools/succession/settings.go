@@ -20,6 +20,7 @@ type SettingsEdits struct {
 	Keepers   []string     // all of them, by name or key; or None
 	NoBucket  []ledger.Key // the added gateways that could not be keepers
 	Simulator *ledger.Key
+	Promises  Promises
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -28,7 +29,7 @@ type MemberEdits struct {
 	Add    []ledger.Member
 }
 
-func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error) {
+func (e SettingsEdits) apply(settings ledger.Settings, interval time.Duration) (*ledger.Settings, error) {
 	usual := e.usualKeepers(&settings)
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
@@ -44,7 +45,7 @@ func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error)
 		}
 		settings.SetSimulator(*e.Simulator)
 	}
-	return &settings, errors.Join(standingErr, gatewaysErr, ChooseKeepers(&settings, e.Keepers, usual))
+	return &settings, errors.Join(standingErr, gatewaysErr, ChooseKeepers(&settings, e.Keepers, usual), e.Promises.Apply(&settings, interval))
 }
 
 func replace[T any](value, with *T) {
@@ -106,15 +107,7 @@ func (p *Proposal) checkSettings() error {
 }
 
 func changesPromises(old, next *ledger.Settings) bool {
-	return next.PromisedRate != old.PromisedRate || len(next.Gateways) != len(old.Gateways) || next.MaxBlockBytes != old.MaxBlockBytes
-}
-
-// DescribePromises gives the sum of the promises to the listed gateways, which signers must be able to check.
-func DescribePromises(s *ledger.Settings, interval time.Duration) string {
-	perBlock := s.PromisedPerBlock(interval)
-	return fmt.Sprintf("The promises to the listed gateways add up to %d transfers a second: %d in each block, or %.0f%% of the largest.\n"+
-		"The slowest quorum of signers must be able to check that many, with time to spare.\n",
-		int(s.PromisedRate)*len(s.Gateways), perBlock, 100*float64(perBlock*ledger.MaxTransferBytes)/float64(s.MaxBlockBytes))
+	return next.PromisedRate != old.PromisedRate || !slices.Equal(next.Rates(), old.Rates()) || next.MaxBlockBytes != old.MaxBlockBytes
 }
 
 // describeSettings says every way in which the two settings differ.
@@ -136,7 +129,7 @@ func (p *Proposal) describeSettings() string {
 		text += "\n" + DescribeKeepers(next)
 	}
 	if changesPromises(old, next) {
-		text += "\n" + DescribePromises(next, p.interval)
+		text += "\n" + DescribePromises(next, p.interval) + DescribeMachines(p.Next, next, p.interval, p.opening.Accounts)
 	}
 	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
 		text += "\n" + DescribeBounds(p.opening, next)
@@ -155,6 +148,7 @@ func numbersOf(s *ledger.Settings) []field {
 		{"least fee", fmt.Sprint(s.MinFee)},
 		{"reserve", fmt.Sprint(s.Reserve)},
 		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
+		{"own rates", ownRates(s)},
 		{"simulator key", simulator},
 	}
 }

@@ -791,6 +791,8 @@ export interface components {
             [key: string]: unknown;
         };
         Settings: {
+            /** @description What they must take from each of gateways, in that order. */
+            gateway_rates: number[];
             /** @description The gateways that producers must serve first. */
             gateways: components["schemas"]["Member"][];
             /** @description As in the next_settings of the header before height. */
@@ -813,7 +815,7 @@ export interface components {
             network_account: string;
             /**
              * Format: int32
-             * @description Transfers a second that producers must take from each listed gateway.
+             * @description Transfers a second that producers must take from a listed gateway that has no rate of its own.
              */
             promised_rate: number;
             /** @description With proof=true: a proof of the header before height. */

@@ -19,6 +19,8 @@ const ADDITIONS = {
   nonKeepers: (r: Reader) => r.list(MAX_LISTED_GATEWAYS, r.hash),
   /** The key with which the simulated base chain must sign. */
   simulatorKey: (r: Reader) => r.hash(),
+  /** The listed gateways that are promised a rate of their own, in place of `promisedRate`. */
+  ownRates: (r: Reader) => r.list(MAX_LISTED_GATEWAYS, () => ({ gateway: r.hash(), rate: r.u32() })),
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };

@@ -25,6 +25,10 @@ test("the settings of rule version 2 name the keepers and the simulator's key", 
   assert.deepEqual(keepers(1, ""), []);
 });
 
+test("a gateway may have a rate of its own", () => {
+  assert.deepEqual(read(2, `0300000001${key(2)}00001d4c`).ownRates, [{ gateway: fromHex(key(2)), rate: 7500 }]);
+});
+
 test("an unknown setting is refused, unless it belongs to a later rule version", () => {
   assert.throws(() => read(2, "ff00"), InvalidError);
   assert.equal(toHex(read(NEWEST_RULE_VERSION + 1, "ff00").more), "ff00");

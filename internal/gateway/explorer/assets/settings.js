@@ -16,7 +16,8 @@ export async function settingsPage() {
       stat('Rule version', number(settings.rule_version), `this gateway knows up to ${chain.status.newest_rule_version}`)),
     card('Standing producers', html('span.muted', 'Next in line after each winner, without bidding'), members(settings.standing)),
     card('Listed gateways', html('span.muted', 'Served first; their backlog ends a turn'),
-      settings.gateways.length === 0 ? empty('None', 'No gateway is listed.') : members(settings.gateways)),
+      settings.gateways.length === 0 ? empty('None', 'No gateway is listed.') : members(settings.gateways,
+        ['Promised a second', member => number(settings.gateway_rates[settings.gateways.indexOf(member)]), 'right'])),
     ...settings.rule_version < 2 ? [] : [card('Keepers', html('span.muted', 'Signers drop a block once all of these have archived it'),
       settings.keepers.length === 0 ? empty('None', 'Signers keep every block.') : members(settings.keepers))],
     html('section.card', facts(
@@ -26,7 +27,7 @@ export async function settingsPage() {
   ];
 }
 
-const members = list => table(list, member => member.key,
+const members = (list, ...more) => table(list, member => member.key,
   ['Name', member => untrusted(member.name), 'clipped'],
   ['Key', member => html('code', {title: member.key}, short(member.key))],
-  ['Address', member => untrusted(member.address), 'wide']);
+  ['Address', member => untrusted(member.address), 'wide'], ...more);
