@@ -93,7 +93,8 @@ func TestADevnetOnBitcoinCarriesOnAfterARestart(t *testing.T) {
 	}
 	awaitAnchor(network)
 	require.Eventually(t, func() bool {
-		return strings.Contains(bench{network, t, t.Context()}.get("producer-0", "/metrics"), `quillway_bitcoin_satoshis{use="bids"}`)
+		_, funds, found := strings.Cut(bench{network, t, t.Context()}.get("producer-0", "/metrics"), `quillway_bitcoin_satoshis{use="bids"} `)
+		return found && !strings.HasPrefix(funds, "NaN")
 	}, devnettest.Timeout, 50*time.Millisecond)
 	devnettest.Suspend(t, network)
 	awaitAnchor(devnettest.Start(t, devnet.Options{Dir: network.Dir}))
