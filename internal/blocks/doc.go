@@ -19,4 +19,5 @@ package blocks
 //     eight that a quorum has approved, saved at most twice a second. The node sends: The same frame, to the producers,
 //     after each of 16 blocks and then every 16th, or every 8 s while no block comes, until one includes it. A gateway
 //     passes one on to the signers at most once a second. A signer calls each of the next signers twice a second.
+//   - `0x53` far behind. From: Members, who are then sent no stripes for 2.5 s. Memory: One time for each member.
 //   - `0x52` vouch. From: Signers, to producers. Time: No check. Memory: One time for each signer and switch.
