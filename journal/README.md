@@ -432,6 +432,7 @@ These can be checked out and run:
 | [Votes from all to all](gathering-votes.md) | 84a0c15 | 825df2f |
 | [A shard for each signer](spreading-blocks.md) | 564d9f7 | dcfbe54 |
 | [Shards down a tree](spreading-blocks.md#a-busy-producer-a-deeper-tree-against-shards-again) | 26bf61a | f23a9f4 |
+| [Relay trees with repair](stripes.md) | 82e19f7 | 3b7a02a |
 | [A budget for each block](sizing-blocks.md) | 1cb29c1 | da76f4d |
 | [The first hand-off](hand-off.md) | c750059 | d9f76df |
 | [Reading priced by the KiB](gateway-overload.md#what-went-wrong-on-the-way) | 71498eb | 8ba821d |
