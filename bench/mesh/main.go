@@ -34,7 +34,6 @@ var (
 	// of the links alone. Turn it on to repeat the figures of journal/peer-links.md.
 	regions   = flag.Bool("regions", false, "apply the delays of the five regions")
 	megabytes = flag.Float64("megabytes", 0.8, "payload a second")
-	chunkGap  = flag.Duration("chunk-gap", 100*time.Millisecond, "time between chunks")
 	blocks    = flag.Int("blocks", 5, "how many blocks of two seconds")
 	mute      = flag.Float64("mute", 0, "the share of signers that stay connected but relay nothing")
 	partition = flag.Duration("partition", 0, "at the end, cut the nodes in two halves for this long")
