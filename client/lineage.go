@@ -113,15 +113,33 @@ func (c *Client) Verifier() *ledger.Verifier { return c.verifier }
 // proving marks a request whose reply is a proof.
 func (c *Client) proving(r request) request {
 	r.proves = true
-	return c.withKnownSigners(r)
+	return r.withKnownSigners()
 }
 
-// withKnownSigners has a request's proof leave out the changes of signers that the client knows.
-func (c *Client) withKnownSigners(r request) request {
-	if known := c.verifier.KnownSigners(); known != "" {
-		return r.with(api.KnownSignersParam, known)
-	}
+// withKnownSigners has a request's proof leave out the changes of signers that the client knows when it is sent.
+func (r request) withKnownSigners() request {
+	r.carriesSwitches = true
 	return r
+}
+
+// fetchLineage learns a gateway's changes of signers page by page. It goes on only after a whole page that is new and true,
+// so a liar can keep it no longer than a slow link would. What it has learnt stays, even if it fails.
+func (c *Client) fetchLineage(ctx context.Context, gateway string) error {
+	r := c.doubled(request{path: "/v1/lineage", tokenless: true}.withKnownSigners().allowingStale(), 2) // for a link of 1.5 Mbit/s
+	for {
+		before := len(c.verifier.Lineage())
+		var reply api.Lineage
+		if _, err := c.exchange(ctx, gateway, r, &reply); err != nil {
+			return err
+		}
+		page, err := fromHex(reply.Switches, ledger.ParseLineage)
+		if err != nil {
+			return err
+		}
+		if err := c.verifier.Learn(page); err != nil || len(c.verifier.Lineage()) < before+api.LineagePage {
+			return err
+		}
+	}
 }
 
 // mustStop reports whether a proof has shown something that no other gateway, and no waiting, could mend.

@@ -223,7 +223,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
 		if !q.proofTooLong.Swap(false) {
 			r.path += "&proof=true"
-			r = c.withKnownSigners(r)
+			r = r.withKnownSigners()
 		}
 	}
 	var reply api.BatchReply

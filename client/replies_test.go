@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // A gateway can pack either reply into a few kilobytes.
@@ -25,6 +30,51 @@ func TestAReplyIsBoundedInBytesAndInValues(t *testing.T) {
 			require.ErrorContains(r, <-failures, "too large")
 		})
 	}
+}
+
+// crowded stands for a chain of large signer sets: a reply is too large unless it is a page, or the client names all the changes.
+func (r *rig) crowded() clienttest.Trick {
+	r.Age(2, 2*api.LineagePage+1, 1)
+	informed := r.connect(r.honest)
+	must(informed.Settings(r.minute()))
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		query := request.URL.Query()
+		if !query.Has("proof") && request.URL.Path != "/v1/signers" || query.Get(api.KnownSignersParam) == informed.Verifier().KnownSigners() {
+			return false
+		}
+		_, _ = io.WriteString(w, strings.Repeat(",", 200_000))
+		return true
+	}
+}
+
+func TestChangesOfSignersThatNoReplyCanHoldAreFetchedInPages(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		gateway := r.Gateway(r.crowded())
+		require.EqualValues(r, clienttest.Opening, must(r.connect(gateway).Account(r.minute(), shop)).Balance)
+		require.Len(r, gateway.Heard(), 1+3+1)
+		require.Len(r, must(r.connect(gateway).NewestSwitches(r.minute())), 2+2*api.LineagePage+1)
+		require.True(r, r.submit(r.connect(gateway), r.sign(1, ledger.Payment{To: shop, Amount: 5})).Paid())
+	})
+}
+
+func TestAGatewayThatRefusesOrRepeatsAPageOfChangesIsPassedOver(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		crowded := r.crowded()
+		for _, edit := range []func(*url.URL){func(u *url.URL) { u.Path = "/v1/unknown" }, func(u *url.URL) { u.RawQuery = "" }} {
+			bad := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if request.URL.Path != "/v1/lineage" {
+					return crowded(w, request, honest)
+				}
+				time.Sleep(time.Second)
+				edit(request.URL)
+				honest.ServeHTTP(w, request)
+				return true
+			})
+			require.EqualValues(r, clienttest.Opening, must(r.connect(bad, r.honest).Account(r.within(5*time.Second), shop)).Balance)
+			_, err := r.connect(bad).Settings(r.within(5 * time.Second))
+			require.ErrorIs(r, err, context.DeadlineExceeded, "a page's refusal is no verdict on the request")
+		}
+	})
 }
 
 func TestTheListOfSwitchesMayBeLongerThanOtherReplies(t *testing.T) {

@@ -27,7 +27,7 @@ const (
 	maxReplyBytes  = 32 << 20
 	maxReplyValues = 16 * api.MaxBatch
 	// maxSwitchListBytes takes the place of maxReplyBytes for the list of all switches, which only operators need.
-	// It allows for 3,000 changes of 200 signers.
+	// Changes of the settings alone do not come in pages, so they must all fit.
 	maxSwitchListBytes = 256 << 20
 	// Of the replies that are longer than this and four times their request, a client reads one at a time from each gateway.
 	smallReplyBytes = 256 << 10
@@ -52,6 +52,8 @@ type request struct {
 	oldProofWillDo bool
 	// proves says that the reply will be believed on the signers' word.
 	proves bool
+	// carriesSwitches says that the reply has the changes of signers that the client does not name as known.
+	carriesSwitches bool
 }
 
 // with adds a parameter to the query.
@@ -100,7 +102,7 @@ func (c *Client) ask(ctx context.Context, gateway string, r request, reply any) 
 
 // askStamped keeps the reply's token. It holds a proof back until the client has heard from every gateway who the signers are.
 func (c *Client) askStamped(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
-	s, err := c.exchange(ctx, gateway, r, reply)
+	s, err := c.exchangeFitting(ctx, gateway, r, reply)
 	c.keepToken(s.token)
 	if err == nil && r.proves {
 		err = c.survey.await(ctx, time.Since(s.askedAt)-r.extra)
@@ -108,7 +110,28 @@ func (c *Client) askStamped(ctx context.Context, gateway string, r request, repl
 	return s, err
 }
 
-var errSlowReply = errors.New("its reply began, and did not end in time")
+var (
+	errSlowReply = errors.New("its reply began, and did not end in time")
+	errTooLarge  = errors.New("its reply is too large")
+)
+
+// exchangeFitting is exchange, but if a proof is too large it fetches the changes of signers by themselves, and asks once more.
+func (c *Client) exchangeFitting(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
+	if !r.carriesSwitches {
+		return c.exchange(ctx, gateway, r, reply)
+	}
+	known := c.verifier.KnownSigners()
+	s, err := c.exchange(ctx, gateway, r, reply)
+	if !errors.Is(err, errTooLarge) {
+		return s, err
+	}
+	if failure := c.fetchLineage(ctx, gateway); mustStop(failure) {
+		return s, failure
+	} else if failure != nil || c.verifier.KnownSigners() == known {
+		return s, err // a page's refusal must not pass for the request's
+	}
+	return c.exchange(ctx, gateway, r, reply)
+}
 
 // exchange sends a request and reads its reply, of which the client keeps nothing.
 func (c *Client) exchange(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
@@ -147,7 +170,7 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, respo
 		text, proof, _ = bytes.Cut(text, []byte("\n"))
 	}
 	if data.Len()+len(proof) >= most || bytes.Count(text, []byte(",")) > maxReplyValues+r.listed { // a proof counts as its hex would
-		return errors.New("its reply is too large")
+		return errTooLarge
 	}
 	if err := json.Unmarshal(text, reply); err != nil || !attached {
 		return err
@@ -160,6 +183,11 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
+	}
+	if r.carriesSwitches {
+		if known := c.verifier.KnownSigners(); known != "" {
+			r = r.with(api.KnownSignersParam, known)
+		}
 	}
 	outgoing, err := http.NewRequestWithContext(ctx, method, gateway+r.path, bytes.NewReader(r.body))
 	if err != nil {

@@ -1,18 +1,30 @@
 # After about 375 changes of 200 signers, no operator could propose another
 
-**Open** for clients that know only the genesis.
-
 **How it showed.** After 380 changes of a set of 200 signers, `signers show`, `signers export`, `settings show` and `settings propose` failed with "its reply is too large". So did `balance`, with an empty cache. Blocks went on, and nothing was lost.
 
 **Found by** a tester of the operator's tools, on real processes.
 
 **Cause.** `/v1/signers`, and a proof for a client that knows no change, carry every change in one reply, at about 90 KB each. Clients [bound a reply](bug-clients-4.md) at 32 MiB, so that no gateway can fill their memory.
 
-**Fix.** The Go client allows 256 MiB for `/v1/signers`, which only the operators' commands ask for. So changes can go on, and `signers export` can still make the list that spares wallets those bytes.
+**First fix.** The Go client allows 256 MiB for `/v1/signers`, which only the operators' commands ask for. So changes can go on, and `signers export` can still make the list that spares wallets those bytes.
 
 **Cost.** A lying gateway can make an operator's command, or a caller of `Signers`, read 256 MiB.
 
-**What is still open.** A client with no such list and no cache still cannot get its first proof. The operators' commands end at about 3,000 changes, by calculation.
-A whole fix would fetch the changes in pages, which needs a new call in the API and a change to all three clients. It was not written. To raise every wallet's bound instead would let any gateway exhaust a phone's memory.
+**Second fix.** A client with no such list and no cache still got no first proof, and the operators' commands would have ended at about 3,000 changes.
+Now a client whose proof is too large fetches the changes from that gateway by `/v1/lineage`, 32 at a time, checks each page, and asks again with `known_signers`.
+It goes on only after a whole page that is new and true, so a liar cannot keep it by repeating pages or by giving one change at a time. `/v1/signers` takes `known_signers` too.
 
-**Tests.** `TestOperatorsCanListHundredsOfChangesOfSignersAndShipThem` and `TestTheListOfSwitchesMayBeLongerThanOtherReplies`. `TestAClientThatKnowsOnlyTheGenesisCanFollowHundredsOfChangesOfSigners` is expected to fail.
+To raise every wallet's bound instead would have let any gateway exhaust a phone's memory. To ask for pages first would have cost every new client a round trip, on chains that will never need one.
+
+With 400 changes of 200 signers, a new TypeScript client had its first proof in 24 s, and the Python client had paid in 6 s. That is one run each, on three shared cores,
+against the test network of `clienttest` on loopback. The sets kept their keys, so only the first needed its proofs of possession checked.
+
+**What is left.**
+
+- A client reads a reply up to its bound before it turns to pages, which wastes 16 MiB once.
+- The round in which a new client [asks every gateway](client-decision.md#retired-keys) fetches no pages. An honest gateway whose answer is too large counts as silent there, as it did before, so such a client still needs a shipped list against retired keys.
+- Changes of the settings alone are not paged, and must fit in the operators' 256 MiB.
+
+**Tests.** `TestAClientThatKnowsOnlyTheGenesisCanFollowHundredsOfChangesOfSigners`, `TestChangesOfSignersThatNoReplyCanHoldAreFetchedInPages`, `TestAGatewayThatRefusesOrRepeatsAPageOfChangesIsPassedOver`,
+`TestTheChangesOfSignersComeInPages`, `TestThePythonClientFetchesInPagesTheChangesOfSignersThatNoProofCanHold`, and two in TypeScript's `lineage.test.ts`.
+For the first fix, `TestOperatorsCanListHundredsOfChangesOfSignersAndShipThem` and `TestTheListOfSwitchesMayBeLongerThanOtherReplies`.

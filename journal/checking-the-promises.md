@@ -24,7 +24,7 @@ Every run of the two checks from outside, with each failure and its cause, and t
 | **D7** | guarantees.md | held: its checks passed. Fixed: pool-4. Fixed as far as this row goes: [promises-2](bug-promises-2.md) | 0795c6c |
 | **D8** | guarantees.md | held: its checks passed. Fixed: promises-5 | 0795c6c |
 | **D9** | api-reference.md | held: its checks passed | 0795c6c |
-| **D10** | guarantees.md; formats.md | **broken:** [operators-many-changes](bug-operators-many-changes.md). Its checks passed. Fixed: [a bundle built across a switch](bug-gateway-bundle-across-a-switch.md). Also fixed: [unread base blocks that were called orphaned](bug-gateway-unread-base-blocks.md) | 0795c6c |
+| **D10** | guarantees.md; formats.md | held. Fixed: [operators-many-changes](bug-operators-many-changes.md), [a bundle built across a switch](bug-gateway-bundle-across-a-switch.md). Also fixed: [unread base blocks that were called orphaned](bug-gateway-unread-base-blocks.md) | 0795c6c |
 | **D11** | api.md | held: its checks passed. Fixed: storage-11, gateway-4 | 0795c6c |
 | **D12** | guarantees.md | held: its checks passed. Fixed: gateway-7, gateway-8. Also fixed: [a gateway that had lost its base node](bug-gateway-lost-base-node.md); [a stream that asked for ever at a lost hole](bug-clients-stream-at-a-lost-hole.md); [a stream behind a load balancer](bug-clients-stream-behind-a-balancer.md) | 0795c6c |
 | **D13** | api.md | held: its checks passed | 0795c6c |
@@ -80,7 +80,7 @@ Every run of the two checks from outside, with each failure and its cause, and t
 | **D63** | guarantees.md | held: its tests passed. Fixed: rules-9, operators-10 | 0795c6c |
 | **D64** | guarantees.md | held: its tests passed. Fixed: operators-12. Also fixed: [a doctor that missed a base node that was behind](bug-operators-base-node-behind.md) | 0795c6c |
 | **D65** | guarantees.md | **broken:** [relay-asks-of-forgers](bug-relay-asks-of-forgers.md). Its tests passed. Fixed: finality-6 | 0795c6c |
-| **D66** | guarantees.md | **broken:** [operators-many-changes](bug-operators-many-changes.md), [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md). `acceptance` passed. Fixed: promises-5, gateway-7, operators-13, clients-7, clients-13. Also fixed: [a dead connection that was used again](bug-clients-dead-connection.md); [an explorer that stayed green while its gateway hung](bug-clients-explorer-green-while-its-gateway-hung.md); [a stream of many accounts that never began](bug-clients-many-accounts-over-tls.md); [balances that could not be written after a fork](bug-operators-no-balances-after-a-rival.md); [days left that counted the reserve](bug-storage-days-left-counted-the-reserve.md) | 0795c6c |
+| **D66** | guarantees.md | held. Fixed: [operators-many-changes](bug-operators-many-changes.md), [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md), promises-5, gateway-7, operators-13, clients-7, clients-13. Also fixed: [a dead connection that was used again](bug-clients-dead-connection.md); [an explorer that stayed green while its gateway hung](bug-clients-explorer-green-while-its-gateway-hung.md); [a stream of many accounts that never began](bug-clients-many-accounts-over-tls.md); [balances that could not be written after a fork](bug-operators-no-balances-after-a-rival.md); [days left that counted the reserve](bug-storage-days-left-counted-the-reserve.md) | 0795c6c |
 | **D67** | operating.md | **broken:** [finality-base-role-went-back](bug-finality-base-role-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: storage-11, promises-3. Also fixed: [a backup from before an upgrade](bug-storage-old-files-put-back.md) | 0795c6c |
 | **D68** | operating.md | held: its checks and its tests passed, but for [the runs](#the-runs) that say otherwise. Fixed: rules-3, rules-4 | 0795c6c |
 | **D69** | operating.md | held: its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed as far as this row goes: [storage-6](bug-storage-6.md) | 0795c6c |

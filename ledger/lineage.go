@@ -44,6 +44,14 @@ func (l Lineage) ID() string {
 // Code implements codec.Value.
 func (l *Lineage) Code(c *codec.Codec) { codec.List(c, (*[]Signed)(l), maxSwitches) }
 
+// ParseLineage reads a lineage's binary form. It does not check it.
+func ParseLineage(data []byte) (l Lineage, err error) {
+	if err := codec.Decode(data, &l); err != nil {
+		return nil, fmt.Errorf("not a list of switch blocks: %w", err)
+	}
+	return l, nil
+}
+
 // ParseSwitches reads switch blocks from their hex. It does not check them.
 func ParseSwitches(texts []string) (switches []Signed, err error) {
 	for i, text := range texts {

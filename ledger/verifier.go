@@ -115,6 +115,12 @@ func (v *Verifier) Follow(switches []Signed) (*Tip, error) {
 	return tip, CheckRules(tip.Epoch.RuleVersion)
 }
 
+// Learn checks and remembers changes of signers that come with no proof. Newer ones may have been left out.
+func (v *Verifier) Learn(shown Lineage) error {
+	_, err := v.learn(shown)
+	return err
+}
+
 // learn takes the switch blocks of a proof, and returns all that the verifier then knows.
 func (v *Verifier) learn(shown Lineage) (Lineage, error) {
 	v.mu.Lock()

@@ -104,6 +104,14 @@ type Signers struct {
 	Switches    []Switch `json:"switches" nullable:"false" doc:"Every switch so far, of signers or of settings, oldest first."`
 }
 
+// LineagePage is how many changes of signers a Lineage has, unless it is the last. With 200 signers they take 3 MB.
+const LineagePage = 32
+
+// Lineage answers GET /v1/lineage.
+type Lineage struct {
+	Switches string `json:"switches" doc:"Raw: a list of switch blocks, oldest first, as at the end of a proof. If there are 32, check them and ask again."`
+}
+
 // Signer is a member of a signer set.
 type Signer struct {
 	Index      int    `json:"index" doc:"Its place in the set, by which certificates name it."`
@@ -120,7 +128,7 @@ type Switch struct {
 	Height         uint64 `json:"height" doc:"Of the block that holds it."`
 	Epoch          uint64 `json:"epoch" doc:"That begins at the next height."`
 	ChangesSigners bool   `json:"changes_signers" doc:"False if it changed only the settings."`
-	Signed         string `json:"signed" doc:"Raw: the header, the switch with its approval, and the certificate."`
+	Signed         string `json:"signed" doc:"Raw: the header, the switch with its approval, and the certificate. Empty if known_signers covers it."`
 }
 
 // SwitchRequest is the body of POST /v1/signers/switch.

@@ -67,7 +67,10 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case "GET status/":
 		reply = api.Status{ChainID: n.Genesis.ChainID().String(), Height: n.tip.Height, TimeMs: n.tip.TimeMillis}
 	case "GET signers/":
-		reply = n.signerHistory()
+		reply = n.signerHistory(query)
+	case "GET lineage/":
+		_, switches := n.attest(n.tip.Height, query)
+		reply = api.Lineage{Switches: hex.EncodeToString(codec.Encode(new(switches[:min(len(switches), api.LineagePage)])))}
 	case "GET settings/":
 		reply = n.settings(query)
 	case "GET tenures/":
@@ -228,9 +231,12 @@ func (n *Network) settings(query url.Values) any {
 	return api.Settings{Height: height, Raw: hex.EncodeToString(codec.Encode(settings)), Proof: n.proveHeader(height-1, query)}
 }
 
-func (n *Network) signerHistory() (reply api.Signers) {
+func (n *Network) signerHistory(query url.Values) (reply api.Signers) {
+	_, unknown := n.attest(n.tip.Height, query)
 	for _, b := range n.blocks {
-		if b.Switch != nil {
+		if b.ChangesSigners() && len(unknown.Below(b.Height+1)) == 0 {
+			reply.Switches = append(reply.Switches, api.Switch{Height: b.Height})
+		} else if b.Switch != nil {
 			reply.Switches = append(reply.Switches, api.Switch{Height: b.Height, Signed: hex.EncodeToString(codec.Encode(&b.Signed))})
 		}
 	}

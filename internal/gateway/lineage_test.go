@@ -111,6 +111,23 @@ func TestProofsDoNotGrowWithTheNetworksAge(t *testing.T) {
 	require.Len(t, partly.Switches, 3)
 }
 
+func TestTheChangesOfSignersComeInPages(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for range api.LineagePage + 1 {
+		w.amend(nil)
+		next := *w.signers
+		next.Set = &ledger.SignerSet{Generation: next.Set.Generation + 1, Signers: next.Set.Signers}
+		w.amend(&next)
+	}
+	s, v := w.open().settle(), ledger.NewVerifier(w.genesis)
+	for _, want := range []int{api.LineagePage, 1, 0} {
+		page := parsed(t, as[api.Lineage](s.get("/v1/lineage?known_signers="+v.KnownSigners())).Switches, ledger.ParseLineage)
+		require.Len(t, page, want)
+		require.NoError(t, v.Learn(page))
+	}
+}
+
 func TestEveryProofOfARetiredSetsBlockComesWithThePathToItsRetirement(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()

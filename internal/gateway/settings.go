@@ -91,10 +91,14 @@ func describeMembers(members ledger.Members) []api.Member {
 	return described
 }
 
-func describeSwitches(switches []ledger.Signed) []api.Switch {
+// describeSwitches leaves out the bytes of the changes of signers up to a height.
+func describeSwitches(switches []ledger.Signed, knownThrough uint64) []api.Switch {
 	described := make([]api.Switch, len(switches))
 	for i, block := range switches {
-		described[i] = api.Switch{Height: block.Height, Epoch: block.Switch.Epoch, ChangesSigners: block.ChangesSigners(), Signed: raw(&block)}
+		described[i] = api.Switch{Height: block.Height, Epoch: block.Switch.Epoch, ChangesSigners: block.ChangesSigners()}
+		if !block.ChangesSigners() || block.Height > knownThrough {
+			described[i].Signed = raw(&block)
+		}
 	}
 	return described
 }

@@ -48,6 +48,15 @@ func (s *Store) SwitchesThrough(height uint64, known string) (ledger.Lineage, er
 	return l.switchesFor(height, known).Below(height + 1), nil
 }
 
+// KnownThrough returns the height of the last change of signers in the lineage with this ID, or 0 if there is no such lineage.
+func (s *Store) KnownThrough(known string) (uint64, error) {
+	l, err := s.lineage()
+	if err != nil || l.counts[known] == 0 {
+		return 0, err
+	}
+	return l.blocks[l.counts[known]-1].Height, nil
+}
+
 // KnowsAllSigners reports whether it is plain, without reading the disk, that a client's proofs need no changes of signers.
 func (s *Store) KnowsAllSigners(known string) bool {
 	l := s.lastLineage.Load()

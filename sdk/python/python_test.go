@@ -99,6 +99,27 @@ func TestThePythonClientOutwaitsAGatewayThatIsBehind(t *testing.T) {
 	run(t, python, "quillway.py", devnet.GenesisFile(network.Dir), front.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
 }
 
+func TestThePythonClientFetchesInPagesTheChangesOfSignersThatNoProofCanHold(t *testing.T) {
+	python, network, genesis := python(t), clienttest.New(nil), filepath.Join(t.TempDir(), "genesis.json")
+	network.Age(1, 2*api.LineagePage+10, 1)
+	text, err := json.Marshal(network.Genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(genesis, text, 0o600))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		truth, payer := httptest.NewRecorder(), ledger.KeyOf(ledger.DevKey(1))
+		r.URL.Path = strings.Replace(r.URL.Path, payer.Address(), payer.String(), 1) // this network reads only hex
+		network.ServeHTTP(truth, r)
+		if r.URL.Path != "/v1/lineage" && truth.Body.Len() > 8<<10 { // as if each change were of many signers
+			_, _ = w.Write(bytes.Repeat([]byte(" "), 16<<20))
+		}
+		_, _ = w.Write(truth.Body.Bytes())
+	}))
+	defer front.Close()
+	run(t, python, "quillway.py", genesis, front.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
+	balance, _ := network.Account(ledger.Key{7})
+	require.EqualValues(t, 250, balance)
+}
+
 func TestAGatewayCannotSendThePythonClientElsewhere(t *testing.T) {
 	python := python(t)
 	private := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the client followed a redirect") }))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -57,9 +56,6 @@ func TestOperatorsCanListHundredsOfChangesOfSignersAndShipThem(t *testing.T) {
 func TestAClientThatKnowsOnlyTheGenesisCanFollowHundredsOfChangesOfSigners(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes seconds")
-	}
-	if knownbug.Expect(t, "its reply is too large") {
-		return
 	}
 	afterManyChanges(t, func(ctx context.Context, t *testing.T, config client.Config) {
 		wallet, err := client.New(config)

@@ -12,6 +12,7 @@ export type Block = Schemas["Block"];
 export type BlockPath = Schemas["BlockPath"];
 export type Bundle = Schemas["Bundle"];
 export type History = Schemas["History"];
+export type Lineage = Schemas["Lineage"];
 export type Opening = Schemas["Opening"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];

@@ -27,6 +27,11 @@ export class UnreachableError extends Error {
   override name = "UnreachableError";
 }
 
+/** A reply is over the bounds that protect the client's memory. */
+export class TooLargeError extends Error {
+  override name = "TooLargeError";
+}
+
 /** A reply began, and did not end in time. */
 export class SlowReplyError extends Error {
   override name = "SlowReplyError";

@@ -210,6 +210,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/lineage": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The next changes of signers, for a client that has missed more than one proof can carry. */
+        get: operations["getLineage"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/settings": {
         parameters: {
             query?: never;
@@ -663,6 +680,12 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Lineage: {
+            /** @description Raw: a list of switch blocks, oldest first, as at the end of a proof. If there are 32, check them and ask again. */
+            switches: string;
+        } & {
+            [key: string]: unknown;
+        };
         Member: {
             /** @description Where peers reach it. */
             address: string;
@@ -977,7 +1000,7 @@ export interface components {
              * @description Of the block that holds it.
              */
             height: number;
-            /** @description Raw: the header, the switch with its approval, and the certificate. */
+            /** @description Raw: the header, the switch with its approval, and the certificate. Empty if known_signers covers it. */
             signed: string;
         } & {
             [key: string]: unknown;
@@ -1745,6 +1768,51 @@ export interface operations {
             };
         };
     };
+    getLineage: {
+        parameters: {
+            query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Lineage"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     getSettings: {
         parameters: {
             query?: {
@@ -1797,6 +1865,8 @@ export interface operations {
     getSigners: {
         parameters: {
             query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
                 /** @description Give the set that signs this height, in place of the one that signs the next block. */
                 height?: number;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */

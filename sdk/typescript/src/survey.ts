@@ -1,7 +1,7 @@
 import type * as api from "./api.js";
 import { fromHex, Reader } from "./codec.js";
 import { unlessAborted, within } from "./deadline.js";
-import { allowingStale, type Gateways, type Request, withParameter } from "./gateways.js";
+import { allowingStale, type Gateways, type Request } from "./gateways.js";
 import { mustStop } from "./lineage.js";
 import { readHeaderProof } from "./proofs.js";
 import type { Verifier } from "./verifier.js";
@@ -9,6 +9,8 @@ import type { Verifier } from "./verifier.js";
 /** A survey is repeated after the first of these, or after the second if some gateway did not answer it. */
 const INTERVAL_MS = 600_000;
 const SHORT_INTERVAL_MS = 60_000;
+/** How many changes of signers a page has, unless it is the last. */
+const LINEAGE_PAGE = 32;
 
 /** A gateway's newest block, unchecked. */
 interface Claim {
@@ -49,8 +51,26 @@ export class Survey {
 
   /** Has a request's proof leave out the changes of signers that the client knows. */
   async withKnownSigners(request: Request): Promise<Request> {
-    const known = await this.#verifier.knownSigners();
-    return known ? withParameter(request, "known_signers", known) : request;
+    await this.knownSigners(); // so the wait for the cache, or a conflict in it, is no gateway's failure
+    return { ...request, lineage: this };
+  }
+
+  knownSigners(): Promise<string> {
+    return this.#verifier.knownSigners();
+  }
+
+  /**
+   * Learns a gateway's changes of signers page by page. It goes on only after a whole page that is new and true, so a
+   * liar can keep it no longer than a slow link would. What it has learnt stays, even if it fails.
+   */
+  async fetchLineage(gateway: number, signal: AbortSignal): Promise<void> {
+    // The doublings allow for a link of 1.5 Mbit/s.
+    const request = await this.withKnownSigners(allowingStale({ path: "/v1/lineage", tokenless: true, doublings: 2 }));
+    for (let before = -Infinity; this.#verifier.generation >= before + LINEAGE_PAGE;) {
+      before = this.#verifier.generation;
+      const { body } = await this.#gateways.exchange(gateway, request, signal);
+      await this.#verifier.learn((body as api.Lineage).switches);
+    }
   }
 
   /** Negative until a survey is due. */

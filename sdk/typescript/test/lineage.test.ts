@@ -22,8 +22,11 @@ import {
   Verifier,
   verifyReceipt,
 } from "../src/index.js";
+import { Gateways } from "../src/gateways.js";
+import { encodeLineage } from "../src/lineage.js";
 import { fileSignerCache } from "../src/node.js";
 import { readReceipt } from "../src/proofs.js";
+import { Survey } from "../src/survey.js";
 import { here, outwait, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
 
 const vectors = JSON.parse(readFileSync(here("../../client/testdata/vectors.json"), "utf8"));
@@ -54,6 +57,35 @@ test("with a saved or a shipped list it needs no switch, and hands on a whole re
     await verifyReceipt((await verifier.receipt(short)).bytes, genesis);
     await assert.rejects(verifier.receipt(named("forged by a retired set, below its last block")), RetiredError);
   }
+});
+
+test("changes of signers that no proof can hold are fetched by themselves, from a gateway that has pages", async () => {
+  const switches = toHex(encodeLineage(Reader.whole(fromHex(truth), readReceipt).switches));
+  const fetch = async (url: unknown) => {
+    const { host, pathname, searchParams } = new URL(String(url));
+    if (pathname === "/v1/lineage")
+      return host === "old" ? Response.json({ code: "not_found" }, { status: 404 }) : Response.json({ switches });
+    const fits = searchParams.get("known_signers") === vectors.known_signers;
+    return fits ? Response.json({ receipt: short }) : new Response(",".repeat(200_000));
+  };
+  const [gateways, verifier] = [new Gateways({ gateways: ["http://old", "http://new"], fetch }), new Verifier(genesis)];
+  const request = await new Survey(gateways, verifier).withKnownSigners({ path: "/receipt" });
+  const { signal } = new AbortController();
+  await assert.rejects(gateways.ask(0, request, signal), /too large/);
+  assert.deepEqual(await gateways.ask(1, request, signal), { receipt: short });
+  await verifier.receipt(short);
+});
+
+test("it asks for another page of changes only after a whole one that was new", async () => {
+  const news = [32, 32, 31, 32];
+  const verifier = {
+    generation: 0,
+    knownSigners: () => "",
+    learn: (): number => (verifier.generation += news.shift()!),
+  };
+  const gateways = new Gateways({ gateways: ["http://gateway"], fetch: async () => Response.json({}) });
+  await new Survey(gateways, verifier as unknown as Verifier).fetchLineage(0, new AbortController().signal);
+  assert.deepEqual(news, [32]);
 });
 
 test("it carries on without a cache that is damaged or fails, and refuses such a list", async () => {
