@@ -43,3 +43,7 @@ The signers that filled last have missed no heads, and they have over 70% of the
 A full signer could skip heads as an empty one does, but that shortcut would have to learn to keep a disk's old blocks, which is too large a change for what is left.
 `TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway` is marked as expected to fail.
 So is `TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway`, which lowers the 512 MiB to 1,000 bytes and restarts the signer. In that test, a signer that is not restarted still helps.
+
+Two shorter cures were weighed, and neither was built. To keep missed heads in memory, as base blocks are kept, would only move the limit: 512 MiB of heads is three weeks more.
+To let a signer vote without having read the base chain would end the second limit, but that reading is what tells it whether [the signers have retired meanwhile](bug-finality-1.md).
+A safe cure for that limit must drop old base blocks from the signer's copy.
