@@ -119,3 +119,29 @@ func TestAnOldDenialOfItsAccountRefusesNoPayment(t *testing.T) {
 		require.ErrorIs(r, err, context.DeadlineExceeded)
 	})
 }
+
+// Signers vouch again as soon as an outage ends, and the first block comes a moment later.
+func TestANewWalletsBatchWaitsForTheFirstBlockAfterAnOutage(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Stalled = true
+		r.Seal()
+		time.Sleep(time.Minute)
+		time.AfterFunc(3*time.Second, func() { r.Seal() })
+		outcomes, err := r.device().start(r.honest).SendAll(r.minute(), []client.Payment{five, five}, client.Options{})
+		require.NoError(r, err)
+		require.True(r, outcomes[0].Paid() && outcomes[1].Paid())
+	})
+}
+
+// On the old proof the wallet may sign the first order, but not the second.
+func TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.honest.Play(unvouched(r.Network))
+		time.AfterFunc(5*time.Second, func() { r.honest.Play(nil) })
+		d := r.device()
+		for range 2 {
+			must(d.start(r.honest).SendAll(r.minute(), []client.Payment{order("rent", 250), order("bread", 4)}, client.Options{}))
+		}
+		require.EqualValues(r, 254, r.received())
+	})
+}
