@@ -70,6 +70,9 @@ package front
 // until it has caught up. A client's new requests give way in the same manner to the replies that the gateway owes that
 // client.
 //
+// A proven read is answered as it is read, unless its connection was read 125 ms late or over 500 reads are queued. Then it
+// queues too. A connection with four reads queued is read apart from the others, with slots of its own.
+//
 // A client has 5 s for its headers, of at most 96 KiB and 128 fields, 15 s for its body, and 30 s to take more of a reply.
 // Time that the gateway keeps it waiting does not count towards the 5 s. TLS uses X25519MLKEM768, X25519 or P-256. An HTTP/2
 // connection carries 500 requests at once. A stream follows at most 1,000 accounts. Over HTTP/1.1 a refused body is still

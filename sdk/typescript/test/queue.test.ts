@@ -22,7 +22,8 @@ test("a busy sender batches, and needs no permission from a browser", async (t) 
   const s = simulate(t, { a: hanging });
   await stream(s, 40, 10);
   assert.deepEqual([s.heard.length, noncesOf(s.heard)], [11, [...Array(40).keys()]]);
-  s.heard[0]!.headers.forEach((_, name) => assert.fail(name));
+  // A browser sends Accept without asking, if its value is short and plain.
+  s.heard[0]!.headers.forEach((value, name) => assert.match(`${name}: ${value}`, /^accept: [a-z/., ]{1,128}$/));
 });
 
 test("a gateway that answers nothing is sent only so much", async (t) => {
