@@ -36,7 +36,34 @@ We considered trusting, in a hole, a stored transfer that cannot expire. But a l
 | [The client's decision](client-decision.md) | The liar denied an account, or gave an old proof. TypeScript got partner keys for URLs that look like loopback. | No client showed 0. An honest gateway beat the old proof, and one 14 minutes old was refused alone. The keys were refused. |
 | The explorer | In Chromium: a killed producer, a search at a paused gateway, fees, and a memo with no match. | All four were right. |
 
-Not tried on real processes: a torn and misread frame, a far-behind gateway after a fork, memory resumed from a snapshot, forgeries by retired keys, lying keepers, and a false index with a valid signature.
+## A second tester
+
+Another tester, who had also written none of the fixes, read the tests that had changed since 82e19f7, and tried what was left on devnets. Again each case ran once.
+
+The worst bug was found through one line of the lab: its wallets had begun to call `ShareKey`, which turns off the check of the store. Without that line, `minute-at-peak` had three payments rejected and 60 refused.
+
+| Fault | Seen | Fix |
+|---|---|---|
+| **A batch that began in an outage sent its first transfer without storing it.** The Go wallet signed that one on an old proof, was refused the second, and on its next try took the first for stored. | With honest gateways, `send --csv` paid the rent, and gave the next row the same nonce. Run again, it paid the rent twice. | A try that fails keeps nothing. By reading, TypeScript never did. |
+| **Payments that had waited for an outage failed as it ended,** since signers vouch again a moment before the first new block. | The scene's 60 refusals. | Go and TypeScript wait 10 s for a recent proof. So a device whose clock is ahead has its batch refused that much later. |
+| **A token bought an old status** from [a gateway that had lost its base node](vouching.md#what-the-mark-also-did). | In a test; not tried on real processes. | It is refused. |
+| **`#N/A,#N/A` and `#N/A,rent,5` were still skipped as notes.** | A dry run counted one row of two. | They stop the run. |
+| **`2027年10月`, `out/27` and `04.03.2027 г.` passed for new refs, and `4,120 euros` was read as 4.** | Dry runs. | Those are dates, and any one word may be a currency. |
+
+A ref `TRUE` that a spreadsheet has saved as `WAHR`, or `004471` as `4 471 €`, still passes for a new one. No list of a spreadsheet's changes can be complete.
+
+**Tests.** `TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce`, `TestANewWalletsBatchWaitsForTheFirstBlockAfterAnOutage` and its twin, and new cases for the files. The drill `shipped-clients` has default wallets again.
+
+| Fix | Tried | Result |
+|---|---|---|
+| [Resumed memory](cold-start.md#resumed-memory) | A special build read the clock's step and the generation counter from files. Beside a dead signer and a dead gateway, the clock went on a minute, and back an hour. The counter changed while two signers were paused. | Each time all three signers asked again, and blocks went on after about 5 s. A step of one second, and a pause alone, set nothing off. |
+| Linked frames | Under load, the newest logs of a signer and a gateway were cut short, had bits flipped, had a sector zeroed, or got a stray header. Each node was then killed again once it had appended. | Both came back, and the audit of 2,475 blocks and of every answer passed. |
+| A far-behind gateway | Every signer went back to a copy, and operators went on without three gateways, which returned over 1,100 blocks later. Producers could post no anchor until the new chain was the longer. | The two that skip heads stopped with "the chain has forked", one of them with its bodies deleted. The third halted with `rival_chain`. With anchors left alone, all three halted. |
+| [Retired keys](client-decision.md#retired-keys) | After half of the signers were replaced, the old keys served a longer chain to new clients: `balance`, `receipt` and TypeScript. | Beside an honest gateway, listed first or last, it was refused as forged, even with no quorum. Alone it was believed, as the known issue says. |
+| [A long backlog](proven-stretches.md) | A proxy left one of 70,000 payments out: early, late, or only when the end was read again. | Go gave none, or in the last case the 65,536 before it, and then an error. With an honest gateway too it gave each once. TypeScript, tried with the late one, gave none. |
+| [Restored stores](restored-stores.md) | A restored store ran a payout twice, through a liar that claimed a hole, denied the account, or gave an old proof once, twice or always. | It always stopped, and the rent stayed paid once. |
+
+Not tried on real processes: a real snapshot of memory or step of the clock, a read that gives wrong bytes only once, lying keepers, and a false index with a valid signature.
 
 ## What is left
 

@@ -44,6 +44,7 @@ After a minute with no quorum, the longest wait in the simulated scene `minute-a
 - So a new wallet signs only the old proof's own nonce, unless it shares its key. That change alone brought the wait to 60.8 s, with the same seed.
 
 The scene's wallets share their keys. A new wallet that does not, and has a batch to send, still waits for the outage to end.
+That is the default, and with such wallets the scene's longest wait is still 71.7 s. `TestAfterAMinuteAtPeakWalletsThatCheckTheirStoresArePaidInTimeToo` is expected to fail. Sharing the keys had also hidden [a payment that was made twice](breaking-the-fixes.md#a-second-tester).
 
 ## What the mark also did
 

@@ -33,7 +33,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), hostileStripes(), floodInStall(), handOffInFlood(), minuteAtPeak()} {
+	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), hostileStripes(), floodInStall(), handOffInFlood(), minuteAtPeak(false)} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {
@@ -147,14 +147,14 @@ func thinLinks(targets Targets) *Drill {
 }
 
 // The peak and the room in blocks are both a twentieth of a real network's, so the backlog takes as long to pay.
-func minuteAtPeak() *Drill {
+func minuteAtPeak(ownKeys bool) *Drill {
 	const rate, transferBytes = 250, 160
 	return &Drill{
 		Name: "minute-at-peak", Weights: quarters, MinSigners: 4,
 		InSimulation: func(config *Config) {
 			config.Network.Accounts, config.Network.LinkMbit = 100_000, 1000
 			config.Network.PromisedRate, config.Network.MaxBlockBytes = rate, 5*2*rate*transferBytes
-			config.Load.Shipped = load.Shipped{On: true, NewShare: 0.1}
+			config.Load.Shipped = load.Shipped{On: true, NewShare: 0.1, OwnKeys: ownKeys}
 			config.Load.Traffic.Rate, config.Load.CheapSignatures = rate, true
 		},
 		Script: func(r *Run) {
@@ -170,6 +170,22 @@ func minuteAtPeak() *Drill {
 			})
 		},
 	}
+}
+
+// A wallet that opens in the outage signs one payment. The rest come after the outage, and so behind its backlog.
+func TestAfterAMinuteAtPeakWalletsThatCheckTheirStoresArePaidInTimeToo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("plays a minute at peak")
+	}
+	if knownbug.Expect(t, "a minute with no quorum: longest_wait_of_all") {
+		return
+	}
+	d := minuteAtPeak(true)
+	devnettest.Simulate(t, func(t *testing.T) {
+		config := simulated(t, d, 1)
+		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
+		require.Empty(t, keepsThePromises(t, d, config).Missed)
+	})
 }
 
 // Gateways are promised more than these links carry, and what is owed is paid in order.

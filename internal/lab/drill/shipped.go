@@ -9,7 +9,7 @@ func init() {
 		Name: "shipped-clients", About: "People and services pay through the Go client, while a gateway dies, a gateway is cut off, and the producer falls silent",
 		Script: shippedClients,
 		Tune: func(config *Config) {
-			config.Load.Shipped = load.Shipped{On: true, NewShare: 0.2}
+			config.Load.Shipped = load.Shipped{On: true, NewShare: 0.2, OwnKeys: true}
 			config.Load.Traffic.SingleShare = 0.5
 		},
 	})

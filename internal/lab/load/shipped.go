@@ -45,6 +45,10 @@ type Shipped struct {
 	// way. Turn it on to tell the cost of payments from that of proven reads. journal/one-request.md has the runs with
 	// proofs.
 	UnprovenReads bool
+	// OwnKeys has each wallet check its store against its account, as the client does by default. It gains no time, and shows
+	// what that check costs in an outage. It is off because a wallet then stops if an earlier run has used its account.
+	// Turn it on for a new network. See journal/vouching.md.
+	OwnKeys bool
 }
 
 // devices are the shipped clients of a run: one for each sender that is paying, and one for each named reader.
@@ -69,12 +73,18 @@ type device struct {
 
 // A store outlives its wallet, as a phone's does, so that a gateway which lags cannot have it sign a used nonce. It
 // keeps only the newest transfers, since the load never orders a payment again.
-type store struct{ newest []ledger.Transfer }
+type store struct {
+	newest  []ledger.Transfer
+	isWhole bool // it keeps them all, for a wallet that checks it
+}
 
 func (s *store) Save(records []client.Record) error {
 	const kept = 16
 	for _, r := range records {
-		s.newest = append(s.newest[max(len(s.newest)-kept+1, 0):], r.Transfer)
+		s.newest = append(s.newest, r.Transfer)
+	}
+	if !s.isWhole {
+		s.newest = slices.Delete(s.newest, 0, max(len(s.newest)-kept, 0))
 	}
 	return nil
 }
@@ -107,9 +117,11 @@ func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 	dev := shard.wallets[from]
 	if dev == nil {
 		c, l := d.connect(o.client, o.via, own)
-		dev = &device{Wallet: c.NewWallet(key, entry(shard.stores, from, func() *store { return new(store) })), link: l}
+		dev = &device{Wallet: c.NewWallet(key, entry(shard.stores, from, func() *store { return &store{isWhole: d.Shipped.OwnKeys} })), link: l}
 		dev.LimitFee(math.MaxUint64)
-		dev.ShareKey() // earlier runs have used the account, and their stores are gone
+		if !d.Shipped.OwnKeys {
+			dev.ShareKey()
+		}
 		shard.wallets[from] = dev
 	}
 	dev.users++

@@ -39,6 +39,18 @@ describe("a wallet whose proofs all look old", () => {
       for (const ref of ["bread", "rent"]) assert.ok(reached((await wallet.send(newOrder(ref))).status));
     });
   });
+
+  it("waits a moment for a recent one, as after an outage", slow, async (t) => {
+    const now = Date.now;
+    let proofs = 0;
+    t.mock.method(Date, "now", () => now() + (proofs < 4 ? 600_000 : 0));
+    const counting: typeof fetch = (url, init) => {
+      if (String(url).includes("known_settings")) proofs++;
+      return fetch(url, init);
+    };
+    const outcomes = await running("prompt", 7, (w) => w.sendAll([newOrder("bread"), newOrder("rent")]), counting);
+    assert.ok(outcomes.every(({ status }) => reached(status)));
+  });
 });
 
 describe("a store that is behind its account", { concurrency: true }, () => {
