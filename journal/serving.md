@@ -33,12 +33,15 @@ Higher rates on the 8 cores, one run each:
 | 25,000 and 100,000, without the beat | 3.3 s; 1.7 s | 7.8 | |
 | 25,000 and 100,000 | 6.7 s; a fifth failed | 7.7 | Audited and profiled, and 2 s longer. |
 
-The last two runs differ in too much to show whether the beat does harm at the limit. That is worth timing next.
+The last two runs differ in too much to show whether the beat does harm at the limit. That is worth timing next: two overloaded pairs on the busy cores were too noisy to tell, and one run with the beat was stopped after 65 s.
 
 **What is in the way.** The kernel takes 27%, mostly in writes, which on loopback include the delivery. Nothing else takes over 8%, and much of it looks like cache misses on each connection's state.
 Past the limit, reads queue so that payments can go first, and a queued read needs a write of its own. So a gateway that is just too slow gets slower.
 
 A balance proof's path ends in zeros: 320 bytes with 2 million accounts. Leaving them out would meet the gigabit in the benchmark, but save only 96 bytes with 200 million, so it was not done.
+
+**The beat first lost a wake.** It took any wake from Go's poller for a ring of its bell. After a false one the bell stayed armed, and could ring unheard, which left every connection waiting for one more packet.
+A reviewer's stress test found that. The poller now asks the bell itself (`TestABellThatRangBeforeTheWaitIsHeard`). The figures here are from before that fix.
 
 ## Storms
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 const patience = 20 * time.Second
@@ -112,4 +113,29 @@ func TestAClosedConnectionLeavesItsDescriptorsNextOwnerAlone(t *testing.T) {
 	require.ErrorIs(t, raw.Write(func(uintptr) bool { panic("it was given a descriptor") }), net.ErrClosed)
 	require.ErrorIs(t, closed.CloseWrite(), net.ErrClosed)
 	require.ErrorIs(t, closed.Close(), net.ErrClosed)
+}
+
+// Go's poller forgets a ring that came before the wait, and a bell that has rung and not been read rings no more.
+func TestABellThatRangBeforeTheWaitIsHeard(t *testing.T) {
+	must := func(fd int, err error) int {
+		require.NoError(t, err)
+		return fd
+	}
+	sockets, bell, ready := must(unix.EpollCreate1(0)), must(unix.EpollCreate1(0)), must(unix.Eventfd(1, 0))
+	require.NoError(t, unix.SetNonblock(bell, true))
+	p := &poller{sockets: sockets, bell: os.NewFile(uintptr(bell), "epoll")}
+	t.Cleanup(func() { _, _, _ = p.bell.Close(), unix.Close(sockets), unix.Close(ready) })
+	require.NoError(t, unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}))
+	require.NoError(t, unix.EpollCtl(sockets, unix.EPOLL_CTL_ADD, ready, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}))
+	time.Sleep(10 * Period)
+	heard := make(chan struct{})
+	go func() {
+		p.awaitBell()
+		close(heard)
+	}()
+	select {
+	case <-heard:
+	case <-time.After(patience / 2):
+		require.FailNow(t, "the poller slept through an event")
+	}
 }

@@ -76,14 +76,13 @@ func (p *poller) wake(events []unix.EpollEvent, period int) (speakers int) {
 // awaitBell returns once a socket may have an event. Nothing here can fail, since neither epoll is ever closed.
 func (p *poller) awaitBell() {
 	raw, _ := p.bell.SyscallConn()
-	armed := false
+	_ = raw.Control(func(bell uintptr) {
+		_ = unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+	})
+	// Only the bell knows whether it has rung: Go's poller may wake for nothing, and forgets what came before the wait.
 	_ = raw.Read(func(bell uintptr) (rung bool) {
-		if rung, armed = armed, true; rung {
-			_, _ = unix.EpollWait(int(bell), make([]unix.EpollEvent, 1), 0) // which disarms it
-		} else {
-			_ = unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
-		}
-		return rung
+		n, _ := unix.EpollWait(int(bell), make([]unix.EpollEvent, 1), 0) // which disarms it, if it has
+		return n != 0
 	})
 }
 
