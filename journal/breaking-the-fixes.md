@@ -50,7 +50,7 @@ The worst bug was found through one line of the lab: its wallets had begun to ca
 | **`#N/A,#N/A` and `#N/A,rent,5` were still skipped as notes.** | A dry run counted one row of two. | They stop the run. |
 | **`2027年10月`, `out/27` and `04.03.2027 г.` passed for new refs, and `4,120 euros` was read as 4.** | Dry runs. | Those are dates, and any one word may be a currency. |
 
-A ref `TRUE` that a spreadsheet has saved as `WAHR`, or `004471` as `4 471 €`, still passes for a new one. No list of a spreadsheet's changes can be complete.
+A ref `TRUE` that a spreadsheet has saved as `WAHR`, or `004471` as `4 471 €`, also passed for a new one, and now stops the run. No list of a spreadsheet's changes can be complete.
 
 **Tests.** `TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce`, `TestANewWalletsBatchWaitsForTheFirstBlockAfterAnOutage` and its twin, and new cases for the files. The drill `shipped-clients` has default wallets again.
 

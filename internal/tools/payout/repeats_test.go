@@ -38,7 +38,9 @@ func TestARefThatASpreadsheetMayHaveChangedStopsThePayout(t *testing.T) {
 		"SEPT2":               {"2-Sep"},
 		"10:30":               {"10:30:00 AM"},
 		"2027-01-08 10:30:15": {"1/8/2027 10:30"},
-		"true":                {"TRUE"},
+		"true":                {"TRUE", "WAHR", "VRAI"},
+		"FALSE":               {"FALSO"},
+		"005582":              {"5 582 €", "5.582,00 €", "R$ 5.582,00", "5 582,00 kr"},
 		"nómina-1":            {"n?mina-1", "nÃ³mina-1", "no\u0301mina-1"},
 	} {
 		for _, saved := range saved {

@@ -31,7 +31,8 @@ var (
 	ruined = regexp.MustCompile(`^(-?\d([.,]\d+)?E\+\d+|#[A-Z/0]+[?!]|#N/A|#{3,}|Err:\d+)$`)
 
 	keptAsText = regexp.MustCompile(`^(?:'(.+)|="(.+)")$`)
-	numeral    = regexp.MustCompile(`^[-+(]?\p{Sc}?(\d[\d.,]*|\.\d+)([eE][-+]?\d{1,3})?[)%]?$`)
+	currency   = regexp.MustCompile(`\p{Zs}?([A-Z]{0,2}\p{Sc}|^(CHF|kr)|(kr\.?|zł|Kč|Ft|lei)$)\p{Zs}?`)
+	numeral    = regexp.MustCompile(`^[-+(]?(\d[\d.,]*|\.\d+)([eE][-+]?\d{1,3})?[)%]?$`)
 	grouped    = regexp.MustCompile(`^\d{1,3}(,\d{3})+(\.\d*)?$`)
 	// groupedAbroad matches thousands as other countries mark them: 4.471,00 or 4 471 or 4'471.
 	groupedAbroad = regexp.MustCompile(`^(\d{1,3}(?:[.'’\p{Zs}]\d{3})+)([.,]0{1,2})?$`)
@@ -42,6 +43,12 @@ var (
 	// dateUnit matches a number and the word for year, month or day that some languages write after it: 2027年10月, or 2027 г.
 	dateUnit = regexp.MustCompile(`(\d) ?(?:[年月日년월일]|[гр]\.)`)
 )
+
+// truthValues are as spreadsheets write them in the commoner languages.
+var truthValues = [][]string{
+	strings.Fields("TRUE WAHR VRAI VERDADERO VERDADEIRO VERO WAAR PRAWDA PRAVDA SANT SAND SANN TOSI IGAZ DOĞRU ИСТИНА"),
+	strings.Fields("FALSE FALSCH FAUX FALSO ONWAAR FAŁSZ NEPRAVDA FALSKT FALSK USANN EPÄTOSI HAMIS YANLIŞ ЛОЖЬ"),
+}
 
 // A spelling is what a spreadsheet makes of a cell. It takes whatever looks like a number or a date for one, and saves
 // it in its own way: 004471 as 4471, 2027-01 as Jan-27.
@@ -55,14 +62,17 @@ type spelling struct {
 func spell(cell string) spelling {
 	cell = norm.NFC.String(keptAsText.ReplaceAllString(cell, "$1$2"))
 	s := spelling{values: []string{cell}}
-	if strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false") {
-		s.values = append(s.values, strings.ToUpper(cell))
+	for _, words := range truthValues {
+		if slices.Contains(words, strings.ToUpper(cell)) {
+			s.values = append(s.values, words[0])
+		}
 	}
 	if asked := strings.Map(asciiOnly, cell); asked != cell {
 		misread, _ := charmap.Windows1252.NewDecoder().String(cell) // it takes any bytes
 		s.losses = []string{asked, misread}
 	}
 	s.readDate(cell)
+	cell = currency.ReplaceAllString(cell, "")
 	s.readNumber(cell)
 	if match := groupedAbroad.FindStringSubmatch(cell); match != nil {
 		s.values = append(s.values, strings.Join(datePart.FindAllString(match[1], -1), ""))
