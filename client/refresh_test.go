@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -144,4 +146,62 @@ func TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce(t *testing.T) 
 		}
 		require.EqualValues(r, 254, r.received())
 	})
+}
+
+// The store passes its check on an old proof. While the order then waits to hear of its receiver, another call gets a new proof.
+func TestAProofThatComesAfterTheStoresCheckLetsNoRefBePaidTwice(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		rent := client.Payment{To: dev(1), Amount: 70, Ref: "rent"}
+		r.SetPrices(1, 100)
+		before := unvouched(r.Fork(r.Seal()))
+		r.pays(r.wallet(r.honest), rent)
+		r.honest.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if strings.HasSuffix(request.URL.Path, rent.To.String()) {
+				time.Sleep(500 * time.Millisecond)
+			}
+			return before(w, request, honest)
+		})
+		restored := r.device().start(r.honest)
+		time.AfterFunc(250*time.Millisecond, func() {
+			r.honest.Play(nil)
+			assert.ErrorAs(r, restored.Prepare(r.minute()), new(*client.StoreBehindError))
+		})
+		_, err := restored.Send(r.minute(), rent, client.Options{})
+		_, nonce := r.Account(restored.Key())
+		require.EqualValues(r, 1, nonce, "the rent was paid again")
+		require.ErrorAs(r, err, new(*client.StoreBehindError))
+	})
+}
+
+// The first order takes the old proof's nonce, and still waits when a new proof shows the second that this nonce is used.
+func TestAnOrderThatWaitsOnAnOldProofHidesNoLostTransfer(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		onPaper(t, func(r *rig) {
+			rent := client.Payment{To: shop, Amount: 700, Ref: "rent"}
+			before, ends := unvouched(r.Fork(r.Seal())), time.Now().Add(10*time.Second)
+			if isRestored {
+				r.pays(r.wallet(r.honest), rent)
+			}
+			r.honest.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if request.Method == http.MethodGet {
+					return time.Now().Before(ends) && before(w, request, honest)
+				}
+				honest.ServeHTTP(httptest.NewRecorder(), request)
+				hanging(w, request)
+				return true
+			})
+			wallet := r.device().start(r.honest)
+			var first sync.WaitGroup
+			first.Go(func() { r.send(wallet, five) })
+			time.Sleep(time.Second)
+			_, err := wallet.Send(r.minute(), rent, client.Options{})
+			first.Wait()
+			if isRestored {
+				require.Equal(r, rent.Amount, r.received(), "the rent was paid again")
+				require.ErrorAs(r, err, new(*client.StoreBehindError))
+			} else {
+				require.Equal(r, five.Amount+rent.Amount, r.received(), err)
+			}
+		})
+	}
 }

@@ -22,6 +22,7 @@ type tally struct {
 	begun bool
 	// sawPresent says that some proof of the account was vouched for and had a recent date, and so hid no transfer from before a restore.
 	sawPresent bool
+	inherited  uint64          // the nonce in the first such proof
 	checked    uint64          // every nonce below this is accounted for
 	own        map[uint64]bool // the higher ones that are
 	scanned    uint64          // every nonce below this is accounted for, or has a call waiting for it
@@ -35,7 +36,22 @@ var errOnlyOldProofs = errors.New("the account's proof is out of date, so the ch
 // The caller holds w.mu.
 func (w *Wallet) maySign(nonce uint64, remembered bool) bool {
 	isInDoubt := remembered && w.readAt.IsZero()
-	return w.tally.off || w.tally.sawPresent && !isInDoubt || nonce <= w.tally.checked
+	return w.tally.off || w.tally.rulesOutRestore() && !isInDoubt || nonce <= w.tally.checked
+}
+
+func (t *tally) notePresent(nonce uint64) {
+	if !t.sawPresent {
+		t.sawPresent, t.inherited, t.scanned = true, nonce, 0
+	}
+}
+
+// rulesOutRestore needs more than sawPresent, since one call may get that proof after another has checked the store.
+func (t *tally) rulesOutRestore() bool { return t.sawPresent && t.checked >= t.inherited }
+
+// isAwaited reports whether a used nonce can be left to the call that waits for it. An inherited one cannot: that call's
+// transfer may have been signed on an old proof, for a nonce that a lost transfer had used. The caller holds w.mu.
+func (w *Wallet) isAwaited(nonce uint64) bool {
+	return nonce >= w.tally.inherited && w.pursued[nonce] != nil
 }
 
 func (t *tally) accountFor(nonce uint64) {
@@ -103,7 +119,7 @@ func (w *Wallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := &w.tally
-	for t.scanned = max(t.scanned, t.checked); t.scanned < end && (t.own[t.scanned] || w.pursued[t.scanned] != nil); {
+	for t.scanned = max(t.scanned, t.checked); t.scanned < end && (t.own[t.scanned] || w.isAwaited(t.scanned)); {
 		t.scanned++
 	}
 	if t.scanned >= end {
@@ -114,7 +130,7 @@ func (w *Wallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64)
 		sure[nonce] = true
 	}
 	for nonce := range w.pursued {
-		sure[nonce] = true
+		sure[nonce] = sure[nonce] || w.isAwaited(nonce)
 	}
 	return t.scanned, func(nonce uint64) bool { return !sure[nonce] }
 }

@@ -67,7 +67,7 @@ Not tried on real processes: a real snapshot of memory or step of the clock, a r
 
 ## What is left
 
-**Transfers that a store lost while they were pending.** No proof shows them, so a restored wallet that signs several payments can still pay one twice. `TestARestoredStorePaysNoRefTwiceThoughItsLostTransfersAreStillPending` is expected to fail.
+**Transfers that a store lost while they were pending.** No proof shows them, so a restored wallet that signs several payments can still pay one twice. `TestARestoredStorePaysNoRefTwiceThoughItsLostTransfersAreStillPending` is expected to fail. [So can one that signs a single payment](testing-the-redesigns.md#a-new-wallet-in-an-outage).
 
 **A dead gateway holds signers up under rule version 1, though its bucket is shared.** The devnet dropped blocks while all three gateways ran, and none once one was dead. We left that.
 Only the living gateways could say what the dead one's bucket holds, and believing them is how two liars lost history.

@@ -66,6 +66,8 @@ export class Tally {
   readonly #own = new Set<number>();
   /** Every nonce below this is accounted for, or has a call waiting for it. */
   #scanned = 0;
+  /** The nonce in the first proof that was vouched for and had a recent date, and so hid no transfer from before a restore. */
+  #inherited?: number;
   #checking?: Promise<unknown>;
 
   constructor(prover: Prover, wallet: Tallied) {
@@ -87,8 +89,7 @@ export class Tally {
 
   async #check(end: number, signal: AbortSignal): Promise<void> {
     if (this.#checked === undefined) await this.settle(await this.#start(end, signal));
-    const isDoubtful = (nonce: number) =>
-      nonce >= this.#checked! && !this.#own.has(nonce) && !this.#wallet.isPursued(nonce);
+    const isDoubtful = (nonce: number) => nonce >= this.#checked! && !this.#own.has(nonce) && !this.#isAwaited(nonce);
     this.#scanned = Math.max(this.#scanned, this.#checked!);
     while (this.#scanned < end && !isDoubtful(this.#scanned)) this.#scanned++;
     const first = this.#scanned;
@@ -116,6 +117,29 @@ export class Tally {
       top = first;
     }
     return 0;
+  }
+
+  /**
+   * Whether a used nonce can be left to the call that waits for it. An inherited one cannot: that call's transfer may
+   * have been signed on an old proof, for a nonce that a lost transfer had used.
+   */
+  #isAwaited(nonce: number): boolean {
+    return nonce >= (this.#inherited ?? 0) && this.#wallet.isPursued(nonce);
+  }
+
+  /** Takes the nonce of a proof that was vouched for, and had a recent date. */
+  notePresent(nonce: number): void {
+    if (this.#inherited === undefined) [this.#inherited, this.#scanned] = [nonce, 0];
+  }
+
+  /** Has the next such proof count as the first. */
+  forgetPresent(): void {
+    this.#inherited = undefined;
+  }
+
+  /** Such a proof is not enough, since one call may get it after another has checked the store. */
+  rulesOutRestore(): boolean {
+    return this.reaches(this.#inherited ?? Infinity);
   }
 
   /** Whether every nonce below this one is accounted for. */

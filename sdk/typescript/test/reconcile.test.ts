@@ -5,6 +5,7 @@ import { copyFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
+import { sleep } from "../src/deadline.js";
 import { Client, PrivateKey, reached, StoreBehindError, type Wallet } from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { PATIENCE_MS, startDevnet } from "./devnet.js";
@@ -103,6 +104,26 @@ describe("a store that is behind its account", { concurrency: true }, () => {
     const lying: typeof fetch = async (url, init) =>
       /accounts.*transfers/.test(String(url)) ? Response.json(problem, { status: 503 }) : fetch(url, init);
     assert.ok((await running("holed", 5, (wallet) => stops(wallet.send(rent)), lying)).inHole);
+  });
+
+  it("is not passed because an order that was signed on an old proof still waits", slow, async () => {
+    const [rent, giveUp] = [newOrder("rent"), new AbortController()];
+    let held: unknown;
+    const inOutage: typeof fetch = async (url, init) => {
+      if (init?.body && init.body === (held ??= init.body)) await sleep(PATIENCE_MS, init.signal!);
+      const response = await fetch(url, init);
+      if (held || !String(url).includes("allow_stale")) return response;
+      const headers = new Headers(response.headers);
+      headers.set("Quillway-Stale", "height=1, age_ms=3000");
+      return new Response(response.body, { status: response.status, headers });
+    };
+    const restored = async (wallet: Wallet) => {
+      const first = wallet.send(newOrder("tea"), { signal: giveUp.signal });
+      while (!held) await sleep(10);
+      await running("beyond the outage", 7, (other) => other.send(rent));
+      await stops(wallet.send(rent)).finally(() => (giveUp.abort(), first));
+    };
+    await running("in the outage", 7, restored, inOutage);
   });
 
   it("pays from a used key only once it is reconciled, or said to share the key", slow, async () => {
