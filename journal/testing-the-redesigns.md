@@ -49,3 +49,31 @@ These states had only two or three pieces. The disk in memory also turns a hard 
 
 Nothing was found. Replies' buffers are now reused, so the risk was that one wallet would get another's proof. 21,000 reads over TLS were each checked against their own account: pipelined to a slow reader, through HTTP/2 windows of 50 to 550 bytes, with header tables down to 0, and with malformed `Accept` headers.
 The TypeScript client was not tried.
+
+## A new wallet in an outage
+
+**Found, and fixed: overlapping calls let a restored store pay a ref twice.** No liar was needed. Go showed both ways, and TypeScript was tried with the first.
+
+- One order took the old proof's nonce, and waited. A second order then got a new proof, in which that nonce was used. The check left the nonce to the call that waited for it, and so the second order was signed.
+- One call checked the store against an old proof. Another got a new proof before the first had signed, and that proof then counted as checked.
+
+Now every nonce below that of the first recent proof must be proven the store's own, before any later one is signed.
+
+**Found, and open: the known issue of pending transfers was stated too narrowly.** A single order can be paid twice too, if it takes a free nonce behind which its own lost transfer waits. The advice was to make any one payment first, and is now to make a new one.
+
+## Group commits
+
+Nothing was found. `TestNoFaultInAGroupCommitBreaksAPromise` played 33 seeds, with syncs of 150 to 1,650 ms and a producer that equivocated. Each seed cut the power three times, failed syncs, and damaged a gateway's files. Every audit was clean.
+The faults fell at random moments, and were not aimed between the three writes. Two certified blocks at one height were not tried.
+
+## Borrowed history
+
+Nothing was found. `TestAKeeperThatLiesAtRandomHidesNoTransfer` asks for 2,000 random ranges and 2,000 ids, beside a slow honest keeper. The liar invents holes, places and bounds. Every id was found, and every history was whole or ended in an error that names no hole.
+By reading, `nonce_used` and `expired` never rest on a keeper's word: a borrowed search gives a checked transfer or an error.
+
+## The beat
+
+**Found: a lost wake could leave every connection waiting for the next packet.** After a needless wake the bell stayed armed. If it then rang just before the next wait, Go's poller forgot that, and arming it again woke nobody.
+Four connections that spoke in step showed nothing in 378,679 rounds on three cores. With eight threads they hung in two runs of three. With a look at the bell after each arming, five runs and a million rounds passed.
+
+No bytes crossed between 48,000 short connections that were closed at random moments, and no reader outlived its connection.
