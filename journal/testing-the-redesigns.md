@@ -63,7 +63,7 @@ Now every nonce below that of the first recent proof must be proven the store's 
 
 ## Group commits
 
-Nothing was found. `TestNoFaultInAGroupCommitBreaksAPromise` played 33 seeds, with syncs of 150 to 1,650 ms and a producer that equivocated. Each seed cut the power three times, failed syncs, and damaged a gateway's files. Every audit was clean.
+Nothing was found. `TestNoFaultInAGroupCommitBreaksAPromise` played 33 seeds, with syncs of 150 to 1,650 ms and a producer that equivocated. Each seed cut the power three times, failed syncs, and damaged a gateway's files. Six more seeds also had reorgs of the base chain. Every audit was clean.
 The faults fell at random moments, and were not aimed between the three writes. Two certified blocks at one height were not tried.
 
 ## Borrowed history
