@@ -38,3 +38,30 @@ It now waits for them. Second copies were the next surprise: below about 200 Mbi
 
 **Where it ends.** The pieces on their way, up to 40 MB, must arrive well within a period, or the node misses the difference and fetches its balances again. With two peers, 1 Mbit/s and a period of 60 s,
 it carried 2.3 to 2.6 times the snapshot in three runs of nine, and had not finished after ten minutes in the others. Such a link could not follow the chain at peak anyway.
+
+**New blocks took the link too.** On real processes, a node that was fetching still received every new block's stripes. With many signers those are two copies, or 78 of 100 Mbit/s.
+A node in a fetch of over 20 s now says that it is far behind, and is sent none. That also ends a false alarm of a lost quorum. After two minutes, another alarm still says that no peer has given a snapshot.
+
+## Measured
+
+[The run at full size](../docs/performance.md#two-hundred-million-accounts) was single and not audited, and the old code was not run at that size. Its four nodes shared one virtual disk, whose host may cache it.
+Only the victim's downlink was capped. All traffic fell on 46 of the 3,052 pieces, which flatters the state root and replay. The crash came at a later snapshot; one during a network's first replays about 80 s more.
+
+**A slow link** was played in proportion: 32 million accounts, 12,000 a second, 40 Mbit/s, and blocks of 40 ms, so that a snapshot came every 50 s. The signer had its snapshot after 406 s, in which peers made six newer ones.
+In the next three minutes its lag fell from 1,525 blocks to 538. But it had not been seen at the tip when the run was stopped, at 790 s. The cause was not found. That network had no keepers, so the signer
+was also fetching all the blocks that it had skipped, over the same link.
+
+**Founding** parses on every core, where decoding the address is 3 of a row's 4 µs. Twenty million rows took 35 s on three busy cores, which would be 133 s for 200 million on eight.
+The one run at that size did not bear this out: it was stopped after 260 s, on a busy host. That time included making the CSV, and it is not known how far founding had got.
+
+**Growth,** by `BenchmarkScale` on 8 cores, one run each:
+
+| Accounts | Memory | Deriving, hashing and indexing | Packing a snapshot, on one core | Its balances |
+|---|---|---|---|---|
+| 100 million | 6.0 GiB | 3.3 s | 1.9 s | 0.6 GB |
+| 200 million | 12.0 GiB | 6.9 s | 4.0 s | 1.2 GB |
+| 400 million | 23.9 GiB | 20.3 s | 7.6 s | 2.4 GB |
+| A billion | 59.6 GiB | 52.7 s | 18.7 s | 6.0 GB |
+
+Memory and packing grow as the accounts do. The time to assemble each account rises by half between 200 and 400 million, and is then flat. By calculation a billion would need 44 GB of snapshots and five minutes at 1 Gbit/s.
+A snapshot would take 72 s of its 128, but the first would take eight minutes.
