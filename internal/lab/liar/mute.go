@@ -22,9 +22,15 @@ const (
 )
 
 // With the tactic greedy, a mute signer also fetches each proposed block from its producer, greedyCopies times.
+// With leech, it fetches the last signed block leechCopies times from each signer that is heavier than the average.
+// With ambush, it does that to the producer too, once a block that is still unsigned would have lifted the producer's ration.
 const (
 	greedy       = "greedy"
+	leech        = "leech"
+	ambush       = "ambush"
 	greedyCopies = 4
+	leechCopies  = 8
+	ambushAfter  = time.Second
 )
 
 // sealIsNear is how long before a block is due that the tactic atSeal turns mute.
@@ -54,7 +60,7 @@ func (l *Liar) serves(tactic string, to ledger.Key, height uint64) bool {
 	return tactic == choosy && signer && i%2 == 0 || tactic == atSeal && time.Until(due) > sealIsNear
 }
 
-// wasteResends asks the sender of a parcel for that parcel, and may ask the sender of a proposal for its block.
+// wasteResends asks the sender of a parcel for that parcel, and may answer a proposal by fetching blocks.
 func (l *Liar) wasteResends(from ledger.Key, frame []byte) {
 	lie := l.lie("mute_signers")
 	if lie == nil {
@@ -63,10 +69,25 @@ func (l *Liar) wasteResends(from ledger.Key, frame []byte) {
 	if parcel, err := relay.ParseParcel(frame); err == nil {
 		l.network.Send(from, peer.Bulk, relay.AskFrame(parcel.Stream, parcel.Index))
 		l.count(lie, "needless_asks")
-	} else if p := decode[tenure.Proposal](proposalFrame, frame); p != nil && lie.Tactic == greedy {
-		for range greedyCopies {
-			go l.wasteFetch(lie, from, &p.Head)
+	} else if p := decode[tenure.Proposal](proposalFrame, frame); p != nil {
+		if lie.Tactic == greedy {
+			l.wasteFetches(lie, from, &p.Head, greedyCopies)
 		}
+		tip := l.chain().Tip()
+		if lie.Tactic == ambush {
+			time.AfterFunc(ambushAfter, func() { l.wasteFetches(lie, from, &tip.Head, leechCopies) })
+		}
+		for _, signer := range tip.Signers.Signers {
+			if (lie.Tactic == leech || lie.Tactic == ambush) && signer.Weight > tip.Signers.Total()/uint64(len(tip.Signers.Signers)) {
+				l.wasteFetches(lie, signer.Key, &tip.Head, leechCopies)
+			}
+		}
+	}
+}
+
+func (l *Liar) wasteFetches(lie *Lie, from ledger.Key, head *ledger.Head, copies int) {
+	for range copies {
+		go l.wasteFetch(lie, from, head)
 	}
 }
 

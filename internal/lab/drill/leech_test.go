@@ -1,0 +1,92 @@
+package drill
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+)
+
+// A siege is a network in which all but the seven heaviest signers are mute, and may fetch blocks that they have.
+type siege struct {
+	signers, rate, linkMbit, producerMbit int
+	faults                                []string
+}
+
+// A toll is what a siege cost.
+type toll struct {
+	blocks, handOffs uint64
+	longestGap       time.Duration
+	replyBytes       float64 // that the first producer queued while its turn lasted
+}
+
+const (
+	siegeLength  = 16 * time.Second
+	lightestMute = "mute_signers weight_share=0.3 pick=lightest"
+)
+
+// play ends the drill with the siege, and so has no audit: a network that has fallen behind takes minutes to simulate.
+func (s siege) play(t *testing.T) (paid toll) {
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	d := swampedSigners()
+	d.MinSigners, d.Script = s.signers, func(r *Run) {
+		r.Steady()
+		r.AwaitBlocks(1)
+		producer := r.acting()
+		began, before := time.Now(), r.Net.Statuses(r.ctx, producer)[producer]
+		for _, fault := range s.faults {
+			r.Inject("%s", fault)
+		}
+		for time.Since(began) < siegeLength {
+			r.SleepUntil(time.Now().Add(100 * time.Millisecond))
+			queued := r.counter(r.node(producer).URL, `quillway_peer_sent_bytes_total{lane="calls"}`)
+			now := r.Net.Statuses(r.ctx, producer)[producer]
+			paid.blocks, paid.handOffs = now.Height-before.Height, uint64(now.Turn.Attempt-before.Turn.Attempt)
+			if paid.handOffs == 0 {
+				paid.replyBytes = queued
+			}
+		}
+		paid.longestGap = r.watch.longestGap(began)
+		r.Say("the siege cost %+v", paid)
+		end()
+	}
+	config := simulated(t, d, 1)
+	config.Load.Traffic.Rate, config.Network.LinkMbit, config.Network.ProducerMbit = s.rate, s.linkMbit, s.producerMbit
+	defer os.RemoveAll(config.Network.Dir) // which a failure would keep
+	_, err := d.Run(ctx, config)
+	require.Error(t, ctx.Err(), "the drill ended before the siege did: %v", err)
+	return paid
+}
+
+// Heavy signers need about 4 Mbit/s here, and have half as much again, as operators are told to provide.
+func TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a whole network")
+	}
+	if knownbug.Expect(t, "fetching held blocks up") {
+		return
+	}
+	devnettest.Simulate(t, func(t *testing.T) {
+		paid := siege{signers: 14, rate: 1000, linkMbit: 6, producerMbit: 250, faults: []string{lightestMute + " tactic=leech"}}.play(t)
+		require.True(t, paid.handOffs == 0 && paid.longestGap < relaysMute.P99, "fetching held blocks up: %+v", paid)
+	})
+}
+
+// The liars are mute, so a quorum needs a signer whose disk is slow, and blocks stay unsigned for over a second.
+// Seven liars on 13 Mbit/s have as much of the producer's uplink each as 137 have on 250.
+func TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn(t *testing.T) {
+	const rationBytes = 13e6 // for the whole siege
+	devnettest.Simulate(t, func(t *testing.T) {
+		faults := []string{lightestMute + " tactic=ambush", "slow_disk count=1 pick=heaviest delay_ms=150"}
+		paid := siege{signers: 14, rate: 1000, linkMbit: 1000, producerMbit: 13, faults: faults}.play(t)
+		require.Greater(t, paid.replyBytes, rationBytes, "the ration was never lifted")
+		require.Zero(t, paid.handOffs)
+		require.Less(t, paid.longestGap, relaysMute.P99)
+	})
+}

@@ -1,0 +1,54 @@
+# Liars who fetch blocks fill heavy signers' uplinks
+
+**Found by** a tester who wrote none of the code, while checking three suspicions about [stripes](stripes.md). The first is a bug, and is open. All figures are from whole nodes in simulated time, in five regions, with one run each unless a range is given.
+A simulated uplink is shared evenly between its connections, 16 KB at a time. That is coarser than TCP, so it overstates delays on the thinnest links.
+
+## How it showed
+
+Seven signers held 70% of the weight, and the rest were mute. At each proposal, each of those also fetched the last block eight times from every heavy signer (`mute_signers tactic=leech`).
+A tight link has about half as much again as stripes need, which is what the manual advises. Each attack lasted 16 s, in which eight blocks are due.
+
+| Liars | Transfers a second | Links, in Mbit/s | Hand-offs | Longest gap | The same when they are only mute |
+|---|---|---|---|---|---|
+| 30 | 5,000 | 60, tight | 3 | 10.3 s | 0, and 2.3 s |
+| 15 | 2,000 | 16, tight | 3 | 6.0 s | not run |
+| 7 | 1,000 | 6, tight | 3 | 5.4 to 11.5 s, in 20 runs | 0, and 2.8 s |
+| 7, who fetch from the producer too | 5,000 | 30, tight | 0 | 2.6 s | not run |
+| 26 | 1,000 | 100 | 0 | 2.3 s | 0, and 2.2 s |
+
+The third row is `TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp`. In the last row, with over ten times the uplink that stripes need, the wallets' p99 rose from 2.51 s to 2.72 s.
+Two networks with links of 5 Mbit/s or less, and producers on 12, were still handing off four minutes after the liars had stopped. We did not trace why.
+We did not run 137 liars: a simulation of only 80 signers had taken 6 GB when we stopped it.
+
+## The cause
+
+We read this from the code. A signer serves recent blocks at up to 256 MiB a second, whatever its uplink. Each caller has a connection of its own, so the liars' replies compete as equals with parcels and votes.
+A signer whose parcels are late fetches the block too, and a late block makes the next one larger.
+
+## Why it is open
+
+We built no fix, since neither of the small ones is sure:
+
+- **The producer's ration, at signers.** Liars would use it up. A node that a hostile producer left out could then fetch from nobody.
+- **Only a few replies on the wire at once.** Liars who read slowly would hold every place.
+
+A ration for each caller, in proportion to its weight, is the likeliest fix. It must still let a light signer catch up.
+
+## Lifting the producer's ration did no harm
+
+The ration is lifted while the producer's block has been unsigned for a second. With `tactic=ambush`, the liars also fetch from the producer at that moment. Signers had 1 Gbit/s, and the producer's link was cut down to stand for many more liars.
+On such links the liars could not stall a block by themselves, so we also slowed the syncs of one heavy signer.
+
+| Liars | Transfers a second | Producer's Mbit/s | Each sync | Replies queued | Longest gap | The gap when they are only mute |
+|---|---|---|---|---|---|---|
+| 7 | 1,000 | 13 | at once | 12 MB, within the ration | 2.2 s | not run |
+| 7 | 1,000 | 13 | 180 ms | 120 MB | 2.7 s | 2.8 s |
+| 15 | 2,000 | 17 | 150 ms | 235 MB | 2.7 s | 2.8 s |
+
+There was no hand-off. We think that is because stripes go out on more connections than there are liars, and so keep over half of the uplink. They needed a third at most; a producer with less to spare is untried.
+The test is `TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn`.
+
+## A gateway with no feeder follows in time
+
+Six unlisted gateways took every place at the only listed one, on links of 100 Mbit/s. A seventh fetched each block, and had the slowest of five 0.5 to 0.7 s after its seal at 30 transfers a second, and 1.0 s at 5,000.
+One of the six had it after 0.3 s at both rates. The six only held their places, and did not also fetch. The test is `TestAGatewayThatFindsNoFeederStillFollowsInTime`.
