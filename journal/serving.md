@@ -1,14 +1,14 @@
 # Serving more wallets from each gateway
 
 **The problem.** Real wallets pay one at a time, wait for a proof, and read four times as often. At 82e19f7 a gateway spent over 120 µs on each such request, where a socket's read and write take about 11.
-The aim was 40% of that, and 25,000 payments with 100,000 proven reads a second on 8 cores. **Both were missed:** the cost fell to 48%, and that rate takes all 8 cores.
+The aim was 40% of that, and 25,000 payments with 100,000 proven reads a second on 8 cores. **Both were missed:** the cost fell to 48% with the beat, which was then taken out, and to 56% in one run without it. And that rate takes all 8 cores.
 
 ## What changed
 
 - **The path of a request.** A proven read is answered on the goroutine that read it, without Huma, a queue or a check of its own proof. No proof passes through the JSON encoder, and its buffer is used again.
   A reply is one TLS record. Its headers are compressed with one short list, because x/net's four maps missed the cache, and took 4 to 7% of the time.
 - **Proofs as bytes.** The reply is its usual JSON, a newline, and the proof. So one form serves three calls, and the clients' checks did not change. The Python example still takes hex.
-- **The beat** (`front/beat`). An epoll of the gateway's own wakes the readers of busy connections together, every 4 ms, and spares each the read that finds nothing.
+- **The beat,** [since taken out](#the-beat-lost). An epoll of the gateway's own wakes the readers of busy connections together, every 4 ms, and spares each the read that finds nothing.
   Each connection keeps its goroutine, so fairness, flow control and the tests in simulated time are as they were.
   A full event loop was not built, and no library's was timed: Go's TLS and x/net's framer both want a reader that can block.
 
@@ -33,7 +33,7 @@ Higher rates on the 8 cores, one run each:
 | 25,000 and 100,000, without the beat | 3.3 s; 1.7 s | 7.8 | |
 | 25,000 and 100,000 | 6.7 s; a fifth failed | 7.7 | Audited and profiled, and 2 s longer. |
 
-The last two runs differ in too much to show whether the beat does harm at the limit. That is worth timing next: two overloaded pairs on the busy cores were too noisy to tell, and one run with the beat was stopped after 65 s.
+The last two runs differ in too much to show whether the beat does harm at the limit. Two overloaded pairs on the busy cores were too noisy to tell, and one run with the beat was stopped after 65 s.
 
 **What is in the way.** The kernel takes 27%, mostly in writes, which on loopback include the delivery. Nothing else takes over 8%, and much of it looks like cache misses on each connection's state.
 Past the limit, reads queue so that payments can go first, and a queued read needs a write of its own. So a gateway that is just too slow gets slower.
@@ -42,6 +42,17 @@ A balance proof's path ends in zeros: 320 bytes with 2 million accounts. Leaving
 
 **The beat first lost a wake.** It took any wake from Go's poller for a ring of its bell. After a false one the bell stayed armed, and could ring unheard, which left every connection waiting for one more packet.
 A reviewer's stress test found that. The poller now asks the bell itself (`TestABellThatRangBeforeTheWaitIsHeard`). The figures here are from before that fix.
+
+## The beat lost
+
+It was then timed alternately against a build without it, three times each, on 8 cores of another machine, whose host was busier. Runs were 8 s long, and not audited.
+
+| | With the beat (bbce5445) | Without |
+|---|---|---|
+| µs for a payment and four reads, at 8,000 a second | 487, 426, 412 | 431, 471, 460 |
+| p99 at 25,000 payments and 100,000 reads | 9.0, 3.5, 7.3 s | 3.3, 8.1, 7.7 s |
+
+The medians differ by 7%, which is inside the spread, and the limit did not move. That does not pay for 350 lines of our own beneath every connection, which had already hung once. Commit 229ee79e has the code.
 
 ## Storms
 

@@ -73,6 +73,8 @@ By reading, `nonce_used` and `expired` never rest on a keeper's word: a borrowed
 
 ## The beat
 
+It has since been [taken out](serving.md#the-beat-lost).
+
 **Found: a lost wake could leave every connection waiting for the next packet.** After a needless wake the bell stayed armed. If it then rang just before the next wait, Go's poller forgot that, and arming it again woke nobody.
 Four connections that spoke in step showed nothing in 378,679 rounds on three cores. With eight threads they hung in two runs of three. With a look at the bell after each arming, five runs and a million rounds passed.
 
