@@ -22,9 +22,29 @@ The check's `stale` allows 5 s, which is too loose for D80. So each record was j
 the request began. `recent` allows a read with a token 2.5 s. Both held in every record. As a control, 82e19f7 played `2 --for 0 --episodes half_cut,lonely_gateway,partition`: it passed all the old checks, and broke `present` in 187 of 2,423 answers.
 `recent` has not been seen to fail.
 
+## Runs on the last code
+
+Each was played once, ten at a time on 16 cores. The load is the 32-core machine's load average at the run's start or end, whichever was higher.
+
+| Commit | Run | Load | Faults | Transfers | Answers | Checks that failed |
+|---|---|---|---|---|---|---|
+| a1461719 | 18139 | 119 | 63 | 76,881 | 58,930 | none |
+| a1461719 | 48244 | 128 | 102 | 68,358 | 51,424 | none |
+| a1461719 | 50132 | 185 | 103 | 61,086 | 73,691 | none |
+| a1461719 | 82067 | 171 | 53 | 81,589 | 68,520 | none |
+| a1461719 | 91517 | 192 | 88 | 79,798 | 58,757 | none |
+| a1461719 | 93186 | 171 | 139 | 72,719 | 61,552 | none |
+| a1461719 | A | 340 | 11 | 2,705 | 23,133 | `resume`, `rejoin` |
+| a1461719 | B | 340 | 10 | 28,487 | 29,388 | none |
+| a1461719 | C | 300 | 3 | 40,101 | 37,680 | none |
+| a1461719 | D | 332 |  |  |  | no verdict |
+| a1461719 | D, with the check mended | 314 | 10 | 29,365 | 31,100 | none |
+
+A and the unmended D failed [as they had before](#why-those-failed). 91517 passed with no fix aimed at its earlier miss. 27143 and 52043 were not played again.
+
 ## Runs on a busy machine
 
-Two to four networks shared four cores, beside other tests. The load is the 32-core machine's load average at the run's start or end, whichever was higher.
+Two to four networks shared four cores, beside other tests.
 
 | Commit | Run | Load | Faults | Transfers | Answers | Checks that failed |
 |---|---|---|---|---|---|---|
@@ -49,6 +69,7 @@ Two to four networks shared four cores, beside other tests. The load is the 32-c
 | 229ee79e | 80113 | 191 | 94 | 90,524 | 76,636 | none |
 
 The 33 tests that D80 to D96 name passed on c1aaefb0, once each.
+On f547fbe4, `test/outside/promises` passed with `82067` and with `93186 wallets`: 81 faults, and all 330,000 transfers confirmed. The slowest recovery took 14.5 s.
 
 ### Why those failed
 
