@@ -1,5 +1,7 @@
 # After about 375 changes of 200 signers, no operator could propose another
 
+**Open** in part: `TestRetiredKeysFoolNoNewClientWhoseHonestGatewayHasTooMuchToTell` is expected to fail.
+
 **How it showed.** After 380 changes of a set of 200 signers, `signers show`, `signers export`, `settings show` and `settings propose` failed with "its reply is too large". So did `balance`, with an empty cache. Blocks went on, and nothing was lost.
 
 **Found by** a tester of the operator's tools, on real processes.

@@ -94,6 +94,28 @@ These are all the runs of `bench/target` on the quiet machine with the AVX2 chec
 
 The runs of 16 s had a profiler on four nodes, and were not audited.
 
+## A whole minute
+
+Those short runs flattered it. On bd3789dc, three runs of the full minute at 250,000 all collapsed. The host withheld 48 to 68 s of processor time in each, about 2% of what was used.
+
+| Confirmed a second | p99 | Never confirmed, of 15 million | Gateways' cores | Audit |
+|---|---|---|---|---|
+| 54,706 | 80 s | 11.7 million | 14.0 | Clean |
+| 186,830 | 34 s | 1.3 million | 11.8 | Not run |
+| 74,948 | 67 s | 8.4 million | 15.4 | Not run |
+
+In the two worst, the gateways refused over 50 million tries as `overloaded`, and over 3 million as `nonce_too_far`. They took over 100 µs for each transfer that was confirmed, where they take 22 in calm.
+So the next thing to profile is a gateway that is refusing batches. What starts the collapse was not traced.
+
+The same network at 60,000 a second for 12 s, in turn with 82e19f7 and not audited:
+
+| | 82e19f7 | bd3789dc |
+|---|---|---|
+| p99, s | 2.48, 2.23, 2.21 | 2.29, 2.18, 2.17 |
+| Signer, µs | 18.6, 16.1, 15.4 | 11.1, 10.4, 10.0 |
+| Producer, µs | 23.3, 20.7, 19.7 | 15.3, 14.5, 13.4 |
+| Gateway, µs | 32.6, 27.4, 26.3 | 21.7, 21.7, 21.2 |
+
 ## What is in the way
 
 - **Signatures.** Eight nodes each check them all. When every sender differs, that is 20 of the 32 cores at 200,000 a second. With IFMA it would be about 7.
