@@ -120,10 +120,10 @@ describe("a store that is behind its account", { concurrency: true }, () => {
     const restored = async (wallet: Wallet) => {
       const first = wallet.send(newOrder("tea"), { signal: giveUp.signal });
       while (!held) await sleep(10);
-      await running("beyond the outage", 7, (other) => other.send(rent));
+      await running("beyond the outage", 9, (other) => other.send(rent));
       await stops(wallet.send(rent)).finally(() => (giveUp.abort(), first));
     };
-    await running("in the outage", 7, restored, inOutage);
+    await running("in the outage", 9, restored, inOutage);
   });
 
   it("pays from a used key only once it is reconciled, or said to share the key", slow, async () => {
