@@ -49,3 +49,31 @@ package chain
 // signers:flag` for each switch block. A node that took the shortcut has no heads below `first head` but the switch blocks;
 // `edge` is the peaks of the blocks below it, and `upper` has zeros for the nodes that lie wholly among them. Otherwise
 // `first head` is 0.
+//
+// # The heights that a node keeps
+//
+//   - First head (Chain.FirstHead). The node has every head from here on. A node that started far behind skipped the
+//     older ones.
+//   - First body (Chain.FirstBody). The node means to have every block's transfers from here on. Older ones were
+//     dropped, or skipped by a snapshot.
+//   - Released (Chain.Release). Others have the bodies below this, so the node may drop them: a gateway's bucket has
+//     them, or every keeper has vouched for them to a signer.
+//   - Snapshots (Chain.Snapshots). The accounts are saved at two heights. A restart replays the blocks after the newer.
+//   - Final (View.FinalHeight). An anchor six base blocks deep covers it. It is on disk before it is shown, and never
+//     falls.
+//   - Anchored (View.AnchoredHeight). The last valid anchor on the heaviest fork covers it. A reorg may lower it.
+//   - Signed tip (Chain.Tip). The newest block with signatures of 70% of weight. Transfers up to here are confirmed. It
+//     never falls.
+//   - Next (the tip plus one). The only height at which a signer votes.
+//
+// A body is dropped only once it is final, at or below the older snapshot, and, at a node that keeps bodies for others,
+// released. Those three come in any order.
+//
+// A node that is behind also has heights above its tip:
+//
+//   - Last head (Chain.LastHead). Heads have been fetched up to here, on the way to a snapshot.
+//   - Skipped (View.Skipped). An anchor here was judged without the heads below it.
+//   - Goal (View.Goal). The last valid anchor, whether or not the node has reached it.
+//   - Needed (View.Needed). What the anchors say that the node must reach before it votes or answers.
+//   - Target (tenure.State.Target). The highest of Needed, of what the signers answered when the node started, and of
+//     the node's own saved votes. At this height it has caught up.

@@ -28,7 +28,7 @@ const referenceOpening = `# Every call and field of the HTTP API
 
 [The API's page](api.md) explains statuses, waits and errors, and [the examples](api-examples.md) show real requests and replies.
 Hashes, keys and raw bytes are hex, and amounts are decimal strings. Every call takes the header ` + "`Quillway-Seen`" + `, and every error is
-a [Problem](#problem). A field that is marked *optional* is left out when it does not apply.
+a [Problem](#problem). An optional field is left out when it does not apply.
 
 This page is made from a gateway's ` + "`/openapi.json`, by `go test ./internal/gateway -run Reference -update`." + `
 `
@@ -83,40 +83,68 @@ func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
 		Components struct{ Schemas map[string]described }
 	}](newWorld(t).open().get("/openapi.json"))
 
-	page := new(strings.Builder)
-	row := func(owner, name, kind, meaning string) {
+	entry := func(owner, name, kind, meaning string) string {
 		assert.NotEmpty(t, meaning, "give %s of %s a doc tag", name, owner)
-		fmt.Fprintf(page, "| `%s` | %s | %s |\n", name, kind, meaning)
+		return fmt.Sprintf("- `%s` (%s): %s\n", name, kind, meaning)
 	}
-	page.WriteString(referenceOpening + "\n## Calls\n")
+	type parameter struct{ name, entry string }
+	var calls []string
+	taken := map[string][]parameter{}
+	uses := map[parameter]int{}
 	for _, route := range slices.Sorted(maps.Keys(description.Paths)) {
 		for _, method := range slices.Sorted(maps.Keys(description.Paths[route])) {
 			call := description.Paths[route][method]
-			fmt.Fprintf(page, "\n### %s %s\n\n%s", strings.ToUpper(method), route, strings.TrimSpace(call.Summary+" "+call.Description))
+			opening := fmt.Sprintf("\n### %s %s\n\n%s", strings.ToUpper(method), route, strings.TrimSpace(call.Summary+" "+call.Description))
 			if sent := call.RequestBody.Content[jsonType].Schema; sent.Ref != "" {
-				fmt.Fprintf(page, " Body: %s.", sent.kind())
+				opening += fmt.Sprintf(" Body: %s.", sent.kind())
 			}
 			if reply := call.Responses["200"].Content[jsonType].Schema; reply.Ref != "" {
-				fmt.Fprintf(page, " Reply: %s.", reply.kind())
+				opening += fmt.Sprintf(" Reply: %s.", reply.kind())
 			}
-			page.WriteString("\n")
-			heading := "\n| Parameter | Type | Meaning |\n|---|---|---|\n"
+			calls = append(calls, opening)
 			for _, p := range call.Parameters {
 				if p.Name != api.SeenHeader {
-					page.WriteString(heading)
-					heading = ""
-					row(route, p.Name, p.Schema.kind()+map[string]string{"header": ", in a header"}[p.In], cmp.Or(p.Description, p.Schema.Description))
+					kind := p.Schema.kind() + map[string]string{"header": ", in a header"}[p.In]
+					one := parameter{p.Name, entry(route, p.Name, kind, cmp.Or(p.Description, p.Schema.Description))}
+					taken[opening] = append(taken[opening], one)
+					uses[one]++
 				}
 			}
 		}
 	}
-	page.WriteString("\n## Bodies and replies\n")
+
+	const many = 4
+	shared := map[string]string{} // by name, so a name has one shared meaning at most
+	listed := ""
+	for _, opening := range calls {
+		var names []string
+		own := ""
+		for _, p := range taken[opening] {
+			if uses[p] >= many && cmp.Or(shared[p.name], p.entry) == p.entry {
+				shared[p.name] = p.entry
+				names = append(names, "`"+p.name+"`")
+			} else {
+				own += p.entry
+			}
+		}
+		if names != nil {
+			opening += " Takes " + strings.Join(names, ", ") + "."
+		}
+		listed += strings.TrimRight(opening+"\n\n"+own, "\n") + "\n"
+	}
+
+	page := new(strings.Builder)
+	page.WriteString(referenceOpening + "\n## Parameters that many calls take\n\n")
+	for _, name := range slices.Sorted(maps.Keys(shared)) {
+		page.WriteString(shared[name])
+	}
+	page.WriteString("\n## Calls\n" + listed + "\n## Bodies and replies\n")
 	for _, name := range slices.Sorted(maps.Keys(description.Components.Schemas)) {
 		schema := description.Components.Schemas[name]
-		fmt.Fprintf(page, "\n### %s\n\n| Field | Type | Meaning |\n|---|---|---|\n", name)
+		fmt.Fprintf(page, "\n### %s\n\n", name)
 		for _, key := range slices.Sorted(maps.Keys(schema.Properties)) {
 			field := schema.Properties[key]
-			row(name, key, field.kind()+map[bool]string{false: ", *optional*"}[slices.Contains(schema.Required, key)], field.Description)
+			page.WriteString(entry(name, key, field.kind()+map[bool]string{false: ", optional"}[slices.Contains(schema.Required, key)], field.Description))
 		}
 	}
 

@@ -2,7 +2,12 @@
 //
 // The files under assets are sent as they are written: there is no build step, and nothing comes
 // from another host. The pages know only the public API, so they show nothing that a wallet could
-// not find out for itself.
+// not find out for itself. The content security policy allows no way to turn a string into markup,
+// since memos and names are written by strangers.
+//
+// `go test ./internal/lab/browser` drives it in Chromium against a real devnet. The test finds the
+// browser on PATH or in QUILLWAY_CHROMIUM, and without one says that it skipped. `make screenshot`
+// takes the manual's picture again.
 package explorer
 
 import (
