@@ -122,10 +122,12 @@ func (r request) withKnownSigners() request {
 	return r
 }
 
+var lineagePage = request{path: "/v1/lineage", tokenless: true}.withKnownSigners().allowingStale()
+
 // fetchLineage learns a gateway's changes of signers page by page. It goes on only after a whole page that is new and true,
 // so a liar can keep it no longer than a slow link would. What it has learnt stays, even if it fails.
 func (c *Client) fetchLineage(ctx context.Context, gateway string) error {
-	r := c.doubled(request{path: "/v1/lineage", tokenless: true}.withKnownSigners().allowingStale(), 2) // for a link of 1.5 Mbit/s
+	r := c.doubled(lineagePage, 2) // for a link of 1.5 Mbit/s
 	for {
 		before := len(c.verifier.Lineage())
 		var reply api.Lineage

@@ -125,7 +125,8 @@ func unsurveyed(g *clienttest.Gateway) []clienttest.Exchange {
 }
 
 func isSurvey(request *http.Request) bool {
-	return request.URL.Path == "/v1/settings" && request.URL.Query().Has(api.AllowStale)
+	query := request.URL.Query()
+	return request.URL.Path == "/v1/settings" && query.Has(api.AllowStale) || request.URL.Path == "/v1/lineage" && query.Has("limit")
 }
 
 // carried returns the transfers of a post.

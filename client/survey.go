@@ -72,50 +72,96 @@ func (s *survey) await(ctx context.Context, took time.Duration) error {
 }
 
 func (s *survey) take(ctx context.Context, limit time.Duration) error {
-	began := time.Now()
-	proofs := s.gather(ctx, limit-s.waited)
-	height, err := s.learn(proofs)
+	var answers []surveyAnswer
+	for again := true; again; {
+		began, known := time.Now(), uint64(len(s.client.verifier.Lineage()))
+		answers = s.gather(ctx, limit-s.waited)
+		s.waited += time.Since(began)
+		var err error
+		if again, err = s.catchUp(ctx, answers, known); err != nil {
+			return err
+		} else if again {
+			s.waited = 0 // the question has changed
+		}
+	}
+	height, err := s.highest(answers)
 	interval := surveyInterval
-	if len(proofs) < len(s.client.config.Gateways) {
+	if slices.ContainsFunc(answers, func(a surveyAnswer) bool { return a.proof == nil }) {
 		interval, err = shortSurveyInterval, cmp.Or(err, ctx.Err())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.height, s.waited = max(s.height, height), s.waited+time.Since(began)
+	s.height = max(s.height, height)
 	if err == nil {
 		s.due, s.waited = time.Now().Add(interval), 0
 	}
 	return err
 }
 
-// gather returns, unchecked, the proofs of the gateways that answer in time.
-func (s *survey) gather(ctx context.Context, limit time.Duration) []*ledger.HeaderProof {
+// A surveyAnswer is what one gateway has said in time, unchecked. Either part may be missing.
+type surveyAnswer struct {
+	// proof is of its newest block. It has every change of signers that the client lacks, so it can be of any length.
+	proof *ledger.HeaderProof
+	// next is only the first of those changes, so an honest gateway can always give it in time.
+	next ledger.Lineage
+}
+
+// gather returns an answer for each gateway.
+func (s *survey) gather(ctx context.Context, limit time.Duration) []surveyAnswer {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	c := s.client
+	answers := make([]surveyAnswer, len(c.config.Gateways))
+	var asking sync.WaitGroup
+	var nexts []api.Lineage
+	asking.Go(func() { nexts = askAll[api.Lineage](ctx, c, lineagePage.with("limit", "1")) })
 	// A change of signers is true however old the gateway's state is.
-	r := c.proving(request{path: "/v1/settings?proof=true", tokenless: true}.allowingStale())
-	proofs := make([]*ledger.HeaderProof, len(c.config.Gateways))
-	for i, reply := range askAll[api.Settings](ctx, c, r) {
-		if proof, err := fromHex(reply.Proof, ledger.ParseHeaderProof); err == nil {
-			proofs[i] = proof
+	newest := askAll[api.Settings](ctx, c, c.proving(request{path: "/v1/settings?proof=true", tokenless: true}.allowingStale()))
+	asking.Wait()
+	for i := range answers {
+		if proof, err := fromHex(newest[i].Proof, ledger.ParseHeaderProof); err == nil {
+			answers[i].proof = proof
+		}
+		if next, err := fromHex(nexts[i].Switches, ledger.ParseLineage); err == nil {
+			answers[i].next = next
 		}
 	}
-	return slices.DeleteFunc(proofs, func(proof *ledger.HeaderProof) bool { return proof == nil })
+	return answers
 }
 
-// learn checks the proofs, and returns the highest block among them. The newest signers go first, so that a block from
-// retired keys is refused, and not believed and then contradicted.
-func (s *survey) learn(proofs []*ledger.HeaderProof) (height uint64, _ error) {
-	slices.SortFunc(proofs, func(a, b *ledger.HeaderProof) int {
-		return cmp.Or(cmp.Compare(generationAfter(b.Switches), generationAfter(a.Switches)), cmp.Compare(b.Header.Height, a.Header.Height))
-	})
-	for _, proof := range proofs {
-		if proof.Header.Height <= height && len(proof.Switches) == 0 {
-			continue // it could add nothing
+// catchUp learns the changes of signers that the answers show, after those that were known. A gateway that has shown one, and has
+// not proven its newest block, may have had too many to tell. So catchUp fetches the rest, and reports that all must be asked again.
+// Only a change that is true and new earns a gateway more time, so a liar cannot keep the client waiting.
+func (s *survey) catchUp(ctx context.Context, answers []surveyAnswer, known uint64) (again bool, _ error) {
+	c := s.client
+	for _, a := range answers {
+		if a.proof != nil {
+			_ = c.verifier.Learn(a.proof.Switches) // the verifier keeps a conflict
 		}
-		if err := s.client.verifier.Header(proof); err == nil {
-			height = max(height, proof.Header.Height)
+	}
+	shown := uint64(len(c.verifier.Lineage()))
+	var fetching sync.WaitGroup
+	for i, a := range answers {
+		if a.proof != nil || c.verifier.Learn(a.next) != nil || generationAfter(a.next) <= known {
+			continue
+		}
+		if again = true; generationAfter(a.next) > shown {
+			fetching.Go(func() { _ = c.fetchLineage(ctx, c.config.Gateways[i]) }) // the next round goes on from where it fails
+		}
+	}
+	fetching.Wait()
+	return again, c.verifier.Err()
+}
+
+// highest checks the blocks that the answers prove, and returns the highest. The client must have caught up with their changes
+// of signers, so that a block from retired keys is refused, and not believed and then contradicted.
+func (s *survey) highest(answers []surveyAnswer) (height uint64, _ error) {
+	for _, a := range answers {
+		if a.proof == nil || a.proof.Header.Height <= height {
+			continue
+		}
+		if err := s.client.verifier.Header(a.proof); err == nil {
+			height = a.proof.Header.Height
 		} else if mustStop(err) {
 			return 0, err
 		}

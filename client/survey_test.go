@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -74,6 +77,73 @@ func TestOneHonestGatewayKeepsRetiredKeysFromFoolingANewClient(t *testing.T) {
 	}
 }
 
+// longWinded answers so to a request for a proof that would carry any change of signers.
+func (r *rig) longWinded(answer func(http.ResponseWriter, *http.Request)) clienttest.Trick {
+	all := r.surveyed(r.honest).Verifier().KnownSigners()
+	return func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+		query := request.URL.Query()
+		return query.Has("proof") && query.Get(api.KnownSignersParam) != all && always(answer)(w, request, honest)
+	}
+}
+
+func tooLarge(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, strings.Repeat(",", 200_000))
+}
+
+func TestRetiredKeysOfAnySetFoolNoNewClientWhoseHonestGatewayCannotSendAWholeProof(t *testing.T) {
+	for _, answer := range []func(http.ResponseWriter, *http.Request){tooLarge, hanging} {
+		for _, stolen := range []uint64{0, 1, 3} {
+			for _, deadline := range []time.Duration{time.Minute, 400 * time.Millisecond} {
+				onPaper(t, func(r *rig) {
+					for generation := range stolen {
+						r.handOver(generation + 1)
+					}
+					fork := r.Fork(r.Seal())
+					fork.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 500}))
+					r.handOver(stolen + 1)
+					r.handOver(stolen + 2)
+					r.Seal()
+					c := r.connect(r.showing(fork), r.Gateway(r.longWinded(answer)))
+					account, err := c.Account(r.within(deadline), shop)
+					for tries := 0; err != nil && tries < 20; tries++ {
+						account, err = c.Account(r.within(deadline), shop)
+					}
+					require.NoError(r, err)
+					require.EqualValues(r, clienttest.Opening, account.Balance)
+				})
+			}
+		}
+	}
+}
+
+func TestAForgedSwitchStopsANewClientWhoseHonestGatewayCannotSendAWholeProof(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.handOver(1)
+		r.Seal()
+		fork := r.Fork(0)
+		fork.SetSigners(ledgertest.NewSigners(666, 1))
+		fork.Seal()
+		_, err := r.connect(r.showing(fork), r.Gateway(r.longWinded(tooLarge))).Account(r.minute(), shop)
+		require.ErrorIs(r, err, ledger.ErrConflict)
+	})
+}
+
+func TestAGatewayThatShowsOneTrueChangeAndThenHangsCostsOneSecondMore(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.handOver(1)
+		r.handOver(2)
+		r.Seal()
+		c := r.connect(r.honest, r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if !request.URL.Query().Has("limit") {
+				return always(hanging)(w, request, honest)
+			}
+			request.URL.RawQuery = "limit=1" // the first change, again and again
+			return false
+		}))
+		require.Equal(r, 2*time.Second, timed(func() { must(c.Account(r.minute(), shop)) }))
+	})
+}
+
 func TestAForgedSwitchStopsANewClientBeforeItBelievesAnything(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.handOver(1)
@@ -94,7 +164,7 @@ func TestEveryGatewayIsAskedAgainAndSoonerIfOneDidNotAnswer(t *testing.T) {
 			must(c.Account(r.minute(), shop))
 			time.Sleep(after - time.Second)
 			must(c.Account(r.minute(), shop))
-			require.Len(r, second.Heard(), 1)
+			require.Len(r, second.Heard(), 2, "one survey")
 
 			time.Sleep(time.Second)
 			forger, _ := r.forging()
@@ -145,7 +215,9 @@ func TestOnASlowLinkTheOtherGatewaysGetLonger(t *testing.T) {
 func TestABlockThatComesDuringASurveyCostsTheFirstGatewayNoClient(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		second := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
-			r.Seal()
+			if request.URL.Path == "/v1/settings" {
+				r.Seal()
+			}
 			return giving("00000000ffffffff-")(w, request, honest)
 		})
 		c, failures := r.watching(r.honest, second)

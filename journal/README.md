@@ -375,7 +375,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
 | [operators-base-role-advised-to-start-empty](bug-operators-base-role-advised-to-start-empty.md) | The base role advised an empty data folder, which can stop the chain. |
 | [operators-full-signer-called-ready](bug-operators-full-signer-called-ready.md) | A signer with a full disk was called ready. |
-| [operators-many-changes](bug-operators-many-changes.md) | After about 375 changes of 200 signers, no operator could propose another. **Open.** |
+| [operators-many-changes](bug-operators-many-changes.md) | After about 375 changes of 200 signers, no operator could propose another. |
 | [operators-no-balances-after-a-rival](bug-operators-no-balances-after-a-rival.md) | After a fork, the last balances could never be written. |
 | [operators-old-address-under-peers](bug-operators-old-address-under-peers.md) | An old address under `peers` hid a peer that had moved. |
 | [operators-part-of-a-document](bug-operators-part-of-a-document.md) | A killed audit left part of the balances. |

@@ -1,7 +1,5 @@
 # After about 375 changes of 200 signers, no operator could propose another
 
-**Open** in part: `TestRetiredKeysFoolNoNewClientWhoseHonestGatewayHasTooMuchToTell` is expected to fail.
-
 **How it showed.** After 380 changes of a set of 200 signers, `signers show`, `signers export`, `settings show` and `settings propose` failed with "its reply is too large". So did `balance`, with an empty cache. Blocks went on, and nothing was lost.
 
 **Found by** a tester of the operator's tools, on real processes.
@@ -21,12 +19,25 @@ To raise every wallet's bound instead would have let any gateway exhaust a phone
 With 400 changes of 200 signers, a new TypeScript client had its first proof in 24 s, and the Python client had paid in 6 s. That is one run each, on three shared cores,
 against the test network of `clienttest` on loopback. The sets kept their keys, so only the first needed its proofs of possession checked.
 
+**Third fix.** The round in which a new client [asks every gateway](client-decision.md#retired-keys) fetched no pages. An honest gateway whose proof was too large counted as silent,
+and retired keys fooled the client. The bound of 32 MiB was not the real limit: the round lasts a second, so on a phone's link a few changes were already too many.
+
+Now the round asks each gateway two things at once: its newest block, and the one next change of signers (`/v1/lineage?limit=1`), whose size does not grow with the chain's age.
+If a gateway gives a change that is true and new, and no block, the client fetches its pages and then asks everyone again. A gateway earns time only with true changes.
+One that hangs still costs a second, and one that shows a true change and then hangs costs two.
+
+- To page whenever a reply is too large or too slow would have given every dripping liar 16 s, once a minute.
+- To stop at the first proven change is not enough. It retires the genesis's keys, but the thief may hold those of a later set, and show the true changes up to that set.
+- To ask for the one change only after the proof has failed would double the cost of a gateway that hangs.
+
+The price is one more small request to each gateway every ten minutes. The Python client has one gateway, and so no such round.
+
 **What is left.**
 
 - A client reads a reply up to its bound before it turns to pages, which wastes 16 MiB once.
-- The round in which a new client [asks every gateway](client-decision.md#retired-keys) fetches no pages. An honest gateway whose answer is too large counts as silent there, as it did before, so such a client still needs a shipped list against retired keys.
 - Changes of the settings alone are not paged, and must fit in the operators' 256 MiB.
 
 **Tests.** `TestAClientThatKnowsOnlyTheGenesisCanFollowHundredsOfChangesOfSigners`, `TestChangesOfSignersThatNoReplyCanHoldAreFetchedInPages`, `TestAGatewayThatRefusesOrRepeatsAPageOfChangesIsPassedOver`,
 `TestTheChangesOfSignersComeInPages`, `TestThePythonClientFetchesInPagesTheChangesOfSignersThatNoProofCanHold`, and two in TypeScript's `lineage.test.ts`.
+For the third fix, `TestRetiredKeysOfAnySetFoolNoNewClientWhoseHonestGatewayCannotSendAWholeProof`, `TestAGatewayThatShowsOneTrueChangeAndThenHangsCostsOneSecondMore`, and three in `accounts.test.ts`.
 For the first fix, `TestOperatorsCanListHundredsOfChangesOfSignersAndShipThem` and `TestTheListOfSwitchesMayBeLongerThanOtherReplies`.

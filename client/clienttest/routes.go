@@ -70,7 +70,8 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		reply = n.signerHistory(query)
 	case "GET lineage/":
 		_, switches := n.attest(n.tip.Height, query)
-		reply = api.Lineage{Switches: hex.EncodeToString(codec.Encode(new(switches[:min(len(switches), api.LineagePage)])))}
+		limit, _ := strconv.Atoi(query.Get("limit"))
+		reply = api.Lineage{Switches: hex.EncodeToString(codec.Encode(new(switches[:min(len(switches), cmp.Or(limit, api.LineagePage))])))}
 	case "GET settings/":
 		reply = n.settings(query)
 	case "GET tenures/":

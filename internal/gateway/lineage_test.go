@@ -121,6 +121,7 @@ func TestTheChangesOfSignersComeInPages(t *testing.T) {
 		w.amend(&next)
 	}
 	s, v := w.open().settle(), ledger.NewVerifier(w.genesis)
+	require.Len(t, parsed(t, as[api.Lineage](s.get("/v1/lineage?limit=1")).Switches, ledger.ParseLineage), 1)
 	for _, want := range []int{api.LineagePage, 1, 0} {
 		page := parsed(t, as[api.Lineage](s.get("/v1/lineage?known_signers="+v.KnownSigners())).Switches, ledger.ParseLineage)
 		require.Len(t, page, want)

@@ -35,9 +35,6 @@ func TestRetiredKeysFoolNoNewClientThatHearsFromNoHonestGateway(t *testing.T) {
 
 // The honest gateway stands for one whose chain has had hundreds of changes of signers, which no single proof can hold.
 func TestRetiredKeysFoolNoNewClientWhoseHonestGatewayHasTooMuchToTell(t *testing.T) {
-	if knownbug.Expect(t, "it believed retired keys") {
-		return
-	}
 	network := clienttest.New(nil)
 	network.SetSigners(ledgertest.NewSigners(1, 1))
 	fork, chainID := network.Fork(0), network.Genesis.ChainID()

@@ -1773,6 +1773,8 @@ export interface operations {
             query?: {
                 /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
                 known_signers?: string;
+                /** @description The most changes to give. */
+                limit?: number;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
             };

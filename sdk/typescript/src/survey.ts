@@ -1,9 +1,9 @@
 import type * as api from "./api.js";
-import { fromHex, Reader } from "./codec.js";
+import { fromHex, Reader, toHex } from "./codec.js";
 import { unlessAborted, within } from "./deadline.js";
-import { allowingStale, type Gateways, type Request } from "./gateways.js";
-import { mustStop } from "./lineage.js";
-import { readHeaderProof } from "./proofs.js";
+import { allowingStale, type Gateways, type Request, withParameter } from "./gateways.js";
+import { encodeLineage, mustStop } from "./lineage.js";
+import { readHeaderProof, readLineage } from "./proofs.js";
 import type { Verifier } from "./verifier.js";
 
 /** A survey is repeated after the first of these, or after the second if some gateway did not answer it. */
@@ -12,12 +12,14 @@ const SHORT_INTERVAL_MS = 60_000;
 /** How many changes of signers a page has, unless it is the last. */
 const LINEAGE_PAGE = 32;
 
-/** A gateway's newest block, unchecked. */
-interface Claim {
-  proof: Uint8Array;
-  height: number;
-  /** Of the signer set that its switch blocks lead to, or 0 if it has none. */
-  generation: number;
+const LINEAGE = allowingStale({ path: "/v1/lineage", tokenless: true });
+
+/** What one gateway has said in time, unchecked. Either part may be missing. */
+interface Answer {
+  /** The proof of its newest block. It has every change of signers that the client lacks, so it can be of any length. */
+  newest?: { proof: Uint8Array; height: number; switches: string };
+  /** Only the first of those changes, so an honest gateway can always give it in time. */
+  next?: { switches: string; generation: number };
 }
 
 /**
@@ -65,7 +67,7 @@ export class Survey {
    */
   async fetchLineage(gateway: number, signal: AbortSignal): Promise<void> {
     // The doublings allow for a link of 1.5 Mbit/s.
-    const request = await this.withKnownSigners(allowingStale({ path: "/v1/lineage", tokenless: true, doublings: 2 }));
+    const request = await this.withKnownSigners({ ...LINEAGE, doublings: 2 });
     for (let before = -Infinity; this.#verifier.generation >= before + LINEAGE_PAGE;) {
       before = this.#verifier.generation;
       const { body } = await this.#gateways.exchange(gateway, request, signal);
@@ -93,42 +95,79 @@ export class Survey {
   }
 
   async #take(limitMs: number, signal: AbortSignal): Promise<void> {
-    const began = performance.now();
-    const claims = await within({ signal, timeoutMs: Math.max(limitMs - this.#waitedMs, 0) }, (s) => this.#gather(s));
-    this.#waitedMs += performance.now() - began;
-    await this.#learn(claims);
-    const isWhole = claims.length === this.#gateways.urls.length;
+    let answers: Answer[];
+    for (;;) {
+      const [began, known] = [performance.now(), this.#verifier.generation];
+      answers = await within({ signal, timeoutMs: Math.max(limitMs - this.#waitedMs, 0) }, (s) =>
+        Promise.all(this.#gateways.urls.map((_, gateway) => this.#ask(gateway, s))),
+      );
+      this.#waitedMs += performance.now() - began;
+      if (!(await this.#catchUp(answers, known, signal))) break;
+      this.#waitedMs = 0; // the question has changed
+    }
+    await this.#findNewest(answers);
+    const isWhole = answers.every(({ newest }) => newest);
     if (!isWhole) signal.throwIfAborted();
     [this.#takenAtMs, this.#intervalMs, this.#waitedMs] = [Date.now(), isWhole ? INTERVAL_MS : SHORT_INTERVAL_MS, 0];
   }
 
-  /** Returns the claims of the gateways that answer in time. */
-  async #gather(signal: AbortSignal): Promise<Claim[]> {
-    // A change of signers is true however old the gateway's state is.
-    const request = await this.proving(allowingStale({ path: "/v1/settings?proof=true", tokenless: true }));
-    const claims = await Promise.allSettled(
-      this.#gateways.urls.map(async (_, gateway) => {
-        const { body } = await this.#gateways.exchange(gateway, request, signal);
-        const proof = fromHex((body as api.Settings).proof ?? "");
-        const { header, switches } = Reader.whole(proof, readHeaderProof);
-        return { proof, height: header.height, generation: switches.at(-1)?.next?.generation ?? 0 };
-      }),
-    );
-    return claims.flatMap((claim) => (claim.status === "fulfilled" ? [claim.value] : []));
+  async #ask(gateway: number, signal: AbortSignal): Promise<Answer> {
+    const get = async (request: Request) =>
+      (await this.#gateways.exchange(gateway, await this.withKnownSigners(request), signal)).body;
+    const [newest, next] = await Promise.all([
+      // A change of signers is true however old the gateway's state is.
+      get(allowingStale({ path: "/v1/settings?proof=true", tokenless: true }))
+        .then((body) => {
+          const proof = fromHex((body as api.Settings).proof ?? "");
+          const { header, switches } = Reader.whole(proof, readHeaderProof);
+          return { proof, height: header.height, switches: toHex(encodeLineage(switches)) };
+        })
+        .catch(() => undefined),
+      get(withParameter(LINEAGE, "limit", "1"))
+        .then((body) => {
+          const { switches } = body as api.Lineage;
+          return { switches, generation: Reader.whole(fromHex(switches), readLineage).at(-1)?.next.generation ?? 0 };
+        })
+        .catch(() => undefined),
+    ]);
+    return { newest, next };
   }
 
-  /** The newest signers go first, so that a block from retired keys is refused, and not believed and then contradicted. */
-  async #learn(claims: Claim[]): Promise<void> {
-    for (const { proof, height, generation } of claims.sort(
-      (a, b) => b.generation - a.generation || b.height - a.height,
-    )) {
-      if (height <= this.newest && generation === 0) continue; // it could add nothing
-      try {
-        await this.#verifier.header(proof);
-        this.newest = Math.max(this.newest, height);
-      } catch (error) {
-        if (mustStop(error)) throw error;
-      }
+  /**
+   * Learns the changes of signers that the answers show, after those that were known. A gateway that has shown one, and
+   * has not proven its newest block, may have had too many to tell. So this fetches the rest, and reports that all must be
+   * asked again. Only a change that is true and new earns a gateway more time, so a liar cannot keep the client waiting.
+   */
+  async #catchUp(answers: Answer[], known: number, signal: AbortSignal): Promise<boolean> {
+    for (const { newest } of answers) if (newest) await holds(this.#verifier.learn(newest.switches));
+    const shown = this.#verifier.generation;
+    const hadMore = await Promise.all(
+      answers.map(async ({ newest, next }, gateway) => {
+        if (newest || !next || !(await holds(this.#verifier.learn(next.switches)))) return false;
+        // The next round goes on from where this fails.
+        if (next.generation > shown) await holds(this.fetchLineage(gateway, signal));
+        return next.generation > known;
+      }),
+    );
+    return hadMore.includes(true);
+  }
+
+  /** It follows `#catchUp`, so that a block from retired keys is refused, and not believed and then contradicted. */
+  async #findNewest(answers: Answer[]): Promise<void> {
+    for (const { newest } of answers) {
+      if (newest && newest.height > this.newest && (await holds(this.#verifier.header(newest.proof))))
+        this.newest = newest.height;
     }
+  }
+}
+
+/** Whether a step succeeds. It throws only what no other gateway could mend. */
+async function holds(step: Promise<unknown>): Promise<boolean> {
+  try {
+    await step;
+    return true;
+  } catch (error) {
+    if (mustStop(error)) throw error;
+    return false;
   }
 }

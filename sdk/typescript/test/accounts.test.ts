@@ -182,10 +182,11 @@ const forged = proofNamed("signed by a retired set, unbeknown");
 const forger: Gateway = (request) =>
   request.path.endsWith("/receipt") ? Response.json({ receipt: forged }) : having(0)(request);
 
+const { switches } = Reader.whole(fromHex(proofNamed("after two switches")), readReceipt);
+
 /** Has block 5, in which the forger's signers retire. */
 const retiring: Gateway = (request) => {
   if (!request.query.has("allow_stale")) return refusing("behind", "1")(request);
-  const { switches } = Reader.whole(fromHex(proofNamed("after two switches")), readReceipt);
   return Response.json({
     proof: headerProof(proofNamed("a balance in the last block of a retired set"), encodeLineage(switches)),
   });
@@ -197,6 +198,32 @@ test("one honest gateway keeps retired keys from fooling a new client", async (t
   const calls = [1, 2].map(() => assert.rejects(client.receipt(id, { timeoutMs: 10_000 }), UnreachableError));
   await settle(Promise.all(calls));
   assert.notEqual(await client.verifier.knownSigners(), "");
+});
+
+/** Gives changes of signers only by themselves, as one does whose proofs would have hundreds. */
+const longWinded =
+  (otherwise: Gateway): Gateway =>
+  (request) => {
+    if (request.path !== "/v1/lineage") return otherwise(request);
+    const page = request.query.has("known_signers") ? switches.slice(1) : switches;
+    return Response.json({ switches: toHex(encodeLineage(page.slice(0, Number(request.query.get("limit") ?? 32)))) });
+  };
+
+for (const [name, otherwise] of Object.entries({ large: () => new Response(",".repeat(200_000)), slow: hanging })) {
+  test(`retired keys fool no new client whose honest gateway's proof is too ${name}`, async (t) => {
+    const { id } = await verifyReceipt(forged, genesis);
+    const { client, settle } = start(t, { forger, honest: longWinded(otherwise) });
+    await assert.rejects(settle(client.receipt(id, { timeoutMs: 10_000 })), UnreachableError);
+    assert.equal(client.verifier.generation, 2);
+  });
+}
+
+test("a gateway that shows one true change of signers and then hangs is asked only once more", async (t) => {
+  const first = () => Response.json({ switches: toHex(encodeLineage(switches.slice(0, 1))) });
+  const liar: Gateway = ({ path }) => (path === "/v1/lineage" ? first() : undefined);
+  const { client, heard, surveyed, settle } = start(t, { honest: having(4), liar });
+  await settle(client.account(payer.address));
+  assert.equal([...heard, ...surveyed].filter(({ host }) => host === "liar").length, 4, "two surveys, and no page");
 });
 
 test("a forged switch stops a new client before it believes anything", async (t) => {
@@ -215,7 +242,7 @@ for (const [atFirst, afterMs] of [
     let honest = atFirst;
     const { client, surveyed, settle } = start(t, { forger, honest: (request) => honest(request) });
     for (let i = 0; i < 2; i++) await settle(client.account(payer.address));
-    assert.equal(surveyed.filter(({ host }) => host === "honest").length, 1);
+    assert.equal(surveyed.filter(({ host }) => host === "honest").length, 2, "one survey");
     honest = retiring;
     t.mock.timers.tick(afterMs);
     await assert.rejects(settle(client.receipt(id, { timeoutMs: 5000 })), UnreachableError);
