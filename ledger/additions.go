@@ -26,6 +26,8 @@ type Additions struct {
 	Simulator Key
 	// Rates are promised to these listed gateways in place of Settings.PromisedRate. They are in the order of their listing.
 	Rates []GatewayRate
+	// Pace replaces the interval of the genesis, and the default slack.
+	Pace Pace
 }
 
 // A GatewayRate is the promise to one listed gateway, in transfers a second.
@@ -46,6 +48,7 @@ func (a *Additions) fields() []layout {
 		func(c *codec.Codec) { codec.List(c, &a.NonKeepers, MaxListedGateways) },
 		a.Simulator.Code,
 		func(c *codec.Codec) { codec.List(c, &a.Rates, MaxListedGateways) },
+		a.Pace.Code,
 	}
 }
 
@@ -86,6 +89,9 @@ func (m More) parse() (Additions, error) {
 // Additions decodes More. They are all zero under the first rule version, and if More is from a later version than
 // this program can read.
 func (s *Settings) Additions() Additions {
+	if len(s.More) == 0 {
+		return Additions{}
+	}
 	a, _ := s.More.parse() // Validate reports the error, under the versions that this program knows
 	return a
 }
@@ -171,5 +177,5 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return nil
+	return s.Additions().Pace.validate()
 }

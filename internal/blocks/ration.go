@@ -24,6 +24,6 @@ func (b *Builder) Spares(replyBytes int) bool {
 	if last := b.window.last; b.mandate == nil || last.height > tip.Height && now.Sub(last.at) >= stuckAfter {
 		return true
 	}
-	b.ration.SetLimitAt(now, rate.Limit(rationBytesPerSecond+float64(int(tip.Count)*ledger.MinTransferBytes)/tip.Genesis.BlockInterval().Seconds()))
+	b.ration.SetLimitAt(now, rate.Limit(rationBytesPerSecond+float64(int(tip.Count)*ledger.MinTransferBytes)/tip.BlockInterval().Seconds()))
 	return b.ration.AllowN(now, replyBytes)
 }

@@ -58,7 +58,7 @@ type Budget struct {
 func Of(settings *ledger.Settings, interval time.Duration) Budget { return Budget{settings, interval} }
 
 // After returns the budget for the block after a tip.
-func After(tip *ledger.Tip) Budget { return Of(tip.Settings, tip.Genesis.BlockInterval()) }
+func After(tip *ledger.Tip) Budget { return Of(tip.Settings, tip.BlockInterval()) }
 
 // Promised is what all the listed gateways together are promised in a period.
 func (b Budget) Promised(period time.Duration) int {

@@ -127,7 +127,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	}
 	g.set("quillway_disk_days_left", daysLeft, "Days until the disk is full; infinite unless something keeps the node from dropping blocks.")
 	g.set("quillway_disk_delay_seconds", new(c.Condition()).DiskDelay().Seconds(), "The longest that a call to the disk has lately taken, or is taking.")
-	g.set("quillway_block_interval_seconds", tip.Genesis.BlockInterval().Seconds(), "The genesis's time between blocks.")
+	g.set("quillway_block_interval_seconds", tip.BlockInterval().Seconds(), "The time between blocks, by the settings in force.")
 	g.set("quillway_base_interval_seconds", tip.Genesis.BaseInterval().Seconds(), "The genesis's time between base blocks.")
 	if set, err := c.chain.SignersAt(tip.Height); err == nil {
 		g.set("quillway_signed_weight_ratio", float64(set.Weight(tip.Certificate.Signers))/float64(set.Total()),

@@ -68,7 +68,7 @@ func (b *Book) Doubt() {
 	b.mu.Lock()
 	if o := b.included; o != nil && o.waits() {
 		if o.failed {
-			b.resumeAt = time.Now().Add(tenure.DefaultTiming.Memory)
+			b.resumeAt = time.Now().Add(tenure.DefaultTiming.Under(b.Chain.Tip()).Memory)
 		}
 		b.failedOn, o.failed = b.Chain.Tip().Hash, true
 		b.list = append(slices.DeleteFunc(b.list, func(held *offer) bool { return held == o }), o)

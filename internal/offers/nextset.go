@@ -68,7 +68,7 @@ func (b *Book) IsReadyFor(ctx context.Context, signer ledger.Signer, change *led
 	if c := m.Condition; c != nil && c.Fetching > 0 && b.Chain.HasBody(c.Fetching) {
 		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
 	}
-	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.Genesis.BlockInterval())
+	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.BlockInterval())
 	return c != nil && c.UnfitForSwitch(signer.VoteKey, change.Signers != nil) == standing.Ready && c.Height >= tip.Height-min(tip.Height, lag) &&
 		(m.Release == nil || m.Release.NewestRules >= ruleVersion)
 }

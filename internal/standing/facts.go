@@ -56,7 +56,7 @@ type Waits struct {
 func (c Contact) hearsProducer(now time.Time) bool { return now.Sub(c.HeartbeatAt) < heartbeatsMissed }
 
 func (f Facts) inTouch(now time.Time) bool {
-	return f.hearsProducer(now) && now.Sub(f.BlockAt) < f.Tip.Genesis.BlockInterval()+blockLate
+	return f.hearsProducer(now) && now.Sub(f.BlockAt) < f.Tip.BlockInterval()+blockLate
 }
 
 // Knows reports whether a peer is a listed gateway, or one that the operator has named.

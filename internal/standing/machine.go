@@ -111,7 +111,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 		m.staleTicks = 0
 	}
 	m.view.Lapsed, m.view.CutOff = m.staleTicks > ticksToLapse, m.reach.cutOff || m.view.Lagging
-	m.view.PassedBy = facts.BlockAt.Sub(m.view.VouchedAt) > MaxStaleness && now.Sub(facts.BlockAt) < facts.Tip.Genesis.BlockInterval()+maxLag
+	m.view.PassedBy = facts.BlockAt.Sub(m.view.VouchedAt) > MaxStaleness && now.Sub(facts.BlockAt) < facts.Tip.BlockInterval()+maxLag
 	return out
 }
 

@@ -55,7 +55,7 @@ func (m *Machine) findRoute(now time.Time, calm bool) {
 // left behind. Otherwise either blocks bring its wallets' transfers, or none can be signed and no other
 // gateway would do better.
 func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutOff bool) {
-	signers, interval := f.Tip.Signers, f.Tip.Genesis.BlockInterval()
+	signers, interval := f.Tip.Signers, f.Tip.BlockInterval()
 	var helpers []ledger.Key
 	var reached, inTouch uint64
 	for key, report := range r.reports {
@@ -74,7 +74,7 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 	blocksArrive := now.Sub(f.BlockAt) < interval+2*time.Second
 	// The wait must be one to complain of, or a producer could have every gateway turn its wallets
 	// away, and still give signers no cause.
-	unserved := !f.hearsProducer(now) && f.Overdue > tenure.DefaultTiming.WaitLimit(interval)
+	unserved := !f.hearsProducer(now) && f.Overdue > tenure.WaitLimit(f.Tip)
 	sure := r.ticks > ticksToConclude
 	if len(helpers) > 0 {
 		sortKeys(helpers)

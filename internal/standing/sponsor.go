@@ -34,7 +34,7 @@ func (s *sponsor) choose(now time.Time, self ledger.Key, tip *ledger.Tip, connec
 			choices = append(choices, gateway.Key)
 		}
 	}
-	patience := tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
+	patience := tenure.WaitLimit(tip)
 	switch i := slices.Index(choices, s.key); {
 	case len(choices) == 0:
 		if s.key != (ledger.Key{}) || s.chosenAt.IsZero() {
@@ -51,7 +51,7 @@ func (s *sponsor) choose(now time.Time, self ledger.Key, tip *ledger.Tip, connec
 // isStranded reports whether the gateway's transfers wait for want of a sponsor, while those of others get in. If nobody's do,
 // every listed gateway may be down, and operators then need this one's answers in order to list another.
 func (s *sponsor) isStranded(now time.Time, tip *ledger.Tip, blockAt time.Time, backlog time.Duration) bool {
-	if s.key != (ledger.Key{}) || backlog <= tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval()) {
+	if s.key != (ledger.Key{}) || backlog <= tenure.WaitLimit(tip) {
 		return false
 	}
 	if tip.Count > 0 && blockAt.Sub(s.chosenAt) > relinkTime {

@@ -56,7 +56,7 @@ func (l *Liar) mutes(to ledger.Key, frame []byte) bool {
 func (l *Liar) serves(tactic string, to ledger.Key, height uint64) bool {
 	tip := l.chain().Tip()
 	i, signer := tip.Signers.Index(to)
-	due := tip.Time().Add(time.Duration(height-tip.Height) * tip.Genesis.BlockInterval())
+	due := tip.Time().Add(time.Duration(height-tip.Height) * tip.BlockInterval())
 	return tactic == choosy && signer && i%2 == 0 || tactic == atSeal && time.Until(due) > sealIsNear
 }
 
@@ -92,7 +92,7 @@ func (l *Liar) wasteFetches(lie *Lie, from ledger.Key, head *ledger.Head, copies
 }
 
 func (l *Liar) wasteFetch(lie *Lie, from ledger.Key, head *ledger.Head) {
-	ctx, cancel := context.WithTimeout(context.Background(), l.chain().Tip().Genesis.BlockInterval())
+	ctx, cancel := context.WithTimeout(context.Background(), l.chain().Tip().BlockInterval())
 	defer cancel()
 	for run := uint64(0); run*ledger.RunTransfers < uint64(head.Count) && ctx.Err() == nil; run++ {
 		_, _ = l.network.Call(ctx, from, catchup.CallForRun(head, run), peer.MaxReplyBytes) // it has no use for the answer
