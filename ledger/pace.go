@@ -8,12 +8,13 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Bounds on the pace that settings may give.
+// Bounds on the pace that settings may give. The upper ones let a wallet judge a proof's age by the genesis alone: it
+// takes a block of the last 10 s for the present, which is two of the longest intervals, and allows 20 s more for a hand-off.
 const (
 	MinBlockInterval = 50 * time.Millisecond
-	MaxBlockInterval = time.Minute
+	MaxBlockInterval = 5 * time.Second
 	MinSlack         = 400 * time.Millisecond
-	MaxSlack         = 30 * time.Second
+	MaxSlack         = 10 * time.Second
 )
 
 // DefaultSlack suits signers on several continents.
@@ -70,3 +71,8 @@ func (t *Tip) BlockInterval() time.Duration { return t.Settings.BlockInterval(t.
 
 // Slack is how long the next block may be overdue.
 func (t *Tip) Slack() time.Duration { return t.Settings.Slack() }
+
+// BlocksIn is how many blocks come in a span of time at the pace after this tip, but no fewer than least.
+func (t *Tip) BlocksIn(span time.Duration, least uint64) uint64 {
+	return max(uint64(span/t.BlockInterval()), least)
+}

@@ -12,7 +12,8 @@ type Status struct {
 	Producer          string  `json:"producer" doc:"The key of the producer whose turn it is."`
 	Turn              Turn    `json:"turn" doc:"The turn that is open."`
 	SignerEpoch       uint64  `json:"signer_epoch" doc:"Of the next block: how many switches there have been."`
-	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
+	BlockIntervalMs   uint64  `json:"block_interval_ms" doc:"The time between blocks, by the settings in force. Signers can change it, so do not take it from the genesis."`
+	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus three quarters of the slack."`
 	Halted            bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
 	CutOff            bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
 	BaseLags          bool    `json:"base_lags,omitempty" doc:"The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another."`

@@ -20,8 +20,8 @@ func newSettingsCommand() *cobra.Command {
 		Use:   "settings",
 		Short: "Show the network's settings, or change them without stopping it",
 		Long: `Show or change the network's settings: the least fee, the reserve, the largest block,
-the promised rate, the rule version, the standing producers, the listed gateways, which
-of those are keepers, and the key of the simulated base chain.
+the promised rate, the block interval, the slack, the rule version, the standing producers,
+the listed gateways, which of those are keepers, and the key of the simulated base chain.
 
 They change as signers do, and one proposal may change both. Anyone may propose.
 Each signer approves on its own machine, and once 70% of the weight has, anyone
@@ -33,6 +33,7 @@ may submit. docs/operate/change-settings.md is the guide.`,
 	propose := newProposeCommand(`  quillway settings propose --min-fee 5 --reserve 1000
   quillway settings propose --add-standing bolt=producer.json --remove-standing acme --add-gateway gateway.toml
   quillway settings propose --keepers east,west
+  quillway settings propose --block-interval 250ms
   quillway settings propose --rule-version 2 --keepers east,west --simulator base.json`)
 	command.AddCommand(newShowSettingsCommand(), propose, newApproveCommand(), newSubmitCommand())
 	return command
@@ -53,8 +54,8 @@ func newShowSettingsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return show(cmd, network.asJSON, spelledOut(settings), "The settings, with hash %s:\n\n%s\n%s%s",
-				settings.Hash(), succession.ListSettings(settings), succession.DescribeBounds(c.Genesis().Opening, settings), succession.DescribeKeepers(settings))
+			return show(cmd, network.asJSON, spelledOut(settings, c.Genesis()), "The settings, with hash %s:\n\n%s\n%s%s",
+				settings.Hash(), succession.ListSettings(settings, c.Genesis()), succession.DescribeBounds(c.Genesis().Opening, settings), succession.DescribeKeepers(settings))
 		}),
 	}
 	network.bind(command, time.Minute)
@@ -62,13 +63,15 @@ func newShowSettingsCommand() *cobra.Command {
 }
 
 // spelledOut adds, for a reader of JSON, what the settings hold only as hex.
-func spelledOut(s *ledger.Settings) any {
+func spelledOut(s *ledger.Settings, genesis *ledger.Genesis) any {
 	return struct {
 		*ledger.Settings
-		Keepers   ledger.Members       `json:"keepers"`
-		Simulator ledger.Key           `json:"simulator_key,omitzero"`
-		Rates     []ledger.GatewayRate `json:"own_rates,omitempty"`
-	}{s, append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator, s.Additions().Rates}
+		IntervalMs int64                `json:"block_interval_ms"`
+		SlackMs    int64                `json:"slack_ms"`
+		Keepers    ledger.Members       `json:"keepers"`
+		Simulator  ledger.Key           `json:"simulator_key,omitzero"`
+		Rates      []ledger.GatewayRate `json:"own_rates,omitempty"`
+	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator, s.Additions().Rates}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -92,10 +95,13 @@ type settingsFlags struct {
 	addStanding, removeStanding, addGateways, removeGateways []string
 	keepers                                                  []string
 	simulator                                                string
+	interval, slack                                          time.Duration
 	promises                                                 succession.Promises
 }
 
 const peakUsage = "the whole network's peak `RATE`, in transfers a second, from which the promises and the size of blocks are worked out"
+
+const slackUsage = "how long a block may be overdue before its producer is replaced; the other timeouts follow it. Go by the signers' distance, not by the interval"
 
 func bindPromises(set *pflag.FlagSet, p *succession.Promises) {
 	set.Uint32Var(&p.Peak, "peak", 0, peakUsage)
@@ -109,6 +115,8 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	set.Uint64Var(&f.numbers.Reserve, "reserve", 0, "what a new account must receive, and a sender keep, from then on")
 	set.Uint64Var(&f.numbers.MaxBlockBytes, "max-block-bytes", 0, "the new limit on the bytes of transfers in a block")
 	set.Uint32Var(&f.numbers.PromisedRate, "promised-rate", 0, "the transfers a second that are promised to each listed gateway from then on")
+	set.DurationVar(&f.interval, "block-interval", 0, "the new time between blocks, from 50ms to 5s")
+	set.DurationVar(&f.slack, "slack", 0, slackUsage)
 	set.Uint32Var(&f.numbers.RuleVersion, "rule-version", 0, "the new version of the rules; nodes that do not know it stop")
 	set.StringArrayVar(&f.addStanding, "add-standing", nil, "`[NAME=]DESCRIPTOR` of a producer that is to stand")
 	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
@@ -123,6 +131,7 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 		MinFee: given(f.set, "min-fee", &f.numbers.MinFee), Reserve: given(f.set, "reserve", &f.numbers.Reserve),
 		MaxBlockBytes: given(f.set, "max-block-bytes", &f.numbers.MaxBlockBytes), RuleVersion: given(f.set, "rule-version", &f.numbers.RuleVersion),
 		PromisedRate: given(f.set, "promised-rate", &f.numbers.PromisedRate),
+		Pace:         succession.PaceEdits{Interval: given(f.set, "block-interval", &f.interval), Slack: given(f.set, "slack", &f.slack)},
 		Standing:     succession.MemberEdits{Remove: f.removeStanding}, Gateways: succession.MemberEdits{Remove: f.removeGateways},
 	}
 	if edits.Promises = f.promises; f.promises.Peak > 0 && edits.PromisedRate != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -81,7 +82,7 @@ func showNetwork(ctx context.Context, cmd *cobra.Command, c *client.Client, asJS
 		*api.Status
 		Stale *staleReport `json:"stale,omitempty"`
 	}{s, reportStale(stale)}
-	outage := findOutage(s, stale != nil, age, c.Genesis().BlockInterval())
+	outage := findOutage(s, stale != nil, age, cmp.Or(time.Duration(s.BlockIntervalMs)*time.Millisecond, c.Genesis().BlockInterval()))
 	if err := show(cmd, asJSON, report, "%s", text); err != nil || outage == "" {
 		return err
 	}

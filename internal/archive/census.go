@@ -20,7 +20,7 @@ type census struct {
 
 func (s *census) step(ctx context.Context) (worked bool, err error) {
 	c := s.catalog.Load()
-	if !c.known || c.checked < c.segments() || s.counted.Load() && time.Since(s.looked) < censusInterval {
+	if !c.known || c.checked < c.segments() || s.counted.Load() && time.Since(s.looked) < s.perSegment(censusInterval) {
 		return false, nil
 	}
 	count := min(readsAtOnce, max(c.mergedEnd(), s.next)-s.next)

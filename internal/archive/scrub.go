@@ -46,16 +46,21 @@ func (s *scrubber) step(ctx context.Context) (worked bool, err error) {
 	return s.readBucket(ctx)
 }
 
+// perSegment shortens a pause between two segments that was chosen for blocks of 2 s, since quicker blocks make more segments.
+func (a *Archive) perSegment(pause time.Duration) time.Duration {
+	return time.Duration(float64(pause) * min(a.config.Chain.Tip().BlockInterval().Seconds()/2, 1))
+}
+
 // readBucket reads a segment that a signer waits for, or else scrubs one, if either is due.
 func (s *scrubber) readBucket(ctx context.Context) (worked bool, err error) {
 	c := s.catalog.Load()
-	if time.Since(s.readBack) >= SegmentBlocks/readBackSpeed*s.config.Genesis.BlockInterval() {
+	if time.Since(s.readBack) >= SegmentBlocks/readBackSpeed*s.config.Chain.Tip().BlockInterval() {
 		if segment, ok := s.wanted(c.checked); ok {
 			s.readBack = time.Now()
 			return true, s.suspect(s.verify(ctx, segmentItem(segment)), segmentItem(segment))
 		}
 	}
-	if c.checked > 0 && time.Since(s.scrubbed) >= scrubInterval {
+	if c.checked > 0 && time.Since(s.scrubbed) >= s.perSegment(scrubInterval) {
 		return true, s.scrub(ctx, c)
 	}
 	return false, nil

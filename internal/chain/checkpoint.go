@@ -12,8 +12,8 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// maxCheckpointBytes would last two centuries of 2 s blocks.
-const maxCheckpointBytes = 256 << 20
+// maxCheckpointBytes would last 25 years of the quickest blocks.
+const maxCheckpointBytes = 1 << 30
 
 // A checkpoint is the head state at a snapshot's height. It lets a node start without
 // reading, or depending on, any older head.

@@ -260,7 +260,7 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 	if ahead := c.ahead.Load(); ahead != nil && ahead.tip.Height <= signed.Height {
 		c.ahead.Store(nil)
 	}
-	if c.schedule.due(&signed.Header, v.state.Len()) {
+	if c.schedule.due(next.tip, v.state.Len()) {
 		c.snapshots.offer(next.headState, v.state)
 	}
 	c.metrics.commit.Observe(time.Since(began).Seconds())

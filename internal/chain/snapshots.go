@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,6 +42,11 @@ const (
 	maxTransfersPerSnapshot = 2_000_000
 	transfersLikeABlock     = 1000 // what fetching and committing an empty block costs
 
+	// Quick blocks must not keep the disk busy with snapshots. So one also waits timePerAccount for each account, but no
+	// longer than minBlocksPerSnapshot take at the usual interval.
+	timePerAccount      = time.Millisecond
+	mostTimePerSnapshot = minBlocksPerSnapshot * 2 * time.Second
+
 	// MaxBlocksPerSnapshot is how far apart snapshots are when blocks are empty.
 	MaxBlocksPerSnapshot = maxTransfersPerSnapshot / transfersLikeABlock
 )
@@ -48,12 +54,19 @@ const (
 // A schedule counts what has happened since a snapshot was last due. It depends
 // only on the chain, so all nodes take their snapshots at the same heights, and
 // a new node can fetch pieces of one from all of them.
-type schedule struct{ blocks, transfers uint64 }
+type schedule struct {
+	blocks, transfers uint64
+	time              time.Duration // by the interval, since dates can stand still
+}
 
-func (s *schedule) due(next *ledger.Header, accounts uint64) bool {
+func (s *schedule) due(next *ledger.Tip, accounts uint64) bool {
 	s.blocks++
 	s.transfers += uint64(next.Count) + transfersLikeABlock
+	s.time += next.BlockInterval()
 	if s.blocks < minBlocksPerSnapshot || s.transfers < min(accounts, maxTransfersPerSnapshot) {
+		return false
+	}
+	if s.time < min(time.Duration(accounts)*timePerAccount, mostTimePerSnapshot) && s.blocks < MaxBlocksPerSnapshot {
 		return false
 	}
 	*s = schedule{}

@@ -22,9 +22,10 @@ import (
 const DefaultTraceBlocks = 20_000
 
 // shortcutDepth is how deep an anchor must be to be judged by a link. It is reckoned in base
-// blocks, because until the anchors are judged nobody can be believed about the chain's length.
-func shortcutDepth(genesis *ledger.Genesis, traceBlocks uint64) uint64 {
-	return max(ledger.FinalDepth, min(traceBlocks, 1<<32)*genesis.BlockIntervalMillis/max(genesis.Base.IntervalMillis, 1))
+// blocks, because until the anchors are judged nobody can be believed about the chain's length. For the same reason it goes by
+// the interval at the node's own tip.
+func shortcutDepth(tip *ledger.Tip, traceBlocks uint64) uint64 {
+	return max(ledger.FinalDepth, min(traceBlocks, 1<<32)*uint64(tip.BlockInterval().Milliseconds())/max(tip.Genesis.Base.IntervalMillis, 1))
 }
 
 func (r *rules) isDeep(baseHeight uint64) bool {

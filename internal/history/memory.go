@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
@@ -91,9 +92,9 @@ func (s *Store) Advance(tip uint64, keep bool) {
 // extend returns the blocks in memory and those that followed them. After a leap, or a block
 // that cannot be read, it starts afresh and leaves the others to the index.
 func (s *Store) extend(old *memory, height uint64) []*recentBlock {
-	const maxLeapBlocks = 8
+	const maxLeapBlocks, maxLeap = 8, 2 * time.Second
 	recent, from := slices.Clone(old.blocks), old.tip+1
-	if height-old.tip > maxLeapBlocks {
+	if height-old.tip > s.chain.Tip().BlocksIn(maxLeap, maxLeapBlocks) {
 		recent, from = nil, height
 	}
 	for ; from <= height; from++ {

@@ -40,8 +40,9 @@ const (
 	VouchEvery = 500 * time.Millisecond
 	vouchLasts = VouchEvery + nextSetPatience + time.Second
 
-	// A switch is passed on after each of this many blocks, and then after one in as many, since it may wait for ever.
+	// A switch is passed on after each of this many blocks, and then after one in as many but no more often than passOnEvery, since it may wait for ever.
 	passOnBlocks = 16
+	passOnEvery  = 4 * time.Second
 	// It is also passed on when it is offered, but no more often than this, since anyone can offer it again.
 	PassOnPause = time.Second
 	// While no block comes it is passed on this often, since it may be what the next block needs.

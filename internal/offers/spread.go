@@ -24,9 +24,9 @@ func (b *Book) mayPassOn(o *offer) bool {
 
 // Advanced follows each block.
 func (b *Book) Advanced() {
-	height := b.Chain.Tip().Height
+	tip := b.Chain.Tip()
 	for _, o := range b.lookAtOffers() {
-		if age := height - o.since; age < passOnBlocks || age%passOnBlocks == 0 {
+		if age := tip.Height - o.since; age < passOnBlocks || age%tip.BlocksIn(passOnEvery, passOnBlocks) == 0 {
 			b.passOn(o)
 		}
 	}

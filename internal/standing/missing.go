@@ -9,9 +9,16 @@ import (
 const (
 	// missingAfter is eight rounds of questions.
 	missingAfter = 4 * time.Second
-	// LaggingBlocks is how far behind a node another may be before it counts as missing. The time that a question takes explains less.
-	LaggingBlocks = 10
+	// A node counts as missing if it is behind by more than laggingBlocks, and by more than the blocks of laggingTime. The
+	// time that a question takes explains less.
+	laggingBlocks = 10
+	laggingTime   = 2500 * time.Millisecond
 )
+
+// Lags reports whether a node at one height is too far behind another to count as following the chain.
+func Lags(height, behind uint64, interval time.Duration) bool {
+	return height < behind-min(behind, max(laggingBlocks, uint64(laggingTime/max(interval, time.Millisecond))))
+}
 
 // Signers is some of a set's signers: a byte for each, which is 1 if it is among them. A string keeps a View comparable.
 type Signers string
@@ -27,7 +34,7 @@ func (s Signers) Indexes() (indexes []int) {
 }
 
 func (m *Machine) notePresence(now time.Time, signer ledger.Key, r Report) {
-	if !r.CatchingUp && !r.Unfit && r.Height >= max(m.facts.Tip.Height, LaggingBlocks)-LaggingBlocks {
+	if !r.CatchingUp && !r.Unfit && !Lags(r.Height, m.facts.Tip.Height, m.facts.Tip.BlockInterval()) {
 		m.survey.fitAt[signer] = now
 	}
 }

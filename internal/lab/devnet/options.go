@@ -40,6 +40,7 @@ type Options struct {
 
 	Base                        string // service.Simchain, or service.Bitcoin for btcd in regtest mode
 	BaseInterval, BlockInterval time.Duration
+	Slack                       time.Duration
 	MaxBlockBytes               uint64
 	PromisedRate                uint32
 	MinFee, Reserve             uint64
@@ -84,6 +85,7 @@ func (o Options) WithDefaults() Options {
 	o.Base = cmp.Or(o.Base, service.Simchain)
 	o.BaseInterval = cmp.Or(o.BaseInterval, 20*time.Second)
 	o.BlockInterval = cmp.Or(o.BlockInterval, 2*time.Second)
+	o.Slack = cmp.Or(o.Slack, ledger.DefaultSlack)
 	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
 	o.PromisedRate = cmp.Or(o.PromisedRate, ledger.DefaultPromisedRate)
 	o.RuleVersion = cmp.Or(o.RuleVersion, ledger.NewestRuleVersion)

@@ -24,8 +24,9 @@ type Checkup struct {
 	Key     ledger.Key  `json:"key"`
 	ChainID ledger.Hash `json:"chain_id"`
 	standing.Condition
-	Release     rollcall.Release `json:"release"`
-	RuleVersion uint32           `json:"rule_version"` // in force
+	Release       rollcall.Release `json:"release"`
+	RuleVersion   uint32           `json:"rule_version"`      // in force
+	BlockInterval time.Duration    `json:"block_interval_ns"` // in force
 
 	Flowing   bool             `json:"flowing"`
 	TipAge    time.Duration    `json:"tip_age_ns"`
@@ -94,7 +95,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	}
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: own.Condition,
-		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
+		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion, BlockInterval: n.Chain().Tip().BlockInterval(),
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,

@@ -61,13 +61,13 @@ func TestAGatewaysOwnRateOutlastsOtherChangesAndLeavesWithIt(t *testing.T) {
 	s := withGateways(4)
 	edit := func(edits SettingsEdits) []uint32 {
 		var err error
-		s, err = edits.apply(*s, time.Second)
+		s, err = edits.apply(*s, &ledger.Genesis{BlockIntervalMillis: 1000})
 		require.NoError(t, err)
 		require.NoError(t, s.Validate())
 		return s.Rates()
 	}
 	require.Equal(t, []uint32{7, 5000, 9, 5000}, edit(SettingsEdits{Promises: Promises{Rates: []string{"g2=9", "g0=7"}}}))
-	require.Contains(t, ListSettings(s), "7 for g0 (01000000), 9 for g2 (03000000)")
+	require.Contains(t, ListSettings(s, new(ledger.Genesis)), "7 for g0 (01000000), 9 for g2 (03000000)")
 	require.Equal(t, 10_016, s.PromisedPerBlock(time.Second))
 
 	unlisted := *s

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -21,6 +20,7 @@ type SettingsEdits struct {
 	NoBucket  []ledger.Key // the added gateways that could not be keepers
 	Simulator *ledger.Key
 	Promises  Promises
+	Pace      PaceEdits
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -29,7 +29,7 @@ type MemberEdits struct {
 	Add    []ledger.Member
 }
 
-func (e SettingsEdits) apply(settings ledger.Settings, interval time.Duration) (*ledger.Settings, error) {
+func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) (*ledger.Settings, error) {
 	usual := e.usualKeepers(&settings)
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
@@ -45,7 +45,9 @@ func (e SettingsEdits) apply(settings ledger.Settings, interval time.Duration) (
 		}
 		settings.SetSimulator(*e.Simulator)
 	}
-	return &settings, errors.Join(standingErr, gatewaysErr, ChooseKeepers(&settings, e.Keepers, usual), e.Promises.Apply(&settings, interval))
+	paceErr := e.Pace.Apply(&settings, genesis)
+	interval := settings.BlockInterval(genesis)
+	return &settings, errors.Join(standingErr, gatewaysErr, paceErr, ChooseKeepers(&settings, e.Keepers, usual), e.Promises.Apply(&settings, interval))
 }
 
 func replace[T any](value, with *T) {
@@ -100,14 +102,16 @@ func (p *Proposal) checkSettings() error {
 	if supply := p.opening.Supply; p.Settings.MinFee >= supply || p.Settings.Reserve >= supply-p.Settings.MinFee {
 		return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %d", supply)
 	}
-	if changesPromises(p.CurrentSettings, p.Settings) {
-		return p.Settings.CheckPromises(p.interval)
+	if p.changesPromises() {
+		return p.Settings.CheckPromises(p.interval())
 	}
 	return nil
 }
 
-func changesPromises(old, next *ledger.Settings) bool {
-	return next.PromisedRate != old.PromisedRate || !slices.Equal(next.Rates(), old.Rates()) || next.MaxBlockBytes != old.MaxBlockBytes
+func (p *Proposal) changesPromises() bool {
+	old, next := p.CurrentSettings, p.Settings
+	return p.interval() != old.BlockInterval(p.genesis) ||
+		next.PromisedRate != old.PromisedRate || !slices.Equal(next.Rates(), old.Rates()) || next.MaxBlockBytes != old.MaxBlockBytes
 }
 
 // describeSettings says every way in which the two settings differ.
@@ -116,9 +120,9 @@ func (p *Proposal) describeSettings() string {
 	if old.Hash() == next.Hash() {
 		return "The settings would not change.\n"
 	}
-	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) +
+	text := "The settings would change:\n\n" + details(numbersOf(old, p.genesis), numbersOf(next, p.genesis)) +
 		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways) +
-		describeMembers("keeper", old.Keepers(), next.Keepers())
+		describeMembers("keeper", old.Keepers(), next.Keepers()) + describePace(old, next, p.genesis)
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
 	}
@@ -128,8 +132,8 @@ func (p *Proposal) describeSettings() string {
 	if DescribeKeepers(next) != DescribeKeepers(old) || !slices.Equal(next.Gateways, old.Gateways) {
 		text += "\n" + DescribeKeepers(next)
 	}
-	if changesPromises(old, next) {
-		text += "\n" + DescribePromises(next, p.interval) + DescribeMachines(p.Next, next, p.interval, p.opening.Accounts)
+	if p.changesPromises() {
+		text += "\n" + DescribePromises(next, p.interval()) + DescribeMachines(p.Next, next, p.interval(), p.opening.Accounts)
 	}
 	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
 		text += "\n" + DescribeBounds(p.opening, next)
@@ -137,13 +141,15 @@ func (p *Proposal) describeSettings() string {
 	return text
 }
 
-func numbersOf(s *ledger.Settings) []field {
+func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 	simulator := None
 	if key := s.Additions().Simulator; key != (ledger.Key{}) {
 		simulator = key.String()
 	}
 	return []field{
 		{"rule version", fmt.Sprint(s.RuleVersion)},
+		{"block interval", s.BlockInterval(genesis).String()},
+		{"slack", s.Slack().String()},
 		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
 		{"least fee", fmt.Sprint(s.MinFee)},
 		{"reserve", fmt.Sprint(s.Reserve)},
@@ -183,9 +189,9 @@ func describeMembers(role string, old, next ledger.Members) (text string) {
 }
 
 // ListSettings shows settings as a table.
-func ListSettings(s *ledger.Settings) string {
+func ListSettings(s *ledger.Settings, genesis *ledger.Genesis) string {
 	var text strings.Builder
-	for _, f := range numbersOf(s) {
+	for _, f := range numbersOf(s, genesis) {
 		fmt.Fprintf(&text, "  %-14s %s\n", f.name, f.value)
 	}
 	return text.String() + "\n" + listMembers(s, nil)

@@ -4,6 +4,7 @@ package testimony
 import (
 	"io"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +17,7 @@ import (
 // Old disks could replace a block only so many switches or blocks back. Older ones have long been anchored.
 const (
 	savedSwitches   = 16
-	testimonyBlocks = 4096
+	testimonyBlocks = uint64(2 * time.Hour / ledger.MinBlockInterval)
 )
 
 // A Testimony is what a node can show against signers whose disks have gone back: the certificates of its switch blocks.

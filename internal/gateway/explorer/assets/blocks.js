@@ -26,7 +26,7 @@ export async function blocksPage(_, query) {
   const {blocks} = await get(`v1/blocks?${new URLSearchParams({limit: PAGE, before: query.get('before') ?? chain.status.height + 1})}`);
   const oldest = blocks.at(-1).height;
   return [
-    heading('Blocks', `One every ${duration(chain.genesis.block_interval_ms)}. No height is ever signed twice.`,
+    heading('Blocks', `One every ${duration(chain.status.block_interval_ms)}. No height is ever signed twice.`,
       pager(['Newest', query.has('before') && 'blocks'], ['Older', oldest > 0 && `blocks?before=${oldest}`])),
     html('section.card', blockTable(blocks,
       ['Hash', block => html('code', short(block.hash)), 'wide'],

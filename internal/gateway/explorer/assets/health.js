@@ -33,7 +33,7 @@ export function troubles() {
   ].filter(Boolean);
 }
 
-const isLate = ms => !chain.heard.status.halted && ms > chain.genesis.block_interval_ms + LATE_MS;
+const isLate = ms => !chain.heard.status.halted && ms > chain.heard.status.block_interval_ms + LATE_MS;
 export const isStopped = () => Boolean(chain.heard) && isLate(chain.heard.tipAgeMs);
 
 export const notice = ({kind, word, title, text}) => html(`div.notice.${kind}`, {'data-key': word}, icon('warning'), html('p', html('b', title), ' ', text));

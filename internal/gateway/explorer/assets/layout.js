@@ -16,7 +16,7 @@ const NARROW = {column: 92, gutter: 10, card: 50, tenure: 92, handOff: 24};
 
 export function layOut(narrow) {
   const size = narrow ? NARROW : ROOMY;
-  const blocksPerBase = Math.max(1, Math.round(chain.genesis.base.interval_ms / chain.genesis.block_interval_ms));
+  const blocksPerBase = Math.max(1, Math.round(chain.genesis.base.interval_ms / chain.status.block_interval_ms));
   const stride = Math.ceil(blocksPerBase / BARS_PER_COLUMN);
   const pitch = Math.min(size.column / 5, size.column / Math.ceil(blocksPerBase / stride));
   const {columns, spans, width} = placeColumns(size, stride, pitch);

@@ -37,7 +37,7 @@ function rowLabels({rows, height, stride, narrow}) {
     label(rows.base + 21, ['Base', 'chain'], `one every ${duration(chain.genesis.base.interval_ms)}`),
     label(rows.forks + 21, ['Forks'], 'that lost'),
     label(rows.tenures + (narrow ? 18 : 10), ['Tenures'], 'who produces'),
-    label(rows.floor - 22, ['Fast', 'blocks'], stride > 1 ? `${stride} to a bar` : `one every ${duration(chain.genesis.block_interval_ms)}`));
+    label(rows.floor - 22, ['Fast', 'blocks'], stride > 1 ? `${stride} to a bar` : `one every ${duration(chain.status.block_interval_ms)}`));
 }
 
 function baseCard(plan, {block, x, y, width, height}) {

@@ -2,7 +2,7 @@
 
 import {html} from './dom.js';
 import {chain, get} from './network.js';
-import {blockLink, card, empty, facts, heading, link, number, short, stat, table, untrusted} from './parts.js';
+import {blockLink, card, duration, empty, facts, heading, link, number, short, stat, table, untrusted} from './parts.js';
 
 export async function settingsPage() {
   const {settings} = chain;
@@ -12,6 +12,7 @@ export async function settingsPage() {
     html('div.stats',
       stat('Least fee', number(settings.min_fee), 'for each transfer'),
       stat('Reserve', number(settings.reserve), 'to open an account, and to keep'),
+      stat('Block interval', duration(settings.block_interval_ms), `with ${duration(settings.slack_ms)} of slack`),
       stat('Largest block', number(settings.max_block_bytes), 'bytes of transfers'),
       stat('Rule version', number(settings.rule_version), `this gateway knows up to ${chain.status.newest_rule_version}`)),
     card('Standing producers', html('span.muted', 'Next in line after each winner, without bidding'), members(settings.standing)),
