@@ -28,9 +28,10 @@ func oldAnchors(t *testing.T) (*world, []Link) {
 
 func TestTheShortcutBeginsAtTheTracedBlocksAndNeverAboveFinal(t *testing.T) {
 	genesis := &ledger.Genesis{BlockIntervalMillis: 2000, Base: ledger.BaseGenesis{IntervalMillis: 20_000}}
-	require.EqualValues(t, 2000, shortcutDepth(genesis.Tip(), 20_000))
-	require.EqualValues(t, ledger.FinalDepth, shortcutDepth(genesis.Tip(), 1))
-	require.Greater(t, shortcutDepth(genesis.Tip(), 1<<63), uint64(1<<28), "it does not overflow")
+	tip := &ledger.Tip{Genesis: genesis, Settings: &genesis.Settings}
+	require.EqualValues(t, 2000, shortcutDepth(tip, 20_000))
+	require.EqualValues(t, ledger.FinalDepth, shortcutDepth(tip, 1))
+	require.Greater(t, shortcutDepth(tip, 1<<63), uint64(1<<28), "it does not overflow")
 
 	w, _ := oldAnchors(t)
 	r := w.newcomer().rules

@@ -17,6 +17,6 @@ func TestAProposalShowsWhatConcentratedWeightAsksOfAnUplink(t *testing.T) {
 	even, lopsided := ledgertest.NewSigners(0, light...).Set, ledgertest.NewSigners(1, append(light, 35, 35)...).Set
 	require.Contains(t, DescribeUplink(even, settings, 2*time.Second), "1.9 copies")
 
-	p := &Proposal{Current: even, CurrentSettings: settings, Next: lopsided, Settings: settings, interval: 2 * time.Second}
+	p := &Proposal{Current: even, CurrentSettings: settings, Next: lopsided, Settings: settings, genesis: &ledger.Genesis{BlockIntervalMillis: 2000}}
 	require.Contains(t, p.Describe(), "33.6 copies of each block. Its uplink must carry 315 Mbit/s for the promises,\nand 3361 Mbit/s for the largest")
 }

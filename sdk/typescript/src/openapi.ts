@@ -814,6 +814,11 @@ export interface components {
             [key: string]: unknown;
         };
         Settings: {
+            /**
+             * Format: int64
+             * @description The time between blocks.
+             */
+            block_interval_ms: number;
             /** @description What they must take from each of gateways, in that order. */
             gateway_rates: number[];
             /** @description The gateways that producers must serve first. */
@@ -859,6 +864,11 @@ export interface components {
              * @description They have not changed since this height.
              */
             since_height: number;
+            /**
+             * Format: int64
+             * @description How long a block may be overdue before signers replace its producer.
+             */
+            slack_ms: number;
             /** @description The producers that are ranked without bidding. */
             standing: components["schemas"]["Member"][];
         } & {
@@ -923,13 +933,18 @@ export interface components {
             anchored_height: number;
             /**
              * Format: int64
-             * @description How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s.
+             * @description How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus three quarters of the slack.
              */
             backlog_ms: number;
             /** @description The tip of the base chain's heaviest fork. */
             base: components["schemas"]["BaseTip"];
             /** @description The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another. */
             base_lags?: boolean;
+            /**
+             * Format: int64
+             * @description The time between blocks, by the settings in force. Signers can change it, so do not take it from the genesis.
+             */
+            block_interval_ms: number;
             /** @description Names the network. Every signature covers it. */
             chain_id: string;
             /** @description This gateway cannot reach the chain, which may have gone on without it. */
