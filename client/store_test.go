@@ -220,6 +220,22 @@ func TestTheFoldersAboveAStoreSurviveAPowerLoss(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 }
 
+// A slow root disk must not hold up a wallet whose store is on another.
+func TestAStoreSyncsNoFolderOfAnotherDisk(t *testing.T) {
+	const disk = "/dev/shm"
+	if !isMountPoint(disk) {
+		t.Skip("this machine has no " + disk)
+	}
+	var synced []string
+	defer func(usual func(string) error) { syncFolder = usual }(syncFolder)
+	syncFolder = func(folder string) error {
+		synced = append(synced, folder)
+		return nil
+	}
+	require.NoError(t, syncPath(disk+"/wallet/mine.jsonl"))
+	require.Equal(t, []string{disk + "/wallet", disk}, synced)
+}
+
 // The store reads from the middle of a file whose first half is zeros. So it sees lines that are not where they belong, as after a failed sync.
 func TestOpeningAStoreWritesEveryByteAgain(t *testing.T) {
 	path, lines := savedFile(t)

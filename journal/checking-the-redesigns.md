@@ -82,6 +82,7 @@ On f547fbe4, `test/outside/promises` passed with `82067` and with `93186 wallets
   and after such a reply nodes wait 5 s more, though every member has replied. So this miss is partly by design, and is a cost of D82 to D2.
 - **27143 and 52043, `paid_once`.** Seven runs of `send --timeout 4s` took 16 to 22 s. No order was paid twice or reported falsely. They ended in two groups, each within 0.3 s, across two networks that shared only the machine.
   A file store syncs every folder above it, past its own mount and up to `/`, and the machine's root disk was overloaded. That is the likely cause, but no trace of the calls was taken. Nodes and folder buckets sync their parents in the same way.
+  Both clients' stores now stop at their own disk's top folder. The delay was not reproduced, so the cause is still inferred. A sync of the store's own disk can outlast any timeout, since no process can leave one.
 
 ## What this does not show
 

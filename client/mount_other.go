@@ -1,0 +1,5 @@
+//go:build !unix
+
+package client
+
+func isMountPoint(string) bool { return false }
