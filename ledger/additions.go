@@ -28,6 +28,8 @@ type Additions struct {
 	Rates []GatewayRate
 	// Pace replaces the interval of the genesis, and the default slack.
 	Pace Pace
+	// Currencies leave out the prices of currency 0. Read them with Settings.Currencies.
+	Currencies Currencies
 }
 
 // A GatewayRate is the promise to one listed gateway, in transfers a second.
@@ -49,6 +51,7 @@ func (a *Additions) fields() []layout {
 		a.Simulator.Code,
 		func(c *codec.Codec) { codec.List(c, &a.Rates, MaxListedGateways) },
 		a.Pace.Code,
+		a.Currencies.Code,
 	}
 }
 
@@ -177,5 +180,5 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return s.Additions().Pace.validate()
+	return cmp.Or(s.Additions().Pace.validate(), s.Additions().Currencies.validate())
 }

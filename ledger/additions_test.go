@@ -43,6 +43,12 @@ func TestEveryAdditionSurvivesItsEncoding(t *testing.T) {
 		if len(a.Rates) == 0 {
 			a.Rates = nil
 		}
+		if len(a.Currencies) == 0 {
+			a.Currencies = nil
+		}
+		for i, c := range a.Currencies {
+			a.Currencies[i].Code = c.Code[:min(len(c.Code), 12)]
+		}
 		return reflect.DeepEqual(a, (&ledger.Settings{More: a.More()}).Additions())
 	}, nil))
 }

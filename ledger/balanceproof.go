@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tallyport/quillway/ledger/codec"
@@ -34,20 +35,33 @@ func (p *BalanceProof) Verify(genesis *Genesis, account Key) (balance, nonce uin
 	return NewVerifier(genesis).Balance(p, account)
 }
 
-// Balance returns what a proof shows for an account. A balance from below a change of signers that the
+// Balance is Account, for a caller that need not know of a freeze.
+func (v *Verifier) Balance(p *BalanceProof, key Key) (balance, nonce uint64, err error) {
+	account, err := v.Account(p, key)
+	return account.Balance, account.Nonce, err
+}
+
+// ErrBeforeCurrencies comes from a good proof that says nothing of its account. Under the first rule version every
+// record counts currency 0, whatever its address says. Treat it as no proof at all.
+var ErrBeforeCurrencies = errors.New("the block is from before the account's currency existed")
+
+// Account returns what a proof shows for an account. A balance from below a change of signers that the
 // verifier knows is never current, and gives ErrRetired.
-func (v *Verifier) Balance(p *BalanceProof, account Key) (balance, nonce uint64, err error) {
-	balance, nonce, err = p.Account.Check(p.Header.StateRoot, account)
+func (v *Verifier) Account(p *BalanceProof, key Key) (Account, error) {
+	_, _, err := p.Account.Check(p.Header.StateRoot, key)
 	if err == nil {
 		err = v.Header(&HeaderProof{Header: p.Header, Certificate: p.Certificate, Switches: p.Switches})
 	}
 	if err == nil {
 		err = v.CheckCurrent(&p.Header)
 	}
-	if err != nil {
-		return 0, 0, err
+	if err == nil && key.Currency() != 0 && p.Header.Epoch.RuleVersion == FirstRuleVersion {
+		err = ErrBeforeCurrencies
 	}
-	return balance, nonce, nil
+	if err != nil {
+		return Account{}, err
+	}
+	return p.Account.Claim(), nil
 }
 
 // CheckCurrent returns ErrRetired for a header that lies below a change of signers that the verifier knows.

@@ -3,10 +3,8 @@ package ledger
 import (
 	"crypto"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"strconv"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -16,11 +14,17 @@ import (
 
 const addressPrefix = "qw"
 
-// Key is an ed25519 public key. It names an account, and also a node. Its text form is hex.
+// Key names a node or an account. It is an ed25519 public key, unless it is the address of a Policy. Its text form is hex.
 type Key [32]byte
 
-// Signature is an ed25519 signature.
+// Signature is an ed25519 signature. Its text form is hex.
 type Signature [64]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }
 
 // KeyOf returns the public half of a private key.
 func KeyOf(private ed25519.PrivateKey) Key { return Key(private[32:]) }
@@ -87,15 +91,3 @@ func (k *Key) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
 
 // Code implements codec.Value.
 func (k *Key) Code(c *codec.Codec) { c.Fixed(k[:]) }
-
-// DevKey is the private key of devnet account i. Everyone knows it.
-func DevKey(i uint64) ed25519.PrivateKey {
-	seed := sha256.Sum256(strconv.AppendUint([]byte("quillway/dev/"), i, 10))
-	return ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:]))
-}
-
-// IdleAccount is the address of a devnet account that only takes up room. Nobody has its private
-// key, which makes tens of millions of them quick to derive.
-func IdleAccount(i uint64) Key {
-	return sha256.Sum256(strconv.AppendUint(append(make([]byte, 0, 40), "quillway/idle/"...), i, 10))
-}

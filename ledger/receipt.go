@@ -17,7 +17,7 @@ const (
 )
 
 // Receipt proves, to anyone who has the genesis, that a transfer is in a signed block. Its size
-// grows only with the logarithms of the block and of the chain: under 5 KB, switches aside.
+// grows only with the logarithms of the block and of the chain: under 5 KB, besides switches and any policy.
 type Receipt struct {
 	Transfer    Transfer
 	Position    uint32 // in its block
@@ -107,10 +107,21 @@ func StatusAtDepth(depth uint64) string {
 }
 
 // Proves says in plain words what the receipt shows.
-func (p *Proven) Proves() []string {
+func (p *Proven) Proves() []string { return p.ProvesIn(nil) }
+
+// ProvesIn is Proves with amounts as people write them. A receipt gives only the number of its currency, so the codes
+// and decimals must come from the genesis, or from proven settings.
+func (p *Proven) ProvesIn(currencies Currencies) []string {
 	t := p.Transfer
+	deed := map[TransferKind]string{
+		Pay:      "%s paid %s to %s",
+		Freeze:   "The freezer %[1]s froze %[3]s and paid it %[2]s",
+		Unfreeze: "The freezer %[1]s unfroze %[3]s and paid it %[2]s",
+		Seize:    "The seizer took %[2]s from %[1]s and paid it to %[3]s",
+	}[t.Kind()]
 	claims := []string{
-		fmt.Sprintf("%s paid %d to %s, with fee %d and nonce %d, in transfer %s.", t.From().Address(), t.Amount(), t.To().Address(), t.Fee(), t.Nonce(), p.ID),
+		fmt.Sprintf(deed, t.From().Address(), currencies.Format(t.Currency(), t.Amount()), t.To().Address()) +
+			fmt.Sprintf(", with fee %s and nonce %d, in transfer %s.", currencies.Format(t.Currency(), t.Fee()), t.Nonce(), p.ID),
 		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Generation),
 	}
 	if p.Depth > 0 {

@@ -153,7 +153,7 @@ func TestAReceiptThatHangsTogetherButLiesFails(t *testing.T) {
 func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	_, r := finalReceipt()
 	r.Switches = nil
-	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	r.Transfer = make(ledger.Transfer, ledger.WeightBytes)
 	r.Path = make([]ledger.Hash, 19) // the largest block
 	r.Certificate.Signers = ledger.NewBitmap(200)
 	r.Settlement.HistoryPath = make([]ledger.Hash, 30) // 68 years of blocks

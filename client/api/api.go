@@ -42,7 +42,7 @@ type Result struct {
 	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected" doc:"Absent if the transfer was refused."`
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
-	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement."`
 	TimeMs     uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
@@ -64,17 +64,19 @@ type BatchReply struct {
 // Transfer answers GET /v1/transfers/{id}, and is an entry of an account's
 // history and the data of a transfer event.
 type Transfer struct {
-	ID          string `json:"id" doc:"The SHA-256 of the message that its sender signed."`
+	ID          string `json:"id" doc:"The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed."`
 	Status      string `json:"status" enum:"pending,confirmed,anchored,final,rejected" doc:"Only pending is not saved, and only rejected can never be confirmed."`
 	Height      uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash   string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
 	TimeMs      uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
-	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
+	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement."`
 	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	From        string `json:"from" doc:"The sender's key."`
-	To          string `json:"to" doc:"The receiver's key."`
+	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize" doc:"Each moves its amount. A freeze also stops the receiver's owner from sending, and an unfreeze undoes that. A seizure is sent by the seizer, from a frozen account."`
+	Currency    uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
+	From        string `json:"from" doc:"The sender's address, in hex."`
+	To          string `json:"to" doc:"The receiver's address, in hex."`
 	FromAddress string `json:"from_address" doc:"The sender in bech32m."`
 	ToAddress   string `json:"to_address" doc:"The receiver in bech32m."`
 	Amount      uint64 `json:"amount,string" doc:"What the receiver gets."`
@@ -109,6 +111,8 @@ type Bundle struct {
 type Account struct {
 	Balance  uint64 `json:"balance,string" doc:"It leaves out pending transfers."`
 	Nonce    uint64 `json:"nonce" doc:"The next to confirm."`
+	Currency uint8  `json:"currency" doc:"The number of the balance's currency. From rule version 2 the address fixes it."`
+	Frozen   bool   `json:"frozen" doc:"Its owner cannot send, and its currency's seizer can. It can still be paid."`
 	Height   uint64 `json:"height" doc:"The block after which this was so."`
 	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`
 	Settings string `json:"settings,omitempty" doc:"With known_settings, if the proof's header names other settings for the next block: those, in hex."`

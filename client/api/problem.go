@@ -18,6 +18,9 @@ const (
 	CodeBelowReserve      = "below_reserve"
 	CodeInsufficientFunds = "insufficient_funds"
 	CodeNonceTooFar       = "nonce_too_far"
+	CodeFrozen            = "frozen"
+	CodeNotFrozen         = "not_frozen"
+	CodeNotAllowed        = "not_allowed"
 	CodeOverloaded        = "overloaded"
 	CodeBehind            = "behind"
 	CodeCatchingUp        = "catching_up"
@@ -35,7 +38,7 @@ type Problem struct {
 	Title  string `json:"title" doc:"The name of the HTTP status."`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
 	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
@@ -64,7 +67,7 @@ func NewProblem(code, detail string) *Problem {
 		status, retry = http.StatusConflict, false
 	case CodeNotFound:
 		status, retry = http.StatusNotFound, false
-	case CodeInsufficientFunds, CodeNonceTooFar:
+	case CodeInsufficientFunds, CodeNonceTooFar, CodeFrozen, CodeNotFrozen, CodeNotAllowed:
 		status = http.StatusConflict
 	case CodeOverloaded:
 		status = http.StatusTooManyRequests

@@ -34,7 +34,7 @@ func TestEachLimitLeavesRoomForWhatItsNeighboursAllow(t *testing.T) {
 			require.GreaterOrEqual(t, g.Window(), g.Promised(WidestRoundTrip), "the farthest gateway's link must carry its promise")
 		}
 		require.GreaterOrEqual(t, b.Pool(), 3*b.FullBlock())
-		require.GreaterOrEqual(t, b.KeptBytes(interval), b.FullBlock()*ledger.MaxTransferBytes)
+		require.GreaterOrEqual(t, b.KeptBytes(interval), b.FullBlock()*ledger.WeightBytes)
 		require.Zero(t, b.KeptBytes(-time.Millisecond), "by the seal spare transfers may fill the whole block")
 		require.Greater(t, b.StreamBytes(), 2*int(settings.MaxBlockBytes))
 	})

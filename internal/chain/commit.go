@@ -138,13 +138,13 @@ func (v *tipView) check(b *ledger.Block, executed *accounts.Draft, matchesRoot f
 func (v *tipView) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
 	if executed != nil && v.state.Owns(executed) && executed.Settings() == v.tip.Settings &&
 		executed.Height() == b.Height && executed.Transfers() == len(b.Transfers) {
-		if root, err := executed.Finish(b.Producer); err == nil && root == b.StateRoot {
+		if root, err := executed.FinishAs(&b.Head); err == nil && root == b.StateRoot {
 			return executed, nil
 		}
 	}
 	draft, applyErr := apply(v.state, v.tip.Settings, b)
 	// Only Finish can tell a transfer that fails from a state that has moved on.
-	switch root, err := draft.Finish(b.Producer); {
+	switch root, err := draft.FinishAs(&b.Head); {
 	case errors.Is(err, accounts.ErrStale) || draft.Height() != b.Height:
 		return nil, ErrStale
 	case err != nil || applyErr != nil:

@@ -125,6 +125,11 @@ func (c *Chain) startFromOpening() error {
 		c.publishMissing()
 		return err
 	}
+	if err := state.CheckOpening(c.config.Genesis); err != nil {
+		state.Close()
+		c.publishMissing()
+		return fmt.Errorf("no network can run on this genesis: %w", err)
+	}
 	return c.replay(&checkpoint{headState: genesisHeadState(c.config.Genesis), firstBody: 1}, state)
 }
 
@@ -214,7 +219,7 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 		state.Close()
 		return nil, errors.New("the genesis's opening root does not match its devnet accounts")
 	}
-	if genesis.Opening.Dev.Keyed > manyDevKeys {
+	if genesis.Opening.Dev.Owned() > manyDevKeys {
 		c.snapshots.offer(genesisHeadState(genesis), state)
 	}
 	return state, nil
@@ -246,7 +251,7 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
 			break
 		}
-		if err := state.Replay(draft, next.block.Producer); err != nil {
+		if err := state.Replay(draft, &next.block.Head); err != nil {
 			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
 		}
 		h = h.after(*next.signed)

@@ -66,7 +66,7 @@ func checkSkip(tip *ledger.Tip, head *ledger.Signed) error {
 		return errors.New("it is out of order, or a switch before it is missing")
 	}
 	if head.Switch != nil {
-		if err := head.Switch.Verify(chainID, head.Epoch.Number, tip.Signers); err != nil {
+		if err := tip.CheckSwitch(head.Switch); err != nil {
 			return err
 		}
 	}

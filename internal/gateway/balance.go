@@ -75,11 +75,12 @@ func (req *request) balance(q balanceQuery) (proven, error) {
 	}
 	// This comes before the proof, or an account that has just been opened could have a balance and no proof.
 	account, height := req.chain.Account(q.key)
-	reply := &api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: height}
+	reply := &api.Account{Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen, Height: height}
 	answer := proven{reply: reply, member: "proof"}
 	if q.proof {
 		if proof, err := req.proveBalance(q); err == nil {
-			reply.Balance, reply.Nonce = proof.path.Claim()
+			account = proof.path.Claim()
+			reply.Balance, reply.Nonce, reply.Frozen = account.Balance, account.Nonce, account.Frozen
 			reply.Height, reply.Settings, answer.proof = proof.block.Height, req.otherSettings(q.knownSettings, &proof.block.Header), proof
 		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
 			return proven{}, err
@@ -88,7 +89,9 @@ func (req *request) balance(q balanceQuery) (proven, error) {
 	if s := req.now(); s.view.Halted && reply.Height > s.finalHeight() {
 		return proven{}, errHalted
 	}
-	return answer, nil
+	var err error
+	reply.Currency, err = req.currencyAfter(q.key, reply.Height)
+	return answer, err
 }
 
 // A balanceProof is a ledger.BalanceProof that shares its block with every other, until it is encoded.

@@ -13,7 +13,7 @@ import (
 // This file finds the transfers in the body of a submission.
 
 var (
-	errTooLarge = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, besides any tag", ledger.MaxTransferBytes-ledger.TagBytes))
+	errTooLarge = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, or %d with a policy, besides any tag", ledger.WeightBytes-ledger.TagBytes, ledger.MaxTransferBytes-ledger.TagBytes))
 	errTooMany  = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a batch holds at most %d transfers; split it", api.MaxBatch))
 	errNotHex   = malformed("the transfer is not hex")
 )
@@ -69,7 +69,7 @@ func firstTransfer(body []byte) (ledger.Transfer, error) {
 		rest = bytes.TrimPrefix(rest, []byte(`{"transfer":"`))
 	}
 	text, _, _ := bytes.Cut(rest[:min(len(rest), 2*ledger.MaxTransferBytes)], []byte(`"`))
-	data, _ := hex.AppendDecode(make([]byte, 0, ledger.MaxTransferBytes), text)
+	data, _ := hex.AppendDecode(make([]byte, 0, len(text)/2), text)
 	return ledger.ParseTransfer(data)
 }
 

@@ -93,6 +93,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*request).signers)
 	route(r, "GET /v1/lineage", "getLineage", "The next changes of signers, for a client that has missed more than one proof can carry.", (*request).lineage)
 	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*request).settings)
+	route(r, "GET /v1/currencies", "getCurrencies", "Each currency, and how much of it is in circulation.", (*request).currencies)
 	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*request).offerSwitch, checksOwnBody)
 	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*request).listTenures)
 	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*request).listEvidence)

@@ -204,7 +204,7 @@ func (req *request) settle(l *lookup, err error) {
 	// A block may have come meanwhile, and it may hold this very transfer.
 	req.advance(l)
 	if l.open() {
-		l.refusal = outboxRefusal(err, req.chain.Tip().Settings)
+		l.refusal = outboxRefusal(err, req.chain.Tip().Settings, l.transfer)
 	} else {
 		req.checkDecided(l)
 	}
@@ -219,6 +219,8 @@ var (
 	outboxCodes = map[error]string{
 		pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
 		pool.ErrNonceTooFar:       api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
+		pool.ErrFrozen: api.CodeFrozen, pool.ErrNotFrozen: api.CodeNotFrozen, pool.ErrNotAllowed: api.CodeNotAllowed,
+		ledger.ErrFirstRules: api.CodeNotAllowed, ledger.ErrMalformed: api.CodeMalformed,
 	}
 )
 
@@ -237,14 +239,15 @@ func (req *request) checkDecided(l *lookup) {
 	}
 }
 
-func outboxRefusal(err error, settings *ledger.Settings) *api.Problem {
+func outboxRefusal(err error, settings *ledger.Settings, t ledger.Transfer) *api.Problem {
+	currency := func() *ledger.Currency { return settings.Currencies().Of(t.Currency()) } // only where it is needed, since a flood is refused here
 	switch {
 	case errors.Is(err, pool.ErrFeeTooLow):
-		return api.Needs(api.CodeFeeTooLow, settings.MinFee, fmt.Sprintf(
-			"the least fee is now %d; sign the same nonce again with that fee, and never a new nonce, since this transfer may still confirm if the fee falls", settings.MinFee))
+		return api.Needs(api.CodeFeeTooLow, currency().MinFee, fmt.Sprintf(
+			"the least fee is now %s; sign the same nonce again with that fee, and never a new nonce, since this transfer may still confirm if the fee falls", currency().Format(currency().MinFee)))
 	case errors.Is(err, pool.ErrSpendsReserve), errors.Is(err, pool.ErrOpensBelowReserve):
-		return api.Needs(api.CodeBelowReserve, settings.Reserve, fmt.Sprintf(
-			"%v, which is now %d; replace the transfer only at the same nonce, since it may still confirm", err, settings.Reserve))
+		return api.Needs(api.CodeBelowReserve, currency().Reserve, fmt.Sprintf(
+			"%v, which is now %s; replace the transfer only at the same nonce, since it may still confirm", err, currency().Format(currency().Reserve)))
 	}
 	for cause, code := range outboxCodes {
 		if errors.Is(err, cause) {

@@ -132,7 +132,7 @@ func (b *Book) Offer(change *ledger.Switch) error {
 	if tip.TookEffect(change) {
 		return nil
 	}
-	if err := change.Verify(tip.Genesis.ChainID(), tip.NextEpochNumber(), tip.Signers); err != nil {
+	if err := tip.CheckSwitch(change); err != nil {
 		return err
 	}
 	o := b.holdSwitch(tip, change)

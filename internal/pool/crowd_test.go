@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -75,7 +76,7 @@ func TestNothingIsLostOrLeftWaitingWhenWalletsAndBlocksRace(t *testing.T) {
 	take(pool, draft, ample)
 	for s := range pool.pending.senders.all {
 		for _, e := range s.all() {
-			if checkPrice(l, draft.Settings(), e.transfer()) == nil { // or it waits until the block that opens its receiver is signed
+			if checkPrice(l, new(accounts.RulesOf(draft.Settings())), e.transfer(), false) == nil { // or it waits until the block that opens its receiver is signed
 				require.Error(t, draft.Apply(e.transfer()), "it was left out")
 			}
 		}

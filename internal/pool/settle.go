@@ -33,10 +33,19 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	if len(block.Transfers) > 0 {
 		touch(set.senders.get(block.Producer)) // a draft pays the fees last, where Take does not see it
 		paid(block.Producer)
-		paid(ledger.NetworkAccount)
+		for number := range set.rules.Currencies {
+			paid(ledger.NetworkAccountOf(uint8(number)))
+		}
 	}
 	for _, t := range set.warmed(block.Transfers) {
 		paid(t.To())
+		if kind := t.Kind(); kind == ledger.Freeze || kind == ledger.Unfreeze {
+			// The run is cut even if a later block has undone this, since the producer was held up meanwhile.
+			if s := set.senders.get(t.To()); s != nil {
+				s.cutAll()
+				touch(s)
+			}
+		}
 		if s := set.senders.get(t.From()); s != nil {
 			set.spend(s, t.Nonce()+1, t)
 			touch(s)
@@ -46,8 +55,8 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	if skipped, repriced := block.Height > set.height+1, set.reprice(); skipped || repriced {
 		for s := range set.senders.all {
 			touch(s)
-			if first := s.counted(s.account.Nonce); repriced && first != nil {
-				s.cut(first)
+			if repriced {
+				s.cutAll()
 			}
 			if skipped {
 				set.spend(s, set.read(s.key).Nonce, nil)
@@ -90,7 +99,7 @@ func (set *pendingSet) refresh(touched []*sender, now moment) {
 func (set *pendingSet) spend(s *sender, below uint64, confirmed ledger.Transfer) {
 	if s.account.Nonce < below {
 		// Until the account is read, its old balance stands in. That errs only towards what a block has yet to decide.
-		s.follow(accounts.Account{Nonce: below, Balance: s.account.Balance})
+		s.follow(accounts.Account{Nonce: below, Balance: s.account.Balance, Frozen: s.account.Frozen})
 	}
 	for e := s.first(); e != nil && e.nonce < below; e = s.first() {
 		switch {

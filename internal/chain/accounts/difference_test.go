@@ -53,7 +53,7 @@ func TestADifferenceRestoresThePieceWhateverTheAskerHolds(t *testing.T) {
 }
 
 func FuzzRestore(f *testing.F) {
-	keys, values := Split(nil, nil, pieceOf([]Account{{1, 2}, {300, 4}}))
+	keys, values := Split(nil, nil, pieceOf([]Account{{Balance: 1, Nonce: 2}, {Balance: 300, Nonce: 4}}))
 	f.Add(Difference(Summarize(keys, values), keys, values, nil))
 	f.Add([]byte{differenceMark, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1, 1, 1})
 	f.Add([]byte{differenceMark, 64, 1, 0})

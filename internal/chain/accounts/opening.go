@@ -27,6 +27,8 @@ func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 		return nil, errNoAccounts
 	case accounts >= ledger.MaxAccounts:
 		return nil, ErrFull
+	case dev.Money && accounts < dev.Owned():
+		return nil, fmt.Errorf("a devnet with money and %d keys has at least %d accounts", dev.Keyed, dev.Owned())
 	case dev.Balance > math.MaxInt64/accounts:
 		return nil, fmt.Errorf("%d accounts of %d each: %w", accounts, dev.Balance, ErrSupply)
 	}
@@ -37,19 +39,12 @@ func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 		spread(int(count+perTask-1)/perTask, func(task int) {
 			for slot := uint32(task) * perTask; slot < min(count, uint32(task+1)*perTask); slot++ {
 				r := recordIn(records, slot)
-				*r.key() = devAccount(uint64(page)*pageAccounts+uint64(slot), dev.Keyed)
+				*r.key() = dev.Account(uint64(page)*pageAccounts + uint64(slot))
 				r.setAccount(Account{Balance: dev.Balance})
 			}
 		})
 		return nil
 	}, nil)
-}
-
-func devAccount(i, keyed uint64) ledger.Key {
-	if i < keyed {
-		return ledger.KeyOf(ledger.DevKey(i))
-	}
-	return ledger.IdleAccount(i)
 }
 
 // DevOpening returns the opening for the genesis of a devnet. Unless balances is
@@ -65,7 +60,35 @@ func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (led
 			return ledger.Opening{}, err
 		}
 	}
-	return ledger.Opening{Accounts: accounts, Supply: accounts * dev.Balance, Root: s.Root(), Dev: &dev}, nil
+	return ledger.Opening{Accounts: accounts, Supply: dev.Supply(accounts, 0), Root: s.Root(), Dev: &dev}, nil
+}
+
+// CheckOpening checks that a network could open with this state: the balances of each currency add up to its supply,
+// and no account has a past. Nothing else keeps a balance from overflowing, or an issuer's books true.
+func (s *State) CheckOpening(genesis *ledger.Genesis) error {
+	if genesis.Settings.RuleVersion == ledger.FirstRuleVersion {
+		return nil // every address holds currency 0, until a switch sweeps the marked ones
+	}
+	s.treeMu.RLock()
+	defer s.treeMu.RUnlock()
+	currencies := genesis.Settings.CurrenciesOn(genesis.Opening)
+	sums := make([]uint64, len(currencies))
+	for position := range s.count {
+		r := s.pages.at(position)
+		account, currency := r.account(), r.key().Currency()
+		if account != (Account{Balance: account.Balance}) || int(currency) >= len(currencies) {
+			return fmt.Errorf("%s cannot open with a nonce, a freeze, or a currency that is not listed", r.key().Address())
+		} else if account.Balance > math.MaxInt64-sums[currency] {
+			return ErrSupply
+		}
+		sums[currency] += account.Balance
+	}
+	for number, currency := range currencies {
+		if sums[number] != currency.Supply {
+			return fmt.Errorf("the opening balances add up to %s, but the supply is %s", currency.Format(sums[number]), currency.Format(currency.Supply))
+		}
+	}
+	return nil
 }
 
 // A Builder makes an opening from rows of key and balance. It holds them in

@@ -346,7 +346,7 @@ func handOffInFlood() *Drill {
 		InSimulation: func(config *Config) {
 			network := &config.Network
 			network.Regions, network.LinkMbit, network.LibraryEvery, network.Producers, network.Gateways = true, 1000, 0, 3, gateways
-			network.PromisedRate, network.MaxBlockBytes = rate, uint64(2*gateways*rate*ledger.MaxTransferBytes)
+			network.PromisedRate, network.MaxBlockBytes = rate, uint64(2*gateways*rate*ledger.WeightBytes)
 			config.Load.Traffic.FirstAccount, config.Window = strangerAccounts.First, 20*time.Second
 		},
 		Script: func(r *Run) {

@@ -33,8 +33,8 @@ func DescribeMachines(signers *ledger.SignerSet, s *ledger.Settings, interval ti
 	busiest := slices.Index(rates, slices.Max(rates))
 	sum, requests := float64(s.PromisedPerBlock(time.Second)), requestsEach*float64(rates[busiest])
 	memory := ownBytes + float64(accounts*accountMemoryBytes+blocksHeld*s.MaxBlockBytes)
-	disk := float64(accounts*snapshotBytes) + float64(withoutARegion(s)*ledger.MaxTransferBytes)*(24*time.Hour).Seconds()
-	copyBytes := sum * float64(ledger.MaxTransferBytes) // a second
+	disk := float64(accounts*snapshotBytes) + float64(withoutARegion(s)*ledger.WeightBytes)*(24*time.Hour).Seconds()
+	copyBytes := sum * float64(ledger.WeightBytes) // a second
 	row := func(role string, micros, moreMemory, sentBytes, leastMbit, moreDisk float64) []string {
 		return []string{
 			role,

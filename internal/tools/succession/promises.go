@@ -83,7 +83,7 @@ func DescribePromises(s *ledger.Settings, interval time.Duration) string {
 	perBlock := s.PromisedPerBlock(interval)
 	text := fmt.Sprintf("The promises to the listed gateways add up to %d transfers a second: %d in each block, or %.0f%% of the largest.\n"+
 		"The slowest quorum of signers must be able to check that many, with time to spare.\n",
-		s.PromisedPerBlock(time.Second), perBlock, 100*float64(perBlock*ledger.MaxTransferBytes)/float64(s.MaxBlockBytes))
+		s.PromisedPerBlock(time.Second), perBlock, 100*float64(perBlock*ledger.WeightBytes)/float64(s.MaxBlockBytes))
 	if len(s.Gateways) > 1 {
 		text += fmt.Sprintf("If a third of the gateways are lost, the rest are promised at least %d a second.\n", withoutARegion(s))
 	}

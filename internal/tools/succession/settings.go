@@ -229,5 +229,5 @@ func DescribeBounds(opening ledger.Opening, s *ledger.Settings) string {
 		return text + "With no least fee, anybody can fill every block, and the archives, for nothing.\n"
 	}
 	return text + fmt.Sprintf("At a least fee of %d, a gigabyte of history costs at least %.0f of the supply of %d.\n",
-		s.MinFee, float64(s.MinFee)*gigabyte/float64(ledger.MaxTransferBytes), opening.Supply)
+		s.MinFee, float64(s.MinFee)*gigabyte/float64(ledger.WeightBytes), opening.Supply)
 }

@@ -16,7 +16,7 @@ func DescribeUplink(signers *ledger.SignerSet, s *ledger.Settings, interval time
 	mbit := func(blockBytes float64) float64 { return math.Ceil(copies * blockBytes * 8 / 1e6 / interval.Seconds()) }
 	return fmt.Sprintf("The heaviest signer sends %.1f copies of each block. Its uplink must carry %.0f Mbit/s for the promises,\n"+
 		"and %.0f Mbit/s for the largest blocks.\n",
-		copies, mbit(float64(s.PromisedPerBlock(interval)*ledger.MaxTransferBytes)), mbit(float64(s.MaxBlockBytes)))
+		copies, mbit(float64(s.PromisedPerBlock(interval)*ledger.WeightBytes)), mbit(float64(s.MaxBlockBytes)))
 }
 
 func mostCopies(signers *ledger.SignerSet, s *ledger.Settings) float64 {

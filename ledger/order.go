@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// An Order is a transfer that is collecting its signatures. Co-signers pass it round as a JSON file, or sign copies
+// side by side and merge them. It is always well formed, and every signature in it has been checked.
+type Order struct {
+	chainID    Hash
+	preview    Transfer
+	signatures map[Key]Signature
+}
+
+// Order begins a transfer from an account. The policy is the account's own, or zero if it is a plain key. In a seizure
+// it is the seizer's.
+func (p Payment) Order(chainID Hash, from Key, policy Policy) (*Order, error) {
+	if len(p.Memo) > MaxMemoBytes || len(p.Tag) != 0 && len(p.Tag) != TagBytes {
+		return nil, fmt.Errorf("%w: a memo has at most %d bytes, and a tag has %d", ErrMalformed, MaxMemoBytes, TagBytes)
+	}
+	if !policy.IsZero() {
+		if err := policy.Validate(); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+	}
+	return newOrder(chainID, append(p.body(from), policy.Bytes()...))
+}
+
+// SignAs makes a transfer whose signers are all at hand. The account and the policy are as for Order.
+func (p Payment) SignAs(chainID Hash, from Key, policy Policy, signers ...crypto.Signer) (Transfer, error) {
+	order, err := p.Order(chainID, from, policy)
+	if err != nil {
+		return nil, err
+	}
+	for _, signer := range signers {
+		if err := order.Sign(signer); err != nil {
+			return nil, err
+		}
+	}
+	return order.Finish()
+}
+
+// newOrder has ParseTransfer judge the bytes, with blanks for signatures. So what a co-signer is shown is read by the
+// same code as what a block executes.
+func newOrder(chainID Hash, unsigned Transfer) (*Order, error) {
+	if len(unsigned) < memoAt || unsigned.bodyBytes() > len(unsigned) {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, errCutShort)
+	}
+	blanks := make([]byte, len(Signature{}))
+	switch policy := unsigned[unsigned.bodyBytes():]; {
+	case unsigned.namesPolicy() != (len(policy) > 0):
+		return nil, fmt.Errorf("%w: a seizure or a transfer from a policy's address needs a policy, and no other has one", ErrMalformed)
+	case unsigned.namesPolicy():
+		parsed, err := ParsePolicy(policy)
+		if err != nil {
+			return nil, err
+		}
+		blanks = append([]byte{1<<parsed.Needed - 1}, bytes.Repeat(blanks, parsed.Needed)...)
+	}
+	preview, err := ParseTransfer(slices.Concat(unsigned, blanks))
+	if err == nil {
+		err = preview.CheckRules(NewestRuleVersion)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Order{chainID: chainID, preview: preview, signatures: map[Key]Signature{}}, nil
+}
+
+// ChainID names the network that the order is for. Check it before signing.
+func (o *Order) ChainID() Hash { return o.chainID }
+
+// ID is that of the finished transfer, whoever signs it.
+func (o *Order) ID() Hash { return o.preview.ID(o.chainID) }
+
+// Preview is the transfer with blanks for its signatures. Show what it says to whoever is asked to sign.
+func (o *Order) Preview() Transfer { return slices.Clone(o.preview) }
+
+// keys are those that may sign, in the order of their signatures.
+func (o *Order) keys() []Key {
+	if o.preview.HasPolicy() {
+		return o.preview.Policy().Keys
+	}
+	return []Key{o.preview.From()}
+}
+
+// Signers are the keys that have signed, in rising order.
+func (o *Order) Signers() []Key {
+	return slices.DeleteFunc(o.keys(), func(key Key) bool {
+		_, signed := o.signatures[key]
+		return !signed
+	})
+}
+
+// Missing is how many more keys must sign.
+func (o *Order) Missing() int { return max(o.preview.signatureCount()-len(o.signatures), 0) }
+
+// Sign adds the signature of one key, which may be kept elsewhere, as in a hardware module.
+func (o *Order) Sign(signer crypto.Signer) error {
+	key, err := AccountOf(signer)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(o.keys(), key) {
+		return fmt.Errorf("the key %s is not one of those that may sign this order", key)
+	}
+	signature, err := signWith(signer, key, o.preview.AppendMessage(nil, o.chainID))
+	if err == nil {
+		o.signatures[key] = signature
+	}
+	return err
+}
+
+// Merge adds the signatures on another copy of the same order.
+func (o *Order) Merge(other *Order) error {
+	if other.ID() != o.ID() {
+		return errors.New("those are different orders; every co-signer must sign a copy of the same file")
+	}
+	maps.Copy(o.signatures, other.signatures)
+	return nil
+}
+
+// Finish returns the transfer. If more keys have signed than are needed, it uses the lowest.
+func (o *Order) Finish() (Transfer, error) {
+	needed := o.preview.signatureCount()
+	if o.Missing() > 0 {
+		return nil, fmt.Errorf("the order has %d of the %d signatures that it needs", len(o.signatures), needed)
+	}
+	var who uint8
+	var signatures []byte
+	for _, key := range o.Signers()[:needed] {
+		signature := o.signatures[key]
+		who, signatures = who|1<<slices.Index(o.keys(), key), append(signatures, signature[:]...)
+	}
+	if !o.preview.HasPolicy() {
+		return slices.Concat(o.preview.Unsigned(), signatures), nil
+	}
+	return slices.Concat(o.preview.Unsigned(), []byte{who}, signatures), nil
+}
+
+type orderFile struct {
+	ChainID    Hash              `json:"chain_id"`
+	Unsigned   string            `json:"unsigned"`
+	Signatures map[Key]Signature `json:"signatures"`
+}
+
+// readOrderFile matches names exactly, as other languages do. Package json would also take "Unsigned" for "unsigned", so a
+// file with both could show one order to an approver in TypeScript, and have another signed in Go.
+func readOrderFile(data []byte) (file orderFile, err error) {
+	var fields map[string]json.RawMessage
+	err = json.Unmarshal(data, &fields)
+	for name, value := range map[string]any{"chain_id": &file.ChainID, "unsigned": &file.Unsigned, "signatures": &file.Signatures} {
+		if text, present := fields[name]; present && err == nil {
+			err = json.Unmarshal(text, value)
+		}
+	}
+	return file, err
+}
+
+// MarshalJSON implements json.Marshaler.
+func (o *Order) MarshalJSON() ([]byte, error) {
+	return json.Marshal(orderFile{o.chainID, hex.EncodeToString(o.preview.Unsigned()), o.signatures})
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It refuses an order with a signature that is not good.
+func (o *Order) UnmarshalJSON(data []byte) error {
+	file, err := readOrderFile(data)
+	if err != nil {
+		return fmt.Errorf("not an order: %w", err)
+	}
+	unsigned, err := hex.DecodeString(file.Unsigned)
+	if err != nil {
+		return fmt.Errorf("not an order: %w", err)
+	}
+	read, err := newOrder(file.ChainID, unsigned)
+	if err != nil {
+		return fmt.Errorf("not an order: %w", err)
+	}
+	message := read.preview.AppendMessage(nil, read.chainID)
+	for key, signature := range file.Signatures {
+		if !slices.Contains(read.keys(), key) || !key.Verify(message, signature) {
+			return fmt.Errorf("the signature of %s is not good for this order; the file was changed after that key signed", key)
+		}
+		read.signatures[key] = signature
+	}
+	*o = *read
+	return nil
+}
