@@ -154,6 +154,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/currencies": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Each currency, and how much of it is in circulation. */
+        get: operations["getCurrencies"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/events": {
         parameters: {
             query?: never;
@@ -388,6 +405,13 @@ export interface components {
             /** @description An amount, in decimal. It leaves out pending transfers. */
             balance: string;
             /**
+             * Format: int32
+             * @description The number of the balance's currency. From rule version 2 the address fixes it.
+             */
+            currency: number;
+            /** @description Its owner cannot send, and its currency's seizer can. It can still be paid. */
+            frozen: boolean;
+            /**
              * Format: int64
              * @description The block after which this was so.
              */
@@ -593,6 +617,59 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Circulation: {
+            /** @description An amount, in decimal. The supply, less unissued and fees. It includes frozen accounts. */
+            circulating: string;
+            /** @description A new account is born frozen, and cannot send until an unfreeze admits it. */
+            closed: boolean;
+            /** @description For people, such as USD. Once given it never changes. Currency 0 has none until the signers name it. */
+            code: string;
+            /**
+             * Format: int32
+             * @description With 2, an amount of 1250 is shown as 12.50. It is fixed with the code.
+             */
+            decimals: number;
+            /** @description An amount, in decimal. What the network's account holds. */
+            fees: string;
+            /** @description The account that may freeze and unfreeze others, in hex. */
+            freezer?: string;
+            /** @description The freezer in bech32m. */
+            freezer_address?: string;
+            /** @description The account that holds what is not issued, in hex. */
+            issuer?: string;
+            /** @description The issuer in bech32m. */
+            issuer_address?: string;
+            /**
+             * Format: int64
+             * @description The least fee of a transfer.
+             */
+            min_fee: number;
+            /** @description The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it. */
+            network_account: string;
+            /**
+             * Format: int32
+             * @description By which addresses, accounts and transfers name it.
+             */
+            number: number;
+            /**
+             * Format: int64
+             * @description What a new account must receive, and a sender keep.
+             */
+            reserve: number;
+            /** @description The address, in hex, of the policy that may seize from frozen accounts. It is the issuer's, unless the signers have named another. */
+            seizer?: string;
+            /** @description The seizer in bech32m. */
+            seizer_address?: string;
+            /**
+             * Format: int64
+             * @description The sum of all balances, issued or not. It never falls.
+             */
+            supply: number;
+            /** @description An amount, in decimal. What the issuer holds. */
+            unissued: string;
+        } & {
+            [key: string]: unknown;
+        };
         Commitment: {
             /** @description An amount, in decimal. What it burnt, in the base chain's coin. */
             burn: string;
@@ -600,6 +677,55 @@ export interface components {
             late: boolean;
             /** @description The bidder's key. */
             producer: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Currencies: {
+            /** @description In the order of their numbers. */
+            currencies: components["schemas"]["Circulation"][];
+            /**
+             * Format: int64
+             * @description The block after which all of this was so.
+             */
+            height: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Currency: {
+            /** @description A new account is born frozen, and cannot send until an unfreeze admits it. */
+            closed: boolean;
+            /** @description For people, such as USD. Once given it never changes. Currency 0 has none until the signers name it. */
+            code: string;
+            /**
+             * Format: int32
+             * @description With 2, an amount of 1250 is shown as 12.50. It is fixed with the code.
+             */
+            decimals: number;
+            /** @description The account that may freeze and unfreeze others, in hex. */
+            freezer?: string;
+            /** @description The freezer in bech32m. */
+            freezer_address?: string;
+            /** @description The account that holds what is not issued, in hex. */
+            issuer?: string;
+            /** @description The issuer in bech32m. */
+            issuer_address?: string;
+            /** @description An amount, in decimal. The least fee of a transfer. */
+            min_fee: string;
+            /** @description The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it. */
+            network_account: string;
+            /**
+             * Format: int32
+             * @description By which addresses, accounts and transfers name it.
+             */
+            number: number;
+            /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
+            reserve: string;
+            /** @description The address, in hex, of the policy that may seize from frozen accounts. It is the issuer's, unless the signers have named another. */
+            seizer?: string;
+            /** @description The seizer in bech32m. */
+            seizer_address?: string;
+            /** @description An amount, in decimal. The sum of all balances, issued or not. It never falls. */
+            supply: string;
         } & {
             [key: string]: unknown;
         };
@@ -709,7 +835,7 @@ export interface components {
              * @description What went wrong, for programs.
              * @enum {string}
              */
-            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
             /** @description With unavailable, the blocks that the answer depends on and that this gateway lacks. */
@@ -808,7 +934,7 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;
@@ -819,6 +945,8 @@ export interface components {
              * @description The time between blocks.
              */
             block_interval_ms: number;
+            /** @description In the order of their numbers. There is always a currency 0. */
+            currencies: components["schemas"]["Currency"][];
             /** @description What they must take from each of gateways, in that order. */
             gateway_rates: number[];
             /** @description The gateways that producers must serve first. */
@@ -837,9 +965,9 @@ export interface components {
              * @description Of transfers.
              */
             max_block_bytes: number;
-            /** @description An amount, in decimal. The least fee of a transfer. */
+            /** @description An amount, in decimal. The least fee of a transfer in currency 0, in which plain keys pay. */
             min_fee: string;
-            /** @description It receives the least fee of each transfer, and nobody can spend from it. */
+            /** @description It receives the least fee of each transfer in currency 0, and nobody can spend from it. */
             network_account: string;
             /**
              * Format: int32
@@ -850,7 +978,7 @@ export interface components {
             proof?: string;
             /** @description The bytes that are hashed. */
             raw: string;
-            /** @description An amount, in decimal. The least amount that can create an account. */
+            /** @description An amount, in decimal. The least amount that can create an account in currency 0. */
             reserve: string;
             /**
              * Format: int32
@@ -1088,13 +1216,18 @@ export interface components {
             /** @description Of its block, once confirmed. */
             block_hash?: string;
             /**
+             * Format: int32
+             * @description The number of the currency of the amount and the fee. The settings give its code and decimals.
+             */
+            currency: number;
+            /**
              * Format: int64
              * @description Of the first anchor that covers it; 0 if there is none.
              */
             depth: number;
             /** @description An amount, in decimal. What the sender pays besides the amount. */
             fee: string;
-            /** @description The sender's key. */
+            /** @description The sender's address, in hex. */
             from: string;
             /** @description The sender in bech32m. */
             from_address: string;
@@ -1103,13 +1236,18 @@ export interface components {
              * @description Of its block, once confirmed.
              */
             height?: number;
-            /** @description The SHA-256 of the message that its sender signed. */
+            /** @description The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed. */
             id: string;
             /**
              * Format: int32
              * @description Its position in its block, once confirmed.
              */
             index: number;
+            /**
+             * @description Each moves its amount. A freeze also stops the receiver's owner from sending, and an unfreeze undoes that. A seizure is sent by the seizer, from a frozen account.
+             * @enum {string}
+             */
+            kind: "pay" | "freeze" | "unfreeze" | "seize";
             /** @description In hex. */
             memo: string;
             /**
@@ -1134,7 +1272,7 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description The receiver's key. */
+            /** @description The receiver's address, in hex. */
             to: string;
             /** @description The receiver in bech32m. */
             to_address: string;
@@ -1145,7 +1283,7 @@ export interface components {
              * @description The last height that may include it, or 0 for none.
              */
             valid_until: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;
@@ -1616,6 +1754,49 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["BlockTransfers"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getCurrencies: {
+        parameters: {
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Currencies"];
                 };
             };
             /** @description Error */
