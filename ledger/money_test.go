@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -370,5 +371,19 @@ func BenchmarkChecksByPolicy(b *testing.B) {
 			b.ReportMetric(each/float64(ledger.TotalWeight(batch)), "ns/weight")
 			b.ReportMetric(each/float64(len(data)), "ns/byte")
 		})
+	}
+}
+
+func TestAProofUnderTheFirstRulesSaysNothingOfAnotherCurrency(t *testing.T) {
+	for version, want := range map[uint32]error{1: ledger.ErrBeforeCurrencies, 2: nil} {
+		genesis, pesos, proof := ledgertest.NewSigners(0, 1).Genesis(), ledger.DevPesos(0).Address(), new(ledger.BalanceProof)
+		proof.Account.Accounts = 1
+		copy(proof.Account.Leaf[:], pesos[:])
+		ledger.Account{Balance: 7}.Put(proof.Account.Leaf[:])
+		genesis.Settings.RuleVersion = version
+		genesis.Opening.Root = ledger.StateRoot(1, ledger.ClimbState(sha256.Sum256(proof.Account.Leaf[:]), 0, proof.Account.Path[:]))
+		proof.Header = genesis.Tip().Header
+		_, err := ledger.NewVerifier(genesis).Account(proof, pesos)
+		require.Equal(t, want, err)
 	}
 }

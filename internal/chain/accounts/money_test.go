@@ -124,13 +124,14 @@ func TestAFreezeOfAnUnusedAddressMustOpenIt(t *testing.T) {
 
 func TestFeesCrossNoCurrency(t *testing.T) {
 	b, dollars := newBank(t), ledger.KeyOf(ledger.DevKey(0))
+	b.change(func(c *ledger.Currency) { c.Closed = true })
 	for _, maker := range []ledger.Key{producer, ben.Address()} {
 		require.NoError(t, b.Apply(b.transfer(ledger.Policy{}, dollars, ledger.Payment{To: dollars, Amount: 1, Fee: 500})))
 		require.NoError(t, b.Apply(b.transfer(ana.Policy, ana.Address(), ledger.Payment{To: ana.Address(), Amount: 1, Fee: 7000})))
 		b.seal(maker, nil)
 	}
 	for key, want := range map[ledger.Key]uint64{producer: 500, ben.Address(): rich, ledger.NetworkAccount: 502, ledger.NetworkAccountOf(ledger.DevMXN): 2 * 7020} {
-		require.Equal(t, want, b.Account(key).Balance)
+		require.Equal(t, Account{Balance: want}, b.Account(key))
 	}
 }
 

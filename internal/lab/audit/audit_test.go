@@ -413,7 +413,7 @@ func TestTheStateRootIsTheOneThatBalanceProofsLeadTo(t *testing.T) {
 	proof := ledger.AccountProof{Accounts: uint64(s.count), Position: uint64(last)}
 	for i := range uint32(leafAccounts) {
 		a := s.at(last/leafAccounts*leafAccounts + i)
-		copy(proof.Leaf[48*i:], fmt.Sprintf("%s%s", a.key[:], codec.Encode(&ledger.DevOpening{Keyed: a.balance, Balance: a.nonce})))
+		copy(proof.Leaf[48*i:], fmt.Sprintf("%s%s", a.key[:], codec.Encode(&ledger.DevOpening{Keyed: a.balance, Balance: a.nonce()})))
 	}
 	for depth := range proof.Path {
 		proof.Path[depth] = s.node(depth, last/leafAccounts>>depth^1)

@@ -45,7 +45,8 @@ func (s *state) open(key ledger.Key, balance uint64) error {
 }
 
 // WriteBalances writes the balances after the last block, as a CSV from which a new network can be founded. It leaves
-// out the fees that nobody can spend. Evidence of a fork is no obstacle once the operators have settled it, since the
+// out what nobody can spend. A genesis has no freezes, so frozen accounts are comments, for the founders to decide on.
+// Evidence of a fork is no obstacle once the operators have settled it, since the
 // liars may then refuse to be removed, and a new network is all that remains.
 func (r *Report) WriteBalances(out io.Writer) error {
 	if !r.Replayed {
@@ -57,8 +58,18 @@ func (r *Report) WriteBalances(out io.Writer) error {
 	w := bufio.NewWriter(out) // it keeps the first error
 	_, _ = fmt.Fprintf(w, "# After block %d.\naddress,amount\n", r.Height)
 	for position := range r.state.count {
-		if a := r.state.at(position); a.key != networkAccount {
-			_, _ = fmt.Fprintf(w, "%s,%d\n", a.key.Address(), a.balance)
+		a := r.state.at(position)
+		currency, listed := r.Totals[0].Currency, int(currencyOf(a.key)) < len(r.Totals)
+		if listed {
+			currency = r.Totals[currencyOf(a.key)].Currency
+		}
+		switch {
+		case a.key == networkAccount(currencyOf(a.key)):
+		case !listed: // nobody can spend what the first rules let be paid there
+		case a.frozen():
+			_, _ = fmt.Fprintf(w, "# Frozen: %s,%s\n", a.key.Address(), currency.Format(a.balance))
+		default:
+			_, _ = fmt.Fprintf(w, "%s,%s\n", a.key.Address(), currency.Format(a.balance))
 		}
 	}
 	return w.Flush()

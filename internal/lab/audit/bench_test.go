@@ -31,7 +31,8 @@ func BenchmarkReplay(b *testing.B) {
 			copy(t[1:], append(from[:], to[:]...))
 			binary.BigEndian.PutUint64(t[81:], nonces[sender])
 			nonces[sender]++
-			block.transfers, block.ids = append(block.transfers, t), append(block.ids, t.ID(a.chainID))
+			read, _ := readTransfer(a.chainID, t)
+			block.transfers = append(block.transfers, read)
 		}
 		header.Height++
 		b.StartTimer()

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 // A Check is one thing that the audit holds a network to.
@@ -21,19 +23,20 @@ const (
 	CheckRejected       Check = "rejected"        // what was rejected can never be
 	CheckOrder          Check = "order"           // P2: once each, in its sender's order, and one for each nonce
 	CheckReplay         Check = "replay"          // signed, funded, and leading to the signed state root
-	CheckSupply         Check = "supply"
-	CheckBalance        Check = "balance"    // P3: what was read is what the replay gives
-	CheckPrefix         Check = "prefix"     // P3: everyone reports one chain
-	CheckFresh          Check = "fresh"      // P3: no client saw an older state
-	CheckRecent         Check = "recent"     // P5: no read lacked a block that anyone had been shown
-	CheckStream         Check = "stream"     // no event stream skipped a transfer
-	CheckMandate        Check = "mandate"    // every tenure is the one that sortition gave
-	CheckDepth          Check = "depth"      // P2: nothing was called anchored or final too early
-	CheckFinalKept      Check = "final_kept" // P2: final was never taken back
+	CheckControl        Check = "control"         // sent by the account's owner, or by the seizer if it was frozen; frozen by the freezer
+	CheckSupply         Check = "supply"          // each currency adds up, and grows only by a switch
+	CheckBalance        Check = "balance"         // P3: what was read is what the replay gives
+	CheckPrefix         Check = "prefix"          // P3: everyone reports one chain
+	CheckFresh          Check = "fresh"           // P3: no client saw an older state
+	CheckRecent         Check = "recent"          // P5: no read lacked a block that anyone had been shown
+	CheckStream         Check = "stream"          // no event stream skipped a transfer
+	CheckMandate        Check = "mandate"         // every tenure is the one that sortition gave
+	CheckDepth          Check = "depth"           // P2: nothing was called anchored or final too early
+	CheckFinalKept      Check = "final_kept"      // P2: final was never taken back
 )
 
 var checks = []Check{
-	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckReplay, CheckSupply,
+	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckReplay, CheckControl, CheckSupply,
 	CheckBalance, CheckPrefix, CheckFresh, CheckRecent, CheckStream, CheckMandate, CheckDepth, CheckFinalKept,
 }
 
@@ -57,6 +60,10 @@ type Report struct {
 	Unchecked []string `json:"unchecked"`
 	// Alarms are the gateways' own. They mean that the promises' assumptions do not hold.
 	Alarms []string `json:"alarms,omitempty"`
+
+	// These two are empty if the opening balances are not known.
+	Totals []Total                        `json:"currencies,omitempty"`
+	Kinds  map[ledger.TransferKind]uint64 `json:"kinds,omitempty"` // how many transfers of each were replayed
 
 	Height              uint64 `json:"height"`
 	Transfers           int    `json:"chain_transfers"`
@@ -91,6 +98,15 @@ func (r *Report) Print(w io.Writer) {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
 	say("%d blocks with %d transfers; final up to block %d; %d orphaned tenures adopted, with %d transfers",
 		r.Height, r.Transfers, r.FinalHeight, r.OrphanedTenures, r.AdoptedTransfers)
+	if len(r.Kinds) > 1 {
+		say("%d payments, %d freezes, %d unfreezes and %d seizures", r.Kinds[ledger.Pay], r.Kinds[ledger.Freeze], r.Kinds[ledger.Unfreeze], r.Kinds[ledger.Seize])
+	}
+	for _, t := range r.Totals {
+		if show := t.Currency.Format; t.Currency.Code != "" {
+			say("%s = %s in circulation + %s unissued + %s of fees; %d accounts, %d frozen",
+				show(t.Currency.Supply), show(t.Circulating), show(t.Unissued), show(t.Fees), t.Accounts, t.Frozen)
+		}
+	}
 	for _, check := range checks {
 		verdict := "ok"
 		switch {
@@ -124,6 +140,8 @@ type findings struct {
 	unchecked map[string]int
 	alarms    map[string]bool
 
+	totals                            []Total
+	kinds                             [kindSeize + 1]uint64
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int
 }
@@ -173,10 +191,15 @@ func (f *findings) skip(format string, args ...any) {
 func (a *auditor) report() *Report {
 	r := &Report{
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
-		Alarms: slices.Sorted(maps.Keys(a.alarms)),
+		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Kinds: map[ledger.TransferKind]uint64{},
 		Height: a.chain.height(), Transfers: a.chain.places.size(), LastConfirmedHeight: a.said.lastConfirmed.Load(),
 		Replayed: a.chain.state != nil, state: a.chain.state, isSound: a.isSettled && violations(a.failed) == a.provenLies,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
+	}
+	for kind, count := range a.kinds {
+		if count > 0 {
+			r.Kinds[ledger.TransferKind(kind)] = count
+		}
 	}
 	for _, check := range checks {
 		r.Violations = append(r.Violations, a.examples[check]...)

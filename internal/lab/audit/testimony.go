@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -156,6 +157,9 @@ func (a *auditor) hear(from source, r *history.Record) {
 	}
 }
 
+// passingRefusals say that a transfer is not in the chain, and that a later state may take it.
+var passingRefusals = []string{api.CodeFeeTooLow, api.CodeBelowReserve, api.CodeFrozen, api.CodeNotFrozen, api.CodeNotAllowed}
+
 func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try history.Try) {
 	where, inChain := a.chain.places.get(shorten(parseHash(r.ID)))
 	switch {
@@ -173,7 +177,7 @@ func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try 
 	case r.Op == history.OpJunk:
 		// A forged copy has the real transfer's id, so its refusal says nothing of that.
 	case try.Status == api.Pending, try.Code == api.CodeNotFound, try.Code == api.CodeInsufficientFunds, try.Code == api.CodeNonceTooFar,
-		try.Retry && (try.Code == api.CodeFeeTooLow || try.Code == api.CodeBelowReserve):
+		try.Retry && slices.Contains(passingRefusals, try.Code):
 		if inChain {
 			c.sawAtMost(signedHeight, from, try, where.height-1)
 		}
@@ -219,14 +223,14 @@ func (a *auditor) checkDepth(from source, told history.Answer, atUs int64) {
 // wallet that is told so pays again, and would pay twice if it were wrong.
 func (a *auditor) checkCannotSucceed(from source, r *history.Record, told history.Answer) {
 	raw, _ := hex.DecodeString(r.Transfer)
-	t, err := ledger.ParseTransfer(raw)
+	t, err := readTransfer(a.chainID, raw)
 	if err != nil || a.chain.state == nil || a.chain.halted {
 		return
 	}
 	height := a.chain.height()
-	nonceUsed := t.Nonce() < a.chain.state.heldAt(t.From(), height).nonce
-	expired := t.ValidUntil() != 0 && t.ValidUntil() <= height
-	if !nonceUsed && !expired && allSigned(a.chainID, []ledger.Transfer{t}) {
+	nonceUsed := t.nonce < a.chain.state.heldAt(t.from, height).nonce()
+	expired := t.validUntil != 0 && t.validUntil <= height
+	if _, flaw := t.flaw(a.chain.settings.RuleVersion); flaw == "" && !nonceUsed && !expired && allSigned(a.chainID, []transfer{t}) {
 		a.violate(CheckRejected, "%v: transfer %s was refused for good (%s%s), but it can still be confirmed", from, r.ID, told.Status, told.Code)
 	}
 }

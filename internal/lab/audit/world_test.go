@@ -118,7 +118,7 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 	b := &ledger.Block{Transfers: []ledger.Transfer{w.pay(0, dev(1), 10, height-1), w.pay(height+1, dev(100+height), 5, 0)}}
 	for _, t := range b.Transfers {
 		sender := s.change(s.find(t.From()))
-		sender.balance, sender.nonce = sender.balance-t.Cost(), sender.nonce+1
+		sender.balance, sender.flaggedNonce = sender.balance-t.Cost(), sender.nonce()+1
 		s.credit(t.To(), t.Amount())
 	}
 	s.credit(ledger.NetworkAccount, 2*leastFee)

@@ -45,6 +45,9 @@ type Options struct {
 	PromisedRate                uint32
 	MinFee, Reserve             uint64
 	RuleVersion                 uint32
+	// Money founds ledger.DevCurrencies. It funds their issuers and freezers, and a ledger.DevPesos and a
+	// ledger.DevShared for each of the Accounts.
+	Money bool
 	// AnySimulator leaves the simulator's key out of the settings, so that a test can mine the base chain itself; it saves no
 	// time. It is off because nodes then believe a stranger's simulator too. See journal/signing-the-simulator.md.
 	AnySimulator bool
@@ -88,6 +91,9 @@ func (o Options) WithDefaults() Options {
 	o.Slack = cmp.Or(o.Slack, ledger.DefaultSlack)
 	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
 	o.PromisedRate = cmp.Or(o.PromisedRate, ledger.DefaultPromisedRate)
+	if dollars := ledger.DevCurrencies()[ledger.DevUSD]; o.Money {
+		o.MinFee, o.Reserve = cmp.Or(o.MinFee, dollars.MinFee), cmp.Or(o.Reserve, dollars.Reserve)
+	}
 	o.RuleVersion = cmp.Or(o.RuleVersion, ledger.NewestRuleVersion)
 	return o
 }
@@ -102,6 +108,20 @@ func (o Options) keepers() int {
 	return o.Gateways
 }
 
+func (o Options) opening() *ledger.DevOpening {
+	return &ledger.DevOpening{Keyed: o.Accounts, Balance: o.Balance, Money: o.Money}
+}
+
+// currencies are those of a devnet with Money.
+func (o Options) currencies(opening ledger.Opening) ledger.Currencies {
+	list := ledger.DevCurrencies()
+	list[0].MinFee, list[0].Reserve = o.MinFee, o.Reserve
+	for number := range list {
+		list[number].Supply = opening.Dev.Supply(opening.Accounts, uint8(number))
+	}
+	return list
+}
+
 const maxOtherNodes = 64 // of each role
 
 func (o Options) check() error {
@@ -114,6 +134,8 @@ func (o Options) check() error {
 		return fmt.Errorf("--outsiders must be from 0 to %d", maxOtherNodes)
 	case o.RuleVersion > ledger.NewestRuleVersion:
 		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
+	case o.Money && o.RuleVersion == ledger.FirstRuleVersion:
+		return errors.New("rule version 1 has no currencies; leave out --money")
 	case o.Keepers != nil && o.RuleVersion == ledger.FirstRuleVersion:
 		return errors.New("rule version 1 names no keepers; leave out --keepers")
 	case o.keepers() != 0 && (o.keepers() < ledger.MinKeepers || o.keepers() > o.Gateways):
@@ -124,7 +146,7 @@ func (o Options) check() error {
 		return fmt.Errorf("--base must be %s or %s", service.Simchain, service.Bitcoin)
 	case min(o.BaseInterval, o.BlockInterval) < time.Millisecond:
 		return errors.New("the intervals must be at least 1ms")
-	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/(o.Accounts+o.IdleAccounts):
+	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/(o.opening().Owned()+o.IdleAccounts):
 		return errors.New("the supply would not fit in 63 bits; lower --balance or the number of accounts")
 	case o.MinFee >= o.Balance || o.Reserve >= o.Balance-o.MinFee:
 		return errors.New("no account could pay; keep --min-fee and --reserve together below --balance")

@@ -112,6 +112,7 @@ type Answer struct {
 
 	Balance uint64 `json:"balance,omitempty,string"`
 	Nonce   uint64 `json:"nonce,omitempty"`
+	Frozen  bool   `json:"frozen,omitempty"`
 
 	AnchoredHeight uint64 `json:"anchored_height,omitempty"`
 	FinalHeight    uint64 `json:"final_height,omitempty"`
