@@ -9,12 +9,16 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/places"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// The blocks kept in memory. The tip always is; others make room once they are indexed, and
-// without waiting for that at LagAllowance times these bounds.
+// The blocks kept in memory. The last leastRecentBlocks always are, since the chain keeps their transfers anyway, and a batch
+// that timed out is sent again within that many. Others make room once they are indexed, and without waiting for that at
+// LagAllowance times these bounds.
 const (
+	leastRecentBlocks = 4
+
 	RecentBlocks    = 64
 	recentTransfers = 200_000
 	LagAllowance    = 4
@@ -31,7 +35,7 @@ type recentBlock struct {
 	*ledger.Block
 	hash      ledger.Hash
 	ids       []ledger.Hash
-	positions map[ledger.Hash]uint32
+	positions *places.Table
 	// What all questions about the block share is made when the first needs it.
 	mentions func() []mention
 	signed   func() (*ledger.Signed, error)
@@ -52,8 +56,10 @@ func (m *memory) block(height uint64) *recentBlock {
 func (m *memory) find(id ledger.Hash, in chain.Span) *Entry {
 	for height := min(m.tip, in.Last); height >= in.First && height > m.floor(); height-- {
 		b := m.block(height)
-		if position, ok := b.positions[id]; ok {
-			return b.entry(int(position))
+		for position := range b.positions.Candidates(id[:]) {
+			if b.ids[position] == id {
+				return b.entry(position)
+			}
 		}
 	}
 	return nil
@@ -103,10 +109,8 @@ func (s *Store) extend(old *memory, height uint64) []*recentBlock {
 			recent = nil
 			continue
 		}
-		b := &recentBlock{Block: block, hash: block.Hash(), ids: s.ids(block), positions: make(map[ledger.Hash]uint32, block.Count)}
-		for position, id := range b.ids {
-			b.positions[id] = uint32(position)
-		}
+		b := &recentBlock{Block: block, hash: block.Hash(), ids: s.ids(block)}
+		b.positions = places.New(len(b.ids), func(i int) []byte { return b.ids[i][:] })
 		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
 		b.signed = sync.OnceValues(func() (*ledger.Signed, error) { return s.chain.Signed(block.Height) })
 		b.tree = sync.OnceValue(func() merkleTree { return newMerkleTree(ledger.TransferLeaves(block.Transfers)) })
@@ -123,7 +127,7 @@ func (s *Store) trim(recent []*recentBlock) []*recentBlock {
 		if b.Height > indexed {
 			allowance = LagAllowance
 		}
-		if blocks > 1 && (blocks > allowance*RecentBlocks || transfers > allowance*recentTransfers) {
+		if blocks > leastRecentBlocks && (blocks > allowance*RecentBlocks || transfers > allowance*recentTransfers) {
 			return slices.Delete(recent, 0, i+1)
 		}
 	}

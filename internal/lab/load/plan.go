@@ -12,6 +12,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const (
@@ -172,8 +173,17 @@ func (r *run) launch(ctx context.Context, ops []op) {
 	}
 	for _, all := range batches {
 		for batch := range slices.Chunk(all, api.MaxBatch) {
+			r.awaitRoom(ctx, batch)
 			r.startTransfers(ctx, batch)
 		}
+	}
+}
+
+// awaitRoom holds the plan up while nearly as many transfers are open as may be, unless a batch is as late as the load would wait.
+// To shed it would leave a hole in its sender's nonces, and no network could confirm any of the rest.
+func (r *run) awaitRoom(ctx context.Context, batch []*op) {
+	givesUpUs, room := r.startUs+batch[0].atUs+r.DrainTimeout.Microseconds(), r.openTransfers.most/8*7
+	for r.openTransfers.taken.Load() > room && r.nowUs() < givesUpUs && !r.stopped() && wait.For(ctx, 10*time.Millisecond) {
 	}
 }
 

@@ -58,6 +58,20 @@ func (l *Limit) Used() int {
 	return l.active.used + l.parked.used
 }
 
+// Most is what the sum may be.
+func (l *Limit) Most() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.most
+}
+
+// Raise makes that at least so much.
+func (l *Limit) Raise(most int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.most = max(l.most, most)
+}
+
 // A Holding is one thing that a client holds. It must not be copied once it has been set.
 type Holding struct {
 	// Evict is called on a goroutine of its own once the holding has been dropped to make room for
