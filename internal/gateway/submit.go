@@ -15,7 +15,7 @@ import (
 
 // This file is a payment's path, in the order in which a payment takes it:
 //
-//	submit or submitBatch, then start
+//	submit or submitBatch, then start, which may refuse it at sight (screen.go)
 //	acceptLone or acceptAll   to the outbox; body.go parses, and gather.go makes batches of lone transfers
 //	settle                    the outbox's answer
 //	wait                      for the block (waiter.go)
@@ -68,8 +68,12 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 	if err != nil {
 		return s.refuse(err)
 	}
-	if s.refusedAtSight() {
-		return s.refuse(errOverloaded)
+	var order uint64
+	if lone == nil || s.node.Outbox().Shedding() {
+		var refused bool
+		if order, refused = s.screen(s.raw, s.raw.Body); refused {
+			return s.refuse(errOverloaded)
+		}
 	}
 	s.height = s.chain.Tip().Height
 	switch l := s.parse(lone); {
@@ -79,18 +83,9 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 	case !s.proof && !s.mayHaveShownMore(l) && (s.goal.status == "" || s.goal.met(s.now(), l)): // confirmed already
 		return s.reply(s.answer([]*lookup{l}))
 	}
-	return s.inSlot(front.Submissions, s.acceptAll)
-}
-
-// refusedAtSight judges a plain body by its first transfer, while the outbox is shedding load. A batch of thousands
-// then costs no more to refuse than one transfer.
-func (req *request) refusedAtSight() bool {
-	outbox := req.node.Outbox()
-	if !outbox.Shedding() {
-		return false
-	}
-	first, err := firstTransfer(req.raw.Body)
-	return err == nil && outbox.Refuses(first, pool.Client(req.raw.Client))
+	result := s.inSlot(front.Submissions, s.acceptAll)
+	result.Pending.Order = order
+	return result
 }
 
 // resolveInMemory tries to resolve a lookup with no disk read and no wait, and reports whether it could. If so

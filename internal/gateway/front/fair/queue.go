@@ -87,12 +87,13 @@ type Task struct {
 	Run    func(*Slot) // must return with the slot held
 	Refuse func()      // if nil, it waits for as long as it takes
 	Size   Size
+	Order  uint64 // above 0 it is deferred: it goes after its client's tasks of a lower order
 
-	element *list.Element // while it is queued
+	element *list.Element // while it is queued, unless it is deferred
 	added   time.Time
-	blocked *Slot  // in place of Run: the slot that a goroutine waits to acquire
-	order   uint64 // above 0 if it is deferred
-	index   int    // among those
+	blocked *Slot // in place of Run: the slot that a goroutine waits to acquire
+	queued  bool
+	index   int // among the deferred
 }
 
 // Waited is how long ago a task that may be refused was added.
@@ -164,7 +165,7 @@ func (q *Queue) Dispatch() {
 func (q *Queue) Remove(t *Task) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t.element == nil {
+	if !t.queued {
 		return false
 	}
 	q.remove(q.flows[t.Client], t)
@@ -205,7 +206,7 @@ func (s *Slot) acquire(order uint64, first bool, refuse func(), cancel <-chan st
 		if s.granted == nil {
 			s.granted = make(chan struct{}, 1)
 		}
-		t := &Task{Client: s.client, Refuse: refuse, blocked: s, order: order}
+		t := &Task{Client: s.client, Refuse: refuse, blocked: s, Order: order}
 		q.add(t)
 		if first {
 			q.flows[t.Client].tasks.MoveToFront(t.element)
@@ -236,7 +237,7 @@ func (s *Slot) awaitGrant(t *Task, cancel <-chan struct{}) bool {
 	case <-s.granted: // in the meantime
 		return true
 	default:
-		if t.element != nil || t.order > 0 { // or it has been refused
+		if t.queued { // or it has been refused
 			q.remove(q.flows[t.Client], t)
 		}
 		return false
@@ -282,11 +283,12 @@ func (s *Slot) yield() {
 
 func (q *Queue) add(t *Task) {
 	f := q.flowOf(t.Client)
-	if t.order > 0 {
+	if t.Order > 0 {
 		heap.Push(&f.deferred, t)
 	} else {
 		t.element = f.tasks.PushBack(t)
 	}
+	t.queued = true
 	if q.queued++; q.queued == 1 {
 		q.busy.Store(true)
 	}
@@ -306,12 +308,13 @@ func (q *Queue) add(t *Task) {
 }
 
 func (q *Queue) remove(f *flow, t *Task) {
-	if t.order > 0 {
+	if t.Order > 0 {
 		heap.Remove(&f.deferred, t.index)
 	} else {
 		f.tasks.Remove(t.element)
 		t.element = nil
 	}
+	t.queued = false
 	if q.queued--; q.queued == 0 {
 		q.busy.Store(false)
 	}
@@ -428,7 +431,12 @@ func (q *Queue) shed() {
 	q.mu.Lock()
 	q.shedding = false
 	for _, f := range slices.Clone(q.waiting) {
-		for e := f.tasks.Front(); f.floods(); {
+		for _, t := range f.overdue() {
+			q.remove(f, t)
+			refusals = append(refusals, t.Refuse)
+		}
+		q.shedding = q.shedding || f.floods() && len(f.deferred) > 0
+		for e := f.tasks.Front(); e != nil && f.floods(); {
 			t := e.Value.(*Task)
 			e = e.Next()
 			if t.Refuse == nil || f.refusable[t.Size] <= shortQueue {
@@ -463,7 +471,7 @@ func (f *flow) first() *Task {
 }
 
 // Before is for package heap.
-func (t *Task) Before(other *Task) bool { return t.order < other.order }
+func (t *Task) Before(other *Task) bool { return t.Order < other.Order }
 
 // MoveTo is for package heap.
 func (t *Task) MoveTo(index int) { t.index = index }

@@ -1,0 +1,43 @@
+package fair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Some of a client's work is of no use until its other work is done, as a sender's later nonces are. To refuse the oldest
+// would then waste all the rest. So tasks that have an Order are served from the lowest, and refused from the highest.
+
+// maxOrderedWait is longer than MaxWait, since each of these refusals holds up the work that follows.
+const maxOrderedWait = 2 * MaxWait
+
+// Hopeless reports whether a task of this order would only wait to be refused: its client has been backlogged for long, and has
+// plenty that goes before it.
+func (q *Queue) Hopeless(client Client, order uint64) bool {
+	if order == 0 || !q.busy.Load() {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	f := q.flows[client]
+	if f == nil || !f.floods() || time.Since(f.since) < maxOrderedWait {
+		return false
+	}
+	before := f.tasks.Len()
+	for _, t := range f.deferred[:min(len(f.deferred), 8*shortQueue)] { // a heap has most of its lowest there
+		if t.Order < order {
+			before++
+		}
+	}
+	return before >= shortQueue
+}
+
+// overdue returns the deferred tasks that have waited too long, and are not among the next few to be served.
+func (f *flow) overdue() []*Task {
+	tasks := slices.Clone(f.deferred)
+	slices.SortFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.Order, b.Order) })
+	return slices.DeleteFunc(tasks[min(len(tasks), shortQueue):], func(t *Task) bool {
+		return t.Refuse == nil || time.Since(t.added) < maxOrderedWait
+	})
+}
