@@ -24,7 +24,7 @@ type ClientsConfig struct {
 	TLSCertificate string `toml:"tls_certificate,omitempty" comment:"With tls_key: serve TLS, and HTTP/2 over it, with this PEM chain. Renewed files are taken up within a minute."`
 	TLSKey         string `toml:"tls_key,omitempty"`
 	MaxConnections int    `toml:"max_connections,omitempty" comment:"65536 by default, 20000 with trusted_proxies, or what the limit on open files allows. Each may take 32 KiB."`
-	MaxHeldMiB     int    `toml:"max_held_mib,omitempty" comment:"The memory for all requests, waits and streams: 256 by default, which is about 150,000 waits."`
+	MaxHeldMiB     int    `toml:"max_held_mib,omitempty" comment:"The memory for all requests, waits and streams: 256 by default, which is about 150,000 waits, and more for a promised rate above 49,000."`
 	// TrustedProxies gives each client behind a proxy its own share, where all would otherwise have one between them; that
 	// gain was not measured. It is off because a listed address may name any client. Turn it on for proxies of your own.
 	// See journal/sharing-a-gateway.md.

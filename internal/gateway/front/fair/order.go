@@ -24,13 +24,19 @@ func (q *Queue) Hopeless(client Client, order uint64) bool {
 	if f == nil || !f.floods() || time.Since(f.since) < maxOrderedWait {
 		return false
 	}
-	before := f.tasks.Len()
+	before := 0
 	for _, t := range f.deferred[:min(len(f.deferred), 8*shortQueue)] { // a heap has most of its lowest there
 		if t.Order < order {
 			before++
 		}
 	}
 	return before >= shortQueue
+}
+
+// deferredGoesFirst has tasks that may be refused take their turn by age with those that have no order. Otherwise a crowd
+// at the same address could starve them. The flow has some of the latter.
+func (f *flow) deferredGoesFirst() bool {
+	return len(f.deferred) > 0 && f.deferred[0].Refuse != nil && f.deferred[0].added.Before(f.tasks.Front().Value.(*Task).added)
 }
 
 // overdue returns the deferred tasks that have waited too long, and are not among the next few to be served.

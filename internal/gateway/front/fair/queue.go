@@ -87,7 +87,7 @@ type Task struct {
 	Run    func(*Slot) // must return with the slot held
 	Refuse func()      // if nil, it waits for as long as it takes
 	Size   Size
-	Order  uint64 // above 0 it is deferred: it goes after its client's tasks of a lower order
+	Order  uint64 // above 0 it is deferred behind its client's tasks of a lower order; see order.go
 
 	element *list.Element // while it is queued, unless it is deferred
 	added   time.Time
@@ -464,7 +464,7 @@ func (f *flow) queued() int { return f.tasks.Len() + len(f.deferred) }
 func (f *flow) floods() bool { return max(f.refusable[Small], f.refusable[Large]) > shortQueue }
 
 func (f *flow) first() *Task {
-	if f.tasks.Len() == 0 {
+	if f.tasks.Len() == 0 || f.deferredGoesFirst() {
 		return f.deferred[0]
 	}
 	return f.tasks.Front().Value.(*Task)
