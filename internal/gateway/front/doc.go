@@ -47,7 +47,8 @@ package front
 //     taken least goes next. One with over 32 requests queued gets `overloaded` for those that have waited 500 ms; bodies
 //     from 256 KiB are counted apart from smaller ones. Each forged signature counts as 1 ms, and each unfinished handshake
 //     as 50 ms. A handshake that is refused has its connection closed.
-//   - Memory: bodies, waits, streams, replies that are not being taken. Bound: 256 MiB: about 150,000 waits, or 170,000
+//   - Memory: bodies, waits, streams, replies that are not being taken. Bound: 256 MiB, or 512 bytes for each transfer that the outbox may hold
+//     if that is more. The first is about 150,000 waits, or 170,000
 //     streams. When it is full: The client loses its largest first, or else its oldest. While streams, long waits and waits
 //     for unknown ids hold over half, they give way first, except to a client that holds over 32 MiB besides. A wait is
 //     answered early with the present status, unless 32 MiB of waits are due such an answer already; a stream or a half-sent
