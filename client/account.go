@@ -19,6 +19,7 @@ const maxKnownAccounts = 1024
 type Account struct {
 	Balance, Nonce, Height uint64
 	Proof                  *ledger.BalanceProof // it has been checked
+	Frozen                 bool                 // its owner cannot send, though it can be paid
 }
 
 // ErrUnknownAccount matches every *UnknownAccountError.
@@ -77,13 +78,14 @@ func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge 
 	}
 	floor := c.prove(0)
 	_, err = callChecking(ctx, c, c.proving(r), func(reply *api.Account, s stamp) (err error) {
-		if reply.Proof == "" && r.oldProofWillDo && s.stale != nil {
-			return api.NewProblem(api.CodeBehind, "it does not know the account, but the chain may have gone on without it")
-		}
+		isStale := r.oldProofWillDo && s.stale != nil
 		if reply.Proof == "" {
-			return c.checkDenial(key, reply, floor)
+			return c.checkDenial(key, reply, floor, isStale)
 		}
-		if read.Account, err = c.checkAccount(key, reply.Proof); err != nil {
+		read.Account, err = c.checkAccount(key, reply.Proof)
+		if errors.Is(err, ledger.ErrBeforeCurrencies) { // what was paid to that address is no money of the account's
+			return c.checkDenial(key, &api.Account{Height: reply.Height}, floor, isStale)
+		} else if err != nil {
 			return err
 		}
 		err = c.checkCurrent(&read.Proof.Header, floor, s, maxAge)
@@ -101,8 +103,10 @@ func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge 
 }
 
 // checkDenial returns errNoAccount if a reply with no proof may be true.
-func (c *Client) checkDenial(key ledger.Key, reply *api.Account, floor uint64) error {
+func (c *Client) checkDenial(key ledger.Key, reply *api.Account, floor uint64, isStale bool) error {
 	switch {
+	case isStale:
+		return api.NewProblem(api.CodeBehind, "it does not know the account, but the chain may have gone on without it")
 	case reply.Balance != 0 || reply.Nonce != 0:
 		return errors.New("it gave a balance without a proof")
 	case reply.Height < floor:
@@ -118,11 +122,11 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 	if err != nil {
 		return Account{}, err
 	}
-	account := Account{Height: proof.Header.Height, Proof: proof}
-	account.Balance, account.Nonce, err = c.verifier.Balance(proof, key)
+	held, err := c.verifier.Account(proof, key)
 	if err != nil {
 		return Account{}, err
 	}
+	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen}
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
 	c.noteExists(key)
 	return account, nil

@@ -52,7 +52,8 @@ type audit struct {
 	waypoints []Cursor
 
 	keepsReceipts bool
-	most          int // movements at a time
+	wantsFreezes  bool // which may change neither the balance nor the nonce
+	most          int  // movements at a time
 	excused       []time.Time
 	workedBack    *Statement // if it began with no known balance, and no accepted gap
 }
@@ -81,7 +82,7 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 		return from, nil
 	case from.compare(latest.Next()) >= 0:
 		return latest.Next(), nil
-	case !c.isInGenesis(latest):
+	case !c.isInGenesis(latest) || account.Currency() != 0 && c.config.Genesis.Settings.RuleVersion == ledger.FirstRuleVersion:
 		return beginning, nil
 	case opening.Dev != nil:
 		beginning.Balance = opening.Dev.Balance
@@ -115,7 +116,7 @@ func (c *Client) isInGenesis(latest Account) bool {
 // next returns the next movements up to a proven balance, and goes past them. If they do not add up, and no
 // hole explains that, it gives every gateway its turn, and one that lags some time.
 func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
-	if a.at.isLevelWith(latest.Next()) {
+	if a.at.isLevelWith(latest.Next()) && (!a.wantsFreezes || a.at.compare(latest.Next()) >= 0) {
 		a.at, a.waypoints = latest.Next(), nil
 		return nil, nil
 	}
@@ -177,11 +178,11 @@ func (a *audit) try(ctx context.Context, latest Account) (first []Movement, _ er
 // addUp gives balances to a stretch that begins at a known one, and returns the cursor after it. If the stretch ends at a
 // known balance too, the movements must lead there.
 func (a *audit) addUp(ctx context.Context, s stretch, latest Account) ([]Movement, Cursor, error) {
-	// Few accounts earn fees, so those are looked for only if something may be missing.
+	// Few accounts earn fees or issue money, so those are looked for only if something may be missing.
 	if kept, at, err := s.from.pass(s.movements); s.end.Known && err == nil && at.isLevelWith(s.end) {
 		return kept, s.end, nil
 	}
-	all, err := a.withFees(ctx, s, latest)
+	all, err := a.withEarnings(ctx, s, latest)
 	if err != nil {
 		return nil, Cursor{}, err
 	}
@@ -199,14 +200,29 @@ func (a *audit) addUp(ctx context.Context, s stretch, latest Account) ([]Movemen
 	return all, s.end, err
 }
 
-// withFees returns a stretch's transfers together with the fees that the account earned in it, outside its holes.
-func (a *audit) withFees(ctx context.Context, s stretch, latest Account) ([]Movement, error) {
-	c, all, first := a.feed.client, slices.Clone(s.movements), s.from.Height
+// withEarnings returns a stretch's transfers together with the rises of supply or the fees that the account got in it.
+func (a *audit) withEarnings(ctx context.Context, s stretch, latest Account) (earned []Movement, err error) {
+	if account := a.feed.account; account.HasPolicy() {
+		earned, err = a.feed.client.supplyRises(ctx, account, s.from.Height, s.end.Height-1, &latest.Proof.Header)
+	} else {
+		earned, err = a.feesIn(ctx, s, latest)
+	}
+	if isRefusal(err) { // it may be a liar's, while the others were busy
+		return nil, fmt.Errorf("the search for fees earned or supply issued was refused (%w): %w", err, ErrOmission)
+	} else if err != nil {
+		return nil, err
+	}
+	all := slices.Concat(s.movements, earned)
+	slices.SortStableFunc(all, func(a, b Movement) int { return cmp.Compare(a.Height, b.Height) }) // both come after a block's transfers
+	return all, nil
+}
+
+// feesIn returns the fees that the account earned in a stretch, outside its holes.
+func (a *audit) feesIn(ctx context.Context, s stretch, latest Account) (all []Movement, _ error) {
+	c, first := a.feed.client, s.from.Height
 	for _, hole := range append(slices.Clone(s.holes), api.Hole{FirstHeight: s.end.Height}) {
 		fees, err := c.feesEarned(ctx, a.feed.account, first, max(hole.FirstHeight, 1)-1)
-		if isRefusal(err) { // it may be a liar's, while the others were busy
-			return nil, fmt.Errorf("the search for fees earned was refused (%w): %w", err, ErrOmission)
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if c.isInGenesis(latest) { // it has always existed, even with a balance of 0
@@ -216,7 +232,6 @@ func (a *audit) withFees(ctx context.Context, s stretch, latest Account) ([]Move
 		}
 		all, first = append(all, fees...), hole.LastHeight+1
 	}
-	slices.SortStableFunc(all, func(a, b Movement) int { return cmp.Compare(a.Height, b.Height) }) // a block's fees are paid after its transfers
 	return all, nil
 }
 
@@ -232,17 +247,16 @@ func (c Cursor) isLevelWith(later Cursor) bool {
 // pass works forward from a cursor. It returns the movements that took place, with their balances, and the cursor after them.
 func (c Cursor) pass(movements []Movement) (kept []Movement, _ Cursor, _ error) {
 	for _, m := range movements {
-		pays := m.Kind == Sent || m.Kind == SentToSelf
 		switch {
 		case m.belowReserve && c.Balance == 0 && c.Nonce == 0:
 			continue // those fees went to the network
-		case pays && m.nonce < c.Nonce:
+		case m.pays && m.nonce < c.Nonce:
 			return nil, c, errCursor
-		case pays && m.nonce > c.Nonce:
+		case m.pays && m.nonce > c.Nonce:
 			return nil, c, errMissing(c.Nonce)
 		case c.Balance+m.In < m.Out+m.Fee:
 			return nil, c, fmt.Errorf("credits are missing before block %d: %w", m.Height, errBooks)
-		case pays:
+		case m.pays:
 			c.Nonce++
 		}
 		c.Height, c.Index, c.Balance = m.next.Height, m.next.Index, c.Balance+m.In-m.Out-m.Fee
@@ -280,8 +294,11 @@ func (a *audit) movementsOf(receipts []*Receipt, end Cursor) (movements []Moveme
 		if r.Next().compare(end) > 0 {
 			break
 		}
+		if r.Transfer.Currency() != a.feed.account.Currency() {
+			continue // rule version 1 paid any address, and the network took that money at the switch
+		}
 		m := movementOf(r, a.feed.account)
-		if a.keepsReceipts && m.Kind == Received {
+		if a.keepsReceipts && m.isCredit() {
 			m.receipt = r
 		}
 		movements = append(movements, m)

@@ -75,7 +75,7 @@ func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) (missing
 		unfinished = cmp.Or(unfinished, w.client.proveConfirmed(ctx, users))
 		for _, user := range slices.DeleteFunc(users, func(o *Outcome) bool { return !o.Paid() }) {
 			unread--
-			if !hasTransfer(stored[user.Transfer.Nonce()], user.Transfer) {
+			if user.Transfer.Kind() != ledger.Seize && !hasTransfer(stored[user.Transfer.Nonce()], user.Transfer) {
 				missing = append(missing, *user)
 			}
 		}
@@ -105,8 +105,7 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 	}
 	// A store holds only transfers, so the decision is saved as one that can never be confirmed. It comes last: a save
 	// that is cut short leaves the store behind.
-	mark, err := ledger.Payment{To: w.Key(), Amount: 1, Nonce: behind.End - 1, ValidUntil: 1, Memo: []byte(reconciledMemo)}.
-		SignWith(w.client.Genesis().ChainID(), w.signer)
+	mark, err := w.signPayment(ledger.Payment{To: w.Key(), Amount: 1, Nonce: behind.End - 1, ValidUntil: 1, Memo: []byte(reconciledMemo)})
 	if err == nil {
 		err = w.store.Save(append(records, Record{Transfer: mark}))
 	}
@@ -140,7 +139,7 @@ func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid 
 		if named[t.Nonce()] {
 			return nil, fmt.Errorf("the transfer for %q is named twice, and can have paid only one ref", r.Ref)
 		}
-		orders[i], named[t.Nonce()] = Payment{Ref: r.Ref, To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
+		orders[i], named[t.Nonce()] = Payment{Ref: r.Ref, Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
 	}
 	if err := checkPayments(orders); err != nil {
 		return nil, err
@@ -163,7 +162,7 @@ func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid 
 			return nil, err
 		case outcome.Status == Rejected:
 			records = append(records, Record{w.insteadOf(earlier[i]), r.Transfer})
-		case !slices.Equal(outcome.Transfer, r.Transfer):
+		case !slices.Equal(outcome.Transfer.Unsigned(), r.Transfer.Unsigned()):
 			return nil, fmt.Errorf("%w: %q has transfer %s, which is %s", ErrRefReused, r.Ref, outcome.ID, outcome.Status)
 		}
 	}

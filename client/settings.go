@@ -35,6 +35,11 @@ func (c *Client) Settings(ctx context.Context) (settings *ledger.Settings, err e
 	return settings, nil
 }
 
+// currencyOf returns an account's currency.
+func currencyOf(settings *ledger.Settings, account ledger.Key) ledger.Currency {
+	return *settings.Currencies().Of(account.Currency())
+}
+
 // settings returns those that follow a checked header.
 func (c *Client) settings(ctx context.Context, after *ledger.Header) (*ledger.Settings, error) {
 	return c.settingsAt(ctx, after.Height+1, after.NextSettings)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,11 @@ import (
 // maxCheckedByReceipt is the most transfers that are looked up one by one. For more, the account's history is quicker.
 const maxCheckedByReceipt = 8
 
+// maxSeizures is the most missing nonces that are searched for seizures. A store that lacks more is behind.
+const maxSeizures = 1000
+
 // A tally matches the nonces that an account has used with the transfers in its wallet's store. A nonce is accounted for
-// once a stored transfer is proven to have used it, or Reconcile has settled it. That the store has some transfer with the
+// once a stored transfer or a seizure is proven to have used it, or Reconcile has settled it. That the store has some transfer with the
 // nonce is not enough: that one may have expired, or been signed on an old proof.
 type tally struct {
 	off   bool // the wallet has no store, or shares its key
@@ -100,6 +104,15 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	isMissing := func(nonce uint64) bool {
+		_, isOwn := slices.BinarySearch(own, nonce)
+		return doubtful(nonce) && !isOwn
+	}
+	seized, err := w.seizedAmong(ctx, first, end, isMissing)
+	if err != nil {
+		return err
+	}
+	own = slices.Sorted(slices.Values(append(own, seized...)))
 	w.mu.Lock()
 	for _, nonce := range own {
 		w.tally.accountFor(nonce)
@@ -107,11 +120,43 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 	w.saveCheckpoint()
 	w.mu.Unlock()
 	for nonce := first; nonce < end; nonce++ {
-		if _, isOwn := slices.BinarySearch(own, nonce); doubtful(nonce) && !isOwn {
+		if isMissing(nonce) {
 			return &StoreBehindError{First: nonce, End: end, InHole: inHole}
 		}
 	}
 	return nil
+}
+
+// seizedAmong returns the missing nonces that seizures are proven to have used. No store has those, and they paid no ref.
+func (w *Wallet) seizedAmong(ctx context.Context, first, end uint64, isMissing func(uint64) bool) (seized []uint64, _ error) {
+	w.mu.Lock()
+	mayFreeze := w.mayFreeze()
+	w.mu.Unlock()
+	nonces := map[uint64][]*Outcome{}
+	for nonce := first; nonce < end && mayFreeze; nonce++ {
+		if isMissing(nonce) {
+			nonces[nonce] = []*Outcome{}
+		}
+		if len(nonces) > maxSeizures {
+			return nil, nil
+		}
+	}
+	blocks, err := w.client.findUsers(ctx, w.Key(), nonces)
+	for _, users := range blocks {
+		users = slices.DeleteFunc(users, func(o *Outcome) bool { return o.Transfer.Kind() != ledger.Seize })
+		if len(users) > 0 && ctx.Err() == nil {
+			err = cmp.Or(w.client.proveConfirmed(ctx, users), err)
+		}
+		for _, o := range users {
+			if o.Paid() {
+				seized = append(seized, o.Transfer.Nonce())
+			}
+		}
+	}
+	if err != nil && !isUnavailable(err) && !isRefusal(err) { // after those two, the store counts as behind
+		return nil, fmt.Errorf("the store could not be compared with the account: %w", err)
+	}
+	return seized, nil
 }
 
 // doubtfulNonces says which nonces below end are neither accounted for nor waited for, and returns the first, or else end.
@@ -180,8 +225,9 @@ func (w *Wallet) storedSince(first uint64) (map[uint64][]ledger.Transfer, error)
 	return stored, err
 }
 
+// hasTransfer leaves out the signatures, since other keys of a policy make the same transfer.
 func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
-	return slices.ContainsFunc(transfers, func(held ledger.Transfer) bool { return bytes.Equal(held, t) })
+	return slices.ContainsFunc(transfers, func(held ledger.Transfer) bool { return bytes.Equal(held.Unsigned(), t.Unsigned()) })
 }
 
 // accountedFor returns, in order, those of some used nonces that the stored transfers account for, and whether a hole

@@ -28,7 +28,7 @@ func (a *audit) tryUnproven(ctx context.Context, latest Account) ([]Movement, er
 		return nil, ctx.Err()
 	}
 	if !a.at.isInGap() {
-		all, err := a.withFees(ctx, s, latest)
+		all, err := a.withEarnings(ctx, s, latest)
 		if err == nil {
 			all, err = a.workBack(all, latest)
 		}
@@ -94,7 +94,7 @@ func (a *audit) workBack(movements []Movement, latest Account) ([]Movement, erro
 	for i := len(movements) - 1; i >= 0; i-- {
 		m := &movements[i]
 		m.next.Nonce = nonce
-		if m.Kind == Sent || m.Kind == SentToSelf {
+		if m.pays {
 			if nonce--; m.nonce != nonce {
 				return nil, errMissing(nonce)
 			}

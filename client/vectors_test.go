@@ -19,7 +19,7 @@ import (
 
 const vectorsFile = "testdata/vectors.json"
 
-var update = flag.Bool("update", false, "write "+vectorsFile+" anew")
+var update = flag.Bool("update", false, "write the files of vectors anew")
 
 // vectors are what every client must agree on. sdk/typescript/test/vectors.test.ts reads them too.
 type vectors struct {
@@ -159,16 +159,33 @@ func (p proofVector) check(verifier *ledger.Verifier) (*facts, error) {
 	}, nil
 }
 
-func TestTheSharedVectorsPass(t *testing.T) {
-	made, err := json.MarshalIndent(makeVectors(t), "", " ")
+// requireSaved returns a file of vectors, which must hold those that this program makes.
+func requireSaved(t *testing.T, path string, vectors any) []byte {
+	made, err := json.MarshalIndent(vectors, "", " ")
 	require.NoError(t, err)
 	if *update {
-		require.NoError(t, os.WriteFile(vectorsFile, append(made, '\n'), 0o644))
+		require.NoError(t, os.WriteFile(path, append(made, '\n'), 0o644))
 	}
-	data, err := os.ReadFile(vectorsFile)
+	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(made, bytes.TrimSpace(data)), "a format has changed; if that is meant, run `go test ./client -run VectorsPass$ -update`")
+	return data
+}
 
+func checkTransfers(t *testing.T, chainID ledger.Hash, transfers []transferVector) {
+	for _, x := range transfers {
+		verdict := "valid"
+		if transfer, err := ledger.ParseTransfer(x.Transfer); err != nil {
+			verdict = "malformed"
+		} else if !transfer.Verify(chainID) {
+			verdict = "bad_signature"
+		}
+		require.Equal(t, x.Verdict, verdict, x.Name)
+	}
+}
+
+func TestTheSharedVectorsPass(t *testing.T) {
+	data := requireSaved(t, vectorsFile, makeVectors(t))
 	var v vectors
 	require.NoError(t, json.Unmarshal(data, &v))
 	genesis, err := ledger.ParseGenesis(v.Genesis)
@@ -183,15 +200,7 @@ func TestTheSharedVectorsPass(t *testing.T) {
 		_, err := ledger.ParseAddress(address)
 		require.Error(t, err, address)
 	}
-	for _, x := range v.Transfers {
-		verdict := "valid"
-		if transfer, err := ledger.ParseTransfer(x.Transfer); err != nil {
-			verdict = "malformed"
-		} else if !transfer.Verify(v.ChainID) {
-			verdict = "bad_signature"
-		}
-		require.Equal(t, x.Verdict, verdict, x.Name)
-	}
+	checkTransfers(t, v.ChainID, v.Transfers)
 	for _, tokens := range v.Tokens {
 		require.Equal(t, tokens[2], api.Newer(tokens[0], tokens[1]))
 		require.Equal(t, tokens[2], api.Newer(tokens[1], tokens[0]))

@@ -6,8 +6,7 @@
 package clienttest
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -65,7 +64,7 @@ func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 	}
 	var opening state
 	for i := range uint64(Funded) {
-		opening = append(opening, account{key: ledger.KeyOf(ledger.DevKey(i)), balance: Opening})
+		opening = append(opening, account{ledger.KeyOf(ledger.DevKey(i)), ledger.Account{Balance: Opening}})
 	}
 	for _, key := range empty {
 		opening = append(opening, account{key: key})
@@ -115,6 +114,16 @@ func (n *Network) SetPrices(fee, reserve uint64) {
 	n.SetSettings(func(s *ledger.Settings) { s.MinFee, s.Reserve = fee, reserve })
 }
 
+// SetCurrencies adds a switch block that edits the currencies, under rule version 2. If the first has no code yet, it becomes UNIT.
+// Each issuer then holds any rise of its supply.
+func (n *Network) SetCurrencies(edit func(ledger.Currencies) ledger.Currencies) {
+	n.SetSettings(func(s *ledger.Settings) {
+		list := s.CurrenciesOn(n.Genesis.Opening)
+		list[0].Code, s.RuleVersion = cmp.Or(list[0].Code, "UNIT"), ledger.NewestRuleVersion
+		s.SetCurrencies(edit(list))
+	})
+}
+
 // SetSettings adds a switch block that changes only the settings.
 func (n *Network) SetSettings(edit func(*ledger.Settings)) {
 	n.mu.Lock()
@@ -160,30 +169,27 @@ func (n *Network) Account(key ledger.Key) (balance, nonce uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.state().get(key)
-	return a.balance, a.nonce
+	return a.Balance, a.Nonce
 }
 
 func (n *Network) state() state { return n.blocks[n.tip.Height].state }
 
 func (n *Network) seal(change *ledger.Switch) {
 	next := block{state: slices.Clone(n.state()), signers: n.signers}
+	currencies := n.tip.Settings.Currencies()
 	for executed := -1; executed < len(next.transfers); {
 		executed = len(next.transfers)
 		n.pool = slices.DeleteFunc(n.pool, func(t ledger.Transfer) bool {
 			code := n.obstacle(next.state, t)
 			if code == "" {
 				n.places[t.ID(n.Genesis.ChainID())] = place{n.tip.Height + 1, len(next.transfers)}
-				next.state, next.transfers = next.state.apply(t), append(next.transfers, t)
+				next.state, next.transfers = next.state.apply(t, currencies), append(next.transfers, t)
 			}
 			return code != api.CodeNonceTooFar
 		})
 	}
 	head := n.signers.Next(n.tip, next.transfers...).Head
-	if producer := next.state.find(head.Producer); producer >= 0 {
-		for _, t := range next.transfers {
-			next.state[producer].balance += t.Fee() - n.tip.Settings.MinFee
-		}
-	}
+	next.state = n.finish(next.state, next.transfers, head.Producer, change)
 	_, head.StateRoot = next.state.prove(0)
 	head.TimeMillis = uint64(time.Now().Add(n.Skew).UnixMilli())
 	head.History = ledger.MerkleRoot(n.ancestors(n.tip.Height + 1))
@@ -201,79 +207,4 @@ func (n *Network) ancestors(height uint64) (leaves []ledger.Hash) {
 		leaves = append(leaves, ledger.LeafHash(hash[:]))
 	}
 	return leaves
-}
-
-// obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.
-func (n *Network) obstacle(s state, t ledger.Transfer) string {
-	sender, settings := s.get(t.From()), n.tip.Settings
-	switch {
-	case t.Nonce() < sender.nonce:
-		return api.CodeNonceUsed
-	case t.ExpiredAt(n.tip.Height + 1):
-		return api.CodeExpired
-	case t.Fee() < settings.MinFee:
-		return api.CodeFeeTooLow
-	case t.Cost() > sender.balance:
-		return api.CodeInsufficientFunds
-	case sender.balance-t.Cost() < settings.Reserve || s.find(t.To()) < 0 && t.Amount() < settings.Reserve:
-		return api.CodeBelowReserve
-	case t.Nonce() > sender.nonce:
-		return api.CodeNonceTooFar
-	}
-	return ""
-}
-
-// A state is the accounts, in the order in which they were first paid. The least fee vanishes from it, and so does the
-// rest if the producer has no account.
-type state []account
-
-type account struct {
-	key            ledger.Key
-	balance, nonce uint64
-}
-
-func (s state) find(key ledger.Key) int {
-	return slices.IndexFunc(s, func(a account) bool { return a.key == key })
-}
-
-func (s state) get(key ledger.Key) account {
-	if i := s.find(key); i >= 0 {
-		return s[i]
-	}
-	return account{}
-}
-
-func (s state) apply(t ledger.Transfer) state {
-	if s.find(t.To()) < 0 {
-		s = append(s, account{key: t.To()})
-	}
-	sender := &s[s.find(t.From())]
-	sender.balance, sender.nonce = sender.balance-t.Cost(), sender.nonce+1
-	s[s.find(t.To())].balance += t.Amount()
-	return s
-}
-
-// prove returns the proof of the account at a position, and the state's root.
-func (s state) prove(position int) (ledger.AccountProof, ledger.Hash) {
-	proof, index := ledger.AccountProof{Accounts: uint64(len(s)), Position: uint64(position)}, position/ledger.AccountsPerLeaf
-	var level []ledger.Hash
-	for accounts := range slices.Chunk(s, ledger.AccountsPerLeaf) {
-		var leaf [ledger.LeafBytes]byte
-		for i, a := range accounts {
-			copy(leaf[i*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.key[:], a.balance), a.nonce))
-		}
-		if len(level) == index {
-			proof.Leaf = leaf
-		}
-		level = append(level, sha256.Sum256(leaf[:]))
-	}
-	for depth := range proof.Path {
-		level = append(level, make([]ledger.Hash, len(level)%2)...)
-		proof.Path[depth], index = level[index^1], index/2
-		for i := range len(level) / 2 {
-			level[i] = ledger.ClimbState(level[2*i], 0, level[2*i+1:2*i+2])
-		}
-		level = level[:len(level)/2]
-	}
-	return proof, ledger.StateRoot(proof.Accounts, level[0])
 }

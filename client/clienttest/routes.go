@@ -48,7 +48,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		if opening := n.blocks[0].state; opening.find(key) >= 0 {
 			proof, _ := opening.prove(opening.find(key))
 			data, _ := proof.MarshalBinary() // its size is fixed
-			reply = api.Opening{Balance: opening.get(key).balance, Proof: hex.EncodeToString(data)}
+			reply = api.Opening{Balance: opening.get(key).Balance, Proof: hex.EncodeToString(data)}
 		}
 	case "GET accounts/transfers":
 		reply = n.history(key, query)
@@ -171,7 +171,7 @@ func (n *Network) keepTime() {
 func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 	n.keepTime()
 	a := n.state().get(key)
-	reply := api.Account{Balance: a.balance, Nonce: a.nonce, Height: n.tip.Height}
+	reply := api.Account{Balance: a.Balance, Nonce: a.Nonce, Currency: key.Currency(), Frozen: a.Frozen, Height: n.tip.Height}
 	if position := n.state().find(key); position >= 0 && query.Get("proof") == "true" {
 		proof := ledger.BalanceProof{Header: n.tip.Header, Certificate: n.tip.Certificate}
 		_, proof.Switches = n.attest(n.tip.Height, query)
@@ -224,12 +224,13 @@ func (n *Network) settings(query url.Values) any {
 	if height > n.tip.Height+1 {
 		return errNotFound
 	}
+	since := uint64(1)
 	for _, b := range n.blocks[:height] {
-		if b.Switch != nil {
-			settings = b.Switch.Settings
+		if b.NextSettings != b.Epoch.Settings {
+			settings, since = b.Switch.Settings, b.Height+1
 		}
 	}
-	return api.Settings{Height: height, Raw: hex.EncodeToString(codec.Encode(settings)), Proof: n.proveHeader(height-1, query)}
+	return api.Settings{Height: height, SinceHeight: since, Raw: hex.EncodeToString(codec.Encode(settings)), Proof: n.proveHeader(height-1, query)}
 }
 
 func (n *Network) signerHistory(query url.Values) (reply api.Signers) {

@@ -1,0 +1,130 @@
+package clienttest
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.
+func (n *Network) obstacle(s state, t ledger.Transfer) string {
+	sender, currency, seizes := s.get(t.From()), n.tip.Settings.Currencies().Of(t.Currency()), t.Kind() == ledger.Seize
+	switch {
+	case t.Nonce() < sender.Nonce:
+		return api.CodeNonceUsed
+	case t.ExpiredAt(n.tip.Height + 1):
+		return api.CodeExpired
+	case t.CheckRules(n.tip.Settings.RuleVersion) != nil || !currency.Allows(t):
+		return api.CodeNotAllowed
+	case sender.Frozen && !seizes:
+		return api.CodeFrozen
+	case seizes && !sender.Frozen:
+		return api.CodeNotFrozen
+	case t.Fee() < currency.MinFee:
+		return api.CodeFeeTooLow
+	case t.Cost() > sender.Balance:
+		return api.CodeInsufficientFunds
+	case sender.Balance-t.Cost() < currency.Reserve || s.find(t.To()) < 0 && t.Amount() < max(currency.Reserve, 1):
+		return api.CodeBelowReserve
+	case t.Nonce() > sender.Nonce:
+		return api.CodeNonceTooFar
+	}
+	return ""
+}
+
+// A state is the accounts, in the order in which they were first paid. The least fee vanishes from it, and so does the
+// rest if the producer has no account.
+type state []account
+
+type account struct {
+	key ledger.Key
+	ledger.Account
+}
+
+func (s state) find(key ledger.Key) int {
+	return slices.IndexFunc(s, func(a account) bool { return a.key == key })
+}
+
+func (s state) get(key ledger.Key) account {
+	if i := s.find(key); i >= 0 {
+		return s[i]
+	}
+	return account{}
+}
+
+func (s state) apply(t ledger.Transfer, currencies ledger.Currencies) state {
+	sender := &s[s.find(t.From())]
+	sender.Balance, sender.Nonce = sender.Balance-t.Cost(), sender.Nonce+1
+	return s.credit(t.To(), t.Amount(), currencies)
+}
+
+func (s state) credit(key ledger.Key, amount uint64, currencies ledger.Currencies) state {
+	if s.find(key) < 0 {
+		s = append(s, account{key: key})
+	}
+	a := &s[s.find(key)]
+	if a.Account == (ledger.Account{}) {
+		a.Frozen = currencies.Of(key.Currency()).BornFrozen(key)
+	}
+	a.Balance += amount
+	return s
+}
+
+// finish does what the end of a block does: it pays the producer, sets the freezes, and follows any switch.
+func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.Key, change *ledger.Switch) state {
+	settings, earner := n.tip.Settings, s.find(producer)
+	for _, t := range transfers {
+		if earner >= 0 && t.Currency() == 0 {
+			s[earner].Balance += t.Fee() - settings.MinFee
+		}
+		if t.Kind() == ledger.Freeze || t.Kind() == ledger.Unfreeze {
+			s[s.find(t.To())].Frozen = t.Kind() == ledger.Freeze
+		}
+	}
+	if change == nil {
+		return s
+	}
+	for i := range s {
+		if s[i].key.Currency() != 0 && settings.RuleVersion == ledger.FirstRuleVersion && change.Settings.RuleVersion > ledger.FirstRuleVersion {
+			s[i].Balance = 0 // it was currency 0, and goes to the network
+		}
+	}
+	currencies := change.Settings.Currencies()
+	for _, rise := range settings.Rises(change.Settings) {
+		s = s.credit(rise.Issuer, rise.Amount, currencies)
+	}
+	for _, currency := range currencies {
+		if i := s.find(currency.Freezer); i >= 0 {
+			s[i].Frozen = false
+		}
+	}
+	return s
+}
+
+// prove returns the proof of the account at a position, and the state's root.
+func (s state) prove(position int) (ledger.AccountProof, ledger.Hash) {
+	proof, index := ledger.AccountProof{Accounts: uint64(len(s)), Position: uint64(position)}, position/ledger.AccountsPerLeaf
+	var level []ledger.Hash
+	for accounts := range slices.Chunk(s, ledger.AccountsPerLeaf) {
+		var leaf [ledger.LeafBytes]byte
+		for i, a := range accounts {
+			copy(leaf[i*ledger.AccountBytes:], a.key[:])
+			a.Put(leaf[i*ledger.AccountBytes:])
+		}
+		if len(level) == index {
+			proof.Leaf = leaf
+		}
+		level = append(level, sha256.Sum256(leaf[:]))
+	}
+	for depth := range proof.Path {
+		level = append(level, make([]ledger.Hash, len(level)%2)...)
+		proof.Path[depth], index = level[index^1], index/2
+		for i := range len(level) / 2 {
+			level[i] = ledger.ClimbState(level[2*i], 0, level[2*i+1:2*i+2])
+		}
+		level = level[:len(level)/2]
+	}
+	return proof, ledger.StateRoot(proof.Accounts, level[0])
+}

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// OrderLifetime is how long an order stays valid if it does not say. That is time for co-signers to come back from a
+// weekend. It is no longer, since whoever holds a copy with enough signatures can send it at any moment until then.
+const OrderLifetime = 72 * time.Hour
+
+// A Draft says what an order is to do.
+type Draft struct {
+	// Policy signs. It is the paying account's own, or in a seizure the seizer's. It is zero for a plain key.
+	Policy ledger.Policy
+	// From is the account that pays, or that is seized from. Left out, it is Policy's in the currency of To.
+	From ledger.Key
+	// Payment has no Ref here: the order's file is its record. It is by default valid for OrderLifetime, and a
+	// seizure with no Amount takes all but the reserve and the fee.
+	Payment
+	// Nonce is by default the account's next. Of two orders with one nonce, only one can be confirmed. So give later
+	// nonces to orders that are to wait for signatures side by side, and to replace an order, give its nonce.
+	Nonce *uint64
+}
+
+// NewOrder begins a transfer whose keys are elsewhere, and needs none of them. It proves the account and the prices,
+// and refuses as a wallet would. Each co-signer then calls Sign on a copy, which needs no network. Merge the
+// copies, and give what Finish returns to Submit.
+func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
+	switch {
+	case d.Ref != "":
+		return nil, errors.New("an order has no ref; keep its file, and submit that again to learn what became of it")
+	case d.From == ledger.Key{} && (d.Policy.IsZero() || d.Kind == ledger.Seize):
+		return nil, errors.New("a seizure, or an order with no policy, must name the account that it is from")
+	}
+	w := c.newWallet(cmp.Or(d.From, d.Policy.Address(d.To.Currency())), d.Policy, nil) // nobody else has it, so it needs no lock
+	if err := d.check(w.key); err != nil {
+		return nil, err
+	}
+	if err := w.refresh(ctx, time.Now()); err != nil {
+		return nil, w.asRefusal(err)
+	}
+	if err := w.review(); err != nil {
+		return nil, err
+	}
+	nonce := *cmp.Or(d.Nonce, &w.account.Nonce)
+	if nonce < w.account.Nonce {
+		return nil, fmt.Errorf("nonce %d has been used, and the account's next is %d; if an order had it, see what became of that one", nonce, w.account.Nonce)
+	}
+	if d.Kind == ledger.Seize && d.Amount == 0 {
+		d.Amount = max(w.funds-min(w.funds, max(d.Fee, w.currency.MinFee)), 1)
+	}
+	d.ValidFor = cmp.Or(d.ValidFor, w.blocksIn(OrderLifetime))
+	unsigned := []ledger.Transfer{nil}
+	payments, err := w.checkReceivers(ctx, []Payment{d.Payment}, unsigned)
+	if err == nil {
+		err = w.checkTerms(payments, unsigned)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w.complete(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
+}

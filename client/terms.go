@@ -1,0 +1,158 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// DefaultLifetime is how long a payment that names no expiry stays valid, in a currency that has a freezer: 300 blocks
+	// of 2 s. Without an end, a payment that a freeze has stopped would go through at the unfreeze, perhaps years later.
+	DefaultLifetime = 10 * time.Minute
+	// lifetimePerQueued is added for each transfer that is ahead, so that the end of a large payout does not expire.
+	lifetimePerQueued = 10 * time.Millisecond
+	// Never is the ValidUntil of a payment that must not expire, in any currency.
+	Never = math.MaxUint64
+)
+
+// Why a wallet refuses to sign.
+var (
+	ErrInsufficientFunds = errors.New("insufficient funds")
+	ErrFeeAboveLimit     = errors.New("the fee is above the limit")
+	ErrBelowReserve      = errors.New("below the reserve")
+	ErrFrozen            = errors.New("the account is frozen")
+	ErrNotFrozen         = errors.New("the account is not frozen")
+	ErrNotAllowed        = errors.New("the signers lack the role")
+	ErrRefReused         = errors.New("the ref already names another payment")
+)
+
+// mayPass are the refusals that a newer proof of the account could lift.
+var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, errOnlyOldProofs}
+
+// A Payment is an order to a Wallet.
+type Payment struct {
+	// Ref is your own name for the payment, such as an order number. It is not sent. A wallet gives
+	// each Ref one nonce, ever: ordering it again only finds out what became of the first.
+	Ref    string
+	To     ledger.Key // in the wallet's currency
+	Amount uint64     // of the currency's smallest unit
+	Fee    uint64     // 0 for the least in force; any other is raised to that only within LimitFee
+	Memo   []byte     // public; at most 64 bytes
+	// ValidUntil is the last height that may include it, or Never. If it is 0, ValidFor counts blocks from now. With neither,
+	// the payment lasts for DefaultLifetime if its currency has a freezer, and otherwise for ever.
+	ValidUntil, ValidFor uint64
+	// Kind is ledger.Pay if it is left out. The wallet of a currency's freezer may also Freeze and Unfreeze, which need
+	// no amount. To an address that has never been paid they pay the reserve, which opens it.
+	Kind ledger.TransferKind
+}
+
+func (p Payment) kind() ledger.TransferKind { return cmp.Or(p.Kind, ledger.Pay) }
+
+func (p Payment) setsFreeze() bool { return p.Kind == ledger.Freeze || p.Kind == ledger.Unfreeze }
+
+// wasSignedAs leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
+func (p Payment) wasSignedAs(t ledger.Transfer) bool {
+	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && (t.Amount() == p.Amount || p.setsFreeze() && t.Amount() > p.Amount)
+}
+
+// check refuses a payment that no block could hold. A wallet that stored one would never get past its nonce.
+func (p Payment) check(from ledger.Key) error {
+	switch {
+	case p.Amount == 0 && p.kind() == ledger.Pay:
+		return errors.New("the amount must be above 0")
+	case len(p.Memo) > ledger.MaxMemoBytes:
+		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
+	case p.To.Currency() != from.Currency():
+		return fmt.Errorf("%s holds currency %d, and the sender holds currency %d; ask the receiver for an address in the sender's", p.To.Address(), p.To.Currency(), from.Currency())
+	case p.Kind == ledger.Freeze && (p.To == from || p.To == ledger.NetworkAccountOf(from.Currency())):
+		return errors.New("neither the freezer nor the network's account can be frozen")
+	}
+	return nil
+}
+
+// checkTerms refuses new payments that could not be confirmed now. One that the balance does not cover would hold up
+// every later nonce, and go through whenever funds came. The caller holds w.mu.
+func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) error {
+	var cost uint64
+	gaps := w.gaps()
+	for i, p := range payments {
+		if transfers[i] != nil {
+			continue
+		}
+		if p.ValidUntil != 0 && p.ValidUntil <= w.account.Height {
+			return fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
+		}
+		fee, err := w.feeFor(p.Fee)
+		if err := cmp.Or(w.checkControl(p), err); err != nil {
+			return fmt.Errorf("payment %d: %w", i+1, err)
+		}
+		cost += min(p.Amount, math.MaxUint64-cost)
+		cost += min(fee, math.MaxUint64-cost)
+		gaps -= min(gaps, 1)
+	}
+	if gaps > 0 && cost > 0 { // each gap that is left takes a filler, whose fee the payments behind it would otherwise lack
+		cost += min(w.currency.MinFee, (math.MaxUint64-cost)/gaps) * gaps
+	}
+	if format := w.currency.Format; cost > w.funds {
+		return fmt.Errorf("%w: %s has %s to spend beyond the reserve of %s, and this needs %s",
+			ErrInsufficientFunds, w.Key().Address(), format(w.funds), format(w.currency.Reserve), format(cost))
+	}
+	return nil
+}
+
+// checkControl checks that the wallet's signers may send a payment of this kind. The caller holds w.mu.
+func (w *Wallet) checkControl(p Payment) error {
+	switch seizes := p.Kind == ledger.Seize; {
+	case !w.policy.IsZero() && w.settings.RuleVersion == ledger.FirstRuleVersion:
+		return fmt.Errorf("%w: nobody can sign under a policy until the network has switched to rule version 2", ErrNotAllowed)
+	case p.setsFreeze() && w.key != w.currency.Freezer:
+		return fmt.Errorf("%w: %s is not the freezer of its currency", ErrNotAllowed, w.key.Address())
+	case seizes && w.policy.Address(w.key.Currency()) != w.currency.SeizesAs():
+		return fmt.Errorf("%w: only the currency's seizer may seize, or its issuer if it has none", ErrNotAllowed)
+	case seizes && w.key == w.currency.Issuer:
+		return fmt.Errorf("%w: the issuer's account cannot be seized", ErrNotAllowed)
+	case seizes && !w.account.Frozen:
+		return fmt.Errorf("%w: freeze %s before you seize from it", ErrNotFrozen, w.key.Address())
+	case !seizes && w.account.Frozen:
+		return w.errFrozen()
+	}
+	return nil
+}
+
+func (w *Wallet) errFrozen() error {
+	return fmt.Errorf("%w: %s cannot send until the freezer of %s admits or releases it", ErrFrozen, w.key.Address(), w.currency.Code)
+}
+
+// mayFreeze reports whether anyone can freeze the currency's accounts. The caller holds w.mu.
+func (w *Wallet) mayFreeze() bool { return w.currency.Freezer != ledger.Key{} }
+
+// complete fills in what a payment leaves to the wallet. The caller holds w.mu.
+func (w *Wallet) complete(p Payment, nonce uint64) ledger.Payment {
+	return ledger.Payment{
+		Kind: p.Kind, To: p.To, Amount: p.Amount, Fee: max(p.Fee, w.currency.MinFee), Nonce: nonce, ValidUntil: w.expiry(p, nonce), Memo: p.Memo, Tag: ledger.NewTag(),
+	}
+}
+
+func (w *Wallet) expiry(p Payment, nonce uint64) uint64 {
+	switch {
+	case p.ValidUntil == Never:
+		return 0
+	case p.ValidUntil != 0 || p.ValidFor == 0 && !w.mayFreeze():
+		return p.ValidUntil
+	}
+	// It counts from where the chain can be by now, since the proof may be old, and the payment must not be born expired.
+	// A clock that is ahead makes the payment last longer, by at most a day.
+	now := w.account.Height + w.blocksIn(min(max(time.Since(w.account.Proof.Header.Time()), 0), 24*time.Hour))
+	usual := w.blocksIn(DefaultLifetime + time.Duration(nonce-w.account.Nonce)*lifetimePerQueued)
+	return now + min(cmp.Or(p.ValidFor, usual), math.MaxInt64)
+}
+
+func (w *Wallet) blocksIn(d time.Duration) uint64 {
+	return uint64(d / w.settings.BlockInterval(w.client.Genesis()))
+}
