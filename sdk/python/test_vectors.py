@@ -4,10 +4,11 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, Retired, UnknownRules, address, parse_address, unhex
+from quillway import Invalid, Network, Retired, UnknownRules, address, parse_address, policy_address, policy_keys, unhex
 
-vectors = json.loads((pathlib.Path(__file__).parent / "../../client/testdata/vectors.json").read_text(encoding="utf-8"))
-network = Network(vectors["genesis"])
+folder = pathlib.Path(__file__).parent / "../../client/testdata"
+vectors, money = (json.loads((folder / name).read_text(encoding="utf-8")) for name in ("vectors.json", "money.json"))
+network, with_money = Network(vectors["genesis"]), Network(money["genesis"])
 
 
 class Vectors(unittest.TestCase):
@@ -26,13 +27,33 @@ class Vectors(unittest.TestCase):
             self.assertEqual((transfer.hex(), network.id(transfer).hex()), (p["transfer"], p["id"]))
 
     def test_transfers(self):
-        for vector in vectors["transfers"]:
+        for chain, vector in [(network, v) for v in vectors["transfers"]] + [(with_money, v) for v in money["transfers"]]:
             try:
-                verdict = network.id(unhex(vector["transfer"])) and "valid"
+                verdict = chain.id(unhex(vector["transfer"])) and "valid"
             except Invalid as error:
                 verdict = str(error)
             # libsodium is one of the stricter checkers that the page speaks of.
             self.assertEqual(verdict, "bad_signature" if "ZIP-215" in vector["name"] else vector["verdict"], vector["name"])
+
+    def test_policies(self):
+        for p in money["policies"]:
+            self.assertEqual(address(policy_address(p["currency"], unhex(p["policy"]))), p["address"])
+        for policy in money["bad_policies"]:
+            self.assertRaises(Invalid, policy_keys, unhex(policy))
+
+    def test_every_kind_of_transfer(self):
+        for order in money["orders"]:
+            self.assertEqual(with_money.id(unhex(order["transfer"])).hex(), order["id"], order["name"])
+        for receipt in money["receipts"]:
+            self.assertEqual(with_money.receipt(unhex(receipt["proof"]))["id"], receipt["id"])
+
+    def test_accounts_in_another_currency(self):
+        for vector in money["accounts"]:
+            proof, key = unhex(vector["proof"]), unhex(vector["account"])
+            if vector["proves"] is None:
+                self.assertRaisesRegex(Invalid, "before the account's currency", with_money.balance, proof, key)
+            else:
+                self.assertLessEqual(vector["proves"].items(), ({"frozen": False} | with_money.balance(proof, key)).items())
 
     def test_proofs(self):
         for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches

@@ -1,8 +1,9 @@
 // Holding an account's movements to its proven balances.
 
 import type * as api from "./api.js";
-import { demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
+import { demand, equal, fromHex, InvalidError, Reader } from "./codec.js";
 import { within } from "./deadline.js";
+import { type Earning, feesEarned, supplyRises } from "./earnings.js";
 import { isRefusal, isUnavailable, ProblemError } from "./errors.js";
 import {
   after,
@@ -17,15 +18,21 @@ import {
   NoOpeningError,
   OmissionError,
 } from "./incoming.js";
-import { NETWORK_ACCOUNT, parseAddress, toAddress } from "./keys.js";
+import { parseAddress, toAddress } from "./keys.js";
+import { currencyOf, isMarked, isNetworkAccount } from "./policy.js";
 import { readAccountProof } from "./proofs.js";
 import { accountPath, type Prover } from "./prover.js";
+import type { TransferKind } from "./transfer.js";
 import { type Account, checkAccount, type Receipt } from "./verifier.js";
 
 /** One line of a statement. It changes the balance by `in - out - fee`. */
 export interface Movement {
-  /** `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. */
-  kind: "received" | "sent" | "self" | "fees";
+  /**
+   * `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. `seized` was
+   * taken from this account, and `seizure` from another for this one. A `freeze` or `unfreeze` is of this account, or by
+   * it. `supply` is a rise of the currency's supply, which goes to the issuer.
+   */
+  kind: "received" | "sent" | "self" | "fees" | "seized" | "seizure" | "freeze" | "unfreeze" | "supply";
   timeMs: number;
   height: number;
   in: bigint;
@@ -34,7 +41,7 @@ export interface Movement {
   fee: bigint;
   /** After it. */
   balance: bigint;
-  /** These are absent for `fees`. */
+  /** These are absent for `fees` and `supply`, which are no transfers. */
   id?: string;
   counterparty?: string;
   memo?: Uint8Array;
@@ -47,8 +54,6 @@ const MAX_HELD_MOVEMENTS = 1 << 18;
 export const EXCUSED_MS = 60_000;
 /** How long each gateway may take by itself, once something has been left out. */
 const TURN_MS = 60_000;
-/** So many times `patienceMs` is how long one gateway may take over its pages of tenures. */
-const LISTING_PATIENCES = 15;
 
 /** The cursor's balance and nonce are not the account's at that place. */
 export class CursorError extends InvalidError {
@@ -114,7 +119,8 @@ export async function knownBefore(
   if (compare(from, latest.next) >= 0) return latest.next;
   const beginning = (balance: bigint | string) => ({ height: 1, index: 0, balance: String(balance), nonce: 0 });
   const { dev, root } = prover.genesis.file.opening;
-  if (!isInGenesis(prover, latest)) return beginning(0n);
+  const isLaterCurrency = currencyOf(address) !== 0 && prover.genesis.settings.ruleVersion === 1;
+  if (!isInGenesis(prover, latest) || isLaterCurrency) return beginning(0n);
   if (dev) return beginning(dev.balance);
   const request = {
     path: `${accountPath(address)}/opening`,
@@ -144,6 +150,8 @@ export class Audit {
   workedBack?: { opening: bigint; complete: boolean };
   /** The known balances ahead, in a backlog that has been added up. */
   waypoints: Cursor[] = [];
+  /** Those may change neither the balance nor the nonce. */
+  wantsFreezes = false;
   readonly #prover: Prover;
   readonly #key: Uint8Array;
   readonly #feed: Feed;
@@ -153,7 +161,7 @@ export class Audit {
   constructor(prover: Prover, address: string, wantedFrom: number, keepsReceipts = false) {
     this.#prover = prover;
     this.#key = parseAddress(address);
-    demand(toHex(this.#key) !== NETWORK_ACCOUNT, "the network's account has no list of credits");
+    demand(!isNetworkAccount(this.#key), "the network's account has no list of credits");
     this.#feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
     this.#feed.wantedFrom = wantedFrom;
     this.#keepsReceipts = keepsReceipts;
@@ -171,7 +179,8 @@ export class Audit {
    * that, it gives every gateway its turn, and one that lags some time.
    */
   async next(latest: Proven, signal: AbortSignal): Promise<Entry[]> {
-    if (isLevel(this.at, latest.next)) return (([this.at, this.waypoints] = [latest.next, []]), []);
+    const mayHideFreezes = this.wantsFreezes && compare(this.at, latest.next) < 0;
+    if (isLevel(this.at, latest.next) && !mayHideFreezes) return (([this.at, this.waypoints] = [latest.next, []]), []);
     const [{ gateways }, count] = [this.#prover, this.#excused.length];
     const [first, began] = [this.#feed.gateway, performance.now()];
     this.#feed.earlyHole = undefined;
@@ -216,10 +225,10 @@ export class Audit {
   /** Gives balances to a stretch that begins at a known one. If it ends at a known one too, the movements must lead there. */
   async #addUp(stretch: Stretch, latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; at: Cursor }> {
     const { from, end } = stretch;
-    // Few accounts earn fees, so those are looked for only if something may be missing.
+    // Few accounts earn fees or issue money, so those are looked for only if something may be missing.
     let books = pass(from, stretch.entries);
     if (books instanceof Error || !isLevel(books.at, end))
-      books = pass(from, await this.#withFees(stretch, latest, signal));
+      books = pass(from, await this.#withEarnings(stretch, latest, signal));
     if (books instanceof Error) throw books;
     if (!isKnown(end)) return books;
     const [nonce, short] = [books.at.nonce!, BigInt(end.balance!) - BigInt(books.at.balance!)];
@@ -229,19 +238,36 @@ export class Audit {
     return { entries: books.entries, at: end };
   }
 
-  /** A stretch's transfers together with the fees that the account earned in it, outside its holes. */
-  async #withFees({ from, end, entries, holes }: Stretch, latest: Proven, signal: AbortSignal): Promise<Entry[]> {
-    let first = from.height;
-    for (const hole of [...holes, { firstHeight: end.height, lastHeight: end.height }]) {
-      const fees = await feesEarned(this.#prover, this.#key, first, hole.firstHeight - 1, signal).catch((error) => {
-        // It may be a liar's, while the others were busy.
-        throw isRefusal(error) ? new OmissionError(`the search for fees earned was refused (${error})`) : error;
-      });
+  /** A stretch's transfers together with the rises of supply or the fees that the account got in it. */
+  async #withEarnings(stretch: Stretch, latest: Proven, signal: AbortSignal): Promise<Entry[]> {
+    const [{ from, end }, kind] = [stretch, isMarked(this.#key) ? "supply" : "fees"] as const;
+    const search =
+      kind === "supply"
+        ? supplyRises(this.#prover, this.#key, from.height, end.height - 1, latest.header, signal)
+        : this.#feesIn(stretch, signal);
+    const earned = await search.catch((error) => {
+      // It may be a liar's, while the others were busy.
+      throw isRefusal(error)
+        ? new OmissionError(`the search for fees earned or supply issued was refused (${error})`)
+        : error;
+    });
+    const entries = earned.map(({ header: { timeMs, height }, amount, belowReserve }) => ({
+      movement: { kind, timeMs, height, in: amount, out: 0n, fee: 0n, balance: 0n },
+      next: { height: height + 1, index: 0 },
       // An account of the genesis has always existed, even with a balance of 0.
-      if (isInGenesis(this.#prover, latest)) for (const entry of fees) entry.belowReserve = false;
-      [entries, first] = [entries.concat(fees), hole.lastHeight + 1];
+      belowReserve: belowReserve && !isInGenesis(this.#prover, latest),
+    }));
+    return stretch.entries.concat(entries).sort((a, b) => a.movement.height - b.movement.height); // both follow transfers
+  }
+
+  /** The fees that the account earned in a stretch, outside its holes. */
+  async #feesIn({ from, end, holes }: Stretch, signal: AbortSignal): Promise<Earning[]> {
+    let [fees, first] = [[] as Earning[], from.height];
+    for (const hole of [...holes, { firstHeight: end.height, lastHeight: end.height }]) {
+      fees = fees.concat(await feesEarned(this.#prover, this.#key, first, hole.firstHeight - 1, signal));
+      first = hole.lastHeight + 1;
     }
-    return entries.sort((a, b) => a.movement.height - b.movement.height); // fees follow transfers
+    return fees;
   }
 
   /**
@@ -254,7 +280,7 @@ export class Audit {
     if (!gap && stretch.holes[0]) throw stretch.holes[0]; // no balance can be worked back through a hole
     await this.#corroborate(stretch, performance.now() - began, signal);
     signal.throwIfAborted();
-    const entries = gap ? stretch.entries : this.#workBack(await this.#withFees(stretch, latest, signal), latest);
+    const entries = gap ? stretch.entries : this.#workBack(await this.#withEarnings(stretch, latest, signal), latest);
     if (gap) for (const entry of entries) entry.next.gap = gap;
     this.at = isKnown(stretch.end) ? stretch.end : { ...stretch.end, gap };
     return entries;
@@ -309,13 +335,15 @@ export class Audit {
   }
 
   #entriesOf(receipts: Receipt[], end: Cursor): Entry[] {
+    // Rule version 1 paid any address in currency 0, and the network took that money at the switch.
+    const currency = currencyOf(this.#key);
     return receipts
-      .filter((receipt) => compare(receipt, end) < 0)
+      .filter((receipt) => compare(receipt, end) < 0 && receipt.transfer.currency === currency)
       .map((receipt) => {
         const { transfer: t, timeMs, height, id } = receipt;
         const [pays, isPaid] = [equal(t.fromKey, this.#key), equal(t.toKey, this.#key)];
         const movement: Movement = {
-          kind: !pays ? "received" : isPaid ? "self" : "sent",
+          kind: kindOf(t.kind, pays, isPaid),
           timeMs,
           height,
           in: isPaid ? t.amount : 0n,
@@ -381,6 +409,16 @@ export class Audit {
   }
 }
 
+function kindOf(kind: TransferKind, pays: boolean, isPaid: boolean): Movement["kind"] {
+  if (kind === "seize") return pays ? "seized" : "seizure";
+  if (kind !== "pay") return kind;
+  return !pays ? "received" : isPaid ? "self" : "sent";
+}
+
+/** Whether it is a transfer of some money from another account. */
+export const isCredit = ({ movement, nonce }: Entry) =>
+  nonce === undefined && movement.in > 0n && movement.id !== undefined;
+
 /** Works forward from a cursor. Returns the movements that took place, with their balances, and the cursor after them. */
 function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Error {
   let [balance, nonce] = [BigInt(at.balance!), at.nonce!];
@@ -396,58 +434,4 @@ function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Erro
     entries.push(entry);
   }
   return { entries, at };
-}
-
-/** Returns what an account earned as a producer. It fetches whole blocks, since nothing less proves the sum of their fees. */
-async function feesEarned(prover: Prover, key: Uint8Array, first: number, last: number, signal: AbortSignal) {
-  const fees: Entry[] = [];
-  let { settings } = prover.genesis;
-  const add = async (height: number) => {
-    const header = await prover.header(height, signal);
-    // To go on would let a liar have every header of the chain fetched.
-    if (!equal(header.producer, key)) throw new OmissionError(`the list of tenures is false at block ${height}`);
-    if (header.count === 0) return;
-    if (!equal(settings.hash, header.epoch.settings))
-      settings = await prover.settingsAt(height, header.epoch.settings, signal);
-    const { minFee, reserve } = settings;
-    const share = (await prover.blockTransfers(header, signal)).reduce((sum, t) => sum + t.fee - minFee, 0n);
-    const movement: Movement = {
-      kind: "fees",
-      timeMs: header.timeMs,
-      height,
-      in: share,
-      out: 0n,
-      fee: 0n,
-      balance: 0n,
-    };
-    if (share > 0n) fees.push({ movement, next: { height: height + 1, index: 0 }, belowReserve: share < reserve });
-  };
-  for (let [before, listingMs] = [last + 1, 0]; before > first;) {
-    const asked = performance.now();
-    const path = `/v1/tenures?producer=${toHex(key)}&from_height=${first}&before=${before}&limit=1000`;
-    const request = { path, goal: "fetch" } as const;
-    const page = await prover.gateways.call(request, signal, ({ tenures, next_before = 0 }: api.Tenures) => {
-      demand(Number.isSafeInteger(next_before) && next_before < before, "its pages of tenures do not go back");
-      for (const { producer, first_height, last_height } of tenures) {
-        fromHex(producer);
-        demand(Number.isSafeInteger(first_height) && Number.isSafeInteger(last_height), "a tenure has no heights");
-      }
-      return { tenures, next_before };
-    });
-    listingMs += performance.now() - asked;
-    // A liar's pages could each go back by one block.
-    if (listingMs > LISTING_PATIENCES * prover.gateways.patienceMs) {
-      listingMs = 0;
-      prover.gateways.preferred++;
-    }
-    // Each tenure takes the heights below the last, so no block can be counted twice.
-    for (const tenure of page.tenures) {
-      const low = Math.max(Math.min(tenure.first_height, before), first);
-      before = Math.min(before, tenure.last_height + 1);
-      if (equal(fromHex(tenure.producer), key)) for (; before > low; before--) await add(before - 1);
-      before = Math.min(before, low);
-    }
-    before = Math.min(before, page.next_before);
-  }
-  return fees;
 }

@@ -53,6 +53,11 @@ export class Reader {
     return value;
   }
 
+  /** How many bytes have been read. */
+  get offset(): number {
+    return this.#at;
+  }
+
   get done(): boolean {
     return this.#at === this.#data.length;
   }

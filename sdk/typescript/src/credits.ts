@@ -1,6 +1,6 @@
 // Giving each payment to an account once, and all of them.
 
-import { Audit, CursorError, type Entry, EXCUSED_MS, isKnown, knownBefore, type Proven } from "./audit.js";
+import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
 import { compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
 import type { Prover } from "./prover.js";
@@ -38,7 +38,7 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
         await begin(latest);
         return [];
       });
-      const due = entries.filter(({ movement, next }) => movement.kind === "received" && compare(next, from) > 0);
+      const due = entries.filter((entry) => isCredit(entry) && compare(entry.next, from) > 0);
       let given = 0;
       for await (const receipt of due.length > 0 ? receiptsOf(due) : []) {
         yield Object.assign(receipt, { next: due[given++]!.next });

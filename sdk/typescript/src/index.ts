@@ -6,7 +6,9 @@ export type { Movement } from "./audit.js";
 export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";
 export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions, type ReadOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
+export type { Currency } from "./currency.js";
 export type { Deadline } from "./deadline.js";
+export type { OrderTerms } from "./draft.js";
 export type { Event, Subscription } from "./events.js";
 export { isNotFound, ProblemError, UnknownAccountError, UnreachableError } from "./errors.js";
 export { type GatewayConfig, type Stale } from "./gateways.js";
@@ -15,19 +17,29 @@ export { Genesis, type GenesisFile } from "./genesis.js";
 export { type Cursor, HoleError, NoOpeningError, OmissionError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
+export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
+export type { Owner } from "./owner.js";
+export { currencyOf, Policy } from "./policy.js";
 export type { Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { StoreBehindError } from "./tally.js";
-export { type Body, newTag, type Terms, Transfer } from "./transfer.js";
-export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
 export {
   BelowReserveError,
   FeeAboveLimitError,
+  FrozenError,
   InsufficientFundsError,
-  MayBeStoredError,
-  type Payment,
-  RefReusedError,
-  Wallet,
-} from "./wallet.js";
+  NotAllowedError,
+} from "./terms.js";
+export { type Body, newTag, type Terms, Transfer, type TransferKind } from "./transfer.js";
+export {
+  type Account,
+  BeforeCurrenciesError,
+  checkBase,
+  type Paid,
+  type Receipt,
+  Verifier,
+  verifyReceipt,
+} from "./verifier.js";
+export { MayBeStoredError, type Payment, RefReusedError, Wallet } from "./wallet.js";

@@ -1,4 +1,5 @@
 import { demand, hashOf, Reader, toHex } from "./codec.js";
+import { currenciesOf, Currency, readCurrencies } from "./currency.js";
 import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 /** The last version of the rules that this client knows. */
@@ -21,6 +22,9 @@ const ADDITIONS = {
   simulatorKey: (r: Reader) => r.hash(),
   /** The listed gateways that are promised a rate of their own, in place of `promisedRate`. */
   ownRates: (r: Reader) => r.list(MAX_LISTED_GATEWAYS, () => ({ gateway: r.hash(), rate: r.u32() })),
+  /** Where they are not 0, these replace the genesis's block interval and the usual slack. */
+  pace: (r: Reader) => ({ intervalMs: r.u32(), slackMs: r.u32() }),
+  currencies: readCurrencies,
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
@@ -60,8 +64,14 @@ export function readSettings(r: Reader) {
   const others = new Set(additions.nonKeepers?.map(toHex));
   /** The listed gateways that must all have archived a block before signers drop it. Rule version 1 names none. */
   const keepers = known ? fields.gateways.filter((gateway) => !others.has(toHex(gateway.key))) : [];
-  return { ...fields, ...additions, keepers, hash: hashOf("settings", bytes) };
+  /** By their numbers. */
+  const currencies = currenciesOf(additions.currencies ?? [], fields);
+  return { ...fields, ...additions, keepers, currencies, hash: hashOf("settings", bytes) };
 }
 
 /** The rules that a network chooses for itself. Only a switch changes them. */
 export type Settings = ReturnType<typeof readSettings>;
+
+/** A currency that is not listed has zeros, and nobody holds any of it. */
+export const currencyIn = ({ currencies }: Settings, number: number): Currency =>
+  currencies[number] ?? new Currency(number);

@@ -3,7 +3,7 @@
 import { MAX_BATCH } from "./api.js";
 import { equal, utf8 } from "./codec.js";
 import { unlessAborted } from "./deadline.js";
-import { isUnavailable, unanswered } from "./errors.js";
+import { isRefusal, isUnavailable, unanswered } from "./errors.js";
 import { holeAt } from "./incoming.js";
 import { parseAddress } from "./keys.js";
 import { addTo, type Outcome, pendingOf, reached } from "./outcome.js";
@@ -13,6 +13,8 @@ import type { Transfer } from "./transfer.js";
 
 /** The most transfers that are looked up one by one. For more, the account's history is quicker. */
 const MAX_CHECKED_BY_RECEIPT = 8;
+/** The most missing nonces that are searched for seizures. A store that lacks more is behind. */
+const MAX_SEIZURES = 1000;
 
 /** The terms of the record with which `reconcile` settles all nonces up to the record's own. It can never be confirmed. */
 export const RECONCILED = { amount: 1n, validUntil: 1, memo: utf8("reconciled") };
@@ -51,10 +53,11 @@ export interface Tallied {
   useStore<T>(call: (store: Store) => Promise<T>): Promise<T>;
   /** Whether a call is waiting for the transfer with this nonce, and so will report its outcome. */
   isPursued(nonce: number): boolean;
+  mayBeSeized(): boolean;
 }
 
 /**
- * A nonce is accounted for once a stored transfer is proven to have used it, or `reconcile` has settled it. That the
+ * A nonce is accounted for once a stored transfer or a seizure is proven to have used it, or `reconcile` has settled it. That the
  * store has some transfer with the nonce is not enough: that one may have expired, or been signed on an old proof.
  */
 export class Tally {
@@ -98,9 +101,27 @@ export class Tally {
     const awaited = new Set([...stored.keys()].filter((nonce) => !isDoubtful(nonce))); // their calls may end meanwhile
     const { own, inHole } = await this.#accountedFor(stored, first, end, awaited, signal);
     for (const nonce of own) this.#accountFor(nonce);
+    const missing = new Set<number>();
+    for (let nonce = first; nonce < end && missing.size <= MAX_SEIZURES; nonce++)
+      if (isDoubtful(nonce) && !awaited.has(nonce)) missing.add(nonce);
+    if (missing.size <= MAX_SEIZURES && this.#wallet.mayBeSeized())
+      for (const nonce of await this.#seizedAmong(missing, signal)) this.#accountFor(nonce);
     await this.#saveCheckpoint();
-    for (let nonce = first; nonce < end; nonce++)
-      if (isDoubtful(nonce) && !awaited.has(nonce)) throw new StoreBehindError(nonce, end, inHole);
+    for (const nonce of missing) if (isDoubtful(nonce)) throw new StoreBehindError(nonce, end, inHole);
+  }
+
+  /** Those of some nonces that seizures are proven to have used. No store has those, and they paid no ref. */
+  async #seizedAmong(nonces: Set<number>, signal: AbortSignal): Promise<number[]> {
+    const [blocks, seizures] = [new Map<number | undefined, Outcome[]>(), [] as Outcome[]];
+    // After these two, the store counts as behind.
+    const unlessUnknown = (error: unknown) => isUnavailable(error) || isRefusal(error) || Promise.reject(error);
+    await this.#prover.findUsers(this.#wallet.address, nonces, blocks, signal).catch(unlessUnknown);
+    for (const users of blocks.values()) {
+      const claimed = users.filter(({ transfer }) => transfer.kind === "seize");
+      await this.#prover.proveConfirmed(claimed, signal).catch(unlessUnknown);
+      seizures.push(...claimed);
+    }
+    return seizures.filter(({ status }) => reached(status)).map(({ transfer }) => transfer.nonce);
   }
 
   /**

@@ -26,7 +26,7 @@ import {
   Verifier,
 } from "../src/index.js";
 import { readPosting, readReceipt } from "../src/proofs.js";
-import { signAtFee } from "../src/transfer.js";
+import { bodyAtFee, signBody } from "../src/transfer.js";
 import { here } from "./devnet.js";
 
 interface ProofVector {
@@ -61,7 +61,7 @@ test("a last height that a number cannot hold is neither rounded nor refused", a
   assert.ok(sign(never).isSamePayment(sign(never, 2n)));
   assert.ok(!sign(far).isSamePayment(sign(far + 1n)));
   for (const last of [never, far])
-    assert.equal((await signAtFee(genesis.chainId, key, sign(last), 2n)).hex, sign(last, 2n).hex);
+    assert.equal((await signBody(genesis.chainId, key, bodyAtFee(sign(last), 2n))).hex, sign(last, 2n).hex);
 });
 
 test("keys and addresses", () => {

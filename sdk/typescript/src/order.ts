@@ -1,0 +1,149 @@
+// A transfer on its way round its co-signers.
+
+import { concat, demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
+import type { Genesis } from "./genesis.js";
+import { parseAddress, type Signer, toAddress, verifySignature } from "./keys.js";
+import type { Policy } from "./policy.js";
+import type { Settings } from "./settings.js";
+import { type Body, bodyOf, checkSecondVersion, messageOf, signatureOf, Transfer, Unsigned } from "./transfer.js";
+
+/** What co-signers pass round as JSON. The Go client and the command line use the same file. */
+export interface OrderFile {
+  chain_id: string;
+  unsigned: string;
+  /** By the hex of each key. */
+  signatures: Record<string, string>;
+}
+
+/**
+ * A transfer with the signatures that it has so far. Each of those has been checked. Its fields are read
+ * from the bytes that are signed, so whoever passed the file on cannot make it say one thing and do another.
+ */
+export class Order extends Unsigned {
+  readonly chainId: string;
+  /** Those that may sign. */
+  readonly #keys: readonly Uint8Array[];
+  readonly #needed: number;
+  /** By the place of the key. */
+  readonly #signatures: (Uint8Array | undefined)[] = [];
+
+  private constructor(chainId: string, bytes: Uint8Array, r: Reader) {
+    super(bytes, r);
+    checkSecondVersion(this);
+    demand(/^[0-9a-f]{64}$/.test(chainId), "a chain id has 64 hex digits");
+    [this.#keys, this.#needed] = [this.policy?.keys ?? [this.fromKey], this.policy?.needed ?? 1];
+    this.chainId = chainId;
+  }
+
+  /** Makes an order of a body and any policy. */
+  static ofUnsigned(chainId: string, unsigned: Uint8Array): Order {
+    return Reader.whole(unsigned, (r) => new Order(chainId, unsigned, r));
+  }
+
+  /**
+   * Makes an order with a nonce of the caller's choosing, and with no policy for a plain key that is kept offline.
+   * `Client.order` fills in the nonce, the fee and the expiry.
+   */
+  static create(chainId: string, from: string | Uint8Array, policy: Policy | undefined, terms: Body): Order {
+    const sender = typeof from === "string" ? parseAddress(from) : from;
+    return Order.ofUnsigned(chainId, concat(bodyOf(sender, terms), policy?.bytes ?? new Uint8Array()));
+  }
+
+  /** Reads an order's file, or what that parses to. */
+  static parse(file: string | OrderFile): Order {
+    try {
+      const { chain_id, unsigned, signatures } = typeof file === "string" ? (JSON.parse(file) as OrderFile) : file;
+      const order = Order.ofUnsigned(chain_id, fromHex(unsigned));
+      for (const [key, signature] of Object.entries(signatures ?? {})) order.#add(fromHex(key), fromHex(signature));
+      return order;
+    } catch (cause) {
+      throw new InvalidError(`this is not a valid order: ${cause}`, { cause });
+    }
+  }
+
+  toJSON(): OrderFile {
+    const signatures = this.signedBy.map((key) => [toHex(key), toHex(this.#signatures[this.#placeOf(key)]!)]);
+    return { chain_id: this.chainId, unsigned: toHex(this.unsigned), signatures: Object.fromEntries(signatures) };
+  }
+
+  #placeOf(key: Uint8Array): number {
+    const place = this.#keys.findIndex((own) => equal(own, key));
+    demand(place >= 0, `${toAddress(key)} is not one of the keys that may sign this order`);
+    return place;
+  }
+
+  #add(key: Uint8Array, signature: Uint8Array): void {
+    const place = this.#placeOf(key);
+    demand(
+      verifySignature(key, messageOf(this.chainId, this.unsigned), signature),
+      `${toAddress(key)} did not sign this order`,
+    );
+    this.#signatures[place] = signature;
+  }
+
+  get signedBy(): Uint8Array[] {
+    return this.#keys.filter((_, i) => this.#signatures[i]);
+  }
+
+  /** How many more keys must sign. */
+  get missing(): number {
+    return Math.max(this.#needed - this.signedBy.length, 0);
+  }
+
+  /** Adds a signature. It needs no network. Show `describe` to the key's holder first. */
+  async sign(signer: Signer): Promise<this> {
+    const place = this.#placeOf(signer.publicKey);
+    this.#signatures[place] = await signatureOf(signer, messageOf(this.chainId, this.unsigned));
+    return this;
+  }
+
+  /** Adds the signatures of copies that were signed side by side. */
+  merge(...copies: Order[]): this {
+    for (const copy of copies) {
+      demand(copy.chainId === this.chainId && equal(copy.unsigned, this.unsigned), "these are two different orders");
+      copy.#signatures.forEach((signature, place) => (this.#signatures[place] ??= signature));
+    }
+    return this;
+  }
+
+  /** The transfer to submit, once enough keys have signed. */
+  transfer(): Transfer {
+    demand(this.missing === 0, `the order needs ${this.missing} more of its keys to sign`);
+    const places = this.signedBy.slice(0, this.#needed).map((key) => this.#placeOf(key));
+    const who = this.policy ? [places.reduce((bits, place) => bits | (1 << place), 0)] : [];
+    return Transfer.parse(
+      concat(this.unsigned, Uint8Array.from(who), ...places.map((place) => this.#signatures[place]!)),
+    );
+  }
+
+  /**
+   * Says in words what signing would do. It refuses an order for another chain, where the same numbers could be
+   * other money. For a currency that was listed after the genesis, also give it `Client.settings`.
+   */
+  describe(genesis: Genesis, settings: Settings = genesis.settings): string {
+    demand(this.chainId === genesis.chainId, `the order is for chain ${this.chainId}, and not for ${genesis.chainId}`);
+    const currency = settings.currencies[this.currency];
+    demand(
+      currency,
+      `these settings do not list currency ${this.currency}; give the present ones, from Client.settings`,
+    );
+    const [{ from, to }, amount] = [this, currency.format(this.amount)];
+    const what = {
+      pay: `Pay ${amount} from ${from} to ${to}.`,
+      freeze: `Freeze ${to}, and pay it ${amount} from ${from}.`,
+      unfreeze: `Unfreeze ${to}, and pay it ${amount} from ${from}.`,
+      seize: `Seize ${amount} from ${from}, and pay it to ${to}.`,
+    };
+    // A memo is a stranger's text, which must not pass for another line.
+    const memo = String.fromCharCode(...this.memo);
+    return [
+      what[this.kind],
+      `The fee is ${currency.format(this.fee)}, and the nonce ${this.nonce}.`,
+      memo && `The memo is ${/^[ -~]*$/.test(memo) ? JSON.stringify(memo) : `0x${toHex(this.memo)}`}.`,
+      this.validUntil ? `It expires after block ${this.validUntil}.` : "It never expires.",
+      `${this.signedBy.length} of the ${this.#needed} keys that it needs have signed.`,
+    ]
+      .filter(Boolean)
+      .join("\n");
+  }
+}

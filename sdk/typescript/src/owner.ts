@@ -1,0 +1,47 @@
+// Whose keys a wallet signs with.
+
+import { concat, demand } from "./codec.js";
+import type { Signer } from "./keys.js";
+import { Order } from "./order.js";
+import { type CurrencyRef, numberOf, Policy } from "./policy.js";
+import { signBody, type Transfer } from "./transfer.js";
+
+/** An account, and enough of its keys to send from it. Keys that are on different machines use an `Order` instead. */
+export interface Owner {
+  /** The first by default. */
+  currency?: CurrencyRef;
+  /** Without one, the account is that of the one signer: its plain key in the first currency, and "one of one" in any other. */
+  policy?: Policy;
+  signers: Signer[];
+}
+
+/** An account's 32 bytes, and a way to sign for it. */
+export interface Sender {
+  account: Uint8Array;
+  policy?: Policy;
+  sign(body: Uint8Array): Promise<Transfer>;
+}
+
+export function senderOf(chainId: string, owner: Signer | Owner): Sender {
+  const { signers, currency = 0, policy: given }: Owner = "signers" in owner ? owner : { signers: [owner] };
+  demand(given || signers.length === 1, "an account with no policy has exactly one signer");
+  if (!given && numberOf(currency) === 0)
+    return { account: signers[0]!.publicKey, sign: (body) => signBody(chainId, signers[0]!, body) };
+
+  const policy = given ?? Policy.of(1, [signers[0]!.publicKey]);
+  const places = signers.map((signer) => policy.indexOf(signer.publicKey));
+  demand(
+    !places.includes(-1) && new Set(places).size === places.length,
+    "each signer must be another key of the policy",
+  );
+  demand(places.length >= policy.needed, `the policy needs ${policy.needed} signers; with fewer, pass an Order round`);
+  return {
+    account: policy.account(currency),
+    policy,
+    async sign(body) {
+      const order = Order.ofUnsigned(chainId, concat(body, policy.bytes));
+      for (const signer of signers.slice(0, policy.needed)) await order.sign(signer);
+      return order.transfer();
+    },
+  };
+}

@@ -1,0 +1,78 @@
+// What the network would refuse, found before anything is signed. A transfer that is signed and refused holds up
+// every later nonce, and goes through whenever its obstacle does.
+
+import type { Currency } from "./currency.js";
+import type { Genesis } from "./genesis.js";
+import type { Policy } from "./policy.js";
+import type { Settings } from "./settings.js";
+import type { TransferKind } from "./transfer.js";
+import type { Account } from "./verifier.js";
+
+const DAY_MS = 86_400_000;
+
+export class InsufficientFundsError extends Error {
+  override name = "InsufficientFundsError";
+}
+
+export class FeeAboveLimitError extends Error {
+  override name = "FeeAboveLimitError";
+}
+
+/** The first payment to an account does not cover the reserve. */
+export class BelowReserveError extends Error {
+  override name = "BelowReserveError";
+}
+
+/** The account is frozen, or has yet to be admitted to a closed currency, so its owner cannot send. */
+export class FrozenError extends Error {
+  override name = "FrozenError";
+}
+
+/** Only the freezer may freeze and unfreeze, and only the seizer may seize, and then only from a frozen account. */
+export class NotAllowedError extends Error {
+  override name = "NotAllowedError";
+}
+
+/** The least that the first transfer to an account must bring. */
+export const openingAmount = ({ reserve }: Currency): bigint => (reserve > 0n ? reserve : 1n);
+
+export const setsFreeze = ({ kind }: { kind?: TransferKind }) => kind === "freeze" || kind === "unfreeze";
+
+/** An account as it was last proven, and the policy that would sign for it. */
+export interface Standing {
+  address: string;
+  policy?: Policy;
+  frozen?: boolean;
+  settings: Settings;
+  currency: Currency;
+}
+
+/** Checks that the signers may send a transfer of this kind from the account. */
+export function checkControl(kind: TransferKind = "pay", { address, policy, frozen, settings, currency }: Standing) {
+  if (policy && settings.ruleVersion === 1)
+    throw new NotAllowedError("nobody can sign under a policy until the network has switched to rule version 2");
+  if (kind === "seize") {
+    if (!policy || policy.address(currency) !== currency.seizer)
+      throw new NotAllowedError("only the currency's seizer may seize, or its issuer if it has none");
+    if (address === currency.issuer) throw new NotAllowedError("the issuer's account cannot be seized");
+    if (!frozen) throw new NotAllowedError(`${address} is not frozen; have the freezer freeze it first`);
+  } else if (kind !== "pay" && address !== currency.freezer) {
+    throw new NotAllowedError(`${address} is not the freezer of its currency`);
+  } else if (frozen) {
+    throw new FrozenError(`${address} cannot send until the freezer of ${currency.code} admits or releases it`);
+  }
+}
+
+/**
+ * The height that is so long ahead. It counts from where the chain can be by now, since the proof may be old, and a
+ * transfer must not be born expired. A clock that is ahead adds at most a day.
+ */
+export function heightIn(
+  ms: number,
+  { header }: Pick<Account, "header">,
+  settings: Settings,
+  genesis: Genesis,
+): number {
+  const ageMs = Math.min(Math.max(Date.now() - header.timeMs, 0), DAY_MS);
+  return header.height + Math.floor((ageMs + ms) / (settings.pace?.intervalMs || genesis.file.block_interval_ms));
+}
