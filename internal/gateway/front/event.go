@@ -36,6 +36,13 @@ func (e *Event) Fire() {
 	e.waiting.Init()
 }
 
+// HasFired reports whether Fire has been called.
+func (e *Event) HasFired() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.fired
+}
+
 // add returns nil if the event has fired.
 func (e *Event) add(r *Request) *list.Element {
 	e.mu.Lock()

@@ -4,7 +4,6 @@
 package fair
 
 import (
-	"container/heap"
 	"container/list"
 	"sync"
 )
@@ -117,12 +116,12 @@ func (l *Limit) Set(h *Holding, client Client, size, rank int) bool {
 func (l *Limit) loser() *holder {
 	switch {
 	case len(l.parked.largest) == 0:
-		return l.active.largest[0]
+		return l.active.largest.first()
 	case len(l.active.largest) == 0:
-		return l.parked.largest[0]
+		return l.parked.largest.first()
 	}
-	active, parked := l.active.largest[0], l.parked.largest[0]
-	if parked.Before(active) || l.parked.used > l.most/2 && active.used/int(active.client.Weight) <= l.most/8 {
+	active, parked := l.active.largest.first(), l.parked.largest.first()
+	if parked.key() < active.key() || l.parked.used > l.most/2 && active.used/int(active.client.Weight) <= l.most/8 {
 		return parked
 	}
 	return active
@@ -140,17 +139,20 @@ func (g *group) holderOf(client Client) *holder {
 	if owner == nil {
 		owner = &holder{group: g, client: client}
 		g.holders[client] = owner
-		heap.Push(&g.largest, owner)
+		g.largest.push(owner, 0, &owner.index)
 	}
 	return owner
 }
 
 func (h *Holding) resize(size int) {
+	if size == h.size {
+		return
+	}
 	owner := h.holder
 	owner.group.used += size - h.size
 	owner.used += size - h.size
 	h.size = size
-	heap.Fix(&owner.group.largest, owner.index)
+	owner.group.largest.rekey(owner.index, owner.key())
 }
 
 func (h *Holding) drop() {
@@ -162,7 +164,7 @@ func (h *Holding) drop() {
 	owner.holdings[h.rank].Remove(h.element)
 	h.holder, h.element = nil, nil
 	if owner.first() == nil {
-		heap.Remove(&owner.group.largest, owner.index)
+		owner.group.largest.remove(owner.index)
 		delete(owner.group.holders, owner.client)
 	}
 }
@@ -180,8 +182,8 @@ func (o *holder) first() *Holding {
 	return nil
 }
 
-func (o *holder) Before(other *holder) bool {
-	return o.used*int(other.client.Weight) > other.used*int(o.client.Weight)
+// key is least for the holder that has most for its weight.
+func (o *holder) key() int64 {
+	const fractionBits = 20
+	return -int64(o.used) << fractionBits / int64(o.client.Weight)
 }
-
-func (o *holder) MoveTo(index int) { o.index = index }

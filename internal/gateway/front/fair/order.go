@@ -26,7 +26,7 @@ func (q *Queue) Hopeless(client Client, order uint64) bool {
 	}
 	before := 0
 	for _, t := range f.deferred[:min(len(f.deferred), 8*shortQueue)] { // a heap has most of its lowest there
-		if t.Order < order {
+		if t.item.Order < order {
 			before++
 		}
 	}
@@ -36,12 +36,15 @@ func (q *Queue) Hopeless(client Client, order uint64) bool {
 // deferredGoesFirst has tasks that may be refused take their turn by age with those that have no order. Otherwise a crowd
 // at the same address could starve them. The flow has some of the latter.
 func (f *flow) deferredGoesFirst() bool {
-	return len(f.deferred) > 0 && f.deferred[0].Refuse != nil && f.deferred[0].added.Before(f.tasks.Front().Value.(*Task).added)
+	return len(f.deferred) > 0 && f.deferred.first().Refuse != nil && f.deferred.first().added.Before(f.tasks.Front().Value.(*Task).added)
 }
 
 // overdue returns the deferred tasks that have waited too long, and are not among the next few to be served.
 func (f *flow) overdue() []*Task {
-	tasks := slices.Clone(f.deferred)
+	tasks := make([]*Task, len(f.deferred))
+	for i, t := range f.deferred {
+		tasks[i] = t.item
+	}
 	slices.SortFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.Order, b.Order) })
 	return slices.DeleteFunc(tasks[min(len(tasks), shortQueue):], func(t *Task) bool {
 		return t.Refuse == nil || time.Since(t.added) < maxOrderedWait

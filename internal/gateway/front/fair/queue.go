@@ -1,9 +1,9 @@
 package fair
 
 import (
-	"container/heap"
 	"container/list"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -62,6 +62,7 @@ type flow struct {
 	running   int
 	since     time.Time // it has had tasks queued without a break
 	index     int       // in the heap, while it has tasks
+	forgotten bool
 }
 
 // NewQueue returns a queue that charges at most maxCharge each time a slot is held.
@@ -104,6 +105,7 @@ type Slot struct {
 	queue   *Queue
 	client  Client
 	flow    *flow // nil unless it is held
+	known   *flow // its client's, when it was last acquired
 	since   time.Time
 	advance time.Duration // charged when it was acquired
 	yields  bool          // its holder must give up the processor before it begins
@@ -149,7 +151,7 @@ func (q *Queue) Backlogged(client Client) time.Duration {
 func (q *Queue) Add(t *Task) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.add(t)
+	q.add(q.flowOf(t.Client), t)
 }
 
 // Dispatch starts tasks in the slots that are free.
@@ -199,17 +201,18 @@ func (s *Slot) AcquireOrRefuse(refuse func(), cancel <-chan struct{}) bool {
 func (s *Slot) acquire(order uint64, first bool, refuse func(), cancel <-chan struct{}) bool {
 	q := s.queue
 	q.mu.Lock()
+	s.known = q.refresh(s.known, s.client)
 	if q.free > 0 && q.queued == 0 {
-		q.take(s, q.flowOf(s.client))
+		q.take(s, s.known)
 		q.mu.Unlock()
 	} else {
 		if s.granted == nil {
 			s.granted = make(chan struct{}, 1)
 		}
 		t := &Task{Client: s.client, Refuse: refuse, blocked: s, Order: order}
-		q.add(t)
+		q.add(s.known, t)
 		if first {
-			q.flows[t.Client].tasks.MoveToFront(t.element)
+			s.known.tasks.MoveToFront(t.element)
 		}
 		if q.free > 0 {
 			q.startNext()
@@ -238,11 +241,14 @@ func (s *Slot) awaitGrant(t *Task, cancel <-chan struct{}) bool {
 		return true
 	default:
 		if t.queued { // or it has been refused
-			q.remove(q.flows[t.Client], t)
+			q.remove(s.known, t)
 		}
 		return false
 	}
 }
+
+// Since is when the slot was acquired.
+func (s *Slot) Since() time.Time { return s.since }
 
 // HeldFor is how long ago the slot was acquired.
 func (s *Slot) HeldFor() time.Duration { return time.Since(s.since) }
@@ -281,10 +287,9 @@ func (s *Slot) yield() {
 	}
 }
 
-func (q *Queue) add(t *Task) {
-	f := q.flowOf(t.Client)
+func (q *Queue) add(f *flow, t *Task) {
 	if t.Order > 0 {
-		heap.Push(&f.deferred, t)
+		f.deferred.push(t, int64(min(t.Order, math.MaxInt64)), &t.index)
 	} else {
 		t.element = f.tasks.PushBack(t)
 	}
@@ -294,7 +299,7 @@ func (q *Queue) add(t *Task) {
 	}
 	if f.queued() == 1 {
 		f.since = time.Now()
-		heap.Push(&q.waiting, f)
+		q.waiting.push(f, int64(f.charged), &f.index)
 	}
 	if t.Refuse == nil {
 		return
@@ -309,7 +314,7 @@ func (q *Queue) add(t *Task) {
 
 func (q *Queue) remove(f *flow, t *Task) {
 	if t.Order > 0 {
-		heap.Remove(&f.deferred, t.index)
+		f.deferred.remove(t.index)
 	} else {
 		f.tasks.Remove(t.element)
 		t.element = nil
@@ -322,13 +327,18 @@ func (q *Queue) remove(f *flow, t *Task) {
 		f.refusable[t.Size]--
 	}
 	if f.queued() == 0 {
-		heap.Remove(&q.waiting, f.index)
+		q.waiting.remove(f.index)
 	}
 }
 
 // flowOf returns a client's flow. One that was idle has saved nothing up.
-func (q *Queue) flowOf(client Client) *flow {
-	f := q.flows[client]
+func (q *Queue) flowOf(client Client) *flow { return q.refresh(nil, client) }
+
+// refresh is flowOf for a caller that may have the flow already, which spares a look in a large map.
+func (q *Queue) refresh(f *flow, client Client) *flow {
+	if f == nil || f.forgotten {
+		f = q.flows[client]
+	}
 	if f == nil {
 		q.sweep()
 		f = &flow{client: client}
@@ -347,7 +357,8 @@ func (q *Queue) sweep() {
 		return
 	}
 	maps.DeleteFunc(q.flows, func(_ Client, f *flow) bool {
-		return f.queued()+f.running == 0 && (f.charged <= q.clock || q.free > 0)
+		f.forgotten = f.queued()+f.running == 0 && (f.charged <= q.clock || q.free > 0)
+		return f.forgotten
 	})
 	q.sweepAt = 2*len(q.flows) + fewFlows
 }
@@ -355,7 +366,7 @@ func (q *Queue) sweep() {
 func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.charged += cost / time.Duration(f.client.Weight)
 	if f.queued() > 0 {
-		heap.Fix(&q.waiting, f.index)
+		q.waiting.rekey(f.index, int64(f.charged))
 	}
 }
 
@@ -378,7 +389,7 @@ func (q *Queue) give(s *Slot, rested time.Duration) {
 	q.charge(f, cost-s.advance)
 	// The clock moves even if every task is a newcomer's. Otherwise an attacker with endless
 	// addresses would always be ahead of a client that has been served once.
-	if len(q.waiting) > 0 && q.waiting[0].charged <= q.clock {
+	if len(q.waiting) > 0 && time.Duration(q.waiting[0].key) <= q.clock {
 		q.clock += cost / time.Duration((len(q.waiting)+q.slots)*int(f.client.Weight))
 	}
 }
@@ -386,7 +397,7 @@ func (q *Queue) give(s *Slot, rested time.Duration) {
 // next gives a free slot to the first task of the client that has been charged least. A goroutine
 // that waited for it is woken. Any other task is returned, with s held for it.
 func (q *Queue) next(s *Slot) *Task {
-	f := q.waiting[0]
+	f := q.waiting.first()
 	t := f.first()
 	q.remove(f, t)
 	if t.blocked == nil {
@@ -430,7 +441,8 @@ func (q *Queue) shed() {
 	var refusals []func()
 	q.mu.Lock()
 	q.shedding = false
-	for _, f := range slices.Clone(q.waiting) {
+	for _, waiting := range slices.Clone(q.waiting) {
+		f := waiting.item
 		for _, t := range f.overdue() {
 			q.remove(f, t)
 			refusals = append(refusals, t.Refuse)
@@ -465,17 +477,7 @@ func (f *flow) floods() bool { return max(f.refusable[Small], f.refusable[Large]
 
 func (f *flow) first() *Task {
 	if f.tasks.Len() == 0 || f.deferredGoesFirst() {
-		return f.deferred[0]
+		return f.deferred.first()
 	}
 	return f.tasks.Front().Value.(*Task)
 }
-
-// Before is for package heap.
-func (t *Task) Before(other *Task) bool { return t.Order < other.Order }
-
-// MoveTo is for package heap.
-func (t *Task) MoveTo(index int) { t.index = index }
-
-func (f *flow) Before(other *flow) bool { return f.charged < other.charged }
-
-func (f *flow) MoveTo(index int) { f.index = index }

@@ -1,5 +1,5 @@
 // Package h2 serves the streams of an HTTP/2 connection, with no goroutine for any of them. Frames
-// and header compression are x/net's.
+// and Huffman's code are x/net's.
 //
 // It exists because net/http's server keeps goroutines for each request, and spends nearly as much on
 // a refusal as on an answer. Here a reply is a few bytes added to a buffer, and all that is in the
@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -44,7 +43,7 @@ const (
 	MaxFields       = 128
 	smallFrameBytes = 2 << 10
 
-	// A connection with busyStreams holds replies back for flushDelay, so that they share a write.
+	// A connection with busyStreams writes at most once in each flushDelay, so that its replies share writes.
 	busyStreams = 8
 	flushDelay  = time.Millisecond
 	flushBytes  = 32 << 10
@@ -87,20 +86,25 @@ type Conn struct {
 	host   Host
 	framer *http2.Framer // read by Serve alone, and written under mu
 
-	mu          sync.Mutex
-	streams     map[uint32]*Stream
-	mostStreams int // that the map has held
-	lastID      uint32
-	allowed     int  // the limit on streams that the client was last told
-	leaving     bool // it has said GOAWAY, and closes when its streams have ended
-	hungUp      bool // it has sent all that it ever will
+	// Serve's own.
+	decoder   decoder
+	fragments []byte // of headers that go on in further frames
+
+	mu      sync.Mutex
+	streams openStreams
+	lastID  uint32
+	allowed int  // the limit on streams that the client was last told
+	leaving bool // it has said GOAWAY, and closes when its streams have ended
+	hungUp  bool // it has sent all that it ever will
 
 	unsent     *bytes.Buffer // nil if empty
 	reading    bool          // Serve has frames in hand, and will flush after them
+	flushedAt  time.Time     // of the last reply that was not sent by Serve
 	flushDue   bool
 	flushTimer *time.Timer
-	writers    []*Stream // that wait for a window
-	changed    []*Stream // whose receivers are to be told, once mu is unlocked
+	writers    []*Stream  // that wait for a window
+	changed    []*Stream  // whose receivers are to be told, once mu is unlocked
+	fewChanged [2]*Stream // room for them
 	encoder    encoder
 
 	sendWindow       int64
@@ -115,11 +119,10 @@ type Conn struct {
 // NewConn greets a client whose preface has been read. Serve must follow.
 func NewConn(host Host, config *Config) *Conn {
 	c := &Conn{
-		config: config, host: host, streams: map[uint32]*Stream{}, encoder: encoder{maxBytes: replyTableBytes},
+		config: config, host: host, decoder: decoder{table{maxBytes: tableBytes}}, encoder: encoder{table: table{maxBytes: replyTableBytes}},
 		sendWindow: firstWindowBytes, streamSendWindow: firstWindowBytes, receiveWindow: window{size: connectionWindowBytes},
 	}
 	c.framer = http2.NewFramer((*output)(c), bufio.NewReader((*input)(c)))
-	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), uint32(config.MaxHeaderBytes)
 	c.framer.SetMaxReadFrameSize(frameBytes)
 	c.framer.SetReuseFrames()
 
@@ -181,8 +184,8 @@ func (c *Conn) Serve() {
 	}
 	c.mu.Lock()
 	defer c.unlock()
-	for _, s := range c.streams {
-		s.close()
+	for len(c.streams) > 0 {
+		c.streams[len(c.streams)-1].stream.close()
 	}
 	c.reading = false
 	c.leave(http2.ErrCode(code))
@@ -220,13 +223,14 @@ func (c *Conn) leave(code http2.ErrCode) {
 // An arrival is what a frame brought for the host.
 type arrival struct {
 	stream *Stream
-	head   Head // if it opens the stream
+	opens  bool
 	body   []byte
 	last   bool
 }
 
 func (c *Conn) read() error {
 	var bufferBytes, tablesBytes, fields int
+	var h headers
 	for {
 		header, err := c.framer.ReadFrameHeader()
 		if err != nil {
@@ -245,18 +249,26 @@ func (c *Conn) read() error {
 			c.host.Holding(bufferBytes + tablesBytes)
 		}
 		frame, err := c.framer.ReadFrameForHeader(header)
-		if header.Type == http2.FrameHeaders && tablesBytes == 0 {
-			if fields += fieldsIn(frame); fields > fewFields {
+		var whole bool
+		if header.Type == http2.FrameHeaders || header.Type == http2.FrameContinuation {
+			if _, ok := errors.AsType[http2.StreamError](err); ok {
+				return errProtocol // they were not decoded, so the client's table is no longer ours
+			} else if err == nil {
+				whole, err = c.gather(&h, frame)
+			}
+		}
+		if whole && tablesBytes == 0 {
+			if fields += h.fields; fields > fewFields {
 				tablesBytes = grownTablesBytes
 				c.host.Holding(bufferBytes + tablesBytes)
 			}
 		}
 		var a arrival
 		c.mu.Lock()
-		if err == nil {
+		if err == nil && whole {
+			a, err = c.receiveHeaders(&h)
+		} else if err == nil {
 			a, err = c.receive(frame)
-		} else if header.Type == http2.FrameHeaders {
-			err = c.badHeaders(err)
 		}
 		if e, ok := err.(http2.StreamError); ok { //nolint:errorlint // the framer never wraps one
 			c.reset(e.StreamID, e.Code)
@@ -266,47 +278,24 @@ func (c *Conn) read() error {
 		if err != nil {
 			return err
 		}
-		c.deliver(a)
+		if a.opens {
+			a.stream.receiver = c.host.Open(a.stream, h.Head)
+		}
+		if whole {
+			h = headers{} // nobody is charged for them now
+		}
+		if a.stream != nil {
+			a.stream.receiver.Receive(a.body, a.last)
+		}
 		if c.host.Overdue() && !c.yield() {
 			return net.ErrClosed
 		}
 	}
 }
 
-// fieldsIn supposes the worst of headers that the framer would not take.
-func fieldsIn(frame http2.Frame) int {
-	if headers, ok := frame.(*http2.MetaHeadersFrame); ok && headers != nil && !headers.Truncated {
-		return len(headers.Fields)
-	}
-	return MaxFields
-}
-
 func (c *Conn) yield() (open bool) {
 	c.pause(func(int) { open = c.host.Yield() })
 	return open
-}
-
-func (c *Conn) deliver(a arrival) {
-	if a.head.Method != "" {
-		a.stream.receiver = c.host.Open(a.stream, a.head)
-	}
-	if a.stream != nil {
-		a.stream.receiver.Receive(a.body, a.last)
-	}
-}
-
-// badHeaders says what becomes of a stream whose headers the framer would not take.
-func (c *Conn) badHeaders(err error) error {
-	if e, ok := err.(http2.StreamError); ok { //nolint:errorlint // the framer never wraps one
-		// With no cause they were not even decoded, so the client's table is no longer ours.
-		if e.Cause == nil || e.StreamID%2 == 0 {
-			return errProtocol
-		}
-		if !c.leaving {
-			c.lastID = max(c.lastID, e.StreamID)
-		}
-	}
-	return err
 }
 
 var (
@@ -323,11 +312,9 @@ func (c *Conn) receive(frame http2.Frame) (none arrival, err error) {
 		}
 	}
 	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		return c.receiveHeaders(f)
 	case *http2.DataFrame:
 		c.replenish(0, &c.receiveWindow, int(f.Length))
-		if s := c.streams[f.StreamID]; s != nil {
+		if s := c.streams.find(f.StreamID); s != nil {
 			return s.receive(f.Data(), int(f.Length), f.StreamEnded())
 		}
 	case *http2.SettingsFrame:
@@ -335,7 +322,7 @@ func (c *Conn) receive(frame http2.Frame) (none arrival, err error) {
 	case *http2.WindowUpdateFrame:
 		return none, c.receiveCredit(f)
 	case *http2.RSTStreamFrame:
-		if s := c.streams[f.StreamID]; s != nil {
+		if s := c.streams.find(f.StreamID); s != nil {
 			s.close()
 		}
 	case *http2.PingFrame:
@@ -350,29 +337,6 @@ func (c *Conn) receive(frame http2.Frame) (none arrival, err error) {
 		return none, errProtocol
 	}
 	return none, nil
-}
-
-func (c *Conn) receiveHeaders(f *http2.MetaHeadersFrame) (none arrival, err error) {
-	id := f.StreamID
-	switch s := c.streams[id]; {
-	case id%2 == 0 || f.Priority.StreamDep == id:
-		return none, errProtocol
-	case s != nil && s.complete:
-		return none, s.violation(http2.ErrCodeStreamClosed)
-	case s != nil && (!f.StreamEnded() || len(f.PseudoFields()) > 0):
-		return none, s.violation(http2.ErrCodeProtocol)
-	case s != nil:
-		return s.receive(nil, 0, true) // trailers
-	case id <= c.lastID && len(f.PseudoFields()) > 0:
-		return none, errProtocol // a request that would otherwise wait for ever
-	case id <= c.lastID || c.leaving:
-		return none, nil // sent before the client had heard
-	}
-	c.lastID = id
-	if len(c.streams) >= c.config.MaxStreams {
-		return none, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
-	}
-	return c.open(f)
 }
 
 func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
@@ -402,7 +366,7 @@ func (c *Conn) receiveCredit(f *http2.WindowUpdateFrame) error {
 		if c.sendWindow > math.MaxInt32 {
 			return errFlowControl
 		}
-	} else if s := c.streams[f.StreamID]; s != nil {
+	} else if s := c.streams.find(f.StreamID); s != nil {
 		s.sendCredit += int64(f.Increment)
 		if c.streamSendWindow+s.sendCredit > math.MaxInt32 {
 			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
@@ -412,7 +376,7 @@ func (c *Conn) receiveCredit(f *http2.WindowUpdateFrame) error {
 }
 
 func (c *Conn) reset(id uint32, code http2.ErrCode) {
-	if s := c.streams[id]; s != nil {
+	if s := c.streams.find(id); s != nil {
 		s.close()
 	}
 	_ = c.framer.WriteRSTStream(id, code)
@@ -441,14 +405,23 @@ func (c *Conn) unlock() {
 	case c.unsent == nil || c.reading:
 	case len(c.streams) < busyStreams:
 		c.flush()
+	case c.flushDue:
+	case time.Since(c.flushedAt) > flushDelay:
+		c.flush()
+		c.flushedAt = time.Now()
 	case c.flushTimer == nil:
 		c.flushDue, c.flushTimer = true, time.AfterFunc(flushDelay, c.flushLate)
-	case !c.flushDue:
+	default:
 		c.flushDue = true
 		c.flushTimer.Reset(flushDelay)
 	}
-	changed := c.changed
-	c.changed = nil
+	if len(c.changed) == 0 {
+		c.mu.Unlock()
+		return
+	}
+	changed := append(make([]*Stream, 0, len(c.fewChanged)), c.changed...)
+	clear(c.fewChanged[:])
+	c.changed = c.fewChanged[:0]
 	c.mu.Unlock()
 	for _, s := range changed {
 		if s.closed.Load() {
@@ -462,7 +435,7 @@ func (c *Conn) unlock() {
 func (c *Conn) flushLate() {
 	c.mu.Lock()
 	defer c.unlock()
-	c.flushDue = false
+	c.flushDue, c.flushedAt = false, time.Now()
 	c.flush()
 }
 

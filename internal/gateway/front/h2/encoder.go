@@ -2,17 +2,13 @@ package h2
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"golang.org/x/net/http2/hpack"
 )
 
-// An encoder compresses replies' headers (RFC 7541). x/net's looks each field up in four maps, which among thousands of
-// connections are never in the processor's cache. A reply's few fields are found far sooner in one short list.
+// An encoder compresses replies' headers.
 type encoder struct {
-	table     []hpack.HeaderField // as the client has it, oldest first
-	usedBytes uint32
-	maxBytes  uint32
+	table
 	announced bool // the client has been told maxBytes
 }
 
@@ -24,19 +20,12 @@ func (e *encoder) limit(maxBytes uint32) {
 	}
 }
 
-func (e *encoder) evict() {
-	oldest := 0
-	for ; e.usedBytes > e.maxBytes; oldest++ {
-		e.usedBytes -= e.table[oldest].Size()
-	}
-	e.table = slices.Delete(e.table, 0, oldest)
-}
-
 // Each kind of entry begins with one set bit. The bits below that begin a number.
 const (
 	indexed    = 0x80
 	added      = 0x40
 	resized    = 0x20
+	neverAdded = 0x10 // without it too, the field is not added this time
 	compressed = 0x80 // a string
 
 	staticFields = 61
@@ -46,20 +35,16 @@ func (e *encoder) appendField(block []byte, field hpack.HeaderField) []byte {
 	if !e.announced {
 		block, e.announced = appendNumber(block, resized, uint64(e.maxBytes)), true
 	}
-	var sameName uint64
-	for i := len(e.table) - 1; i >= 0; i-- {
-		if known := &e.table[i]; known.Name == field.Name {
-			if sameName = uint64(staticFields + len(e.table) - i); known.Value == field.Value {
-				return appendNumber(block, indexed, sameName)
-			}
-		}
+	shared := replyEntries.share(field.Name, field.Value)
+	if index := e.index(func(known *entry) bool { return known == shared }); index > 0 {
+		return appendNumber(block, indexed, index)
 	}
+	sameName := e.index(func(known *entry) bool { return known.Name == field.Name })
 	block = appendNumber(block, added, sameName)
 	if sameName == 0 {
 		block = appendString(block, field.Name)
 	}
-	e.table, e.usedBytes = append(e.table, field), e.usedBytes+field.Size()
-	e.evict()
+	e.add(shared)
 	return appendString(block, field.Value)
 }
 

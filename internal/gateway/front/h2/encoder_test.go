@@ -17,7 +17,7 @@ func TestAnotherDecoderReadsEveryHeaderAsItWasMeant(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		e, decoder := encoder{maxBytes: replyTableBytes}, hpack.NewDecoder(tableBytes, nil)
+		e, decoder := encoder{table: table{maxBytes: replyTableBytes}}, hpack.NewDecoder(tableBytes, nil)
 		t.Repeat(map[string]func(*rapid.T){
 			"limit": func(t *rapid.T) {
 				most := rapid.SampledFrom([]uint32{tableBytes, tableBytes, 1 << 20, 500, 100, 31, 0}).Draw(t, "most")
@@ -40,7 +40,7 @@ func TestAnotherDecoderReadsEveryHeaderAsItWasMeant(t *testing.T) {
 }
 
 func TestAFieldThatIsRepeatedTakesOneByte(t *testing.T) {
-	e, field := encoder{maxBytes: replyTableBytes}, hpack.HeaderField{Name: "cache-control", Value: "no-store"}
+	e, field := encoder{table: table{maxBytes: replyTableBytes}}, hpack.HeaderField{Name: "cache-control", Value: "no-store"}
 	e.appendField(nil, field)
 	require.Len(t, e.appendField(nil, field), 1)
 }

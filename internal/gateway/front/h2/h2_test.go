@@ -275,3 +275,20 @@ func TestAWiderWindowIsAcknowledgedBeforeItIsUsed(t *testing.T) {
 	require.IsType(t, new(http2.SettingsFrame), frame)
 	require.Equal(t, "n", string(next[*http2.DataFrame](t, r).Data()))
 }
+
+func TestTheListOfStreamsShrinksAndFindsWhatIsLeft(t *testing.T) {
+	var open openStreams
+	for id := uint32(1); id < 1000; id += 2 {
+		open = append(open, numbered{id, &Stream{id: id}})
+	}
+	for id := uint32(1); id < 1000; id += 2 {
+		if id%100 != 51 {
+			open = open.without(id)
+		}
+	}
+	require.Less(t, cap(open), 50)
+	for id := range uint32(1001) {
+		s := open.find(id)
+		require.Equal(t, id%100 == 51, s != nil && s.id == id, id)
+	}
+}

@@ -2,35 +2,16 @@ package h2
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
-
-// A Head is what a request begins with.
-type Head struct {
-	Method, Host string
-	Target       string              // the path and query, as sent
-	Header       []hpack.HeaderField // with names in lower case
-	Length       int64               // of the body; -1 if the client has not said
-}
-
-// Get returns the first value of a header, whose name must be given in lower case.
-func (h *Head) Get(name string) string {
-	for _, field := range h.Header {
-		if field.Name == name {
-			return field.Value
-		}
-	}
-	return ""
-}
 
 // A Receiver hears what becomes of a stream. None of its methods may block.
 type Receiver interface {
@@ -59,35 +40,40 @@ type Stream struct {
 	unsent         []byte
 }
 
-func (c *Conn) open(f *http2.MetaHeadersFrame) (none arrival, err error) {
-	head := Head{Method: f.PseudoValue("method"), Target: f.PseudoValue("path"), Host: f.PseudoValue("authority"), Header: f.RegularFields(), Length: -1}
-	s := &Stream{conn: c, id: f.StreamID, headOnly: head.Method == http.MethodHead, receiveWindow: window{size: streamWindowBytes}}
-	if f.Truncated || len(head.Header) > MaxFields || head.Method == "" || head.Target == "" || f.PseudoValue("scheme") == "" ||
-		slices.ContainsFunc(head.Header, onlyForHTTP1) {
-		return none, s.violation(http2.ErrCodeProtocol)
-	}
-	if text := head.Get("content-length"); text != "" {
-		length, err := strconv.ParseUint(text, 10, 63)
-		if err != nil || length > 0 && f.StreamEnded() {
-			return none, s.violation(http2.ErrCodeProtocol)
-		}
-		head.Length = int64(length)
-	}
-	if f.StreamEnded() {
-		s.complete, head.Length = true, 0
-	} else if strings.EqualFold(head.Get("expect"), "100-continue") {
-		s.writeHeaders(http.StatusContinue, nil, false)
-	}
-	s.expectedBytes, c.streams[s.id] = head.Length, s
-	return arrival{stream: s, head: head, last: s.complete}, nil
+// openStreams are a connection's streams, in the order of their ids. A map would take more memory, and more misses of the cache.
+type openStreams []numbered
+
+type numbered struct {
+	id     uint32
+	stream *Stream
 }
 
-func onlyForHTTP1(field hpack.HeaderField) bool {
-	switch field.Name {
-	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-		return true
+func (o openStreams) search(id uint32) (place int, found bool) {
+	if last := len(o) - 1; last >= 0 && id > o[last].id {
+		return len(o), false
+	} else if last >= 0 && id == o[last].id {
+		return last, true
 	}
-	return field.Name == "te" && field.Value != "trailers"
+	return slices.BinarySearchFunc(o, id, func(n numbered, id uint32) int { return cmp.Compare(n.id, id) })
+}
+
+// find returns nil if the stream is not open.
+func (o openStreams) find(id uint32) *Stream {
+	if place, found := o.search(id); found {
+		return o[place].stream
+	}
+	return nil
+}
+
+func (o openStreams) without(id uint32) openStreams {
+	const fewStreams = 32
+	if place, found := o.search(id); found {
+		o = slices.Delete(o, place, place+1)
+	}
+	if cap(o) > fewStreams && len(o) < cap(o)/4 {
+		return append(openStreams(nil), o...)
+	}
+	return o
 }
 
 func (s *Stream) violation(code http2.ErrCode) error {
@@ -235,11 +221,7 @@ func (s *Stream) close() {
 		c.dropWriters()
 	}
 	s.closed.Store(true)
-	c.mostStreams = max(c.mostStreams, len(c.streams))
-	delete(c.streams, s.id)
-	if c.mostStreams > busyStreams && len(c.streams) < c.mostStreams/4 { // a map never shrinks by itself
-		c.streams, c.mostStreams = maps.Collect(maps.All(c.streams)), len(c.streams)
-	}
+	c.streams = c.streams.without(s.id)
 	c.changed = append(c.changed, s)
 }
 

@@ -1,0 +1,141 @@
+package h2
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// A Head is what a request begins with.
+type Head struct {
+	Method, Host string
+	Target       string              // the path and query, as sent
+	Header       []hpack.HeaderField // with names in lower case
+	Length       int64               // of the body; -1 if the client has not said
+}
+
+// Get returns the first value of a header, whose name must be given in lower case.
+func (h *Head) Get(name string) string {
+	for i := range h.Header {
+		if h.Header[i].Name == name {
+			return h.Header[i].Value
+		}
+	}
+	return ""
+}
+
+// headers are what a HEADERS frame and its continuations say: a request's head, or its trailers.
+type headers struct {
+	Head
+	id, parent uint32
+	endsStream bool
+	scheme     string
+	pseudo     uint8 // a bit for each of pseudoNames that it has
+	malformed  bool  // or too large
+	fields     int
+}
+
+var pseudoNames = [...]string{":method", ":path", ":scheme", ":authority"}
+
+// expand decodes a block of headers. It goes on to the end of a malformed one, to keep the table in step with the client's.
+func (h *headers) expand(d *decoder, block []byte, leftBytes int) error {
+	const usualFields = 16
+	regular := make([]hpack.HeaderField, 0, usualFields)
+	values := [len(pseudoNames)]*string{&h.Method, &h.Target, &h.scheme, &h.Host}
+	err := d.decode(block, func(field hpack.HeaderField, valid bool) {
+		h.fields, leftBytes = h.fields+1, leftBytes-int(field.Size())
+		h.malformed = h.malformed || !valid || leftBytes < 0
+		switch {
+		case h.malformed:
+		case field.IsPseudo():
+			i := slices.Index(pseudoNames[:], field.Name)
+			if h.malformed = i < 0 || h.pseudo&(1<<i) != 0 || len(regular) > 0; !h.malformed {
+				*values[i], h.pseudo = field.Value, h.pseudo|1<<i
+			}
+		case len(regular) == MaxFields || onlyForHTTP1(field):
+			h.malformed = true
+		default:
+			regular = append(regular, field)
+		}
+	})
+	h.Header = append(make([]hpack.HeaderField, 0, len(regular)), regular...)
+	return err
+}
+
+func onlyForHTTP1(field hpack.HeaderField) bool {
+	switch field.Name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return true
+	}
+	return field.Name == "te" && field.Value != "trailers"
+}
+
+// gather takes a frame of headers, which the framer has seen to be in order, and reports whether they are whole.
+func (c *Conn) gather(h *headers, frame http2.Frame) (whole bool, err error) {
+	var block []byte
+	switch f := frame.(type) {
+	case *http2.HeadersFrame:
+		*h = headers{id: f.StreamID, parent: f.Priority.StreamDep, endsStream: f.StreamEnded()}
+		block, whole = f.HeaderBlockFragment(), f.HeadersEnded()
+	case *http2.ContinuationFrame:
+		block, whole = f.HeaderBlockFragment(), f.HeadersEnded()
+	}
+	if !whole || c.fragments != nil {
+		if len(c.fragments)+len(block) > 2*c.config.MaxHeaderBytes {
+			return false, errProtocol
+		}
+		if c.fragments = append(c.fragments, block...); !whole {
+			return false, nil
+		}
+		block, c.fragments = c.fragments, nil
+	}
+	return true, h.expand(&c.decoder, block, c.config.MaxHeaderBytes)
+}
+
+func (c *Conn) receiveHeaders(h *headers) (none arrival, err error) {
+	switch s := c.streams.find(h.id); {
+	case h.id%2 == 0 || h.parent == h.id:
+		return none, errProtocol
+	case s != nil && s.complete:
+		return none, s.violation(http2.ErrCodeStreamClosed)
+	case s != nil && (!h.endsStream || h.pseudo != 0 || h.malformed):
+		return none, s.violation(http2.ErrCodeProtocol)
+	case s != nil:
+		return s.receive(nil, 0, true) // trailers
+	case h.id <= c.lastID && h.pseudo != 0:
+		return none, errProtocol // a request that would otherwise wait for ever
+	case h.id <= c.lastID || c.leaving:
+		return none, nil // sent before the client had heard
+	}
+	c.lastID = h.id
+	if len(c.streams) >= c.config.MaxStreams {
+		return none, http2.StreamError{StreamID: h.id, Code: http2.ErrCodeRefusedStream}
+	}
+	return c.open(h)
+}
+
+func (c *Conn) open(h *headers) (none arrival, err error) {
+	s := &Stream{conn: c, id: h.id, headOnly: h.Method == http.MethodHead, receiveWindow: window{size: streamWindowBytes}}
+	if h.malformed || h.Method == "" || h.Target == "" || h.scheme == "" {
+		return none, s.violation(http2.ErrCodeProtocol)
+	}
+	h.Length = -1
+	if text := h.Get("content-length"); text != "" {
+		length, err := strconv.ParseUint(text, 10, 63)
+		if err != nil || length > 0 && h.endsStream {
+			return none, s.violation(http2.ErrCodeProtocol)
+		}
+		h.Length = int64(length)
+	}
+	if h.endsStream {
+		s.complete, h.Length = true, 0
+	} else if strings.EqualFold(h.Get("expect"), "100-continue") {
+		s.writeHeaders(http.StatusContinue, nil, false)
+	}
+	s.expectedBytes, c.streams = h.Length, append(c.streams, numbered{s.id, s})
+	return arrival{stream: s, opens: true, last: s.complete}, nil
+}
