@@ -9,7 +9,6 @@ import (
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/codec"
 )
 
 type accountInput struct {
@@ -34,12 +33,51 @@ func (req *request) account(address string, query url.Values) front.Result {
 	if err != nil {
 		return req.refuse(err)
 	}
-	if req.isQuick(q) {
-		if reply, err := req.balance(q); err == nil {
-			return req.replyProven(reply)
+	quick := req.isQuick(q)
+	if quick && req.hasToken {
+		if result, err := req.replyBalance(q); err == nil {
+			return result
 		}
 	}
-	return req.inSlot(front.Reads, func() front.Result { return req.reply(req.balance(q)) })
+	return req.balanceLater(q, quick && !req.hasToken)
+}
+
+// balanceLater needs no first slot for a read that only has to wait for the signers.
+func (req *request) balanceLater(q balanceQuery, onlyWaits bool) front.Result {
+	read := func() front.Result {
+		result, err := req.replyBalance(q)
+		if err != nil {
+			return req.refuse(err)
+		}
+		return result
+	}
+	if onlyWaits && req.awaitsVouching() {
+		return req.afterVouching(read)
+	}
+	return req.inSlot(front.Reads, func() front.Result {
+		if req.awaitsVouching() {
+			return req.afterVouching(read)
+		}
+		return read()
+	})
+}
+
+// A balanceRoom is where a reply is put together. It is used again, since reads are most of the collector's work.
+type balanceRoom struct {
+	reply api.Account
+	proof ledger.BalanceProof
+}
+
+var balanceRooms = sync.Pool{New: func() any { return new(balanceRoom) }}
+
+func (req *request) replyBalance(q balanceQuery) (front.Result, error) {
+	room := balanceRooms.Get().(*balanceRoom)
+	defer balanceRooms.Put(room)
+	answer, err := req.balance(q, room)
+	if err != nil {
+		return front.Result{}, err
+	}
+	return req.replyProven(answer), nil
 }
 
 func parseBalanceQuery(address string, query url.Values) (q balanceQuery, err error) {
@@ -63,7 +101,7 @@ func (req *request) isQuick(q balanceQuery) bool {
 	return !q.proof || !req.raw.MustQueue() && req.store.KnowsAllSigners(q.knownSigners)
 }
 
-func (req *request) balance(q balanceQuery) (proven, error) {
+func (req *request) balance(q balanceQuery, room *balanceRoom) (proven, error) {
 	if err := req.awaitPresent(); err != nil {
 		return proven{}, err
 	}
@@ -75,13 +113,14 @@ func (req *request) balance(q balanceQuery) (proven, error) {
 	}
 	// This comes before the proof, or an account that has just been opened could have a balance and no proof.
 	account, height := req.chain.Account(q.key)
-	reply := &api.Account{Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen, Height: height}
+	reply, proof := &room.reply, &room.proof
+	*reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen, Height: height}
 	answer := proven{reply: reply, member: "proof"}
 	if q.proof {
-		if proof, err := req.proveBalance(q); err == nil {
-			account = proof.path.Claim()
+		if err := req.proveBalance(q, proof); err == nil {
+			account = proof.Account.Claim()
 			reply.Balance, reply.Nonce, reply.Frozen = account.Balance, account.Nonce, account.Frozen
-			reply.Height, reply.Settings, answer.proof = proof.block.Height, req.otherSettings(q.knownSettings, &proof.block.Header), proof
+			reply.Height, reply.Settings, answer.proof = proof.Header.Height, req.otherSettings(q.knownSettings, &proof.Header), proof
 		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
 			return proven{}, err
 		}
@@ -94,30 +133,15 @@ func (req *request) balance(q balanceQuery) (proven, error) {
 	return answer, err
 }
 
-// A balanceProof is a ledger.BalanceProof that shares its block with every other, until it is encoded.
-type balanceProof struct {
-	path     *ledger.AccountProof
-	block    *ledger.Signed
-	switches ledger.Lineage
-}
-
-var wholeProofs = sync.Pool{New: func() any { return new(ledger.BalanceProof) }}
-
-// Code implements codec.Value, for encoding only.
-func (p *balanceProof) Code(c *codec.Codec) {
-	whole := wholeProofs.Get().(*ledger.BalanceProof)
-	defer wholeProofs.Put(whole)
-	*whole = ledger.BalanceProof{Account: *p.path, Header: p.block.Header, Certificate: p.block.Certificate, Switches: p.switches}
-	whole.Code(c)
-}
-
-func (req *request) proveBalance(q balanceQuery) (*balanceProof, error) {
+func (req *request) proveBalance(q balanceQuery, proof *ledger.BalanceProof) error {
 	path, block, err := req.chain.ProveAccount(q.key)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	switches, err := req.history.SwitchesThrough(block.Height, q.knownSigners)
-	return &balanceProof{path, block, switches}, err
+	proof.Account, proof.Header, proof.Certificate = *path, block.Header, block.Certificate
+	accounts.Recycle(path)
+	proof.Switches, err = req.history.SwitchesThrough(block.Height, q.knownSigners)
+	return err
 }
 
 // otherSettings returns the settings that a header names, in hex, if the client has said that it knows others.

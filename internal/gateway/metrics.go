@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"net/http"
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -8,6 +11,14 @@ import (
 type metrics struct {
 	requests *prometheus.HistogramVec
 	refusals *prometheus.CounterVec
+}
+
+// timesOf returns where the request's time is recorded. It spares the usual answers a look-up under a lock that all cores share.
+func (req *request) timesOf(status int) prometheus.Observer {
+	if status == http.StatusOK && req.own != nil {
+		return req.own.times()
+	}
+	return req.metrics.requests.WithLabelValues(req.route, strconv.Itoa(status))
 }
 
 func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {

@@ -57,12 +57,14 @@ type request struct {
 	*Gateway
 	raw      *front.Request
 	ctx      context.Context
-	route    string // as the metrics name it
-	inline   bool   // it runs on the goroutine that reads its connection, so it may not block
-	wakes    bool   // the next state wakes it, so it need not block for that
+	route    string    // as the metrics name it
+	own      *ownRoute // nil if huma serves it
+	inline   bool      // it runs on the goroutine that reads its connection, so it may not block
+	wakes    bool      // the next state wakes it, so it need not block for that
 	seen     token
 	hasToken bool      // seen alone cannot tell, since a cursor raises it
 	givesUp  time.Time // zero until it first has to wait
+	askedAt  time.Time // zero unless it has waited for the signers in a cohort
 	sentOn   bool      // its wait ended early because the gateway was cut off
 
 	allowStale bool       // its client takes an answer that too few signers vouch for
@@ -82,7 +84,7 @@ func (g *Gateway) newRequest(raw *front.Request) *request {
 // begin refuses a request unless the gateway has caught up.
 func (req *request) begin(seen string) error {
 	var ok bool
-	req.seen, ok = parseToken(seen)
+	req.seen, ok = req.now().parseToken(seen)
 	if !ok {
 		return malformed("the %s header is not a token; send back exactly what a gateway gave", api.SeenHeader)
 	}

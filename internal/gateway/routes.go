@@ -15,6 +15,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyport/quillway/client/api"
@@ -175,6 +176,8 @@ type ownRoute struct {
 	op      *huma.Operation
 	handle  func(req *request, parameter string, query url.Values) front.Result
 
+	times func() prometheus.Observer // of its answers with status 200
+
 	last atomic.Pointer[parsedQuery] // a cache of one, since nearly all wallets send the same query
 }
 
@@ -198,8 +201,13 @@ func (o *ownRoute) parseQuery(text string) (url.Values, *api.Problem) {
 // own serves such an operation, and has huma describe it as taking In and giving Out.
 func own[In, Out any](r router, pattern, id, summary string, handle func(*request, string, url.Values) front.Result) *huma.Operation {
 	op := register(r.describer, pattern, id, summary, func(context.Context, *In) (*output[Out], error) { return nil, nil })
-	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: pattern, op: op, handle: handle})
+	r.serve(pattern, op, handle)
 	return op
+}
+
+func (r router) serve(pattern string, op *huma.Operation, handle func(*request, string, url.Values) front.Result) {
+	times := sync.OnceValue(func() prometheus.Observer { return r.gateway.metrics.requests.WithLabelValues(pattern, "200") })
+	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: pattern, op: op, handle: handle, times: times})
 }
 
 func (o *ownRoute) match(path string) (parameter string, ok bool) {

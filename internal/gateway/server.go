@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/front"
-	"github.com/tallyport/quillway/internal/gateway/front/h2"
 )
 
 // The bounds on requests' bodies.
@@ -56,7 +55,7 @@ func (h *handler) Serve(r *front.Request) front.Result {
 		if !ok || route.op.Method != r.Method && (route.op.Method != http.MethodGet || !reads) {
 			continue
 		}
-		req.route, req.wantsBytes = route.pattern, wantsBytes(r.Get("accept"))
+		req.own, req.route, req.wantsBytes = route, route.pattern, wantsBytes(r.Get("accept"))
 		values, refusal := route.parseQuery(query)
 		if refusal != nil {
 			return req.refuse(refusal)
@@ -156,7 +155,7 @@ func (req *request) complete(response front.Response) front.Response {
 	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
 		header = append(header, front.Field{Name: "retry-after", Value: "1"})
 	}
-	req.metrics.requests.WithLabelValues(req.route, h2.StatusText(response.Status)).Observe(time.Since(req.raw.Began).Seconds())
+	req.timesOf(response.Status).Observe(time.Since(req.raw.Began).Seconds())
 	response.Header = header
 	return response
 }

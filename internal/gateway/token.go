@@ -45,6 +45,14 @@ func parseToken(text string) (t token, ok bool) {
 	return token{height: binary.BigEndian.Uint64(raw[:]), work: ledger.Work(raw[8:])}, true
 }
 
+// parseToken spares the parsing of the state's own token, which is what most clients have.
+func (s *state) parseToken(text string) (t token, ok bool) {
+	if text == s.tokenText {
+		return s.token, true
+	}
+	return parseToken(text)
+}
+
 func (t token) merge(other token) token {
 	if other.work.Compare(t.work) > 0 {
 		t.work = other.work
@@ -60,11 +68,11 @@ func (t token) merge(other token) token {
 // A reply that shows nothing of the chain leaves a client that has seen nothing with the token that says so. Any
 // other could get that client, at a machine that has just woken, the very answer that it has just been refused.
 func (g *Gateway) stamp(sent string, showsNothing bool) string {
-	t, _ := parseToken(sent)
+	s := g.now()
+	t, _ := s.parseToken(sent)
 	if showsNothing && t == (token{}) {
 		return t.String()
 	}
-	s := g.now()
 	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
 	if t == s.token {
 		return s.tokenText
