@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,20 +64,72 @@ func (l *link) call(ctx context.Context, request []byte, maxReplyBytes int) ([]b
 	case <-l.ctx.Done():
 		return nil, ErrNotConnected
 	case <-ctx.Done():
+		l.send(calls, message{kind: kindCancel, call: id})
 		return nil, ctx.Err()
+	}
+}
+
+// cancel drops the answer to a call that its caller gave up, unless that is being written. Otherwise a caller on a
+// slow link would get only answers that it no longer wants, each in the way of the next.
+func (l *link) cancel(call uint32) {
+	l.serving.cancel(call)
+	l.queues[calls].remove(func(m message) bool { return m.kind.isAnswer() && m.call == call })
+}
+
+// A servingTable has the calls that are being answered for one peer.
+type servingTable struct {
+	mu    sync.Mutex
+	calls []*servedCall
+}
+
+type servedCall struct {
+	id     uint32
+	cancel context.CancelFunc
+}
+
+// begin reports whether there was room.
+func (t *servingTable) begin(c *servedCall) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.calls) == maxServing {
+		return false
+	}
+	t.calls = append(t.calls, c)
+	return true
+}
+
+func (t *servingTable) end(c *servedCall) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.calls = slices.DeleteFunc(t.calls, func(other *servedCall) bool { return other == c })
+}
+
+func (t *servingTable) cancel(id uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.calls {
+		if c.id == id {
+			c.cancel()
+		}
 	}
 }
 
 // serve answers a request without holding up the lane's reader.
 func (l *link) serve(request message) {
-	if l.serving.Add(1) > maxServing {
-		l.serving.Add(-1)
+	wanted, cancel := context.WithCancel(l.ctx)
+	served := &servedCall{request.call, cancel}
+	if !l.serving.begin(served) {
+		cancel()
 		l.refuse(request.call, errBusy)
 		return
 	}
 	l.mesh.workers.Go(func() {
-		reply, err := l.answer(request.body)
-		l.serving.Add(-1)
+		defer cancel()
+		reply, err := l.answer(wanted, request.body)
+		l.serving.end(served)
+		if wanted.Err() != nil {
+			return
+		}
 		if err != nil {
 			l.refuse(request.call, err)
 		} else if !l.send(calls, message{kind: kindReply, call: request.call, body: reply}) {
@@ -88,12 +141,12 @@ func (l *link) serve(request message) {
 	})
 }
 
-func (l *link) answer(body []byte) (reply []byte, err error) {
+func (l *link) answer(wanted context.Context, body []byte) (reply []byte, err error) {
 	if len(body) < replyLimitBytes {
 		return nil, errors.New("the request does not say how large a reply may be")
 	}
 	maxReplyBytes, request := int(min(binary.BigEndian.Uint32(body), MaxReplyBytes)), body[replyLimitBytes:]
-	ctx, cancel := context.WithTimeout(l.ctx, serveLimit)
+	ctx, cancel := context.WithTimeout(wanted, serveLimit)
 	defer cancel()
 	work := func() int {
 		if key, ok := bytes.CutPrefix(request, []byte(whereCall)); ok && len(key) == len(ledger.Key{}) && !l.nonMember.Load() {

@@ -33,6 +33,8 @@ const (
 	roundTripSamples = 8
 
 	pingBytes = 16
+	// pongsPerSecond bounds the pings and probes that are answered on one link. An honest peer sends under half as many.
+	pongsPerSecond = 64
 )
 
 var errSilent = errors.New("the peer fell silent")
@@ -124,7 +126,7 @@ func (l *link) hearClocks(lane Lane, m message) error {
 		return errors.New("the peer sent a short ping")
 	}
 	l.keepalives[lane].hear(time.Since(l.born), [pingBytes]byte(m.body))
-	if m.kind == kindPing {
+	if m.kind == kindPing && l.pongs.Allow() {
 		l.sendClocks(lane, kindPong)
 	}
 	return nil
@@ -165,5 +167,6 @@ func (m *Mesh) keepBeating() {
 			l.beat(min(1+len(links)/routinePings, maxRoutineBeats))
 		}
 		m.shed()
+		m.uplink.change(func() { m.uplink.capacity.beat(m.uplink.frameBytes.Load()) })
 	}
 }

@@ -72,7 +72,7 @@ func TestHalfOpenHandshakesInAMembersNameDoNotKeepItOut(t *testing.T) {
 
 // crowd fills a mesh that has no sockets with non-members from one origin, oldest first.
 func crowd(t *testing.T, origin netip.Prefix) (*Mesh, []*link) {
-	m := &Mesh{ctx: t.Context(), links: map[ledger.Key]*link{}}
+	m := &Mesh{ctx: t.Context(), links: map[ledger.Key]*link{}, uplink: newUplink()}
 	var links []*link
 	for i := range maxNonMembers {
 		l := &link{key: publicKey(i), origin: origin, born: time.Unix(int64(i), 0)}

@@ -25,6 +25,9 @@ func newQueue(maxBytes int) *queue {
 	return &queue{maxBytes: maxBytes, ready: make(chan struct{}, 1)}
 }
 
+// A long reply may wait long for the uplink. So all else goes in front of it, and it is taken alone.
+func (m message) isLongReply() bool { return m.kind == kindReply && len(m.body) > shortBytes }
+
 // push reports whether there was room.
 func (q *queue) push(m message) bool {
 	q.mu.Lock()
@@ -33,7 +36,11 @@ func (q *queue) push(m message) bool {
 		return false
 	}
 	q.bytes += len(m.body) + slotBytes
-	q.waiting = append(q.waiting, m)
+	at := len(q.waiting)
+	for at > 0 && q.waiting[at-1].isLongReply() && !m.isLongReply() {
+		at--
+	}
+	q.waiting = slices.Insert(q.waiting, at, m)
 	select {
 	case q.ready <- struct{}{}:
 	default:
@@ -46,7 +53,7 @@ func (q *queue) take() []message {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	count := 0
-	for bytes := 0; count < len(q.waiting) && bytes < flushBytes; count++ {
+	for bytes := 0; count < len(q.waiting) && bytes < flushBytes && (count == 0 || !q.waiting[count].isLongReply()); count++ {
 		bytes += headerBytes + len(q.waiting[count].body)
 	}
 	batch := q.waiting[:count:count]
@@ -55,10 +62,14 @@ func (q *queue) take() []message {
 }
 
 func (q *queue) withdraw(stale func(frame []byte) bool) {
+	q.remove(func(m message) bool { return m.kind == kindFrame && stale(m.body) })
+}
+
+func (q *queue) remove(unwanted func(message) bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = slices.DeleteFunc(q.waiting, func(m message) bool {
-		if m.kind != kindFrame || !stale(m.body) {
+		if !unwanted(m) {
 			return false
 		}
 		q.bytes -= len(m.body) + slotBytes

@@ -26,7 +26,7 @@ const (
 // A message is what travels on a lane: a header, then a body.
 type message struct {
 	kind kind
-	call uint32 // pairs a reply with its request
+	call uint32 // pairs a reply with its request, and an echo with its probe
 	body []byte
 }
 
@@ -39,7 +39,12 @@ const (
 	kindRequest
 	kindReply
 	kindRefusal
+	kindCancel
+	kindProbe
+	kindEcho
 )
+
+func (k kind) isAnswer() bool { return k == kindReply || k == kindRefusal }
 
 func (k kind) isKeepalive() bool { return k == kindPing || k == kindPong }
 
@@ -50,11 +55,11 @@ const (
 
 // maxBodyBytes says which kinds may travel on which lane, and how large they may be.
 var maxBodyBytes = [laneCount]map[kind]int{
-	Votes: {kindFrame: MaxVotesFrameBytes, kindPing: pingBytes, kindPong: pingBytes},
-	Bulk:  {kindFrame: MaxBulkFrameBytes, kindPing: pingBytes, kindPong: pingBytes},
+	Votes: {kindFrame: MaxVotesFrameBytes, kindPing: pingBytes, kindPong: pingBytes, kindEcho: 0},
+	Bulk:  {kindFrame: MaxBulkFrameBytes, kindPing: pingBytes, kindPong: pingBytes, kindProbe: 0},
 	calls: {
 		kindRequest: replyLimitBytes + MaxRequestBytes, kindReply: MaxReplyBytes, kindRefusal: maxRefusalBytes,
-		kindPing: pingBytes, kindPong: pingBytes,
+		kindCancel: 0, kindPing: pingBytes, kindPong: pingBytes,
 	},
 }
 
@@ -109,8 +114,8 @@ func (w *wire) Close() error { return w.socket.Close() }
 // buffers are shared by all wires, so that an idle one holds none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// write sends a batch in as few TLS records and system calls as it can.
-func (w *wire) write(batch []message) error {
+// writeBatch gives a batch to flush in as few parts as it can, and so saves TLS records and system calls.
+func writeBatch(batch []message, flush func(plain []byte) error) error {
 	pooled := buffers.Get().(*[]byte)
 	plain := (*pooled)[:0]
 	defer func() { *pooled = plain; buffers.Put(pooled) }()
@@ -120,14 +125,14 @@ func (w *wire) write(batch []message) error {
 		for len(plain)+len(body) > flushBytes {
 			fits := max(flushBytes-len(plain), 0)
 			plain, body = append(plain, body[:fits]...), body[fits:]
-			if err := w.flush(plain); err != nil {
+			if err := flush(plain); err != nil {
 				return err
 			}
 			plain = plain[:0]
 		}
 		plain = append(plain, body...)
 	}
-	return w.flush(plain)
+	return flush(plain)
 }
 
 // flush sends plain in one system call, where TLS alone would make one for every 16 KiB.

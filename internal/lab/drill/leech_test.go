@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // A siege is a network in which all but the seven heaviest signers are mute, and may fetch blocks that they have.
@@ -68,9 +67,6 @@ func (s siege) play(t *testing.T) (paid toll) {
 func TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a whole network")
-	}
-	if knownbug.Expect(t, "fetching held blocks up") {
-		return
 	}
 	devnettest.Simulate(t, func(t *testing.T) {
 		paid := siege{signers: 14, rate: 1000, linkMbit: 6, producerMbit: 250, faults: []string{lightestMute + " tactic=leech"}}.play(t)

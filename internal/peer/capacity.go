@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/sys/wait"
+)
+
+// No operator tells a node its bandwidth, so it finds that out while it sends replies. In each round it sends probes behind
+// its frames, to signers drawn by weight. If most are echoed in time, the estimate rises. If not, replies stop until
+// a round is timely, and the estimate falls to what really left meanwhile. Liars are a minority of most
+// draws, so they can neither hide a queue for long nor feign one.
+const (
+	probesPerRound = 9
+	// lateAfter is how much longer than its link's round trip a probe may take.
+	lateAfter  = 40 * time.Millisecond
+	leastRound = 50 * time.Millisecond
+	// maxHold bounds the stop, since the signers may have been cut off.
+	maxHold = time.Second
+
+	firstBytesPerSecond = 2 << 20
+	leastBytesPerSecond = 256 << 10
+	// The estimate is never under frameMargin times what frames have lately taken. Operators provide 1.5 times that.
+	frameMargin = 1.25
+	frameMemory = 4 // beats
+
+	// The estimate rises by firstStep of itself after a fall, and by twice as much in each further round. A rise
+	// that was wrong shows only a round later, so no step would queue more than maxOvershoot, or is more than a doubling.
+	firstStep    = 1.0 / 32
+	maxOvershoot = 100 * time.Millisecond
+)
+
+// A capacity is the estimate of the uplink's rate. The uplink's lock guards it.
+type capacity struct {
+	found, step float64
+	frames      float64 // bytes in a beat, of late
+	framesSeen  int64
+}
+
+func newCapacity() capacity { return capacity{found: firstBytesPerSecond, step: 1} }
+
+func (c *capacity) bytesPerSecond() float64 {
+	return max(c.found, frameMargin*c.frames/beatInterval.Seconds(), leastBytesPerSecond)
+}
+
+func (c *capacity) beat(frameBytes int64) {
+	c.frames += (float64(frameBytes-c.framesSeen) - c.frames) / frameMemory
+	c.framesSeen = frameBytes
+}
+
+// rise follows a round in which no queue showed. That says nothing of a rate that was not used.
+func (c *capacity) rise(usedBytes int64, round time.Duration) {
+	if now := c.bytesPerSecond(); float64(usedBytes) >= now*round.Seconds()/2 {
+		step := min(c.step, maxOvershoot.Seconds()/round.Seconds())
+		c.found, c.step = now*(1+step), min(2*c.step, 1)
+	}
+}
+
+// fall follows a round that lasted until its queue had gone. A pause of the node looks the same, so one fall is bounded.
+func (c *capacity) fall(usedBytes int64, round time.Duration) {
+	now := c.bytesPerSecond()
+	c.found, c.step = min(max(float64(usedBytes)/round.Seconds(), now/4), now*0.85), firstStep
+}
+
+// A probe stands for the draws that fell on one signer.
+type probe struct {
+	link     *link
+	draws    int
+	dueAt    time.Time
+	echoedAt time.Time
+}
+
+// An echo is a peer's answer to the probe of one round.
+type echo struct {
+	link  *link
+	round uint32
+}
+
+// keepProbing runs rounds for as long as replies are being sent.
+func (m *Mesh) keepProbing() {
+	u := m.uplink
+	var round uint32
+	isClear := func() bool {
+		round++
+		least := time.Now().Add(leastRound)
+		probes := m.sendProbes(round)
+		timely := len(probes) == 0 || m.awaitEchoes(round, probes)
+		wait.For(m.ctx, time.Until(least))
+		return timely
+	}
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-u.busy:
+		}
+		began, before := time.Now(), u.usedBytes()
+		adjust := u.capacity.rise
+		if !isClear() {
+			adjust = u.capacity.fall
+			u.change(func() { u.held = true })
+			for until := time.Now().Add(maxHold); time.Now().Before(until) && !isClear(); {
+			}
+		}
+		used := u.usedBytes() - before
+		u.change(func() {
+			u.held = false
+			adjust(used, time.Since(began))
+		})
+	}
+}
+
+// sendProbes draws connected signers at even steps through their weight, so a heavy one has just its share of the draws.
+func (m *Mesh) sendProbes(round uint32) (probes []*probe) {
+	signers, links, total := *m.uplink.signers.Load(), m.liveLinks(), 0.0
+	links = slices.DeleteFunc(links, func(l *link) bool { return signers[l.key] == 0 })
+	rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	for _, l := range links {
+		total += signers[l.key]
+	}
+	reached := rand.Float64()
+	for _, l := range links {
+		before := int(reached)
+		reached += probesPerRound * signers[l.key] / total
+		if draws := int(reached) - before; draws > 0 {
+			l.probed.Store(round)
+			l.send(Bulk, message{kind: kindProbe, call: round})
+			probes = append(probes, &probe{link: l, draws: draws, dueAt: time.Now().Add(l.keepalives[Votes].roundTrip() + lateAfter)})
+		}
+	}
+	return probes
+}
+
+// awaitEchoes reports whether most draws were echoed when they were due, as soon as that is known.
+func (m *Mesh) awaitEchoes(round uint32, probes []*probe) bool {
+	for {
+		timely, late, open, next := 0, 0, 0, maxHold
+		for _, p := range probes {
+			switch left := time.Until(p.dueAt); {
+			case !p.echoedAt.IsZero() && !p.echoedAt.After(p.dueAt):
+				timely += p.draws
+			case left <= 0:
+				late += p.draws
+			default:
+				open, next = open+p.draws, min(next, left)
+			}
+		}
+		if timely > late+open || late >= timely+open {
+			return timely > late
+		}
+		select {
+		case <-m.ctx.Done():
+			return true
+		case <-time.After(next):
+		case e := <-m.echoes:
+			if i := slices.IndexFunc(probes, func(p *probe) bool { return p.link == e.link }); i >= 0 && e.round == round {
+				probes[i].echoedAt = time.Now()
+			}
+		}
+	}
+}
+
+// hearEcho passes on only the first echo of the probe that the link was last sent, so liars cannot crowd others' out.
+func (l *link) hearEcho(round uint32) {
+	if round != 0 && l.probed.CompareAndSwap(round, 0) {
+		select {
+		case l.mesh.echoes <- echo{l, round}:
+		default:
+		}
+	}
+}
