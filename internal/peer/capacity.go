@@ -26,20 +26,22 @@ const (
 	frameMargin = 1.25
 	frameMemory = 4 // beats
 
-	// The estimate rises by firstStep of itself after a fall, and by twice as much in each further round. A rise
-	// that was wrong shows only a round later, so no step would queue more than maxOvershoot, or is more than a doubling.
-	firstStep    = 1.0 / 32
-	maxOvershoot = 100 * time.Millisecond
+	// Until its first fall the estimate rises by startStep of itself in a round. After a fall it rises by firstStep, and by
+	// twice as much in each further round, up to lastStep. A rise that was wrong shows only two rounds later.
+	startStep = 1.0 / 2
+	firstStep = 1.0 / 32
+	lastStep  = 1.0 / 8
 )
 
 // A capacity is the estimate of the uplink's rate. The uplink's lock guards it.
 type capacity struct {
 	found, step float64
-	frames      float64 // bytes in a beat, of late
+	usedUntil   time.Time // the end of the last round, if that used at least half of the estimate
+	frames      float64   // bytes in a beat, of late
 	framesSeen  int64
 }
 
-func newCapacity() capacity { return capacity{found: firstBytesPerSecond, step: 1} }
+func newCapacity() capacity { return capacity{found: firstBytesPerSecond, step: startStep} }
 
 func (c *capacity) bytesPerSecond() float64 {
 	return max(c.found, frameMargin*c.frames/beatInterval.Seconds(), leastBytesPerSecond)
@@ -50,11 +52,15 @@ func (c *capacity) beat(frameBytes int64) {
 	c.framesSeen = frameBytes
 }
 
-// rise follows a round in which no queue showed. That says nothing of a rate that was not used.
-func (c *capacity) rise(usedBytes int64, round time.Duration) {
-	if now := c.bytesPerSecond(); float64(usedBytes) >= now*round.Seconds()/2 {
-		step := min(c.step, maxOvershoot.Seconds()/round.Seconds())
-		c.found, c.step = now*(1+step), min(2*c.step, 1)
+// rise follows a round in which no queue showed. Its probes left at its start, so that says something only if the
+// estimate was being used just before.
+func (c *capacity) rise(usedBytes int64, began time.Time) {
+	now, round := c.bytesPerSecond(), time.Since(began)
+	if began.Sub(c.usedUntil) <= maxYield+lookEvery {
+		c.found, c.step = now*(1+c.step), max(c.step, min(2*c.step, lastStep))
+	}
+	if c.usedUntil = (time.Time{}); float64(usedBytes) >= now*round.Seconds()/2 {
+		c.usedUntil = time.Now()
 	}
 }
 
@@ -62,6 +68,7 @@ func (c *capacity) rise(usedBytes int64, round time.Duration) {
 func (c *capacity) fall(usedBytes int64, round time.Duration) {
 	now := c.bytesPerSecond()
 	c.found, c.step = min(max(float64(usedBytes)/round.Seconds(), now/4), now*0.85), firstStep
+	c.usedUntil = time.Time{}
 }
 
 // A probe stands for the draws that fell on one signer.
@@ -91,23 +98,27 @@ func (m *Mesh) keepProbing() {
 		return timely
 	}
 	for {
+		// A round begins with a slice, when the uplink is thought to be empty. So a queue shows that the estimate is too high.
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-u.busy:
 		}
 		began, before := time.Now(), u.usedBytes()
-		adjust := u.capacity.rise
-		if !isClear() {
-			adjust = u.capacity.fall
-			u.change(func() { u.held = true })
-			for until := time.Now().Add(maxHold); time.Now().Before(until) && !isClear(); {
-			}
+		if isClear() {
+			used := u.usedBytes() - before
+			u.change(func() { u.capacity.rise(used, began) })
+			continue
 		}
-		used := u.usedBytes() - before
+		u.change(func() { u.held = true })
+		var used int64
+		var took time.Duration
+		for until, cleared := time.Now().Add(maxHold), false; !cleared && time.Now().Before(until); cleared = isClear() {
+			used, took = u.usedBytes()-before, time.Since(began)
+		}
 		u.change(func() {
 			u.held = false
-			adjust(used, time.Since(began))
+			u.capacity.fall(used, took)
 		})
 	}
 }

@@ -16,8 +16,10 @@ const (
 	// Replies leave in slices of about sliceTime, so that no frame finds much of one in its way.
 	sliceTime       = 4 * time.Millisecond
 	leastSliceBytes = 2 << 10
-	// maxYield is the longest that replies wait for frames that have been sent.
-	maxYield = time.Second
+	// maxYield is the longest that replies wait for frames on the estimate's word alone. Then probes decide.
+	maxYield = 300 * time.Millisecond
+	// lookEvery is how often frames are counted while replies wait.
+	lookEvery = 4 * sliceTime
 	// A link that has had no slice for a beat gets trickleBytes, so that its caller does not take the lane for dead.
 	trickleBytes = 64
 
@@ -36,7 +38,7 @@ type uplink struct {
 	frameBytes     atomic.Int64 // written since the start
 	signers        atomic.Pointer[signerShares]
 	strangersShort *rate.Limiter
-	busy           chan struct{} // holds a token once a slice has gone
+	busy           chan struct{} // tells of each slice, if anyone is listening
 
 	mu       sync.Mutex
 	capacity capacity
@@ -44,6 +46,7 @@ type uplink struct {
 	freeAt   time.Time // when all that has been counted will have left
 	counted  int64     // of frameBytes
 	lookedAt time.Time // when those were counted
+	movedAt  time.Time // when a slice was last given, or the first of those that wait came
 	given    int64     // bytes of replies since the start
 	virtual  float64   // the start tag of the last slice
 	waiting  []*sliceWait
@@ -69,7 +72,7 @@ func newUplink() *uplink {
 	u := &uplink{
 		capacity:       newCapacity(),
 		strangersShort: rate.NewLimiter(strangersAllowances*shortBytesPerSecond, strangersAllowances*shortBytes),
-		busy:           make(chan struct{}, 1),
+		busy:           make(chan struct{}),
 	}
 	u.signers.Store(new(signerShares))
 	return u
@@ -105,7 +108,9 @@ func (u *uplink) take(ctx context.Context, l *link, wantedBytes int) int {
 	w := &sliceWait{link: l, bytes: wantedBytes, granted: make(chan struct{})}
 	u.mu.Lock()
 	w.start = max(u.virtual, l.user.finish)
-	u.waiting = append(u.waiting, w)
+	if u.waiting = append(u.waiting, w); len(u.waiting) == 1 {
+		u.movedAt = time.Now()
+	}
 	u.grant()
 	u.mu.Unlock()
 
@@ -128,9 +133,16 @@ func (u *uplink) take(ctx context.Context, l *link, wantedBytes int) int {
 func (u *uplink) grant() {
 	now := time.Now()
 	u.countFrames(now)
-	for len(u.waiting) > 0 && !u.held {
-		if early := u.freeAt.Sub(now); early > 0 {
-			u.grantAfter(min(early, 4*sliceTime)) // the estimate may rise meanwhile
+	for len(u.waiting) > 0 {
+		if now.Sub(u.movedAt) >= maxYield && u.freeAt.After(now) {
+			u.freeAt = now
+		}
+		early := u.freeAt.Sub(now)
+		if u.held {
+			early = lookEvery
+		}
+		if early > 0 {
+			u.grantAfter(min(early, lookEvery))
 			return
 		}
 		next := 0
@@ -143,7 +155,7 @@ func (u *uplink) grant() {
 		w.bytes = min(w.bytes, max(int(u.capacity.bytesPerSecond()*sliceTime.Seconds()), leastSliceBytes))
 		u.virtual, w.link.user.finish = w.start, w.start+float64(w.bytes)/u.shareOf(w.link)
 		u.waiting = slices.Delete(u.waiting, next, next+1)
-		u.given += int64(w.bytes)
+		u.given, u.movedAt = u.given+int64(w.bytes), now
 		u.occupy(now, int64(w.bytes))
 		close(w.granted)
 		select {

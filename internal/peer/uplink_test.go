@@ -1,0 +1,170 @@
+package peer_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const oneWay = 50 * time.Millisecond
+
+// A site is a node that answers each call with as many bytes as it asks for, and times the frames that it gets.
+type site struct {
+	*peer.Mesh
+	key          ledger.Key
+	slowestFrame atomic.Int64
+	fetchedBytes atomic.Int64
+	downs        atomic.Int64
+}
+
+var zeros = make([]byte, peer.MaxReplyBytes)
+
+func (*site) Up(ledger.Key)     {}
+func (s *site) Down(ledger.Key) { s.downs.Add(1) }
+func (s *site) Receive(_ ledger.Key, frame []byte) {
+	s.slowestFrame.Store(max(s.slowestFrame.Load(), time.Now().UnixNano()-int64(binary.BigEndian.Uint64(frame))))
+}
+
+func (*site) Serve(_ context.Context, _ ledger.Key, request []byte) ([]byte, error) {
+	return zeros[:binary.BigEndian.Uint32(request)], nil
+}
+
+func (s *site) fetch(ctx context.Context, from *site, bytes int) error {
+	reply, err := s.Call(ctx, from.key, binary.BigEndian.AppendUint32(nil, uint32(bytes)), bytes)
+	s.fetchedBytes.Add(int64(len(reply)))
+	return err
+}
+
+// A star is one server on a limited uplink, and callers with fast links. A caller with no weight is a stranger.
+type star struct {
+	server  *site
+	callers []*site
+	ctx     context.Context
+	calls   sync.WaitGroup
+}
+
+func playStar(t *testing.T, mbit int, weights []uint64, play func(*testing.T, *star)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer wan.Simulate()()
+		ctx, cancel := context.WithCancel(t.Context())
+		s, conditions := &star{ctx: ctx}, wan.Conditions{Slow: []wan.Slow{{Nodes: []string{"0"}, DelayMS: int(oneWay.Milliseconds())}}}
+		for i := range len(weights) + 1 {
+			conditions.Nodes = append(conditions.Nodes, wan.Node{Name: fmt.Sprint(i), Key: ledger.KeyOf(ledger.DevKey(uint64(i))), Address: fmt.Sprint(i)})
+		}
+		var members []peer.Member
+		for i, node := range conditions.Nodes {
+			sockets := wan.New(node.Name, wan.Simulated().Host(netip.AddrFrom4([4]byte{127, 1, 0, byte(i)}), mbit*max(0, 1-i)))
+			sockets.Set(conditions)
+			n := &site{key: node.Key}
+			mesh, err := peer.Listen(peer.Config{Key: ledger.DevKey(uint64(i)), Listen: node.Address, Sockets: sockets}, n)
+			require.NoError(t, err)
+			defer mesh.Close()
+			if n.Mesh = mesh; i == 0 {
+				s.server = n
+				continue
+			}
+			n.Want([]peer.Member{{Key: s.server.key, Address: "0"}})
+			if s.callers = append(s.callers, n); weights[i-1] > 0 {
+				members = append(members, peer.Member{Key: n.key, Weight: weights[i-1]})
+			}
+		}
+		s.server.Want(members)
+		time.Sleep(20 * time.Second)
+		require.Len(t, s.server.Connected(), len(weights))
+		defer s.calls.Wait()
+		defer cancel()
+		play(t, s)
+	})
+}
+
+// keepFetching has eight calls open until the test ends.
+func (s *star) keepFetching(caller *site, bytes int) {
+	for range 8 {
+		s.calls.Go(func() {
+			for s.ctx.Err() == nil {
+				_ = caller.fetch(s.ctx, s.server, bytes) // the tests count what came
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+}
+
+// sendFrames spends a part of the uplink on frames to the first four callers, in a burst each half second.
+func (s *star) sendFrames(bytesPerSecond int, length time.Duration) {
+	for range length / (time.Second / 2) {
+		frame := make([]byte, bytesPerSecond/2/4)
+		binary.BigEndian.PutUint64(frame, uint64(time.Now().UnixNano()))
+		for _, to := range s.callers[:4] {
+			s.server.Send(to.key, peer.Bulk, frame)
+		}
+		time.Sleep(time.Second / 2)
+	}
+}
+
+func TestALoneCallerGetsNearlyAllTheUplinkThatFramesLeave(t *testing.T) {
+	for _, mbit := range []int{5, 50, 250} {
+		for _, framesPercent := range []int{1, 30} {
+			playStar(t, mbit, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+				link, caller := mbit*1e6/8, s.callers[4]
+				s.keepFetching(caller, link/20)
+				s.sendFrames(link*framesPercent/100, 2*time.Second)
+				before := caller.fetchedBytes.Load()
+				s.sendFrames(link*framesPercent/100, 6*time.Second)
+				share := float64(caller.fetchedBytes.Load()-before) / 6 / float64(link*(100-framesPercent)/100)
+				t.Logf("%d Mbit/s, %d%% frames: %.2f", mbit, framesPercent, share)
+				assert.Greater(t, share, 0.75)
+			})
+		}
+	}
+}
+
+// Thirty light signers and thirty strangers ask for the largest replies. Frames alone take 250 ms and the way.
+func TestNoCrowdOfCallersHoldsFramesUpOrStarvesAnHonestCaller(t *testing.T) {
+	weights := append([]uint64{20, 20, 20, 10}, make([]uint64, 60)...)
+	for i := range 30 {
+		weights[4+i] = 1
+	}
+	for _, mbit := range []int{5, 50} {
+		playStar(t, mbit, weights, func(t *testing.T, s *star) {
+			link, honest := mbit*1e6/8, s.callers[0]
+			for _, liar := range s.callers[4:34] {
+				s.keepFetching(liar, peer.MaxBulkFrameBytes/2)
+			}
+			for _, stranger := range s.callers[34:] {
+				s.keepFetching(stranger, 256<<10)
+			}
+			s.keepFetching(honest, 16<<10)
+			s.sendFrames(link/2, 20*time.Second)
+			t.Logf("%d Mbit/s: slowest frame %v, honest share %.2f", mbit, time.Duration(honest.slowestFrame.Load()), float64(honest.fetchedBytes.Load())/20/float64(link/2))
+			require.Less(t, time.Duration(honest.slowestFrame.Load()), 1500*time.Millisecond)
+			assert.Greater(t, honest.fetchedBytes.Load(), int64(20*link/2/20), "an equal share would be a 61st")
+			require.Zero(t, s.server.downs.Load(), "a caller that waits keeps its link")
+		})
+	}
+}
+
+func TestRepliesThatTheirCallerGaveUpAreNotSent(t *testing.T) {
+	playStar(t, 5, []uint64{1, 1, 1, 1}, func(t *testing.T, s *star) {
+		for range 30 {
+			ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
+			require.Error(t, s.callers[0].fetch(ctx, s.server, 1<<20))
+			cancel()
+		}
+		began := time.Now()
+		require.NoError(t, s.callers[0].fetch(s.ctx, s.server, 16<<10))
+		require.Less(t, time.Since(began), 10*time.Second, "all thirty would take 50 s")
+	})
+}
