@@ -19,14 +19,19 @@ const (
 	leastRound = 50 * time.Millisecond
 	// maxHold bounds the stop, since the signers may have been cut off.
 	maxHold = time.Second
+	// Signers that are short of processor time echo late too, and callers must not starve for that. So a stop that did not
+	// help is followed by one part in creditParts of what was sent meanwhile.
+	creditParts = 8
 
-	firstBytesPerSecond = 2 << 20
+	firstBytesPerSecond = 512 << 10
 	leastBytesPerSecond = 256 << 10
-	// The estimate is never under frameMargin times what frames have lately taken. Operators provide 1.5 times that.
+	// A fresh estimate is at least frameMargin times what frames have lately taken. Operators provide 1.5 times that.
 	frameMargin = 1.25
 	frameMemory = 4 // beats
+	// fallMemory after its last fall, the estimate is fresh again, since the cause may have been a pause.
+	fallMemory = 15 * time.Second
 
-	// Until its first fall the estimate rises by startStep of itself in a round. After a fall it rises by firstStep, and by
+	// A fresh estimate rises by startStep of itself in a round. After a fall it rises by firstStep, and by
 	// twice as much in each further round, up to lastStep. A rise that was wrong shows only two rounds later.
 	startStep = 1.0 / 2
 	firstStep = 1.0 / 32
@@ -36,6 +41,7 @@ const (
 // A capacity is the estimate of the uplink's rate. The uplink's lock guards it.
 type capacity struct {
 	found, step float64
+	fellAt      time.Time
 	usedUntil   time.Time // the end of the last round, if that used at least half of the estimate
 	frames      float64   // bytes in a beat, of late
 	framesSeen  int64
@@ -43,13 +49,14 @@ type capacity struct {
 
 func newCapacity() capacity { return capacity{found: firstBytesPerSecond, step: startStep} }
 
-func (c *capacity) bytesPerSecond() float64 {
-	return max(c.found, frameMargin*c.frames/beatInterval.Seconds(), leastBytesPerSecond)
-}
+func (c *capacity) bytesPerSecond() float64 { return max(c.found, leastBytesPerSecond) }
 
 func (c *capacity) beat(frameBytes int64) {
 	c.frames += (float64(frameBytes-c.framesSeen) - c.frames) / frameMemory
 	c.framesSeen = frameBytes
+	if time.Since(c.fellAt) >= fallMemory {
+		c.found, c.step = max(c.found, frameMargin*c.frames/beatInterval.Seconds()), startStep
+	}
 }
 
 // rise follows a round in which no queue showed. Its probes left at its start, so that says something only if the
@@ -68,7 +75,7 @@ func (c *capacity) rise(usedBytes int64, began time.Time) {
 func (c *capacity) fall(usedBytes int64, round time.Duration) {
 	now := c.bytesPerSecond()
 	c.found, c.step = min(max(float64(usedBytes)/round.Seconds(), now/4), now*0.85), firstStep
-	c.usedUntil = time.Time{}
+	c.usedUntil, c.fellAt = time.Time{}, time.Now()
 }
 
 // A probe stands for the draws that fell on one signer.
@@ -113,11 +120,14 @@ func (m *Mesh) keepProbing() {
 		u.change(func() { u.held = true })
 		var used int64
 		var took time.Duration
-		for until, cleared := time.Now().Add(maxHold), false; !cleared && time.Now().Before(until); cleared = isClear() {
+		var cleared bool
+		for until := time.Now().Add(maxHold); !cleared && time.Now().Before(until); cleared = isClear() {
 			used, took = u.usedBytes()-before, time.Since(began)
 		}
 		u.change(func() {
-			u.held = false
+			if u.held = false; !cleared {
+				u.credit, used = used/creditParts, 0 // it is not known to have left
+			}
 			u.capacity.fall(used, took)
 		})
 	}

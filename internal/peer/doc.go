@@ -24,10 +24,12 @@ package peer
 //   - 1 frame. Lane: votes, bulk. Body: A frame, never empty. Its first byte says what it is. At most: 512 KiB, 2 MiB.
 //   - 2 ping, 3 pong. Lane: any. Body: `clock:u64 | echo:u64`, in nanoseconds. The echo is the last clock heard plus the
 //     time since, or 0. At most: 16 bytes.
-//   - 4 request. Lane: calls. Body: `max_reply:u32 | request`. The caller picks `call`; it is 0 on other lanes. At most: 4
+//   - 4 request. Lane: calls. Body: `max_reply:u32 | request`. The caller picks `call`; it is 0 in frames and pings. At most: 4
 //     bytes and 1 KiB.
 //   - 5 reply, 6 refusal. Lane: calls. Body: The answer to that call, or the text of an error. At most: The call's
 //     `max_reply`, and 6 MiB; 1 KiB.
+//   - 7 cancel. Lane: calls. Body: None. The caller has given that call up, so its answer is dropped unless it has begun.
+//   - 8 probe, 9 echo. Lane: bulk, votes. Body: None. A probe is answered by an echo with the same `call`.
 //
 // A ping is answered on its own lane. A node that keeps getting bytes on a lane on which it has sent nothing for 2 s sends a
 // pong unasked, because the peer's ping may be queued behind those bytes. A lane that stays silent for 3 s after a ping ends
@@ -45,9 +47,9 @@ package peer
 //     the most crowded address makes way. The node sends: A status, the proposal and up to three votes.
 //   - Frame that is being read. From: Anyone. Memory: One for each lane of a link: 512 KiB and 2 MiB. A stranger's buffer
 //     grows only as its bytes come.
-//   - Ping. From: Anyone. Memory: The last 8 round trips of each lane. The node sends: A pong of 16 bytes.
+//   - Ping, probe. From: Anyone. Memory: The last 8 round trips of each lane. The node sends: A pong or an echo, 64 a second.
 //   - Request. From: Anyone. Time: Served for at most a minute; for all strangers, 2 at a time. Memory: 16 for each link, of
-//     1 KiB each. The node sends: The caller's `max_reply`, and at most 6 MiB.
+//     1 KiB each. The node sends: The caller's `max_reply`, and at most 6 MiB, in the bandwidth that frames leave.
 //   - Reply, refusal. From: The peer that was called. Time: Until its caller gives up. Memory: The call's `max_reply`, in a
 //     buffer that ends with the call, finished or not; 8 calls for each link.
 //   - Queues for sending. From: Anyone, by not reading. Time: A write that takes 20 s ends the link. Memory: For each link 4

@@ -43,6 +43,7 @@ type uplink struct {
 	mu       sync.Mutex
 	capacity capacity
 	held     bool      // probes are overdue
+	credit   int64     // bytes that may go whatever else holds
 	freeAt   time.Time // when all that has been counted will have left
 	counted  int64     // of frameBytes
 	lookedAt time.Time // when those were counted
@@ -141,7 +142,7 @@ func (u *uplink) grant() {
 		if u.held {
 			early = lookEvery
 		}
-		if early > 0 {
+		if early > 0 && u.credit <= 0 {
 			u.grantAfter(min(early, lookEvery))
 			return
 		}
@@ -152,7 +153,8 @@ func (u *uplink) grant() {
 			}
 		}
 		w := u.waiting[next]
-		w.bytes = min(w.bytes, max(int(u.capacity.bytesPerSecond()*sliceTime.Seconds()), leastSliceBytes))
+		w.bytes = min(w.bytes, max(int(u.capacity.bytesPerSecond()*sliceTime.Seconds()), int(u.credit)/creditParts, leastSliceBytes))
+		u.credit = max(u.credit-int64(w.bytes), 0)
 		u.virtual, w.link.user.finish = w.start, w.start+float64(w.bytes)/u.shareOf(w.link)
 		u.waiting = slices.Delete(u.waiting, next, next+1)
 		u.given, u.movedAt = u.given+int64(w.bytes), now

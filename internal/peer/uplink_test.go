@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/wan"
@@ -28,6 +27,7 @@ type site struct {
 	slowestFrame atomic.Int64
 	fetchedBytes atomic.Int64
 	downs        atomic.Int64
+	dawdles      atomic.Bool // it takes as long over a frame as there is until the next
 }
 
 var zeros = make([]byte, peer.MaxReplyBytes)
@@ -35,6 +35,9 @@ var zeros = make([]byte, peer.MaxReplyBytes)
 func (*site) Up(ledger.Key)     {}
 func (s *site) Down(ledger.Key) { s.downs.Add(1) }
 func (s *site) Receive(_ ledger.Key, frame []byte) {
+	if s.dawdles.Load() {
+		time.Sleep(time.Second / 2)
+	}
 	s.slowestFrame.Store(max(s.slowestFrame.Load(), time.Now().UnixNano()-int64(binary.BigEndian.Uint64(frame))))
 }
 
@@ -125,7 +128,7 @@ func TestALoneCallerGetsNearlyAllTheUplinkThatFramesLeave(t *testing.T) {
 				s.sendFrames(link*framesPercent/100, 6*time.Second)
 				share := float64(caller.fetchedBytes.Load()-before) / 6 / float64(link*(100-framesPercent)/100)
 				t.Logf("%d Mbit/s, %d%% frames: %.2f", mbit, framesPercent, share)
-				assert.Greater(t, share, 0.75)
+				require.Greater(t, share, 0.9)
 			})
 		}
 	}
@@ -149,8 +152,8 @@ func TestNoCrowdOfCallersHoldsFramesUpOrStarvesAnHonestCaller(t *testing.T) {
 			s.keepFetching(honest, 16<<10)
 			s.sendFrames(link/2, 20*time.Second)
 			t.Logf("%d Mbit/s: slowest frame %v, honest share %.2f", mbit, time.Duration(honest.slowestFrame.Load()), float64(honest.fetchedBytes.Load())/20/float64(link/2))
-			require.Less(t, time.Duration(honest.slowestFrame.Load()), 1500*time.Millisecond)
-			assert.Greater(t, honest.fetchedBytes.Load(), int64(20*link/2/20), "an equal share would be a 61st")
+			require.Less(t, time.Duration(honest.slowestFrame.Load()), 1200*time.Millisecond)
+			require.Greater(t, honest.fetchedBytes.Load(), int64(20*link/2/20), "an equal share would be a 61st")
 			require.Zero(t, s.server.downs.Load(), "a caller that waits keeps its link")
 		})
 	}
@@ -166,5 +169,17 @@ func TestRepliesThatTheirCallerGaveUpAreNotSent(t *testing.T) {
 		began := time.Now()
 		require.NoError(t, s.callers[0].fetch(s.ctx, s.server, 16<<10))
 		require.Less(t, time.Since(began), 10*time.Second, "all thirty would take 50 s")
+	})
+}
+
+func TestCallersDoNotStarveWhileEveryProbeIsLate(t *testing.T) {
+	playStar(t, 100, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+		const framesPerSecond = 8 << 20
+		for _, signer := range s.callers {
+			signer.dawdles.Store(true)
+		}
+		s.keepFetching(s.callers[4], 64<<10)
+		s.sendFrames(framesPerSecond, 10*time.Second)
+		require.Greater(t, s.callers[4].fetchedBytes.Load(), int64(10*framesPerSecond/16))
 	})
 }

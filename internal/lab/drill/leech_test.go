@@ -86,3 +86,36 @@ func TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn(t *testing.T) 
 		require.Less(t, paid.longestGap, relaysMute.P99)
 	})
 }
+
+// Behind the backlog of an outage, the least window is over 5 s of the heaviest signer's uplink, which is longer than a turn.
+func TestOnTheThinnestLinksHandOffsEndAfterAnOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a whole network")
+	}
+	devnettest.Simulate(t, func(t *testing.T) {
+		ctx, end := context.WithCancel(t.Context())
+		defer end()
+		var blocks uint64
+		d := swampedSigners()
+		d.MinSigners, d.Script = 14, func(r *Run) {
+			r.Steady()
+			producer := r.acting()
+			pause := r.Inject("pause role=signer weight_share=0.5 pick=heaviest %s", untilHealed)
+			r.SleepUntil(time.Now().Add(15 * time.Second))
+			r.Heal(pause)
+			height := func() uint64 { return r.Net.Statuses(r.ctx, producer)[producer].Height }
+			before := height()
+			for began := time.Now(); blocks < 8 && time.Since(began) < 90*time.Second; blocks = height() - before {
+				r.SleepUntil(time.Now().Add(time.Second))
+			}
+			r.Say("%d blocks have come", blocks)
+			end()
+		}
+		config := simulated(t, d, 1)
+		config.Load.Traffic.Rate, config.Network.LinkMbit, config.Network.ProducerMbit = 700, 5, 12
+		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
+		_, err := d.Run(ctx, config)
+		require.Error(t, ctx.Err(), "the drill ended early: %v", err)
+		require.GreaterOrEqual(t, blocks, uint64(8))
+	})
+}
