@@ -162,7 +162,8 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [pool-5](bug-pool-5.md) | With blocks slower than 4 s, a gateway was not owed its promised rate. |
 | [pool-6](bug-pool-6.md) | A flood that began in a stall was all accepted, and took minutes to pay. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Signers could stop the chain in a flood by reporting progress and not signing. **Open.** |
-| [blocks-liars-who-fetch](bug-blocks-liars-who-fetch.md) | Liars who fetch blocks fill heavy signers' uplinks, and cost producers their turns. **Open.** |
+| [blocks-liars-who-fetch](bug-blocks-liars-who-fetch.md) | Liars who fetch blocks fill heavy signers' uplinks, and cost producers their turns. Replies now get only what frames leave. |
+| [blocks-thinnest-links](bug-blocks-thinnest-links.md) | On links of 5 Mbit/s, every producer lost its turn to its first block, for ever. |
 | [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | A backlog that was retried in no order was held to a trickle. |
 | [pool-greediest-after-a-block](bug-pool-greediest-after-a-block.md) | After a block, a producer's pool refused a gateway that had queued nothing. |
 | [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hand-off cost further honest producers their turns. **Open.** |

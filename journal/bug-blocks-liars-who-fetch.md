@@ -1,6 +1,6 @@
 # Liars who fetch blocks fill heavy signers' uplinks
 
-**Found by** a tester who wrote none of the code, while checking three suspicions about [stripes](stripes.md). The first is a bug, and is open. All figures are from whole nodes in simulated time, in five regions, with one run each unless a range is given.
+**Found by** a tester who wrote none of the code, while checking three suspicions about [stripes](stripes.md). The first was a bug, and is [fixed](#the-fix). All figures are from whole nodes in simulated time, in five regions, with one run each unless a range is given.
 A simulated uplink is shared evenly between its connections, 16 KB at a time. That is coarser than TCP, so it overstates delays on the thinnest links.
 
 ## How it showed
@@ -17,7 +17,7 @@ A tight link has about half as much again as stripes need, which is what the man
 | 26 | 1,000 | 100 | 0 | 2.3 s | 0, and 2.2 s |
 
 The third row is `TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp`. In the last row, with over ten times the uplink that stripes need, the wallets' p99 rose from 2.51 s to 2.72 s.
-Two networks with links of 5 Mbit/s or less, and producers on 12, were still handing off four minutes after the liars had stopped. We did not trace why.
+Two networks with links of 5 Mbit/s or less, and producers on 12, were still handing off four minutes after the liars had stopped. That had [a cause of its own](bug-blocks-thinnest-links.md).
 We did not run 137 liars: a simulation of only 80 signers had taken 6 GB when we stopped it.
 
 ## The cause
@@ -25,14 +25,33 @@ We did not run 137 liars: a simulation of only 80 signers had taken 6 GB when we
 We read this from the code. A signer serves recent blocks at up to 256 MiB a second, whatever its uplink. Each caller has a connection of its own, so the liars' replies compete as equals with parcels and votes.
 A signer whose parcels are late fetches the block too, and a late block makes the next one larger.
 
-## Why it is open
+## The fix
 
-We built no fix, since neither of the small ones is sure:
+We weighed three small fixes, and built none of them:
 
 - **The producer's ration, at signers.** Liars would use it up. A node that a hostile producer left out could then fetch from nobody.
 - **Only a few replies on the wire at once.** Liars who read slowly would hold every place.
+- **A fixed ration for each caller.** No node is told its bandwidth, so a ration that is safe on a thin link would waste a fast one.
 
-A ration for each caller, in proportion to its weight, is the likeliest fix. It must still let a light signer catch up.
+So the mesh shapes its own traffic (`internal/peer/uplink.go`), below every kind of call. It estimates the uplink's rate, counts frames against that without delaying them, and lets replies out in slices of 4 ms in what is left.
+Callers share that by weight. The estimate comes from probes that travel behind the frames, to nine signers drawn by weight, of whom the majority decides. A caller that gives up now says so, and its reply is dropped.
+
+| Step | What it showed |
+|---|---|
+| Stop replies until the late probes are through | Still 1 and 3 hand-offs, on 6 and 16 Mbit/s. An uplink that is shared between connections lets a probe pass the backlog. |
+| Stop them until a fresh round is timely | No hand-off. But beside bursts of frames a lone caller got 44% of what was left. |
+| Probe only when the uplink is thought to be empty | 99%, but nothing at all after a jump in frames, since no slice was ever due. |
+| Yield for at most 300 ms, and then probe | 99% in all six cases. Sixty callers held a frame for 2.2 s, since the estimate doubled twice before a probe could tell. |
+| Rise by an eighth at most, after a fall | 0.8 s. The third row above still failed in 2 runs of 5: the first round, at 2 MiB a second, tipped the network over. |
+| Start at 512 KiB a second, and cut harder after a stop that did not help | 0.6 s, of which 0.3 s is the frame's own time. The third row had no hand-off in 10 runs, and gaps of 2.3 to 2.7 s. |
+
+The first and last rows of the first table ran once, after the first step: no hand-off, and gaps of 2.5 and 2.2 s. The second had 3.0 s after the second step.
+
+**What it costs.** A node that has never served starts slowly: from 512 KiB a second, or from what its frames take, it needs 14 round trips to reach 1 Gbit/s. Signers that are short of processor time echo late, as if a link were full.
+Callers then get an eighth of what frames take, and no more.
+
+**What it does not cover.** Frames that a peer can draw, such as parcels that are sent again and chunks for a gateway's subscribers, keep their own bounds and count as frames. A caller that stops reading can save up what its connection buffers.
+No real link with a limit has carried this.
 
 ## Lifting the producer's ration did no harm
 
