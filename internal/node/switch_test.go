@@ -139,7 +139,7 @@ func TestAPeerInTheConfigIsDialledAtItsAddressOnTheChainToo(t *testing.T) {
 			network := &wanting{Network: peers.Network}
 			peers.Network = network
 			c.gateway.wantMembers()
-			require.Contains(t, network.members, peer.Member{Key: moved.Key, Address: configured, Fallback: fallback})
+			require.Contains(t, network.members, peer.Member{Key: moved.Key, Address: configured, Fallback: fallback, Weight: moved.Weight})
 		})
 	}
 }
