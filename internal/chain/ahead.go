@@ -23,7 +23,7 @@ func (c *Chain) appendHeads(records []store.LogRecord) error {
 }
 
 // SaveAhead is a group commit. It does all the writing for some consecutive blocks above the tip in the time of one sync, so
-// that Commit has none left to do. Otherwise each block takes two or three syncs in a row, and a slow disk falls ever further behind.
+// that Commit has none left to do. Otherwise each block takes two syncs in a row, and a slow disk falls ever further behind.
 //
 // The caller has verified the certificates and the transfers' signatures, and may commit these blocks. A crash can leave
 // any of the three writes without the others. Bodies alone are held blocks, and heads alone are as AddHeads leaves them.
@@ -71,12 +71,19 @@ func (c *Chain) storeMissing(blocks []*ledger.Block) error {
 	})...)
 }
 
-// saveHead returns a head as the disk has it, which may be with the certificate that SaveAhead was given. It needs writeMu.
+// saveHead returns a head as the disk has it, which may be with the certificate that SaveAhead was given. BeforeTip runs
+// beside the write, so that the two take the time of one sync. It needs writeMu.
 func (c *Chain) saveHead(signed ledger.Signed) (ledger.Signed, error) {
 	for _, saved := range c.savedAhead {
 		if saved.Height == signed.Height && saved.Hash() == signed.Hash() {
 			return *saved, nil
 		}
 	}
-	return signed, c.writeHeads([]*ledger.Signed{&signed})
+	records, err := c.makeWayFor([]*ledger.Signed{&signed})
+	if err != nil {
+		return signed, err
+	}
+	var beside errgroup.Group
+	beside.Go(func() error { return c.config.BeforeTip(signed.Height) })
+	return signed, errors.Join(c.appendHeads(records), beside.Wait())
 }

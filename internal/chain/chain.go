@@ -76,8 +76,8 @@ type Config struct {
 	HoldForGateways bool
 	// MayHoldLater is for any signer. Its chain notes what HoldForGateways would need to know at a later start.
 	MayHoldLater bool
-	// BeforeTip, unless nil, is called once a new tip's head is safely on disk, and before any reader can see that tip.
-	// Open calls it too, and SaveAhead does while it saves the head. Its error counts as a failed write.
+	// BeforeTip, unless nil, is called while a new tip's head is being saved. No reader sees that tip until both are done.
+	// Open calls it too. Its error counts as a failed write.
 	BeforeTip func(height uint64) error
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer // may be nil

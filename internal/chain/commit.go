@@ -249,9 +249,6 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 		return err
 	}
 	// A crash from here on is made good by replay.
-	if err := c.config.BeforeTip(signed.Height); err != nil {
-		return err
-	}
 	next := &tipView{headState: v.after(signed), state: v.state}
 	next.recent = append(slices.Clone(v.recent[max(0, len(v.recent)+1-recentBlocks):]), held.block)
 	if err := v.state.Commit(held.draft, func() { c.publish(next) }); err != nil {

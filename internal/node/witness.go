@@ -19,7 +19,7 @@ const (
 // above the tip may be left from before damage set the tip back, or may only have been fetched on the way to a snapshot.
 //
 // Invariant: a height is saved before the chain shows that block, so nothing above the mark has been confirmed. It is saved
-// after its head, or on a slow disk beside it. A crash can then leave the mark above the heads, and openWitness lowers it.
+// beside its head. So a crash can leave the mark above the heads, and openWitness lowers it.
 type witnessMark struct {
 	saving   chan struct{} // one save at a time; a mutex would stop simulated time during a slow one
 	register *register.Register

@@ -43,6 +43,6 @@ package votes
 // `stop-waiting`, which the signer deletes as it goes on. Neither file counts at a later start.
 //
 // A gateway has one register, `data/witness`: `active | height:u64`. The height is that of the highest block that the gateway
-// may have confirmed. It is saved after each head, and before any client hears of that block. The gateway replaces no head up
+// may have confirmed. It is saved beside each head, and before any client hears of that block. The gateway replaces no head up
 // to that height. If the register is missing, damaged or a copy, or has no height, it replaces none of its heads. The six
 // bytes of the label are not read, since earlier versions also wrote `behind` and `unused`.

@@ -73,17 +73,31 @@ func Open(disk vfs.FS, dir string, chainID ledger.Hash, secret *ledger.VoteSecre
 func (g *Guard) Sign(height uint64, hash ledger.Hash) (ledger.VoteSignature, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if height > g.height {
-		if err := g.register.Save(append(binary.BigEndian.AppendUint64(nil, height), hash[:]...)); err != nil {
-			return ledger.VoteSignature{}, err
-		}
-		g.height, g.hash = height, hash
+	if err := g.moveUpTo(height, hash); err != nil {
+		return ledger.VoteSignature{}, err
 	}
 	if height == 0 || height != g.height || hash != g.hash {
 		return ledger.VoteSignature{}, fmt.Errorf("%w %s at height %d: it has signed %s at height %d",
 			ErrRefused, hash.Short(), height, g.hash.Short(), g.height)
 	}
 	return g.secret.Vote(g.chainID, ledger.Signing(height, hash)), nil
+}
+
+// Prepare does the writing for a Sign that is to follow, and binds the guard just as that would.
+func (g *Guard) Prepare(height uint64, hash ledger.Hash) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.moveUpTo(height, hash)
+}
+
+func (g *Guard) moveUpTo(height uint64, hash ledger.Hash) error {
+	if height > g.height {
+		if err := g.register.Save(append(binary.BigEndian.AppendUint64(nil, height), hash[:]...)); err != nil {
+			return err
+		}
+		g.height, g.hash = height, hash
+	}
+	return nil
 }
 
 // HasSigned reports whether the guard has ever signed.

@@ -20,9 +20,6 @@ const copyPrefixBytes = len(ledger.Hash{}) + 4
 
 const usualHeadBytes = 4 << 10
 
-// A block with fewer than aheadTransfers is copied in a few milliseconds.
-const aheadTransfers = 1 << 14
-
 // Blocks keeps the block on which a signer is locked beside its votes. A lock lets no other block be signed, so
 // the chain would stop if the lock outlived every copy of its block.
 //
@@ -133,12 +130,9 @@ func (k *Blocks) hasRoom(block *ledger.Block) bool {
 // IsLast reports whether a hash is that of the last lock.
 func (k *Blocks) IsLast(hash ledger.Hash) bool { return hash == k.hash }
 
-// Begin starts to copy a large block that the signer will probably lock on, so that the lock need not wait for the disk.
+// Begin starts to copy a block that the signer will probably lock on, so that the lock need not wait for the disk.
 // It leaves alone a rival of the last lock, since until that height is signed the older file has their parent.
 func (k *Blocks) Begin(block *ledger.Block) {
-	if len(block.Transfers) < aheadTransfers {
-		return
-	}
 	select {
 	case k.turn <- struct{}{}:
 		go func() {

@@ -29,10 +29,11 @@ func TestACrashWhileALockedBlockIsCopiedLeavesTheCopyBeforeIt(t *testing.T) {
 }
 
 func largeBlock(height uint64, rival byte) *ledger.Block {
+	const count = 1 << 14
 	keys := ledgertest.NewSigners(0, 1)
-	transfers := slices.Repeat([]ledger.Transfer{ledger.Payment{Amount: 1}.Sign(ledger.Hash{}, ledger.DevKey(0))}, aheadTransfers)
+	transfers := slices.Repeat([]ledger.Transfer{ledger.Payment{Amount: 1}.Sign(ledger.Hash{}, ledger.DevKey(0))}, count)
 	block := &ledger.Block{Head: keys.Next(keys.Genesis().Tip()).Head, Transfers: transfers}
-	block.Height, block.StateRoot, block.Count, block.TransferRoot = height, ledger.Hash{rival}, aheadTransfers, ledger.TransferRoot(transfers)
+	block.Height, block.StateRoot, block.Count, block.TransferRoot = height, ledger.Hash{rival}, count, ledger.TransferRoot(transfers)
 	return block
 }
 
