@@ -54,9 +54,11 @@ func TestAGroupOfBlocksTakesOneSyncsTime(t *testing.T) {
 		}), 1)
 		require.False(t, c.SyncsAreSlow())
 		slow.Store(true)
-		require.True(t, s.tell(t, c, 2).SyncsAreSlow())
-
 		began := time.Now()
+		require.True(t, s.tell(t, c, 2).SyncsAreSlow())
+		require.Equal(t, 2*time.Second, time.Since(began), "one block takes a sync for its body, and one for all else")
+
+		began = time.Now()
 		require.NoError(t, s.commitGroup(c, 12))
 		require.Equal(t, time.Second, time.Since(began))
 		s.requireTrue(t, c)

@@ -119,7 +119,7 @@ func TestALiarWithALostLockCannotTurnRestartsIntoAColdStart(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for _, h := range []*host{c.producer, c.signers[1], c.signers[2]} {
 			h.stop()
-			require.NoError(t, h.config.FS.RemoveAll("data"))
+			loseEveryBlock(t, h)
 		}
 		startAll(c.hosts()[1:]...)
 		time.Sleep(30 * time.Second)

@@ -231,7 +231,14 @@ func (h *hoarder) Receive(from ledger.Key, frame []byte) {
 	}
 }
 
-// Two honest signers pledge while the third is down, so only the liar has a certificate, and nobody locks or copies the block.
+// loseEveryBlock also takes the copies beside the votes, which a signer begins before it pledges.
+func loseEveryBlock(t *testing.T, h *host) {
+	for _, path := range []string{"data", "votes/locked-0", "votes/locked-1"} {
+		require.NoError(t, h.config.FS.RemoveAll(path))
+	}
+}
+
+// Two honest signers pledge while the third is down, so only the liar has a certificate, and nobody locks the block.
 func TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1, 1, 1)
@@ -247,7 +254,7 @@ func TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for _, h := range []*host{c.producer, c.signers[1], c.signers[2]} {
 			h.stop()
-			require.NoError(t, h.config.FS.RemoveAll("data"))
+			loseEveryBlock(t, h)
 		}
 
 		startAll(c.hosts()[1:]...)
