@@ -26,7 +26,7 @@ a block is [spread and checked while it is filled](spreading-blocks.md), so sign
 
 A signer spent 59 to 62 µs on a transfer in those last runs, and 21 to 25 µs with 2 s blocks at twice the rate.
 
-**Why the default stays.** Half a second halves the wait, and [an operator may choose it](../docs/operate/size.md#half-second-blocks). But signing takes
+**Why the default stays.** Half a second halves the wait, and [an operator may choose it](../docs/operate/change-settings.md#quicker-blocks). But signing takes
 about 0.4 s across the world, so that leaves almost no room for a slow signer or disk, and it makes four times the heads. Two seconds leaves room for
 both, and for [a block to be streamed again](ceiling.md#what-went-wrong) at a change of turn.
 

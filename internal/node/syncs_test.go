@@ -15,15 +15,16 @@ import (
 func TestASignatureWaitsForFourSyncsInARow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sync = 100 * time.Millisecond
-		c := newCluster(t, 1)
-		signer := c.signers[0]
-		tap := signer.tap()
-		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
-				time.Sleep(sync)
-			}
-			return nil
-		}))
+		c := newCluster(t, 1, 1)
+		tap := c.signers[0].tap()
+		for _, signer := range c.signers {
+			signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+					time.Sleep(sync)
+				}
+				return nil
+			}))
+		}
 		c.start()
 		c.until("the files are made", func() bool { return c.gateway.Chain().Tip().Height >= 5 })
 		height := c.gateway.Chain().Tip().Height + 2

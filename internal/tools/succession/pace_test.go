@@ -9,8 +9,11 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+var oneGateway = []ledger.Member{{Name: "g", Key: ledger.Key{7}}}
+
 func TestAnApproverSeesANewPace(t *testing.T) {
 	edits := SettingsEdits{RuleVersion: new(uint32(2)), Pace: PaceEdits{new(250 * time.Millisecond), new(time.Second)}}
+	edits.Gateways.Add, edits.Keepers, edits.PromisedRate = oneGateway, []string{None}, new(uint32(100))
 	p, err := Propose(genesis, nil, Edits{Settings: edits})
 	require.NoError(t, err)
 	p, err = ParseProposal(genesis, p.Bytes())
@@ -34,7 +37,7 @@ func TestAPaceThatCannotBeMeantIsRefused(t *testing.T) {
 
 func TestSlowerBlocksMustStillHoldThePromises(t *testing.T) {
 	current := genesis.Settings
-	current.RuleVersion = 2
+	current.RuleVersion, current.Gateways, current.PromisedRate = 2, oneGateway, 5000
 	current.SetKeepers(nil)
 	current.MaxBlockBytes = uint64(current.PromisedPerBlock(genesis.BlockInterval()) * ledger.WeightBytes)
 	check := func(edits SettingsEdits) error {
