@@ -61,6 +61,7 @@ func TestAGroupOfBlocksTakesOneSyncsTime(t *testing.T) {
 		began = time.Now()
 		require.NoError(t, s.commitGroup(c, 12))
 		require.Equal(t, time.Second, time.Since(began))
+		require.Equal(t, c.Tip().Height, announced)
 		s.requireTrue(t, c)
 	})
 }

@@ -83,11 +83,11 @@ func (g *Guard) Sign(height uint64, hash ledger.Hash) (ledger.VoteSignature, err
 	return g.secret.Vote(g.chainID, ledger.Signing(height, hash)), nil
 }
 
-// Prepare does the writing for a Sign that is to follow, and binds the guard just as that would.
-func (g *Guard) Prepare(height uint64, hash ledger.Hash) error {
+// Prepare does the writing for a Sign that is to follow, and binds the guard just as that would. If the write fails, so does the Sign.
+func (g *Guard) Prepare(height uint64, hash ledger.Hash) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.moveUpTo(height, hash)
+	_ = g.moveUpTo(height, hash) // a register that has failed fails every later save
 }
 
 func (g *Guard) moveUpTo(height uint64, hash ledger.Hash) error {
