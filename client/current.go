@@ -34,6 +34,7 @@ func (c *Client) checkCurrent(header *ledger.Header, floor uint64, s stamp, maxA
 	if err := c.verifier.CheckCurrent(header); err != nil {
 		return fmt.Errorf("%w: %w", errOutdated, err)
 	}
+	c.cadence.note(header, time.Now())
 	switch age := s.askedAt.Sub(header.Time()); { // a long proof may take minutes on a slow link
 	case header.Height < floor:
 		return fmt.Errorf("%w: it is from block %d, and block %d has been seen", errOutdated, header.Height, floor)
@@ -49,7 +50,7 @@ func (c *Client) checkCurrent(header *ledger.Header, floor uint64, s stamp, maxA
 }
 
 // currentWithin bounds the age of an honest gateway's answer to a read with no token. One that cannot know that it is
-// so recent refuses the read.
+// so recent refuses the read. Signers cannot lengthen the interval beyond half of the 10 s, so the genesis is enough to go by.
 func (c *Client) currentWithin() time.Duration {
 	if c.config.Genesis == nil { // it is being fetched
 		return math.MaxInt64

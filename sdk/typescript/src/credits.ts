@@ -8,7 +8,7 @@ import type { Paid, Receipt } from "./verifier.js";
 
 /** An audit finds the payments once they are confirmed. If they must have a higher status, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
-  const [{ gateways, genesis }, count] = [prover, prover.gateways.urls.length];
+  const [{ gateways, cadence }, count] = [prover, prover.gateways.urls.length];
   const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait === "confirmed");
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];
@@ -53,6 +53,6 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
       probed = (probed + 1) % count;
       await audit.probe(probed, signal);
       probedAt = performance.now();
-    } else await sleep(genesis.file.block_interval_ms / 4, signal);
+    } else await sleep(cadence.pauseMs, signal);
   }
 }
