@@ -16,14 +16,26 @@ var dialer = dial.New(&net.Dialer{KeepAlive: -1, Control: tune})
 
 // Dial implements Sockets.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	return quiet(conn), err
 }
 
 // Listen implements Sockets.
 func (TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1, Control: tune}
 	config.SetMultipathTCP(false)
-	return config.Listen(context.Background(), "tcp", address)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return quietListener{listener}, nil
+}
+
+type quietListener struct{ net.Listener }
+
+func (l quietListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return quiet(conn), err
 }
 
 func tune(_, address string, socket syscall.RawConn) error {
