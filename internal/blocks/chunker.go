@@ -9,10 +9,12 @@ import (
 
 // A chunk costs every node a frame from each signer, however small it is. So the builder holds transfers back until they are
 // worth that. But votes wait for the last chunk, so it also sends what it has lastChunkPeriod before the seal, unless
-// that is a trifle: less than one part in trifleParts of a worthwhile chunk.
+// that is a trifle: less than one part in trifleParts of a worthwhile chunk. Until then nothing waits for a chunk, so
+// it sends one only every earlyChunkPeriod, or when it has half of the largest.
 const (
-	lastChunkPeriod = 200 * time.Millisecond
-	trifleParts     = 8
+	earlyChunkPeriod = 200 * time.Millisecond
+	lastChunkPeriod  = 200 * time.Millisecond
+	trifleParts      = 8
 )
 
 func (f *filling) stream() relay.Stream { return relay.Stream{Turn: f.mandate.Turn, Height: f.height} }
@@ -20,7 +22,10 @@ func (f *filling) stream() relay.Stream { return relay.Stream{Turn: f.mandate.Tu
 // isWorthSending reports whether the transfers that are held back should go out now.
 func (f *filling) isWorthSending(code *relay.Code, now time.Time) bool {
 	worthwhile := code.WorthwhileBytes()
-	if ending := f.dueAt.Add(-lastChunkPeriod); !now.Before(ending) && f.sentAt.Before(ending) {
+	switch ending := f.dueAt.Add(-lastChunkPeriod); {
+	case now.Before(ending) && now.Sub(f.sentAt) < earlyChunkPeriod:
+		worthwhile = code.MaxChunkBytes() / 2
+	case !now.Before(ending) && f.sentAt.Before(ending):
 		worthwhile /= trifleParts
 	}
 	return f.bytes-f.sentBytes >= worthwhile

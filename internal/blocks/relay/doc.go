@@ -26,7 +26,7 @@ package relay
 //   - `0x24` parcel. From: Its owner, or the acting producer if this node is the owner. Time: A hash for each parcel, a signature
 //     for each new head, and one decoding for each index. An owner is heard once for each index. A forger goes unheard for
 //     10 s. Memory: Each owner's parcels of three full blocks and 256 small stripes; for each stream 16,384 chunks, and twice
-//     `max_block_bytes`. A chunk has at most 10 KB for each owner, or 128 KiB if that is more. The node sends: Its own parcel,
+//     `max_block_bytes`. A chunk has at most 10 KB for each owner, or 384 KiB if that is more. The node sends: Its own parcel,
 //     once to each member. What is still queued when the height or the turn has passed is withdrawn.
 //   - Parcels and chunks that come early. From: Members. Time: Kept for 3 s. Memory: 32 MiB and 8,000 frames. Whoever has most
 //     loses its oldest.
