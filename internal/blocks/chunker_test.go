@@ -56,3 +56,12 @@ func TestNothingIsStreamedOnTopOfASwitchBlockUntilItIsSigned(t *testing.T) {
 		require.Empty(t, w.heardChunks())
 	})
 }
+
+func TestEarlyInABlockChunksAreFewAndLarge(t *testing.T) {
+	code, now := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
+	f := &filling{dueAt: now.Add(time.Second), sentAt: now, bytes: code.WorthwhileBytes()}
+	require.False(t, f.isWorthSending(code, now.Add(earlyChunkPeriod/2)))
+	require.True(t, f.isWorthSending(code, now.Add(earlyChunkPeriod)))
+	f.bytes = code.MaxChunkBytes() / 2
+	require.True(t, f.isWorthSending(code, now))
+}
