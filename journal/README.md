@@ -41,6 +41,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [A cheap load](cheap-load.md) | Requests that wait as data, on a small HTTP/2 client; proofs checked by sample. |
 | [Stripes](stripes.md) | Erasure coding after all, with shares by weight up to a cap. It replaced both trees. |
 | [Testing the redesigns](testing-the-redesigns.md) | What was tried against stripes, the pool, the AVX2 check and snapshots, and what it found. |
+| [A signer's fixed costs](a-signers-fixed-costs.md) | Waking up costs more than the work. Raw socket calls, and fewer chunks early in a block. |
 | [Stripes over real TCP](stripes-over-tcp.md) | A far link keeps its window under BBR, but its first burst is two round trips late. |
 | [The roofline](roofline.md) | Each stage beside its limit. The pool keeps one lock, execution keeps one copy of the rules, and signatures run on AVX2. |
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |

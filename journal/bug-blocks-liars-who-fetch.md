@@ -51,6 +51,7 @@ The first and last rows of the first table ran once, after the first step: no ha
 Callers then get an eighth of what frames take, and no more.
 
 **What it does not cover.** Frames that a peer can draw, such as parcels that are sent again and chunks for a gateway's subscribers, keep their own bounds and count as frames. A caller that stops reading can save up what its connection buffers.
+By reading, a member can also draw 1,000 short answers a second on the votes lane, with queries. We did not try that.
 No real link with a limit has carried this.
 
 ## Lifting the producer's ration did no harm
