@@ -36,10 +36,6 @@ type snapshotFetch struct {
 	movingOn     atomic.Bool
 }
 
-// FarBehind reports whether the node is in a long fetch of a snapshot that some honest signer offers, or of the
-// blocks after it. A node that is getting nowhere is not.
-func (s *Syncer) FarBehind() bool { return s.farBehind.Load() && s.tracker.View().Settled }
-
 // fetchSnapshot installs the chosen snapshot, or one that succeeds it.
 func (s *Syncer) fetchSnapshot(ctx context.Context, chosen offer, offeredBy backers, worthwhile func(offer) bool) error {
 	f := &snapshotFetch{
@@ -75,7 +71,7 @@ func (f *snapshotFetch) installWhileBacked(ctx context.Context) error {
 				return
 			}
 			left, taken := f.left.Load(), f.taken.Swap(0)
-			f.farBehind.Store(taken > 0 && f.hasHonestSigner(f.offeredBy))
+			f.lag.far.Store(taken > 0 && f.hasHonestSigner(f.offeredBy))
 			if taken > 0 {
 				f.log.Info("still fetching a snapshot", "height", f.chosen.height, "pieces_left", left)
 			}
