@@ -192,10 +192,13 @@ func TestAnyOneDamagedSnapshotFileCostsNoBlock(t *testing.T) {
 	c := s.open(t, whole)
 	c.SetFinal(200)
 	s.tell(t, c, 200)
+	older, newer := c.snapshots.path(2*every, keysSuffix), c.snapshots.path(3*every, keysSuffix)
 	for _, path := range filesOf(t, whole) {
 		if strings.Contains(path, "snapshots") {
 			disk := whole.CrashClone(vfs.CrashCloneCfg{})
-			rewrite(t, disk, path, func(data []byte) []byte { data[len(data)-40]++; return data })
+			require.NoError(t, errors.Join(disk.Remove(newer), disk.Link(older, newer))) // a clone has two copies of the keys
+			data := contentsOf(t, disk, path)
+			overwrite(t, disk, path, int64(len(data)-40), []byte{data[len(data)-40] + 1})
 			c := s.open(t, disk)
 			require.EqualValues(t, 200, c.Tip().Height, path)
 			s.requireTrue(t, s.tell(t, c, 201))

@@ -119,6 +119,45 @@ func TestDamageToTheSharedKeysOfAnyOnePieceCostsNoBlock(t *testing.T) {
 	}
 }
 
+// The parity mends one piece. A second copy of the keys would mend any damage, but is 6.4 GB for a country.
+func TestDamageBeyondTheParityCostsAFetchAndNoSavedBlock(t *testing.T) {
+	const height, top = 2 * wideEvery, 2*wideEvery + 1
+	s := wideStory(t)
+	peer := s.tell(t, s.open(t, vfs.NewMem()), top)
+	c, disk := withSharedKeys(t, s)
+	overwrite(t, disk, c.snapshots.path(height, keysSuffix), keysAt(1)-diskBlockBytes, make([]byte, 2*diskBlockBytes))
+	c = s.open(t, disk)
+	require.Zero(t, c.Tip().Height, "it showed accounts that it cannot have loaded")
+
+	in := s.begin(t, c, height)
+	fetchPiece(t, in, peer, 0)
+	fetchPiece(t, in, peer, 1)
+	require.NoError(t, in.Finish())
+	require.NoError(t, c.Close())
+	c = s.open(t, disk)
+	require.EqualValues(t, top, c.Tip().Height, "the block after the snapshot is still on its own disk")
+	s.requireTrue(t, c)
+}
+
+// Earlier releases gave each snapshot keys of its own, and no parity.
+func TestSnapshotsOfAnEarlierReleaseComeToShareTheirKeysThroughAPowerCutAtAnyStep(t *testing.T) {
+	s, old := theStory(t), vfs.NewCrashableMem()
+	c := s.open(t, old)
+	c.SetFinal(2 * every)
+	require.NoError(t, s.tell(t, c, 3*every-1).Close())
+	for _, height := range []uint64{every, 2 * every} {
+		rewrite(t, old, c.snapshots.path(height, keysSuffix), bytes.Clone)
+		require.NoError(t, old.Remove(c.snapshots.path(height, paritySuffix)))
+	}
+	require.NoError(t, durable.SyncDir(old, c.snapshots.dir))
+	s.atEveryCall(t, old, s.step)
+
+	require.NoError(t, s.step(s.open(t, old)))
+	overwrite(t, old, c.snapshots.path(2*every, keysSuffix), 0, []byte("damage"))
+	require.True(t, bytes.HasPrefix(contentsOf(t, old, c.snapshots.path(3*every, keysSuffix)), []byte("damage")), "the two are not one file")
+	require.EqualValues(t, 3*every, s.open(t, old).Tip().Height)
+}
+
 func TestADamagedParityChangesNoKey(t *testing.T) {
 	s := wideStory(t)
 	c, disk := withSharedKeys(t, s)
