@@ -34,17 +34,19 @@ type pace struct {
 	window  int           // the parts that are on their way at once
 	perPeer int           // of which one peer is asked for so many
 	hedges  float64       // the second copies that each good answer pays for
+	credit  float64       // and those that a round begins with, for each part in its window
 }
 
 var (
 	// urgent is for what a vote or a wallet may be waiting for.
-	urgent = pace{wait: hedgeDelay, window: 32, perPeer: 8, hedges: 0.5}
+	urgent = pace{wait: hedgeDelay, window: 32, perPeer: 8, hedges: 0.5, credit: 1}
 	// patient is for blocks that are fetched many at a time, and so wait for each other on this node's link. A
 	// peer must read a whole block to serve any of it, so one peer is asked for all of a usual block.
+	// It has no credit: at 100 Mbit/s all the runs of every block are overdue, and each would come twice.
 	patient = pace{wait: time.Second, window: 32, perPeer: 16, hedges: 0.5}
 	// piecemeal is for snapshots. It has 48 MiB in flight, which fills 2 Gbit/s across the world. Below about
 	// 200 Mbit/s every piece is overdue, so it is sparing with second copies.
-	piecemeal = pace{wait: 1500 * time.Millisecond, window: 16, perPeer: 2, hedges: 0.05}
+	piecemeal = pace{wait: 1500 * time.Millisecond, window: 16, perPeer: 2, hedges: 0.05, credit: 1}
 )
 
 var (
@@ -151,7 +153,7 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 	q.pace.wait += time.Duration(q.bytes) * time.Second / usualBytesPerSecond
 	width := min(len(q.parts), q.pace.window)
 	limit := callLimit + time.Duration(width*q.bytes)*time.Second/slowestBytesPerSecond
-	r := round{Syncer: s, question: &q, later: q.parts, sources: map[ledger.Key]*source{}, ended: make(chan *call), spare: float64(2 + width)}
+	r := round{Syncer: s, question: &q, later: q.parts, sources: map[ledger.Key]*source{}, ended: make(chan *call), spare: 2 + q.pace.credit*float64(width)}
 
 	defer r.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)

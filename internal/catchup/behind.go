@@ -18,14 +18,20 @@ const (
 	// A node is near the tip if the blocks that it lacks were sealed within nearSpan of each other. Fetching them takes
 	// round trips, so with short blocks it may come no nearer without stripes. Any further, and it has no use for those.
 	nearSpan = 900 * time.Millisecond
+	// stripesResume is long enough for peers to send stripes again, and for the node to have used the first.
+	stripesResume = 8 * time.Second
+	// The rests between batches of old blocks stay within both bounds.
+	mostGapRestFactor = 15
+	longestGapRest    = 30 * time.Second
 )
 
 // lag is how far behind the node is. Only certified heads and delivered data count, so no peer's claim can stop its stripes
 // or keep it from its gap.
 type lag struct {
 	far       atomic.Bool
-	replaying atomic.Bool // more than one block
-	since     time.Time   // when it was first seen not to be near the tip; zero if it is. It belongs to follow.
+	farUntil  atomic.Pointer[time.Time] // when it last ceased to be
+	replaying atomic.Bool               // more than one block
+	since     time.Time                 // when it was first seen not to be near the tip; zero if it is. It belongs to follow.
 }
 
 // FarBehind reports whether the node is in a long fetch of a snapshot that some honest signer offers, or in a long
@@ -34,8 +40,20 @@ func (s *Syncer) FarBehind() bool { return s.lag.far.Load() && s.tracker.View().
 
 // forget is for a node that is near the tip, or getting nowhere.
 func (l *lag) forget() {
+	if l.far.Load() {
+		l.farUntil.Store(new(time.Now()))
+	}
 	l.far.Store(false)
 	l.since = time.Time{}
+}
+
+// lacksStripes reports whether the node is far behind, or so lately was that stripes may not have come again.
+func (s *Syncer) lacksStripes() bool {
+	if s.FarBehind() {
+		return true
+	}
+	until := s.lag.farUntil.Load()
+	return until != nil && time.Since(*until) < stripesResume
 }
 
 // sawHeads takes the checked heads that follow the node's tip, and the height that the anchors prove.
@@ -54,8 +72,31 @@ func (l *lag) replayedBlock() {
 	}
 }
 
-// awaitTip returns once the link is no longer needed for catching up.
-func (s *Syncer) awaitTip(ctx context.Context) {
-	for (s.FarBehind() || s.lag.replaying.Load()) && wait.For(ctx, headStart) {
+// A gapPace leaves the link to new blocks while old ones are fetched. Those come at full speed unless the node has been
+// far behind. Each time that it has, they get a smaller share of the time.
+type gapPace struct {
+	restFactor time.Duration // it rests so many times as long as a batch took
+}
+
+// batchBytes is small once the link may be slow, so that one batch does not make the node miss a block's stripes.
+func (p *gapPace) batchBytes() int {
+	if p.restFactor > 0 {
+		return gapBatchBytes / gapBatch
+	}
+	return gapBatchBytes
+}
+
+// awaitTurn follows a batch that took so long, and returns once the link is not needed for catching up.
+func (p *gapPace) awaitTurn(ctx context.Context, s *Syncer, took time.Duration) {
+	var wasFar bool
+	for free := time.Now().Add(min(p.restFactor*took, longestGapRest)); ctx.Err() == nil; wait.For(ctx, headStart) {
+		if s.lacksStripes() {
+			wasFar = true
+		} else if !s.lag.replaying.Load() && !time.Now().Before(free) {
+			break
+		}
+	}
+	if wasFar {
+		p.restFactor = min(4*p.restFactor+3, mostGapRestFactor)
 	}
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // doling gives one block in each period, in the order asked.
@@ -102,4 +107,85 @@ func TestOnlyANodeInALongReplayGivesUpItsStripes(t *testing.T) {
 			require.False(t, n.FarBehind(), "it is at the tip")
 		})
 	}
+}
+
+// Stripes are of use only for the next block. A node that took them any sooner would stay a few blocks behind for good.
+func TestANodeThatIsFarBehindAsksForStripesOnlyAtTheTip(t *testing.T) {
+	for name, c := range map[string]struct {
+		lacks, apartMillis, anchoredBeyond uint64
+		isNear                             bool
+	}{
+		"one block":                {1, 2000, 0, true},
+		"two blocks":               {2, 2000, 0, false},
+		"ten short blocks":         {10, 40, 0, true},
+		"a hundred short blocks":   {100, 40, 0, false},
+		"a peer that showed fewer": {1, 2000, 1, false},
+	} {
+		var tips []*ledger.Tip
+		for height := range c.lacks {
+			tip := new(ledger.Tip)
+			tip.Height, tip.TimeMillis = height+1, height*c.apartMillis
+			tips = append(tips, tip)
+		}
+		var l lag
+		l.far.Store(true)
+		l.sawHeads(tips, c.lacks+c.anchoredBeyond)
+		require.Equal(t, c.isNear, !l.far.Load(), name)
+	}
+}
+
+// What the copies take is lost to catching up, and at peak the new blocks alone need two fifths of 100 Mbit/s.
+func TestAReplayFromManyPeersLeavesMostOfASlowLinkToFirstCopies(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs many transfers")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const blocks, transfers = 8, 30_000
+		w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(time.Hour), 2, slices.Repeat([]uint64{1}, 40)...))
+		var needed int64
+		for height := 1; height <= blocks; height++ {
+			w.honest.Add(transfers, func(*ledger.Block) {})
+			needed += int64(ledger.TransferBytes(w.honest.Blocks[height].Transfers))
+		}
+		server, n := w.holder(w.honest, blocks), w.holder(w.honest, 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Second)
+		defer cancel()
+		link := &downlink{bytesPerSecond: 6 << 20}
+		for _, signer := range w.honest.Genesis.Signers.Signers {
+			n.Heard(n.linkAs(signer.Key, after(50*time.Millisecond, link.from(ctx, server.respond))), blocks)
+		}
+		began := time.Now()
+		n.start().catchesUp(blocks, time.Minute)
+		time.Sleep(10 * time.Second) // for the copies that were still on their way
+		t.Logf("%v, %.2f copies", time.Since(began), float64(link.loaded.Load())/float64(needed))
+		require.Less(t, link.loaded.Load(), needed*3/2)
+	})
+}
+
+func TestEachFallFarBehindLeavesOldBlocksLessOfTheLink(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const batch, away = time.Second, time.Minute
+		w := newWorld(t, 2)
+		n := w.holder(w.honest, 0)
+		run(t, n.follower.Run)
+		eventually(t, func() bool { return n.tracker.View().Settled })
+		var pace gapPace
+		waited := func() float64 {
+			began := time.Now()
+			pace.awaitTurn(t.Context(), n.Syncer, batch)
+			return time.Since(began).Seconds()
+		}
+		require.Zero(t, waited())
+		require.Equal(t, gapBatchBytes, pace.batchBytes())
+		for _, rest := range []float64{3, 15, 15} {
+			n.lag.far.Store(true)
+			time.AfterFunc(away, n.lag.forget)
+			require.InDelta(t, (away + stripesResume).Seconds(), waited(), 0.2)
+			require.InDelta(t, rest, waited(), 0.2)
+			require.Less(t, pace.batchBytes(), gapBatchBytes)
+		}
+	})
 }

@@ -83,7 +83,7 @@ func TestAPeerThatLiedIsAskedLast(t *testing.T) {
 	})
 	for range 20 {
 		var first ledger.Key
-		require.NoError(t, n.ask(t.Context(), question{request: request{kind: kindHeads, height: 1, number: 1}, hint: liar, pace: pace{time.Hour, 1, 1, 0.5},
+		require.NoError(t, n.ask(t.Context(), question{request: request{kind: kindHeads, height: 1, number: 1}, hint: liar, pace: pace{time.Hour, 1, 1, 0.5, 1},
 			take: func(a answer) error { first = a.from; return nil }}))
 		require.Equal(t, honest, first)
 	}
