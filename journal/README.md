@@ -68,6 +68,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Borrowing history](borrowing-history.md) | A gateway with no archive asks the keepers, and does not read their buckets itself. |
 | [Snapshots of a country](snapshots-of-a-country.md) | One file of keys with a parity, and a fetch that asks only for what differs. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
+| [Reaching the tip on a slow link](slow-links.md) | Four things took the link from the blocks that a signer lacked, and what mending each gained. |
 | [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
 | [Coming back](coming-back.md) | No opening balances if peers have moved on, old certificates checked together, and final rulings kept. |
 

@@ -18,6 +18,9 @@ One copy means that one bad sector would cost both snapshots. So each snapshot t
 Each also compares 64 pieces' keys with memory, by turns. **What is given up:** damage to the keys of two pieces at once, or the loss of the whole file, used to cost
 a replay from the older snapshot. It now costs a fetch from peers, of the balances and of the keys that are damaged.
 
+**Why the old strength was not restored.** Keys do not compress, so to outlive the loss of their file a node needs all 6.4 GB again, which misses the target by half. More parity would mend a few more pieces,
+and still not the file. Such damage costs a fetch and no block that the node had saved: `TestDamageBeyondTheParityCostsAFetchAndNoSavedBlock`.
+
 An install appends to the shared file too, since a signer with a full disk has no room for a second. But retired signers can sign a state with other keys, and an anchor can overrule an
 install at its last moment. So an install that would change a shared key stops, and begins again in a file of its own.
 
@@ -48,11 +51,12 @@ A node in a fetch of over 20 s now says that it is far behind, and is sent none.
 Only the victim's downlink was capped. All traffic fell on 46 of the 3,052 pieces, which flatters the state root and replay. The crash came at a later snapshot; one during a network's first replays about 80 s more.
 
 **A slow link** was played in proportion: 32 million accounts, 12,000 a second, 40 Mbit/s, and blocks of 40 ms, so that a snapshot came every 50 s. The signer had its snapshot after 406 s, in which peers made six newer ones.
-In the next three minutes its lag fell from 1,525 blocks to 538. But it had not been seen at the tip when the run was stopped, at 790 s. The cause was not found. That network had no keepers, so the signer
-was also fetching all the blocks that it had skipped, over the same link.
+In the next three minutes its lag fell from 1,525 blocks to 538. But it had not been seen at the tip when the run was stopped, at 790 s. There were [four causes](slow-links.md), since mended.
 
 **Founding** parses on every core, where decoding the address is 3 of a row's 4 µs. Twenty million rows took 35 s on three busy cores, which would be 133 s for 200 million on eight.
 The one run at that size did not bear this out: it was stopped after 260 s, on a busy host. That time included making the CSV, and it is not known how far founding had got.
+The same code was later timed alone, on 8 quiet cores: `quillway genesis` took 144, 108 and 101 s for a CSV of 14.4 GB, which was in the page cache. The first run's writing was slow.
+So nothing was changed. Parsing is 85% of the processor time, and a decoder of our own could save most of that, but the thread that cuts the rows would soon be the limit.
 
 **Growth,** by `BenchmarkScale` on 8 cores, one run each:
 
