@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -97,6 +98,25 @@ func TestAWalletPaysAtThePricesOfItsOwnCurrency(t *testing.T) {
 		r.change(pesos, func(c *ledger.Currency) { c.MinFee = 7 })
 		require.EqualValues(r, 7, r.pays(wallet, client.Payment{To: bo.Address(), Amount: 5}).Transfer.Fee())
 		require.EqualValues(r, 1010, r.balance(bo))
+	})
+}
+
+func TestNoBatchOfLongTransfersIsHeavierThanAFullOneOfPlainPayments(t *testing.T) {
+	withPesos(t, func(r *rig) {
+		r.change(pesos, func(c *ledger.Currency) { c.MinFee = 0 })
+		wallet, half := r.walletOf(issuer), slices.Repeat([]client.Payment{{To: bo.Address(), Amount: 1}}, api.MaxBatch/4+1)
+		r.pays(wallet, half[0])
+		r.honest.Play(losingPosts)
+		var calls sync.WaitGroup
+		for _, payments := range [][]client.Payment{slices.Concat(half, half), half, half} {
+			calls.Go(func() { must(wallet.SendAll(r.within(time.Second), payments, client.Options{})) })
+		}
+		calls.Wait()
+		var heaviest int
+		for _, post := range posts(r.honest) {
+			heaviest = max(heaviest, ledger.TotalWeight(carried(post)))
+		}
+		require.Equal(r, api.MaxBatch, heaviest)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -27,6 +28,17 @@ func (p *portion) of(limit int) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return min(limit, max(limit>>p.halvings, leastPortion))
+}
+
+// leading returns the first transfers, up to a total weight. A long one counts as several, or a full batch of them would be
+// more than a gateway takes.
+func leading(transfers []ledger.Transfer, weight int) []ledger.Transfer {
+	for i, t := range transfers {
+		if weight -= t.Weight(); weight < 0 {
+			return transfers[:i]
+		}
+	}
+	return transfers
 }
 
 // note quarters the portion after a large request that failed slowly, and doubles it after a quick answer.

@@ -58,6 +58,7 @@ type answer struct {
 type batch struct {
 	tickets   []*ticket
 	transfers []ledger.Transfer
+	weight    int // of those
 	callers   int
 	cancel    context.CancelFunc
 	ended     chan struct{}
@@ -181,9 +182,10 @@ func (q *queue) take() *batch {
 		if t.left || full || t.isStuck() && q.stuck == maxStuckPosts || b.callers > 0 && !alike(b.tickets[0], t) {
 			return t.left
 		}
-		full = b.callers > 0 && len(b.transfers)+len(t.transfers) > most
+		weight := b.weight + ledger.TotalWeight(t.transfers)
+		full = b.callers > 0 && weight > most
 		if !full {
-			t.batch, t.offset = b, len(b.transfers)
+			t.batch, t.offset, b.weight = b, len(b.transfers), weight
 			b.tickets, b.transfers, b.callers = append(b.tickets, t), append(b.transfers, t.transfers...), b.callers+1
 		}
 		return !full
@@ -218,7 +220,7 @@ func (q *queue) finish(b *batch) {
 // soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
 func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	c, terms := q.client, b.tickets[0].terms
-	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(len(b.transfers)) * timePerTransfer, tokenless: true}
+	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(b.weight) * timePerTransfer, tokenless: true}
 	if terms.wait {
 		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
 		if !q.proofTooLong.Swap(false) {
@@ -229,8 +231,8 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	var reply api.BatchReply
 	began := time.Now()
 	err = c.ask(ctx, q.gateway, r, &reply)
-	q.portion.note(ctx, len(b.transfers), time.Since(began), c.config.Patience, err)
-	if errors.Is(err, errSlowReply) && len(b.transfers) <= leastPortion {
+	q.portion.note(ctx, b.weight, time.Since(began), c.config.Patience, err)
+	if errors.Is(err, errSlowReply) && b.weight <= leastPortion {
 		q.proofTooLong.Store(true)
 	}
 	switch {

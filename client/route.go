@@ -196,7 +196,7 @@ func asksToWait(err error) bool {
 
 // postAt sends transfers once. A request's own timeout begins only when it leaves the queue.
 func (r *route) postAt(ctx context.Context, at *stop, q *queue, p posting) (answer, error) {
-	p.transfers = p.transfers[:min(len(p.transfers), q.portion.of(api.MaxBatch))]
+	p.transfers = leading(p.transfers, q.portion.of(api.MaxBatch))
 	t := q.join(ctx, p)
 	defer q.leave(t)
 	patience := time.NewTicker(r.client.config.Patience)

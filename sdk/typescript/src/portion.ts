@@ -32,3 +32,11 @@ export class Portion {
     }
   }
 }
+
+export const totalWeight = (transfers: { weight: number }[]) => transfers.reduce((sum, t) => sum + t.weight, 0);
+
+/** The first transfers, up to a total weight. A full batch of long ones would be more than a gateway takes. */
+export function leading<T extends { weight: number }>(transfers: T[], weight: number): T[] {
+  const end = transfers.findIndex((t) => (weight -= t.weight) < 0);
+  return end < 0 ? transfers : transfers.slice(0, end);
+}

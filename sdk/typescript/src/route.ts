@@ -5,6 +5,7 @@ import { demand, equal, toHex } from "./codec.js";
 import { next, type Reply } from "./decision.js";
 import { overloaded, ProblemError, retryAt, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
+import { leading } from "./portion.js";
 import { type Answer, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
 import type { Transfer } from "./transfer.js";
 
@@ -184,7 +185,7 @@ export class Route {
           signal.removeEventListener("abort", ticket.reject);
           settle(value);
         };
-      const transfers = posting.transfers.slice(0, queue.portion.of(MAX_BATCH));
+      const transfers = leading(posting.transfers, queue.portion.of(MAX_BATCH));
       const ticket: Ticket = { ...posting, transfers, resolve: leaving(resolve), reject: leaving(reject) };
       const patience = setInterval(() => {
         if (!this.#isHeldUp(at, ticket) || this.#bearsOverload() || this.#queues.length === 1) return;

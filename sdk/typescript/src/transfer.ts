@@ -18,6 +18,7 @@ const FEE_AT = 73;
 const TAG_BYTES = 8;
 const SIGNATURE_BYTES = 64;
 const MAX_MEMO_BYTES = 64;
+const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
 export const MAX_TRANSFER_BYTES =
   98 + MAX_MEMO_BYTES + TAG_BYTES + (2 + 32 * MAX_POLICY_KEYS) + 1 + MAX_NEEDED * SIGNATURE_BYTES;
 
@@ -222,6 +223,11 @@ export class Transfer extends Unsigned {
   /** `sign` for any signer. */
   static async signWith(chainId: string, signer: Signer, terms: Body): Promise<Transfer> {
     return signBody(chainId, signer, bodyOf(signer.publicKey, terms));
+  }
+
+  /** How many plain payments it counts as, wherever transfers are rationed by number. */
+  get weight(): number {
+    return Math.max(this.signedBy.length, Math.ceil(this.bytes.length / MAX_PLAIN_BYTES));
   }
 
   get hex(): string {
