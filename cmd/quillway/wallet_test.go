@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -473,7 +474,8 @@ func (s *shell) inPage(page, pattern string) (found []string) {
 
 // walletPages lists the pages for wallet developers in the index's order, in which their examples build on each other.
 func (s *shell) walletPages() []string {
-	return s.inPage("README.md", `\]\(((?:start|wallets/[\w-]+)\.md)\)`)
+	pages := s.inPage("README.md", `\]\(((?:start|wallets/[\w-]+)\.md)\)`)
+	return slices.DeleteFunc(pages, func(page string) bool { return page == moneyPage })
 }
 
 // examples returns the pages' blocks in one language, joined.
@@ -515,8 +517,19 @@ func apiExamples(s *shell) {
 	}
 }
 
-func guideInGo(s *shell) {
-	body := s.examples("go", s.walletPages()...)
+func guideInGo(s *shell) { s.runsInGo(s.examples("go", s.walletPages()...)) }
+
+// moneyPage needs a devnet of its own, and goes on from the first example of sending.
+const moneyPage = "wallets/money.md"
+
+func TestTheWalletsGuideToCurrenciesWorksInGo(t *testing.T) {
+	t.Parallel()
+	s := &shell{t, devnettest.Start(t, devnet.Options{Money: true}), t.TempDir(), nil}
+	require.NoError(t, os.Symlink(s.network.Dir, filepath.Join(s.dir, "devnet")))
+	s.runsInGo(s.inPage("wallets/send.md", "(?ms)^```go\n(.*?)^```")[0] + s.examples("go", moneyPage))
+}
+
+func (s *shell) runsInGo(body string) {
 	s.write("guide.go", `package main
 import ("context"; "errors"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
 func check(err error) { if err != nil { panic(err) } }

@@ -18,11 +18,16 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// setPrices has every signer approve them, and returns once every gateway has the block after the switch.
 func (r *rig) setPrices(fee, reserve uint64) {
+	r.change(succession.SettingsEdits{MinFee: &fee, Reserve: &reserve}, func(*ledger.Settings) {})
+}
+
+// change has every signer approve new settings, and returns once every gateway has the block after the switch.
+func (r *rig) change(edits succession.SettingsEdits, more func(*ledger.Settings)) {
 	_, switches, err := r.honest.Signers(r.ctx)
 	require.NoError(r, err)
-	proposal := must(succession.Propose(r.Genesis, switches, succession.Edits{Settings: succession.SettingsEdits{MinFee: &fee, Reserve: &reserve}}))
+	proposal := must(succession.Propose(r.Genesis, switches, succession.Edits{Settings: edits}))
+	more(proposal.Settings)
 	tally := proposal.NewTally()
 	for _, node := range r.Manifest().Nodes {
 		if node.Role == "signer" {

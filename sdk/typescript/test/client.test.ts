@@ -1,7 +1,7 @@
 // These share one healthy devnet. Each has an account of its own, and its own gateway to blame.
 
 import assert from "node:assert/strict";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -24,7 +24,8 @@ import {
 } from "../src/index.js";
 import { fileSignerCache, FileStore } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
-import { here, OPENING, outwait, PATIENCE_MS, run, startDevnet, typesOf, fetchJSON } from "./devnet.js";
+import { here, OPENING, outwait, PATIENCE_MS, startDevnet, typesOf, fetchJSON } from "./devnet.js";
+import { examplesIn, page, runExamples } from "./guide.js";
 
 const devnet = await startDevnet();
 const honest = devnet.connect();
@@ -493,27 +494,8 @@ describe("a client", () => {
   });
 
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
-    const page = (name: string) => readFileSync(here(`../../docs/${name}`), "utf8");
-    const links = page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g);
-    const guide = [...links].map((link) => page(link[1]!)).join("\n");
-    const program = [...guide.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
-    mkdirSync(here("dist/guide"), { recursive: true });
-    writeFileSync(here("dist/guide/guide.ts"), program);
-    const flags = "--strict --skipLibCheck --module nodenext --target es2022".split(" ");
-    await run(here("node_modules/.bin/tsc"), [...flags, "dist/guide/guide.ts"], { cwd: here("") }).catch((e) =>
-      assert.fail(e.stdout),
-    );
-    const env = {
-      ...process.env,
-      QUILLWAY_GATEWAYS: gateways.join(),
-      QUILLWAY_BASE: devnet.base,
-      QUILLWAY_GENESIS: join(devnet.dir, "genesis.json"),
-    };
-    const { stdout } = await run(process.execPath, [here("dist/guide/guide.js")], { cwd: devnet.dir, env });
-    assert.deepEqual(
-      stdout.trim().split("\n"),
-      [...program.matchAll(/\/\/ prints: (.*)/g)].map((line) => line[1]),
-    );
+    const links = [...page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g)].map((link) => link[1]!);
+    await runExamples("guide", links.filter((name) => name !== "wallets/money.md").flatMap(examplesIn), devnet);
   });
 
   const chromium = findChromium();

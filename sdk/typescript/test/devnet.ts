@@ -62,6 +62,18 @@ export async function startDevnet(...flags: string[]) {
 }
 export type Devnet = Awaited<ReturnType<typeof startDevnet>>;
 
+/** Makes a change with the operators' own commands. */
+export async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
+  const command = (...args: string[]) => run(here("dist/quillway"), [what, ...args]);
+  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${flags.join("")}.json`)];
+  const { hash } = JSON.parse((await command("propose", ...network, ...flags, "--json", "-o", proposal)).stdout);
+  const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
+  for (const [i, file] of approvals.entries()) {
+    await command("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
+  }
+  await command("submit", ...network, proposal, ...approvals);
+}
+
 /** Reads with no token, and outwaits a gateway that a busy machine has left unsure that it is current. */
 export async function outwait(url: string): Promise<Response> {
   for (const end = Date.now() + PATIENCE_MS; ; await sleep(100)) {

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -13,19 +12,7 @@ import {
   reached,
   type Wallet,
 } from "../src/index.js";
-import { type Devnet, here, OPENING, outwait, PATIENCE_MS, run, startDevnet } from "./devnet.js";
-
-/** Makes a change with the operators' own commands. */
-async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
-  const command = (...args: string[]) => run(here("dist/quillway"), [what, ...args]);
-  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${flags.join("")}.json`)];
-  const { hash } = JSON.parse((await command("propose", ...network, ...flags, "--json", "-o", proposal)).stdout);
-  const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
-  for (const [i, file] of approvals.entries()) {
-    await command("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
-  }
-  await command("submit", ...network, proposal, ...approvals);
-}
+import { change, type Devnet, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 /** Returns once every gateway has the new prices. */
 async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {

@@ -1,0 +1,293 @@
+// A remittance firm's needs, on one devnet with dollars and pesos.
+
+import assert from "node:assert/strict";
+import { after, describe, it } from "node:test";
+
+import {
+  BelowReserveError,
+  Client,
+  FrozenError,
+  InsufficientFundsError,
+  MemoryStore,
+  NotAllowedError,
+  Order,
+  type OrderTerms,
+  type Outcome,
+  Policy,
+  PrivateKey,
+  reached,
+  RefReusedError,
+  StoreBehindError,
+  toHex,
+} from "../src/index.js";
+import { leading } from "../src/portion.js";
+import { OPENING, PATIENCE_MS, startDevnet, fetchJSON } from "./devnet.js";
+import { examplesIn, runExamples } from "./guide.js";
+
+const devnet = await startDevnet("--money");
+const { gateways, genesis } = devnet;
+const client = devnet.connect();
+const [dollars, pesos] = [await client.currency("USD"), await client.currency("MXN")];
+
+const policyOf = (needed: number, keys: PrivateKey[]) =>
+  Policy.of(
+    needed,
+    keys.map((key) => key.publicKey),
+  );
+const issuerKeys = [201, 202, 203].map((i) => PrivateKey.dev(i));
+const issuer = policyOf(2, issuerKeys);
+const seizerKeys = [206, 207, 208].map((i) => PrivateKey.dev(i));
+const freezerKeys = [204, 205].map((i) => PrivateKey.dev(i));
+const freezer = client.wallet({ currency: pesos, policy: policyOf(1, freezerKeys), signers: [freezerKeys[0]!] });
+
+const set = (kind: "freeze" | "unfreeze", to: string, more = {}) => freezer.send({ kind, to, amount: 0n, ...more });
+
+/** Unlike a plain MemoryStore, it has its wallet compare it with the account. */
+class LastingStore extends MemoryStore {}
+
+const inPesos = (key: PrivateKey, through = client, store = new MemoryStore()) =>
+  through.wallet({ currency: pesos, signers: [key] }, store);
+const newKeys = (count: number) => Array.from({ length: count }, PrivateKey.generate);
+const balanceOf = async (address: string) => (await client.account(address)).balance;
+
+async function paid(sending: Promise<Outcome>): Promise<Outcome> {
+  const outcome = await sending;
+  assert.ok(reached(outcome.status), `${outcome.status}: ${outcome.reason}`);
+  return outcome;
+}
+
+const submit = async (order: Order) => (await client.submit([order.transfer()]))[0]!;
+
+async function signedBy(keys: PrivateKey[], terms: Omit<OrderTerms, "policy">): Promise<Outcome> {
+  const order = await client.order({ ...terms, policy: policyOf(2, keys) });
+  for (const key of keys.slice(1)) await order.sign(key);
+  return paid(submit(order));
+}
+const asIssuer = (terms: Omit<OrderTerms, "policy">) => signedBy(issuerKeys, terms);
+
+async function deposits(address: string, count: number, through = client) {
+  const amounts = [];
+  for await (const { transfer } of through.incoming(address)) if (amounts.push(transfer.amount) === count) break;
+  return amounts;
+}
+
+async function books(address: string, through = client) {
+  const { movements, complete } = await through.statement(address);
+  return { complete, lines: movements.map((m) => `${m.kind} ${m.in - m.out}`) };
+}
+
+/** A client whose first gateway changes the JSON of its replies. */
+function lyingFirst(edit: (reply: any, url: URL) => unknown): Client {
+  const lying: typeof fetch = async (address, init) => {
+    const url = new URL(String(address));
+    if (url.host !== "liar") return fetch(url, init);
+    const response = await fetchJSON(gateways[0] + url.pathname + url.search, init);
+    const reply = await response.json();
+    return Response.json((await edit(reply, url)) ?? reply, { status: response.status });
+  };
+  return new Client({ gateways: ["http://liar", ...gateways], genesis, fetch: lying });
+}
+
+describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
+  after(() => devnet.stop());
+
+  it("issues and redeems", async () => {
+    const wallet = inPesos(PrivateKey.generate());
+    assert.equal(pesos.issuer, issuer.address(pesos));
+    await assert.rejects(asIssuer({ to: wallet.address, amount: pesos.reserve - 1n }), BelowReserveError);
+    await assert.rejects(asIssuer({ to: wallet.address, amount: OPENING }), InsufficientFundsError);
+    await asIssuer({ to: wallet.address, amount: pesos.parse("500 MXN") });
+    await assert.rejects(wallet.send({ to: pesos.issuer!, amount: 48_000n }), /480\.00 MXN to spend.*480\.20 MXN/);
+    const { transfer, height } = await paid(wallet.send({ to: pesos.issuer!, amount: pesos.parse("120.5 MXN") }));
+    assert.deepEqual([transfer.currency, transfer.fee, transfer.bytes.length], [1, pesos.minFee, 197 + 8]);
+    const lifeMs = (transfer.validUntil - height!) * genesis.file.block_interval_ms;
+    assert.ok(lifeMs > 300_000 && lifeMs < 900_000, "it expires after about ten minutes");
+    assert.deepEqual(await books(wallet.address), { complete: true, lines: ["received 50000", "sent -12050"] });
+  });
+
+  it("guards a treasury with three of five keys, which sign copies side by side", async () => {
+    const [keys, till] = [newKeys(5), PrivateKey.generate().address];
+    const policy = Policy.parse(policyOf(3, keys).hex); // from its backup
+    await paid(client.wallet(PrivateKey.dev(1)).send({ to: policy.address(dollars), amount: 100_000n }));
+    assert.throws(() => client.wallet({ policy, signers: keys.slice(3) }), /needs 3 signers/);
+
+    const file = JSON.stringify(
+      await client.order({ policy, to: till, amount: dollars.parse("250.00"), memo: "top-up" }),
+    );
+    assert.match(Order.parse(file).describe(genesis), /^Pay 250\.00 USD from qw1\w+ to qw1\w+\.\n.*0\.01 USD/);
+    const copies = await Promise.all(keys.map(async (key) => JSON.stringify(await Order.parse(file).sign(key))));
+    const merged = (...which: number[]) => Order.parse(file).merge(...which.map((i) => Order.parse(copies[i]!)));
+    assert.throws(() => merged(0, 1, 1).transfer(), /needs 1 more/);
+
+    // Two sets of co-signers each submit their own copy, at different gateways.
+    const transfers = [merged(0, 1, 2).transfer(), merged(2, 3, 4).transfer()];
+    assert.notEqual(transfers[0]!.hex, transfers[1]!.hex);
+    const outcomes = await Promise.all(
+      transfers.map((transfer, i) =>
+        paid(
+          devnet
+            .connect(gateways[i]!)
+            .submit([transfer])
+            .then(([outcome]) => outcome!),
+        ),
+      ),
+    );
+    assert.deepEqual(
+      outcomes[0]!.receipt!.transfer.hex,
+      outcomes[1]!.receipt!.transfer.hex,
+      "each is given the copy in the block",
+    );
+    for (const transfer of transfers) await paid(client.check(transfer));
+    assert.equal(await balanceOf(till), 25_000n);
+  });
+
+  it("sends a batch of the longest transfers in parts that a gateway takes", async () => {
+    const keys = newKeys(5);
+    const order = Order.create(genesis.chainId, policyOf(3, keys).address(0), policyOf(3, keys), {
+      to: keys[0]!.address,
+      amount: 1n,
+      nonce: 0,
+      memo: new Uint8Array(64),
+    });
+    for (const key of keys) await order.sign(key);
+    assert.deepEqual([order.transfer().weight, leading(Array(8192).fill(order.transfer()), 8192).length], [3, 2730]);
+  });
+
+  it("lets the owner of a lost phone move the money with a spare key", async () => {
+    const [phone, spare, next] = newKeys(3) as [PrivateKey, PrivateKey, PrivateKey];
+    const policy = policyOf(1, [phone, spare]);
+    await asIssuer({ to: policy.address(pesos), amount: 10_000n });
+    await paid(client.wallet({ currency: pesos, policy, signers: [phone] }).send({ to: pesos.issuer!, amount: 1n }));
+    const order = await client.order({ policy, to: inPesos(next).address, amount: "all" });
+    await paid(submit(await order.sign(spare)));
+    assert.equal(await balanceOf(policy.address(pesos)), pesos.reserve);
+  });
+
+  it("freezes a stolen account, seizes it past the thief's payment, and unfreezes it", async () => {
+    const [key, store] = [PrivateKey.generate(), new LastingStore()];
+    const [stolen, safe, accomplice] = [inPesos(key), inPesos(PrivateKey.generate()), inPesos(PrivateKey.dev(2))];
+    await asIssuer({ to: stolen.address, amount: 90_000n });
+    const seizure = { kind: "seize", from: stolen.address, to: safe.address, amount: "all" } as const;
+    await assert.rejects(signedBy(seizerKeys, seizure), /is not frozen/);
+    await assert.rejects(stolen.send({ kind: "freeze", to: accomplice.address, amount: 0n }), NotAllowedError);
+
+    // The thief's wallet last saw the account before the freeze.
+    const thief = inPesos(key, devnet.connect(), store);
+    await thief.prepare();
+    await paid(set("freeze", stolen.address, { memo: "case 17" }));
+    for (const gateway of gateways) while (!(await devnet.connect(gateway).account(stolen.address)).frozen);
+    const loot = { ref: "loot", to: accomplice.address, amount: 80_000n };
+    const stopped = await thief.send(loot, { timeoutMs: 1500 });
+    assert.equal(stopped.status, "pending", "a freeze can be lifted, so it rejects nothing");
+    await assert.rejects(stolen.send({ to: accomplice.address, amount: 1n }), FrozenError);
+
+    assert.deepEqual(await accomplice.prepare({ to: stolen.address }), { receiverFrozen: true });
+    assert.deepEqual(await accomplice.prepare({ to: pesos.issuer! }), { receiverFrozen: false });
+    await paid(accomplice.send({ to: stolen.address, amount: 5n }));
+    await assert.rejects(asIssuer(seizure), NotAllowedError);
+    const { transfer } = await signedBy(seizerKeys, seizure);
+    const taken = 90_005n - pesos.reserve - pesos.minFee;
+    assert.deepEqual([transfer.amount, transfer.nonce], [taken, 0]);
+    assert.equal((await thief.send(loot)).reason, "nonce_used", "a seizure puts no store behind");
+
+    await paid(set("unfreeze", stolen.address));
+    await paid(accomplice.send({ to: stolen.address, amount: 100n }));
+    await paid(stolen.send({ to: safe.address, amount: 7n }));
+    assert.deepEqual(await books(stolen.address), {
+      complete: true,
+      lines: ["received 90000", "freeze 0", "received 5", `seized -${taken}`, "unfreeze 0", "received 100", "sent -7"],
+    });
+    assert.deepEqual((await books(safe.address)).lines, [`seizure ${taken}`, "received 7"]);
+
+    assert.deepEqual(await deposits(stolen.address, 2), [90_000n, 5n]);
+    assert.deepEqual(await deposits(safe.address, 2), [taken, 7n]);
+    await assert.rejects(thief.checkStore(), (error) => error instanceof StoreBehindError && error.first === 1);
+  });
+
+  it("freezes a sanctioned address that was never used, once for each ref", async () => {
+    const { address } = inPesos(PrivateKey.generate());
+    const first = await paid(set("freeze", address, { ref: "list 9" }));
+    assert.equal((await set("freeze", address, { ref: "list 9" })).id, first.id);
+    await assert.rejects(set("unfreeze", address, { ref: "list 9" }), RefReusedError);
+    const { balance, nonce, frozen } = await client.account(address);
+    assert.deepEqual([balance, nonce, frozen], [pesos.reserve, 0, true]);
+  });
+
+  it("seizes from a plain key, in dollars, for a court", async () => {
+    const [debtor, court, keys] = [
+      PrivateKey.dev(13),
+      PrivateKey.generate(),
+      [101, 102, 103, 104, 105].map((i) => PrivateKey.dev(i)),
+    ];
+    await paid(
+      client
+        .wallet({ policy: policyOf(1, keys.slice(3)), signers: keys.slice(4) })
+        .send({ kind: "freeze", to: debtor.address, amount: 0n }),
+    );
+    const policy = policyOf(2, keys.slice(0, 3));
+    const order = await client.order({ kind: "seize", policy, from: debtor.address, to: court.address, amount: 900n });
+    await paid(submit(await (await order.sign(keys[0]!)).sign(keys[2]!)));
+    assert.equal(await balanceOf(court.address), 900n);
+  });
+
+  it("changes dollars to pesos at a desk, by the quote's number", async () => {
+    const [desk, customer, mother] = [
+      PrivateKey.dev(14),
+      client.wallet(PrivateKey.dev(5)),
+      inPesos(PrivateKey.generate()),
+    ];
+    await assert.rejects(customer.send({ to: mother.address, amount: 2000n }), /holds another currency/);
+    await paid(customer.send({ to: desk.address, amount: dollars.parse("20 USD"), memo: "quote 41" }));
+    for await (const { transfer, id } of client.incoming(desk.address)) {
+      assert.equal(new TextDecoder().decode(transfer.memo), "quote 41");
+      await paid(
+        inPesos(desk).send({ ref: id, to: mother.address, amount: 17n * transfer.amount, memo: transfer.memo }),
+      );
+      break;
+    }
+    const { currency, closing } = await client.statement(mother.address);
+    assert.equal(currency.format(closing), "340.00 MXN");
+  });
+
+  it("takes no gateway's word for decimals, roles or a freeze", async () => {
+    const code = toHex(new TextEncoder().encode("MXN"));
+    const thief = toHex(policyOf(1, newKeys(1)).account(pesos));
+    for (const [truth, lie] of [
+      [`${code}02`, `${code}04`],
+      [toHex(issuer.account(pesos)), thief],
+    ] as const) {
+      let told = false;
+      const wary = lyingFirst((reply) => {
+        if (!reply.raw) return;
+        told ||= reply.raw.includes(truth);
+        reply.raw = reply.raw.replace(truth, lie);
+        Object.assign(reply.currencies[1], { decimals: 4, issuer: thief });
+      });
+      assert.deepEqual(await wary.currency("MXN"), await client.currency("MXN"));
+      assert.ok(told);
+    }
+    const { address } = inPesos(PrivateKey.dev(6));
+    await paid(set("freeze", address));
+    const wary = lyingFirst((reply) => void (reply.frozen = false));
+    await wary.receipt((await client.history(address)).transfers[0]!.id, { wait: "confirmed" });
+    assert.deepEqual(await inPesos(PrivateKey.dev(7), wary).prepare({ to: address }), { receiverFrozen: true });
+  });
+
+  it("takes no gateway's word that an unused address is open, which would hold up every later nonce", async () => {
+    const to = inPesos(PrivateKey.generate()).address;
+    const wary = () => lyingFirst((reply) => void (reply.balance === "0" && (reply.balance = "5000")));
+    const sending = inPesos(PrivateKey.dev(9), wary()).send({ to, amount: 1n }, { timeoutMs: 5000 });
+    await assert.rejects(sending, BelowReserveError);
+    await assert.rejects(wary().order({ policy: issuer, to, amount: 1n }), BelowReserveError);
+  });
+
+  it("counts a payment's life from where the chain should be, if the block that it is shown is old", async (t) => {
+    const [wallet, lateBlocks] = [inPesos(PrivateKey.dev(8), devnet.connect()), 10_000];
+    t.mock.timers.enable({ apis: ["Date"], now: Date.now() + lateBlocks * genesis.file.block_interval_ms });
+    const { transfer, height } = await paid(wallet.send({ to: pesos.issuer!, amount: 1n }));
+    assert.ok(transfer.validUntil > height! + lateBlocks);
+  });
+
+  it("can do what the guide's examples say", () =>
+    runExamples("money", [examplesIn("wallets/send.md")[0]!, ...examplesIn("wallets/money.md")], devnet));
+});
