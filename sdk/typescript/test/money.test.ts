@@ -169,7 +169,7 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     await asIssuer({ to: stolen.address, amount: 90_000n });
     const seizure = { kind: "seize", from: stolen.address, to: safe.address, amount: "all" } as const;
     await assert.rejects(signedBy(seizerKeys, seizure), /is not frozen/);
-    await assert.rejects(stolen.send({ kind: "freeze", to: accomplice.address, amount: 0n }), NotAllowedError);
+    await assert.rejects(inPesos(key).send({ kind: "freeze", to: accomplice.address, amount: 0n }), NotAllowedError);
 
     // The thief's wallet last saw the account before the freeze.
     const thief = inPesos(key, devnet.connect(), store);
