@@ -25,14 +25,16 @@ An account that has never been paid is shown as unknown, and not as 0: nothing c
 prove that an account is absent, so that is only the gateways' word.
 
 Exit status: 0, proven; 2, the account is unknown, or the balance is stale.`,
-		Example:           "  quillway balance\n  quillway balance alice\n  quillway balance qw1... --json",
+		Example:           "  quillway balance\n  quillway balance alice@MXN\n  quillway balance qw1... --json",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeKeys,
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-			key, err := resolveAccount(nameOr(args))
+			known := currenciesOf(ctx, c)
+			named, err := resolveAccount(nameOr(args), 0, known.named)
 			if err != nil {
 				return err
 			}
+			key := named.address
 			var account client.Account
 			var stale *api.Stale
 			if allowStale {
@@ -45,7 +47,11 @@ Exit status: 0, proven; 2, the account is unknown, or the balance is stale.`,
 			} else if err != nil {
 				return err
 			}
-			return showBalance(cmd, f.asJSON, key.Address(), account, stale)
+			currency := reportCurrency(key.Currency(), *known.known.Of(key.Currency()))
+			if stale == nil && account.Proof.Header.NextSettings != c.Genesis().Settings.Hash() { // otherwise to ask would add nothing
+				currency = known.shown(key.Currency())
+			}
+			return showBalance(cmd, f.asJSON, key.Address(), account, stale, currency)
 		}),
 	}
 	f.bind(command, 30*time.Second)
@@ -53,13 +59,21 @@ Exit status: 0, proven; 2, the account is unknown, or the balance is stale.`,
 	return command
 }
 
-func showBalance(cmd *cobra.Command, asJSON bool, address string, account client.Account, stale *api.Stale) error {
+func showBalance(cmd *cobra.Command, asJSON bool, address string, account client.Account, stale *api.Stale, currency currencyReport) error {
 	report := struct {
 		Address string `json:"address"`
 		api.Account
-		Stale *staleReport `json:"stale,omitempty"`
-	}{address, api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: account.Height, Proof: hex.EncodeToString(account.Proof.Bytes())}, reportStale(stale)}
-	err := show(cmd, asJSON, report, "%d\n  in %s, proven at block %d; next nonce %d\n", account.Balance, address, account.Height, account.Nonce)
+		Code     string       `json:"code,omitempty"`
+		Decimals uint8        `json:"decimals"`
+		Stale    *staleReport `json:"stale,omitempty"`
+	}{address, api.Account{
+		Balance: account.Balance, Nonce: account.Nonce, Currency: currency.Number, Frozen: account.Frozen, Height: account.Height, Proof: hex.EncodeToString(account.Proof.Bytes()),
+	}, currency.Code, currency.Decimals, reportStale(stale)}
+	var frozen string
+	if account.Frozen {
+		frozen = "  FROZEN, or not yet admitted: it can be paid, but its owner cannot send\n"
+	}
+	err := show(cmd, asJSON, report, "%s\n  in %s, proven at block %d; next nonce %d\n%s", currency.format(account.Balance), address, account.Height, account.Nonce, frozen)
 	if err != nil || stale == nil {
 		return err
 	}

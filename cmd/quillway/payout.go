@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/payout"
+	"github.com/tallyport/quillway/ledger"
 )
 
 type payoutReport struct {
@@ -25,6 +26,7 @@ type payoutReport struct {
 	TotalToSign   uint64      `json:"total_to_sign,string"` // of the rows that no earlier run signed
 	DryRun        bool        `json:"dry_run,omitempty"`
 	Rows          []rowReport `json:"rows,omitempty"`
+	currencyReport
 }
 
 type rowReport struct {
@@ -32,12 +34,13 @@ type rowReport struct {
 	outcomeReport
 }
 
-func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, terms client.Payment) error {
-	name, rows, err := f.readPayout(p)
+func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, file []byte, terms client.Payment) error {
+	name, rows, err := f.readPayout(p, file)
 	if err != nil {
 		return err
 	}
-	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun}, make([]client.Payment, len(rows))
+	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, currencyReport: p.shown()}, make([]client.Payment, len(rows))
+	var receivers []ledger.Key // of the rows that are yet to be signed
 	for i, row := range rows {
 		payments[i] = row.Payment
 		payments[i].Fee, payments[i].ValidUntil = terms.Fee, terms.ValidUntil
@@ -45,8 +48,14 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		if earlier, _ := p.store.Find(row.Ref); earlier != nil {
 			report.SignedEarlier++
 		} else {
-			report.TotalToSign += row.Amount
+			report.TotalToSign, receivers = report.TotalToSign+row.Amount, append(receivers, row.To)
 		}
+	}
+	if len(receivers) > 0 && p.unproven != nil {
+		return p.unproven
+	}
+	if len(receivers) > 0 && p.amounts.Currency.Code != "" && !f.evenIfFrozen {
+		warnOfFrozen(ctx, cmd, p, receivers)
 	}
 	if f.dryRun {
 		return show(cmd, f.asJSON, &report, "%sThis was a dry run: nothing was signed or sent.\n", report.plan())
@@ -64,15 +73,33 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	return verdict(f.wait, outcomes...)
 }
 
+// warnOfFrozen names a payout's frozen receivers. It never stops the payout, and holds it up only briefly, since one
+// frozen payee must not keep the others waiting.
+func warnOfFrozen(ctx context.Context, cmd *cobra.Command, p *payer, receivers []ledger.Key) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if p.Prepare(ctx) != nil {
+		return // the payout itself will say why
+	}
+	if err := p.Prepare(ctx, receivers...); errors.Is(err, client.ErrReceiverFrozen) {
+		cmd.PrintErrf("WARNING: these rows will be paid all the same.\n%v\n", err)
+	} else if err != nil {
+		cmd.PrintErrf("WARNING: not every receiver could be checked for a freeze: %v\n", err)
+	}
+}
+
 // readPayout reads a payout file. It recognises one that was run before by its contents, or else by its
 // name.
-func (f *sendFlags) readPayout(p *payer) (accepted string, rows []payout.Row, err error) {
-	data, err := os.ReadFile(f.csv)
+func (f *sendFlags) readPayout(p *payer, data []byte) (accepted string, rows []payout.Row, err error) {
+	total, err := p.optionalAmount("expect-total", f.expectTotal)
+	if err == nil && total == 0 && f.expectTotal != "" {
+		err = errors.New("--expect-total is the sum of the file's amounts, which is above 0")
+	}
 	if err != nil {
 		return "", nil, err
 	}
 	_, err = p.folder.Payout(f.ref, filepath.Base(f.csv), data, func(name string) (err error) {
-		rows, err = payout.Parse(data, name, f.expectTotal)
+		rows, err = payout.Parse(data, name, p.amounts, total)
 		if err == nil {
 			err = payout.Recognise(rows, name, p.store)
 		}
@@ -80,7 +107,7 @@ func (f *sendFlags) readPayout(p *payer) (accepted string, rows []payout.Row, er
 			err = payout.RefuseRepeats(rows, name, f.ref != "", p.store.ByRef())
 		}
 		if err == nil {
-			err = payout.RefuseChanges(rows, p.store.ByRef())
+			err = payout.RefuseChanges(rows, p.store.ByRef(), p.amounts.Currency)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
@@ -101,8 +128,8 @@ var errDryRun = errors.New("a dry run")
 
 // plan says what is about to be paid.
 func (r *payoutReport) plan() string {
-	return fmt.Sprintf("Payout %q has %d rows, with a total of %d. An earlier run signed %d of them, which leaves %d to pay, plus fees.\n",
-		r.Name, r.Count, r.Total, r.SignedEarlier, r.TotalToSign)
+	return fmt.Sprintf("Payout %q has %d rows, with a total of %s. An earlier run signed %d of them, which leaves %s to pay, plus fees.\n",
+		r.Name, r.Count, r.format(r.Total), r.SignedEarlier, r.format(r.TotalToSign))
 }
 
 // tally fills in the report, and returns it in words.
@@ -111,7 +138,7 @@ func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) strin
 	const ownRefs = "A row that has a ref of its own needs a new one instead, since --ref does not apply to it.\n"
 	var text strings.Builder
 	for i, o := range outcomes {
-		r.Rows = append(r.Rows, rowReport{rows[i].Line, reportOutcome(o)})
+		r.Rows = append(r.Rows, rowReport{rows[i].Line, reportOutcome(o, r.currencyReport)})
 		switch {
 		case o.Paid():
 			r.Paid++

@@ -11,10 +11,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/tools/founding"
+	"github.com/tallyport/quillway/internal/tools/sheet"
 )
 
 // withProgress has a file of balances show a bar while it is read. Off a terminal, it adds a line now and then.
-func withProgress(cmd *cobra.Command, csv string) founding.Balances {
+func withProgress(cmd *cobra.Command, csv string, unit sheet.Unit) founding.Balances {
 	const barWidth, overLastLine = 40, "\x1b[F\x1b[K"
 	out, sometimes := cmd.ErrOrStderr(), rate.Sometimes{Interval: 5 * time.Second}
 	var redraw string
@@ -23,7 +24,7 @@ func withProgress(cmd *cobra.Command, csv string) founding.Balances {
 	}
 	sometimes.Do(func() {})       // a file that is read at once needs no progress
 	var unfinished founding.Stage // whose bar is on the last line
-	return founding.Balances{CSV: csv, Progress: func(stage founding.Stage, share float64) {
+	return founding.Balances{CSV: csv, Unit: unit, Progress: func(stage founding.Stage, share float64) {
 		draw := func() {
 			if stage == unfinished {
 				fmt.Fprint(out, redraw)

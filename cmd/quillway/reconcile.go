@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -17,7 +18,7 @@ import (
 
 type reconcileFlags struct {
 	networkFlags
-	key                  string
+	payerFlags
 	paid, files, payouts []string
 	accept               uint64
 }
@@ -46,7 +47,7 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 			if len(f.payouts) > 0 && len(f.payouts) != len(f.files) {
 				return errors.New("give one --ref for each --csv, in the same order, or none")
 			}
-			p, err := openPayer(ctx, c, f.key)
+			p, err := f.openNamed(ctx, c)
 			if err != nil {
 				return err
 			}
@@ -55,7 +56,7 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		}),
 	}
 	f.bind(command, 5*time.Minute)
-	bindKey(command, &f.key)
+	f.bindPayer(command, defaultKey, fromUsage)
 	flags := command.Flags()
 	flags.Uint64Var(&f.accept, "accept", 0, "take the missing payments up to this `nonce` into the record; without it, nothing changes")
 	flags.StringArrayVar(&f.paid, "paid", nil, "a missing payment and the ref that it paid, as `ID=REF`; may be repeated")
@@ -103,12 +104,12 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	}
 	var paid []client.Record
 	for i, o := range missing {
-		report.Missing = append(report.Missing, missingReport{reportOutcome(o), refs[i]})
+		report.Missing = append(report.Missing, missingReport{reportOutcome(o, p.shown()), refs[i]})
 		if refs[i] != "" {
 			paid = append(paid, client.Record{Ref: refs[i], Transfer: o.Transfer})
 		}
 	}
-	text := describeMissing(missing, refs, report.Unread)
+	text := describeMissing(missing, refs, report.Unread, p.shown())
 	if !accepts {
 		report.Accept = new(behind.End - 1)
 		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again", *report.Accept)
@@ -145,7 +146,7 @@ func (f *reconcileFlags) refsOf(p *payer, missing []client.Outcome, accepts bool
 	}
 	unnamed, isMissing := map[terms][]int{}, map[uint64]bool{}
 	for i, o := range missing {
-		if key := (terms{o.Transfer.To(), o.Transfer.Amount(), string(o.Transfer.Memo())}); refs[i] == "" {
+		if key := (terms{o.Transfer.To(), o.Transfer.Amount(), string(o.Transfer.Memo())}); refs[i] == "" && o.Transfer.Kind() == ledger.Pay {
 			unnamed[key] = append(unnamed[key], i)
 		}
 		isMissing[o.Transfer.Nonce()] = true
@@ -155,7 +156,11 @@ func (f *reconcileFlags) refsOf(p *payer, missing []client.Outcome, accepts bool
 		if len(f.payouts) > 0 {
 			flags.ref = f.payouts[n]
 		}
-		_, rows, err := flags.readPayout(p)
+		data, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		_, rows, err := flags.readPayout(p, data)
 		if err != nil {
 			return nil, err
 		}
@@ -171,13 +176,13 @@ func (f *reconcileFlags) refsOf(p *payer, missing []client.Outcome, accepts bool
 	return refs, nil
 }
 
-func describeMissing(missing []client.Outcome, refs []string, unread string) string {
+func describeMissing(missing []client.Outcome, refs []string, unread string, currency currencyReport) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "nonce\ttime\tamount\tto\tmemo\tid\tref")
 	for i, o := range missing {
 		t := o.Transfer
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n", t.Nonce(), formatTime(o.Time), t.Amount(), t.To().Address(), harmlessMemo(t.Memo()), o.ID, refs[i])
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", t.Nonce(), formatTime(o.Time), currency.format(t.Amount()), t.To().Address(), harmlessMemo(t.Memo()), o.ID, refs[i])
 	}
 	_ = table.Flush() // a builder takes everything
 	if unread != "" {

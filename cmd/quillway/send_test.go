@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,13 +22,13 @@ type clerk struct {
 	*rand.Rand
 	payer *payer
 	dir   string
-	files map[string]sheet
+	files map[string]worksheet
 	nonce uint64
 	diary []string
 }
 
-// A sheet is a file, and the payout that the clerk means by it. Copies share the payout and the rows.
-type sheet struct {
+// A worksheet is a file, and the payout that the clerk means by it. Copies share the payout and the rows.
+type worksheet struct {
 	meant *meantPayout
 	rows  []sheetRow
 }
@@ -52,7 +51,7 @@ type debt struct {
 }
 
 func newClerk(t *testing.T, seed uint64) *clerk {
-	c := &clerk{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), files: map[string]sheet{}}
+	c := &clerk{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), files: map[string]worksheet{}}
 	c.payer = &payer{folder: keyring.Keyring(c.dir).Account(ledger.Hash{1}, ledger.Key{1})}
 	var err error
 	c.payer.store, err = client.OpenFileStore(t.Context(), c.payer.folder.StorePath())
@@ -64,8 +63,7 @@ func newClerk(t *testing.T, seed uint64) *clerk {
 // read does what send does before it signs. It returns the rows that would be signed.
 func (c *clerk) read(file, ref, text string) (name string, unsigned []client.Record, err error) {
 	flags := sendFlags{csv: filepath.Join(c.dir, file), ref: ref}
-	require.NoError(c, os.WriteFile(flags.csv, []byte(text), 0o600))
-	name, rows, err := flags.readPayout(c.payer)
+	name, rows, err := flags.readPayout(c.payer, []byte(text))
 	if err != nil {
 		return "", nil, err
 	}
@@ -109,7 +107,7 @@ func (c *clerk) step(number int) {
 	s.rows = slices.Clone(s.rows)
 	action := c.IntN(14)
 	if !exists || action == 0 { // another payout, often to the same people
-		s, action = sheet{meant: &meantPayout{map[string]bool{}, map[[2]uint64]int{}}}, 0
+		s, action = worksheet{meant: &meantPayout{map[string]bool{}, map[[2]uint64]int{}}}, 0
 	}
 	switch action {
 	case 0, 1, 2:
@@ -231,8 +229,7 @@ func TestAPayrollThatASpreadsheetHasSavedIsNotPaidAgain(t *testing.T) {
 func TestADryRunDoesNotNameItsFilesPayout(t *testing.T) {
 	c, row := newClerk(t, 0), ledger.Key{1}.Address()+",5"
 	flags := sendFlags{csv: filepath.Join(c.dir, "pay.csv"), ref: "trial", dryRun: true}
-	require.NoError(t, os.WriteFile(flags.csv, []byte(row), 0o600))
-	name, rows, err := flags.readPayout(c.payer)
+	name, rows, err := flags.readPayout(c.payer, []byte(row))
 	require.NoError(t, err)
 	require.Equal(t, []any{"trial", 1}, []any{name, len(rows)})
 	name, _, err = c.read("pay.csv", "", row)

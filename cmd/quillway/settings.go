@@ -19,7 +19,7 @@ func newSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "settings",
 		Short: "Show the network's settings, or change them without stopping it",
-		Long: `Show or change the network's settings: the least fee, the reserve, the largest block,
+		Long: `Show or change the network's settings: the currencies with their prices, the largest block,
 the promised rate, the block interval, the slack, the rule version, the standing producers,
 the listed gateways, which of those are keepers, and the key of the simulated base chain.
 
@@ -33,6 +33,9 @@ may submit. docs/operate/change-settings.md is the guide.`,
 	propose := newProposeCommand(`  quillway settings propose --min-fee 5 --reserve 1000
   quillway settings propose --add-standing bolt=producer.json --remove-standing acme --add-gateway gateway.toml
   quillway settings propose --keepers east,west
+  quillway settings propose --currency USD,decimals=2,issuer=qw1...,freezer=qw1...
+  quillway settings propose --currency MXN,decimals=2,min-fee=0.20,reserve=20.00,supply=1000000.00,issuer=qw1...
+  quillway settings propose --currency MXN,supply=2000000.00,seizer=qw1...,closed=yes
   quillway settings propose --block-interval 250ms
   quillway settings propose --rule-version 2 --keepers east,west --simulator base.json`)
 	command.AddCommand(newShowSettingsCommand(), propose, newApproveCommand(), newSubmitCommand())
@@ -41,6 +44,7 @@ may submit. docs/operate/change-settings.md is the guide.`,
 
 func newShowSettingsCommand() *cobra.Command {
 	var network networkFlags
+	var out string
 	command := &cobra.Command{
 		Use:   "show [PROPOSAL [APPROVAL...]]",
 		Short: "Show the settings in force, or how far a proposal has got and who is ready for it",
@@ -50,14 +54,19 @@ func newShowSettingsCommand() *cobra.Command {
 			if len(files) > 0 {
 				return showProposal(ctx, cmd, c, network.asJSON, files)
 			}
-			_, settings, err := newestEpoch(ctx, c)
+			switches, err := c.NewestSwitches(ctx)
+			if err == nil && out != "" {
+				err = writeDocument(out, proveSettings(switches))
+			}
 			if err != nil {
 				return err
 			}
+			settings := tipAfter(c.Genesis(), switches).Settings
 			return show(cmd, network.asJSON, spelledOut(settings, c.Genesis()), "The settings, with hash %s:\n\n%s\n%s%s",
 				settings.Hash(), succession.ListSettings(settings, c.Genesis()), succession.DescribeBounds(c.Genesis().Opening, settings), succession.DescribeKeepers(settings))
 		}),
 	}
+	command.Flags().StringVarP(&out, "out", "o", "", "also write their proof to this `file`, which tells an offline machine the currencies")
 	network.bind(command, time.Minute)
 	return command
 }
@@ -71,7 +80,8 @@ func spelledOut(s *ledger.Settings, genesis *ledger.Genesis) any {
 		Keepers    ledger.Members       `json:"keepers"`
 		Simulator  ledger.Key           `json:"simulator_key,omitzero"`
 		Rates      []ledger.GatewayRate `json:"own_rates,omitempty"`
-	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator, s.Additions().Rates}
+		Currencies ledger.Currencies    `json:"currencies"`
+	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -93,7 +103,7 @@ type settingsFlags struct {
 	set                                                      *pflag.FlagSet
 	numbers                                                  ledger.Settings
 	addStanding, removeStanding, addGateways, removeGateways []string
-	keepers                                                  []string
+	keepers, currencies                                      []string
 	simulator                                                string
 	interval, slack                                          time.Duration
 	promises                                                 succession.Promises
@@ -113,6 +123,7 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	bindPromises(set, &f.promises)
 	set.Uint64Var(&f.numbers.MinFee, "min-fee", 0, "the new least fee of a transfer")
 	set.Uint64Var(&f.numbers.Reserve, "reserve", 0, "what a new account must receive, and a sender keep, from then on")
+	set.StringArrayVar(&f.currencies, "currency", nil, "`CODE,TERM=VALUE,...` adds or changes a currency; the terms are "+succession.CurrencyTerms)
 	set.Uint64Var(&f.numbers.MaxBlockBytes, "max-block-bytes", 0, "the new limit on the bytes of transfers in a block")
 	set.Uint32Var(&f.numbers.PromisedRate, "promised-rate", 0, "the transfers a second that are promised to each listed gateway from then on")
 	set.DurationVar(&f.interval, "block-interval", 0, "the new time between blocks, from 50ms to 5s")
@@ -137,6 +148,7 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 	if edits.Promises = f.promises; f.promises.Peak > 0 && edits.PromisedRate != nil {
 		return edits, errors.New("--peak works out the promised rate; give only one of the two")
 	}
+	edits.Currencies = currencyEdits(f.currencies)
 	edits.Keepers, edits.NoBucket = f.keepers, founding.WithoutBuckets(f.addGateways)
 	if edits.Simulator = given(f.set, "simulator", new(ledger.Key)); edits.Simulator != nil && f.simulator != succession.None {
 		*edits.Simulator, err = founding.ReadSimulator(f.simulator)
@@ -150,6 +162,13 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 	}
 	edits.Gateways.Add, err = founding.ReadMembers("gateway", f.addGateways)
 	return edits, err
+}
+
+func currencyEdits(texts []string) succession.CurrencyEdits {
+	return succession.CurrencyEdits{Texts: texts, Account: func(name string, currency uint8) (ledger.Key, error) {
+		holder, err := resolveAccount(name, currency, func(string) (uint8, error) { return 0, errors.New("leave out the @ and the code") })
+		return holder.address, err
+	}}
 }
 
 // given returns a flag's value, or nil if the command line does not have the flag.

@@ -46,11 +46,11 @@ standard error.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeKeys,
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-			account, err := resolveAccount(nameOr(args))
+			account, err := resolveAccount(nameOr(args), 0, currenciesOf(ctx, c).named)
 			if err != nil {
 				return err
 			}
-			s, err := c.StatementFrom(ctx, account, period, known)
+			s, err := c.StatementFrom(ctx, account.address, period, known)
 			switch {
 			case err != nil:
 				return err
@@ -73,7 +73,8 @@ standard error.`,
 }
 
 type statementReport struct {
-	Address   string           `json:"address"`
+	Address string `json:"address"`
+	currencyReport
 	Since     string           `json:"since,omitempty"`
 	Until     string           `json:"until,omitempty"`
 	Opening   uint64           `json:"opening,string"`
@@ -102,7 +103,8 @@ type movementReport struct {
 
 func reportStatement(s *client.Statement) statementReport {
 	r := statementReport{
-		Address: s.Account.Address(), Since: formatTime(s.Since), Until: formatTime(s.Until), Opening: s.Opening, Movements: []movementReport{},
+		currencyReport: reportCurrency(s.Account.Currency(), s.Currency),
+		Address:        s.Account.Address(), Since: formatTime(s.Since), Until: formatTime(s.Until), Opening: s.Opening, Movements: []movementReport{},
 		Closing: s.Closing, Height: s.Latest.Height, Ended: s.Ended(), Complete: s.Complete, Next: cursorFlag{&s.Next}.String(), Proves: s.Proves(), Unproven: s.Unproven(),
 	}
 	for _, m := range s.Movements {
@@ -114,25 +116,25 @@ func reportStatement(s *client.Statement) statementReport {
 }
 
 func counterparty(m client.Movement) string {
-	if m.Kind == client.FeesEarned {
+	if m.ID == (ledger.Hash{}) {
 		return ""
 	}
 	return m.Counterparty.Address()
 }
 
 func statementRows(s *client.Statement) [][]string {
-	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
+	number := s.Currency.Format // with the code, which also keeps a spreadsheet from dropping the decimals
 	rows := [][]string{
 		{"time", "height", "kind", "in", "out", "fee", "balance", "counterparty", "memo", "id"},
 		{formatTime(s.Since), "", "opening", "", "", "", number(s.Opening), "", "", ""},
 	}
 	for _, m := range s.Movements {
 		id := m.ID.String()
-		if m.Kind == client.FeesEarned {
+		if m.ID == (ledger.Hash{}) {
 			id = ""
 		}
 		rows = append(rows, []string{
-			formatTime(m.Time), number(m.Height), m.Kind, number(m.In), number(m.Out), number(m.Fee), number(m.Balance), counterparty(m), harmlessMemo(m.Memo), id,
+			formatTime(m.Time), strconv.FormatUint(m.Height, 10), m.Kind, number(m.In), number(m.Out), number(m.Fee), number(m.Balance), counterparty(m), harmlessMemo(m.Memo), id,
 		})
 	}
 	end := s.Until
@@ -170,7 +172,12 @@ func printStatement(w io.Writer, s *client.Statement) error {
 		out.Add(out, new(big.Int).SetUint64(m.Out))
 		fees.Add(fees, new(big.Int).SetUint64(m.Fee))
 	}
-	_, err = fmt.Fprintf(w, "\nOpening %d + in %d - out %d - fees %d = closing %d\n\n%s", s.Opening, in, out, fees, s.Closing, describeProof(s))
+	scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(s.Currency.Decimals)), nil)
+	total := func(sum *big.Int) string {
+		return new(big.Rat).SetFrac(sum, scale).FloatString(int(s.Currency.Decimals))
+	}
+	_, err = fmt.Fprintf(w, "\nOpening %s + in %s - out %s - fees %s = closing %s\n\n%s",
+		s.Currency.Number(s.Opening), total(in), total(out), total(fees), s.Currency.Format(s.Closing), describeProof(s))
 	return err
 }
 

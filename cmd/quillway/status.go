@@ -38,7 +38,11 @@ or its view is stale, or it has fallen behind the base chain.`,
 			if err != nil {
 				return err
 			}
-			if err := show(cmd, f.asJSON, reportOutcome(outcome), "%s", describeOutcome(outcome)); err != nil {
+			var currency currencyReport
+			if outcome.Transfer != nil {
+				currency = currenciesOf(ctx, c).shown(outcome.Transfer.Currency())
+			}
+			if err := showOutcome(cmd, f.asJSON, outcome, currency); err != nil {
 				return err
 			}
 			if outcome.Status == client.Pending {

@@ -73,12 +73,16 @@ func TestTheWallet(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			require.NoError(t, os.Symlink(network.Dir, filepath.Join(dir, "devnet")))
-			path := filepath.Dir(devnettest.Program(t)) + string(os.PathListSeparator) + os.Getenv("PATH")
-			test(&shell{t, network, dir, []string{"PATH=" + path, "HOME=" + dir}})
+			test(newShell(t, network))
 		})
 	}
+}
+
+func newShell(t *testing.T, network *devnet.Devnet) *shell {
+	dir := t.TempDir()
+	require.NoError(t, os.Symlink(network.Dir, filepath.Join(dir, "devnet")))
+	path := filepath.Dir(devnettest.Program(t)) + string(os.PathListSeparator) + os.Getenv("PATH")
+	return &shell{t, network, dir, []string{"PATH=" + path, "HOME=" + dir}}
 }
 
 func (s *shell) command(ctx context.Context, program string, args ...string) *exec.Cmd {
@@ -546,12 +550,15 @@ func equalEarlierPayment(s *shell) {
 	target, err := url.Parse(s.network.Manifest().Gateways[0])
 	require.NoError(s, err)
 	gateway, old := httputil.NewSingleHostReverseProxy(target), httptest.NewRecorder()
-	path := "/v1/accounts/" + ledger.KeyOf(ledger.DevKey(70)).String()
+	path, oldSettings := "/v1/accounts/"+ledger.KeyOf(ledger.DevKey(70)).String(), httptest.NewRecorder()
+	gateway.ServeHTTP(oldSettings, httptest.NewRequestWithContext(s.Context(), http.MethodGet, "/v1/settings?proof=true", nil))
 	gateway.ServeHTTP(old, httptest.NewRequestWithContext(s.Context(), http.MethodGet, path+"?proof=true", nil))
 	var lying atomic.Bool
 	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == path && lying.Swap(false) {
 			_, _ = w.Write(old.Body.Bytes())
+		} else if r.URL.Path == "/v1/settings" && lying.Load() { // a newer block would give the lie away
+			_, _ = w.Write(oldSettings.Body.Bytes())
 		} else {
 			gateway.ServeHTTP(w, r)
 		}

@@ -48,11 +48,22 @@ func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
 			}
 		}
 	}
+	seizer := ledger.DevSeizer(ledger.DevMXN)
+	seizure, err := ledger.Payment{Kind: ledger.Seize, To: seizer.Address(), Amount: 9, Fee: 5}.SignAs(x.chainID, ledger.DevPesos(0).Address(), seizer.Policy, seizer.Signers...)
+	require.NoError(t, err)
+	later, table := &ledger.Block{Head: s.blocks[207].Head, Transfers: []ledger.Transfer{seizure}}, parquetWriter{archive: x.Archive}
+	later.Height = 9999
+	require.NoError(t, table.add(t.Context(), later, []ledger.Hash{{}}))
+	require.NoError(t, table.flush(t.Context()))
+	require.Equal(t, []map[string]string{{"kind": "seize"}}, query("SELECT kind FROM 'transfers/*/*.parquet' WHERE currency = 1"))
+	query("COPY (SELECT * EXCLUDE (kind, currency, date) FROM 'transfers/*/*.parquet' WHERE height = 9999) TO 'transfers/date=" + day + "/0-old.parquet'")
+
 	guide, err := os.ReadFile("../../docs/operate/archive.md")
 	require.NoError(t, err)
 	sql := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(string(guide))[1]
 	require.Equal(t, []map[string]string{
-		{"date": day, "transfers": fmt.Sprint(transfers), "amount": fmt.Sprint(amount), "fees": "0", "senders": fmt.Sprint(len(senders))},
+		{"date": day, "currency": "0", "transfers": fmt.Sprint(transfers + 1), "amount": fmt.Sprint(amount + 9), "fees": "5", "senders": fmt.Sprint(len(senders) + 1)},
+		{"date": day, "currency": "1", "transfers": "1", "amount": "9", "fees": "5", "senders": "1"},
 	}, query(regexp.MustCompile(`\d{4}-\d\d-\d\d`).ReplaceAllString(sql, day)))
 
 	last := s.blocks[207].Transfers[PageTransfers]

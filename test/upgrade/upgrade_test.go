@@ -57,6 +57,7 @@ func (u *upgrade) play(faults [][]string, oldWalletsMustPay bool) {
 		u.awaitDropped(switched)
 		u.order(u.old, "second")
 	})
+	stray := u.payMarkedAddresses()
 	kept := u.paid[0][0]
 	keptReceipt := u.receipt(u.Gateways[0], kept)
 
@@ -74,9 +75,9 @@ func (u *upgrade) play(faults [][]string, oldWalletsMustPay bool) {
 	u.requireAllServed()
 	u.requireProves(ledger.NewVerifier(u.genesis), keptReceipt, kept)
 
-	u.Log("It switches to rule version 2 under load.")
+	u.Log("It switches to rule version 2, and takes a second currency, under load.")
 	u.underLoad(func() {
-		files := u.approved(u.next, "--rule-version", "2", "--simulator", u.path("base", "base.json"))
+		files := u.approved(u.next, append([]string{"--rule-version", "2", "--simulator", u.path("base", "base.json")}, currencyFlags...)...)
 		if oldWalletsMustPay {
 			u.order(u.old, "after the upgrade")
 			require.Contains(u, string(u.run(u.old.quillway, "settings", "show", files[0])), "does not know rule version 2 would stop")
@@ -99,6 +100,7 @@ func (u *upgrade) play(faults [][]string, oldWalletsMustPay bool) {
 	u.get(u.Gateways[0]+"/v1/accounts/"+ledger.KeyOf(ledger.DevKey(0)).String(), &shop)
 	require.EqualValues(u, openingBalance+2*250*len(u.orders), shop.Balance, "each wallet must have paid each ref once")
 	u.requireAllServed()
+	u.requireSupplies(stray)
 	u.run(u.next.quillway, "audit", "--dir", u.dir)
 }
 

@@ -94,8 +94,11 @@ func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 // A Builder makes an opening from rows of key and balance. It holds them in
 // about 64 bytes each, until Close.
 type Builder struct {
-	state  *State
-	supply uint64
+	// OneCurrency counts every row as currency 0, as the first rule version does. Set it before the first Add.
+	OneCurrency bool
+
+	state    *State
+	supplies [math.MaxUint8 + 1]uint64
 }
 
 // NewBuilder returns a builder with no rows. It takes more than are expected, but more slowly.
@@ -126,7 +129,11 @@ func (b *Builder) Add(key ledger.Key, balance uint64) error {
 	if position, ok := s.index.find(&s.pages, key); ok {
 		return &DuplicateError{Row: uint64(position)}
 	}
-	if balance > math.MaxInt64-b.supply {
+	supply := &b.supplies[key.Currency()]
+	if b.OneCurrency {
+		supply = &b.supplies[0]
+	}
+	if balance > math.MaxInt64-*supply {
 		return ErrSupply
 	}
 	if s.count+1 >= ledger.MaxAccounts {
@@ -139,10 +146,13 @@ func (b *Builder) Add(key ledger.Key, balance uint64) error {
 	*r.key() = key
 	r.setAccount(Account{Balance: balance})
 	s.count++
-	b.supply += balance
+	*supply += balance
 	s.indexNewAccounts()
 	return nil
 }
+
+// Supply is the sum of the rows in a currency.
+func (b *Builder) Supply(currency uint8) uint64 { return b.supplies[currency] }
 
 // Finish writes the balances file, and returns the opening for the genesis.
 func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
@@ -151,7 +161,7 @@ func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
 		return ledger.Opening{}, errNoAccounts
 	}
 	spread(pagesFor(s.count), func(number int) { s.pages.all[number].hash(accountsIn(number, s.count)) })
-	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supply, Root: s.rebuildTopTree()}
+	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supplies[0], Root: s.rebuildTopTree()}
 	if _, err := s.WriteTo(balances); err != nil {
 		return ledger.Opening{}, err
 	}

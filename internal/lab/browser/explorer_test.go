@@ -159,7 +159,7 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	v.search("999999999")
 	v.see(".empty", "There is no block 999999999 yet")
 
-	for tab, title := range map[string]string{"blocks": "Blocks", "signers": "Signers", "settings": "Settings", "evidence": "Evidence", "api": "API reference"} {
+	for tab, title := range map[string]string{"blocks": "Blocks", "currencies": "Currencies", "signers": "Signers", "settings": "Settings", "evidence": "Evidence", "api": "API reference"} {
 		v.press(`nav [href="#/` + tab + `"]`)
 		v.seeExactly("h1", title)
 		fits()

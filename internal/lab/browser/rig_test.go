@@ -43,13 +43,15 @@ type visitor struct {
 	site    string
 }
 
-func visit(t *testing.T) *visitor {
+func visit(t *testing.T) *visitor { return visitWith(t, devnet.Options{Gateways: 1}) }
+
+func visitWith(t *testing.T, options devnet.Options) *visitor {
 	chromium, err := browser.Find()
 	if errors.Is(err, browser.ErrMissing) {
 		t.Skipf("the explorer was not tested: %v", err)
 	}
 	require.NoError(t, err)
-	v := &visitor{t: t, network: devnettest.Start(t, devnet.Options{Gateways: 1})}
+	v := &visitor{t: t, network: devnettest.Start(t, options)}
 	v.site = v.network.Manifest().Gateways[0]
 	page, stop, err := browser.Open(t.Context(), chromium)
 	require.NoError(t, err)

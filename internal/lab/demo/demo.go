@@ -18,6 +18,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -55,7 +56,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	d := &demo{screen: newScreen(config.Out, config.Live)}
 	d.screen.title("Quillway: confirmed in seconds, settled on a slow base chain")
 	d.screen.note("Starting 7 signers, 3 producers, 2 gateways and a base chain, each in its own process.")
-	d.network, err = devnet.Start(ctx, devnet.Options{Dir: dir, BaseInterval: baseInterval, BlockInterval: blockInterval})
+	d.network, err = devnet.Start(ctx, devnet.Options{Dir: dir, BaseInterval: baseInterval, BlockInterval: blockInterval, Money: true})
 	if err != nil {
 		return err
 	}
@@ -69,7 +70,7 @@ func (d *demo) play(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	d.wallet = &wallet{gateway: d.network.Manifest().Gateways[0], chainID: d.network.Genesis.ChainID()}
+	d.wallet = &wallet{gateway: d.network.Manifest().Gateways[0], genesis: d.network.Genesis}
 	d.crowd, err = startCrowd(ctx, d.network.Dir, &background)
 	if err != nil {
 		return err
@@ -82,7 +83,7 @@ func (d *demo) play(ctx context.Context) (err error) {
 		title string
 		play  func(context.Context) error
 	}{
-		{"A payment", d.payment},
+		{"Dollars in, pesos out", d.remittance},
 		{"The producer loses power", d.handOff},
 		{"The base chain rewrites its last three blocks", d.reorg},
 		{"Finality", d.finality},
@@ -96,15 +97,19 @@ func (d *demo) play(ctx context.Context) (err error) {
 			return fmt.Errorf("%s: %w", scene.title, err)
 		}
 	}
-	d.screen.title("Next: `quillway devnet` runs a network of your own, and `quillway fault` breaks it.")
+	d.screen.title("Next: `quillway devnet --money` runs a network of your own, and `quillway fault` breaks it.")
 	return nil
 }
 
 // pay tells of one payment, up to its confirmation.
-func (d *demo) pay(ctx context.Context, from, to person, amount uint64) (api.Result, error) {
-	d.screen.event(plain, "sent", "%s pays %s %d", from.name, to.name, amount)
+func (d *demo) pay(ctx context.Context, p payment) (api.Result, error) {
+	story := fmt.Sprintf("%s pays %s %s", p.from.name, p.to.name, d.wallet.currency(p).Format(p.amount))
+	if p.memo != "" {
+		story += fmt.Sprintf(", with the memo %q", p.memo)
+	}
+	d.screen.event(plain, "sent", "%s", story)
 	began := time.Now()
-	result, err := d.wallet.pay(ctx, from, to, amount)
+	result, err := d.wallet.pay(ctx, p)
 	if err != nil {
 		return result, err
 	}
@@ -126,9 +131,14 @@ func (d *demo) awaitAnchor(ctx context.Context, height uint64) (api.Anchor, erro
 	return *block.Anchor, nil
 }
 
-func (d *demo) payment(ctx context.Context) error {
+func (d *demo) remittance(ctx context.Context) error {
+	const cents, centavosPerDollar, quote = 250_00, 18_40, "quote 7"
+	d.screen.note("Alice sends money home to Bob, at %s to the dollar.", d.network.Genesis.Settings.Currencies().Of(ledger.DevMXN).Format(centavosPerDollar))
 	d.screen.note("A transfer is saved once signers with 70%% of the weight have signed its block.")
-	result, err := d.pay(ctx, alice, bob, 250)
+	if _, err := d.pay(ctx, payment{alice, desk, ledger.DevUSD, cents, quote}); err != nil {
+		return err
+	}
+	result, err := d.pay(ctx, payment{desk, bob, ledger.DevMXN, cents * centavosPerDollar / 100, quote})
 	if err == nil {
 		_, err = d.awaitAnchor(ctx, result.Height)
 	}
@@ -142,7 +152,7 @@ func (d *demo) handOff(ctx context.Context) error {
 		return err
 	}
 	d.screen.event(red, "killed", "%s, in the middle of its tenure", killed.Victims[0])
-	result, err := d.pay(ctx, bob, carol, 100)
+	result, err := d.pay(ctx, payment{from: bob, to: carol, currency: ledger.DevMXN, amount: 1200_00})
 	if err != nil {
 		return err
 	}
@@ -159,7 +169,7 @@ func (d *demo) handOff(ctx context.Context) error {
 
 func (d *demo) reorg(ctx context.Context) (err error) {
 	d.screen.note("A reorg takes away tenures and anchors, but never a signed block.")
-	d.saved, err = d.pay(ctx, carol, alice, 75)
+	d.saved, err = d.pay(ctx, payment{from: carol, to: alice, currency: ledger.DevUSD, amount: 12_50})
 	if err != nil {
 		return err
 	}
@@ -245,6 +255,9 @@ func (d *demo) audit(ctx context.Context) error {
 	if report.Err() != nil {
 		report.Print(d.screen.out)
 		return report.Err()
+	}
+	for _, total := range report.Totals {
+		d.screen.event(plain, "adds up", "%d accounts hold the whole supply of %s; fees took %s", total.Accounts, total.Currency.Code, total.Currency.Format(total.Fees))
 	}
 	d.screen.event(green, "clean", "no promise was broken, and the %d transfers of orphaned tenures are all there", report.AdoptedTransfers)
 	return nil

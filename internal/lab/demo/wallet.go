@@ -14,23 +14,48 @@ import (
 
 const pollInterval = 50 * time.Millisecond
 
-// A person of the cast owns a devnet account, and pays once.
+// A person of the cast owns a devnet key, and so an account in each currency. Nobody pays twice.
 type person struct {
-	name    string
-	account uint64
+	name string
+	key  uint64
 }
 
-var alice, bob, carol = person{"Alice", 0}, person{"Bob", 1}, person{"Carol", 2}
+var alice, bob, carol, desk = person{"Alice", 0}, person{"Bob", 1}, person{"Carol", 2}, person{"the exchange desk", 3}
+
+// A payment is in dollars or in pesos, and its amount is in hundredths.
+type payment struct {
+	from, to person
+	currency uint8
+	amount   uint64
+	memo     string
+}
 
 // A wallet talks to one gateway.
 type wallet struct {
 	gateway string
-	chainID ledger.Hash
+	genesis *ledger.Genesis
+}
+
+func (w *wallet) currency(p payment) *ledger.Currency {
+	return w.genesis.Settings.Currencies().Of(p.currency)
+}
+
+func (w *wallet) sign(p payment) (ledger.Transfer, error) {
+	order := ledger.Payment{Amount: p.amount, Fee: w.currency(p).MinFee, Memo: []byte(p.memo)}
+	if p.currency == ledger.DevMXN {
+		order.To = ledger.DevPesos(p.to.key).Address()
+		return ledger.DevPesos(p.from.key).Sign(w.genesis.ChainID(), order)
+	}
+	order.To = ledger.KeyOf(ledger.DevKey(p.to.key))
+	return order.Sign(w.genesis.ChainID(), ledger.DevKey(p.from.key)), nil
 }
 
 // pay returns once the payment is confirmed.
-func (w *wallet) pay(ctx context.Context, from, to person, amount uint64) (api.Result, error) {
-	transfer := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(to.account)), Amount: amount}.Sign(w.chainID, ledger.DevKey(from.account))
+func (w *wallet) pay(ctx context.Context, p payment) (api.Result, error) {
+	transfer, err := w.sign(p)
+	if err != nil {
+		return api.Result{}, err
+	}
 	for {
 		var result api.Result
 		err := web.Call(ctx, w.gateway+"/v1/transfers?wait=confirmed&timeout=2m", api.SubmitRequest{Transfer: hex.EncodeToString(transfer)}, &result)
@@ -39,7 +64,7 @@ func (w *wallet) pay(ctx context.Context, from, to person, amount uint64) (api.R
 		}
 		// A gateway that is cut off for a moment ends the wait early. Sending the same bytes again is safe.
 		if result.Status != api.Pending || !wait.For(ctx, pollInterval) {
-			return result, fmt.Errorf("%s's payment is %s", from.name, result.Status)
+			return result, fmt.Errorf("%s's payment is %s", p.from.name, result.Status)
 		}
 	}
 }

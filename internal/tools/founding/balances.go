@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -34,11 +35,13 @@ type Progress func(stage Stage, share float64)
 // Balances names a CSV of opening balances, in rows of address and amount, in any form that package sheet reads.
 type Balances struct {
 	CSV      string
+	Unit     sheet.Unit
 	Progress Progress // may be nil
 }
 
-// convert reads the CSV, and replaces the balances file at out if accept agrees to the opening.
-func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Opening) error) error {
+// convert reads the CSV, and replaces the balances file at out if accept agrees to the opening, and to the
+// currencies with the supplies that the rows add up to.
+func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out string, accept func(ledger.Opening, ledger.Currencies) error) error {
 	var expectedRows uint64
 	if info, err := os.Stat(b.CSV); err == nil {
 		expectedRows = uint64(info.Size()) / shortestRowBytes
@@ -48,9 +51,10 @@ func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Op
 		return err
 	}
 	defer builder.Close()
+	builder.OneCurrency = settings.RuleVersion == ledger.FirstRuleVersion
 	return writeWhole(out, func(w io.Writer) error {
 		t := &table{open: builder.Add, expect: builder.Expect}
-		if err := b.readInto(ctx, t); err != nil {
+		if err := b.readInto(ctx, settings, t); err != nil {
 			return err
 		}
 		var written int64
@@ -63,16 +67,21 @@ func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Op
 		if err != nil {
 			return err
 		}
-		return accept(opening)
+		currencies := settings.Currencies()
+		for number := range currencies {
+			currencies[number].Supply = builder.Supply(uint8(number))
+		}
+		return accept(opening, currencies)
 	})
 }
 
 // Read calls open with each row. Its error names the lines that could not be read, or that open refused.
-func (b Balances) Read(ctx context.Context, open func(ledger.Key, uint64) error) error {
-	return b.readInto(ctx, &table{open: open})
+func (b Balances) Read(ctx context.Context, settings *ledger.Settings, open func(ledger.Key, uint64) error) error {
+	return b.readInto(ctx, settings, &table{open: open})
 }
 
-func (b Balances) readInto(ctx context.Context, t *table) error {
+func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *table) error {
+	t.amount = b.amountsUnder(settings)
 	file, err := os.Open(b.CSV)
 	if err != nil {
 		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)
@@ -86,6 +95,20 @@ func (b Balances) readInto(ctx context.Context, t *table) error {
 		return fmt.Errorf("%s:\n%w", b.CSV, err)
 	}
 	return nil
+}
+
+// amountsUnder reads each amount in the currency of its address.
+func (b Balances) amountsUnder(settings *ledger.Settings) amountReader {
+	currencies := settings.Currencies()
+	return func(key ledger.Key, cell string) (uint64, error) {
+		number := key.Currency()
+		if settings.RuleVersion == ledger.FirstRuleVersion {
+			number = 0
+		} else if int(number) >= len(currencies) {
+			return 0, fmt.Errorf("the address is in currency %d, which the genesis does not list; give a --currency for each", number)
+		}
+		return sheet.Amount(cell, currencies[number], b.Unit)
+	}
 }
 
 // report says nothing of a pipe, whose size is unknown.

@@ -19,10 +19,11 @@ import (
 
 // Descriptors name the public files of a network's first nodes.
 type Descriptors struct {
-	Nodes    []string // of signers, producers, gateways and the simulator, each as [NAME=]FILE
-	Standing []string // of the producers that stand; by default, the first in Nodes
-	Keepers  []string // names or keys of gateways, or succession.None; by default, those that have buckets
-	Promises succession.Promises
+	Currencies succession.CurrencyEdits
+	Nodes      []string // of signers, producers, gateways and the simulator, each as [NAME=]FILE
+	Standing   []string // of the producers that stand; by default, the first in Nodes
+	Keepers    []string // names or keys of gateways, or succession.None; by default, those that have buckets
+	Promises   succession.Promises
 	// NeedsSimulator refuses Nodes that lack the simulator's descriptor.
 	NeedsSimulator bool
 }

@@ -29,6 +29,9 @@ type batch struct {
 	parsed chan struct{}
 }
 
+// An amountReader reads the cell beside an address.
+type amountReader func(ledger.Key, string) (uint64, error)
+
 type row struct {
 	line             int
 	address, balance string
@@ -51,7 +54,7 @@ func readBatch(reader *sheet.Reader) *batch {
 	return b
 }
 
-func (b *batch) parse() {
+func (b *batch) parse(amount amountReader) {
 	defer close(b.parsed)
 	b.keys = make([]ledger.Key, len(b.rows))
 	for i := range b.rows {
@@ -60,18 +63,18 @@ func (b *batch) parse() {
 			b.keys[i], r.fault = sheet.Address(r.address)
 		}
 		if r.fault == nil {
-			r.amount, r.fault = sheet.Amount(r.balance)
+			r.amount, r.fault = amount(b.keys[i], r.balance)
 		}
 	}
 }
 
 // batchesOf yields a file's batches in order, until one has an end, or ctx does.
-func batchesOf(ctx context.Context, reader *sheet.Reader) <-chan *batch {
+func batchesOf(ctx context.Context, reader *sheet.Reader, amount amountReader) <-chan *batch {
 	batches := make(chan *batch, 4*runtime.GOMAXPROCS(0))
 	go func() {
 		for ended := false; !ended; {
 			b := readBatch(reader)
-			go b.parse()
+			go b.parse(amount)
 			select {
 			case batches <- b:
 				ended = b.end != nil
@@ -87,6 +90,7 @@ func batchesOf(ctx context.Context, reader *sheet.Reader) <-chan *batch {
 type table struct {
 	open   func(ledger.Key, uint64) error
 	expect func([]ledger.Key) // hears of keys a little before open does; may be nil
+	amount amountReader
 	rows   uint64
 	runs   []run
 }
@@ -105,7 +109,7 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var faults []error
-	for batches := batchesOf(ctx, reader); ctx.Err() == nil; {
+	for batches := batchesOf(ctx, reader, t.amount); ctx.Err() == nil; {
 		var b *batch
 		select {
 		case b = <-batches:

@@ -24,11 +24,11 @@ func TestAKeyIsItsOwnersAloneAndIsNeverReplaced(t *testing.T) {
 
 	want := ledger.KeyOf(ledger.DevKey(1))
 	for _, text := range []string{"ann", ring.Path("ann"), "dev:1", want.Address()} {
-		key, err := ring.Resolve(text)
+		key, _, err := ring.Resolve(text, 0)
 		require.NoError(t, err)
 		require.Equal(t, want, key)
 	}
-	_, err = ring.Resolve(want.Address() + "q")
+	_, _, err = ring.Resolve(want.Address()+"q", 0)
 	require.ErrorContains(t, err, "typo")
 
 	require.NoError(t, os.Chmod(ring.Path("ann"), 0o640))

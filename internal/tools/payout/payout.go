@@ -34,13 +34,40 @@ const (
 
 var columns = []sheet.Column{toColumn: {"to", "address"}, amountColumn: {"amount"}, memoColumn: {"memo"}, refColumn: {"ref"}}
 
+// Amounts say how a file's amounts are read.
+type Amounts struct {
+	Number   uint8 // of the currency, which every receiver must hold
+	Currency ledger.Currency
+	Unit     sheet.Unit
+}
+
+// Parse reads an amount above 0.
+func (a Amounts) Parse(text string) (uint64, error) {
+	amount, err := sheet.Amount(text, a.Currency, a.Unit)
+	if err == nil && amount == 0 {
+		return 0, errors.New("an amount must be above 0")
+	}
+	return amount, err
+}
+
+// CurrencyOf returns the currency of a file's first receiver. If the file has a fault, Parse will name it.
+func CurrencyOf(data []byte) (number uint8) {
+	if reader, err := sheet.NewReader(bytes.NewReader(data), columns...); err == nil {
+		if row, err := reader.Read(); err == nil {
+			to, _ := sheet.Address(row.Cells[toColumn])
+			return to.Currency()
+		}
+	}
+	return 0
+}
+
 // Parse reads a whole payout, or nothing. A row's ref is its ref column if it has one. Otherwise it
 // is the payout's name, the receiver, and how many such rows name that receiver before it: not the
 // line, which moves, nor the amount, whose correction would then be paid as well.
 //
 // Unless expectedTotal is 0, the amounts must add up to it. That also settles whether 4,120 is one cell or two.
-func Parse(data []byte, name string, expectedTotal uint64) ([]Row, error) {
-	rows, ambiguity, err := readRows(data)
+func Parse(data []byte, name string, amounts Amounts, expectedTotal uint64) ([]Row, error) {
+	rows, ambiguity, err := readRows(data, amounts)
 	if err != nil {
 		return nil, err
 	}
@@ -66,13 +93,14 @@ func Parse(data []byte, name string, expectedTotal uint64) ([]Row, error) {
 	case ambiguity != nil:
 		return nil, ambiguity
 	case expectedTotal != 0:
-		return nil, fmt.Errorf("its %d rows add up to %d, and --expect-total is %d; nothing was sent", len(rows), total, expectedTotal)
+		return nil, fmt.Errorf("its %d rows add up to %s, and --expect-total is %s; nothing was sent",
+			len(rows), amounts.Currency.Format(total), amounts.Currency.Format(expectedTotal))
 	}
 	return rows, nil
 }
 
 // readRows also returns the first row whose amount may have been cut short at a comma.
-func readRows(data []byte) (rows []Row, ambiguity *sheet.RowError, err error) {
+func readRows(data []byte, amounts Amounts) (rows []Row, ambiguity *sheet.RowError, err error) {
 	reader, err := sheet.NewReader(bytes.NewReader(data), columns...)
 	if err != nil {
 		return nil, nil, err
@@ -85,7 +113,7 @@ func readRows(data []byte) (rows []Row, ambiguity *sheet.RowError, err error) {
 		} else if err != nil {
 			return nil, nil, err
 		}
-		payment, err := parseRow(row.Cells)
+		payment, err := parseRow(row.Cells, amounts)
 		if err != nil {
 			return nil, nil, &sheet.RowError{Line: row.Line, Err: err}
 		}
@@ -98,10 +126,10 @@ func readRows(data []byte) (rows []Row, ambiguity *sheet.RowError, err error) {
 	}
 }
 
-// These match an amount and the cells after it, where together they read as one number: 4,120 or 1,20,000; and 12,50.
+// These match an amount and the cells after it, where together they read as one number: 4,120 or 1,20,000; and 12,50 or 1.200,50.
 var (
 	thousands = regexp.MustCompile(`^(\d{1,3}(?:,\d\d)?,\d{3})(\.\d*)?` + endOfAmount)
-	decimals  = regexp.MustCompile(`^(\d+,\d\d)` + endOfAmount)
+	decimals  = regexp.MustCompile(`^((?:\d+|\d{1,3}\.\d{3}),\d\d)` + endOfAmount)
 )
 
 // endOfAmount allows for one word, which may be a currency such as €, US$, euros or 円, and for the dash that says that there are no cents.
@@ -128,12 +156,15 @@ func checkComma(cells []string, after []int, text []byte) error {
 		match[1], cells[amountColumn], columns[after[0]][0], cells[after[0]])
 }
 
-func parseRow(cells []string) (p client.Payment, err error) {
+func parseRow(cells []string, amounts Amounts) (p client.Payment, err error) {
 	p.To, err = sheet.Address(cells[toColumn])
 	if err != nil {
 		return p, err
 	}
-	p.Amount, err = ParseAmount(cells[amountColumn])
+	if p.To.Currency() != amounts.Number {
+		return p, fmt.Errorf("this address holds currency %d, and the payout is in currency %d; pay each currency from a file of its own", p.To.Currency(), amounts.Number)
+	}
+	p.Amount, err = amounts.Parse(cells[amountColumn])
 	if err != nil {
 		return p, err
 	}
@@ -142,13 +173,4 @@ func parseRow(cells []string) (p client.Payment, err error) {
 		return p, fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
 	}
 	return p, nil
-}
-
-// ParseAmount reads a whole number above 0.
-func ParseAmount(text string) (uint64, error) {
-	amount, err := sheet.Amount(text)
-	if err == nil && amount == 0 {
-		return 0, errors.New("an amount is a whole number above 0")
-	}
-	return amount, err
 }

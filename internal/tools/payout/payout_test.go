@@ -11,7 +11,9 @@ import (
 
 var addresses = strings.NewReplacer("ANN", ledger.Key{1}.Address(), "ann", ledger.Key{1}.String(), "BOB", ledger.Key{2}.Address())
 
-func parse(text, name string) ([]Row, error) { return Parse([]byte(addresses.Replace(text)), name, 0) }
+func parse(text, name string) ([]Row, error) {
+	return Parse([]byte(addresses.Replace(text)), name, Amounts{}, 0)
+}
 
 func refs(t *testing.T, text, name string) (refs []string) {
 	rows, err := parse(text, name)
@@ -57,9 +59,9 @@ func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.
 	} {
 		_, err := parse(text, "pay")
 		require.ErrorContains(t, err, "could be one amount, or 4 with the", text)
-		_, err = Parse([]byte(addresses.Replace(text)), "pay", 4120)
+		_, err = Parse([]byte(addresses.Replace(text)), "pay", Amounts{}, 4120)
 		require.ErrorContains(t, err, "could be one amount", "a total that does not fit settles nothing: %s", text)
-		rows, err := Parse([]byte(addresses.Replace(text)), "pay", 4)
+		rows, err := Parse([]byte(addresses.Replace(text)), "pay", Amounts{}, 4)
 		require.NoError(t, err, text)
 		require.EqualValues(t, 4, rows[0].Amount)
 	}
@@ -72,9 +74,9 @@ func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.
 }
 
 func TestAPayoutMustAddUpToTheTotalThatIsExpected(t *testing.T) {
-	_, err := Parse([]byte(addresses.Replace("ANN,4\nBOB,5")), "pay", 10)
+	_, err := Parse([]byte(addresses.Replace("ANN,4\nBOB,5")), "pay", Amounts{}, 10)
 	require.ErrorContains(t, err, "its 2 rows add up to 9, and --expect-total is 10")
-	_, err = Parse([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12")), "pay", 10)
+	_, err = Parse([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12")), "pay", Amounts{}, 10)
 	require.ErrorContains(t, err, "line 2: the amounts add up to more")
 }
 

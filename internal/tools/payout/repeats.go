@@ -122,14 +122,14 @@ func payoutOf(ref string, to ledger.Key) (name string, numbered bool) {
 // RefuseChanges fails if a row is not as it was when it was signed: if its ref was signed with other terms, or if its
 // ref is new, and a spreadsheet may have made it out of one that was signed for the same receiver. It never takes two
 // refs for one, since 004471 and 4471 may be two invoices. The user must say which is meant.
-func RefuseChanges(rows []Row, signed map[string]ledger.Transfer) error {
+func RefuseChanges(rows []Row, signed map[string]ledger.Transfer, currency ledger.Currency) error {
 	inFile, unsigned := map[string]bool{}, map[ledger.Key]*spellings{}
 	for i, row := range rows {
 		inFile[row.Ref] = true
 		switch t := signed[row.Ref]; {
 		case t != nil && (t.To() != row.To || t.Amount() != row.Amount || !bytes.Equal(t.Memo(), row.Memo)):
-			return fmt.Errorf("line %d: %w: it was signed as %d to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
-				"under a new --ref. With this file, a new --ref would pay every row again", row.Line, client.ErrRefReused, t.Amount(), t.To().Address(), t.Memo())
+			return fmt.Errorf("line %d: %w: it was signed as %s to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
+				"under a new --ref. With this file, a new --ref would pay every row again", row.Line, client.ErrRefReused, currency.Format(t.Amount()), t.To().Address(), t.Memo())
 		case t != nil || row.numbered:
 		case ruined.MatchString(row.Ref):
 			return fmt.Errorf("line %d: the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Line, row.Ref, restoreRefs)

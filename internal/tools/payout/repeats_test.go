@@ -17,7 +17,7 @@ var fiveToAnn = ledger.Payment{To: ledger.Key{1}, Amount: 5}.Sign(ledger.Hash{1}
 func afterPaying(t *testing.T, ref, text string) error {
 	rows, err := parse("to;amount;ref;memo\n"+text, "pay")
 	require.NoError(t, err)
-	return RefuseChanges(rows, map[string]ledger.Transfer{ref: fiveToAnn})
+	return RefuseChanges(rows, map[string]ledger.Transfer{ref: fiveToAnn}, ledger.Currency{})
 }
 
 func TestARefThatASpreadsheetMayHaveChangedStopsThePayout(t *testing.T) {
@@ -102,6 +102,6 @@ func BenchmarkCheckingAPayoutAgainstAnEarlierOne(b *testing.B) {
 	}
 	for b.Loop() {
 		require.NoError(b, RefuseRepeats(rows, "pay", false, signed))
-		require.NoError(b, RefuseChanges(rows, signed))
+		require.NoError(b, RefuseChanges(rows, signed, ledger.Currency{}))
 	}
 }

@@ -37,6 +37,9 @@ type Column []string
 // Cells are separated by commas, semicolons or tabs, whichever the first row has. That row may be a header, which
 // puts the columns in any order. Empty rows, empty cells at the end of a row and lines that begin with # are skipped.
 type Reader struct {
+	// Required is how many of the first columns a header must name. Change it before the first Read.
+	Required int
+
 	csv     *csv.Reader
 	notes   *noteWatcher
 	columns []Column
@@ -46,7 +49,7 @@ type Reader struct {
 	skipped int64 // bytes that csv did not see
 }
 
-// NewReader begins a file. The first two columns are the account and the amount, which a header must name.
+// NewReader begins a file. The first two columns are usually the account and the amount, which a header must name.
 func NewReader(text io.Reader, columns ...Column) (*Reader, error) {
 	buffered := bufio.NewReaderSize(text, bufferBytes)
 	head, err := buffered.Peek(bufferBytes)
@@ -60,7 +63,7 @@ func NewReader(text io.Reader, columns ...Column) (*Reader, error) {
 		}
 	}
 	notes := &noteWatcher{text: buffered}
-	r := &Reader{csv: csv.NewReader(notes), notes: notes, columns: columns, cells: make([]string, len(columns))}
+	r := &Reader{Required: 2, csv: csv.NewReader(notes), notes: notes, columns: columns, cells: make([]string, len(columns))}
 	head, marked := bytes.CutPrefix(head, []byte(byteOrderMark))
 	r.csv.Comma, r.csv.Comment, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separatorOf(head), '#', -1, true
 	r.csv.TrimLeadingSpace = r.csv.Comma != '\t' // it would swallow an empty cell between two tabs
@@ -169,7 +172,7 @@ func (r *Reader) columnOf(heading string) int {
 // row, even if its memo is the word "ref".
 func (r *Reader) isHeader(fields []string) bool {
 	fields = fields[slices.IndexFunc(fields, func(field string) bool { return field != "" }):]
-	return slices.ContainsFunc(fields[:min(2, len(fields))], func(field string) bool { return r.columnOf(field) >= 0 })
+	return slices.ContainsFunc(fields[:min(r.Required, len(fields))], func(field string) bool { return r.columnOf(field) >= 0 })
 }
 
 func (r *Reader) readHeader(headings []string) error {
@@ -182,12 +185,12 @@ func (r *Reader) readHeader(headings []string) error {
 		}
 		r.order = append(r.order, column)
 	}
-	for column := range 2 {
+	for column := range r.Required {
 		if !slices.Contains(r.order, column) {
 			return fmt.Errorf("the header has no column %q", r.columns[column][0])
 		}
 	}
-	if r.order[0] >= 2 {
+	if r.order[0] >= r.Required {
 		r.csv.Comment = 0 // rows begin with free text, such as the ref #1042
 	}
 	return nil

@@ -86,7 +86,20 @@ func TestACellThatIsNotWhatItsColumnHoldsIsRefusedWithItsCause(t *testing.T) {
 		assert.ErrorContains(t, err, want)
 	}
 	for cell, want := range map[string]string{"": "missing", "4,120": "separator", "4.120": "decimals", "4E+11": "exponent", "-4": "sign", "9223372036854775808": "below 2^63"} {
-		_, err := Amount(cell)
+		_, err := Amount(cell, ledger.Currency{}, "")
 		assert.ErrorContains(t, err, want)
+	}
+}
+
+func TestDigitsAloneAreReadOnlyInAUnitThatWasGiven(t *testing.T) {
+	dollars := ledger.Currency{Code: "USD", Decimals: 2}
+	for cell, want := range map[string][3]uint64{ // with no unit, whole and smallest; 0 if it is refused
+		"1200": {0, 120_000, 1200}, "12.00": {1200, 1200, 0}, "12,5": {1250, 1250, 0}, "12,50 USD": {1250, 1250, 0}, "12 USD": {1200, 1200, 0},
+		"1,200": {}, "1.200": {}, "1,200.00 USD": {120_000, 120_000, 0}, "1,20.00": {}, "1.200,00": {}, "12,00 EUR": {}, "1.2E+3": {},
+	} {
+		for i, unit := range []Unit{"", Whole, Smallest} {
+			got, err := Amount(cell, dollars, unit)
+			assert.Equal(t, []any{want[i], want[i] == 0}, []any{got, err != nil}, "%q as %q", cell, unit)
+		}
 	}
 }

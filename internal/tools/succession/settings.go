@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,11 +17,12 @@ type SettingsEdits struct {
 	MaxBlockBytes, MinFee, Reserve *uint64
 	Standing, Gateways             MemberEdits
 
-	Keepers   []string     // all of them, by name or key; or None
-	NoBucket  []ledger.Key // the added gateways that could not be keepers
-	Simulator *ledger.Key
-	Promises  Promises
-	Pace      PaceEdits
+	Keepers    []string     // all of them, by name or key; or None
+	NoBucket   []ledger.Key // the added gateways that could not be keepers
+	Simulator  *ledger.Key
+	Promises   Promises
+	Pace       PaceEdits
+	Currencies CurrencyEdits
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -36,6 +38,12 @@ func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) 
 	replace(&settings.PromisedRate, e.PromisedRate)
 	replace(&settings.MinFee, e.MinFee)
 	replace(&settings.Reserve, e.Reserve)
+	if err := e.Currencies.Apply(&settings, genesis.Opening, []string{"decimals"}, []string{"decimals", "min-fee", "reserve", "supply", "issuer"}); err != nil {
+		return nil, err
+	}
+	if first := settings.Currencies()[0]; first.Decimals > 0 && (e.MinFee != nil || e.Reserve != nil) {
+		return nil, fmt.Errorf("--min-fee and --reserve do not say what they count; write them as --currency %s,min-fee=%s", first.Code, first.Number(first.MinFee))
+	}
 	var standingErr, gatewaysErr error
 	settings.Standing, standingErr = e.Standing.apply("standing producer", settings.Standing)
 	settings.Gateways, gatewaysErr = e.Gateways.apply("listed gateway", settings.Gateways)
@@ -96,11 +104,13 @@ func (p *Proposal) checkSettings() error {
 			return fmt.Errorf("the signer %q has the key of a standing producer or a listed gateway; each node needs its own", signer.Name)
 		}
 	}
-	if p.Settings.RuleVersion < p.CurrentSettings.RuleVersion {
-		return fmt.Errorf("the rule version is %d and cannot go back; undo a rule with a later version", p.CurrentSettings.RuleVersion)
+	if err := p.CurrentSettings.CheckSuccessor(p.Settings, p.opening); err != nil {
+		return err
 	}
-	if supply := p.opening.Supply; p.Settings.MinFee >= supply || p.Settings.Reserve >= supply-p.Settings.MinFee {
-		return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %d", supply)
+	for _, c := range p.Settings.CurrenciesOn(p.opening) {
+		if c.MinFee >= c.Supply || c.Reserve >= c.Supply-c.MinFee {
+			return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %s", c.Format(c.Supply))
+		}
 	}
 	if p.changesPromises() {
 		return p.Settings.CheckPromises(p.interval())
@@ -123,6 +133,11 @@ func (p *Proposal) describeSettings() string {
 	text := "The settings would change:\n\n" + details(numbersOf(old, p.genesis), numbersOf(next, p.genesis)) +
 		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways) +
 		describeMembers("keeper", old.Keepers(), next.Keepers()) + describePace(old, next, p.genesis)
+	before, after := old.CurrenciesOn(p.opening), next.CurrenciesOn(p.opening)
+	text += describeCurrencies(before, after)
+	if old.RuleVersion == ledger.FirstRuleVersion && next.RuleVersion > old.RuleVersion {
+		text += "\nAny money at an address that is marked for another currency, which nobody can spend, would go to the network's account.\n"
+	}
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
 	}
@@ -135,7 +150,7 @@ func (p *Proposal) describeSettings() string {
 	if p.changesPromises() {
 		text += "\n" + DescribePromises(next, p.interval()) + DescribeMachines(p.Next, next, p.interval(), p.opening.Accounts)
 	}
-	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
+	if !slices.Equal(before, after) {
 		text += "\n" + DescribeBounds(p.opening, next)
 	}
 	return text
@@ -151,8 +166,8 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"block interval", s.BlockInterval(genesis).String()},
 		{"slack", s.Slack().String()},
 		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
-		{"least fee", fmt.Sprint(s.MinFee)},
-		{"reserve", fmt.Sprint(s.Reserve)},
+		{"least fee", s.Currencies().Format(0, s.MinFee)},
+		{"reserve", s.Currencies().Format(0, s.Reserve)},
 		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
 		{"own rates", ownRates(s)},
 		{"simulator key", simulator},
@@ -194,7 +209,7 @@ func ListSettings(s *ledger.Settings, genesis *ledger.Genesis) string {
 	for _, f := range numbersOf(s, genesis) {
 		fmt.Fprintf(&text, "  %-14s %s\n", f.name, f.value)
 	}
-	return text.String() + "\n" + listMembers(s, nil)
+	return text.String() + listCurrencies(s.CurrenciesOn(genesis.Opening)) + "\n" + listMembers(s, nil)
 }
 
 // listMembers has a last column for each member that has a note.
@@ -216,18 +231,36 @@ func listMembers(s *ledger.Settings, notes map[ledger.Key]string) string {
 // accountMemoryBytes is an account's record, with its share of the index and of the state tree.
 const accountMemoryBytes = 64
 
-// DescribeBounds says how far the prices let somebody who held the whole supply grow every node.
-func DescribeBounds(opening ledger.Opening, s *ledger.Settings) string {
+// DescribeBounds says how far the prices let somebody who held every currency's whole supply grow every node. Nodes keep
+// all currencies in one table, so the bound that matters is their sum.
+func DescribeBounds(opening ledger.Opening, s *ledger.Settings) (text string) {
 	const gigabyte = 1e9
-	text := "With no reserve, anybody can open accounts until every node runs out of memory.\n"
-	if s.Reserve > 0 {
-		most := min(opening.Accounts+opening.Supply/s.Reserve, ledger.MaxAccounts)
-		text = fmt.Sprintf("A reserve of %d allows at most %d accounts, besides any opened under a lower one: %.1f GB of every node's memory.\n",
-			s.Reserve, most, float64(most)*accountMemoryBytes/gigabyte)
+	list, all := s.CurrenciesOn(opening), opening.Accounts
+	memory := func(accounts uint64) string {
+		return fmt.Sprintf("allows at most %d accounts, besides any opened under a lower one: %.1f GB of every node's memory.\n", accounts, float64(accounts)*accountMemoryBytes/gigabyte)
 	}
-	if s.MinFee == 0 {
-		return text + "With no least fee, anybody can fill every block, and the archives, for nothing.\n"
+	for _, c := range list {
+		most, in := uint64(ledger.MaxAccounts), strings.TrimSuffix(" in "+c.Code, " in ")
+		if c.Reserve > 0 {
+			most = min(c.Supply/c.Reserve, most)
+		}
+		switch all = min(all+most, ledger.MaxAccounts); {
+		case c.Reserve == 0:
+			text += fmt.Sprintf("With no reserve%s, anybody can open accounts until every node runs out of memory.\n", in)
+		case len(list) == 1:
+			text += fmt.Sprintf("A reserve of %s %s", c.Format(c.Reserve), memory(all))
+		default:
+			text += fmt.Sprintf("A reserve of %s allows %d new accounts.\n", c.Format(c.Reserve), most)
+		}
+		if c.MinFee == 0 {
+			text += fmt.Sprintf("With no least fee%s, anybody can fill every block, and the archives, for nothing.\n", in)
+			continue
+		}
+		cost := math.Round(min(float64(c.MinFee)*gigabyte/float64(ledger.WeightBytes), 1<<63))
+		text += fmt.Sprintf("At a least fee of %s, a gigabyte of history costs at least %s of the supply of %s.\n", c.Format(c.MinFee), c.Format(uint64(cost)), c.Format(c.Supply))
 	}
-	return text + fmt.Sprintf("At a least fee of %d, a gigabyte of history costs at least %.0f of the supply of %d.\n",
-		s.MinFee, float64(s.MinFee)*gigabyte/float64(ledger.WeightBytes), opening.Supply)
+	if len(list) > 1 {
+		text += "For all currencies together, that " + memory(all)
+	}
+	return text
 }

@@ -1,6 +1,7 @@
 // Chooses the page that the address names, and draws it again whenever the chain has been read.
 
 import {basePage, blockPage, blocksPage} from './blocks.js';
+import {currenciesPage} from './currencies.js';
 import {html, show} from './dom.js';
 import {networkBadge, notice, troubles} from './health.js';
 import {livePage} from './live.js';
@@ -14,8 +15,8 @@ import {accountPage, transferPage} from './transfers.js';
 // A page is called with the rest of its path, its query, and once (see visit).
 const PAGES = new Map([
   ['', livePage], ['blocks', blocksPage], ['block', blockPage], ['base', basePage], ['transfer', transferPage],
-  ['account', accountPage], ['signers', signersPage], ['settings', settingsPage], ['evidence', evidencePage],
-  ['api', referencePage], ['search', searchPage],
+  ['account', accountPage], ['currencies', currenciesPage], ['signers', signersPage], ['settings', settingsPage],
+  ['evidence', evidencePage], ['api', referencePage], ['search', searchPage],
 ]);
 const HEALTH_MS = 500;
 const REFINE_MS = 500; // for which a page stays up while another filter or part of it is fetched

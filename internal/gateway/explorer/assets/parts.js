@@ -8,6 +8,18 @@ export const QUORUM = 0.7;
 
 // Amounts come as decimal strings, and may be too large for a Number.
 export const number = value => BigInt(value).toLocaleString('en-US');
+
+// money writes an amount of a currency's smallest unit with its decimals and its code: 1,234.50 USD. It takes the
+// currency or its number. The settings may be a moment older than the amount, and lack its currency.
+export function money(amount, currency) {
+  const {code, decimals} = typeof currency === 'object' ? currency : currencyOf(currency);
+  const unit = 10n ** BigInt(decimals);
+  const fraction = decimals > 0 ? `.${String(BigInt(amount) % unit).padStart(decimals, '0')}` : '';
+  return `${number(BigInt(amount) / unit)}${fraction} ${code}`.trim();
+}
+
+export const currencyOf = number => chain.settings?.currencies[number] ?? {code: `units of currency ${number}`, decimals: 0};
+
 export const counted = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 export const percent = share => `${(100 * share).toFixed(share < 0.01 ? 2 : 1)}%`;
 export const sentence = text => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
@@ -82,7 +94,8 @@ export function producerColour(key) {
 
 export const link = (path, ...text) => html('a', {href: `#/${path}`}, text);
 export const blockLink = height => link(`block/${height}`, number(height));
-export const accountLink = address => link(`account/${address}`, html('code', short(address)));
+// An address is known by its end, since all the policies of a currency begin alike.
+export const accountLink = address => link(`account/${address}`, html('code', `qw1…${address.slice(-11)}`));
 export const producerLink = key => html(`a.producer.${producerColour(key)}`, {href: `#/account/${key}`, title: key}, untrusted(producerName(key)));
 export const badge = (kind, text = kind) => html(`span.badge.${kind}`, text);
 
@@ -118,7 +131,7 @@ export function facts(...pairs) {
   return html('dl.facts', pairs.filter(Boolean).map(([label, ...value]) => html('div', html('dt', label), html('dd', value))));
 }
 
-// A column is [title, cell, classes]. The class "wide" leaves it out on a phone, and "narrow" everywhere else.
+// A column is [title, cell, classes]. The class "wide" leaves it out on a small screen, and "narrow" everywhere else.
 export function table(rows, key, ...columns) {
   return html('div.table', html('table',
     html('thead', html('tr', columns.map(([title, , classes = '']) => html(`th.${classes}`, title)))),

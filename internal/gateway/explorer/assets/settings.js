@@ -1,17 +1,17 @@
 // The page of the network's settings.
 
 import {html} from './dom.js';
-import {chain, get} from './network.js';
-import {blockLink, card, duration, empty, facts, heading, link, number, short, stat, table, untrusted} from './parts.js';
+import {chain} from './network.js';
+import {blockLink, card, duration, empty, facts, heading, link, money, number, short, stat, table, untrusted} from './parts.js';
 
-export async function settingsPage() {
+export function settingsPage() {
   const {settings} = chain;
-  const network = await get(`v1/accounts/${settings.network_account}`);
+  const [first] = settings.currencies;
   return [
     heading('Settings', 'The rules that this network has chosen. Only 70% of signer weight can change them.'),
     html('div.stats',
-      stat('Least fee', number(settings.min_fee), 'for each transfer'),
-      stat('Reserve', number(settings.reserve), 'to open an account, and to keep'),
+      stat('Currencies', link('currencies', number(settings.currencies.length)), 'each with its own prices'),
+      stat('Least fee', money(first.min_fee, first), first.code ? `for a transfer in ${first.code}` : 'for each transfer'),
       stat('Block interval', duration(settings.block_interval_ms), `with ${duration(settings.slack_ms)} of slack`),
       stat('Largest block', number(settings.max_block_bytes), 'bytes of transfers'),
       stat('Rule version', number(settings.rule_version), `this gateway knows up to ${chain.status.newest_rule_version}`)),
@@ -23,7 +23,6 @@ export async function settingsPage() {
       settings.keepers.length === 0 ? empty('None', 'Signers keep every block.') : members(settings.keepers))],
     html('section.card', facts(
       ['In force since', settings.since_height > 1 ? ['the switch in block ', blockLink(settings.since_height - 1)] : 'the genesis'],
-      ['Least fees paid', [link(`account/${settings.network_account}`, number(network.balance)), ', to an account that nobody can spend']],
       ['This gateway runs', untrusted(chain.status.version)])),
   ];
 }

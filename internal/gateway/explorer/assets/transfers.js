@@ -3,12 +3,22 @@
 import {html} from './dom.js';
 import {chain, get} from './network.js';
 import {
-  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, date, empty, facts, heading, icon, link, memo, number, pager,
-  producerName, raw, stamp, stat, table, toHex, untrusted,
+  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, currencyOf, date, empty, facts, heading, icon, link, memo, money,
+  number, pager, producerName, raw, stamp, stat, table, toHex, untrusted,
 } from './parts.js';
 
 const PAGE = 25;
 const REJECTIONS = {expired: 'It expired.', nonce_used: 'Another transfer used its nonce.'};
+
+// A payment needs no label. For each other kind: its badge's colour, its name, and what it does.
+const KINDS = {
+  freeze: ['handoff', 'Freeze', "From the next block on, the receiver's owner cannot send."],
+  unfreeze: ['final', 'Unfreeze', "From the next block on, the receiver's owner can send again."],
+  seize: ['orphaned', 'Seizure', "The seizer sends it from a frozen account, in the owner's place."],
+};
+
+const kindBadge = ({kind}) => kind in KINDS && badge(KINDS[kind][0], KINDS[kind][1]);
+const amountCell = (transfer, amount) => html('span.amount', kindBadge(transfer), amount);
 
 const idColumn = ['Transfer', transfer => link(`transfer/${transfer.id}`, html('code', transfer.id.slice(0, 8), html('span.wide', `…${transfer.id.slice(-6)}`)))];
 const memoColumn = ['Memo', transfer => memo(transfer.memo), 'wide.clipped'];
@@ -19,7 +29,7 @@ export function transferTable(transfers) {
     ['To', transfer => accountLink(transfer.to_address), 'wide'],
     ['From, to', transfer => html('span.stacked', accountLink(transfer.from_address), accountLink(transfer.to_address)), 'narrow'],
     memoColumn,
-    ['Amount', transfer => number(transfer.amount), 'right']);
+    ['Amount', transfer => amountCell(transfer, html('span', money(transfer.amount, transfer.currency))), 'right']);
 }
 
 // progress shows how far a transfer or a block has come.
@@ -47,12 +57,13 @@ export async function transferPage(id) {
       ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), REJECTIONS[transfer.reason]))
       : progress(transfer),
     card('Details', undefined, facts(
-      ['Amount', html('b', number(transfer.amount))],
+      ['Kind', transfer.kind in KINDS ? [kindBadge(transfer), ` ${KINDS[transfer.kind][2]}`] : 'Payment'],
+      ['Amount', html('b', money(transfer.amount, transfer.currency))],
       transfer.time_ms && ['Time', date(transfer.time_ms)],
       ['From', party(transfer.from_address)],
       ['To', party(transfer.to_address)],
       ['Memo', memo(transfer.memo)],
-      ['Fee', number(transfer.fee)],
+      ['Fee', money(transfer.fee, transfer.currency)],
       ['Nonce', number(transfer.nonce)],
       ['Valid until', transfer.valid_until ? `Block ${number(validUntil(transfer.transfer))}` : 'No limit'],
       transfer.height && ['Block', blockLink(transfer.height), `, at position ${number(transfer.index)}`],
@@ -68,15 +79,18 @@ export async function accountPage(given, query) {
     get(`v1/accounts/${address}`),
     get(`v1/accounts/${address}/transfers?${search}`).catch(problem => ({transfers: [], problem})),
   ]);
+  const currency = currencyOf(account.currency);
   const at = parameters => `account/${address}?${new URLSearchParams(parameters)}`;
   const onsubmit = event => {
     event.preventDefault();
     location.hash = `#/${at(new FormData(event.target))}`;
   };
   return [
-    heading(['Account ', chain.names.has(address) && badge('anchored', untrusted(producerName(address)))], copyable(address)),
+    heading(['Account ', chain.names.has(address) && badge('anchored', untrusted(producerName(address))), roleBadge(address, currency)], copyable(address)),
+    account.frozen && html('div.notice.handoff', icon('warning'),
+      html('p', html('b', 'This account is frozen. '), `Its owner cannot send${currency.closed ? ', perhaps because it has yet to be admitted' : ''}. It can still be paid, and the seizer of ${currency.code} may take what it holds.`)),
     html('div.stats',
-      stat('Balance', number(account.balance), ['after block ', blockLink(account.height)]),
+      stat('Balance', money(account.balance, currency), ['after block ', blockLink(account.height)]),
       stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
     card('History',
       html('div.actions',
@@ -87,6 +101,11 @@ export async function accountPage(given, query) {
   ];
 }
 
+function roleBadge(address, currency) {
+  const role = ['issuer', 'freezer', 'seizer'].find(role => address === currency[role] || address === currency[`${role}_address`]);
+  return role && badge('anchored', `${currency.code} ${role}`);
+}
+
 function historyTable(address, {transfers, problem, next_cursor: more}, filter) {
   if (problem) return empty('Not available here', problem.message);
   if (transfers.length === 0 && filter) {
@@ -94,8 +113,10 @@ function historyTable(address, {transfers, problem, next_cursor: more}, filter) 
   }
   if (transfers.length === 0) return empty('No transfers', more ? 'There may be older ones.' : 'Those that it sends or receives appear here once confirmed.');
   const sent = transfer => address === transfer.from || address === transfer.from_address;
-  const amount = transfer => html(sent(transfer) ? 'span' : 'span.gain', transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+', number(transfer.amount));
-  const fee = transfer => sent(transfer) && transfer.fee !== '0' && `−${number(transfer.fee)}`; // only the sender pays it
+  const sign = transfer => (transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+');
+  const amount = transfer => amountCell(transfer,
+    transfer.amount !== '0' && html(sent(transfer) ? 'span' : 'span.gain', sign(transfer), money(transfer.amount, transfer.currency)));
+  const fee = transfer => sent(transfer) && transfer.fee !== '0' && ['−', money(transfer.fee, transfer.currency)]; // only the sender pays it
   return table(transfers, transfer => transfer.id,
     ['Time', transfer => link(`transfer/${transfer.id}`, stamp(transfer.time_ms))],
     [...idColumn, 'wide'],

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+type circulationReport struct {
+	Number uint8 `json:"number"`
+	ledger.Currency
+	Circulating uint64 `json:"circulating,string"`
+	Unissued    uint64 `json:"unissued,string"`
+	Fees        uint64 `json:"fees,string"`
+	Height      uint64 `json:"height"`
+}
+
+func newCurrenciesCommand() *cobra.Command {
+	var f networkFlags
+	command := &cobra.Command{
+		Use:   "currencies",
+		Short: "Show how much of each currency is in circulation",
+		Long: `Show each currency's supply, and where it is. What neither the issuer nor the network's
+account holds is in circulation. Both balances are proven after the same block. That
+either account has never been paid is only the gateways' word.`,
+		Args: cobra.NoArgs,
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
+			var reports []circulationReport
+			var text strings.Builder
+			table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "number\tsupply\tin circulation\tunissued\tfees\tblock")
+			for number, count := 0, 1; number < count; {
+				settings, err := c.Settings(ctx)
+				if err != nil {
+					return err
+				}
+				list := settings.CurrenciesOn(c.Genesis().Opening)
+				r := circulationReport{Number: uint8(number), Currency: list[number]}
+				if agree, err := r.prove(ctx, c, settings.Hash()); err != nil {
+					return err
+				} else if agree {
+					fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\n", number, r.Format(r.Supply), r.Currency.Number(r.Circulating), r.Currency.Number(r.Unissued), r.Currency.Number(r.Fees), r.Height)
+					reports, number, count = append(reports, r), number+1, len(list)
+				}
+			}
+			_ = table.Flush() // a builder takes everything
+			return show(cmd, f.asJSON, map[string]any{"currencies": reports}, "%s", &text)
+		}),
+	}
+	f.bind(command, time.Minute)
+	return command
+}
+
+// prove reads the two balances, and reports false unless they are of one block, which leaves these settings in force.
+// Otherwise a rise of the supply could show as money in circulation.
+func (r *circulationReport) prove(ctx context.Context, c *client.Client, settings ledger.Hash) (bool, error) {
+	keys, balances := []ledger.Key{ledger.NetworkAccountOf(r.Number), r.Issuer}, []*uint64{&r.Fees, &r.Unissued}
+	accounts, errs := make([]client.Account, len(keys)), make([]error, len(keys))
+	var reads sync.WaitGroup
+	for i, key := range keys {
+		if key != (ledger.Key{}) {
+			reads.Go(func() { accounts[i], errs[i] = c.Account(ctx, key) })
+		}
+	}
+	reads.Wait()
+	for i, account := range accounts {
+		switch {
+		case errs[i] != nil && !errors.Is(errs[i], client.ErrUnknownAccount):
+			return false, errs[i]
+		case account.Proof == nil:
+		case account.Proof.Header.NextSettings != settings || r.Height != 0 && r.Height != account.Height:
+			return false, nil
+		default:
+			*balances[i], r.Height = account.Balance, account.Height
+		}
+	}
+	r.Circulating = r.Supply - r.Unissued - r.Fees
+	return true, nil
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+)
+
+func TestMoney(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
+	play := func(name string, test func(*shell)) {
+		t.Run(name, func(t *testing.T) { test(newShell(t, network)) })
+	}
+	// They run in turn, since they share the freezer, and the last changes the settings.
+	play("does what the guide says", func(s *shell) {
+		script := s.examples("sh", "money.md")
+		s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
+	})
+	play("reads back the amounts that it writes", amountsReadBack)
+	play("lists a closed currency, and has co-signers on other machines", closedCurrency)
+}
+
+func (s *shell) address(name string) string {
+	return strings.TrimSpace(s.quillway(0, "keys show "+name))
+}
+
+func (s *shell) account(name string) (account api.Account) {
+	s.json(0, "balance "+name, &account)
+	return account
+}
+
+func amountsReadBack(s *shell) {
+	s.quillway(0, "keys new shop")
+	shop := s.address("shop@MXN")
+	s.write("cents.csv", shop+",2500\n")
+	require.Contains(s, s.quillway(1, "send --csv cents.csv --from dev:30"), `line 1: "2500" could be read in two ways`)
+	require.Contains(s, s.quillway(1, "send shop@MXN 2500 --from dev:30"), "--amounts smallest")
+	require.Contains(s, s.quillway(1, "send shop@MXN 25USD --from dev:30"), "not an amount of MXN")
+	require.Contains(s, s.quillway(1, "send shop@MXN 25.00 --from dev:30 --fee 20"), "--fee")
+	require.Contains(s, s.quillway(0, "send --csv cents.csv --from dev:30 --amounts whole --dry-run"), "a total of 2500.00 MXN")
+	s.quillway(0, "send --csv cents.csv --from dev:30 --amounts smallest --expect-total 2500")
+	s.write("mixed.csv", shop+",1.00\n"+s.address("shop")+",1.00\n")
+	require.Contains(s, s.quillway(1, "send --csv mixed.csv --from dev:30"), "line 2: this address holds currency 0")
+
+	statement, err := s.command(s.Context(), devnettest.Program(s), "statement", "shop@MXN", "--csv").Output()
+	require.NoError(s, err)
+	rows, err := csv.NewReader(strings.NewReader(string(statement))).ReadAll()
+	require.NoError(s, err)
+	require.Equal(s, []string{"received", "25.00 MXN"}, rows[2][2:4])
+	s.write("again.csv", shop+","+rows[2][3]+"\n")
+	s.quillway(0, "send --csv again.csv --from dev:31")
+	require.EqualValues(s, 5000, s.account("shop@MXN").Balance)
+}
+
+func closedCurrency(s *shell) {
+	var officers []*shell // each has a key, the genesis, and no gateway
+	var keys []string
+	for range 3 {
+		officer := newShell(s.T, s.network)
+		require.NoError(s, os.Remove(filepath.Join(officer.dir, "devnet")))
+		officer.dir, officer.env = s.dir, append(officer.env, "QUILLWAY_DIR=/nowhere", "QUILLWAY_GENESIS="+devnet.GenesisFile(s.network.Dir))
+		officer.quillway(0, "keys new")
+		officers, keys = append(officers, officer), append(keys, officer.address("default"))
+	}
+	s.quillway(0, "keys policy issuer --needed 2 "+strings.Join(keys, " "))
+	s.quillway(0, "keys policy dollars --needed 1 dev:104 dev:105")
+	for _, name := range []string{"freezer", "ana", "bo"} {
+		s.quillway(0, "keys new "+name)
+	}
+	require.Contains(s, s.quillway(1, "settings propose --currency PHP,supply=5.00"), "no such currency yet")
+	require.Contains(s, s.quillway(1, "settings propose --min-fee 5"), "--currency USD,min-fee=0.05")
+	require.Contains(s, s.quillway(1, "settings propose --currency MXN,supply=5.00"), "cannot fall")
+	var proposal struct{ Hash string }
+	s.json(0, "settings propose --currency PHP,decimals=2,min-fee=0.50,reserve=5.00,supply=9000PHP,issuer=issuer,freezer=freezer,closed=yes", &proposal)
+	approving := s.quillway(0, "settings approve proposal.json --config devnet/signer-0/config.toml --out approval --hash "+proposal.Hash)
+	require.Contains(s, approving, "The issuer gets 9000.00 PHP of new money")
+	require.Contains(s, approving, "For all currencies together")
+	s.quillway(0, "settings submit proposal.json approval")
+	s.quillway(0, "settings show --out proven.settings")
+
+	cosign := func(order, command string) (id string) {
+		var drafted struct{ ID string }
+		s.json(0, command+" --order "+order, &drafted)
+		require.Contains(s, officers[0].quillway(1, "order sign "+order), "knows no name for the currency")
+		for i, officer := range officers[1:] {
+			shown := officer.quillway(0, fmt.Sprintf("order sign %s --settings proven.settings --id %s --out %[1]s%[3]d", order, drafted.ID, i))
+			require.Contains(s, shown, " PHP\n")
+		}
+		require.Contains(s, s.quillway(1, "order submit "+order+"0"), "1 of the 2 signatures")
+		s.quillway(0, fmt.Sprintf("order submit %s0 %[1]s1", order))
+		return drafted.ID
+	}
+	cosign("fees", "send freezer@PHP 500PHP --from issuer")
+	s.quillway(0, "send ana@PHP 100PHP --from freezer")
+	require.Contains(s, s.quillway(1, "send ana@PHP 1.00 --from ana"), "frozen")
+	require.Contains(s, s.quillway(1, "send ana@PHP 1.00 --from freezer"), "--even-if-frozen")
+
+	s.write("customers.csv", "Address\r\n"+s.address("ana@PHP")+"\r\n"+s.address("bo@PHP")+"\r\n")
+	require.Contains(s, s.quillway(0, "admit --csv customers.csv"), "2 of 2 done")
+	s.quillway(0, "send bo@PHP 20.00 --from ana")
+
+	s.write("sanctions.csv", s.address("bo@PHP")+",case 1\n"+s.address("dev:40")+"\n")
+	require.Contains(s, s.quillway(1, "freeze --csv sanctions.csv"), "needs 1 of its keys")
+	require.False(s, s.account("bo@PHP").Frozen, "a list is checked whole first")
+	require.Contains(s, s.quillway(0, "freeze --csv sanctions.csv --key dev:104"), "2 of 2 done")
+	require.True(s, s.account("bo@PHP").Frozen && s.account("dev:40").Frozen)
+
+	seizure := cosign("seizure", "seize bo@PHP ana")
+	s.quillway(0, "receipt -o seizure.receipt "+seizure)
+	require.Contains(s, officers[0].quillway(0, "verify seizure.receipt --settings proven.settings"), "The seizer took 19.50 PHP")
+	require.Contains(s, s.quillway(0, "statement bo@PHP"), "Opening 0.00 + in 25.00 - out 19.50 - fees 0.50 = closing 5.00 PHP")
+	require.Contains(s, s.quillway(0, "statement issuer@PHP"), "supply")
+
+	var books struct{ Currencies []circulationReport }
+	s.json(0, "currencies", &books)
+	require.Equal(s, []uint64{849_950, 350, 49_700}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
+	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 497.00 PHP in circulation")
+}
