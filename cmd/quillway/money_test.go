@@ -102,7 +102,7 @@ func closedCurrency(s *shell) {
 		return drafted.ID
 	}
 	cosign("fees", "send freezer@PHP 500PHP --from issuer")
-	s.quillway(0, "send ana@PHP 100PHP --from freezer")
+	s.quillway(0, "send ana@PHP 100PHP --from freezer --even-if-frozen")
 	require.Contains(s, s.quillway(1, "send ana@PHP 1.00 --from ana"), "frozen")
 	require.Contains(s, s.quillway(1, "send ana@PHP 1.00 --from freezer"), "--even-if-frozen")
 

@@ -27,7 +27,7 @@ type row struct {
 	Time       int64    `parquet:"time,timestamp(millisecond),delta"`
 	ID         [32]byte `parquet:"id,uncompressed"` // hashes do not compress
 	Kind       string   `parquet:"kind,dict"`
-	Currency   uint32   `parquet:"currency,dict"` // its number; amounts count its smallest unit
+	Currency   uint64   `parquet:"currency,dict"` // its number; amounts count its smallest unit
 	Sender     [32]byte `parquet:"sender"`
 	Receiver   [32]byte `parquet:"receiver"`
 	Amount     uint64   `parquet:"amount"`
@@ -74,7 +74,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 	for i, t := range b.Transfers {
 		w.rows = append(w.rows, row{
 			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
-			Kind: t.Kind().String(), Currency: uint32(t.Currency()), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
+			Kind: t.Kind().String(), Currency: uint64(t.Currency()), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
 		})
 		if len(w.rows) == cachedRows || i == len(b.Transfers)-1 {
 			if _, err := w.writer.Write(w.rows); err != nil {

@@ -51,10 +51,11 @@ func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
 	seizer := ledger.DevSeizer(ledger.DevMXN)
 	seizure, err := ledger.Payment{Kind: ledger.Seize, To: seizer.Address(), Amount: 9, Fee: 5}.SignAs(x.chainID, ledger.DevPesos(0).Address(), seizer.Policy, seizer.Signers...)
 	require.NoError(t, err)
-	later, table := &ledger.Block{Head: s.blocks[207].Head, Transfers: []ledger.Transfer{seizure}}, parquetWriter{archive: x.Archive}
+	later, table := &ledger.Block{Head: s.blocks[207].Head, Transfers: []ledger.Transfer{seizure}}, x.newParquetWriter()
 	later.Height = 9999
 	require.NoError(t, table.add(t.Context(), later, []ledger.Hash{{}}))
 	require.NoError(t, table.flush(t.Context()))
+	require.NoError(t, table.finish())
 	require.Equal(t, []map[string]string{{"kind": "seize"}}, query("SELECT kind FROM 'transfers/*/*.parquet' WHERE currency = 1"))
 	query("COPY (SELECT * EXCLUDE (kind, currency, date) FROM 'transfers/*/*.parquet' WHERE height = 9999) TO 'transfers/date=" + day + "/0-old.parquet'")
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -91,4 +92,30 @@ func FuzzParse(f *testing.F) {
 			seen[row.Ref] = true
 		}
 	})
+}
+
+func TestAPayoutIsInOneCurrencyAndItsAmountsCannotBeMisread(t *testing.T) {
+	pesos := ledger.DevPesos(0).Address().Address()
+	amounts := Amounts{Number: ledger.DevMXN, Currency: ledger.Currency{Code: "MXN", Decimals: 2}, Unit: sheet.Whole}
+	for text, want := range map[string]string{
+		pesos + ",1.00\n" + ledger.Key{1}.Address() + ",1.00": "line 2: this address holds currency 0",
+		pesos + ",1,200.00": "could be one amount",
+		pesos + ",12,50":    "could be one amount",
+	} {
+		require.EqualValues(t, ledger.DevMXN, CurrencyOf([]byte(text)))
+		_, err := Parse([]byte(text), "pay", amounts, 0)
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestAListOfAccountsIsReadWholeOrNotAtAll(t *testing.T) {
+	for _, text := range []string{"ANN\nBOB,case 2\nANN", "\ufeffMemo;Address\r\n;ANN\r\ncase 2;BOB\r\n", "address\tmemo\nANN\t\nBOB\tcase 2"} {
+		rows, err := ParseAccounts([]byte(addresses.Replace(text)))
+		require.NoError(t, err, text)
+		require.Equal(t, []any{2, "case 2"}, []any{len(rows), string(rows[1].Memo)}, text)
+	}
+	for text, want := range map[string]string{"address": "no accounts", "ANN\nBOBq": "line 2", "ANN,BOB": "two addresses", "qw1typo,memo\nANN": "line 1"} {
+		_, err := ParseAccounts([]byte(addresses.Replace(text)))
+		require.ErrorContains(t, err, want)
+	}
 }
