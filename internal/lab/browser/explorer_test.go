@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -375,8 +374,8 @@ func TestTheLargestExpiryIsShownExactly(t *testing.T) {
 	v := visit(t)
 	c, err := client.New(client.Config{Gateways: []string{v.site}, Genesis: v.network.Genesis})
 	require.NoError(t, err)
-	sent, err := c.NewWallet(ledger.DevKey(7), nil).Send(t.Context(), client.Payment{To: ledger.Key{1}, Amount: 5, ValidUntil: math.MaxUint64}, client.Options{})
+	sent, err := c.NewWallet(ledger.DevKey(7), nil).Send(t.Context(), client.Payment{To: ledger.Key{1}, Amount: 5, ValidUntil: client.Never - 1}, client.Options{})
 	require.NoError(t, err)
 	v.open("transfer/" + sent.ID.String())
-	require.Equal(t, "18,446,744,073,709,551,615", v.see(".facts div", "^Valid untilBlock (.*)")[1])
+	require.Equal(t, "18,446,744,073,709,551,614", v.see(".facts div", "^Valid untilBlock (.*)")[1])
 }

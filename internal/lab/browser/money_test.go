@@ -43,7 +43,7 @@ func TestCurrenciesAFreezeAndASeizureAreShown(t *testing.T) {
 		v.seeExactly(".stat strong", "2,344.85 MXN")
 		require.Equal(t, []string{"Seizure−10,000.00 MXN", "Freeze", "+12,345.05 MXN"}, v.texts("td .amount"))
 		v.onScreen("td .gain")
-		require.Equal(t, "0", v.evaluate(`() => (table => table.scrollWidth - table.clientWidth)(document.querySelector('.table'))`), "an amount is cut off")
+		require.Equal(t, "0", v.evaluate(`() => (table => table.scrollWidth - table.clientWidth)(document.querySelector('.table'))`), "an amount is cut off at a width of %d", screen.Width)
 		fits()
 		v.open("transfer/" + seizure)
 		v.see(".facts div", "^KindSeizure")

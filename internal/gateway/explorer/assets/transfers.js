@@ -116,7 +116,7 @@ function historyTable(address, {transfers, problem, next_cursor: more}, filter) 
   const sign = transfer => (transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+');
   const amount = transfer => amountCell(transfer,
     transfer.amount !== '0' && html(sent(transfer) ? 'span' : 'span.gain', sign(transfer), money(transfer.amount, transfer.currency)));
-  const fee = transfer => sent(transfer) && transfer.fee !== '0' && ['−', money(transfer.fee, transfer.currency)]; // only the sender pays it
+  const fee = transfer => sent(transfer) && transfer.fee !== '0' && `−${money(transfer.fee, transfer.currency)}`; // only the sender pays it
   return table(transfers, transfer => transfer.id,
     ['Time', transfer => link(`transfer/${transfer.id}`, stamp(transfer.time_ms))],
     [...idColumn, 'wide'],
