@@ -25,20 +25,20 @@ type Settings struct {
 
 // Currency is what the settings say of one. Its amounts count its smallest unit.
 type Currency struct {
-	Number         uint8  `json:"number" doc:"By which addresses, accounts and transfers name it."`
-	Code           string `json:"code" doc:"For people, such as USD. Once given it never changes. Currency 0 has none until the signers name it."`
-	Decimals       uint8  `json:"decimals" doc:"With 2, an amount of 1250 is shown as 12.50. It is fixed with the code."`
+	Number         uint8  `json:"number" doc:"By which accounts and transfers name it."`
+	Code           string `json:"code" doc:"Such as USD. Currency 0 may have none yet."`
+	Decimals       uint8  `json:"decimals" doc:"With 2, an amount of 1250 is shown as 12.50."`
 	MinFee         uint64 `json:"min_fee,string" doc:"The least fee of a transfer."`
 	Reserve        uint64 `json:"reserve,string" doc:"What a new account must receive, and a sender keep."`
 	Supply         uint64 `json:"supply,string" doc:"The sum of all balances, issued or not. It never falls."`
 	Issuer         string `json:"issuer,omitempty" doc:"The account that holds what is not issued, in hex."`
 	Freezer        string `json:"freezer,omitempty" doc:"The account that may freeze and unfreeze others, in hex."`
-	Seizer         string `json:"seizer,omitempty" doc:"The address, in hex, of the policy that may seize from frozen accounts. It is the issuer's, unless the signers have named another."`
+	Seizer         string `json:"seizer,omitempty" doc:"The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's."`
 	IssuerAddress  string `json:"issuer_address,omitempty" doc:"The issuer in bech32m."`
 	FreezerAddress string `json:"freezer_address,omitempty" doc:"The freezer in bech32m."`
 	SeizerAddress  string `json:"seizer_address,omitempty" doc:"The seizer in bech32m."`
 	Closed         bool   `json:"closed" doc:"A new account is born frozen, and cannot send until an unfreeze admits it."`
-	NetworkAccount string `json:"network_account" doc:"The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it."`
+	NetworkAccount string `json:"network_account" doc:"It receives the fees, and nobody can spend from it. In hex."`
 }
 
 // Currencies answers GET /v1/currencies. Nothing in it is proven.
@@ -49,10 +49,11 @@ type Currencies struct {
 
 // Circulation says where a currency's supply is.
 type Circulation struct {
-	Currency
+	Number      uint8  `json:"number" doc:"The settings give its code, decimals and roles."`
+	Supply      uint64 `json:"supply,string" doc:"The sum of all balances."`
 	Unissued    uint64 `json:"unissued,string" doc:"What the issuer holds."`
 	Fees        uint64 `json:"fees,string" doc:"What the network's account holds."`
-	Circulating uint64 `json:"circulating,string" doc:"The supply, less unissued and fees. It includes frozen accounts."`
+	Circulating uint64 `json:"circulating,string" doc:"The supply, less unissued and fees."`
 }
 
 // Member is a producer or a gateway that the settings name.

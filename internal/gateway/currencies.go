@@ -58,11 +58,10 @@ func (g *Gateway) circulationAfter(tip *ledger.Tip) (reply api.Currencies, ok bo
 		ok = ok && height == tip.Height
 		return account.Balance
 	}
-	currencies := tip.Settings.CurrenciesOn(tip.Genesis.Opening)
-	for _, described := range describeCurrencies(currencies) {
-		c := api.Circulation{Currency: described, Fees: balance(ledger.NetworkAccountOf(described.Number))}
-		if described.Issuer != "" {
-			c.Unissued = balance(currencies[described.Number].Issuer)
+	for number, currency := range tip.Settings.CurrenciesOn(tip.Genesis.Opening) {
+		c := api.Circulation{Number: uint8(number), Supply: currency.Supply, Fees: balance(ledger.NetworkAccountOf(uint8(number)))}
+		if currency.Issuer != (ledger.Key{}) {
+			c.Unissued = balance(currency.Issuer)
 		}
 		c.Circulating = c.Supply - c.Unissued - c.Fees
 		reply.Currencies = append(reply.Currencies, c)

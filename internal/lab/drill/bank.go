@@ -125,6 +125,8 @@ func (b *bank) account(key ledger.Key) client.Account {
 	return account
 }
 
+func (b *bank) pesos() ledger.Currency { return b.settings().Currencies()[ledger.DevMXN] }
+
 func (b *bank) circulation() api.Circulation {
 	var all api.Currencies
 	b.awaitGateways()

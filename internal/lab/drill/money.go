@@ -81,7 +81,7 @@ func (b *bank) issue() {
 	b.paid(one)
 	b.paid(other)
 
-	held, fee := b.account(b.treasury.Address()), before.MinFee
+	held, fee := b.account(b.treasury.Address()), b.pesos().MinFee
 	b.Require(held.Nonce == 1 && held.Balance == issued-redeemed-fee, "the treasury has %d, after %d payments", held.Balance, held.Nonce)
 	after := b.circulation()
 	b.Require(after.Unissued == before.Unissued-issued-fee+redeemed && after.Supply == before.Supply, "the issuer's books went from %+v to %+v", before, after)
@@ -118,7 +118,7 @@ func (b *bank) race() {
 // steal pays from the victim's account through each gateway in turn, until it is stopped.
 func (b *bank) steal(amount uint64, every time.Duration) (stop func() error) {
 	ctx, cancel := context.WithCancel(b.ctx)
-	gateways, payment := b.Net.Manifest().Gateways, ledger.Payment{To: ledger.DevPesos(4).Address(), Amount: amount, Fee: b.circulation().MinFee}
+	gateways, payment := b.Net.Manifest().Gateways, ledger.Payment{To: ledger.DevPesos(4).Address(), Amount: amount, Fee: b.pesos().MinFee}
 	var thief sync.WaitGroup
 	var err error
 	thief.Go(func() {
@@ -154,7 +154,7 @@ func (b *bank) requireBlameless() {
 
 // seizePesos moves what the thief left to the victim's new account, at the nonce of the thief's next payment.
 func (b *bank) seizePesos() {
-	held, pesos := b.account(b.victim.Address()), b.circulation()
+	held, pesos := b.account(b.victim.Address()), b.pesos()
 	all := ledger.Payment{Kind: ledger.Seize, To: b.heir.Address(), Amount: held.Balance - pesos.MinFee - pesos.Reserve}
 	b.requireHeldUp(b.cosign(b.order(b.freezer, b.victim.Address(), all), b.freezer.Signers[0]), api.CodeNotAllowed)
 	b.requireHeldUp(b.cosign(b.order(b.issuer, b.victim.Address(), all), b.issuer.Signers[:2]...), api.CodeNotAllowed)
@@ -199,7 +199,7 @@ func (b *bank) raise() {
 	b.requireHeldUp(beyond, api.CodeInsufficientFunds)
 
 	euros, warden := ledger.DevIssuer(ledger.DevMXN+1), ledger.DevFreezer(ledger.DevMXN+1)
-	pesos := b.settings().Currencies()[ledger.DevMXN]
+	pesos := b.pesos()
 	silence := b.Inject("silence_producer")
 	b.change(succession.Edits{Settings: succession.SettingsEdits{Currencies: succession.CurrencyEdits{
 		Texts: []string{

@@ -639,32 +639,23 @@ export interface components {
             issuer?: string;
             /** @description The issuer in bech32m. */
             issuer_address?: string;
-            /**
-             * Format: int64
-             * @description The least fee of a transfer.
-             */
-            min_fee: number;
-            /** @description The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it. */
+            /** @description An amount, in decimal. The least fee of a transfer. */
+            min_fee: string;
+            /** @description It receives the fees, and nobody can spend from it. In hex. */
             network_account: string;
             /**
              * Format: int32
              * @description By which addresses, accounts and transfers name it.
              */
             number: number;
-            /**
-             * Format: int64
-             * @description What a new account must receive, and a sender keep.
-             */
-            reserve: number;
-            /** @description The address, in hex, of the policy that may seize from frozen accounts. It is the issuer's, unless the signers have named another. */
+            /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
+            reserve: string;
+            /** @description The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's. */
             seizer?: string;
             /** @description The seizer in bech32m. */
             seizer_address?: string;
-            /**
-             * Format: int64
-             * @description The sum of all balances, issued or not. It never falls.
-             */
-            supply: number;
+            /** @description An amount, in decimal. The sum of all balances, issued or not. It never falls. */
+            supply: string;
             /** @description An amount, in decimal. What the issuer holds. */
             unissued: string;
         } & {
@@ -711,7 +702,7 @@ export interface components {
             issuer_address?: string;
             /** @description An amount, in decimal. The least fee of a transfer. */
             min_fee: string;
-            /** @description The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it. */
+            /** @description It receives the fees, and nobody can spend from it. In hex. */
             network_account: string;
             /**
              * Format: int32
@@ -720,7 +711,7 @@ export interface components {
             number: number;
             /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
             reserve: string;
-            /** @description The address, in hex, of the policy that may seize from frozen accounts. It is the issuer's, unless the signers have named another. */
+            /** @description The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's. */
             seizer?: string;
             /** @description The seizer in bech32m. */
             seizer_address?: string;

@@ -6,9 +6,10 @@ import {blockLink, card, facts, heading, link, money, stat} from './parts.js';
 
 export async function currenciesPage() {
   const {height, currencies} = await get('v1/currencies');
+  const {currencies: terms} = await get(`v1/settings?height=${height + 1}`);
   return [
     heading('Currencies', ['Each address holds one currency, for good. These are the books after block ', blockLink(height), '.']),
-    currencies.map(currencyCard),
+    currencies.map(books => currencyCard({...terms[books.number], ...books})),
   ];
 }
 
