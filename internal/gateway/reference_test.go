@@ -139,12 +139,23 @@ func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
 		page.WriteString(shared[name])
 	}
 	page.WriteString("\n## Calls\n" + listed + "\n## Bodies and replies\n")
+	firstWith := map[[2]string]string{} // by a field's name and meaning
 	for _, name := range slices.Sorted(maps.Keys(description.Components.Schemas)) {
 		schema := description.Components.Schemas[name]
 		fmt.Fprintf(page, "\n### %s\n\n", name)
 		for _, key := range slices.Sorted(maps.Keys(schema.Properties)) {
 			field := schema.Properties[key]
-			page.WriteString(entry(name, key, field.kind()+map[bool]string{false: ", optional"}[slices.Contains(schema.Required, key)], field.Description))
+			kind := field.kind()
+			if rest, isAmount := strings.CutPrefix(field.Description, "An amount, in decimal. "); isAmount {
+				kind, field.Description = "decimal string", rest
+			}
+			const long = 60
+			if first := firstWith[[2]string{key, field.Description}]; first == "" {
+				firstWith[[2]string{key, field.Description}] = name
+			} else if len(field.Description) > long {
+				field.Description = fmt.Sprintf("As in [%s](#%s).", first, strings.ToLower(first))
+			}
+			page.WriteString(entry(name, key, kind+map[bool]string{false: ", optional"}[slices.Contains(schema.Required, key)], field.Description))
 		}
 	}
 

@@ -618,43 +618,16 @@ export interface components {
             [key: string]: unknown;
         };
         Circulation: {
-            /** @description An amount, in decimal. The supply, less unissued and fees. It includes frozen accounts. */
+            /** @description An amount, in decimal. The supply, less unissued and fees. */
             circulating: string;
-            /** @description A new account is born frozen, and cannot send until an unfreeze admits it. */
-            closed: boolean;
-            /** @description For people, such as USD. Once given it never changes. Currency 0 has none until the signers name it. */
-            code: string;
-            /**
-             * Format: int32
-             * @description With 2, an amount of 1250 is shown as 12.50. It is fixed with the code.
-             */
-            decimals: number;
             /** @description An amount, in decimal. What the network's account holds. */
             fees: string;
-            /** @description The account that may freeze and unfreeze others, in hex. */
-            freezer?: string;
-            /** @description The freezer in bech32m. */
-            freezer_address?: string;
-            /** @description The account that holds what is not issued, in hex. */
-            issuer?: string;
-            /** @description The issuer in bech32m. */
-            issuer_address?: string;
-            /** @description An amount, in decimal. The least fee of a transfer. */
-            min_fee: string;
-            /** @description It receives the fees, and nobody can spend from it. In hex. */
-            network_account: string;
             /**
              * Format: int32
-             * @description By which addresses, accounts and transfers name it.
+             * @description The settings give its code, decimals and roles.
              */
             number: number;
-            /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
-            reserve: string;
-            /** @description The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's. */
-            seizer?: string;
-            /** @description The seizer in bech32m. */
-            seizer_address?: string;
-            /** @description An amount, in decimal. The sum of all balances, issued or not. It never falls. */
+            /** @description An amount, in decimal. The sum of all balances. */
             supply: string;
             /** @description An amount, in decimal. What the issuer holds. */
             unissued: string;
@@ -685,11 +658,11 @@ export interface components {
         Currency: {
             /** @description A new account is born frozen, and cannot send until an unfreeze admits it. */
             closed: boolean;
-            /** @description For people, such as USD. Once given it never changes. Currency 0 has none until the signers name it. */
+            /** @description Such as USD. Currency 0 may have none yet. */
             code: string;
             /**
              * Format: int32
-             * @description With 2, an amount of 1250 is shown as 12.50. It is fixed with the code.
+             * @description With 2, an amount of 1250 is shown as 12.50.
              */
             decimals: number;
             /** @description The account that may freeze and unfreeze others, in hex. */
@@ -706,7 +679,7 @@ export interface components {
             network_account: string;
             /**
              * Format: int32
-             * @description By which addresses, accounts and transfers name it.
+             * @description By which accounts and transfers name it.
              */
             number: number;
             /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
@@ -1235,7 +1208,7 @@ export interface components {
              */
             index: number;
             /**
-             * @description Each moves its amount. A freeze also stops the receiver's owner from sending, and an unfreeze undoes that. A seizure is sent by the seizer, from a frozen account.
+             * @description Each moves its amount. A freeze or unfreeze applies to the receiver.
              * @enum {string}
              */
             kind: "pay" | "freeze" | "unfreeze" | "seize";
