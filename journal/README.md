@@ -11,6 +11,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Three voting steps](three-steps.md) | Pledge, lock and sign, since with fewer a height can stall for good; and the model that shows it. |
 | [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
 | [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
+| [Quick blocks](quick-blocks.md) | The interval and the slack are settings; what counted blocks to mean time; fewer syncs in a row. |
 | [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |

@@ -33,4 +33,4 @@ both, and for [a block to be streamed again](ceiling.md#what-went-wrong) at a ch
 **What was wrong.** Holding *every* block to the interval let a failing producer delay its successor: it made one empty block, and the
 honest one had to wait 2 s behind it. Since 619b659 a hand-off's first block need only be later than its parent.
 
-**What is left.** The interval is not among the settings that signers can change, so a network keeps the one that it was founded with.
+**Later,** the interval [became a setting](quick-blocks.md) that signers can change.
