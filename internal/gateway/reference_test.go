@@ -24,13 +24,14 @@ const referenceFile = "../../docs/reference/api-calls.md"
 
 var update = flag.Bool("update", false, "write "+referenceFile+" anew")
 
-const referenceOpening = `# Every call and field of the HTTP API
+const referenceOpening = `# Every call of the HTTP API
 
 [The API's page](api.md) explains statuses, waits and errors, and [the examples](api-examples.md) show real requests and replies.
 Hashes, keys and raw bytes are hex, and amounts are decimal strings. Every call takes the header ` + "`Quillway-Seen`" + `, and every error is
 a [Problem](#problem). An optional field is left out when it does not apply.
 
-This page is made from a gateway's ` + "`/openapi.json`, by `go test ./internal/gateway -run Reference -update`." + `
+The fields of accounts, transfers and the status are below. Those of any other type are in [package api](../../client/api), and in a gateway's description.
+This page is made from that description, ` + "`/openapi.json`, by `go test ./internal/gateway -run Reference -update`." + `
 `
 
 // A described is as much of an OpenAPI schema as the reference shows.
@@ -46,12 +47,28 @@ type described struct {
 	Properties  map[string]described
 }
 
-func (d described) kind() string {
-	switch {
+// reach adds the names of the types that d is made of.
+func (d described) reach(schemas map[string]described, reached map[string]bool) {
+	if name := path.Base(d.Ref); d.Ref != "" && !reached[name] {
+		reached[name] = true
+		for _, field := range schemas[name].Properties {
+			field.reach(schemas, reached)
+		}
+	}
+	if d.Items != nil {
+		d.Items.reach(schemas, reached)
+	}
+}
+
+// kind names d's type, with a link to its section if it is shown.
+func (d described) kind(shown map[string]bool) string {
+	switch name := path.Base(d.Ref); {
+	case shown[name]:
+		return fmt.Sprintf("[%s](#%s)", name, strings.ToLower(name))
 	case d.Ref != "":
-		return fmt.Sprintf("[%s](#%s)", path.Base(d.Ref), strings.ToLower(path.Base(d.Ref)))
+		return "`api." + name + "`"
 	case d.Items != nil:
-		return "list of " + d.Items.kind()
+		return "list of " + d.Items.kind(shown)
 	case d.Enum != nil:
 		return "`" + strings.ReplaceAll(strings.Trim(fmt.Sprint(d.Enum), "[]"), " ", "`, `") + "`"
 	}
@@ -83,6 +100,15 @@ func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
 		Components struct{ Schemas map[string]described }
 	}](newWorld(t).open().get("/openapi.json"))
 
+	shown := map[string]bool{"Problem": true, "Hole": true}
+	for route, calls := range description.Paths {
+		for _, call := range calls {
+			if strings.HasPrefix(route, "/v1/accounts") || strings.HasPrefix(route, "/v1/transfers") || route == "/v1/status" {
+				call.RequestBody.Content[jsonType].Schema.reach(description.Components.Schemas, shown)
+				call.Responses["200"].Content[jsonType].Schema.reach(description.Components.Schemas, shown)
+			}
+		}
+	}
 	entry := func(owner, name, kind, meaning string) string {
 		assert.NotEmpty(t, meaning, "give %s of %s a doc tag", name, owner)
 		return fmt.Sprintf("- `%s` (%s): %s\n", name, kind, meaning)
@@ -96,15 +122,15 @@ func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
 			call := description.Paths[route][method]
 			opening := fmt.Sprintf("\n### %s %s\n\n%s", strings.ToUpper(method), route, strings.TrimSpace(call.Summary+" "+call.Description))
 			if sent := call.RequestBody.Content[jsonType].Schema; sent.Ref != "" {
-				opening += fmt.Sprintf(" Body: %s.", sent.kind())
+				opening += fmt.Sprintf(" Body: %s.", sent.kind(shown))
 			}
 			if reply := call.Responses["200"].Content[jsonType].Schema; reply.Ref != "" {
-				opening += fmt.Sprintf(" Reply: %s.", reply.kind())
+				opening += fmt.Sprintf(" Reply: %s.", reply.kind(shown))
 			}
 			calls = append(calls, opening)
 			for _, p := range call.Parameters {
 				if p.Name != api.SeenHeader {
-					kind := p.Schema.kind() + map[string]string{"header": ", in a header"}[p.In]
+					kind := p.Schema.kind(shown) + map[string]string{"header": ", in a header"}[p.In]
 					one := parameter{p.Name, entry(route, p.Name, kind, cmp.Or(p.Description, p.Schema.Description))}
 					taken[opening] = append(taken[opening], one)
 					uses[one]++
@@ -142,20 +168,23 @@ func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
 	firstWith := map[[2]string]string{} // by a field's name and meaning
 	for _, name := range slices.Sorted(maps.Keys(description.Components.Schemas)) {
 		schema := description.Components.Schemas[name]
-		fmt.Fprintf(page, "\n### %s\n\n", name)
+		section := "\n### " + name + "\n\n"
 		for _, key := range slices.Sorted(maps.Keys(schema.Properties)) {
 			field := schema.Properties[key]
-			kind := field.kind()
+			kind := field.kind(shown)
 			if rest, isAmount := strings.CutPrefix(field.Description, "An amount, in decimal. "); isAmount {
 				kind, field.Description = "decimal string", rest
 			}
 			const long = 60
-			if first := firstWith[[2]string{key, field.Description}]; first == "" {
+			if first := firstWith[[2]string{key, field.Description}]; first == "" && shown[name] {
 				firstWith[[2]string{key, field.Description}] = name
-			} else if len(field.Description) > long {
+			} else if first != "" && len(field.Description) > long {
 				field.Description = fmt.Sprintf("As in [%s](#%s).", first, strings.ToLower(first))
 			}
-			page.WriteString(entry(name, key, kind+map[bool]string{false: ", optional"}[slices.Contains(schema.Required, key)], field.Description))
+			section += entry(name, key, kind+map[bool]string{false: ", optional"}[slices.Contains(schema.Required, key)], field.Description)
+		}
+		if shown[name] {
+			page.WriteString(section)
 		}
 	}
 
