@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
@@ -30,7 +31,7 @@ func newFreezeCommands() []*cobra.Command {
 		newFreezeCommand("unfreeze", ledger.Unfreeze, "As a currency's freezer, let an account send again",
 			"Let a frozen account's owner send again, from the next block on. Any payment that the\nowner, or a thief, signed earlier can then go through, unless it has expired."),
 		newFreezeCommand("admit", ledger.Unfreeze, "As a closed currency's freezer, let a new account send",
-			"Let an account of a closed currency send. This is an unfreeze, so it also releases\nan account that was frozen for a reason: list only those that may send."),
+			"Let an account of a closed currency send. It is an unfreeze that refuses any\naccount which the freezer has frozen, so that a list of customers releases no thief."),
 	}
 }
 
@@ -104,6 +105,11 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		}
 		byCurrency[number] = append(byCurrency[number], row)
 	}
+	if cmd.Name() == "admit" {
+		if err := refuseOnceFrozen(ctx, c, rows); err != nil {
+			return err
+		}
+	}
 	var lists []freezeList
 	f.maxFee = cmp.Or(f.maxFee, f.fee)
 	for _, number := range slices.Sorted(maps.Keys(byCurrency)) {
@@ -131,6 +137,31 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		lists = append(lists, list)
 	}
 	return f.sendFreezes(ctx, cmd, kind, lists, len(rows))
+}
+
+// refuseOnceFrozen fails if an account is frozen by a freeze, and not just from birth.
+func refuseOnceFrozen(ctx context.Context, c *client.Client, rows []payout.Row) error {
+	const readsAtOnce = 32
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for _, row := range rows {
+		reads.Go(func() error {
+			account, err := c.Account(ctx, row.To)
+			if errors.Is(err, client.ErrUnknownAccount) {
+				return nil
+			} else if err != nil || !account.Frozen {
+				return err
+			}
+			if account.Nonce == 0 { // only its history can tell
+				books, err := c.Statement(ctx, row.To, client.Period{})
+				if err != nil || !slices.ContainsFunc(books.Movements, func(m client.Movement) bool { return m.Kind == client.Freeze }) {
+					return err
+				}
+			}
+			return fmt.Errorf("%s has been frozen or seized, so nobody was admitted; leave it out, or release it with `quillway unfreeze`", row.To.Address())
+		})
+	}
+	return reads.Wait()
 }
 
 func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.Row, error) {

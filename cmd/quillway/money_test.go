@@ -116,6 +116,8 @@ func closedCurrency(s *shell) {
 	require.Contains(s, s.quillway(0, "freeze --csv sanctions.csv --key dev:104"), "2 of 2 done")
 	require.True(s, s.account("bo@PHP").Frozen && s.account("dev:40").Frozen)
 
+	require.Contains(s, s.quillway(1, "admit --csv customers.csv"), s.address("bo@PHP")+" has been frozen")
+
 	seizure := cosign("seizure", "seize bo@PHP ana")
 	s.quillway(0, "receipt -o seizure.receipt "+seizure)
 	require.Contains(s, officers[0].quillway(0, "verify seizure.receipt --settings proven.settings"), "The seizer took 19.50 PHP")
