@@ -141,7 +141,6 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 
 // refuseOnceFrozen fails if an account is frozen by a freeze, and not just from birth.
 func refuseOnceFrozen(ctx context.Context, c *client.Client, rows []payout.Row) error {
-	const readsAtOnce = 32
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
 	for _, row := range rows {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/payout"
@@ -73,6 +74,9 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	return verdict(f.wait, outcomes...)
 }
 
+// readsAtOnce bounds the accounts that a command asks about together.
+const readsAtOnce = 32
+
 // warnOfFrozen names a payout's frozen receivers. It never stops the payout, and holds it up only briefly, since one
 // frozen payee must not keep the others waiting.
 func warnOfFrozen(ctx context.Context, cmd *cobra.Command, p *payer, receivers []ledger.Key) {
@@ -81,10 +85,28 @@ func warnOfFrozen(ctx context.Context, cmd *cobra.Command, p *payer, receivers [
 	if p.Prepare(ctx) != nil {
 		return // the payout itself will say why
 	}
-	if err := p.Prepare(ctx, receivers...); errors.Is(err, client.ErrReceiverFrozen) {
-		cmd.PrintErrf("WARNING: these rows will be paid all the same.\n%v\n", err)
-	} else if err != nil {
-		cmd.PrintErrf("WARNING: not every receiver could be checked for a freeze: %v\n", err)
+	errs := make([]error, len(receivers))
+	var reads errgroup.Group
+	reads.SetLimit(readsAtOnce)
+	for i, to := range receivers {
+		reads.Go(func() error {
+			if errs[i] = ctx.Err(); errs[i] == nil {
+				errs[i] = p.Prepare(ctx, to)
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // no task returns an error
+	var unchecked int
+	for _, err := range errs {
+		if errors.Is(err, client.ErrReceiverFrozen) {
+			cmd.PrintErrf("WARNING: %v. Its row will be paid all the same.\n", err)
+		} else if err != nil {
+			unchecked++
+		}
+	}
+	if unchecked > 0 {
+		cmd.PrintErrf("WARNING: %d receivers could not be checked for a freeze in time.\n", unchecked)
 	}
 }
 
