@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -286,12 +288,35 @@ func (s *Settlement) checkBurial() (blocks []Hash, err error) {
 func (s *Settlement) inBlock(root Hash) bool {
 	hash, position := BaseHash(s.Transaction), s.Position
 	for i, sibling := range s.Path {
-		if position%2 == 1 && sibling == hash {
+		left, right := hash, sibling
+		if position%2 == 1 {
+			left, right = sibling, hash
+		}
+		if position%2 == 1 && sibling == hash || isBaseTransaction([64]byte(append(left[:], right[:]...))) {
 			return false
 		}
 		hash, position = BaseRootFromPath(hash, position, s.Path[i:i+1]), position/2
 	}
 	return position == 0 && hash == root
+}
+
+// isBaseTransaction reports whether an inner node of a base block's tree could be a transaction instead. A miner could
+// hang a forged anchor below such a transaction, as BIP 53 describes. One true inner node in 2^58 looks like one.
+//
+// Only one input and one output fit in 64 bytes, and their scripts then have 4 bytes in all.
+func isBaseTransaction(node [64]byte) bool {
+	const (
+		inputsAt, indexAt, scriptAt = 4, 37, 41
+		scriptBytes                 = 4
+		mostOutputs                 = 1 << 17 // of the transaction that it spends, since each takes 9 bytes of a block
+		mostSatoshis                = 21e14
+	)
+	index, inputScript := binary.LittleEndian.Uint32(node[indexAt:]), node[scriptAt]
+	if node[inputsAt] != 1 || index >= mostOutputs && index != math.MaxUint32 || inputScript > scriptBytes {
+		return false
+	}
+	outputs := node[scriptAt+1+inputScript+4:] // after the input's sequence
+	return outputs[0] == 1 && binary.LittleEndian.Uint64(outputs[1:]) <= mostSatoshis && outputs[9] == scriptBytes-inputScript
 }
 
 // Code implements codec.Value.

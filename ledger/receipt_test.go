@@ -2,8 +2,11 @@ package ledger_test
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
@@ -183,4 +186,39 @@ func FuzzBalanceProof(f *testing.F) {
 			require.Error(t, err, "this chain has no accounts")
 		}
 	})
+}
+
+// The real attack must find a forged anchor whose hash is the transaction's second half, which takes 2^81 hashes. Here the
+// hash is the first half, of which only one byte matters.
+func TestNoAnchorHangsBelowATransactionThatPosesAsANode(t *testing.T) {
+	genesis, r := finalReceipt()
+	s := r.Settlement
+	for lockTime := uint32(0); ledger.BaseHash(s.Transaction)[4] != 1; lockTime++ {
+		binary.LittleEndian.PutUint32(s.Transaction[len(s.Transaction)-4:], lockTime)
+	}
+	verifyBeside := func(sibling ledger.Hash) error {
+		s.Position, s.Path = 0, []ledger.Hash{sibling}
+		root := ledger.BaseRootFromPath(ledger.BaseHash(s.Transaction), 0, s.Path)
+		s.BaseHeaders = []ledger.BaseHeader{ledger.NewBaseHeader(genesis.Base.Header.Hash(), root, genesis.Base.Header.Time(), genesis.Base.EasiestBits)}
+		s.BaseTip = s.BaseHeaders[0].Hash()
+		_, err := r.Verify(genesis)
+		return err
+	}
+	for inputScript := range 5 {
+		for _, index := range []uint32{0, 1<<17 - 1, math.MaxUint32} {
+			tx := &wire.MsgTx{
+				TxIn:  []*wire.TxIn{{PreviousOutPoint: wire.OutPoint{Index: index}, SignatureScript: make([]byte, inputScript)}},
+				TxOut: []*wire.TxOut{{Value: 21e14, PkScript: make([]byte, 4-inputScript)}},
+			}
+			secondHalf := func() ledger.Hash {
+				var raw bytes.Buffer
+				require.NoError(t, tx.SerializeNoWitness(&raw))
+				require.Equal(t, 64, raw.Len())
+				return ledger.Hash(raw.Bytes()[32:])
+			}
+			require.ErrorContains(t, verifyBeside(secondHalf()), "not in the first base block")
+			tx.TxOut[0].Value++
+			require.NoError(t, verifyBeside(secondHalf()), "no block can hold that as a transaction")
+		}
+	}
 }

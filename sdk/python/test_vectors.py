@@ -4,7 +4,7 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, Retired, UnknownRules, address, parse_address, policy_address, policy_keys, unhex
+from quillway import Invalid, Network, Retired, UnknownRules, address, is_transaction, parse_address, policy_address, policy_keys, unhex
 
 folder = pathlib.Path(__file__).parent / "../../client/testdata"
 vectors, money = (json.loads((folder / name).read_text(encoding="utf-8")) for name in ("vectors.json", "money.json"))
@@ -54,6 +54,11 @@ class Vectors(unittest.TestCase):
                 self.assertRaisesRegex(Invalid, "before the account's currency", with_money.balance, proof, key)
             else:
                 self.assertLessEqual(vector["proves"].items(), ({"frozen": False} | with_money.balance(proof, key)).items())
+
+    def test_a_transaction_cannot_pose_as_a_node(self):
+        for outputs in (1, 2):
+            pair = bytes(4) + b"\1" + bytes(36) + b"\1" + bytes(5) + bytes([outputs]) + bytes(8) + b"\3" + bytes(7)
+            self.assertEqual((len(pair), is_transaction(pair)), (64, outputs == 1))
 
     def test_proofs(self):
         for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches

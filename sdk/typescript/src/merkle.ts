@@ -78,12 +78,26 @@ export function climbState(node: Uint8Array, index: number, path: Uint8Array[]):
 
 export const baseHash = (data: Uint8Array): Uint8Array => sha256(sha256(data));
 
+/**
+ * Whether an inner node could be a transaction instead, below which a miner could hang a forged anchor (BIP 53). Only
+ * one input and one output fit in 64 bytes, and their scripts then have 4 bytes in all.
+ */
+function isBaseTransaction(pair: Uint8Array): boolean {
+  const view = new DataView(pair.buffer, pair.byteOffset, pair.length);
+  const [index, inputScript] = [view.getUint32(37, true), view.getUint8(41)];
+  if (pair[4] !== 1 || (index >= 2 ** 17 && index !== 0xffffffff) || inputScript > 4) return false;
+  const outputs = 46 + inputScript;
+  const satoshis = view.getBigUint64(outputs + 1, true);
+  return pair[outputs] === 1 && satoshis <= 21n * 10n ** 14n && pair[outputs + 9] === 4 - inputScript;
+}
+
 /** Accepts one position only, though Bitcoin's tree pairs the last node of an odd level with itself. */
 export function inBaseBlock(root: Uint8Array, transaction: Uint8Array, position: number, path: Uint8Array[]): boolean {
   let node = baseHash(transaction);
   for (const sibling of path) {
-    if (position % 2 && equal(sibling, node)) return false;
-    node = baseHash(position % 2 ? concat(sibling, node) : concat(node, sibling));
+    const pair = position % 2 ? concat(sibling, node) : concat(node, sibling);
+    if ((position % 2 && equal(sibling, node)) || isBaseTransaction(pair)) return false;
+    node = baseHash(pair);
     position >>>= 1;
   }
   return position === 0 && equal(node, root);

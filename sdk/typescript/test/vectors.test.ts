@@ -25,6 +25,7 @@ import {
   UnknownRulesError,
   Verifier,
 } from "../src/index.js";
+import { baseHash, inBaseBlock } from "../src/merkle.js";
 import { readPosting, readReceipt } from "../src/proofs.js";
 import { bodyAtFee, signBody } from "../src/transfer.js";
 import { here } from "./devnet.js";
@@ -184,5 +185,16 @@ test("whatever a node reads as an anchor, and nothing else, is one", () => {
       }
     }
     assert.equal(all.digest("hex"), readings);
+  }
+});
+
+test("no anchor hangs below a transaction that poses as a node", () => {
+  let anchor = Uint8Array.of(0, 0);
+  for (let i = 0; baseHash(anchor)[4] !== 1; i++) anchor = Uint8Array.of(i >> 8, i);
+  for (const outputs of [1, 2]) {
+    const pair = new Uint8Array(64);
+    pair.set(baseHash(anchor));
+    [pair[41], pair[47], pair[56]] = [1, outputs, 3]; // the scripts' lengths, around the count of outputs
+    assert.equal(inBaseBlock(baseHash(pair), anchor, 0, [pair.subarray(32)]), outputs !== 1);
   }
 });
