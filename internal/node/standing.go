@@ -17,6 +17,7 @@ type surveyor struct {
 	published atomic.Pointer[publishedView]
 	readWaits chan struct{} // a read has begun to wait for the signers
 	dueSooner chan struct{} // a message has brought the machine's next step forward
+	answers   allowances
 
 	mu      sync.Mutex
 	machine *standing.Machine // nil at other roles
@@ -44,6 +45,7 @@ func (c Config) standing() standing.Config {
 
 func (n *Node) openStanding() {
 	s := &n.surveyor
+	s.answers = newAllowances()
 	s.published.Store(&publishedView{replaced: make(chan struct{})})
 	if n.config.Role == Gateway {
 		s.readWaits, s.dueSooner = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -93,7 +95,7 @@ func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {
 		return err
 	}
 	if question, ok := message.(*standing.Question); ok {
-		n.network.Send(from, peer.Votes, standing.Encode(n.standing.Answer(time.Now(), n.facts(), from, question)))
+		n.answerQuestion(from, question)
 		return nil
 	}
 	s := &n.surveyor
@@ -112,6 +114,16 @@ func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {
 		n.syncer.Heard(from, answer.Height) // on a detour, this may be the only news of blocks
 	}
 	return nil
+}
+
+func (n *Node) answerQuestion(from ledger.Key, question *standing.Question) {
+	kind := answerToGateway
+	if _, isSigner := n.chain.Tip().Signers.Index(from); isSigner {
+		kind = answerToSigner
+	}
+	if n.surveyor.answers.spend(from, kind) {
+		n.network.Send(from, peer.Votes, standing.Encode(n.standing.Answer(time.Now(), n.facts(), from, question)))
+	}
 }
 
 func (n *Node) sendStanding(sends []standing.Send) {

@@ -15,7 +15,8 @@ package standing
 //
 // The limits in docs/reference/bounds.md apply too.
 //
-//   - A question. From: anyone. Time: no work on disk, and one signature if it was relayed. The node sends: one answer.
+//   - A question. From: anyone. Time: no work on disk, and one signature if it was relayed. The node sends: one answer,
+//     and at most 125 a second to one peer, or 8 to a signer.
 //   - An answer. From: anyone. It is dropped unless it repeats a nonce of the last 3 s. Time: for each gateway that was asked
 //     to relay that round, one signature is checked for each signer. Memory: 16 claims for each signer.
 //   - A relay request. From: anyone, to a listed gateway. Memory: one nonce for each link. The node sends: at most as many
