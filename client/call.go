@@ -14,6 +14,9 @@ import (
 // maxDoublings of a request's time allow for a link 32 times slower than expected.
 const maxDoublings = 5
 
+// maxHolds bounds how often a call doubles the time that it gives a gateway which takes blocks in late.
+const maxHolds = 3
+
 // call asks the gateways in turn until decision.Next ends the call, or ctx does. A reply is good if it passes check,
 // which may be nil. The reply that call returns is the last that check was given.
 func call[T any](ctx context.Context, c *Client, r request, check func(*T) error) (*T, error) {
@@ -27,7 +30,7 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 
 // callChecking is call for a check that needs the reply's stamp too.
 func callChecking[T any](ctx context.Context, c *Client, r request, check func(*T, stamp) error) (*T, error) {
-	k := &caller[T]{client: c, request: r, check: check, doubt: c.newTokenDoubt(), failures: map[string]error{}}
+	k := &caller[T]{client: c, request: r, check: check, doubt: c.newTokenDoubt(), failures: map[string]error{}, holds: map[string]int{}}
 	began, count := time.Now(), len(c.config.Gateways)
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
 	for laps := 0; ctx.Err() == nil; {
@@ -70,6 +73,8 @@ type caller[T any] struct {
 	// After a reply that was too long for its time the next try gets twice that, or a slow link would never
 	// carry a block, a long page or a first proof.
 	doublings int
+	// holds counts each gateway's refusals for being slow. Every other gateway is asked before the first longer wait.
+	holds map[string]int
 }
 
 // An attempt is one request to one gateway, and what came of it.
@@ -85,6 +90,10 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 	c, r := k.client, k.client.doubled(k.request, k.doublings)
 	if err := k.failures[gateway]; time.Now().Before(retryAt(err)) {
 		return attempt[T]{Reply: decision.Reply{Kind: decision.Busy}, gateway: gateway, err: err}
+	}
+	if holds := k.holds[gateway]; holds > 0 {
+		r.hold = c.config.Patience << min(holds, maxHolds)
+		r.extra += r.hold
 	}
 	r.token = k.doubt.tokenAfter(gateway, k.doubt.test(ctx, gateway))
 	a, surveyed := attempt[T]{gateway: gateway, body: new(T)}, c.survey.newest()
@@ -103,6 +112,9 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 		k.doublings++
 	}
 	k.failures[gateway] = a.err
+	if problem, ok := errors.AsType[*api.Problem](a.err); ok && problem.Slow {
+		k.holds[gateway]++
+	}
 	k.doubt.refused[gateway] = !r.tokenless && isBehind(a.err) && c.tokenFor(gateway) != ""
 	if k.doubt.refused[gateway] {
 		k.doubt.recall(gateway)

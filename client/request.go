@@ -39,6 +39,8 @@ type request struct {
 	body  []byte
 	goal  decision.Goal
 	extra time.Duration // how long an honest gateway may take, beyond the usual patience
+	// hold is how long a gateway that takes blocks in late may wait for them. It is part of extra.
+	hold time.Duration
 	// listed is how many transfers the block that is asked for has, by its checked header.
 	listed int
 	// mostBytes, if set, takes the place of maxReplyBytes.
@@ -198,6 +200,9 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	}
 	if strings.Contains(r.path, "proof=true") {
 		outgoing.Header.Set("Accept", api.AcceptAttached)
+	}
+	if r.hold > 0 {
+		outgoing.Header.Set("Prefer", fmt.Sprintf("wait=%.0f", max(r.hold, time.Second).Seconds()))
 	}
 	if seen := cmp.Or(r.token, c.tokenFor(gateway)); !r.tokenless && seen != "" {
 		outgoing.Header.Set(api.SeenHeader, seen)

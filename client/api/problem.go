@@ -41,6 +41,7 @@ type Problem struct {
 	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
+	Slow   bool   `json:"slow,omitempty" doc:"With behind: the gateway takes blocks in late. If no other answers, send Prefer: wait=30, and it holds the read for up to that many seconds."`
 	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
 }
 

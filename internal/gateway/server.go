@@ -126,6 +126,9 @@ func (req *request) refuse(err error) front.Result {
 	if p != errOverloaded {
 		body = encode(p)
 	}
+	if p.Retry && isEventSource(req.raw) {
+		return req.putOffStream(p.Status, body)
+	}
 	return req.respond(p.Status, p.ContentType(""), body)
 }
 

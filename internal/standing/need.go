@@ -13,6 +13,9 @@ type Need struct {
 	// Present says that the answer speaks of the chain as it is now: a balance, the newest blocks, or that something does not
 	// exist. Otherwise it speaks of the past, which stays true: only a status in it may have risen.
 	Present bool
+	// Patient says that the client waits for a gateway that is always over MaxStaleness behind, as one on a slow disk is. Such
+	// a gateway is never current, but in time it has every block that was confirmed before the request came.
+	Patient bool
 	// Statuses are the blocks whose status the answer shows.
 	Statuses Heights
 }
@@ -36,7 +39,7 @@ const (
 
 // Judge is the rule for reads. shown is how much of both chains the answer would reflect.
 func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
-	if need.Present && !v.Current(now) {
+	if need.Present && !v.IsFreshFor(now, need) {
 		return Unheard
 	}
 	switch vouched := !v.VouchedAt.Before(need.Came); {
@@ -51,6 +54,11 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 		return Met
 	}
 	return Unheard
+}
+
+// IsFreshFor reports whether the gateway's blocks may pass for the present in one answer.
+func (v *View) IsFreshFor(now time.Time, need Need) bool {
+	return v.Current(now) || need.Patient && !v.VouchedAt.Before(need.Came)
 }
 
 // HasHigherStatus reports whether more signers than may lie give one of some blocks a higher status than the gateway shows.

@@ -74,3 +74,15 @@ func TestAGatewayThatIsNotCurrentStaysInServiceOnlyInAStall(t *testing.T) {
 	r.run(MaxStaleness)
 	require.False(t, inService(), "it cannot tell")
 }
+
+func TestAPatientReadNeedsOnlyTheBlocksFromBeforeItCame(t *testing.T) {
+	came, now := dawn, dawn.Add(4*MaxStaleness)
+	for _, hasToken := range []bool{false, true} {
+		judge := func(vouchedAt time.Time, patient bool) Verdict {
+			return (&View{VouchedAt: vouchedAt}).Judge(now, Need{Came: came, Present: true, HasToken: hasToken, Patient: patient}, Progress{})
+		}
+		require.Equal(t, Met, judge(came, true))
+		require.Equal(t, Unheard, judge(came.Add(-time.Millisecond), true))
+		require.Equal(t, Unheard, judge(came, false))
+	}
+}

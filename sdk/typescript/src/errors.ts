@@ -13,12 +13,15 @@ export class ProblemError extends Error {
   readonly retry: boolean;
   /** With `unavailable`, the blocks that the gateway lacks. */
   readonly hole: api.Problem["hole"];
+  /** With `behind`, whether the gateway takes blocks in late, and would answer a read that may wait for them. */
+  readonly slow: boolean;
 
-  constructor({ code, detail, retry, hole }: Pick<api.Problem, "code" | "detail" | "retry" | "hole">) {
+  constructor({ code, detail, retry, hole, slow }: Pick<api.Problem, "code" | "detail" | "retry" | "hole" | "slow">) {
     super(`${code}: ${detail}`);
     this.code = code;
     this.retry = retry;
     this.hole = hole;
+    this.slow = slow === true;
   }
 }
 

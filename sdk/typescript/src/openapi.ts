@@ -808,6 +808,8 @@ export interface components {
             needed?: string;
             /** @description Whether the same request may succeed later. */
             retry: boolean;
+            /** @description With behind: the gateway takes blocks in late. If no other answers, send Prefer: wait=30, and it holds the read for up to that many seconds. */
+            slow?: boolean;
             /**
              * Format: int64
              * @description The HTTP status.

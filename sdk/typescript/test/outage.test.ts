@@ -91,3 +91,14 @@ test("a gateway that confirms one transfer at a time keeps a sender for a minute
     await pass(4000);
   }
 });
+
+test("a gateway that takes blocks in late is given longer, once every other has been asked", async (t) => {
+  const behind = (slow: boolean) => () =>
+    Response.json({ code: "behind", detail: "no", retry: true, slow }, { status: 503 });
+  const { client, signal, pass, heard } = simulate(t, { slow: behind(true), other: behind(false) });
+  client.account(signed(0, 0).from, { signal: signal() }).catch(() => {});
+  await pass(10_000);
+  const preferred = (name: string) => heard.filter(({ host }) => host === name).map((h) => h.headers.get("Prefer"));
+  assert.deepEqual(preferred("slow").slice(0, 5), [null, "wait=8", "wait=16", "wait=32", "wait=32"]);
+  assert.deepEqual(new Set(preferred("other")), new Set([null]));
+});
