@@ -15,6 +15,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
+| [The ring](ring.md) | Hand-offs go round the standing producers, and the ring tests a gateway's word; against the rules before, and two simpler designs. |
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Things that hang or crawl](gray-failures.md) | A queue for the log, a group commit for slow disks, and health that means progress. |
@@ -124,7 +125,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [rules-3](bug-rules-3.md) | Two disks that were lost many blocks apart stopped the chain. |
 | [rules-4](bug-rules-4.md) | A signer that sat out a switch block had to sit out again. |
 | [rules-5](bug-rules-5.md) | A new standing producer got no hand-off until the next base block. |
-| [rules-6](bug-rules-6.md) | Hostile standing producers can starve an honest gateway for a minute. **Open.** |
+| [rules-6](bug-rules-6.md) | Hostile standing producers can starve an honest gateway for a minute. |
 | [rules-7](bug-rules-7.md) | An honest producer's absence doubled a hostile one's slack. **Open.** |
 | [rules-8](bug-rules-8.md) | Blocks stopped while the producers' clocks were 10 s ahead. |
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
@@ -137,7 +138,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. |
 | [rules-deleted-witness](bug-rules-deleted-witness.md) | A gateway whose mark had been deleted took other blocks over those that it had confirmed. |
-| [turns-convicted-producer-alone](bug-turns-convicted-producer-alone.md) | A convicted producer that alone reached a quorum made no block. **Open.** |
+| [turns-convicted-producer-alone](bug-turns-convicted-producer-alone.md) | A convicted producer that alone reached a quorum made no block. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 | [turns-large-switch](bug-turns-large-switch.md) | A switch whose proposal was slow to arrive was kept out. **Open.** |
 

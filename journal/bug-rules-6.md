@@ -2,7 +2,7 @@
 
 **Found by** a reviewer of commit 59b8f94.
 
-**This is open.**
+**This is fixed by [the ring](ring.md),** which has the new figures. The rest of this page is of the rules before it.
 
 **How it showed.** Wallets at one gateway waited 77 s while blocks flowed. It took three hostile standing producers of four, a lying listed gateway, and 30% of the weight. Later searches of 2,500 plays found
 90 s (`word-spent-2.json`).

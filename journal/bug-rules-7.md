@@ -2,6 +2,8 @@
 
 **Found by** a reviewer of commit 59b8f94.
 
+[The ring](ring.md) has since cut this to 14 s. The rest of this page is of the rules before it.
+
 **This is fixed in part.** A hostile standing producer can still hold the first block up for 33 s after some partitions.
 
 **How it showed.** After a partition healed, a hostile standing producer held the first block up for 19 s.

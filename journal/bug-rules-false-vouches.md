@@ -17,6 +17,8 @@ in 24 such runs of whole nodes, the switch came at most 95 s after its signers h
 
 ## What is still open
 
+With [the ring](ring.md), a round takes 6.9 s with two standing producers, and the test that is named below passes. These figures are from before it.
+
 Each of the first two rounds of failures holds a block up for as much as 11 s, with two standing producers. The second took 19 s until [such failures doubled the slack only once](bug-rules-one-switch-keeps-another-out.md#each-switch-doubled-the-slack-again).
 With whole nodes in simulated time, the second round took 10.9 s with two standing producers, 15.5 s with three and 20 s with four, which is the most that a network may have. After those, one block in each minute for each producer takes 4.4 s, or fewer take longer.
 Each further false switch adds a round, and with several a hold of 10.9 s came again in later minutes.

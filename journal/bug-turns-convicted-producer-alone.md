@@ -1,6 +1,6 @@
 # A convicted producer that alone reached a quorum made no block
 
-This bug is open.
+[The ring](ring.md) fixed this: it counts failed hand-offs across elections. The rest of this page is of the rules before it.
 
 **Found by** the tester who checks the promises, on real processes.
 

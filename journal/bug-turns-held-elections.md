@@ -1,5 +1,7 @@
 # One hostile standing producer can make wallets wait over 8 s (open)
 
+[The ring](ring.md) has since voided held elections, and the wait is now 9.9 s. The rest of this page is of the rules before it.
+
 **Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
 
 **How it showed.** [A search](searching-adversary.md#breeding-from-saved-attacks) found a wait of 11.5 s with one hostile standing producer of two, against a target of 8 s. Lying signers and a listed gateway helped it.

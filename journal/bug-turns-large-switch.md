@@ -15,6 +15,9 @@ Failures used to lengthen the slack until that was enough. But a producer now [l
 
 ## What is still open
 
+Since [the ring](ring.md), silence too may last the whole slack while a switch is due, and the test that is named below passes, even with proposals of 10 s. That proves little:
+its network has two producers, whose uplinks are then both blocked, so nobody can pass the next mandate on. A switch block still gets only the slack. These figures are from before.
+
 A switch block gets no more than 4 s while other blocks are quick, and heartbeats that wait behind its proposal get half of that. With proposals of 1.9 to 6 s, the switch took up to four minutes, and in 5 of 32 runs had not come after five.
 Nor had it where signers took 5 s to check it, or 3 s and then 1.9 s to hear from the next set. By calculation, the check of 1,024 new keys takes 1 s.
 `TestASwitchTakesEffectThoughItsProposalTakesLongerThanTheSlackToArrive` is expected to fail.

@@ -39,9 +39,10 @@ type Alarm struct {
 
 // Turn is a producer's right to make blocks. Turns are ordered by their fields, in order.
 type Turn struct {
+	Rung    uint32 `json:"rung" doc:"How many hand-offs there have been under rule version 2."`
 	Work    string `json:"work" doc:"Cumulative work of the base block, in hex."`
-	Base    string `json:"base" doc:"Hash of the base block."`
-	Attempt uint32 `json:"attempt" doc:"0 for the winner; later attempts are hand-offs."`
+	Base    string `json:"base" doc:"Hash of the base block. A hand-off above rung 0 has none, so this and work are all zeros."`
+	Attempt uint32 `json:"attempt" doc:"0 for the winner, and more for a hand-off."`
 }
 
 // Block answers GET /v1/blocks/{height}, and is the data of a block event.
@@ -153,7 +154,7 @@ type Tenure struct {
 	Turn        Turn     `json:"turn" doc:"The turn itself."`
 	Producer    string   `json:"producer" doc:"The key of the turn's producer."`
 	Cause       string   `json:"cause" doc:"Why the turn began, as its producer claims. Nobody signs this, so blame no one by it."`
-	Ranking     []string `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
+	Ranking     []string `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first. For a hand-off above rung 0, the standing producers'."`
 	BaseHeight  *uint64  `json:"base_height,omitempty" doc:"Absent if this gateway does not know the turn's base block."`
 	FirstHeight uint64   `json:"first_height" doc:"Of its first block."`
 	LastHeight  uint64   `json:"last_height" doc:"Of its last block so far."`

@@ -97,6 +97,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/currencies", "getCurrencies", "Each currency, and how much of it is in circulation.", (*request).currencies)
 	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*request).offerSwitch, checksOwnBody)
 	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*request).listTenures)
+	route(r, "GET /v1/hand-offs", "listHandOffs", "Whose turns have failed in the last hour, and whose complaints ended them.", (*request).listHandOffs)
 	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*request).listEvidence)
 	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*request).baseBlocks)
 	r.events()

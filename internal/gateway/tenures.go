@@ -89,7 +89,7 @@ func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error)
 	return reply, nil
 }
 
-// newestOnFork returns the first height of the last tenure that the heaviest fork elected. It has
+// newestOnFork returns the first height of the last tenure that the heaviest fork elected, or that no fork did. It has
 // adopted every orphaned block below it.
 func (req *request) newestOnFork(s *state) (uint64, error) {
 	through := s.shownHeight()
@@ -99,7 +99,7 @@ func (req *request) newestOnFork(s *state) (uint64, error) {
 			return 0, err
 		}
 		mandate, err := req.mandateIn(starts[0])
-		if err != nil || s.view.Fork.Contains(mandate.Turn.Base) {
+		if err != nil || !mandate.Turn.NamesBase() || s.view.Fork.Contains(mandate.Turn.Base) {
 			return starts[0], err
 		}
 		through = starts[0] - 1

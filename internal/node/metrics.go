@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tallyport/quillway/internal/blame"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -42,7 +43,7 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 	for cause := range ledger.CausePassedOver + 1 {
 		m.turns.WithLabelValues(cause.String())
 	}
-	m.turns.WithLabelValues(causeUnseen)
+	m.turns.WithLabelValues(blame.CauseName(ledger.CauseNone))
 	return m
 }
 

@@ -1,14 +1,15 @@
 package node
 
 import (
-	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/blame"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -23,20 +24,25 @@ func valueOf(t *testing.T, counter prometheus.Counter) float64 {
 
 func TestOperatorsSeeWhoComplainedAndNotWhatAMandateClaims(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{self: ledger.Key{2}, log: slog.New(slog.DiscardHandler), metrics: newMetrics(nil, nil)}
-		next := &ledger.Mandate{Turn: ledger.Turn{Attempt: 1}, Ranking: ledger.Ranking{{}}, Cause: ledger.CauseEquivocated}
-		gateway := ledger.Key{1}
-		n.ended(tenure.Ended{Next: next})
-		require.Empty(t, n.Complaints())
-		for range 2 * maxComplaints {
-			n.ended(tenure.Ended{Next: next, Cause: ledger.CauseBacklog, Complainers: []ledger.Key{gateway}})
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		next := &ledger.Mandate{Turn: ledger.Turn{Attempt: 1000}, Ranking: ledger.Ranking{{}}, Cause: ledger.CauseEquivocated}
+		producer, gateway, n := ledger.Key{2}, c.gateway.key(), c.signers[0]
+		last := func(h *host) blame.Report { return h.FailedTurns()[len(h.FailedTurns())-1].Report }
+		c.gateway.ended(tenure.Ended{Next: next, Producer: producer})
+		require.EqualValues(t, 1, valueOf(t, c.gateway.metrics.turns.WithLabelValues("unseen")))
+
+		seen := blame.Report{Next: next.Turn, Producer: producer, Cause: ledger.CauseBacklog, Gateways: []ledger.Key{gateway}}
+		for i, believed := range []bool{false, true} { // a quarter of the weight may lie
+			c.signers[i].ended(tenure.Ended{Next: next, Producer: producer, Cause: ledger.CauseBacklog, Complainers: seen.Gateways})
+			time.Sleep(time.Second)
+			require.Equal(t, believed, assert.ObjectsAreEqual(seen, last(c.gateway)))
 		}
-		for cause, count := range map[string]int{"equivocated": 0, causeUnseen: 1, "backlog": 2 * maxComplaints} {
+		require.Equal(t, seen, last(n))
+		for cause, count := range map[string]int{"equivocated": 0, "backlog": 1} {
 			require.EqualValues(t, count, valueOf(t, n.metrics.turns.WithLabelValues(cause)), cause)
 		}
-		require.EqualValues(t, 2*maxComplaints, valueOf(t, n.metrics.complaints.WithLabelValues(gateway.String(), "true")))
-		require.Len(t, n.Complaints(), maxComplaints)
-		time.Sleep(complaintsShownFor + time.Second)
-		require.Empty(t, n.Complaints())
+		require.EqualValues(t, 1, valueOf(t, n.metrics.complaints.WithLabelValues(gateway.String(), "true")))
 	})
 }

@@ -79,8 +79,13 @@ func (v *visitor) awaitSettledTenure() (height uint64) {
 	tip, err := v.network.BaseTip(v.t.Context())
 	require.NoError(v.t, err)
 	require.Eventually(v.t, func() bool {
-		height = ask[api.Status](v, "/v1/status").Height
-		return ask[api.Block](v, fmt.Sprint("/v1/blocks/", height)).Turn.Base == tip.String()
+		tenures := ask[api.Tenures](v, "/v1/tenures?limit=1").Tenures
+		if len(tenures) == 0 {
+			return false
+		}
+		height = tenures[0].LastHeight
+		// A hand-off names no base block. One that has led for this long has no winner waiting behind it.
+		return tenures[0].Turn.Base == tip.String() || tenures[0].Turn.Attempt > 0 && tenures[0].Blocks > 30
 	}, devnettest.Timeout, 25*time.Millisecond)
 	return height
 }
@@ -158,7 +163,7 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	v.search("999999999")
 	v.see(".empty", "There is no block 999999999 yet")
 
-	for tab, title := range map[string]string{"blocks": "Blocks", "currencies": "Currencies", "signers": "Signers", "settings": "Settings", "evidence": "Evidence", "api": "API reference"} {
+	for tab, title := range map[string]string{"blocks": "Blocks", "currencies": "Currencies", "signers": "Signers", "turns": "Failed turns", "settings": "Settings", "evidence": "Evidence", "api": "API reference"} {
 		v.press(`nav [href="#/` + tab + `"]`)
 		v.seeExactly("h1", title)
 		fits()

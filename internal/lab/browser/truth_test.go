@@ -14,13 +14,25 @@ import (
 // A dead producer that wins an election makes no block, so the block before the hand-off is a healthy producer's.
 func TestAHandOffIsBlamedOnWhoeverHeldTheFailedTurn(t *testing.T) {
 	t.Parallel()
+	t.Run("under rule version 1", func(t *testing.T) { blamesTheFailedTurn(t, 0) })
+	t.Run("in the ring", func(t *testing.T) { blamesTheFailedTurn(t, 2) })
+}
+
+func blamesTheFailedTurn(t *testing.T, rung uint32) {
+	t.Parallel()
 	v := visit(t)
 	dead := ledger.Key{0xde, 0xad, 0xde, 0xad}.String()
 	edit(v, "/v1/tenures", func(reply *api.Tenures) {
 		for i := range reply.Tenures {
 			tenure := &reply.Tenures[i]
-			tenure.Ranking, tenure.Turn.Attempt, tenure.Cause = []string{tenure.Producer, dead}, 2, "silent"
+			tenure.Ranking, tenure.Turn.Attempt, tenure.Turn.Rung, tenure.Cause = []string{tenure.Producer, dead}, 2, rung, "silent"
+			if rung > 0 { // the ring does not say who was elected on the rung before
+				tenure.Ranking = []string{tenure.Producer}
+			}
 		}
+	})
+	edit(v, "/v1/hand-offs", func(reply *api.HandOffs) {
+		reply.HandOffs = []api.HandOff{{Turn: api.Turn{Rung: 2, Attempt: 2}, Producer: dead, Cause: "silent"}}
 	})
 	v.open("")
 	v.see(".activity .handoff", "took over at block")
@@ -30,6 +42,19 @@ func TestAHandOffIsBlamedOnWhoeverHeldTheFailedTurn(t *testing.T) {
 	v.see(".picture .handoff title", "^deaddead reportedly went silent")
 	v.open("block/1")
 	v.see(".facts", "when deaddead reportedly went silent")
+}
+
+// The lying gateway complains only to signers, so the gateway behind the explorer has it from them.
+func TestTheTurnsPageNamesAHostileProducerAndTheGatewayThatHelpsIt(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.inject(fault.Spec{Kind: "halt_base"})
+	v.awaitSettledTenure()
+	lie := v.inject(fault.Spec{Kind: "hold_up", Tactic: "throttle", Gateway: true})
+	v.inject(fault.Spec{Kind: "silence_producer"})
+	v.open("turns")
+	v.see(".failing tbody", lie.Victims[0]+" suspect")
+	v.see(".complaining tbody", lie.Victims[1])
 }
 
 func TestAnAccountShowsItsFeesAndASearchLeavesNoEarlierTransferOnScreen(t *testing.T) {

@@ -39,7 +39,7 @@ func init() {
 		hostile("throttling-producer", "The producer makes empty blocks, or takes everything late", liar.Throttle, throttlingProducer),
 		bought,
 		&Drill{
-			Name: "held-election", About: "A standing producer holds elections back, and opens them to cut honest turns short",
+			Name: "held-election", About: "A standing producer holds elections back, and opens them when they do most harm",
 			Script: heldElection, Weights: quarters, MinSigners: 4, Tune: withSpareGateway,
 		},
 	)

@@ -135,16 +135,16 @@ func badBlock(r *Run) {
 // the base chain halted only another reorg gives anyone a new chance. Nothing else excuses it.
 func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
 	for range maxSceneTries {
-		orphaned := r.Status().Base.Hash
+		before := r.Status()
 		r.Inject("reorg depth=1")
 		var first api.Block
-		r.Await("a block on the new fork", func() bool {
+		r.Await("a block after the new fork's election", func() bool {
 			status := r.Status()
 			first = r.Block(status.Height)
-			return status.Base.Hash != orphaned && first.Turn.Base == status.Base.Hash
+			return status.Base.Hash != before.Base.Hash && (first.Turn.Base == status.Base.Hash || first.Turn.Rung > before.Turn.Rung)
 		})
-		for parent := r.Block(first.Height - 1); parent.Turn.Base == first.Turn.Base; parent = r.Block(first.Height - 1) {
-			first = parent
+		for first.Height > before.Height+1 && r.Block(first.Height-1).Turn != before.Turn {
+			first = r.Block(first.Height - 1)
 		}
 		r.Prove(first.Turn.Attempt > 0, "the reorg's winner made block %d, and it was signed", first.Height)
 		if r.deeds(lie, "bad_blocks_after_reorg") > 0 {

@@ -40,10 +40,7 @@ func (t Target) BlocksBetween(ctx context.Context, from, to time.Time) (b Blocks
 			last = block
 		} else {
 			transfers += int(next.TransferCount)
-			b.HandOffs += int(next.Turn.Attempt)
-			if next.Turn.Base == block.Turn.Base {
-				b.HandOffs -= int(block.Turn.Attempt)
-			}
+			b.HandOffs += handOffsBetween(block.Turn, next.Turn)
 		}
 		next = block
 	}
@@ -66,4 +63,14 @@ func (t Target) eachBlock(ctx context.Context, do func(api.Status) bool) {
 		}
 		last = status.Height
 	}
+}
+
+func handOffsBetween(earlier, later api.Turn) int {
+	switch {
+	case later.Rung > 0:
+		return int(later.Rung - earlier.Rung)
+	case later.Base == earlier.Base:
+		return int(later.Attempt - earlier.Attempt)
+	}
+	return int(later.Attempt)
 }

@@ -121,6 +121,9 @@ func (l *Liar) omitOrphaned(p *tenure.Proposal) (*ledger.Block, error) {
 		if err != nil {
 			return nil, err
 		}
+		if !signed.Turn.NamesBase() {
+			continue
+		}
 		if !fork.Contains(signed.Turn.Base) {
 			first = signed
 		} else if signed.Turn.Base != p.Mandate.Turn.Base {

@@ -41,12 +41,13 @@ func groupOfKeys(keys []ledger.Key) (g group) {
 
 // cast is who takes part in a run.
 type cast struct {
-	members  []*member
-	sets     []*ledger.SignerSet // the first, and those that may follow
-	interval time.Duration       // between blocks
-	tellers  int                 // few enough, in some runs, for sets this small to have signers that are none
-	standing []*member           // producers that the chain names; if none is given, the first four
-	listed   []*member           // gateways that it names
+	members   []*member
+	sets      []*ledger.SignerSet // the first, and those that may follow
+	interval  time.Duration       // between blocks
+	tellers   int                 // few enough, in some runs, for sets this small to have signers that are none
+	standing  []*member           // producers that the chain names; if none is given, the first four
+	listed    []*member           // gateways that it names
+	oldEpochs uint64              // how many of the first epochs are under rule version 1
 
 	// Together these two hold under 40% of every set.
 	liars     group
@@ -74,6 +75,13 @@ func (c *cast) addSet(signers []*member, weights []uint64) {
 		set.Signers = append(set.Signers, ledger.Signer{Name: m.name, Key: m.key, Weight: weights[i]})
 	}
 	c.sets = append(c.sets, set)
+}
+
+func (c *cast) rulesOf(epoch uint64) uint32 {
+	if epoch < c.oldEpochs {
+		return ledger.FirstRuleVersion
+	}
+	return ledger.NewestRuleVersion
 }
 
 func (c *cast) withRole(role tenure.Role) []*member {
@@ -138,6 +146,7 @@ func drawCastOf(d dice, sizes ...int) *cast {
 	}
 	c.drawFaultySigners(d)
 	c.tellers = pick(d, 1, 2, 3, tenure.DefaultTellers)
+	c.oldEpochs = pick[uint64](d, 0, 0, 1, uint64(len(c.sets)-1))
 	return c
 }
 

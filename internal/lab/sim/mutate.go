@@ -17,6 +17,8 @@ const (
 func (s *Strategy) mutate(d dice) {
 	c, i := channel(d.IntN(int(mineNow))), d.IntN(max(len(s.Rules), 1))
 	switch choice := d.IntN(100); {
+	case choice < 2:
+		s.SinglesOut = !s.SinglesOut
 	case choice < 12:
 		s.Audiences[c] = pick(d, 0, 0, anybody, s.drawAudience(d))
 	case choice < 18:

@@ -11,10 +11,11 @@ import (
 // kind of thing that the adversary can say has an audience, and rules change those audiences or say
 // the thing once, at a chosen time after something happens.
 type Strategy struct {
-	Audiences map[channel]group `json:"audiences"` // at the start
-	HoldBack  millis            `json:"hold_back"` // its blocks leave out transfers younger than this
-	Postdate  millis            `json:"postdate"`  // its blocks are dated this far ahead, or back
-	Rules     []rule            `json:"rules"`
+	Audiences  map[channel]group `json:"audiences"`             // at the start
+	HoldBack   millis            `json:"hold_back"`             // its blocks leave out transfers younger than this
+	Postdate   millis            `json:"postdate"`              // its blocks are dated this far ahead, or back
+	SinglesOut bool              `json:"singles_out,omitempty"` // they leave out only one gateway's transfers, wherever those come from
+	Rules      []rule            `json:"rules"`
 }
 
 // rule makes a move some time after a cue. The same cue coming again restarts the wait.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyport/quillway/internal/blame"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
@@ -40,7 +41,8 @@ type Checkup struct {
 	Shortages []string `json:"shortages,omitempty"` // warnings of what is running out
 	DropsLog  bool     `json:"drops_log,omitempty"` // its log's reader has stalled or gone
 
-	Complaints []node.Complaint `json:"complaints,omitempty"`
+	FailedTurns []blame.Failure `json:"failed_turns,omitempty"`
+	Complaints  []blame.Failure `json:"complaints,omitempty"` // those of FailedTurns that gateways complained of
 
 	BaseError    string        `json:"base_error,omitempty"`
 	BaseFaults   []string      `json:"base_faults,omitempty"` // in its Bitcoin node's settings
@@ -54,6 +56,7 @@ type Checkup struct {
 	Signers   []rollcall.Member `json:"signers"`
 	Producers []rollcall.Member `json:"producers"`
 	Gateways  ledger.Members    `json:"gateways,omitempty"` // the listed ones
+	Standing  ledger.Members    `json:"standing,omitempty"`
 }
 
 // own gathers what decides whether a node is ready. It looks at the causes, since their alarms come a moment later.
@@ -98,7 +101,9 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion, BlockInterval: n.Chain().Tip().BlockInterval(),
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		Complaints: n.Complaints(), Unready: own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,
+		FailedTurns: n.FailedTurns(), Standing: n.Chain().Tip().Settings.Standing,
+		Complaints: slices.DeleteFunc(n.FailedTurns(), func(f blame.Failure) bool { return len(f.Gateways) == 0 }),
+		Unready:    own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx),
 		Disk: disk, CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,

@@ -227,6 +227,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/hand-offs": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Whose turns have failed in the last hour, and whose complaints ended them. */
+        get: operations["listHandOffs"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/lineage": {
         parameters: {
             query?: never;
@@ -726,6 +743,46 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        FailingMember: {
+            /** @description Its node key. */
+            key: string;
+            /** @description A producer that fails more than all others together, or a gateway that alone complained of several producers. */
+            suspect: boolean;
+            /**
+             * Format: int64
+             * @description How many it lost, or complained of.
+             */
+            turns: number;
+        } & {
+            [key: string]: unknown;
+        };
+        HandOff: {
+            /** @description How it failed, or unseen. */
+            cause: string;
+            /** @description The keys of the gateways that complained. */
+            gateways: string[];
+            /** @description The key of the producer that failed. */
+            producer: string;
+            /**
+             * Format: int64
+             * @description When this gateway saw it.
+             */
+            time_ms: number;
+            /** @description The turn that it opened. */
+            turn: components["schemas"]["Turn"];
+        } & {
+            [key: string]: unknown;
+        };
+        HandOffs: {
+            /** @description Those whose complaints ended turns, the worst first. */
+            gateways: components["schemas"]["FailingMember"][];
+            /** @description Newest first, and at most 256. */
+            hand_offs: components["schemas"]["HandOff"][];
+            /** @description Those whose turns failed, the worst first. */
+            producers: components["schemas"]["FailingMember"][];
+        } & {
+            [key: string]: unknown;
+        };
         History: {
             /**
              * Format: int64
@@ -1158,7 +1215,7 @@ export interface components {
             orphaned: boolean;
             /** @description The key of the turn's producer. */
             producer: string;
-            /** @description The producers' keys, the winner first. */
+            /** @description The producers' keys, the winner first. For a hand-off above rung 0, the standing producers'. */
             ranking: string[];
             /** @description The turn itself. */
             turn: components["schemas"]["Turn"];
@@ -1257,11 +1314,16 @@ export interface components {
         Turn: {
             /**
              * Format: int32
-             * @description 0 for the winner; later attempts are hand-offs.
+             * @description 0 for the winner, and more for a hand-off.
              */
             attempt: number;
-            /** @description Hash of the base block. */
+            /** @description Hash of the base block. A hand-off above rung 0 has none, so this and work are all zeros. */
             base: string;
+            /**
+             * Format: int32
+             * @description How many hand-offs there have been under rule version 2.
+             */
+            rung: number;
             /** @description Cumulative work of the base block, in hex. */
             work: string;
         } & {
@@ -1922,6 +1984,49 @@ export interface operations {
             /** @description Error */
             default: {
                 headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    listHandOffs: {
+        parameters: {
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["HandOffs"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {

@@ -72,7 +72,7 @@ function describeTenure(tenure) {
   return [
     'Began at block ', blockLink(tenure.first_height),
     tenure.base_height !== undefined && [', under base block ', baseLink({hash: tenure.turn.base, height: tenure.base_height})],
-    began && [', when ', producerLink(began.from), ` ${began.failure}`], '. ',
+    began && [', when ', began.from ? producerLink(began.from) : 'a producer', ` ${began.failure}`], '. ',
     tenure.orphaned && badge('orphaned'), ' ', tenure.adopted && badge('final', 'adopted'),
   ];
 }

@@ -7,7 +7,7 @@ import {isStopped} from './health.js';
 import {chain, recentBlocks} from './network.js';
 import {FINAL_DEPTH, ago, blockLink, card, counted, duration, empty, icon, link, number, producerLink, stat, sum} from './parts.js';
 import {picture} from './picture.js';
-import {forks, handOff} from './story.js';
+import {forks, handOff, inRing} from './story.js';
 
 const ENTRIES = 6;
 
@@ -64,13 +64,13 @@ function tenureEntry(tenure) {
   const producer = producerLink(tenure.producer);
   const began = handOff(tenure);
   if (began) {
-    const text = [producerLink(began.from), ` ${began.failure}. `, producer, ' took over at block ',
+    const text = [began.from ? producerLink(began.from) : 'A producer', ` ${began.failure}. `, producer, ' took over at block ',
       blockLink(tenure.first_height), began.gapMs ? `, ${duration(began.gapMs)} after the last.` : '.'];
     return {...entry, kind: 'handoff', symbol: 'handoff', title: 'Hand-off.', text};
   }
   const base = tenure.base_height === undefined ? 'a base block' : ['base block ', link(`base/${tenure.turn.base}`, number(tenure.base_height))];
   const how = tenure.cause === 'switched' ? ' has the mandate of a new signer set'
-    : [tenure.turn.attempt ? ' stood in for the winner of ' : ' won ', base];
+    : inRing(tenure) ? ' stood in' : [tenure.turn.attempt ? ' stood in for the winner of ' : ' won ', base];
   return {...entry, kind: 'election', symbol: 'star', title: 'Tenure.', text: [producer, how, ' and began at block ', blockLink(tenure.first_height), '.']};
 }
 

@@ -11,12 +11,13 @@ import {referencePage} from './reference.js';
 import {settingsPage} from './settings.js';
 import {evidencePage, signersPage} from './signers.js';
 import {accountPage, transferPage} from './transfers.js';
+import {turnsPage} from './turns.js';
 
 // A page is called with the rest of its path, its query, and once (see visit).
 const PAGES = new Map([
   ['', livePage], ['blocks', blocksPage], ['block', blockPage], ['base', basePage], ['transfer', transferPage],
   ['account', accountPage], ['currencies', currenciesPage], ['signers', signersPage], ['settings', settingsPage],
-  ['evidence', evidencePage], ['api', referencePage], ['search', searchPage],
+  ['evidence', evidencePage], ['turns', turnsPage], ['api', referencePage], ['search', searchPage],
 ]);
 const HEALTH_MS = 500;
 const REFINE_MS = 500; // for which a page stays up while another filter or part of it is fetched

@@ -63,6 +63,7 @@ export const chain = {
   base: [], // lowest first, of every fork
   baseAgeMs: 0, // of the newest base block, at the last reading
   tenures: [], // oldest first
+  failed: new Map(), // the producer whose failure opened each rung, as far as the gateway remembers
   blocks: new Map(), // by height, lowest first. A block never changes, but its status does: see statusOf.
   problem: undefined, // why the last reading failed
 };
@@ -121,6 +122,11 @@ async function readSettings(epoch, height) {
   for (const {key, name} of [...chain.genesis.settings.standing, ...chain.settings.standing]) chain.names.set(key, name);
 }
 
+async function readHandOffs() {
+  const {hand_offs: handOffs} = await get('v1/hand-offs').then(answered);
+  chain.failed = new Map(handOffs.map(({turn, producer}) => [turn.rung, producer]));
+}
+
 async function readRecent(status) {
   const top = status.halted ? status.final_height : status.height;
   const missing = Math.min(BLOCKS, top - (recentBlocks(1)[0]?.height ?? -1));
@@ -131,6 +137,7 @@ async function readRecent(status) {
     missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`).then(answered) : {blocks: []},
     readSettings(status.signer_epoch, before),
   ]);
+  if (tenures[0]?.turn.rung > (chain.tenures.at(-1)?.turn.rung ?? 0)) await readHandOffs();
   chain.base = base.blocks;
   chain.baseAgeMs = gatewayNowMs - (base.blocks.findLast(block => !block.orphaned)?.time_ms ?? gatewayNowMs);
   chain.tenures = tenures.reverse();

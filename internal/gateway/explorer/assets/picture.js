@@ -105,7 +105,7 @@ function handOff(plan, {tenure, handOff: {x, gapMs, from, failure}}) {
   const width = label.length * LETTER_WIDTH + 8;
   const left = Math.max(20, Math.min(x - width / 2, plan.width - width - 4));
   return svg('a.handoff', {'data-key': `to ${tenure.first_height}`, href: `#/block/${tenure.first_height}`},
-    svg('title', `${producerName(from)} ${failure}, and the signers passed the turn on`),
+    svg('title', `${from ? producerName(from) : 'A producer'} ${failure}, and the signers passed the turn on`),
     svg('path.gap', {d: `M${x} ${plan.rows.floor - TALLEST_BAR}V${plan.rows.floor + 34}`}),
     svg('circle', {cx: x, cy: y, r: 11}),
     icon('handoff', {x: x - 6.5, y: y - 6.5, width: 13, height: 13}),

@@ -5,7 +5,7 @@ import {chain} from './network.js';
 import {sum} from './parts.js';
 
 // Why the producer before lost its turn, as its successor claims. Nobody signs a mandate's cause, so it is shown as hearsay.
-const FAILURES = {
+export const FAILURES = {
   silent: 'went silent',
   late: 'sent no block in time',
   stuck: 'could not get its block signed',
@@ -14,16 +14,21 @@ const FAILURES = {
   equivocated: 'proposed two blocks for one height',
   censored: 'left out an approved change',
   backlog: 'kept wallets waiting',
-  passed_over: 'lost its turn',
+  passed_over: 'was passed over',
 };
 
+// inRing reports whether a tenure is a hand-off that names no base block.
+export const inRing = ({turn}) => turn.rung > 0 && turn.attempt > 0;
+
 // handOff describes how a tenure began, if the turn before it failed. That turn may have made no block, as when a dead
-// producer wins an election, so its holder is read from the ranking. A winner follows no failure, whatever it claims.
+// producer wins an election, so the chain does not show its holder. In the ring only the gateway's record does, and
+// otherwise the ranking. A winner follows no failure, whatever it claims.
 export function handOff(tenure) {
-  const {ranking, turn: {attempt}} = tenure;
+  const {ranking, turn: {rung, attempt}} = tenure;
   if (attempt === 0 || !Object.hasOwn(FAILURES, tenure.cause)) return undefined;
   const [last, first] = [chain.blocks.get(tenure.first_height - 1), chain.blocks.get(tenure.first_height)];
-  return {failure: `reportedly ${FAILURES[tenure.cause]}`, from: ranking[(attempt - 1) % ranking.length], gapMs: last?.height > 0 && first && first.time_ms - last.time_ms};
+  const from = inRing(tenure) ? chain.failed.get(rung) : ranking[(attempt - 1) % ranking.length];
+  return {failure: `reportedly ${FAILURES[tenure.cause]}`, from, gapMs: last?.height > 0 && first && first.time_ms - last.time_ms};
 }
 
 // forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.

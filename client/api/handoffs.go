@@ -1,0 +1,25 @@
+package api
+
+// HandOffs answers GET /v1/hand-offs. It is what this gateway has seen since it started, and what signers with over 30% of the
+// weight have told it. Nothing proves it.
+type HandOffs struct {
+	HandOffs  []HandOff       `json:"hand_offs" nullable:"false" doc:"Newest first, and at most 256."`
+	Producers []FailingMember `json:"producers" nullable:"false" doc:"Those whose turns failed, the worst first."`
+	Gateways  []FailingMember `json:"gateways" nullable:"false" doc:"Those whose complaints ended turns, the worst first."`
+}
+
+// HandOff is the end of a turn that failed.
+type HandOff struct {
+	TimeMs   uint64   `json:"time_ms" doc:"When this gateway saw it."`
+	Turn     Turn     `json:"turn" doc:"The turn that it opened."`
+	Producer string   `json:"producer" doc:"The key of the producer that failed."`
+	Cause    string   `json:"cause" doc:"How it failed, or unseen."`
+	Gateways []string `json:"gateways" nullable:"false" doc:"The keys of the gateways that complained."`
+}
+
+// FailingMember adds up one producer's or gateway's part in the hand-offs.
+type FailingMember struct {
+	Key     string `json:"key" doc:"Its node key."`
+	Turns   int    `json:"turns" doc:"How many it lost, or complained of."`
+	Suspect bool   `json:"suspect" doc:"A producer that fails more than all others together, or a gateway that alone complained of several producers."`
+}

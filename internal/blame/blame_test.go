@@ -1,0 +1,82 @@
+package blame_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/blame"
+	"github.com/tallyport/quillway/ledger"
+)
+
+var (
+	start             = time.Unix(1_800_000_000, 0)
+	producer, gateway = ledger.Key{'p'}, ledger.Key{'g'}
+	liar, light, rest = ledger.Key{1}, ledger.Key{2}, ledger.Key{3}
+	tip               = &ledger.Tip{
+		Signers:  &ledger.SignerSet{Signers: []ledger.Signer{{Key: liar, Weight: 30}, {Key: light, Weight: 1}, {Key: rest, Weight: 69}}},
+		Settings: &ledger.Settings{Gateways: ledger.Members{{Key: gateway}}},
+	}
+)
+
+func rung(n uint32) ledger.Turn { return ledger.Turn{}.OnRung(n) }
+
+func TestAReportIsBelievedOnlyFromMoreWeightThanMayLie(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		var r blame.Record
+		own := blame.Report{Next: rung(1), Producer: ledger.Key{'w'}}
+		told := blame.Report{Next: rung(1), Producer: producer, Cause: ledger.CauseBacklog, Gateways: []ledger.Key{gateway, gateway, {'x'}}}
+		if !early {
+			r.Saw(start, tip, own)
+		}
+		for _, from := range []ledger.Key{liar, liar, gateway} {
+			r.Hear(tip, from, told)
+		}
+		if early {
+			r.Saw(start, tip, own)
+		}
+		r.Hear(tip, rest, blame.Report{Next: rung(2), Producer: producer, Cause: ledger.CauseBacklog})
+		require.Equal(t, own, r.Failures(start)[0].Report)
+
+		r.Hear(tip, light, told)
+		told.Gateways = told.Gateways[:1]
+		require.Equal(t, []blame.Failure{{At: start, Report: told}}, r.Failures(start))
+	}
+}
+
+func TestTheRecordIsBoundedInSizeAndAge(t *testing.T) {
+	var r blame.Record
+	for i := range uint32(2 * blame.MaxFailures) {
+		r.Saw(start, tip, blame.Report{Next: rung(1 + i)})
+	}
+	for i := range uint32(2 * blame.MaxFailures) {
+		r.Hear(tip, rest, blame.Report{Next: rung(1 + i), Cause: ledger.CauseLate})
+	}
+	failures := r.Failures(start.Add(blame.ShownFor))
+	require.Len(t, failures, blame.MaxFailures)
+	require.Equal(t, blame.Report{Next: rung(2 * blame.MaxFailures), Cause: ledger.CauseLate}, failures[len(failures)-1].Report)
+	require.Empty(t, r.Failures(start.Add(blame.ShownFor+1)))
+}
+
+func TestAProducerIsNoSuspectForWhatASuspectGatewaySaysOfIt(t *testing.T) {
+	var failures []blame.Failure
+	add := func(count int, r blame.Report) {
+		for range count {
+			failures = append(failures, blame.Failure{Report: r})
+		}
+	}
+	hostile := ledger.Key{'h'}
+	add(9, blame.Report{Producer: producer, Cause: ledger.CauseBacklog, Gateways: []ledger.Key{gateway}})
+	add(1, blame.Report{Producer: ledger.Key{'q'}, Cause: ledger.CauseBacklog, Gateways: []ledger.Key{gateway}})
+	add(2, blame.Report{Producer: hostile, Cause: ledger.CauseStuck})
+	require.False(t, blame.Summarize(failures).Producers[0].Suspect, "two failures are no pattern")
+
+	add(1, blame.Report{Producer: hostile, Cause: ledger.CauseLate})
+	s := blame.Summarize(failures)
+	require.True(t, s.Gateways[0].Suspect)
+	require.Equal(t, hostile, s.Producers[0].Key)
+	for _, p := range s.Producers {
+		require.Equal(t, p.Key == hostile, p.Suspect)
+	}
+}

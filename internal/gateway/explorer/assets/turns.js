@@ -1,0 +1,50 @@
+// The page that shows whose turns fail, and whose complaints end them.
+
+import {html} from './dom.js';
+import {chain, get} from './network.js';
+import {ago, badge, card, empty, heading, number, producerLink, short, table, untrusted} from './parts.js';
+import {FAILURES} from './story.js';
+
+const LATEST = 30;
+
+const describe = cause => FAILURES[cause] ?? 'lost its turn, for no cause that was seen';
+const listed = items => html('span.actions', items);
+
+function gatewayName(key) {
+  const name = chain.settings?.gateways.find(gateway => gateway.key === key)?.name;
+  return html('span', {title: key}, name ? untrusted(name) : html('code', short(key)));
+}
+
+function causesOf(handOffs) {
+  const counts = [...Map.groupBy(handOffs, handOff => describe(handOff.cause))].sort((a, b) => b[1].length - a[1].length);
+  return counts.map(([cause, all]) => `${cause} (${all.length})`).join(', ');
+}
+
+export async function turnsPage() {
+  const {hand_offs: handOffs, producers, gateways} = await get('v1/hand-offs');
+  const alone = ({key}) => handOffs.filter(handOff => handOff.gateways.length === 1 && handOff.gateways[0] === key);
+  const suspect = member => member.suspect && [' ', badge('orphaned', 'suspect')];
+  const about = 'The last hour, as this gateway saw it and as signers with over 30% of the weight told it. Nothing proves it, so compare with other gateways.';
+  if (handOffs.length === 0) return [heading('Failed turns', about), html('section.card', empty('No turn has failed', 'This gateway has seen no hand-off.'))];
+  return [
+    heading('Failed turns', about),
+    card('Producers', undefined,
+      html('p.note.muted', 'A suspect has failed at least three turns, and more than all the others together. The signers can replace it if it is a standing producer.'),
+      html('div.failing', table(producers, producer => producer.key,
+        ['Producer', producer => [producerLink(producer.key), suspect(producer)]],
+        ['Turns lost', producer => number(producer.turns), 'right'],
+        ['Why', ({key}) => causesOf(handOffs.filter(handOff => handOff.producer === key)), 'wide']))),
+    gateways.length > 0 && card('Gateways that complained', undefined,
+      html('p.note.muted', 'A suspect has complained of several producers when no other gateway did. It is overloaded, has a bad link, or lies. The signers can unlist it.'),
+      html('div.complaining', table(gateways, gateway => gateway.key,
+        ['Gateway', gateway => [gatewayName(gateway.key), suspect(gateway)]],
+        ['Turns ended', gateway => number(gateway.turns), 'right'],
+        ['Alone', gateway => number(alone(gateway).length), 'right'],
+        ['Alone, of', gateway => listed([...new Set(alone(gateway).map(handOff => handOff.producer))].map(producerLink)), 'wide']))),
+    card('Latest hand-offs', undefined, table(handOffs.slice(0, LATEST), ({turn}) => `${turn.rung} ${turn.base} ${turn.attempt}`,
+      ['When', handOff => ago(handOff.time_ms)],
+      ['Producer', handOff => producerLink(handOff.producer)],
+      ['What happened', handOff => describe(handOff.cause), 'clipped'],
+      ['Complaints from', handOff => listed(handOff.gateways.map(gatewayName)), 'wide'])),
+  ];
+}

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/blame"
+)
+
+func (req *request) listHandOffs(*SeenParam) (api.HandOffs, error) {
+	failures := req.node.FailedTurns()
+	reply := api.HandOffs{HandOffs: []api.HandOff{}, Producers: []api.FailingMember{}, Gateways: []api.FailingMember{}}
+	for _, f := range slices.Backward(failures) {
+		handOff := api.HandOff{
+			TimeMs: uint64(f.At.UnixMilli()), Turn: describeTurn(f.Next), Producer: f.Producer.String(), Cause: blame.CauseName(f.Cause), Gateways: []string{},
+		}
+		for _, gateway := range f.Gateways {
+			handOff.Gateways = append(handOff.Gateways, gateway.String())
+		}
+		reply.HandOffs = append(reply.HandOffs, handOff)
+	}
+	summary := blame.Summarize(failures)
+	for _, p := range summary.Producers {
+		reply.Producers = append(reply.Producers, api.FailingMember{Key: p.Key.String(), Turns: p.Turns, Suspect: p.Suspect})
+	}
+	for _, g := range summary.Gateways {
+		reply.Gateways = append(reply.Gateways, api.FailingMember{Key: g.Key.String(), Turns: g.Turns, Suspect: g.Suspect})
+	}
+	return reply, nil
+}

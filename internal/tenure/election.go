@@ -1,0 +1,115 @@
+package tenure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// elections is what a node knows of base blocks' tenures.
+type elections struct {
+	last    ledger.Turn // the latest that has opened, as on rung 0
+	lostAt  time.Time   // when its winner lost the turn with no fault seen but a backlog, or zero
+	returns int         // how often it has opened again
+
+	due  *BaseMoved // the base tip, as it was when this rung last allowed an election
+	rung uint32     // of due
+}
+
+// maxReturnSteps bounds how often the wait for a winner's return is multiplied.
+const maxReturnSteps = 6
+
+// noteElection follows a mandate that is about to be entered.
+func (m *Machine) noteElection(next *ledger.Mandate) {
+	e, w := &m.elections, &m.watch
+	if !next.Turn.Elected() {
+		e.due = nil
+	}
+	switch election := next.Turn.OnRung(0); {
+	case election.After(e.last):
+		e.last, e.lostAt, e.returns = election, time.Time{}, 0
+	case !m.inForce():
+	case next.Turn.Elected() && election == e.last:
+		e.lostAt, e.returns = time.Time{}, min(e.returns+1, maxReturnSteps)
+	case m.mandate.Turn.Elected() && (!m.blamesActing() || w.cause == ledger.CauseBacklog):
+		e.lostAt = m.now
+	}
+}
+
+// noteBase follows a new tip. Signers then ask for an election together, just after a block, so that its winner has
+// a whole interval for the next one.
+//
+// Invariant: no winner takes a standing producer's place in the ring, because an election waits until the rung has made a block,
+// and gateways have had time to complain of that. The one exception is in ringIsLost.
+func (m *Machine) noteBase() {
+	provedAt := m.watch.provedAt
+	if m.inForce() && !provedAt.IsZero() && (m.mandate.Turn.Elected() || m.now.Sub(provedAt) > m.electionWait()) {
+		m.elections.due, m.elections.rung = m.base, m.rung()
+	}
+}
+
+// electionWait is how long gateways have to complain of a hand-off's first block, before an election. A winner that returns waits four times as long each time, since
+// it may be starving the one gateway that complains.
+func (m *Machine) electionWait() time.Duration {
+	if m.base == nil || m.base.Turn != m.elections.last {
+		return m.timing.Slack / 2
+	}
+	return m.waitLimit() << (2 * m.elections.returns)
+}
+
+func (m *Machine) askForElection() {
+	e := &m.elections
+	if !m.inForce() || m.ringIsLost() {
+		e.due, e.rung = m.base, m.rung()
+	}
+	if e.rung == m.rung() && m.elects(e.due) {
+		m.sayReady(&m.election, e.due.Turn.OnRung(e.rung), m.rankingOf(e.due), ledger.CauseNone)
+	}
+}
+
+// elects reports whether a base block's winner is owed a turn.
+func (m *Machine) elects(base *BaseMoved) bool {
+	if base == nil {
+		return false
+	}
+	turn := base.Turn.OnRung(m.rung())
+	return m.opens(turn) && turn != m.tip.Turn &&
+		(base.Turn.After(m.elections.last) || m.inForce() && (m.ringIsLost() || base.Turn == m.elections.last && m.lostOnOneWord()))
+}
+
+// lostOnOneWord reports whether nothing speaks against the last winner but one gateway's word, which nobody can check.
+func (m *Machine) lostOnOneWord() bool {
+	lostAt := m.elections.lostAt
+	return !lostAt.IsZero() && m.complainersSince(lostAt.Add(-m.waitLimit())) < 2
+}
+
+// ringIsLost reports whether to lend this rung to the winner, because no standing producer is within reach, or because
+// all have failed and a switch is waiting that may replace them. The lent rung is another producer's in each lap.
+func (m *Machine) ringIsLost() bool {
+	reached := func(p ledger.Member) bool { return m.reaches(p.Key) }
+	return m.lapFailed() && m.failedRungs()%(m.lap()+1) == 0 && (!m.approvedAt.IsZero() || !slices.ContainsFunc(m.tip.Settings.Standing, reached))
+}
+
+func (m *Machine) rung() uint32 {
+	if m.inForce() {
+		return m.mandate.Turn.Rung()
+	}
+	return m.tip.Turn.Rung()
+}
+
+func (m *Machine) rankingOf(base *BaseMoved) ledger.Ranking {
+	return base.Ranking.WithStanding(m.tip.Settings.Standing, base.Height)
+}
+
+// winner is the producer that has won the base tip and is owed a turn, or zero. Signers can hold an
+// election back, so it may take over at any time.
+func (m *Machine) winner() ledger.Key {
+	if !m.elects(m.base) {
+		return ledger.Key{}
+	}
+	if first := m.rankingOf(m.base).At(0); m.eligible(first.Key) {
+		return first.Key
+	}
+	return ledger.Key{}
+}

@@ -1,0 +1,97 @@
+package tenure_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// newObserverOfThree has a third listed gateway, so that wallets always have an honest one to move to.
+func newObserverOfThree(t *testing.T) *observer {
+	o := newObserver(t)
+	o.config.Tip.Settings.Gateways = append(o.config.Tip.Settings.Gateways, ledger.Member{Key: ledger.Key{'g', 3}})
+	return o
+}
+
+// The second standing producer fails in some way. A lap later, a gateway complains of the first.
+func TestOneGatewaysWordDoesNotPassTheJobToAProducerThatHasLatelyFailed(t *testing.T) {
+	silent := func(o *observer) { o.wait(tenure.DefaultTiming.Slack); o.handOff() }
+	for name, c := range map[string]struct {
+		fail       func(*observer)
+		later      time.Duration
+		gateways   []ledger.Key
+		onlyTwo    bool
+		passedOver bool
+	}{
+		"it was silent": {fail: silent, gateways: listed[:1], passedOver: true},
+		"a second gateway complained as its turn ended": {
+			fail:     func(o *observer) { o.complaints(0, listed[0]); o.handOff(); o.complaint(listed[1]) },
+			gateways: listed[:1], passedOver: true,
+		},
+		"a second complained later": {
+			fail: func(o *observer) {
+				o.complaints(0, listed[0])
+				o.handOff()
+				o.passes(time.Second)
+				o.complaint(listed[1])
+			},
+			gateways: listed[:1],
+		},
+		"one gateway complained": {fail: func(o *observer) { o.complaints(0, listed[1]); o.handOff() }, gateways: listed[:1]},
+		"it was elected just before a deadline": {
+			fail: func(o *observer) {
+				o.leads(blockInterval)
+				o.elect(standing[1])
+				o.wait(tenure.DefaultTiming.Slack - time.Millisecond)
+				o.handOff()
+			},
+			gateways: listed[:1],
+		},
+		"it was over a minute ago": {fail: silent, later: tenure.DefaultTiming.Memory, gateways: listed[:1]},
+		"two gateways complain":    {fail: silent, gateways: listed},
+		"only two are listed":      {fail: silent, gateways: listed[:1], onlyTwo: true},
+	} {
+		o := newObserverOfThree(t)
+		if c.onlyTwo {
+			o = newObserver(t)
+		}
+		o.enter(2)
+		c.fail(o)
+		o.enter(4)
+		o.leads(c.later + 2*blockInterval)
+		o.complaints(0, c.gateways...)
+		require.Equal(t, "backlog", o.cause(), name)
+		o.handOff()
+		require.Equal(t, c.passedOver, o.cause() == "passed_over", name)
+	}
+}
+
+func TestNobodyIsPassedOverOnceAllHaveFailed(t *testing.T) {
+	o := newObserverOfThree(t)
+	o.enter(1)
+	for range standing {
+		o.wait(tenure.DefaultTiming.Slack)
+		o.handOff()
+	}
+	o.complaints(0, listed[0])
+	require.Equal(t, "backlog", o.cause())
+	o.handOff()
+	require.Empty(t, o.cause())
+}
+
+func TestAGatewayNeedNotAccuseAProducerThatHasLatelyFailedToGoUnheeded(t *testing.T) {
+	o := newObserverOfThree(t)
+	o.enter(3)
+	o.wait(tenure.DefaultTiming.Slack)
+	o.complaint(listed[0])
+	o.handOff()
+	o.complaints(time.Second, listed[0])
+	require.Equal(t, "backlog", o.cause())
+	o.handOff()
+	o.complaints(10*time.Second, listed[0])
+	require.Empty(t, o.cause())
+}
