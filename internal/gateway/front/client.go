@@ -20,6 +20,12 @@ type Partner struct {
 	Weight  uint32 // its share, where an address has 1
 }
 
+// A Carrier is a network whose addresses each stand for many wallets, which have no key to send.
+type Carrier struct {
+	Addresses netip.Prefix
+	Weight    uint32 // the share of each of those addresses
+}
+
 // proxyWeight is the share of a trusted proxy for its own connections, which carry many clients.
 const proxyWeight = 1000
 
@@ -27,13 +33,14 @@ const proxyWeight = 1000
 type identifier struct {
 	seed     maphash.Seed // secret, so that nobody can choose an address that shares another's id
 	proxies  []netip.Prefix
+	carriers []Carrier
 	header   string
 	partners map[[sha256.Size]byte]fair.Client
 }
 
 func newIdentifier(config Config) *identifier {
 	i := &identifier{
-		seed: maphash.MakeSeed(), proxies: config.TrustedProxies, partners: map[[sha256.Size]byte]fair.Client{},
+		seed: maphash.MakeSeed(), proxies: config.TrustedProxies, carriers: config.Carriers, partners: map[[sha256.Size]byte]fair.Client{},
 		header: strings.ToLower(cmp.Or(config.ForwardedHeader, "X-Forwarded-For")),
 	}
 	for _, p := range config.Partners {
@@ -52,7 +59,13 @@ func (i *identifier) isProxy(address netip.Addr) bool {
 }
 
 func (i *identifier) ofAddress(address netip.Addr) fair.Client {
-	return fair.Client{ID: maphash.Comparable(i.seed, origin.Of(address).Addr().As16()), Weight: 1}
+	client := fair.Client{ID: maphash.Comparable(i.seed, origin.Of(address).Addr().As16()), Weight: 1}
+	for _, carrier := range i.carriers {
+		if carrier.Addresses.Contains(address) {
+			client.Weight = max(client.Weight, carrier.Weight)
+		}
+	}
+	return client
 }
 
 func (i *identifier) ofPartner(r *Request) (fair.Client, bool) {

@@ -34,6 +34,16 @@ type ClientsConfig struct {
 	// measured. It is off because each key is the operator's to give. Turn it on for every business that depends on the
 	// gateway. See journal/sharing-a-gateway.md.
 	Partners []Partner `toml:"partners,omitempty" comment:"Clients that send Authorization: Bearer KEY, and get a larger share of a gateway that is full."`
+	// Carriers does the same for an address that many wallets share: in simulated time, twice the share took their wait in an
+	// attack from 7 s to under 250 ms. It is off because only the operator can tell a carrier from an attacker who copies it.
+	// Turn it on for the mobile networks of your users. See journal/bug-gateway-busy.md.
+	Carriers []Carrier `toml:"carriers,omitempty" comment:"Networks that put many wallets behind each address."`
+}
+
+// A Carrier is a network of shared addresses.
+type Carrier struct {
+	Addresses []string `toml:"addresses" comment:"Its public addresses or prefixes."`
+	Share     uint32   `toml:"share" comment:"How many ordinary addresses each of them counts as, up to 10000."`
 }
 
 // A Partner is a client with a key.
@@ -55,11 +65,8 @@ func (c *ClientsConfig) parse() (front.Config, error) {
 		problems = append(problems, fmt.Errorf("set clients.max_connections above 0 and clients.max_held_mib to at least %d, or leave them out", leastHeldMiB))
 	}
 	for _, text := range c.TrustedProxies {
-		prefix, err := netip.ParsePrefix(text)
-		if address, notOne := netip.ParseAddr(text); notOne == nil {
-			prefix, err = address.Prefix(address.BitLen())
-		}
-		if err != nil || prefix.Bits() == 0 {
+		prefix, ok := parseAddresses(text)
+		if !ok {
 			problems = append(problems, fmt.Errorf("list your own proxies in clients.trusted_proxies, such as 10.0.0.5 or 10.0.0.0/24, not %q", text))
 		}
 		config.TrustedProxies = append(config.TrustedProxies, prefix)
@@ -72,7 +79,28 @@ func (c *ClientsConfig) parse() (front.Config, error) {
 		}
 		config.Partners = append(config.Partners, front.Partner{KeyHash: [sha256.Size]byte(hash), Weight: p.Share})
 	}
+	for i, carrier := range c.Carriers {
+		if len(carrier.Addresses) == 0 || carrier.Share < 1 || carrier.Share > maxShare {
+			problems = append(problems, fmt.Errorf("give carrier %d in clients.carriers its addresses, and a share from 1 to %d", i+1, maxShare))
+		}
+		for _, text := range carrier.Addresses {
+			prefix, ok := parseAddresses(text)
+			if !ok {
+				problems = append(problems, fmt.Errorf("list a carrier's addresses in clients.carriers, such as 203.0.113.0/24, not %q", text))
+			}
+			config.Carriers = append(config.Carriers, front.Carrier{Addresses: prefix, Weight: carrier.Share})
+		}
+	}
 	return config, errors.Join(problems...)
+}
+
+// parseAddresses takes one address, or a prefix that is not the whole internet.
+func parseAddresses(text string) (prefix netip.Prefix, ok bool) {
+	prefix, err := netip.ParsePrefix(text)
+	if address, notOne := netip.ParseAddr(text); notOne == nil {
+		prefix, err = address.Prefix(address.BitLen())
+	}
+	return prefix, err == nil && prefix.Bits() > 0
 }
 
 func (c *ClientsConfig) open(log *slog.Logger) (front.Config, error) {

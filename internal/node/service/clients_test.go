@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,5 +57,15 @@ func TestSettingsThatWouldTrustAnybodyAreRefused(t *testing.T) {
 	} {
 		_, err := bad.parse()
 		require.Error(t, err)
+	}
+}
+
+func TestACarrierNeedsItsAddressesAndAShare(t *testing.T) {
+	config, err := (&ClientsConfig{Carriers: []Carrier{{Addresses: []string{"203.0.113.0/24", "198.51.100.7"}, Share: 20}}}).parse()
+	require.NoError(t, err)
+	require.Equal(t, "[{203.0.113.0/24 20} {198.51.100.7/32 20}]", fmt.Sprint(config.Carriers))
+	for _, bad := range []Carrier{{Share: 20}, {Addresses: []string{"198.51.100.7"}}, {Addresses: []string{"0.0.0.0/0"}, Share: 20}, {Addresses: []string{"mobile"}, Share: 20}} {
+		_, err := (&ClientsConfig{Carriers: []Carrier{bad}}).parse()
+		require.ErrorContains(t, err, "clients.carriers")
 	}
 }
