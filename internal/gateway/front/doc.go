@@ -40,7 +40,7 @@ package front
 // # Who gives way
 //
 // A gateway is shared between clients. A client is an address, an IPv6 /56, or a partner that sends `Authorization: Bearer
-// KEY`. One client may use all of a gateway until others need it, and then the one that has most gives way:
+// KEY`. The operator may give a larger share to a partner, and to each address of a mobile carrier. One client may use all of a gateway until others need it, and then the one that has most gives way:
 //
 //   - Time on the processor and the disk. Bound: A few requests a core at once. Checks (`/v1/status` and the probes),
 //     submissions, reads, replies, streams and TLS handshakes each have their own. When it is full: The client that has
@@ -70,6 +70,8 @@ package front
 // What goes first. A gateway that is more than 200 ms behind the chain gives new requests less time, down to an eighth,
 // until it has caught up. A client's new requests give way in the same manner to the replies that the gateway owes that
 // client.
+//
+// The replies that one block owes one client on one HTTP/2 connection share a turn of up to 1 ms, and a write.
 //
 // A proven read is answered as it is read, unless its connection was read 125 ms late or over 500 reads are queued. Then it
 // queues too. A connection with four reads queued is read apart from the others, with slots of its own.

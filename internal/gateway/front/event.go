@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// An Event happens once, and then resumes the requests that wait for it, in the order they came. The
-// zero Event is ready for use.
+// An Event happens once, and then resumes the requests that wait for it, in the order in which their
+// connections came. The zero Event is ready for use.
 type Event struct {
 	mu      sync.Mutex
 	fired   bool
@@ -23,17 +23,20 @@ func (e *Event) Fire() {
 	if again || first == nil {
 		return
 	}
-	var server *Server
-	for count, element := 1, first; element != nil; count, element = count+1, element.Next() {
-		r := element.Value.(*Request)
-		r.wake(e)
-		server, element.Value = r.conn.server, nil
-		if count%dispatchEvery == 0 {
+	requests := make([]*Request, 0, e.waiting.Len())
+	for element := first; element != nil; element = element.Next() {
+		requests, element.Value = append(requests, element.Value.(*Request)), nil
+	}
+	e.waiting.Init()
+	server, woken := requests[0].conn.server, 0
+	for _, group := range byConnection(requests) {
+		wakeTogether(group, e)
+		if woken += len(group); woken >= dispatchEvery {
 			server.dispatch()
+			woken = 0
 		}
 	}
 	server.dispatch()
-	e.waiting.Init()
 }
 
 // HasFired reports whether Fire has been called.

@@ -55,6 +55,12 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Resume: func() Result { panic("planted") }}}
 	case "/wait":
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
+	case "/reply":
+		resume := func() Result { return text("news") }
+		if strings.HasSuffix(r.Target, "?blocks") {
+			resume = func() Result { return s.block(r) }
+		}
+		return Result{Pending: Pending{Class: Replies, Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: resume}}
 	case "/heavy-wait":
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), KeptBytes: heavyBytes, Resume: func() Result { return text("news") }}}
 	case "/mirror":

@@ -99,6 +99,7 @@ type Conn struct {
 
 	unsent     *bytes.Buffer // nil if empty
 	reading    bool          // Serve has frames in hand, and will flush after them
+	corks      int           // each holds replies back until it is taken out
 	flushedAt  time.Time     // of the last reply that was not sent by Serve
 	flushDue   bool
 	flushTimer *time.Timer
@@ -402,7 +403,7 @@ func (c *Conn) unlock() {
 		c.flush()
 		c.hungUp = true
 		c.host.HangUp()
-	case c.unsent == nil || c.reading:
+	case c.unsent == nil || c.reading || c.corks > 0:
 	case len(c.streams) < busyStreams:
 		c.flush()
 	case c.flushDue:
@@ -430,6 +431,21 @@ func (c *Conn) unlock() {
 			s.receiver.Sent()
 		}
 	}
+}
+
+// Cork holds replies back, so that they share a write. Uncork must follow, and nothing may block in between.
+func (c *Conn) Cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corks++
+}
+
+// Uncork sends what was held back, even if another cork is still in.
+func (c *Conn) Uncork() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.corks--
+	c.flush()
 }
 
 func (c *Conn) flushLate() {

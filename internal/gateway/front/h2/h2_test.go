@@ -292,3 +292,20 @@ func TestTheListOfStreamsShrinksAndFindsWhatIsLeft(t *testing.T) {
 		require.Equal(t, id%100 == 51, s != nil && s.id == id, id)
 	}
 }
+
+func TestRepliesToACorkedConnectionShareOneWrite(t *testing.T) {
+	h := &host{writes: make(chan []byte, 10)}
+	c := NewConn(h, generous())
+	defer c.Leave()
+	<-h.writes // its greeting
+	c.Cork()
+	for id := uint32(1); id <= 5; id += 2 {
+		s := &Stream{conn: c, id: id, complete: true}
+		s.receiver = h.Open(s, Head{})
+		s.Send(http.StatusOK, nil, []byte("reply"), true)
+	}
+	require.Empty(t, h.writes)
+	c.Uncork()
+	require.Len(t, h.writes, 1)
+	require.Equal(t, 3, bytes.Count(<-h.writes, []byte("reply")))
+}

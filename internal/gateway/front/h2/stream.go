@@ -76,6 +76,9 @@ func (o openStreams) without(id uint32) openStreams {
 	return o
 }
 
+// Conn returns the stream's connection.
+func (s *Stream) Conn() *Conn { return s.conn }
+
 func (s *Stream) violation(code http2.ErrCode) error {
 	return http2.StreamError{StreamID: s.id, Code: code}
 }
