@@ -224,3 +224,18 @@ func TestEachAddressOfAKeyFundsIt(t *testing.T) {
 		require.Equal(t, key.Script(), script)
 	}
 }
+
+func TestEachAnchorReplacesTheLastForASatoshiAByte(t *testing.T) {
+	c := newRig(t).core()
+	source := c.wallet(bitcoin.Config{FeeRate: 10, MaxFeeRate: 13})
+	for rate := int64(10); rate <= 13; rate++ {
+		require.NoError(t, source.Post(t.Context(), c.anchor(), 0))
+		tx := c.lastSent()
+		require.Equal(t, rate*int64(tx.SerializeSizeStripped()+28), c.coinSatoshis()-tx.TxOut[1].Value)
+	}
+	require.NoError(t, source.Post(t.Context(), c.anchor(), 0), "at the operator's bound it goes after the last")
+	require.NoError(t, source.Post(t.Context(), c.anchor(), 0))
+	landed := c.landed(c.mine())
+	require.Len(t, landed, 2)
+	require.Equal(t, []uint64{c.anchors - 2, c.anchors}, []uint64{landed[0].Height, landed[1].Height})
+}

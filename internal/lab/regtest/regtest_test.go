@@ -210,6 +210,7 @@ func TestPostingAgainAfterALostReplyOrARestartBurnsOnce(t *testing.T) {
 
 func TestAnchorsLandInOrderAndDoNotWaitForLateCommitments(t *testing.T) {
 	r := newRig(t)
+	r.sources[0] = r.atCeiling(0, 10)
 	require.NoError(t, r.chain.LateCommit(t.Context(), 1))
 	require.NoError(t, r.sources[0].Post(t.Context(), r.bid(0), burnSatoshis))
 	for range 10 {

@@ -60,6 +60,13 @@ func (r *rig) sourceAt(url string, producer int) *bitcoin.Source {
 	return source
 }
 
+// atCeiling returns a wallet that may not raise its fee, and so must put each anchor after the last.
+func (r *rig) atCeiling(producer int, feeRate uint64) *bitcoin.Source {
+	source, err := bitcoin.New(bitcoin.Config{URL: r.url, Key: &r.keys[producer], FeeRate: feeRate, MaxFeeRate: feeRate})
+	require.NoError(r, err)
+	return source
+}
+
 // The key has two equal coins. The producer restarts between its tries.
 func TestACommitmentThatArrivesLateBurnsNoSecondTime(t *testing.T) {
 	r := newRig(t)
@@ -77,6 +84,7 @@ func TestACommitmentThatArrivesLateBurnsNoSecondTime(t *testing.T) {
 func TestAnAnchorIsPostedThoughNoOneTryCanReadTheWholeMempool(t *testing.T) {
 	const waiting, readInOneTry = 12, 5
 	r := newRig(t)
+	r.sources[1] = r.atCeiling(1, 10)
 	for range waiting {
 		require.NoError(t, r.sources[1].Post(t.Context(), r.anchor(), 0))
 	}
@@ -124,14 +132,14 @@ func TestBidsNeverBurnTheCoinForAnchors(t *testing.T) {
 
 func TestAHigherFeeRateReplacesWhatIsStuck(t *testing.T) {
 	r := newRig(t)
+	r.sources[0] = r.atCeiling(0, 10)
 	for height := range uint64(ledger.FinalDepth + 1) {
 		require.NoError(t, r.sources[0].Post(t.Context(), r.bidFor(height, burnSatoshis), burnSatoshis))
 		require.NoError(t, r.sources[0].Post(t.Context(), r.anchor(), 0))
 	}
 	require.ErrorContains(t, r.sources[0].Post(t.Context(), r.bid(0), burnSatoshis), "fee_rate")
 
-	raised, err := bitcoin.New(bitcoin.Config{URL: r.url, Key: &r.keys[0], FeeRate: 11})
-	require.NoError(t, err)
+	raised := r.atCeiling(0, 11)
 	for range 2 {
 		require.NoError(t, raised.Post(t.Context(), r.bid(0), burnSatoshis))
 		require.NoError(t, raised.Post(t.Context(), r.anchor(), 0))
@@ -171,6 +179,7 @@ func TestACommitmentIsSentToANodeThatLimitsBurns(t *testing.T) {
 // A node lets one transaction replace at most 100, and a producer posts that many anchors in 25 base intervals.
 func TestAHigherFeeRateFreesAnchorsHoweverLongTheyWereStuck(t *testing.T) {
 	r := newRig(t)
+	r.sources[0] = r.atCeiling(0, 10)
 	for range 110 {
 		_ = r.sources[0].Post(t.Context(), r.anchor(), 0) // the wallet may refuse to add to those that wait
 	}

@@ -1,0 +1,33 @@
+package bitcoin
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/base"
+)
+
+func TestWithOneCoinNoAnchorReplacesOneThatABidHangsOn(t *testing.T) {
+	key, funding := NewKey(), wire.OutPoint{Index: 7}
+	w := newWallet(nil, Config{Key: &key, FundedHeight: 1}, fees{most: defaultMaxFeeRate})
+	w.feeRate, w.settled[funding] = blindFeeRate, coin{at: funding, satoshis: satoshisPerBitcoin}
+	// post returns the coin that an operation spends and its change. As in a mempool, it takes the place of any other spender.
+	post := func(op string, burn uint64) (spent, change wire.OutPoint) {
+		output, err := base.OpOutput([]byte(op), burn)
+		require.NoError(t, err)
+		tx, err := w.pay(output, kindOf([]byte(op)))
+		require.NoError(t, err)
+		spent = tx.TxIn[0].PreviousOutPoint
+		w.waiting[spent.String()] = tx
+		return spent, wire.OutPoint{Hash: tx.TxHash(), Index: 1}
+	}
+	_, afterAnchor := post("QWa first", 0)
+	spent, afterBid := post("QWc bid", 5000)
+	require.Equal(t, afterAnchor, spent)
+	for _, anchor := range []string{"QWa second", "QWa third"} {
+		spent, _ = post(anchor, 0)
+		require.Equal(t, afterBid, spent, anchor)
+	}
+}
