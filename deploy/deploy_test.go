@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -48,4 +49,18 @@ func TestSystemdTakesTheUnitWithoutComplaint(t *testing.T) {
 	require.NoError(t, os.WriteFile(unit, []byte(strings.Replace(read(t, "quillway@.service"), "/usr/bin/quillway", program, 1)), 0o644))
 	// A setting that it does not know is only a warning.
 	require.NotContains(t, run(t, "the systemd unit was", "systemd-analyze", "verify", unit), "quillway@")
+}
+
+func TestTheUnitWaitsForTheClockOnlyJustAfterABoot(t *testing.T) {
+	script := regexp.MustCompile(`ExecStartPre=-/bin/sh -c '(.*)'`).FindStringSubmatch(read(t, "quillway@.service"))[1]
+	// The machine's uptime is a file, to which each sleep adds a second.
+	const machine = `sleep() { echo "$((up + 1)).25 9.75" >uptime; }; timedatectl() { [ "$up" -ge "$set_at" ] && echo yes || echo no; }; `
+	script = machine + strings.NewReplacer("$$", "$", "/proc/uptime", "uptime").Replace(script)
+	for _, c := range []struct{ began, clockSet, ends int }{{5, 0, 5}, {5, 20, 20}, {5, 9999, 90}, {500, 9999, 500}} {
+		command := exec.CommandContext(t.Context(), "sh", "-c", fmt.Sprintf("echo %d.25 9.75 >uptime; set_at=%d; %s; echo $up", c.began, c.clockSet, script))
+		command.Dir = t.TempDir()
+		output, err := command.CombinedOutput()
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprintln(c.ends), string(output))
+	}
 }
