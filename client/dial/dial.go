@@ -30,8 +30,20 @@ type Dialer struct {
 
 // New returns a Dialer whose connections have the options of under.
 func New(under *net.Dialer) *Dialer {
-	return &Dialer{connect: under.DialContext, names: newNames(cmp.Or(under.Resolver, net.DefaultResolver).LookupHost)}
+	if under.Resolver != nil {
+		return &Dialer{connect: under.DialContext, names: newNames(under.Resolver.LookupHost)}
+	}
+	return &Dialer{connect: under.DialContext, names: systemNames}
 }
+
+// systemNames are shared by every Dialer that has no resolver of its own.
+var systemNames = newNames(net.DefaultResolver.LookupHost)
+
+// Known returns the addresses that the system's resolver last gave for each name, for a program to save.
+func Known() map[string][]string { return systemNames.all() }
+
+// Recall takes what Known returned in an earlier run, for use while DNS is down. Call it before the first dial.
+func Recall(known map[string][]string) { systemNames.recall(known) }
 
 // Default is for connections that need no options.
 var Default = New(new(net.Dialer))

@@ -121,3 +121,19 @@ func TestWhileDNSIsDownTheLastAddressesServeAndAMoveIsStillFollowed(t *testing.T
 		w.hears("third", stagger)
 	})
 }
+
+func TestAProgramThatStartsWhileDNSIsDownUsesTheAddressesOfItsLastRun(t *testing.T) {
+	var saved map[string][]string
+	inWorld(t, func(w *world) {
+		w.dns(0, "dead", "well")
+		w.hears("well", stagger)
+		saved = w.names.all()
+	})
+	inWorld(t, func(w *world) {
+		w.names.recall(saved)
+		w.dns(0)
+		w.hears("well", 0)
+		w.dns(0, "moved")
+		w.hears("moved", 0)
+	})
+}

@@ -75,6 +75,27 @@ func (n *names) refresh(host string) ([]string, error) {
 	return ips, nil
 }
 
+func (n *names) all() map[string][]string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	all := map[string][]string{}
+	for _, host := range n.known.Keys() {
+		ips, _ := n.known.Peek(host)
+		all[host] = slices.Clone(ips)
+	}
+	return all
+}
+
+func (n *names) recall(saved map[string][]string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for host, ips := range saved {
+		if len(ips) > 0 {
+			n.known.Add(host, slices.Clone(ips[:min(len(ips), maxAddresses)]))
+		}
+	}
+}
+
 func (n *names) prefer(host, ip string) { n.move(host, ip, 0) }
 func (n *names) demote(host, ip string) { n.move(host, ip, maxAddresses) }
 
