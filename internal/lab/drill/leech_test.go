@@ -79,7 +79,7 @@ func TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp(t *testing.T) {
 func TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn(t *testing.T) {
 	const rationBytes = 13e6 // for the whole siege
 	devnettest.Simulate(t, func(t *testing.T) {
-		faults := []string{lightestMute + " tactic=ambush", "slow_disk count=1 pick=heaviest delay_ms=150"}
+		faults := []string{lightestMute + " tactic=ambush", "slow_disk count=1 pick=heaviest delay_ms=225"}
 		paid := siege{signers: 14, rate: 1000, linkMbit: 1000, producerMbit: 13, faults: faults}.play(t)
 		require.Greater(t, paid.replyBytes, rationBytes, "the ration was never lifted")
 		require.Zero(t, paid.handOffs)
