@@ -66,6 +66,22 @@ func TestNodesSayThatTheBaseRoleHasGoneBackAndGoOnOnceItHasItsData(t *testing.T)
 	})
 }
 
+func TestAStoppedChainGoesOnOnceTheBaseRoleHasBeenToldToMineWhatItLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterThatLostItsBase(t)
+		require.False(t, c.signers[0].Flowing())
+		mineTo := c.baseChain.Tip().Height + 1
+		hurried, err := simchain.Open(simchain.Config{Genesis: c.genesis, MineTo: mineTo})
+		require.NoError(t, err)
+		c.restartOn(hurried)
+		go func() { _ = hurried.Run(t.Context()) }() // it has no disk, and so cannot fail
+		c.confirm(0)
+		time.Sleep(time.Minute)
+		require.False(t, c.signers[0].Alarms().Raised(alarm.BaseWentBack))
+		require.Equal(t, mineTo, hurried.Tip().Height, "it then keeps its usual pace")
+	})
+}
+
 func TestAStoppedChainGoesOnThoughTheBaseRoleHasGoneBack(t *testing.T) {
 	if knownbug.Expect(t, "the chain stays stopped") {
 		return
