@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/ledger"
@@ -153,22 +155,33 @@ func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 		if req.isSuspect() {
 			piece = piece[:min(len(piece), suspectPieceTransfers)]
 		}
-		var fresh []*lookup
 		for _, text := range piece {
-			l := req.parse(text)
-			req.advance(l)
-			if l.open() {
-				fresh = append(fresh, l)
-			} else {
-				req.checkDecided(l)
-			}
-			lookups = append(lookups, l)
+			lookups = append(lookups, req.parse(text))
 		}
-		if !s.view.Halted {
+		if fresh := req.stillOpen(lookups[len(lookups)-len(piece):]); !s.view.Halted {
 			req.toOutbox(fresh)
 		}
 	}
 	return lookups, nil
+}
+
+// stillOpen brings lookups that have just been parsed up to the chain's tip, and returns those that are open. Their accounts
+// are read together, and for nearly all that is enough.
+func (req *request) stillOpen(parsed []*lookup) []*lookup {
+	open := slices.DeleteFunc(slices.Clone(parsed), func(l *lookup) bool { return !l.open() })
+	transfers, senders := make([]ledger.Transfer, len(open)), make([]accounts.Account, len(open))
+	for i, l := range open {
+		transfers[i] = l.transfer
+	}
+	height := req.chain.Senders(transfers, senders)
+	for i, l := range open {
+		if senders[i].Nonce <= l.transfer.Nonce() && !l.transfer.ExpiredAt(height+1) {
+			l.absent = height
+		} else if req.advance(l); !l.open() {
+			req.checkDecided(l)
+		}
+	}
+	return slices.DeleteFunc(open, func(l *lookup) bool { return !l.open() })
 }
 
 func (req *request) toOutbox(fresh []*lookup) {
