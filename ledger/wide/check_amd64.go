@@ -45,7 +45,7 @@ type workspace struct {
 	encodings [][32]byte
 	points    []affine
 	digits    [][32]int8 // in base 256, lowest first
-	scalars   []edwards25519.Scalar
+	scalars   []tally
 	keys      map[[32]byte]int // their places among the terms
 	random    []byte
 }
@@ -135,26 +135,13 @@ func (s *Signature) challenge(h *edwards25519.Scalar) *edwards25519.Scalar {
 	return h
 }
 
-// A factor is 16 random signed digits, which is one of 2^128 numbers.
-const factorBytes = 16
-
-// factorBias is what a factor's bytes, read as one number, exceed it by: 128 in each digit.
-var factorBias = smallScalar(new(edwards25519.Scalar), bytes.Repeat([]byte{128}, factorBytes))
-
-func smallScalar(s *edwards25519.Scalar, number []byte) *edwards25519.Scalar {
-	var padded [32]byte
-	copy(padded[:factorBytes], number)
-	_, _ = s.SetCanonicalBytes(padded[:]) // 128 bits are always below the order
-	return s
-}
-
 // sumHolds is the batch check 8·( Σ z·R + Σ (z·h)·A − (Σ z·s)·B ) = 0, with a random factor z for each
 // signature, and one term for all of a key's signatures.
 func (w *workspace) sumHolds(signatures []Signature) bool {
 	w.random = slices.Grow(w.random[:0], factorBytes*len(signatures))[:factorBytes*len(signatures)]
 	_, _ = rand.Read(w.random) // it never fails
 	clear(w.keys)
-	w.encodings, w.scalars = append(w.encodings[:0], basePoint), append(w.scalars[:0], edwards25519.Scalar{})
+	w.encodings, w.scalars = append(w.encodings[:0], basePoint), append(w.scalars[:0], tally{})
 	for i := range signatures {
 		signature := &signatures[i]
 		place, known := w.keys[signature.key]
@@ -164,22 +151,21 @@ func (w *workspace) sumHolds(signatures []Signature) bool {
 			}
 			place = len(w.scalars)
 			w.keys[signature.key] = place
-			w.encodings, w.scalars = append(w.encodings, signature.key), append(w.scalars, edwards25519.Scalar{})
+			w.encodings, w.scalars = append(w.encodings, signature.key), append(w.scalars, tally{})
 		}
-		var z, h, s edwards25519.Scalar
-		_, err := s.SetCanonicalBytes(signature.s[:])
-		if err != nil {
+		if !isReduced(&signature.s) {
 			return false
 		}
-		z.Subtract(smallScalar(&z, w.random[factorBytes*i:]), factorBias)
-		w.scalars[place].MultiplyAdd(&z, signature.challenge(&h), &w.scalars[place])
-		w.scalars[0].MultiplyAdd(&z, &s, &w.scalars[0])
+		z := newFactor(w.random[factorBytes*i:])
+		w.scalars[place].add(z, signature.digest[:])
+		z.negative = ^z.negative
+		w.scalars[0].add(z, signature.s[:])
 	}
-	w.scalars[0].Negate(&w.scalars[0])
 
 	w.digits = w.digits[:0]
 	for i := range w.scalars {
-		w.digits = append(w.digits, signedDigits(w.scalars[i].Bytes()))
+		var reduced edwards25519.Scalar
+		w.digits = append(w.digits, signedDigits(w.scalars[i].reduce(&reduced).Bytes()))
 	}
 	for i := range signatures {
 		var digits [32]int8
