@@ -1,0 +1,75 @@
+package client
+
+import (
+	"iter"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// An ActivityType says what a block did to an account.
+type ActivityType string
+
+// Only PaymentReceived is a deposit. The other types that bring money in are no customer's payment.
+const (
+	PaymentReceived ActivityType = "payment.received"
+	PaymentSent     ActivityType = "payment.sent"
+	SeizureReceived ActivityType = "seizure.received" // the account got what was seized from another
+	AccountSeized   ActivityType = "account.seized"
+	AccountFrozen   ActivityType = "account.frozen" // its amount, if any, opened the account
+	AccountUnfrozen ActivityType = "account.unfrozen"
+	SupplyRaised    ActivityType = "supply.raised" // the account is the issuer
+)
+
+// ActivityTypes lists them all.
+var ActivityTypes = []ActivityType{PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, SupplyRaised}
+
+// An Activity is one thing that a block did to one account.
+type Activity struct {
+	Type     ActivityType
+	Account  ledger.Key
+	Currency uint8
+	Amount   uint64
+	Index    uint32          // of the transfer in its block; rises of supply come after the last
+	Transfer ledger.Transfer // nil for a rise of supply
+}
+
+// Activity yields what the block did to the accounts that are watched, in order. It leaves out a payment from an account to
+// itself, with which wallets use up a nonce.
+func (b *Block) Activity(watched func(ledger.Key) bool) iter.Seq[Activity] {
+	return func(yield func(Activity) bool) {
+		for i, t := range b.Transfers {
+			ofSender, ofReceiver := typesOf(t)
+			a := Activity{Type: ofSender, Account: t.From(), Currency: t.Currency(), Amount: t.Amount(), Index: uint32(i), Transfer: t}
+			if a.Type != "" && watched(a.Account) && !yield(a) {
+				return
+			}
+			if a.Type, a.Account = ofReceiver, t.To(); a.Type != "" && watched(a.Account) && !yield(a) {
+				return
+			}
+		}
+		for i, rise := range b.Rises {
+			a := Activity{Type: SupplyRaised, Account: rise.Issuer, Currency: rise.Issuer.Currency(), Amount: rise.Amount, Index: b.Count + uint32(i)}
+			if watched(a.Account) && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
+	switch kind := t.Kind(); {
+	case kind == ledger.Freeze:
+		return "", AccountFrozen
+	case kind == ledger.Unfreeze:
+		return "", AccountUnfrozen
+	case kind == ledger.Seize && t.From() == t.To():
+		return AccountSeized, ""
+	case kind == ledger.Seize:
+		return AccountSeized, SeizureReceived
+	case t.From() == t.To():
+		return "", ""
+	case t.To().Currency() != t.Currency(): // the first rule version allowed it, but the receiver can never spend it
+		return PaymentSent, ""
+	}
+	return PaymentSent, PaymentReceived
+}

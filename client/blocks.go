@@ -1,0 +1,244 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A feed that is behind fetches so many blocks at once, and holds so many transfers, or else one block's.
+const (
+	maxBlocksAtOnce    = 16
+	maxTransfersAtOnce = 1 << 17
+)
+
+// ErrOtherChain ends Blocks if a proven block does not follow the one before it.
+var ErrOtherChain = errors.New("either the cursor is from another network, or signers have signed two chains")
+
+// A BlockCursor is the place before the block at Height. Store all of it. The zero value is the start of the chain.
+type BlockCursor struct {
+	Height uint64      `json:"height"`
+	Parent ledger.Hash `json:"parent,omitzero"` // of that block, if it is known
+}
+
+// A Block has all of one block's transfers, proven by its header.
+type Block struct {
+	ledger.Header
+	Transfers []ledger.Transfer
+	Settings  *ledger.Settings // in force after it
+	Rises     []ledger.Rise    // of supply, at its end
+}
+
+// Next is the place just after the block.
+func (b *Block) Next() BlockCursor { return BlockCursor{b.Height + 1, b.Hash()} }
+
+// Tip returns the place after the newest block, as recent as Account is. Start Blocks there to get all that comes later.
+func (c *Client) Tip(ctx context.Context) (BlockCursor, error) {
+	_, err := c.Settings(ctx)
+	return BlockCursor{Height: c.prove(0) + 1}, err
+}
+
+// Blocks yields every block from a cursor on, whole and in order, once its transfers have the status wait. It costs the same
+// for any number of accounts: pick yours with Block.Activity. To act on each block exactly once, store Block.Next in the same
+// transaction, and start from it after a restart.
+//
+// A gateway can delay a block, but cannot invent, alter or leave out a transfer, since the signers' header covers them all.
+// If every gateway lacks a block, Blocks ends with a *HoleError. Call it again later, or give that block up by starting after it.
+func (c *Client) Blocks(ctx context.Context, from BlockCursor, wait Status) iter.Seq2[*Block, error] {
+	return func(yield func(*Block, error) bool) {
+		f := blockFeed{client: c, wait: wait, yield: yield, at: from, interval: c.config.Genesis.BlockInterval()}
+		f.at.Height = max(from.Height, 1)
+		err := c.checkGoal(wait)
+		if err == nil {
+			err = f.run(ctx)
+		}
+		if !errors.Is(err, errEnough) {
+			yield(nil, err)
+		}
+	}
+}
+
+// A blockFeed is one call of Blocks.
+type blockFeed struct {
+	client *Client
+	wait   Status
+	yield  func(*Block, error) bool
+
+	at       BlockCursor
+	settings *ledger.Settings // in force there; nil at first
+	sealedAt time.Time        // the date of the last block
+	interval time.Duration
+}
+
+// run takes every refusal, such as not_found, to mean that the block is yet to come.
+func (f *blockFeed) run(ctx context.Context) error {
+	for {
+		err := f.advance(ctx)
+		if _, isHole := errors.AsType[*HoleError](err); isHole || mustStop(err) || errors.Is(err, ErrOtherChain) || errors.Is(err, errEnough) {
+			return err
+		} else if err != nil {
+			select {
+			case <-ctx.Done():
+				return unanswered(ctx, err)
+			case <-time.After(f.interval / 4):
+			}
+		}
+	}
+}
+
+// advance yields the next blocks, if there are any.
+func (f *blockFeed) advance(ctx context.Context) error {
+	began := time.Now()
+	blocks, err := f.headers(ctx)
+	for len(blocks) > 0 {
+		count, transfers := 1, blocks[0].Count
+		for ; count < len(blocks) && transfers+blocks[count].Count <= maxTransfersAtOnce; count++ {
+			transfers += blocks[count].Count
+		}
+		filled, err := f.fill(ctx, blocks[:count])
+		// A gateway that gives true answers, but more slowly than blocks are made, would keep the feed behind for ever.
+		if time.Since(began) > time.Duration(count)*f.interval {
+			f.client.preferred.Add(1)
+		}
+		for _, block := range blocks[:filled] {
+			if err := f.give(ctx, block); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+		clear(blocks[:count])
+		blocks, began = blocks[count:], time.Now()
+	}
+	return err
+}
+
+// headers returns the next blocks, without their transfers. The clock only says how many to ask for.
+func (f *blockFeed) headers(ctx context.Context) ([]*Block, error) {
+	count := 1
+	if !f.sealedAt.IsZero() {
+		count = int(min(max(time.Since(f.sealedAt)/f.interval-1, 1), maxBlocksAtOnce))
+	}
+	blocks := make([]*Block, count)
+	count, err := sideBySide(ctx, count, func(ctx context.Context, i int) (err error) {
+		blocks[i], err = f.client.blockHeader(ctx, f.at.Height+uint64(i))
+		return err
+	})
+	if err != nil {
+		f.sealedAt = time.Time{} // it may be at the tip of a chain that has stopped
+	}
+	return blocks[:count], err
+}
+
+// fill fetches the blocks' transfers, and returns how many of the first blocks have them.
+func (f *blockFeed) fill(ctx context.Context, blocks []*Block) (int, error) {
+	return sideBySide(ctx, len(blocks), func(ctx context.Context, i int) (err error) {
+		if b := blocks[i]; b.Count > 0 {
+			b.Transfers, err = f.client.blockTransfers(ctx, &b.Header)
+		}
+		return asHole(err, blocks[i].Height)
+	})
+}
+
+// give completes a block, and yields it.
+func (f *blockFeed) give(ctx context.Context, b *Block) (err error) {
+	c := f.client
+	if f.at.Parent != (ledger.Hash{}) && b.Parent != f.at.Parent {
+		return fmt.Errorf("block %d does not follow block %s: %w", b.Height, f.at.Parent.Short(), ErrOtherChain)
+	}
+	if f.settings == nil {
+		if f.settings, err = c.settingsAt(ctx, b.Height, b.Epoch.Settings); err != nil {
+			return err
+		}
+	}
+	if b.Settings = f.settings; b.NextSettings != b.Epoch.Settings {
+		if b.Settings, err = c.settings(ctx, &b.Header); err != nil {
+			return err
+		}
+		b.Rises = f.settings.Rises(b.Settings)
+	}
+	if err := c.settleBlock(ctx, b, f.wait); err != nil {
+		return err
+	}
+	c.prove(b.Height)
+	f.at, f.settings, f.sealedAt, f.interval = b.Next(), b.Settings, b.Time(), b.Settings.BlockInterval(c.config.Genesis)
+	if !f.yield(b, nil) {
+		return errEnough
+	}
+	return nil
+}
+
+// blockHeader asks every gateway before it takes a block to be missing, so none can hold the feed back by denying one.
+func (c *Client) blockHeader(ctx context.Context, height uint64) (*Block, error) {
+	block := new(Block)
+	check := func(reply *api.Block) error {
+		header, err := c.checkHeader(reply.Proof)
+		if err != nil {
+			return err
+		} else if header.Height != height {
+			return fmt.Errorf("it gave block %d for block %d", header.Height, height)
+		}
+		block.Header = *header
+		return nil
+	}
+	r := c.proving(request{path: fmt.Sprintf("/v1/blocks/%d?proof=true", height), tokenless: true, goal: decision.Search})
+	_, err := call(ctx, c, r, check)
+	if isUnavailable(err) { // one gateway's word makes no hole
+		r.goal = decision.Fetch
+		_, err = call(ctx, c, r, check)
+		err = asHole(err, height)
+	}
+	return block, err
+}
+
+// asHole takes the failure of a call with the goal Fetch. It names only the one block, so a liar cannot make a caller skip more.
+func asHole(err error, height uint64) error {
+	if isUnavailable(err) {
+		return &HoleError{Hole: api.Hole{FirstHeight: height, LastHeight: height}}
+	}
+	return err
+}
+
+// settleBlock waits until a block's transfers have a status. They all have the same, so the first one's receipt shows it.
+func (c *Client) settleBlock(ctx context.Context, b *Block, goal Status) error {
+	if len(b.Transfers) == 0 {
+		return nil
+	}
+	first := c.newOutcome(b.Transfers[0])
+	first.Status, first.Height, first.BlockHash = Confirmed, b.Height, b.Hash()
+	switch c.settle(ctx, []*Outcome{&first}, goal); {
+	case !first.Status.Reached(goal):
+		return cmp.Or(c.verifier.Err(), ctx.Err())
+	case first.BlockHash != b.Hash():
+		return fmt.Errorf("block %d is not the one that is %s: %w", b.Height, goal, ErrOtherChain)
+	}
+	return nil
+}
+
+// sideBySide runs tasks at once. It returns how many of the first succeeded, and the error of the next.
+func sideBySide(ctx context.Context, count int, task func(context.Context, int) error) (int, error) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make([]chan error, count)
+	for i := range results {
+		results[i] = make(chan error, 1)
+		running.Go(func() { results[i] <- task(ctx, i) })
+	}
+	for i, result := range results {
+		if err := <-result; err != nil {
+			return i, err
+		}
+	}
+	return count, nil
+}

@@ -1,0 +1,380 @@
+package notify
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func dev(i uint64) ledger.Key { return ledger.KeyOf(ledger.DevKey(i)) }
+
+// A firm has a network on paper, a disk in memory, and an endpoint on loopback.
+type firm struct {
+	*testing.T
+	*clienttest.Network
+	Config
+	gateway *clienttest.Gateway
+	nonce   uint64
+
+	mu     sync.Mutex
+	answer func(http.ResponseWriter, *http.Request, payload) bool // false lets the endpoint take it
+	bodies map[string]string                                      // by id
+	taken  map[string][]uint64                                    // the amounts, by ref, without repeats
+	ids    map[string]bool                                        // that were taken
+	logged strings.Builder
+}
+
+func newFirm(t *testing.T) *firm {
+	t.Parallel()
+	f := &firm{T: t, Network: clienttest.New(nil), bodies: map[string]string{}, taken: map[string][]uint64{}, ids: map[string]bool{}}
+	f.SetSettings(func(s *ledger.Settings) {
+		s.RuleVersion = ledger.NewestRuleVersion
+		s.SetPace(ledger.Pace{IntervalMillis: 100})
+	})
+	endpoint := httptest.NewServer(f)
+	t.Cleanup(endpoint.Close)
+	f.gateway = f.Gateway(nil)
+	f.Config = Config{
+		Accounts: filepath.Join(t.TempDir(), "accounts.csv"), URL: endpoint.URL, Secrets: []Secret{Secret("one"), Secret("two")}, Dir: "state", From: 1,
+		Wait: client.Confirmed, Concurrency: 4, Log: slog.New(slog.NewTextHandler(f, nil)), tuning: tuning{time.Millisecond, vfs.NewCrashableMem()},
+	}
+	f.list("%s,ana\n%s,bo\n", dev(1).Address(), dev(2))
+	return f
+}
+
+func (f *firm) list(format string, args ...any) {
+	require.NoError(f, os.WriteFile(f.Accounts+".new", fmt.Appendf(nil, format, args...), 0o600))
+	require.NoError(f, os.Rename(f.Accounts+".new", f.Accounts))
+}
+
+func (f *firm) Write(line []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.logged.Write(line)
+}
+
+func (f *firm) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(request.Body)
+	var p payload
+	if err != nil || json.Unmarshal(body, &p) != nil {
+		return
+	}
+	id := request.Header.Get("Webhook-Id")
+	assert.Equal(f, signature(f.Secrets, id, request.Header.Get("Webhook-Timestamp"), body), request.Header.Get("Webhook-Signature"))
+	assert.Less(f, len(body), 100_000)
+	f.mu.Lock()
+	if earlier, ok := f.bodies[id]; ok {
+		assert.Equal(f, earlier, string(body), "an id names one body")
+	}
+	answer := f.answer
+	f.bodies[id] = string(body)
+	f.mu.Unlock()
+	if answer != nil && answer(w, request, p) {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range p.Data.Entries {
+		if !f.ids[id] {
+			f.taken[p.Data.Ref] = append(f.taken[p.Data.Ref], e.Amount)
+		}
+	}
+	f.ids[id] = true
+}
+
+func (f *firm) play(answer func(http.ResponseWriter, *http.Request, payload) bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.answer = answer
+}
+
+func refusing(refs ...string) func(http.ResponseWriter, *http.Request, payload) bool {
+	return func(w http.ResponseWriter, _ *http.Request, p payload) bool {
+		if slices.Contains(refs, p.Data.Ref) {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		return slices.Contains(refs, p.Data.Ref)
+	}
+}
+
+func (f *firm) start() (stop func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	f.Client = must(client.New(client.Config{Gateways: []string{f.gateway.URL}, Genesis: f.Genesis, HTTP: f.HTTP(), Patience: 2 * time.Second}))
+	config := f.Config
+	var running sync.WaitGroup
+	running.Go(func() { assert.ErrorIs(f, Run(ctx, config), context.Canceled) })
+	stop = func() { cancel(); running.Wait() }
+	f.Cleanup(stop)
+	return stop
+}
+
+// pay seals a block that pays each amount to each account.
+func (f *firm) pay(to []uint64, amounts ...uint64) {
+	var transfers []ledger.Transfer
+	for _, amount := range amounts {
+		for _, i := range to {
+			p := ledger.Payment{To: dev(i), Amount: amount, Nonce: f.nonce, Memo: make([]byte, ledger.MaxMemoBytes)}
+			transfers, f.nonce = append(transfers, p.Sign(f.Genesis.ChainID(), ledger.DevKey(0))), f.nonce+1
+		}
+	}
+	f.Seal(transfers...)
+}
+
+var both = []uint64{1, 2}
+
+func (f *firm) await(condition func() bool) {
+	f.Helper()
+	require.Eventually(f, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return condition()
+	}, time.Minute, 2*time.Millisecond)
+}
+
+func (f *firm) awaitLog(text string) {
+	f.Helper()
+	f.await(func() bool { return strings.Contains(f.logged.String(), text) })
+}
+
+// gets waits until a ref has had these amounts, or a wrong one.
+func (f *firm) gets(ref string, amounts ...uint64) {
+	f.Helper()
+	var taken []uint64
+	f.await(func() bool {
+		taken = slices.Clone(f.taken[ref])
+		return len(taken) >= len(amounts) || !slices.Equal(taken, amounts[:len(taken)]) || f.Failed()
+	})
+	require.Equal(f, amounts, taken)
+}
+
+func TestEachAccountsWebhooksComeInOrderThroughAnEndpointThatKeepsFailing(t *testing.T) {
+	f := newFirm(t)
+	var requests atomic.Int64
+	f.play(func(w http.ResponseWriter, request *http.Request, _ payload) bool {
+		switch requests.Add(1) % 4 {
+		case 1:
+			w.WriteHeader(http.StatusGone)
+		case 2:
+			http.Redirect(w, request, "/login", http.StatusFound)
+		case 3:
+			panic(http.ErrAbortHandler)
+		default:
+			return false
+		}
+		return true
+	})
+	f.start()
+	var amounts []uint64
+	for _, count := range []int{1, 1, 2*maxEntries + 50, 3, 1} {
+		first := len(amounts)
+		for range count {
+			amounts = append(amounts, uint64(len(amounts)+1))
+		}
+		f.pay([]uint64{1, 2, 3}, amounts[first:]...)
+	}
+	f.gets("ana", amounts...)
+	f.gets("bo", amounts...)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	require.Len(t, f.taken, 2)
+}
+
+func TestAFailingAccountOrAHungEndpointHoldsUpNoOtherAndLosesNothing(t *testing.T) {
+	f := newFirm(t)
+	release := make(chan struct{})
+	free := sync.OnceFunc(func() { close(release) })
+	defer free()
+	f.Concurrency = 1
+	f.list("%s,ana\n%s,bo\n%s,cy,%s/hung\n", dev(1), dev(2), dev(3), f.URL)
+	var hung atomic.Int64
+	f.play(func(w http.ResponseWriter, request *http.Request, p payload) bool {
+		if request.URL.Path == "/hung" {
+			hung.Add(1)
+			<-release
+		}
+		return refusing("ana")(w, request, p)
+	})
+	f.start()
+	for amount := range uint64(3) {
+		f.pay([]uint64{3, 1, 2}, amount+1)
+	}
+	f.gets("bo", 1, 2, 3)
+	f.awaitLog("answered 500")
+	f.play(nil)
+	free()
+	f.gets("ana", 1, 2, 3)
+	f.gets("cy", 1, 2, 3)
+}
+
+func TestAPowerCutLosesNoWebhookThoughTheGatewayThenLacksItsBlock(t *testing.T) {
+	f := newFirm(t)
+	f.From = 0
+	f.pay(both, 99) // before the first start
+	f.play(refusing("ana"))
+	stop := f.start()
+	f.awaitLog("watching")
+	f.pay(both, 1)
+	f.pay(both, 2)
+	f.gets("bo", 1, 2)
+	f.disk = f.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	stop()
+	f.gateway.Play(clienttest.Saying(map[string]any{"/blocks/3": api.NewProblem(api.CodeNotFound, "pruned")}))
+	f.pay(both, 3)
+	f.start()
+	var starts []string
+	f.await(func() bool { starts = strings.Split(f.logged.String(), "watching"); return len(starts) == 3 })
+	require.Contains(t, starts[2], "from_block=5 ")
+	f.gets("bo", 1, 2, 3)
+	f.play(nil)
+	f.gets("ana", 1, 2, 3)
+}
+
+func TestANotifierWithANewFolderGivesTheSameIDs(t *testing.T) {
+	f := newFirm(t)
+	f.pay(both, 1, 2)
+	stop := f.start()
+	f.gets("ana", 1, 2)
+	stop()
+	f.Dir = "other"
+	f.pay(both, 3)
+	f.start()
+	f.gets("ana", 1, 2, 3)
+}
+
+func TestARunEndsWhereItsTypeDoes(t *testing.T) {
+	f := newFirm(t)
+	sign := func(from, to, amount uint64) ledger.Transfer {
+		return ledger.Payment{To: dev(to), Amount: amount, Memo: []byte("hi")}.Sign(f.Genesis.ChainID(), ledger.DevKey(from))
+	}
+	sent := sign(1, 9, 2)
+	f.Seal(sign(7, 1, 1), sent, sign(8, 1, 3))
+	stop := f.start()
+	f.gets("ana", 1, 2, 3)
+	stop()
+	want := fmt.Sprintf(`"data":{"account":%q,"ref":"ana","height":2,"status":"confirmed","entries":[{"id":%q,"index":1,"from":%[1]q,"to":%[3]q,"amount":"2","fee":"0","memo":"6869"}]}}`,
+		dev(1).Address(), sent.ID(f.Genesis.ChainID()), dev(9).Address())
+	f.await(func() bool {
+		assert.Len(f, f.bodies, 3)
+		assert.Regexp(f, `\{"type":"payment.sent","timestamp":"[^"]+Z",\Q`+want, fmt.Sprint(f.bodies))
+		clear(f.taken)
+		return true
+	})
+	f.Dir, f.Types = "other", []client.ActivityType{client.PaymentReceived}
+	f.start()
+	f.gets("ana", 1, 3)
+}
+
+func TestAnAccountThatIsAddedBeforeItIsPaidIsNeverMissed(t *testing.T) {
+	f := newFirm(t)
+	f.play(refusing("bo"))
+	f.start()
+	f.pay(both, 1)
+	f.gets("ana", 1)
+	f.list("%s,ana\nqw1half", dev(1))
+	f.pay([]uint64{1, 3}, 2)
+	f.await(func() bool { return strings.Contains(f.logged.String(), "line 2") || len(f.taken["ana"]) > 1 })
+	f.gets("ana", 1)
+	f.list("%s,ana\n%s,cy\n", dev(1), dev(3))
+	f.gets("cy", 2)
+
+	f.play(nil)
+	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
+	f.pay(both, 3)
+	f.gets("bo", 1, 3) // what was owed has been kept while it was not listed
+	f.gets("ana", 1, 2, 3)
+}
+
+func TestAHoleIsPassedOnlyOnRequestAndOnlyOnce(t *testing.T) {
+	f := newFirm(t)
+	f.pay(both, 1)
+	f.pay(both, 2)
+	problem := api.NewProblem(api.CodeUnavailable, "a hole")
+	problem.Hole = &api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true}
+	f.gateway.Play(clienttest.Saying(map[string]any{"/blocks/2": problem}))
+	stop := f.start()
+	f.awaitLog("give it up with --from 3")
+	stop()
+	f.From = 3
+	stop = f.start()
+	f.gets("ana", 2)
+	stop()
+	f.start()
+	var starts []string
+	f.await(func() bool { starts = strings.Split(f.logged.String(), "watching"); return len(starts) == 4 })
+	require.NotContains(t, starts[3], "from_block=3 ")
+}
+
+func TestAFolderServesOneNotifierOfOneChain(t *testing.T) {
+	disk := vfs.NewMem()
+	q := must(openQueue("state", ledger.Hash{1}, disk))
+	require.NoError(t, q.add(nil, q.state))
+	_, err := openQueue("state", ledger.Hash{1}, disk)
+	require.ErrorContains(t, err, "another notifier")
+	require.NoError(t, q.close())
+	_, err = openQueue("state", ledger.Hash{2}, disk)
+	require.ErrorContains(t, err, "choose another folder")
+}
+
+func TestSignaturesAreThoseOfStandardWebhooks(t *testing.T) {
+	// The vector is from the tests of the specification's own libraries.
+	secrets := must(ParseSecrets("\ufeffwhsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\r\n"))
+	const want = "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE="
+	require.Equal(t, want+" "+want, signature(append(secrets, secrets...), "msg_p5jXN8AQM9LWM0D4loKWxJek", "1614265330", []byte(`{"test": 2432232314}`)))
+	for _, text := range []string{"", "hunter2", "whsec_c2hvcnQ="} {
+		_, err := ParseSecrets(text)
+		require.ErrorContains(t, err, "openssl rand")
+	}
+}
+
+func TestTheAccountsAreReadAsPeopleSaveThemOrNotAtAll(t *testing.T) {
+	ana, bo := dev(1).Address(), dev(2).Address()
+	read := func(text, url string) (*accounts, error) {
+		a := &accounts{rows: map[ledger.Key]row{}}
+		return a, a.read(strings.NewReader(text), url)
+	}
+	for _, text := range []string{ana + ",#1\n" + bo + "\n" + bo, "\ufeffCustomer;Address\r\n#1;" + ana + "\r\n;\r\n;" + bo + "\r\n"} {
+		a := must(read(text, "http://127.0.0.1"))
+		require.Len(t, a.rows, 2)
+		require.Equal(t, "#1", a.ref(a.rows[dev(1)]))
+	}
+	for text, want := range map[string]string{
+		"address\n":                     "no accounts",
+		ana + "\n" + bo[:len(bo)-1]:     "line 2",
+		ana + "," + bo:                  "two addresses",
+		ana + ",a\n" + ana + ",b":       "listed above",
+		ana + ",a,shop.example/hooks\n": "not a URL",
+	} {
+		_, err := read(text, "http://127.0.0.1")
+		require.ErrorContains(t, err, want)
+	}
+	_, err := read(ana, "")
+	require.ErrorContains(t, err, "--url")
+}

@@ -1,0 +1,108 @@
+package notify
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// memTableBytes holds some seconds of webhooks, so that most are delivered from memory.
+	memTableBytes = 64 << 20
+	webhookPrefix = 'w'
+)
+
+var stateKey = []byte("state")
+
+// A queue is the folder: a Pebble database with the state, and each webhook under 'w' | account | number:u64.
+type queue struct {
+	db    *pebble.DB
+	state state // only the follower uses it
+}
+
+type state struct {
+	ChainID ledger.Hash        `json:"chain_id"`
+	Next    client.BlockCursor `json:"next"`
+	From    uint64             `json:"from"` // the last Config.From that moved Next
+}
+
+// quiet drops Pebble's notes. A failed write still ends the process, and the next start goes on from the last that was synced.
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
+	db, err := pebble.Open(dir, &pebble.Options{
+		FS: disk, FormatMajorVersion: pebble.FormatWALSyncChunks, MemTableSize: memTableBytes, CacheSize: 4 * memTableBytes, Logger: quiet{pebble.DefaultLogger},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be opened; is another notifier using it? %w", dir, err)
+	}
+	q := &queue{db: db, state: state{ChainID: chainID}}
+	saved, err := q.get(stateKey)
+	if err == nil {
+		err = json.Unmarshal(saved, &q.state)
+	}
+	if q.state.ChainID != chainID {
+		err = fmt.Errorf("%s is of chain %s, not of %s; choose another folder", dir, q.state.ChainID.Short(), chainID.Short())
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return nil, errors.Join(err, db.Close())
+	}
+	return q, nil
+}
+
+func (q *queue) close() error { return q.db.Close() }
+
+func keyOf(account ledger.Key, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 1+len(account)+8), webhookPrefix), account[:]...), number)
+}
+
+func (q *queue) get(key []byte) ([]byte, error) {
+	value, closer, err := q.db.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(value), closer.Close()
+}
+
+// add saves webhooks and the state together. A crash leaves both or neither.
+func (q *queue) add(webhooks []webhook, next state) error {
+	batch := q.db.NewBatch()
+	defer batch.Close()
+	data, err := json.Marshal(next)
+	for _, w := range webhooks {
+		err = errors.Join(err, batch.Set(keyOf(w.account, w.number), w.message, nil))
+	}
+	if err := errors.Join(err, batch.Set(stateKey, data, nil)); err != nil {
+		return err
+	}
+	q.state = next
+	return batch.Commit(pebble.Sync)
+}
+
+// remove is synced with the next block. A crash before that brings back the last removals, so an account's line stays unbroken.
+func (q *queue) remove(account ledger.Key, number uint64) error {
+	return q.db.Delete(keyOf(account, number), pebble.NoSync)
+}
+
+// scan visits every webhook, each account's in order.
+func (q *queue) scan(visit func(account ledger.Key, number uint64)) error {
+	it, err := q.db.NewIter(&pebble.IterOptions{LowerBound: []byte{webhookPrefix}})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		key := it.Key()[1:]
+		visit(ledger.Key(key), binary.BigEndian.Uint64(key[len(ledger.Key{}):]))
+	}
+	return it.Close()
+}

@@ -1,0 +1,138 @@
+package notify
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// maxEntries keeps a body under the 100 kB that web frameworks take by default.
+	maxEntries = 200
+	idBytes    = len("msg_") + 32
+)
+
+// A Secret signs webhooks, as the Standard Webhooks specification says.
+type Secret []byte
+
+// ParseSecrets reads one secret from each line. While a secret is being replaced there are two, and both sign.
+func ParseSecrets(text string) (secrets []Secret, _ error) {
+	errForm := errors.New(`a secret is "whsec_" and 24 to 64 bytes in base64; make one with: echo "whsec_$(openssl rand -base64 32)"`)
+	for field := range strings.FieldsSeq(strings.TrimPrefix(text, "\ufeff")) {
+		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(field, "whsec_"))
+		if err != nil || len(secret) < 24 || len(secret) > 64 {
+			return nil, errForm
+		}
+		secrets = append(secrets, secret)
+	}
+	if secrets == nil {
+		return nil, errForm
+	}
+	return secrets, nil
+}
+
+// signature returns the header webhook-signature.
+func signature(secrets []Secret, id, timestamp string, body []byte) string {
+	signatures := make([]string, len(secrets))
+	for i, secret := range secrets {
+		mac := hmac.New(sha256.New, secret)
+		mac.Write([]byte(id + "." + timestamp + "."))
+		mac.Write(body)
+		signatures[i] = "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+	}
+	return strings.Join(signatures, " ")
+}
+
+// A webhook is one request that is owed.
+type webhook struct {
+	account ledger.Key
+	number  uint64 // its place in the account's line
+	message []byte // its id, and then its body
+}
+
+// A payload is a webhook's body. It has a run of one account's entries, all of one type and block. With one entry in each,
+// an account could get only one payment for each round trip.
+type payload struct {
+	Type      client.ActivityType `json:"type"`
+	Timestamp string              `json:"timestamp"`
+	Data      struct {
+		Account  string  `json:"account"`
+		Ref      string  `json:"ref,omitempty"`
+		Currency string  `json:"currency,omitempty"`
+		Height   uint64  `json:"height"`
+		Status   string  `json:"status"`
+		Entries  []entry `json:"entries"`
+	} `json:"data"`
+}
+
+type entry struct {
+	ID     string `json:"id,omitempty"`
+	Index  uint32 `json:"index"`
+	From   string `json:"from,omitempty"`
+	To     string `json:"to"`
+	Amount uint64 `json:"amount,string"`
+	Fee    uint64 `json:"fee,string"`
+	Memo   string `json:"memo,omitempty"` // in hex
+}
+
+// compose returns a block's webhooks, each account's in order.
+func compose(block *client.Block, accounts *accounts, config Config) []webhook {
+	var runs [][]client.Activity
+	last := map[ledger.Key]int{}
+	for a := range block.Activity(accounts.has) {
+		if config.Types != nil && !slices.Contains(config.Types, a.Type) {
+			continue
+		}
+		if i, ok := last[a.Account]; ok && runs[i][0].Type == a.Type && len(runs[i]) < maxEntries {
+			runs[i] = append(runs[i], a)
+		} else {
+			last[a.Account], runs = len(runs), append(runs, []client.Activity{a})
+		}
+	}
+	chainID, hash, currencies := config.Client.Genesis().ChainID(), block.Hash(), block.Settings.Currencies()
+	p := payload{Timestamp: block.Time().UTC().Format(ledger.TimeLayout)}
+	p.Data.Height, p.Data.Status = block.Height, string(config.Wait)
+	webhooks := make([]webhook, len(runs))
+	var message []byte
+	for i, run := range runs {
+		account := run[0].Account
+		p.Type, p.Data.Account, p.Data.Ref = run[0].Type, account.Address(), accounts.ref(accounts.rows[account])
+		p.Data.Currency, p.Data.Entries = currencies.Of(run[0].Currency).Code, p.Data.Entries[:0]
+		for _, a := range run {
+			p.Data.Entries = append(p.Data.Entries, entryOf(a, p.Data.Account, chainID))
+		}
+		message, _ = json.Append(appendID(message[:0], hash, run), &p, 0) // it has only strings and numbers
+		webhooks[i] = webhook{account: account, message: slices.Clone(message)}
+	}
+	return webhooks
+}
+
+func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {
+	e := entry{Index: a.Index, To: address, Amount: a.Amount}
+	if t := a.Transfer; t != nil {
+		e.ID, e.Fee, e.Memo = t.ID(chainID).String(), t.Fee(), hex.EncodeToString(t.Memo())
+		if t.From() == a.Account {
+			e.From, e.To = address, t.To().Address()
+		} else {
+			e.From = t.From().Address()
+		}
+	}
+	return e
+}
+
+// appendID draws on the chain alone, so a second notifier, or one that has lost its folder, gives the same entries the same id.
+func appendID(message []byte, block ledger.Hash, run []client.Activity) []byte {
+	name := slices.Concat(block[:], run[0].Account[:], []byte(run[0].Type))
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(name, run[0].Index), uint32(len(run))))
+	return hex.AppendEncode(append(message, "msg_"...), sum[:16])
+}
