@@ -20,3 +20,23 @@ func TestBalancesCanBeReadThoughEveryGatewaysDiskCrawls(t *testing.T) {
 		require.Empty(t, keepsThePromises(t, d, config).Missed)
 	})
 }
+
+// A block takes five syncs in a row, which is more than the slack can ever grow to.
+func TestBlocksAreSignedThoughEverySignersDiskCrawls(t *testing.T) {
+	if testing.Short() {
+		t.Skip("plays three minutes")
+	}
+	const sync = 5 * time.Second
+	d := &Drill{Name: "crawling-signers", Script: func(r *Run) {
+		r.Steady()
+		began, slow := time.Now(), r.Inject("slow_disk nodes=%s delay_ms=%d", r.all("signer"), sync.Milliseconds())
+		r.SleepUntil(began.Add(30 * sync))
+		r.Time("longest_gap", r.watch.longestGap(began), 12*sync)
+		r.Heal(slow)
+	}}
+	devnettest.Simulate(t, func(t *testing.T) {
+		config := simulated(t, d, 1)
+		config.Load.Traffic.Rate, config.Load.Traffic.ReadRate = 1, 1
+		require.Empty(t, keepsThePromises(t, d, config).Missed)
+	})
+}
