@@ -36,8 +36,10 @@ func TestABatchThatIsOutOfReachIsRefusedBeforeItHasArrived(t *testing.T) {
 		p.outbox = pool.NewOutbox(pool.Config{Genesis: w.genesis, Ledger: p.blocks, Network: noPeers{}, MaxTransfers: 100})
 	}).over(true)
 	far := w.pay(0, 1, 5000)
-	s.send(far, "")
-	require.True(t, s.outbox.Shedding())
+	for nonce := uint64(1); !s.outbox.Shedding(); nonce++ {
+		require.Less(t, nonce, uint64(200))
+		s.send(w.pay(0, 1, 2000+nonce), "")
+	}
 
 	rest, never := io.Pipe()
 	defer never.Close()

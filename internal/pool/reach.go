@@ -4,17 +4,30 @@ import "github.com/tallyport/quillway/ledger"
 
 // A network that has fallen behind is sent its backlog again and again, in no order. If an outbox queued whatever came first,
 // it would fill with nonces that blocks will not want for a minute, and would check and then evict the ones that they want next.
-// So as the room for queued entries runs out, it goes to the nonces that are nearest to their senders' runs.
+// So once the room for queued entries has run out, what comes free goes to the nonces that are nearest to their senders' runs.
 //
-// For example, with room left for 20,000, a transfer may be up to 20,000 nonces ahead of its sender's run.
+// For example, with room for 20,000 free again, a transfer may be up to 20,000 nonces ahead of its sender's run.
 
 // leastReach is what one call brings of a sender's next nonces, which are judged before any of them has joined the run.
 const leastReach = pieceSteps
 
+// A shortage lasts from when the room for queued entries runs out until nothing has been out of reach for queuedBlocks.
+type shortage struct {
+	until   uint64 // a height
+	refused int
+}
+
 // outOfReach reports whether a transfer is too far ahead for the room that is left. The caller holds the lock.
 func (o *Outbox) outOfReach(t ledger.Transfer, accountNonce uint64, client Client) bool {
-	set := o.pending
-	reach, end := max(set.capacity/2-set.queued.length, leastReach), accountNonce
+	set, short := o.pending, &o.admission.shortage
+	free := set.capacity/2 - set.queued.length
+	if set.height >= short.until {
+		if free > 0 {
+			return false
+		}
+		*short = shortage{until: set.height + queuedBlocks}
+	}
+	reach, end := max(free, leastReach), accountNonce
 	if reach >= MaxNonceAhead || client == (Client{}) {
 		return false
 	}
@@ -28,7 +41,10 @@ func (o *Outbox) outOfReach(t ledger.Transfer, accountNonce uint64, client Clien
 	if t.Nonce() < end+uint64(reach) || o.stale(set.now()) != nil {
 		return false
 	}
-	o.admission.shedding.Store(true)
+	// Each transfer is answered until the refusals come to a whole outbox. By then clients are sending them again and again.
+	if short.until, short.refused = set.height+queuedBlocks, short.refused+t.Weight(); short.refused > set.capacity {
+		o.admission.shedding.Store(true)
+	}
 	o.metrics.shed.Inc()
 	return true
 }
