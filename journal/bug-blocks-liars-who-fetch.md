@@ -51,8 +51,16 @@ The first and last rows of the first table ran once, after the first step: no ha
 Callers then get an eighth of what frames take, and no more.
 
 **What it does not cover.** Frames that a peer can draw, such as parcels that are sent again and chunks for a gateway's subscribers, keep their own bounds and count as frames. A caller that stops reading can save up what its connection buffers.
-By reading, a member can also draw 1,000 short answers a second on the votes lane, with queries. We did not try that.
 No real link with a limit has carried this.
+
+## Short answers did the same harm
+
+A member may send 1,000 queries a second, and each drew a signed answer on the votes' lane, which is not paced. We played the third row of the first table with queries in place of fetches:
+3 blocks, 3 hand-offs and a gap of 7.9 s. A status and a gateway's question draw replies in the same way.
+
+Now each peer can draw 8 replies of each kind a second, and a gateway 125 answers to its questions (`internal/node/replies.go`). The rest are dropped, since honest askers repeat themselves.
+In three runs the same attack cost no hand-off, and gaps of 2.4 to 2.7 s. The test is `TestAPeerThatKeepsAskingDrawsFewRepliesAndIsStillAnswered`.
+The bound is for each peer, so 256 strangers can still draw 256 times that, within their share of the processor. We did not play that.
 
 ## Lifting the producer's ration did no harm
 
@@ -66,6 +74,7 @@ On such links the liars could not stall a block by themselves, so we also slowed
 | 15 | 2,000 | 17 | 150 ms | 235 MB | 2.7 s | 2.8 s |
 
 There was no hand-off. We think that is because stripes go out on more connections than there are liars, and so keep over half of the uplink. They needed a third at most; a producer with less to spare is untried.
+Once a signer took two syncs fewer, 150 ms no longer always lifted the ration, so the test now has 225 ms.
 The test is `TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn`.
 
 ## A gateway with no feeder follows in time

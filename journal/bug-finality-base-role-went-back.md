@@ -14,4 +14,9 @@ The chain stayed stopped until the role had mined 123 blocks again.
 - Nodes could trust the role's lighter fork as current. Retired keys can then fork them: `TestASimulatorThatWentBackKeepsNoNodeTrustingRetiredKeys`.
 - The role could mine at once until it has overtaken its old chain. A disk that was only not mounted would then take every final anchor away within seconds.
 
+Nor can nodes give the role its blocks back, since they keep only the operations of each.
+
+Only an operator knows that the data is gone for good, so the second cure is now theirs to ask for, with `mine_to`. The role then mines five blocks a second, which is as fast as their dates stay true.
+At 20 s a block, a day's loss takes 15 minutes. `TestAStoppedChainGoesOnOnceTheBaseRoleHasBeenToldToMineWhatItLost`.
+
 **Test.** `TestNodesSayThatTheBaseRoleHasGoneBackAndGoOnOnceItHasItsData`. `TestAStoppedChainGoesOnThoughTheBaseRoleHasGoneBack` shows the stop, and is expected to fail.

@@ -35,13 +35,38 @@ The group commit is used only once a head has taken 100 ms to save. It reads eac
 
 Hung disks could not be played in simulated time, since nodes held a `sync.Mutex` while they synced. Five locks became `wait.Mutex`, which queues on a condition variable, and now they can.
 
-### What is still open
+### Reads at gateways that all crawl
 
-**Reads at gateways that all crawl.** A gateway that is over 2.5 s behind refuses to speak of the present, and clients give a request 4 s. Signed payments go on, but a new wallet cannot learn its nonce.
-The gateway could hold each read until it has the blocks that signers named after the read came. Clients would have to wait longer for that, and only when no other gateway is well.
+A gateway that is over 2.5 s behind refuses to speak of the present. With every gateway's syncs at 3 s, signed payments went on, but a new wallet could not learn its nonce.
+Yet an answer is right as soon as it has every block that was confirmed before the read came, however long that takes.
 
-**Signers that all crawl.** A signer saves before each of its three votes, and also saves the block, its copy and the guard. We suspect that turns also time out, and that hand-offs add to it.
-With every signer at 800 ms the p99 was 10.8 s, at 1.5 s it was 20.6 s, and at 3 s it was 32 to 152 s in four runs. With every producer so, it was 2.1, 11.3 and 14.4 s.
+| Option | Result |
+|---|---|
+| Answer from blocks that are not yet on disk | Not built, for the same reason as confirming from them. |
+| Always hold the read | Not built. One slow gateway would cost its clients their whole 4 s, where they now move on at once. |
+| **Refuse with `slow`, and hold a read that then sends `Prefer: wait`** | Chosen. Clients ask every other gateway first, and then give 8, 16 and 32 s. Simulated, the longest first read took 11.7 s. |
+
+A gateway of an earlier release never says `slow`, and so is never sent the header. The Python client and the load's bare requests do not send it, and are still refused.
+The test is `TestBalancesCanBeReadThoughEveryGatewaysDiskCrawls`.
+
+### Signers that all crawl
+
+We had this down as a delay. Measured over 150 s, it was an outage: from 5 s a sync, hardly a block was signed. A block takes five syncs, and the slack never grows beyond 16 s.
+Quicker disks also cost a hand-off or more for every second block. A signer that comes back from its disk has not read the heartbeats that came meanwhile, and gateways complain of waits that no producer could shorten.
+
+Now a signer does not count its own saves as the producer's silence, and allows a block six of them (`internal/tenure/owndisk.go`). It goes by the shorter of its last two, less an eighth of the slack, so a sound disk or one pause changes nothing.
+We did not raise the slack's limit: it grows by an eighth for each failed rung, which would take minutes. Simulated, with 4 signers and three seeds:
+
+| Every signer's syncs | Blocks in 150 s | After | Hand-offs | After | A payment's p99, in s | After |
+|---|---|---|---|---|---|---|
+| 800 ms | 33 to 34 | 36 to 37 | 16 to 18 | 0 | 8.9 to 9.2 | 7.9 to 8.0 |
+| 1.5 s | 16 | 19 | 18 | 1 | 23 to 26 | 15 |
+| 3 s | 5 to 6 | 9 | 15 to 16 | 2 | 53 to 82 | 29 to 30 |
+| 5 s | 0 to 1 | 4 | 11 to 12 | 7 | until the fault ended | 57 to 58 |
+| 8 s | 0 | 2 | 9 to 10 | 5 | until the fault ended | 87 |
+
+A payment waits for two blocks, so ten syncs are the disk's own delay. At 5 s there is still a hand-off for each block. We guessed that six syncs were too few, but eight left six hand-offs and a p99 of 63 s, so the cause is another.
+The test is `TestBlocksAreSignedThoughEverySignersDiskCrawls`. A producer's disk is not allowed for: with every producer's syncs at 800 ms, 1.5 s and 3 s, an earlier run had a p99 of 2.1, 11.3 and 14.4 s.
 
 ## Health
 
@@ -58,7 +83,8 @@ A gateway whose base node's name had a dead first address was unready for 135 s,
 A deadline alone is not enough: Go shares it between the addresses in turn, at 2 s or more each, and the clients give a whole request 4 s. So one dialer now starts an attempt every 250 ms, and puts the winner first for next time.
 An address that accepts and then says nothing goes last. The dialer asks DNS for every connection, and after 250 ms or a failure takes the last answer.
 
-Addresses are remembered only in memory, so a node that starts while DNS is down must wait for it. Node overlaps its attempts by itself. The Python client gives each address 4 s. Neither remembers addresses.
+A node also saves the answers in its `data`, since an outage of DNS is just when operators restart things. One with an empty disk must wait for DNS.
+Node.js overlaps its attempts by itself. The Python client gives each address 4 s. Neither remembers addresses.
 
 ## What runs out
 

@@ -9,12 +9,17 @@ Neither Core nor AWS was run, then or since.
 |---|---|---|
 | Fees | The node's estimate for the next block, read once for each tip, between the operator's bounds. With no estimate the last rate stays. | Failing the post: a Core node that has just started has no estimate, and finality would stop. Falling back to 10: one lost reply would strand a bid. |
 | Dropped transactions | Send all that wait again, at the first post on each tip. | Telling which were dropped. The node cannot know. |
-| Waiting anchors | Replace them when the market has passed them, or 24 are chained. That removed the rule which refused to post at 100. | Replacing each with the next. By calculation it would cut anchors' fees to a third at 10 satoshis a byte, but a miner that has not seen the last replacement, and a key with one coin whose bid hangs on the anchor, need a real network to judge. |
+| Waiting anchors | Each replaces the last, for a satoshi a byte, unless a bid hangs on that one or the fee would pass `base.max_fee_rate`. By calculation that cuts anchors' fees to a third at 10 satoshis a byte. A chain of them is replaced whole when the market has passed it, or it has 24. | Chaining them all, as at first. We feared a miner that has not seen the last replacement, but it just mines an earlier anchor. The lab's own miner did put both in one fork, and was mended. |
 | Starting | A checkpoint of the coins 100 blocks down, with a checksum. Any doubt about it means reading again. | Saving the waiting transactions too. The wallet is simple because it assumes nothing about what it sent. |
 | An address | All three forms, since `init` contacts no node. | |
 | Running out | Two gauges, since bids stop while the coin for anchors is still whole. | One total, which would hide that. |
 
-The depth of a receipt's Merkle path is named in the guarantees, and not fixed. The coinbase's path would add about 400 bytes to each final receipt, against an attack that takes 2^81 hashes and can only call a confirmed payment final early.
+## A transaction that poses as a node
+
+A receipt does not fix the depth of its Merkle path. So a miner with 2^81 hashes could hang a forged anchor below a transaction of 64 bytes, and call a confirmed payment final early (BIP 53).
+The coinbase's path would fix the depth, for about 400 bytes in each final receipt and a new format. Instead all three verifiers refuse a path on which a pair of nodes reads as a transaction. Saved receipts still verify.
+
+By calculation one true pair in 2^58 reads so. A miner with about 2^50 hashes could make one on purpose, and so spoil the receipts that rest on one anchor. That is a refusal, where the other was a wrong answer.
 
 ## HTTP and S3
 
@@ -23,8 +28,9 @@ A length beside chunks ends the connection, an empty line between requests is sk
 
 Uploads carry an MD5, which Object Lock demands. A machine's role is used for any of AWS's hosts, and for no other, which must not see its token.
 
-## Left to the manual
+## Browsers and clocks
 
-`EventSource` gives up on 503. Answering 200 and closing would keep it trying, but would hide the refusal and its reason from every other client.
+`EventSource` gives up on 503. Answering 200 and closing keeps it trying, but would hide the refusal from every other client. So only a request with both of the headers that `EventSource` sends gets that, with the problem as an event.
 
-The unit does not pull in `systemd-time-wait-sync`. That waits without limit, so a machine that cannot reach a time server would never start its node. The operator must choose that.
+The unit does not pull in `systemd-time-wait-sync`. That waits without limit, so a machine that cannot reach a time server would never start its node. The unit polls `timedatectl` instead, until the machine has been up for 90 s.
+That line has been tested in a shell and by `systemd-analyze verify`, and not under a running systemd.

@@ -53,7 +53,7 @@ With every signer's syncs slowed for 200 s, in simulated time, the p99 in second
 | 3 s | 2 s | 69 to 111 | 53 to 71 |
 | 3 s | 10 s | 44.0 to 44.3 | 32.6 to 34.0 |
 
-The last row is ten syncs and little more. So the rest of the third row is turns that time out, which [had only been suspected](gray-failures.md#what-is-still-open).
+The last row is ten syncs and little more. So the rest of the third row is turns that time out, which [had only been suspected](gray-failures.md#signers-that-all-crawl).
 
 ## What a quick block costs
 
