@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -108,25 +109,53 @@ type surveyAnswer struct {
 
 // gather returns an answer for each gateway.
 func (s *survey) gather(ctx context.Context, limit time.Duration) []surveyAnswer {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	c := s.client
-	answers := make([]surveyAnswer, len(c.config.Gateways))
+	answers := make([]surveyAnswer, len(s.client.config.Gateways))
 	var asking sync.WaitGroup
-	var nexts []api.Lineage
-	asking.Go(func() { nexts = askAll[api.Lineage](ctx, c, lineagePage.with("limit", "1")) })
-	// A change of signers is true however old the gateway's state is.
-	newest := askAll[api.Settings](ctx, c, c.proving(request{path: "/v1/settings?proof=true", tokenless: true}.allowingStale()))
-	asking.Wait()
-	for i := range answers {
-		if proof, err := fromHex(newest[i].Proof, ledger.ParseHeaderProof); err == nil {
-			answers[i].proof = proof
-		}
-		if next, err := fromHex(nexts[i].Switches, ledger.ParseLineage); err == nil {
-			answers[i].next = next
-		}
+	for i, gateway := range s.client.config.Gateways {
+		asking.Go(func() { answers[i] = s.ask(ctx, gateway, limit) })
 	}
+	asking.Wait()
 	return answers
+}
+
+// ask takes one request of a gateway whose proof comes promptly. Any other is asked for the next change of signers too.
+// That may outlast the limit only if the proof has begun to come, so a gateway that hangs costs no more for it.
+func (s *survey) ask(ctx context.Context, gateway string, limit time.Duration) (a surveyAnswer) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	get := func(r request, reply any) error {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		_, err := s.client.exchange(ctx, gateway, r, reply)
+		return err
+	}
+	var next api.Lineage
+	gotNext := make(chan struct{})
+	getNext := func() {
+		defer close(gotNext)
+		_ = get(lineagePage.with("limit", "1"), &next) // one that fails stays empty
+	}
+	overdue := time.AfterFunc(limit/4, getNext)
+
+	// A change of signers is true however old the gateway's state is.
+	var newest api.Settings
+	err := get(s.client.proving(request{path: "/v1/settings?proof=true", tokenless: true}.allowingStale()), &newest)
+	isTooLong := errors.Is(err, errTooLarge) || errors.Is(err, errSlowReply)
+	if !isTooLong {
+		stop()
+	}
+	if !overdue.Stop() {
+		<-gotNext
+	} else if isTooLong {
+		getNext()
+	}
+	if proof, err := fromHex(newest.Proof, ledger.ParseHeaderProof); err == nil {
+		a.proof = proof
+	}
+	if switches, err := fromHex(next.Switches, ledger.ParseLineage); err == nil {
+		a.next = switches
+	}
+	return a
 }
 
 // catchUp learns the changes of signers that the answers show, after those that were known. A gateway that has shown one, and has
@@ -178,15 +207,4 @@ func generationAfter(switches ledger.Lineage) uint64 {
 		return last.Signers.Generation
 	}
 	return 0
-}
-
-// askAll asks every gateway at once, and returns their replies unchecked. That of a gateway which fails is empty.
-func askAll[T any](ctx context.Context, c *Client, r request) []T {
-	replies := make([]T, len(c.config.Gateways))
-	var asking sync.WaitGroup
-	for i, gateway := range c.config.Gateways {
-		asking.Go(func() { _, _ = c.exchange(ctx, gateway, r, &replies[i]) })
-	}
-	asking.Wait()
-	return replies
 }

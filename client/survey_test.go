@@ -116,6 +116,17 @@ func TestRetiredKeysOfAnySetFoolNoNewClientWhoseHonestGatewayCannotSendAWholePro
 	}
 }
 
+func TestAnHonestGatewayThatBeginsEachReplyJustInTimeIsHeardOut(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		forger, _ := r.forging()
+		longWinded := r.longWinded(tooLarge)
+		c := r.connect(r.Gateway(forger), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			return delayed(900*time.Millisecond)(w, request, honest) || longWinded(w, request, honest)
+		}))
+		require.EqualValues(r, clienttest.Opening, must(c.Account(r.minute(), shop)).Balance)
+	})
+}
+
 func TestAForgedSwitchStopsANewClientWhoseHonestGatewayCannotSendAWholeProof(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.handOver(1)
@@ -164,7 +175,7 @@ func TestEveryGatewayIsAskedAgainAndSoonerIfOneDidNotAnswer(t *testing.T) {
 			must(c.Account(r.minute(), shop))
 			time.Sleep(after - time.Second)
 			must(c.Account(r.minute(), shop))
-			require.Len(r, second.Heard(), 2, "one survey")
+			require.Len(r, second.Heard(), 1)
 
 			time.Sleep(time.Second)
 			forger, _ := r.forging()
@@ -215,9 +226,7 @@ func TestOnASlowLinkTheOtherGatewaysGetLonger(t *testing.T) {
 func TestABlockThatComesDuringASurveyCostsTheFirstGatewayNoClient(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		second := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
-			if request.URL.Path == "/v1/settings" {
-				r.Seal()
-			}
+			r.Seal()
 			return giving("00000000ffffffff-")(w, request, honest)
 		})
 		c, failures := r.watching(r.honest, second)

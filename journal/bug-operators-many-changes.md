@@ -22,15 +22,16 @@ against the test network of `clienttest` on loopback. The sets kept their keys, 
 **Third fix.** The round in which a new client [asks every gateway](client-decision.md#retired-keys) fetched no pages. An honest gateway whose proof was too large counted as silent,
 and retired keys fooled the client. The bound of 32 MiB was not the real limit: the round lasts a second, so on a phone's link a few changes were already too many.
 
-Now the round asks each gateway two things at once: its newest block, and the one next change of signers (`/v1/lineage?limit=1`), whose size does not grow with the chain's age.
+Now a gateway whose proof is too large, or has not come in a quarter of the time, is also asked for the one next change of signers (`/v1/lineage?limit=1`), whose size does not grow with the chain's age.
 If a gateway gives a change that is true and new, and no block, the client fetches its pages and then asks everyone again. A gateway earns time only with true changes.
 One that hangs still costs a second, and one that shows a true change and then hangs costs two.
 
 - To page whenever a reply is too large or too slow would have given every dripping liar 16 s, once a minute.
 - To stop at the first proven change is not enough. It retires the genesis's keys, but the thief may hold those of a later set, and show the true changes up to that set.
 - To ask for the one change only after the proof has failed would double the cost of a gateway that hangs.
+- To ask every gateway for both at once was simpler, and was the first fix. It took a new wallet with two gateways to 6.5 requests, against the target of 4.9 in the drill `shipped-clients`.
 
-The price is one more small request to each gateway every ten minutes. The Python client has one gateway, and so no such round.
+The Python client has one gateway, and so no such round.
 
 **What is left.**
 

@@ -21,6 +21,6 @@ func ExampleEditing() {
 		panic(err)
 	}
 	proven, err := c.Account(context.Background(), account)
-	fmt.Println(proven.Balance, err, len(liar.Heard()), len(honest.Heard())) // each is also asked for its newest block and signers
-	// Output: 1000000 <nil> 3 3
+	fmt.Println(proven.Balance, err, len(liar.Heard()), len(honest.Heard())) // each is also asked for its newest block
+	// Output: 1000000 <nil> 2 2
 }

@@ -1,6 +1,7 @@
 import type * as api from "./api.js";
 import { fromHex, Reader, toHex } from "./codec.js";
 import { unlessAborted, within } from "./deadline.js";
+import { SlowReplyError, TooLargeError } from "./errors.js";
 import { allowingStale, type Gateways, type Request, withParameter } from "./gateways.js";
 import { encodeLineage, mustStop } from "./lineage.js";
 import { readHeaderProof, readLineage } from "./proofs.js";
@@ -98,9 +99,8 @@ export class Survey {
     let answers: Answer[];
     for (;;) {
       const [began, known] = [performance.now(), this.#verifier.generation];
-      answers = await within({ signal, timeoutMs: Math.max(limitMs - this.#waitedMs, 0) }, (s) =>
-        Promise.all(this.#gateways.urls.map((_, gateway) => this.#ask(gateway, s))),
-      );
+      const timeoutMs = Math.max(limitMs - this.#waitedMs, 0);
+      answers = await Promise.all(this.#gateways.urls.map((_, gateway) => this.#ask(gateway, timeoutMs, signal)));
       this.#waitedMs += performance.now() - began;
       if (!(await this.#catchUp(answers, known, signal))) break;
       this.#waitedMs = 0; // the question has changed
@@ -111,26 +111,40 @@ export class Survey {
     [this.#takenAtMs, this.#intervalMs, this.#waitedMs] = [Date.now(), isWhole ? INTERVAL_MS : SHORT_INTERVAL_MS, 0];
   }
 
-  async #ask(gateway: number, signal: AbortSignal): Promise<Answer> {
-    const get = async (request: Request) =>
-      (await this.#gateways.exchange(gateway, await this.withKnownSigners(request), signal)).body;
-    const [newest, next] = await Promise.all([
-      // A change of signers is true however old the gateway's state is.
-      get(allowingStale({ path: "/v1/settings?proof=true", tokenless: true }))
-        .then((body) => {
-          const proof = fromHex((body as api.Settings).proof ?? "");
-          const { header, switches } = Reader.whole(proof, readHeaderProof);
-          return { proof, height: header.height, switches: toHex(encodeLineage(switches)) };
-        })
-        .catch(() => undefined),
-      get(withParameter(LINEAGE, "limit", "1"))
+  /**
+   * Takes one request of a gateway whose proof comes promptly. Any other is asked for the next change of signers too. That
+   * may outlast the limit only if the proof has begun to come, so a gateway that hangs costs no more for it.
+   */
+  async #ask(gateway: number, timeoutMs: number, signal: AbortSignal): Promise<Answer> {
+    const stop = new AbortController();
+    const get = (request: Request, signal: AbortSignal) =>
+      within(
+        { signal, timeoutMs },
+        async (s) => (await this.#gateways.exchange(gateway, await this.withKnownSigners(request), s)).body,
+      );
+    let next: Promise<Answer["next"]> | undefined;
+    const getNext = () =>
+      (next ??= get(withParameter(LINEAGE, "limit", "1"), AbortSignal.any([signal, stop.signal]))
         .then((body) => {
           const { switches } = body as api.Lineage;
           return { switches, generation: Reader.whole(fromHex(switches), readLineage).at(-1)?.next.generation ?? 0 };
         })
-        .catch(() => undefined),
-    ]);
-    return { newest, next };
+        .catch(() => undefined));
+    const overdue = setTimeout(getNext, timeoutMs / 4);
+    try {
+      // A change of signers is true however old the gateway's state is.
+      const body = await get(allowingStale({ path: "/v1/settings?proof=true", tokenless: true }), signal);
+      const proof = fromHex((body as api.Settings).proof ?? "");
+      const { header, switches } = Reader.whole(proof, readHeaderProof);
+      return { newest: { proof, height: header.height, switches: toHex(encodeLineage(switches)) } };
+    } catch (error) {
+      if (error instanceof TooLargeError || error instanceof SlowReplyError) await getNext();
+      stop.abort();
+      return { next: await next };
+    } finally {
+      clearTimeout(overdue);
+      stop.abort();
+    }
   }
 
   /**

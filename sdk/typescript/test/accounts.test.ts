@@ -242,7 +242,7 @@ for (const [atFirst, afterMs] of [
     let honest = atFirst;
     const { client, surveyed, settle } = start(t, { forger, honest: (request) => honest(request) });
     for (let i = 0; i < 2; i++) await settle(client.account(payer.address));
-    assert.equal(surveyed.filter(({ host }) => host === "honest").length, 2, "one survey");
+    assert.equal(surveyed.filter(({ host }) => host === "honest").length, 1);
     honest = retiring;
     t.mock.timers.tick(afterMs);
     await assert.rejects(settle(client.receipt(id, { timeoutMs: 5000 })), UnreachableError);

@@ -1,6 +1,8 @@
 // A remittance firm's needs, on one devnet with dollars and pesos.
 
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
 import {
@@ -21,7 +23,7 @@ import {
   toHex,
 } from "../src/index.js";
 import { leading } from "../src/portion.js";
-import { OPENING, PATIENCE_MS, startDevnet, fetchJSON } from "./devnet.js";
+import { change, here, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
 import { examplesIn, runExamples } from "./guide.js";
 
 const devnet = await startDevnet("--money");
@@ -279,6 +281,65 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     const sending = inPesos(PrivateKey.dev(9), wary()).send({ to, amount: 1n }, { timeoutMs: 5000 });
     await assert.rejects(sending, BelowReserveError);
     await assert.rejects(wary().order({ policy: issuer, to, amount: 1n }), BelowReserveError);
+  });
+
+  it("has co-signers who use the command line", async () => {
+    const [path, to] = [join(devnet.dir, "order.json"), inPesos(PrivateKey.generate()).address];
+    const env = { ...process.env, HOME: devnet.dir, QUILLWAY_GATEWAYS: gateways.join() };
+    const command = (...args: string[]) =>
+      run(here("dist/quillway"), [...args, "--genesis", join(devnet.dir, "genesis.json")], { env });
+    const order = await client.order({ policy: issuer, to, amount: 3000n });
+    writeFileSync(path, JSON.stringify(await order.sign(issuerKeys[0]!)));
+    await command(
+      "order",
+      "sign",
+      path,
+      "--key",
+      "dev:202",
+      "--id",
+      order.id(genesis.chainId),
+      "--out",
+      `${path}.signed`,
+    );
+    await paid(submit(Order.parse(readFileSync(`${path}.signed`, "utf8"))));
+
+    writeFileSync(`${path}.policy`, issuer.hex);
+    await command("send", to, "4MXN", "--from", `${path}.policy`, "--order", `${path}.theirs`);
+    const theirs = Order.parse(readFileSync(`${path}.theirs`, "utf8"));
+    for (const key of issuerKeys) await theirs.sign(key);
+    writeFileSync(path, JSON.stringify(theirs));
+    await command("order", "submit", path);
+    await paid(client.check(theirs.transfer()));
+    assert.equal(await balanceOf(to), 3400n);
+  });
+
+  it("lists a currency and raises its supply, and no gateway can keep that from the issuer's statement", async () => {
+    const [yen, key] = [2, PrivateKey.generate()];
+    const [first, second] = [issuer.address(yen), policyOf(1, [key]).address(yen)];
+    const wallet = client.wallet({ currency: yen, policy: issuer, signers: issuerKeys });
+    await assert.rejects(wallet.send({ to: second, amount: 1n }), InsufficientFundsError);
+    for (const terms of [
+      `decimals=0,min-fee=0,reserve=0,supply=1000JPY,issuer=${first}`,
+      "supply=1500JPY",
+      "min-fee=2JPY",
+    ])
+      await change(devnet, "settings", "--currency", `JPY,${terms}`);
+    while ((await client.settings()).currencies[yen]?.minFee !== 2n);
+    const { timeMs } = await paid(wallet.send({ to: second, amount: 100n }));
+    await change(devnet, "settings", "--currency", `JPY,supply=1530JPY,issuer=${second}`);
+    while ((await client.currency("JPY")).supply !== 1530n);
+
+    const want = { complete: true, lines: ["supply 1000", "supply 500", "sent -100"] };
+    const lies = [(since: number) => since, () => 1, () => 2, (since: number) => since - 1];
+    for (const lie of lies) {
+      const wary = lyingFirst((reply) => void (reply.since_height &&= lie(reply.since_height)));
+      assert.deepEqual(await books(first, wary), want);
+    }
+    assert.deepEqual(await books(second), { complete: true, lines: ["received 100", "supply 30"] });
+    const { opening, movements, closing, currency } = await client.statement(first, { since: timeMs });
+    assert.deepEqual([opening, movements.length, currency.format(closing)], [1500n, 1, "1398 JPY"]);
+    await paid(client.wallet({ currency: yen, signers: [key] }).send({ to: first, amount: 9n }));
+    assert.deepEqual(await deposits(first, 1), [9n]);
   });
 
   it("counts a payment's life from where the chain should be, if the block that it is shown is old", async (t) => {
