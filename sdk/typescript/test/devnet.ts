@@ -1,6 +1,7 @@
 // A real devnet for tests.
 
 import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer, type RequestListener, type Server } from "node:http";
@@ -65,7 +66,7 @@ export type Devnet = Awaited<ReturnType<typeof startDevnet>>;
 /** Makes a change with the operators' own commands. */
 export async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
   const command = (...args: string[]) => run(here("dist/quillway"), [what, ...args]);
-  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${flags.join("")}.json`)];
+  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${randomUUID()}.json`)];
   const { hash } = JSON.parse((await command("propose", ...network, ...flags, "--json", "-o", proposal)).stdout);
   const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
   for (const [i, file] of approvals.entries()) {

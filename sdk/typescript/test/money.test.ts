@@ -21,6 +21,7 @@ import {
   RefReusedError,
   StoreBehindError,
   toHex,
+  type Wallet,
 } from "../src/index.js";
 import { leading } from "../src/portion.js";
 import { change, here, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
@@ -342,6 +343,32 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     assert.deepEqual(await deposits(first, 1), [9n]);
   });
 
+  it("lets only those who are admitted send a closed currency", async () => {
+    const [gold, key] = [3, PrivateKey.generate()];
+    const [mint, desk, newcomer] = [issuerKeys, freezerKeys.slice(1), [key]].map((signers) =>
+      client.wallet({ currency: gold, policy: policyOf(1, signers), signers }),
+    ) as [Wallet, Wallet, Wallet];
+    await change(
+      devnet,
+      "settings",
+      "--currency",
+      `GOLD,decimals=0,min-fee=0,reserve=5GOLD,supply=1000GOLD,issuer=${mint.address},freezer=${desk.address},closed=yes`,
+    );
+    while (!(await client.settings()).currencies[gold]);
+    assert.deepEqual(await mint.prepare({ to: newcomer.address }), { receiverFrozen: true });
+    for (const { address } of [desk, newcomer]) await paid(mint.send({ to: address, amount: 100n }));
+    const back = { to: mint.address, amount: 1n };
+    await assert.rejects(newcomer.send(back), FrozenError);
+    const unused = policyOf(1, newKeys(1)).address(gold);
+    const admitted = await desk.sendAll([newcomer.address, unused].map((to) => ({ kind: "unfreeze", to, amount: 0n })));
+    assert.deepEqual(
+      admitted.map(({ transfer }) => transfer.amount),
+      [0n, 5n],
+    );
+    assert.deepEqual(await mint.prepare({ to: unused }), { receiverFrozen: false });
+    await paid(newcomer.send(back));
+  });
+
   it("counts a payment's life from where the chain should be, if the block that it is shown is old", async (t) => {
     const [wallet, lateBlocks] = [inPesos(PrivateKey.dev(8), devnet.connect()), 10_000];
     t.mock.timers.enable({ apis: ["Date"], now: Date.now() + lateBlocks * genesis.file.block_interval_ms });
@@ -351,4 +378,20 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
 
   it("can do what the guide's examples say", () =>
     runExamples("money", [examplesIn("wallets/send.md")[0]!, ...examplesIn("wallets/money.md")], devnet));
+});
+
+it("credits no peso for what was paid to its address under rule version 1", { timeout: PATIENCE_MS }, async (t) => {
+  const old = await startDevnet("--rule-version", "1");
+  t.after(() => old.stop());
+  const [through, key] = [old.connect(), PrivateKey.generate()];
+  const { address } = inPesos(key, through);
+  await paid(through.submit([old.sign(PrivateKey.dev(1), { to: address, amount: 777n, nonce: 0 })]).then(([o]) => o!));
+  await assert.rejects(through.account(address), { name: "UnknownAccountError" });
+
+  const terms = `MXN,decimals=0,min-fee=0,reserve=0,supply=1000MXN,issuer=${issuer.address(1)}`;
+  await change(old, "settings", "--rule-version", "2", "--currency", "USD,decimals=2", "--currency", terms);
+  while (!(await through.account(issuer.address(1)).catch(() => undefined)));
+  await paid(through.wallet({ currency: 1, policy: issuer, signers: issuerKeys }).send({ to: address, amount: 40n }));
+  assert.deepEqual(await deposits(address, 1, through), [40n]);
+  assert.deepEqual(await books(address, through), { complete: true, lines: ["received 40"] });
 });
