@@ -31,6 +31,8 @@ A gateway synced three times in a row for each block: the body, the head and its
 | 1.5 s | 7.7 s | 13.6 s |
 | 3 s | 14.7 s | refused throughout |
 
+On real processes with syncs of 800 ms, one run of 14 had a payment of 17 s, while signers kept their pace. The machine was very busy, and the logs were not kept. The other runs, one of them on starved cores, had 5 s at most, so the cause is not known.
+
 The group commit is used only once a head has taken 100 ms to save. It reads each block back to execute it, which a quick disk need not pay for.
 
 Hung disks could not be played in simulated time, since nodes held a `sync.Mutex` while they synced. Five locks became `wait.Mutex`, which queues on a condition variable, and now they can.
