@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/tallyport/quillway/internal/lab/history"
 )
 
 // Result holds the figures of a run, warm-up left out.
@@ -87,6 +89,30 @@ type Second struct {
 	// Buckets are pairs of a wait in ms, at most 1% too high, and how many had
 	// it. Unlike percentiles, they can be added up over any window.
 	Buckets [][2]int64 `json:"buckets"`
+	// Kinds has such buckets for each group of transfers, and under KindRead for the reads.
+	Kinds map[string][][2]int64 `json:"kinds"`
+}
+
+// KindRead names the reads among a Second's Kinds.
+const KindRead = history.OpRead
+
+func secondOf(kinds map[string]*hdrhistogram.Histogram) Second {
+	transfers, buckets := newCoarseHistogram(), map[string][][2]int64{}
+	for kind, waits := range kinds {
+		if buckets[kind] = bucketsOf(waits); kind != KindRead {
+			transfers.Merge(waits)
+		}
+	}
+	return Second{Count: transfers.TotalCount(), Waits: waitsOf(transfers, time.Millisecond), Buckets: bucketsOf(transfers), Kinds: buckets}
+}
+
+func bucketsOf(waits *hdrhistogram.Histogram) (buckets [][2]int64) {
+	for _, bar := range waits.Distribution() {
+		if bar.Count > 0 {
+			buckets = append(buckets, [2]int64{bar.To, bar.Count})
+		}
+	}
+	return buckets
 }
 
 // Window returns the waits of the transfers that were due in the seconds that

@@ -47,9 +47,9 @@ type tally struct {
 	counts                  Result
 	waits, reads, lateness  *hdrhistogram.Histogram
 	groups                  map[string]*groupTally
-	seconds                 map[int]*hdrhistogram.Histogram
-	shownUs                 map[uint64]int64 // when any gateway first showed each height
-	firstDoneUs, lastDoneUs int64            // of confirmations
+	seconds                 map[int]map[string]*hdrhistogram.Histogram // by kind
+	shownUs                 map[uint64]int64                           // when any gateway first showed each height
+	firstDoneUs, lastDoneUs int64                                      // of confirmations
 	endUs                   int64
 	falseProofs             int64 // in the warm-up too
 
@@ -71,7 +71,7 @@ func newTally(fromUs, untilUs int64) *tally {
 		counts: Result{Refusals: map[string]int64{}, Junk: map[string]int64{}, Proofs: map[string]int64{}},
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
 		groups:  map[string]*groupTally{},
-		seconds: map[int]*hdrhistogram.Histogram{},
+		seconds: map[int]map[string]*hdrhistogram.Histogram{},
 		shownUs: map[uint64]int64{},
 	}
 }
@@ -157,7 +157,15 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	group := entry(t.groups, cmp.Or(r.Group, GroupPlain), func() *groupTally { return &groupTally{waits: newFineHistogram()} })
 	count(group.waits, waitUs)
 	group.requests, group.bytes = group.requests+int64(r.Requests), group.bytes+int64(r.Bytes)
-	count(entry(t.seconds, int((r.DueUs-t.fromUs)/secondUs), newCoarseHistogram), roundUp(waitUs, 1000)/1000)
+	t.addToSecond(r, cmp.Or(r.Group, GroupPlain), waitUs)
+}
+
+func (t *tally) addToSecond(r *history.Record, kind string, waitUs int64) {
+	i := int((r.DueUs - t.fromUs) / secondUs)
+	if t.seconds[i] == nil {
+		t.seconds[i] = map[string]*hdrhistogram.Histogram{}
+	}
+	count(entry(t.seconds[i], kind, newCoarseHistogram), roundUp(waitUs, 1000)/1000)
 }
 
 func (t *tally) addRead(r *history.Record, last history.Answer) {
@@ -168,6 +176,7 @@ func (t *tally) addRead(r *history.Record, last history.Answer) {
 		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
 	count(t.reads, waitUs)
+	t.addToSecond(r, KindRead, waitUs)
 }
 
 func entry[K comparable, V any](m map[K]*V, key K, create func() *V) *V {
@@ -199,13 +208,8 @@ func (t *tally) result() *Result {
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {
-		waits := t.seconds[i]
-		s := Second{Second: i, UnixMs: t.fromUs/1000 + int64(i)*1000, Count: waits.TotalCount(), Waits: waitsOf(waits, time.Millisecond)}
-		for _, bar := range waits.Distribution() {
-			if bar.Count > 0 {
-				s.Buckets = append(s.Buckets, [2]int64{bar.To, bar.Count})
-			}
-		}
+		s := secondOf(t.seconds[i])
+		s.Second, s.UnixMs = i, t.fromUs/1000+int64(i)*1000
 		r.Series = append(r.Series, s)
 	}
 	r.WorstP99Ms = r.worstP99Ms()

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -95,6 +96,7 @@ func CountryTraffic(rate int) Traffic {
 // The groups whose waits are reported apart.
 const (
 	GroupPlain       = "plain"
+	GroupBulk        = "bulk_sender"
 	GroupHotSender   = "hot_sender"
 	GroupHotReceiver = "hot_receiver"
 	GroupNewAccount  = "new_account"
@@ -102,7 +104,6 @@ const (
 	// With the shipped clients, these take the place of GroupPlain.
 	GroupProven = "proven_wallet"
 	GroupNew    = "new_wallet"
-	GroupBulk   = "bulk_sender"
 )
 
 const (
@@ -284,7 +285,7 @@ func (g *generator) addPayouts(n int, lengthUs int64) {
 		atUs := g.random.Int64N(lengthUs)
 		for range size {
 			o := g.transfer(from, atUs)
-			o.batched, o.submitter = true, from
+			o.batched, o.submitter, o.group = true, from, cmp.Or(o.group, GroupBulk)
 			g.ops = append(g.ops, o)
 		}
 		n -= size
