@@ -68,6 +68,15 @@ func TestGeneratedTrafficCanRunAgainOnTheSameChain(t *testing.T) {
 		require.Contains(t, result.Groups, GroupHotSender)
 		require.Len(t, n.heights, int(200*(run+1)), "the chain holds what was counted, and no junk")
 
+		byKind := map[string]int64{}
+		for kind, buckets := range result.Series[0].Kinds {
+			for _, bucket := range buckets {
+				byKind[kind] += bucket[1]
+			}
+		}
+		require.Equal(t, map[string]int64{GroupHotSender: 20, GroupPlain: 54, GroupBulk: 126, KindRead: 100}, byKind)
+		require.EqualValues(t, 200, result.Series[0].Count, "reads are not among the transfers")
+
 		again, err := Summarise(t.Context(), []string{config.History}, 0, 0)
 		require.NoError(t, err)
 		again.Seed = result.Seed
