@@ -18,6 +18,17 @@ Commit 75133d4 had wallets with currencies, but it came before the check for res
 - An address that the switch has emptied has a true proof of zeros, and must still be opened with the reserve. A proof alone is therefore not "open".
 - The first listing of currency 0 takes its supply from 0 to the genesis's in the settings, and is no rise.
 
+## What a plain payment costs
+
+Old (94482879) and new took turns on four cores of a busy machine, each against its own devnet with blocks of 250 ms. The processor time is the client's alone.
+
+| Client | Runs of each | µs a payment, old | New | Median p99, old and new |
+|---|---|---|---|---|
+| Go, `BenchmarkPlainPayments` in `test/wallets` | 14 | 70.0 (61 to 77) | 71.6 (64 to 84) | 267 and 264 ms |
+| TypeScript, 100 payments at once | 5 | 2,068 (1,933 to 2,212) | 1,824 (1,722 to 2,181) | 274 and 266 ms |
+
+Go's medians differ by 2%, against a limit of 4%. But the runs spread far more than that: the first five pairs alone gave 8%. A profile shows no new cost. It has not been timed on a quiet machine.
+
 ## What is left
 
 - A freeze that moves no money leaves no trace in a balance, so a statement cannot prove that it shows them all, and says so.
