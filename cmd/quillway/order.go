@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -49,7 +50,9 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 	if err := refuseFrozenReceiver(ctx, c, order.Preview(), f.evenIfFrozen); err != nil {
 		return err
 	}
-	if err := writeDocument(f.order, encodeOrder(order)); err != nil {
+	if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", f.order)
+	} else if err != nil {
 		return err
 	}
 	return showOrder(cmd, f.asJSON, order, currenciesOf(ctx, c), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", f.order))

@@ -19,7 +19,7 @@ import (
 func writeDocument(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
-		return fmt.Errorf("%w; choose another name", err)
+		return fmt.Errorf("%w; choose another --out", err)
 	}
 	if err = errors.Join(file.Close(), durable.WriteFile(vfs.Default, path, data), durable.SyncFile(vfs.Default, path)); err != nil {
 		_ = errors.Join(os.Remove(path), os.Remove(path+durable.TemporarySuffix))
