@@ -23,6 +23,7 @@ type credit struct {
 	spellAt time.Time // the first complaint since a pause of Timing.Drain
 	runAt   time.Time // and since a pause of pauseBeats
 	heardAt time.Time // the last
+	height  uint64    // that the gateway had seen then
 
 	// When it last complained of each standing producer's trial. A gateway far from an honest producer may do that for a
 	// moment, just before a block comes. So only a complaint that has lasted accuses.
@@ -84,10 +85,10 @@ func (m *Machine) noteComplaint(from ledger.Key, height uint64) {
 	if m.now.Sub(r.heardAt) > pauseBeats*m.timing.Heartbeat {
 		r.runAt = m.now
 	}
-	r.heardAt = m.now
+	r.heardAt, r.height = m.now, height
 	m.secondOusting()
 	flowing := m.overdue() <= m.timing.Slack/4 // or the wait may be that of an outage, which no producer could have spared it
-	if flowing && c.trial.isBlamedBy(height, m.mandate.Turn, m.now, m.timing.Slack/2) && slices.Contains(c.trial.gateways, from) {
+	if flowing && (!m.inWakeOfFailure() || m.complainers() == 1) && c.trial.isBlamedBy(height, m.mandate.Turn, m.now, m.timing.Slack/2) && slices.Contains(c.trial.gateways, from) {
 		r.grumbled[c.trial.producer] = m.now
 		if m.hasLasted(r) {
 			r.accused[c.trial.producer] = m.now
@@ -117,7 +118,8 @@ func (m *Machine) heeds(from ledger.Key) bool {
 		return false
 	}
 	overloaded := m.everyStanding(func(p ledger.Key) bool { return !r.accused[p].Before(r.spellAt) })
-	return !overloaded || m.now.Sub(m.watch.climbedAt) > m.maxSlack()
+	working := 8*m.tip.Count >= m.complaints.largest // an overloaded producer's blocks are not nearly empty
+	return !overloaded || !working || m.now.Sub(m.watch.climbedAt) > m.maxSlack()
 }
 
 // everyStanding reports whether something holds for each standing producer that could take a turn.

@@ -170,6 +170,21 @@ func TestInAnOverloadedNetworkTheJobMovesOnlyOnceInTheLongestSlack(t *testing.T)
 	require.Equal(t, "backlog", o.cause(), "the overload had passed")
 }
 
+func TestAnOverloadIsNoExcuseForBlocksThatAreNearlyEmpty(t *testing.T) {
+	for count, cause := range map[uint32]string{8000: "", 100: "backlog"} {
+		o := newObserver(t)
+		o.swamp(listed...)
+		o.handOff()
+		for _, count := range []uint32{8000, count} {
+			m, head := o.State().Mandate, o.signers.Next(o.config.Tip).Head
+			head.Turn, head.Producer, head.Mandate, head.Count = m.Turn, m.Producer().Key, m, count
+			o.advance(head)
+		}
+		o.complaint(listed[0])
+		require.Equal(t, cause, o.cause())
+	}
+}
+
 func TestAComplaintThatCameBeforeItsBlockCountsWithThatBlock(t *testing.T) {
 	o := newObserver(t)
 	o.enter(1)

@@ -104,6 +104,7 @@ func TestAWinnersFirstBlockClearsTheCausesOfEarlierTurnsAndNotOfItsOwn(t *testin
 		if !own {
 			o.elect(standing[1])
 		}
+		o.passes(time.Millisecond)
 		o.signsOwn()
 		o.effects = nil
 		o.passes(time.Second)

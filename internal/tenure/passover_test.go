@@ -41,6 +41,14 @@ func TestOneGatewaysWordDoesNotPassTheJobToAProducerThatHasLatelyFailed(t *testi
 			},
 			gateways: listed[:1],
 		},
+		"a second had complained only before its block": {
+			fail:     func(o *observer) { o.complaint(listed[1]); o.complaints(0, listed[0]); o.handOff() },
+			gateways: listed[:1],
+		},
+		"it resigned before it proposed": {
+			fail:     func(o *observer) { o.hear(o.acting(), &tenure.Heartbeat{Turn: o.turn(2), Resigned: true}); o.handOff() },
+			gateways: listed[:1],
+		},
 		"one gateway complained": {fail: func(o *observer) { o.complaints(0, listed[1]); o.handOff() }, gateways: listed[:1]},
 		"it was elected just before a deadline": {
 			fail: func(o *observer) {
@@ -62,12 +70,37 @@ func TestOneGatewaysWordDoesNotPassTheJobToAProducerThatHasLatelyFailed(t *testi
 		o.enter(2)
 		c.fail(o)
 		o.enter(4)
-		o.leads(c.later + 2*blockInterval)
+		o.leads(c.later + tenure.DefaultTiming.Drain + blockInterval)
 		o.complaints(0, c.gateways...)
 		require.Equal(t, "backlog", o.cause(), name)
 		o.handOff()
 		require.Equal(t, c.passedOver, o.cause() == "passed_over", name)
 	}
+}
+
+// The backlog that a failure leaves takes its successors several blocks to clear, and every gateway complains of each.
+func TestTheBacklogOfAFailureDoesNotBringTheFailedProducerBack(t *testing.T) {
+	o := newObserver(t)
+	o.enter(1)
+	o.wait(tenure.DefaultTiming.Slack)
+	o.complaints(0, listed...)
+	for range 2 {
+		for range len(standing) - 1 {
+			o.handOff()
+			o.complaints(time.Second, listed...)
+			require.Equal(t, "backlog", o.cause())
+		}
+		o.handOff()
+		require.Equal(t, "passed_over", o.cause())
+	}
+	o.handOff()
+	o.leads(tenure.DefaultTiming.Drain)
+	for range len(standing) - 1 {
+		o.complaints(time.Second, listed...)
+		require.Equal(t, "backlog", o.cause(), "that backlog was taken for an overload")
+		o.handOff()
+	}
+	require.Empty(t, o.cause())
 }
 
 func TestNobodyIsPassedOverOnceAllHaveFailed(t *testing.T) {

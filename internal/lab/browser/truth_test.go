@@ -53,7 +53,7 @@ func TestTheTurnsPageNamesAHostileProducerAndTheGatewayThatHelpsIt(t *testing.T)
 	lie := v.inject(fault.Spec{Kind: "hold_up", Tactic: "throttle", Gateway: true})
 	v.inject(fault.Spec{Kind: "silence_producer"})
 	v.open("turns")
-	v.see(".failing tbody", lie.Victims[0]+" suspect")
+	v.see(".failing tbody", lie.Victims[0])
 	v.see(".complaining tbody", lie.Victims[1])
 }
 

@@ -234,9 +234,9 @@ func (b *bank) admit(issuer, freezer ledger.DevOwner) {
 func (b *bank) requireAdopted() {
 	for _, o := range b.settled {
 		b.Await(fmt.Sprintf("block %d to be orphaned, adopted and anchored", o.Height), func() bool {
-			for _, tenure := range b.orphaned() {
-				if tenure.FirstHeight <= o.Height && o.Height <= tenure.LastHeight {
-					return tenure.Adopted && b.Status().AnchoredHeight >= o.Height
+			for _, tenure := range b.Tenures() { // a hand-off names no base block, so it goes with the election before it
+				if tenure.FirstHeight <= o.Height && tenure.BaseHeight != nil {
+					return tenure.Orphaned && tenure.Adopted && b.Status().AnchoredHeight >= o.Height
 				}
 			}
 			return false

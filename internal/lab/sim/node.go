@@ -237,7 +237,7 @@ func (n *node) write(land, then func()) {
 	if w.failing.has(n.id) && !w.calmed {
 		w.counts["sync failed"]++
 		w.after(w.dice.between(0, took), func() {
-			if n.incarnation == incarnation {
+			if n.incarnation == incarnation && !w.calmed { // nobody would start it again
 				n.crash()
 			}
 		})
