@@ -95,7 +95,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Proofs that do not grow](proofs.md) | A header that names its own epoch, a path to a set's retirement, and clients that remember the signers. |
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
-| [Running as a service](services.md) | Whole blocks, and a queue of webhooks on disk. |
+| [Running as a service](services.md) | Whole blocks, and a queue of webhooks on disk; orders in PostgreSQL, and one payer at a time. |
 | [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |
 | [Checking the redesigns](checking-the-redesigns.md) | Every run of the outside check since 82e19f7, with the cause of each failure. |

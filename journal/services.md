@@ -17,3 +17,21 @@ A filter at the gateway would cost less, but nothing in a header could prove tha
 With a cursor for each endpoint, an endpoint that was down fetches the chain again, but one failing account still stops its endpoint. Pebble was already among the modules, and a block's webhooks and its cursor are one synced batch.
 
 **The file of accounts is checked before each block.** Reading it only at a start or on a signal would miss a customer who is listed, and then paid before the signal.
+
+## Replicas
+
+**The problem.** Three replicas of a payout service had 99 of 150 orders rejected, since they took the same nonces, and two creditors credited every deposit twice.
+
+**The first design, in 75133d4,** had every replica sign, one at a time, under a row lock. Each payment cost a turn and a commit, and each replica read and sent what the others had saved. Go held 100 orders a second and not 300, and TypeScript held 50.
+It was not ported. Today's wallet also proves that its store accounts for every used nonce, so each of eight wallets would have looked up the other seven's transfers.
+
+**Chosen: any replica places orders in a table, and one at a time pays them** with an ordinary wallet, in batches of whatever has come in 25 ms. Neither wallet had to change. A payer holds a lease of 3 s, and every write names its term.
+
+- **Any failure ends the term.** A save that timed out [may be committed later](bug-realparts-5.md), but not after the next claim, so the next wallet reads all that was ever signed. The same rule is the whole of the error handling.
+- **Every write also names how many transfers there are.** A restore to a backup from the same term would otherwise leave a running payer signing on, with refs forgotten.
+- **A refusal is final.** If sending the ref again opened the order again, one replica's caller could refund it while another's had it paid.
+- **Orders get their positions under a lock,** so the payer needs only "after the last that I read", and marks none as taken.
+- **The price:** a replica that did not pay an order takes the database's word for the result, and an order names no fee, expiry or kind.
+
+**A wrong guess.** The TypeScript payer first held 400 orders a second, and the database was not the cause. It checked each signature of its signer with the JavaScript library, which took three quarters of its time.
+It now checks with WebCrypto, and a `PrivateKey` signs with Node's own Ed25519.

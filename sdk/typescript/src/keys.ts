@@ -3,7 +3,7 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bech32m } from "@scure/base";
 
-import { demand, fromHex, InvalidError, toHex, utf8 } from "./codec.js";
+import { demand, equal, fromHex, InvalidError, toHex, utf8 } from "./codec.js";
 
 const PREFIX = "qw";
 
@@ -37,9 +37,19 @@ export async function webCryptoSigner(pair: CryptoKeyPair): Promise<Signer> {
   };
 }
 
+/** Signs with Node's own Ed25519 where there is one. It gives the same bytes as the library, in a fraction of the time. */
+function signerOf(seed: Uint8Array): (message: Uint8Array) => Uint8Array {
+  const node = globalThis.process?.getBuiltinModule?.("node:crypto");
+  if (!node) return (message) => ed25519.sign(message, seed);
+  const pkcs8 = Buffer.concat([fromHex("302e020100300506032b657004220420"), seed]);
+  const key = node.createPrivateKey({ key: pkcs8, format: "der", type: "pkcs8" });
+  return (message) => new Uint8Array(node.sign(null, message, key));
+}
+
 /** An account's private key. Logging it, or turning it into JSON, shows only what is public. */
 export class PrivateKey implements Signer {
   readonly #seed: Uint8Array;
+  #sign?: (message: Uint8Array) => Uint8Array;
   readonly publicKey: Uint8Array;
   readonly address: string;
 
@@ -65,7 +75,7 @@ export class PrivateKey implements Signer {
   }
 
   sign(message: Uint8Array): Uint8Array {
-    return ed25519.sign(message, this.#seed);
+    return (this.#sign ??= signerOf(this.#seed))(message);
   }
 }
 
@@ -83,13 +93,21 @@ function yOf(point: Uint8Array): bigint {
   return BigInt.asUintN(255, bytesToNumberLE(point)) % ed25519.Point.Fp.ORDER;
 }
 
+/** A busy sender's transfers come in runs, and to import a key costs this thread more than a check does. */
+let last: { key: Uint8Array; imported: Promise<CryptoKey> } | undefined;
+
 /**
  * `verifySignature`, many times faster where WebCrypto has Ed25519. That accepts less than ZIP-215 does,
  * small-order keys aside, so only its refusals need a second opinion.
  */
 export async function verifyQuickly(key: Uint8Array, message: Uint8Array, signature: Uint8Array): Promise<boolean> {
   try {
-    const imported = await crypto.subtle.importKey("raw", key.slice(), "Ed25519", false, ["verify"]);
+    if (!last || !equal(last.key, key))
+      last = {
+        key: Uint8Array.from(key),
+        imported: crypto.subtle.importKey("raw", key.slice(), "Ed25519", false, ["verify"]),
+      };
+    const imported = await last.imported;
     if (await crypto.subtle.verify("Ed25519", imported, signature.slice(), message.slice()))
       return !SMALL_ORDER.has(yOf(key));
   } catch {

@@ -180,7 +180,7 @@ export const messageOf = (chainId: string, unsigned: Uint8Array) => tagged("tran
 export async function signatureOf(signer: Signer, message: Uint8Array): Promise<Uint8Array> {
   const signature = await signer.sign(message);
   demand(
-    signer instanceof PrivateKey || verifySignature(signer.publicKey, message, signature),
+    signer instanceof PrivateKey || (await verifyQuickly(signer.publicKey, message, signature)),
     "the signer's signature does not match its public key",
   );
   return signature;

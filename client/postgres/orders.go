@@ -1,0 +1,202 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const maxRefBytes = 256
+
+// An Order is a payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones.
+type Order struct {
+	Ref    string // your own name for it, such as an order number
+	To     ledger.Key
+	Amount uint64
+	Memo   []byte
+}
+
+// A Result is what the replica that paid an order has proven.
+type Result struct {
+	// Status is Confirmed, or Rejected if the order will never be paid, as for want of funds. It is Pending if the context
+	// ended first. The order may then yet be paid: send it again to find out.
+	Status client.Status
+	Reason string      // why it was rejected
+	ID     ledger.Hash // of its transfer, once confirmed; Client.Receipt takes it
+	Height uint64
+	// Err is client.ErrRefReused if the ref names another order. This one is then Rejected.
+	Err error
+}
+
+func (o Order) check(from ledger.Key) error {
+	switch {
+	case o.Ref == "" || len(o.Ref) > maxRefBytes || !utf8.ValidString(o.Ref) || strings.Contains(o.Ref, "\x00"):
+		return fmt.Errorf("an order needs a ref, which is text of at most %d bytes", maxRefBytes)
+	case o.Amount == 0 || o.Amount > math.MaxInt64:
+		return errors.New("the amount must be above 0 and below 2^63")
+	case len(o.Memo) > ledger.MaxMemoBytes:
+		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
+	case o.To.Currency() != from.Currency():
+		return fmt.Errorf("%s holds another currency than the sender", o.To.Address())
+	}
+	return nil
+}
+
+// Send places an order, and waits until some replica's Pay has decided it or the context ends. It waits out a database that is
+// down. An error means that the order was not placed.
+func (a *Account) Send(ctx context.Context, order Order) (Result, error) {
+	results, err := a.SendAll(ctx, []Order{order})
+	if err != nil {
+		return Result{}, err
+	}
+	return results[0], results[0].Err
+}
+
+// SendAll is Send for many orders. Each is paid or rejected by itself. Concurrent calls share their statements, so it is no faster.
+func (a *Account) SendAll(ctx context.Context, orders []Order) ([]Result, error) {
+	waiters, results := make([]*waiter, len(orders)), make([]Result, len(orders))
+	for i, o := range orders {
+		if err := o.check(a.address); err != nil {
+			return nil, fmt.Errorf("order %d: %w", i+1, err)
+		}
+		o.Memo = append([]byte{}, o.Memo...)
+		waiters[i] = &waiter{Order: o, result: make(chan Result, 1)}
+	}
+	defer a.enter(waiters)()
+	for i, w := range waiters {
+		select {
+		case results[i] = <-w.result:
+		case <-ctx.Done():
+			if results[i].Status = client.Pending; len(w.result) > 0 {
+				results[i] = <-w.result
+			}
+		}
+	}
+	return results, nil
+}
+
+// A waiter is one order of one call.
+type waiter struct {
+	Order
+	result chan Result
+	placed bool // it has been seen in the database; only watch uses it
+}
+
+func (a *Account) enter(waiters []*waiter) (leave func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, w := range waiters {
+		a.waiters[w] = true
+	}
+	if !a.watching {
+		a.watching = true
+		go a.watch()
+	}
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, w := range waiters {
+			delete(a.waiters, w)
+		}
+	}
+}
+
+// watch serves all calls, for as long as there are any.
+func (a *Account) watch() {
+	for decided, readAt := int64(-1), time.Now(); ; time.Sleep(pollEvery) {
+		a.mu.Lock()
+		waiters := slices.Collect(maps.Keys(a.waiters))
+		a.watching = waiters != nil
+		a.mu.Unlock()
+		if waiters == nil {
+			return
+		}
+		// The orders that are placed are read again only when some have been decided, or now and then in case of a restore.
+		before := decided
+		err := a.query(context.Background(), "SELECT decided FROM quillway_accounts WHERE id = $1", nil, []any{&decided}, func() error { return nil })
+		if decided == before && time.Since(readAt) < callTimeout {
+			waiters = slices.DeleteFunc(waiters, func(w *waiter) bool { return w.placed })
+		} else {
+			readAt = time.Now()
+		}
+		for batch := range slices.Chunk(waiters, maxBatch) {
+			if err == nil {
+				err = a.serve(context.Background(), batch)
+			}
+		}
+		if err != nil {
+			decided = -1
+			a.report(err)
+			time.Sleep(retryEvery)
+		}
+	}
+}
+
+// serve places the orders that need it, and answers those that are decided.
+func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
+	var all, refs []string
+	var receivers, memos [][]byte
+	var amounts []uint64
+	for _, w := range waiters {
+		if all = append(all, w.Ref); !w.placed {
+			refs, receivers, amounts, memos = append(refs, w.Ref), append(receivers, w.To[:]), append(amounts, w.Amount), append(memos, w.Memo)
+		}
+	}
+	if refs != nil {
+		if err := a.exec(ctx, "SELECT quillway_place($1, $2, $3, $4, $5)", refs, receivers, amounts, memos); err != nil {
+			return err
+		}
+	}
+	found := make(map[string]placedOrder, len(all))
+	if err := a.readOrders(ctx, "quillway_find_orders($1, $2)", []any{all}, func(o placedOrder) { found[o.Ref] = o }); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, w := range waiters {
+		var o placedOrder
+		if o, w.placed = found[w.Ref]; !w.placed {
+			continue
+		}
+		if o.To != w.To || o.Amount != w.Amount || !bytes.Equal(o.Memo, w.Memo) {
+			err := fmt.Errorf("%w: %q was to %s, with the amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Amount, o.Memo)
+			o.Result = Result{Status: client.Rejected, Reason: err.Error(), Err: err}
+		}
+		if o.Status != client.Pending {
+			w.result <- o.Result
+			delete(a.waiters, w)
+		}
+	}
+	return nil
+}
+
+type placedOrder struct {
+	Order
+	Result
+	position int64
+}
+
+func (a *Account) readOrders(ctx context.Context, from string, args []any, each func(placedOrder)) error {
+	var o placedOrder
+	var receiver []byte
+	var id string
+	into := []any{&o.Ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.Status, &o.Reason, &id, &o.Height}
+	return a.query(ctx, "SELECT ref, position, receiver, amount, memo, status, reason, transfer_id, height FROM "+from, args, into, func() (err error) {
+		if o.ID = (ledger.Hash{}); id != "" {
+			err = o.ID.UnmarshalText([]byte(id))
+		}
+		copy(o.To[:], receiver)
+		each(o)
+		return err
+	})
+}

@@ -1,0 +1,145 @@
+// Placing orders, and waiting for their results.
+
+import { currencyOf, type Deadline, InvalidError, parseAddress, RefReusedError, toAddress } from "@tallyport/quillway";
+
+import { CALL_TIMEOUT_MS, type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
+
+const DEFAULT_TIMEOUT_MS = 60_000;
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+/** A payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones. */
+export interface Order {
+  /** Your own name for it, such as an order number. */
+  ref: string;
+  to: string;
+  amount: bigint;
+  memo?: Uint8Array | string;
+}
+
+/** What the replica that paid an order has proven. */
+export interface Result {
+  /**
+   * `rejected` means that the order will never be paid, as for want of funds. It is `pending` if the deadline came first.
+   * The order may then yet be paid: send it again to find out.
+   */
+  status: "pending" | "confirmed" | "rejected";
+  reason?: string;
+  /** Of its transfer, once confirmed. `Client.receipt` takes it. */
+  id?: string;
+  height?: number;
+  /** Set if the ref names another order. This one is then rejected. */
+  error?: RefReusedError;
+}
+
+/** A row of quillway_orders. */
+export interface OrderRow {
+  ref: string;
+  position: string;
+  receiver: Buffer;
+  amount: string;
+  memo: Buffer;
+  status: Result["status"];
+  reason: string;
+  transfer_id: string;
+  height: string;
+}
+
+/** One order of one call. */
+interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> {
+  /** It has been seen in the database. */
+  placed?: boolean;
+  answer(result: Result): void;
+}
+
+function checked({ ref, to, amount, memo }: Order, currency: number) {
+  const row = { ref, receiver: Buffer.from(parseAddress(to)), amount: String(amount), memo: Buffer.from(memo ?? "") };
+  if (typeof ref !== "string" || !ref || Buffer.byteLength(ref) > 256 || /[\0\p{Surrogate}]/u.test(ref))
+    throw new InvalidError("an order needs a ref, which is text of at most 256 bytes");
+  if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n)
+    throw new InvalidError("the amount must be a bigint above 0 and below 2^63");
+  if (row.memo.length > 64) throw new InvalidError("a memo has at most 64 bytes");
+  if (currencyOf(row.receiver) !== currency) throw new InvalidError(`${to} holds another currency than the sender`);
+  return row;
+}
+
+function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
+  if (!row.receiver.equals(receiver) || row.amount !== amount || !row.memo.equals(memo)) {
+    const reason = `the ref "${row.ref}" already names a payment of ${row.amount} to ${toAddress(row.receiver)}`;
+    return { status: "rejected", reason, error: new RefReusedError(reason) };
+  }
+  if (row.status === "confirmed") return { status: row.status, id: row.transfer_id, height: Number(row.height) };
+  return { status: row.status, reason: row.reason };
+}
+
+export class Orders {
+  readonly #database: Database;
+  readonly #currency: number;
+  readonly #report: (error: unknown) => void;
+  readonly #waiters = new Set<Waiter>();
+  #watching = false;
+
+  constructor(database: Database, address: string, report: (error: unknown) => void) {
+    [this.#database, this.#currency, this.#report] = [database, currencyOf(address), report];
+  }
+
+  async sendAll(orders: Order[], { signal, timeoutMs }: Deadline): Promise<Result[]> {
+    const results = orders.map((): Result => ({ status: "pending" }));
+    let [open, end] = [orders.length, () => {}];
+    const waiters = orders.map((order, i): Waiter => ({
+      ...checked(order, this.#currency),
+      answer(result) {
+        results[i] = result;
+        if (--open === 0) end();
+      },
+    }));
+    if (open === 0 || signal?.aborted) return results;
+    const ended = new Promise<void>((resolve) => (end = resolve));
+    const timer = setTimeout(end, Math.min(timeoutMs ?? (signal ? Infinity : DEFAULT_TIMEOUT_MS), LONGEST_TIMER_MS));
+    signal?.addEventListener("abort", end);
+    for (const waiter of waiters) this.#waiters.add(waiter);
+    if (!this.#watching) void this.#watch();
+    await ended;
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", end);
+    for (const waiter of waiters) this.#waiters.delete(waiter);
+    return [...results];
+  }
+
+  /** Serves all calls, for as long as there are any. */
+  async #watch(): Promise<void> {
+    this.#watching = true;
+    let [decided, readAt] = [undefined as string | undefined, 0];
+    for (; this.#waiters.size > 0; await sleep(POLL_MS)) {
+      try {
+        // The orders that are placed are read again only when some have been decided, or now and then in case of a restore.
+        const sql = "SELECT decided FROM quillway_accounts WHERE id = $1";
+        const now = (await this.#database.query<{ decided: string }>(sql))[0]?.decided;
+        const readsAll = now !== decided || performance.now() - readAt > CALL_TIMEOUT_MS;
+        if (readsAll) [decided, readAt] = [now, performance.now()];
+        const waiters = [...this.#waiters].filter(({ placed }) => readsAll || !placed);
+        for (let i = 0; i < waiters.length; i += MAX_BATCH) await this.#serve(waiters.slice(i, i + MAX_BATCH));
+      } catch (error) {
+        decided = undefined;
+        this.#report(error);
+        await sleep(RETRY_MS);
+      }
+    }
+    this.#watching = false;
+  }
+
+  /** Places the orders that need it, and answers those that are decided. */
+  async #serve(waiters: Waiter[]): Promise<void> {
+    const fresh = waiters.filter(({ placed }) => !placed);
+    const columns = (["ref", "receiver", "amount", "memo"] as const).map((name) => fresh.map((w) => w[name]));
+    if (fresh.length > 0) await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5)", columns);
+    const refs = waiters.map(({ ref }) => ref);
+    const rows = await this.#database.query<OrderRow>("SELECT * FROM quillway_find_orders($1, $2)", [refs]);
+    const found = new Map(rows.map((row) => [row.ref, row]));
+    for (const waiter of waiters) {
+      const row = found.get(waiter.ref);
+      const result = row && resultOf(row, waiter);
+      waiter.placed = row !== undefined;
+      if (result && result.status !== "pending" && this.#waiters.delete(waiter)) waiter.answer(result);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+// Crediting each deposit once.
+
+import type { Cursor, Receipt } from "@tallyport/quillway";
+import type { PoolClient } from "pg";
+
+import type { Database } from "./database.js";
+
+/** So many credits share one commit. */
+const MAX_CREDITS = 256;
+
+export type Deposit = Receipt & { next: Cursor };
+export type Credit = (tx: PoolClient, deposit: Deposit) => Promise<unknown>;
+
+const isBefore = (a: Cursor, b: Cursor) => (a.height - b.height || a.index - b.index) < 0;
+
+/** Locks a cursor while work runs, and saves the one that work returns, if any. It resolves with where the cursor then is. */
+function withCursor(
+  database: Database,
+  name: string,
+  work: (at: Cursor, tx: PoolClient) => Promise<Cursor | undefined>,
+): Promise<Cursor> {
+  return database.transact(async (tx) => {
+    const sql = "SELECT * FROM quillway_lock_cursor($1, $2)";
+    const row = (await database.query<Record<string, string | null>>(sql, [name], tx))[0]!;
+    const at: Cursor = { height: Number(row.height), index: Number(row.index) };
+    if (row.balance) [at.balance, at.nonce] = [row.balance, Number(row.nonce)];
+    if (row.gap_balance)
+      at.gap = { height: Number(row.gap_height), balance: row.gap_balance, nonce: Number(row.gap_nonce) };
+    const to = await work(at, tx);
+    if (!to) return at;
+    const values = [name, to.height, to.index, to.balance, to.nonce, to.gap?.height, to.gap?.balance, to.gap?.nonce];
+    await database.query("SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9)", values, tx);
+    return to;
+  });
+}
+
+export async function skip(database: Database, name: string, to: Cursor): Promise<void> {
+  await withCursor(database, name, async (at) => (isBefore(to, at) ? undefined : to));
+}
+
+/** Yields all that a source has ready, in batches. */
+async function* batches<T>(source: AsyncIterator<T>): AsyncGenerator<T[]> {
+  const ask = () => {
+    const next = source.next();
+    next.catch(() => undefined); // it is thrown when it is awaited, after the batch before it
+    return next;
+  };
+  for (let next = ask(), item; !(item = await next).done;) {
+    const [batch, later] = [[item.value], new Promise<undefined>((resolve) => setImmediate(resolve, undefined))];
+    for (next = ask(); batch.length < MAX_CREDITS; next = ask()) {
+      const ready = await Promise.race([next.catch(() => undefined), later]);
+      if (!ready || ready.done) break;
+      batch.push(ready.value);
+    }
+    yield batch;
+  }
+}
+
+export async function receive(
+  database: Database,
+  name: string,
+  incoming: (from: Cursor) => AsyncIterator<Deposit>,
+  credit: Credit,
+): Promise<void> {
+  let known = await withCursor(database, name, async () => undefined);
+  for await (const batch of batches(incoming(known))) {
+    if (!isBefore(known, batch.at(-1)!.next)) continue; // another replica has credited them
+    known = await withCursor(database, name, async (at, tx) => {
+      // To move it now would pass over the payments whose credits were lost.
+      if (isBefore(at, known))
+        throw new Error(
+          "the cursor has gone back, as after a restore from a backup; receive again to credit what was lost",
+        );
+      const due = batch.filter(({ next }) => isBefore(at, next));
+      for (const deposit of due) await credit(tx, deposit);
+      return due.at(-1)?.next;
+    });
+  }
+}

@@ -1,0 +1,126 @@
+import { randomUUID } from "node:crypto";
+import { setMaxListeners } from "node:events";
+
+import { type Signed, type Store, Transfer } from "@tallyport/quillway";
+
+import { type Database, RETRY_MS, sleep } from "./database.js";
+
+/** A sixth of the lease in the schema. */
+const RENEW_MS = 500;
+
+const parse = (bytes: Buffer) => Transfer.parse(Uint8Array.from(bytes));
+
+/**
+ * One term of an account's lease, and the wallet's store for that term. Its first failed write ends it: that write may yet
+ * be committed, but not after the next claim. So the next wallet reads all that was ever signed.
+ */
+export class Lease implements Store {
+  readonly #database: Database;
+  readonly #term = randomUUID();
+  readonly #ending = new AbortController();
+  readonly signal = this.#ending.signal;
+  #saved = 0;
+  #checkpoint?: number;
+  #lastWrite: Promise<unknown> = Promise.resolve();
+  /** The refs that are being paid, and their transfers if any. Nobody else writes in this term, so it stays true. */
+  readonly #known = new Map<string, Transfer | undefined>();
+
+  private constructor(database: Database) {
+    this.#database = database;
+    setMaxListeners(0, this.signal); // each batch has one
+  }
+
+  /** Waits for the lease, and holds it while work runs. */
+  static async hold<T>(database: Database, signal: AbortSignal | undefined, work: (lease: Lease) => Promise<T>) {
+    const lease = new Lease(database);
+    await lease.#claim(signal);
+    const [keeping, follow] = [lease.#keep(), () => lease.end(signal?.reason)];
+    signal?.addEventListener("abort", follow);
+    try {
+      signal?.throwIfAborted();
+      return await work(lease);
+    } catch (error) {
+      throw lease.signal.reason ?? error;
+    } finally {
+      lease.end(new Error("the lease has been given up"));
+      signal?.removeEventListener("abort", follow);
+      await keeping;
+    }
+  }
+
+  end(reason: unknown): void {
+    this.#ending.abort(reason);
+  }
+
+  async #claim(signal?: AbortSignal): Promise<void> {
+    for (; ; await sleep(RETRY_MS, signal)) {
+      signal?.throwIfAborted();
+      type Row = { saved: string; checkpoint: string | null };
+      const [row] = await this.#database.query<Row>("SELECT * FROM quillway_claim($1, $2)", [this.#term]);
+      if (!row) continue;
+      [this.#saved, this.#checkpoint] = [Number(row.saved), row.checkpoint ? Number(row.checkpoint) : undefined];
+      return;
+    }
+  }
+
+  /** Gives the lease up as soon as the term ends, even if the wallet's signer hangs. */
+  async #keep(): Promise<void> {
+    const ignore = () => undefined; // a failed write ends the term, and a lease that is not released runs out
+    while (await sleep(RENEW_MS, this.signal)) await this.write("SELECT quillway_hold($1, $2, $3, $4)").catch(ignore);
+    await this.#database.query("SELECT quillway_release($1, $2)", [this.#term]).catch(ignore);
+  }
+
+  /** Runs a function that begins with quillway_hold, and that saves so many transfers. */
+  write(sql: string, values: unknown[] = [], transfers = 0): Promise<void> {
+    const write = this.#lastWrite.then(async () => {
+      this.signal.throwIfAborted();
+      await this.#database.query(sql, [this.#term, this.#saved, this.#checkpoint, ...values]);
+      this.#saved += transfers;
+    });
+    this.#lastWrite = write.catch((error) => this.end(error));
+    return write;
+  }
+
+  async save(records: Signed[]): Promise<void> {
+    const [nonces, refs] = [records.map((r) => r.transfer.nonce), records.map((r) => r.ref ?? "")];
+    const values = [nonces, refs, records.map((r) => Buffer.from(r.transfer.bytes))];
+    await this.write("SELECT quillway_save($1, $2, $3, $4, $5, $6, $7)", values, records.length);
+    for (const { ref, transfer } of records) if (ref && this.#known.has(ref)) this.#known.set(ref, transfer);
+  }
+
+  async find(ref: string): Promise<Transfer | undefined> {
+    return (this.#known.has(ref) ? this.#known : await this.#findAll([ref])).get(ref);
+  }
+
+  async #findAll(refs: string[]): Promise<Map<string, Transfer>> {
+    const sql = "SELECT * FROM quillway_find_transfers($1, $2)";
+    const rows = await this.#database.query<{ ref: string; transfer: Buffer }>(sql, [refs]);
+    return new Map(rows.map(({ ref, transfer }) => [ref, parse(transfer)]));
+  }
+
+  /**
+   * Reads many refs at once for some work, since a wallet asks for one at a time. For a ref that has a transfer, the wallet
+   * also asks for the one under which `reconcile` would have saved another.
+   */
+  async remembering(refs: string[], chainId: string, work: () => Promise<void>): Promise<void> {
+    let found = await this.#findAll(refs);
+    refs = refs.concat([...found.values()].map((transfer) => `instead of ${transfer.id(chainId)}`));
+    if (found.size > 0) found = await this.#findAll(refs);
+    for (const ref of refs) this.#known.set(ref, found.get(ref));
+    await work().finally(() => refs.forEach((ref) => this.#known.delete(ref)));
+  }
+
+  async since(nonce: number): Promise<Transfer[]> {
+    const sql = "SELECT transfer FROM quillway_transfers WHERE account = $1 AND nonce >= $2 ORDER BY position";
+    return (await this.#database.query<{ transfer: Buffer }>(sql, [nonce])).map(({ transfer }) => parse(transfer));
+  }
+
+  async checkpoint(): Promise<number | undefined> {
+    return this.#checkpoint;
+  }
+
+  /** Leaves it to the next write. */
+  async setCheckpoint(nonce: number): Promise<void> {
+    this.#checkpoint = nonce;
+  }
+}

@@ -1,0 +1,41 @@
+// One replica of a service, for the tests in test/postgres. replica_test.go there describes it, and is its twin in Go.
+
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client, Genesis, PrivateKey } from "@tallyport/quillway";
+import pg from "pg";
+
+import { Account, type Credit } from "../src/index.js";
+
+const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES } = process.env;
+const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
+const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
+const pool = new pg.Pool({ connectionString: DATABASE_URL, max: 6, connectionTimeoutMillis: 15_000 });
+const log = (error: unknown) => console.error(String(error));
+
+async function open(address: string): Promise<Account> {
+  for (; ; await sleep(100)) {
+    const account = await Account.open(pool, client, address).catch(log);
+    if (account) return Object.assign(account, { onError: log });
+  }
+}
+
+const [payer, receiver] = [await open(key.address), await open(shop)];
+void payer.pay((store) => client.wallet(key, store)); // if it throws, the process ends
+
+const credit: Credit = (tx, { transfer }) =>
+  tx.query("INSERT INTO credits (ref) VALUES ($1)", [new TextDecoder().decode(transfer.memo)]);
+void (async () => {
+  for (; RECEIVES; await sleep(100)) await receiver.receive("shop", credit).catch(log);
+})();
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const [ref, amount] = line.split(" ") as [string, string];
+  payer.send({ ref, to: shop, amount: BigInt(amount), memo: ref }, { timeoutMs: Infinity }).then(
+    ({ status, id }) => process.stdout.write(`${ref} ${status} ${id ?? "-"}\n`),
+    (error: Error) => process.stdout.write(`${ref} error ${error.name}\n`),
+  );
+}
+process.exit();
