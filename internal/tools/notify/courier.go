@@ -213,7 +213,7 @@ func (c *courier) next(id laneID) (_ *line, first, end uint64) {
 // deliver sends an account's webhooks until one is not taken.
 func (c *courier) deliver(ctx context.Context, account ledger.Key, first, end uint64) (delivered uint64, _ error) {
 	for number := first; number < end; number++ {
-		message, err := c.queue.get(keyOf(account, number))
+		message, err := c.queue.message(account, number)
 		if err != nil {
 			return 0, err
 		}

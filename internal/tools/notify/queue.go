@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// memTableBytes holds some seconds of webhooks, so that most are delivered from memory.
-	memTableBytes = 64 << 20
+	// memTableBytes holds some seconds of webhooks, so that most are removed before they are written a second time.
+	memTableBytes = 128 << 20
 	webhookPrefix = 'w'
 )
 
@@ -26,6 +27,13 @@ var stateKey = []byte("state")
 type queue struct {
 	db    *pebble.DB
 	state state // only the follower uses it
+	// recent has the messages of the last blocks that had any, the newest first. Most are sent before they leave it.
+	recent atomic.Pointer[[2]map[place][]byte]
+}
+
+type place struct {
+	account ledger.Key
+	number  uint64
 }
 
 type state struct {
@@ -40,13 +48,16 @@ type quiet struct{ pebble.Logger }
 func (quiet) Infof(string, ...any) {}
 
 func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
-	db, err := pebble.Open(dir, &pebble.Options{
-		FS: disk, FormatMajorVersion: pebble.FormatWALSyncChunks, MemTableSize: memTableBytes, CacheSize: 4 * memTableBytes, Logger: quiet{pebble.DefaultLogger},
-	})
+	options := &pebble.Options{
+		FS: disk, FormatMajorVersion: pebble.FormatWALSyncChunks, MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, Logger: quiet{pebble.DefaultLogger},
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be opened; is another notifier using it? %w", dir, err)
 	}
 	q := &queue{db: db, state: state{ChainID: chainID}}
+	q.recent.Store(new([2]map[place][]byte))
 	saved, err := q.get(stateKey)
 	if err == nil {
 		err = json.Unmarshal(saved, &q.state)
@@ -74,9 +85,26 @@ func (q *queue) get(key []byte) ([]byte, error) {
 	return slices.Clone(value), closer.Close()
 }
 
+// message looks at the newest block first, since an account's numbers begin again whenever its line is empty.
+func (q *queue) message(account ledger.Key, number uint64) ([]byte, error) {
+	for _, messages := range q.recent.Load() {
+		if message, ok := messages[place{account, number}]; ok {
+			return message, nil
+		}
+	}
+	return q.get(keyOf(account, number))
+}
+
 // add saves webhooks and the state together. A crash leaves both or neither.
 func (q *queue) add(webhooks []webhook, next state) error {
-	batch := q.db.NewBatch()
+	messages, size := make(map[place][]byte, len(webhooks)), 0
+	for _, w := range webhooks {
+		messages[place{w.account, w.number}], size = w.message, size+len(w.message)+64
+	}
+	if len(messages) > 0 {
+		q.recent.Store(&[2]map[place][]byte{messages, q.recent.Load()[0]})
+	}
+	batch := q.db.NewBatchWithSize(size + 1024)
 	defer batch.Close()
 	data, err := json.Marshal(next)
 	for _, w := range webhooks {

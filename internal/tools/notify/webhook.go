@@ -1,6 +1,8 @@
 package notify
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -99,6 +101,10 @@ func compose(block *client.Block, accounts *accounts, config Config) []webhook {
 			last[a.Account], runs = len(runs), append(runs, []client.Activity{a})
 		}
 	}
+	// The queue takes and removes keys at far less cost when they come in its own order.
+	slices.SortFunc(runs, func(a, b []client.Activity) int {
+		return cmp.Or(bytes.Compare(a[0].Account[:], b[0].Account[:]), cmp.Compare(a[0].Index, b[0].Index))
+	})
 	chainID, hash, currencies := config.Client.Genesis().ChainID(), block.Hash(), block.Settings.Currencies()
 	p := payload{Timestamp: block.Time().UTC().Format(ledger.TimeLayout)}
 	p.Data.Height, p.Data.Status = block.Height, string(config.Wait)
