@@ -82,6 +82,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Waiting requests](gateway-waits.md) | Waiters have no goroutine, look for their own transfers, and are woken in order at a pace. |
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Serving more wallets](serving.md) | Reads answered where they are read; proofs as bytes; what the transport costs. |
+| [What was left in a gateway's requests](serving-again.md) | Shared header tables, replies that share a write, and what gained nothing. |
 | [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
 | [A gateway that is offered too much](credit-and-priority.md) | Credit for each connection by HTTP/2's limit on streams, and slots that rest while the chain waits. |
 | [Wallets that share an address](wallets-that-share-an-address.md) | A queue for handshakes, parked memory that gives way, and a proxy that decides nothing. |

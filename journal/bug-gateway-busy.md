@@ -23,6 +23,6 @@ Another address made 150 reads of each of three kinds: a proven balance, a short
 **How it showed.** Under attacks from 26 addresses, wallets behind one carrier's address [waited 6 to 10 s](refused-work.md#found-and-not-mended), where the target is 3 s.
 
 **Why no rule can mend it.** Attackers can send just what the carrier sends, payments included. The gateway then sees 27 addresses that are alike, so whatever it gives the carrier it must give the others too.
-A carrier that needs more than a 27th of the gateway then waits. Only a weight that the operator gives it can tell them apart.
+A carrier that needs more than a 27th of the gateway then waits. Only a weight that the operator gives it can tell them apart. `clients.carriers` now gives that weight by address, since a carrier's wallets have no partner key. The bug stays open for a carrier that is not listed.
 
 **Test.** `TestAttackersWhoCopyACarrierDoNotSlowItsWallets` is expected to fail. In simulated time the carrier waits 7 s with the weight of one address, and under 250 ms with the weight of two.

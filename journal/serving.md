@@ -73,6 +73,8 @@ A connection with four reads queued now waits in a queue of its own.
 
 ## Not done
 
+[A later round](serving-again.md) took up some of these.
+
 - A flood of payments was run once, on busy cores: offered 50,000 a second, one core put 6,800 a second in blocks. Its best rate was not measured.
 - [A flood still gains credit by opening connections](bug-gateway-reads-starve-payments.md), and [a carrier still gets one share](bug-gateway-busy.md).
 - [The wait after a minute's outage](bug-gateway-after-a-minute.md) was not timed again.
