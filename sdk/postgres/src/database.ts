@@ -3,7 +3,7 @@
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
 
-import type { Pool, PoolClient, QueryConfig } from "pg";
+import pg, { type Pool, type PoolClient, type QueryConfig } from "pg";
 
 /** Ends a call to a server that has vanished. */
 export const CALL_TIMEOUT_MS = 15_000;
@@ -16,7 +16,11 @@ export const sleep = (ms: number, signal?: AbortSignal): Promise<boolean> =>
   setTimeout(ms, true, { signal }).catch(() => false);
 
 const ignore = () => undefined;
-const limited = (text: string, values?: unknown[]) => ({ text, values, query_timeout: CALL_TIMEOUT_MS }) as QueryConfig;
+const { BYTEA } = pg.types.builtins;
+/** All but bytes come as text, whatever parsers the service has set. One that made numbers of amounts would round them. */
+const types = { getTypeParser: (type: number) => (type === BYTEA ? pg.types.getTypeParser(BYTEA) : String) };
+const limited = (text: string, values?: unknown[]) =>
+  ({ text, values, types, query_timeout: CALL_TIMEOUT_MS }) as QueryConfig;
 
 /** It names its level, since at a higher one it would not see what was committed while it waited for a lock. */
 async function transact<T>(pool: Pool, work: (tx: PoolClient) => Promise<T>): Promise<T> {
@@ -61,7 +65,7 @@ export class Database {
     });
   }
 
-  /** Runs one statement, whose first parameter is the account. The driver gives each bigint as text. */
+  /** Runs one statement, whose first parameter is the account. */
   async query<Row = unknown>(sql: string, values: unknown[] = [], tx?: PoolClient): Promise<Row[]> {
     return (await (tx ?? this.#pool).query(limited(sql, [this.#id, ...values]))).rows;
   }

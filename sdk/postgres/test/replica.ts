@@ -13,6 +13,7 @@ const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES } = process.env;
 const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
 const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
 const pool = new pg.Pool({ connectionString: DATABASE_URL, max: 6, connectionTimeoutMillis: 15_000 });
+pg.types.setTypeParser(pg.types.builtins.INT8, Number); // as many services do
 const log = (error: unknown) => console.error(String(error));
 
 async function open(address: string): Promise<Account> {
