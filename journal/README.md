@@ -448,6 +448,9 @@ These can be checked out and run:
 | [Relay trees with repair](stripes.md) | 82e19f7 | 3b7a02a |
 | [A budget for each block](sizing-blocks.md) | 1cb29c1 | da76f4d |
 | [The first hand-off](hand-off.md) | c750059 | d9f76df |
+| [The suspect and the lone word](ring.md) | fc76d41b | 37f8f7ad |
+| [Those rules with a shorter grace, and no lone word](ring.md) | 800953ae | 0ea7f60d |
+| [The ring with no test of a gateway's word](ring.md) | 37f8f7ad | b5d4aa78 |
 | [Reading priced by the KiB](gateway-overload.md#what-went-wrong-on-the-way) | 71498eb | 8ba821d |
 | [Lanes at a gateway's door](gateway-overload.md) | c750059 | 2eec0f2 |
 | [A clock kept across a producer's own election](searching-adversary.md#closing-the-ways-round-the-grace) | 88cadd7 | 5ee460e |

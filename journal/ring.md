@@ -12,10 +12,10 @@
 
 | Design | What it is |
 |---|---|
-| Before | The suspect, the lone word, and their exceptions. |
-| The fallback | The same, with no limit on a lone word and a grace of 2.5 s. Two lines. |
-| The plain ring | Turns are ordered by the number of hand-offs first. Hand-offs go round the standing producers. Any complaint ends a rung after its grace. |
-| **Kept** | The ring, with the rules below. |
+| Before (fc76d41b) | The suspect, the lone word, and their exceptions. |
+| The fallback (800953ae) | The same, with no limit on a lone word and a grace of 2.5 s. Two lines. |
+| The plain ring (37f8f7ad) | Turns are ordered by the number of hand-offs first. Hand-offs go round the standing producers. Any complaint ends a rung after its grace. |
+| **Kept** (b5d4aa78, mended in dbd0e498) | The ring, with the rules below. |
 
 [The protocol's page](../docs/protocol/turns.md) states the kept rules. Each answers a fault of the plain ring:
 
@@ -36,18 +36,43 @@ The longest wait, in seconds of simulated time. Liars have 30% of the weight and
 | The attacker has | Before | Fallback | Plain ring | Kept |
 |---|---|---|---|---|
 | Outsiders that win every election | 7.5 | 7.3 | 6.7 | 7.4 |
-| One standing producer of four, in one tenure | 8.6 | 7.4 | 9.2 | 9.3 |
-| One of two, across elections | 14.0 | 10.9 | 9.6 | 9.6 |
-| The same, begun at 15 s, when gateways may complain at once | 12.0 | 10.3 | 8.8 | 9.4 |
-| Outsiders, and one of four | 11.6 | 9.5 | 9.4 | 9.7 |
-| Outsiders, and three of four | 89.9 | 25.3 | 16.1 | 16.8 |
-| The same, with base blocks 6 s apart | 34.2 | 28.3 | 16.2 | 16.9 |
+| One standing producer of four, in one tenure | 8.6 | 7.4 | 9.2 | 9.4 |
+| One of two, across elections | 14.0 | 10.9 | 9.6 | 9.7 |
+| The same, begun at 15 s, when gateways may complain at once | 12.0 | 10.3 | 8.8 | 9.8 |
+| Outsiders, and one of four | 11.6 | 9.5 | 9.4 | 10.3 |
+| Outsiders, and three of four | 89.9 | 25.3 | 16.1 | 16.9 |
+| The same, with base blocks 6 s apart | 34.2 | 28.3 | 16.2 | 16.98 |
+| The same, begun at 15 s | 34.0 | 27.8 | 15.8 | 17.03 |
 | One producer, after a partition | 26.1 | 18.2 | 13.4 | 13.6 |
 | Seconds that a lying gateway takes from winners: of 100, with base blocks 20 s apart | 96 | 74 | 75 | 60 |
 | And of one tenure of 200 | 198 | 198 | 200 | 9 |
 
 The first three designs had 300 to 3,000 plays a row. The kept one had several times that, over its drafts, and it alone met an adversary that starves one gateway, whose wallets move after 4 s.
 One standing producer of four, begun at 15 s, got 9.9 s from it. No figure is a bound.
+
+## Whole nodes
+
+`bench/turns` runs 4 signers, 4 standing producers and 4 gateways at 30,000 transfers a second, for 40 s. The four designs ran side by side, on 8 cores each of one quiet machine, **once**. Every audit was clean.
+Each cell has the p99 in seconds, the hand-offs, and the share of blocks that winners made. That share is 0.65 when nothing is wrong, since a new network begins with a hand-off, and the plain ring's API could not show it.
+
+| Scene | Before | Fallback | Plain ring | Kept, at b5d4aa78 |
+|---|---|---|---|---|
+| Calm | 2.20, 0, 0.65 | 2.24, 0, 0.65 | 2.20, 0 | 2.23, 0, 0.65 |
+| A gateway is 300 ms away | 2.43, 0, 0.65 | 2.43, 0, 0.65 | 2.50, 0 | 2.41, 0, 0.65 |
+| A gateway has a third of a core | 10.7, 2, 0.35 | 8.2, 0, 0.65 | 8.7, 0 | 9.2, 0, 0.65 |
+| A gateway lies | 2.26, 7, 0.05 | 2.40, 25, 0.08 | 2.44, 25 | 2.27, 5, 0.62 |
+| A silent producer, twice | 3.59, 2 | 4.23, 4 | 4.68, 5 | **5.10**, 5 |
+| A producer makes empty blocks, with 30% and a gateway | 16.3, 17 | 13.8, 16 | 9.5, 19 | **30.3**, 20 |
+
+In the last row wallets' retries filled all 8 cores, under every design. The kept rules did worst in the last two rows, for a cause that no search could see, since a simulated block holds any backlog.
+**A successor's first block took 24,000 to 70,000 transfers, of about 100,000 that waited.** So gateways complained of each honest producer in turn, and the job came back to the failed one within 5 s.
+That probably also counted as an overload, which gives even a hostile producer 16 s. dbd0e498 made three changes:
+
+- For 8 s after a failure, complaints do not pass the job back to the producer that failed, and several gateways' complaints accuse nobody.
+- A producer that loses its turn to a backlog which it inherited has not failed.
+- An overload is no excuse for blocks that are nearly empty.
+
+The first draft of that let searches mark the honest producer as failed, for waits of up to 17 s with one hostile producer: by a complaint from before its block, by a backlog that it inherited as a winner, and by its resignation at a start. Those attacks are saved too.
 
 ## What failed
 
@@ -66,6 +91,7 @@ We also weighed these on paper, and built none:
 ## What is left
 
 - **8 s is missed** with a hostile standing producer, which can win an election and be next in the ring too. Three of them have a grace each.
+- **At peak, a hand-off is often followed by more,** because the first block cannot hold the backlog. The cure is a larger first block, or a second one at once. Neither was tried.
 - **An attack on one gateway recurs.** A producer that starves a single gateway has not failed for all to see, so its lying gateway brings it back: 9.0 s in every lap, in searches. The rules before allowed one such strike in a minute. The doctor names both.
 - **A gateway that is not heeded can be starved,** as after its links to the producers were cut while blocks went on. Its wallets then wait 4 s more, until they move. With no other gateway they wait for up to ten minutes.
 - **An overloaded gateway costs one lap in ten minutes,** in which the winner is out for some seconds.
