@@ -70,6 +70,11 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 			change.Signers = heirs.Set
 			h.SetSwitch(change)
 		},
+		"a switch to no standing producer": func(h *ledger.Head) { // which CheckSuccessor would let through
+			settings := *tip.Settings
+			settings.Standing = nil
+			switchTo(h, signers, heirs.Set, &settings)
+		},
 		"settings that nobody approved": func(h *ledger.Head) {
 			change := signers.Approve(id, 1, heirs.Set, ledgertest.Settings())
 			change.Settings.MinFee++
