@@ -18,6 +18,20 @@ With a cursor for each endpoint, an endpoint that was down fetches the chain aga
 
 **The file of accounts is checked before each block.** Reading it only at a start or on a signal would miss a customer who is listed, and then paid before the signal.
 
+**What was measured.** All of it is `bench/notify`: blocks of 60,000 transfers, 3 million accounts, an endpoint on loopback, and two cores of a machine whose load ranged from 30 to 900. The gateway is canned, and has one signer.
+
+| Transfers that pay a watched account | Blocks | Transfers a second | Processor time for each | Most memory |
+|---|---|---|---|---|
+| A tenth, three runs | all there at once | 122,000, 143,000, 159,000 | 9 to 11 µs | 845 MB |
+| All, three runs | all there at once | 16,000, 17,000, 19,000 | 74 to 87 µs | 1,535 MB |
+| All, one run | one every 2 s | 29,000 | 57 µs | 1,137 MB |
+| All, with the endpoint down for 20 blocks, one run | all there at once | 9,400 | 137 µs | 1,604 MB |
+
+So a firm that is paid by every transfer is at the limit of two cores, and would not catch up after an outage. Nearly every transfer is then a request of its own, and HTTP takes half of the time. Reading the file takes 10 to 20 s.
+
+The paced run began at 115 µs, under a heavier load. Sending the last two blocks' webhooks from memory, with a larger table and no compression, brought it to 67; those three were not timed apart.
+Queueing webhooks in the order of their keys, with the table halved again, brought it to 57.
+
 ## Replicas
 
 **The problem.** Three replicas of a payout service had 99 of 150 orders rejected, since they took the same nonces, and two creditors credited every deposit twice.
@@ -35,3 +49,18 @@ It was not ported. Today's wallet also proves that its store accounts for every 
 
 **A wrong guess.** The TypeScript payer first held 400 orders a second, and the database was not the cause. It checked each signature of its signer with the JavaScript library, which took three quarters of its time.
 It now checks with WebCrypto, and a `PrivateKey` signs with Node's own Ed25519.
+
+**What was measured.** `BenchmarkOrders` spreads single orders over eight replicas, open loop, with 2 s blocks. The devnet, PostgreSQL 15 and the replicas shared a busy machine. Each row is one run, and each order was found on the chain once.
+
+| Replicas | Orders a second | For | Median wait | p99 |
+|---|---|---|---|---|
+| Go | 5,000 | 20 s | 1.2 s | 2.2 s |
+| Go | 5,000 | 60 s | 1.3 s | 2.4 s |
+| Go | 10,000 | 15 s | 2.1 s | 4.3 s |
+| TypeScript, before the change above | 1,000 asked, 400 paid | 20 s | 22 s | 41 s |
+| TypeScript | 5,000 asked, 2,700 paid | 20 s | 12 s | 18 s |
+
+The TypeScript payer is held by its one thread, which signs, checks each confirmed transfer again, and collects garbage. Before the change, a run at 5,000 had not ended after 165 s, and was stopped.
+The drill gives each order to two replicas, and twice kills the payer and another, freezes the payer, and kills the server. It passed 20 runs of 20 with both languages mixed. The longest wait in the runs that were read was 10 s.
+
+**A kill of the server is a weak test of durability.** With the schema's `synchronous_commit` taken out, the quick test still passed. Its tables now refuse a commit that would not wait for the disk.
