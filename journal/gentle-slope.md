@@ -41,6 +41,30 @@ Requests that have no order take turns with the batches by age. One cost remains
 
 **A voided stream** is remembered as the very bytes that passed the check, and its table is made only if the turn does change. So calm pays nothing for it.
 
+**A batch's scalars** are now added up as whole numbers and reduced once for each key, and a batch's accounts are read together. They were not timed apart. With all of this a signer went from 9.3 to 8.3 µs at 250,000 a second,
+and a gateway from 21.4 to 19.1, in one run each.
+
+## Measured
+
+These ran on the quiet machine, with AVX2 and no IFMA. The first of each pair is 499b15d6 less its last small commit and before it was rebased, with a few lines that logged times. The second is 13dde018.
+
+| `bench/target` | Confirmed a second | p99 | |
+|---|---|---|---|
+| `ceiling` | 250,000; 249,457 | 2.98 s; 2.92 s | Clean audits, no refusal and no hand-off. The worst 30 s had 3.17 and 3.02 s. 26 cores were busy. |
+| `ceiling` for 36 and 40 s, as the first run on a new machine | 139,000; 156,000 | 34 s; 32 s | Blocks went on throughout. Before, such a run fell to nothing. |
+| `distinct` for 30 s, the first only | 200,000 | 3.84 s | 30 cores were busy. It was not audited. |
+| `surge` | all | 2.28 s; 2.40 s | Clean audits, and no refusal. |
+| `overload` for 14 s, the second only | 18,622 in blocks, of a ceiling of 17,542 | 4.01 s, against 2.04 in calm | Two hand-offs, as at 24,000 a second too. Another benchmark ran on other cores. |
+
+**A new virtual machine is another matter.** In its first run the kernel takes 9 to 12 cores, where it later takes 3. We take that for the host backing memory that has never been touched, but did not prove it. The machine then cannot carry
+250,000, and the promises are 260,000. So gateways complain, hand-offs make short blocks, and outboxes fill to 10 s deep. Wallets' waits time out at 5 s and they send again, which doubles a gateway's time for a transfer.
+The slope is still steeper there than it should be. An outbox that went by what blocks take, even when they are not full, would keep the queue short; but [a stranger could abuse that](owed-and-spare.md#options).
+
+**Where a wait goes at 250,000,** as the median from the seal: the proposal comes at 25 ms, the state root is checked at 69, the block is on disk at 337, it is committed at 387, the gateway shows it at 451, and a large batch is answered at 610.
+So writing 81 MB, twelve times on one disk, is half of it. That is the next thing to shorten, with a turn's first block.
+
+**In `overload`** we did not trace the two hand-offs. On four cores with IFMA the same scene, at 160,000 a second, had none, and wallets' p99 was 3.1 s.
+
 ## What failed
 
 - **Rationing queued room as it ran low,** and not once it had run out. Two senders could then no longer park 131,000 transfers each, though there was room, and the scene `far-gateway` failed.

@@ -27,7 +27,8 @@ The last is from profiles of whole nodes on the quiet machine, at 150,000 a seco
 | A gateway's requests, events and index | | | | | about 4 |
 | **A signer; a producer; a gateway** | | | | | **15.5; 20; 24** |
 
-With bulk senders at 250,000 a second, the totals are 8.7, 12 and 20, of which signatures are 6 to 8.
+With bulk senders at 250,000 a second, the totals were 8.7, 12 and 20, of which signatures were 6 to 8.
+[Since then](gentle-slope.md) they are 8.3, 12 and 18.6; and 14.6, 19.2 and 24.4 at 200,000 when every sender differs. On an idle core of the quiet machine, the sum of 2,048 signatures takes 3.3 µs each from 32 senders, and 7.4 from 2,048.
 
 | Serial stage | Before, µs | Now, on the busy machine | Full at | On the quiet one, with the work outside the lock |
 |---|---|---|---|---|
@@ -37,6 +38,7 @@ With bulk senders at 250,000 a second, the totals are 8.7, 12 and 20, of which s
 | A signer's execution | 1.5 | 0.62 | 1,600,000 | |
 
 The locks' "before" is from an earlier study of 82e19f7, on like hardware. On the busy machine 40% of the pool's work and 57% of the outbox's was under the lock. At those shares the quiet machine's locks fill above 800,000.
+A later run on the quiet machine gave 2.25 µs for the outbox and the same for the pool, with the work outside the lock. A later profile put 73% of the outbox's under it, so by calculation that lock fills at 610,000. Its code has not changed.
 
     go test ./internal/pool -run - -bench Stages -benchtime 6x -stage-accounts 40000000 -cpuprofile pool.prof
     go test ./internal/chain/accounts -run - -bench Execution -benchtime 6x -execution-accounts 40000000
@@ -105,7 +107,7 @@ Those short runs flattered it. On bd3789dc, three runs of the full minute at 250
 | 74,948 | 67 s | 8.4 million | 15.4 | Not run |
 
 In the two worst, the gateways refused over 50 million tries as `overloaded`, and over 3 million as `nonce_too_far`. They took over 100 µs for each transfer that was confirmed, where they take 22 in calm.
-So the next thing to profile is a gateway that is refusing batches. What starts the collapse was not traced.
+So the next thing to profile is a gateway that is refusing batches. [It has since been traced](gentle-slope.md), and the minute has been held.
 
 The same network at 60,000 a second for 12 s, in turn with 82e19f7 and not audited:
 
@@ -119,5 +121,6 @@ The same network at 60,000 a second for 12 s, in turn with 82e19f7 and not audit
 ## What is in the way
 
 - **Signatures.** Eight nodes each check them all. When every sender differs, that is 20 of the 32 cores at 200,000 a second. With IFMA it would be about 7.
-- **There is no gentle slope past the ceiling.** Once the processors are full, hand-offs void streamed blocks, wallets send again, and blocks carry half of what they did.
+- **The slope past the ceiling** is [no longer a collapse](gentle-slope.md), but a network that cannot carry its promises still loses time to hand-offs and to wallets that send again.
 - **A signer's fixed costs.** Among 16 signers at 10,000 a second, with IFMA, a signer takes 11.2 to 11.8 µs for a transfer, and took 10.0 to 10.7 at 82e19f7 (three runs each, in turn). Its signatures are now 2.7 µs, and links and stripes 3.4. With no load at all it uses 37 ms a second, which is 3.7 µs at that rate.
+  At 13dde018 it takes 6.5 to 6.7 µs with IFMA, against 6.7 to 7.1 at 82e19f7 on the same four cores. With AVX2 alone it takes 12.7 to 13.4, against 20.6 to 21.6. Those are three runs each, in turn. So nearly all of the gain is the AVX2 check.
