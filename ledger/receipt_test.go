@@ -164,6 +164,9 @@ func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	r.Settlement.Transaction = make([]byte, 400)
 	r.Retirement = make([]ledger.Hash, 30)
 	require.Less(t, len(r.Bytes()), 5<<10)
+
+	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	require.LessOrEqual(t, len(r.Bytes()), 5344, "with the longest policy")
 }
 
 func FuzzReceipt(f *testing.F) {

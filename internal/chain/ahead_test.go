@@ -1,6 +1,9 @@
 package chain
 
 import (
+	"errors"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -64,6 +67,52 @@ func TestAGroupOfBlocksTakesOneSyncsTime(t *testing.T) {
 		require.Equal(t, c.Tip().Height, announced)
 		s.requireTrue(t, c)
 	})
+}
+
+func TestATipWaitsForBothItsHeadAndItsAnnouncement(t *testing.T) {
+	s := theStory(t)
+	for _, last := range []string{"head", "announcement"} {
+		synctest.Test(t, func(t *testing.T) {
+			var holds atomic.Bool
+			released, saved := make(chan struct{}), vfs.NewCrashableMem()
+			release := sync.OnceFunc(func() { close(released) })
+			defer release()
+			write := func(what string) error {
+				if what == last && holds.Load() {
+					<-released
+				}
+				return nil
+			}
+			disk := errorfs.Wrap(saved, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) && strings.Contains(op.Path, "heads") {
+					return write("head")
+				}
+				return nil
+			}))
+			c := s.tell(t, s.open(t, disk, func(config *Config) {
+				config.BeforeTip = func(uint64) error { return write("announcement") }
+			}), 1)
+			holds.Store(true)
+			committed := make(chan error, 1)
+			go func() { committed <- s.step(c) }()
+			synctest.Wait()
+			require.EqualValues(t, 1, c.Tip().Height, "it was shown before its %s was saved", last)
+
+			release()
+			require.NoError(t, <-committed)
+			require.EqualValues(t, 2, c.Tip().Height)
+			require.EqualValues(t, 2, reached(t, s.open(t, saved.CrashClone(vfs.CrashCloneCfg{}))).Height)
+		})
+	}
+}
+
+func TestATipIsNotShownIfItsAnnouncementFails(t *testing.T) {
+	s, full := theStory(t), errors.New("the disk is full")
+	c := s.open(t, vfs.NewMem(), func(config *Config) {
+		config.BeforeTip = func(height uint64) error { return map[uint64]error{2: full}[height] }
+	})
+	require.ErrorIs(t, s.step(s.tell(t, c, 1)), full)
+	require.EqualValues(t, 1, c.Tip().Height)
 }
 
 func TestAPowerLossInAGroupCommitLosesNoCommittedBlock(t *testing.T) {

@@ -190,7 +190,7 @@ func TestHistoryProofsReachAcrossSegments(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
-// A gateway's claim to be a witness rests on both halves of this.
+// A gateway's claim to be a witness rests on this, and on TestATipWaitsForBothItsHeadAndItsAnnouncement.
 func TestATipIsAnnouncedBeforeItIsShown(t *testing.T) {
 	s, disk := theStory(t), vfs.NewCrashableMem()
 	var c *Chain
@@ -199,6 +199,9 @@ func TestATipIsAnnouncedBeforeItIsShown(t *testing.T) {
 		config.BeforeTip = func(height uint64) error {
 			if announced = append(announced, height); c != nil {
 				require.Less(t, c.Tip().Height, height)
+			}
+			if height == every { // a snapshot's heads come before it
+				require.Equal(t, height, reached(t, s.open(t, disk.CrashClone(vfs.CrashCloneCfg{}))).Height)
 			}
 			return nil
 		}

@@ -238,26 +238,54 @@ func loseEveryBlock(t *testing.T, h *host) {
 	}
 }
 
-// Two honest signers pledge while the third is down, so only the liar has a certificate, and nobody locks the block.
+// afterAHoardedPledge has two honest signers pledge while the third is down, so only the liar has a certificate, and nobody
+// locks the block. They and the producer then suffer a loss, and all but the liar start again.
+func afterAHoardedPledge(t *testing.T, lose func(*testing.T, *host)) (*cluster, *hoarder) {
+	c := newCluster(t, 1, 1, 1, 1)
+	c.start()
+	c.confirm(0)
+	time.Sleep(time.Second)
+	stopAll(c.signers[0], c.signers[3], c.gateway)
+	liar := &hoarder{keys: c.keys, pledges: map[ledger.Statement][]int{}}
+	liar.mu.Lock()
+	liar.socket = c.plug(c.signers[0].key(), liar)
+	liar.mu.Unlock()
+	time.Sleep(3 * time.Second)
+	for _, h := range []*host{c.producer, c.signers[1], c.signers[2]} {
+		h.stop()
+		lose(t, h)
+	}
+	startAll(c.hosts()[1:]...)
+	return c, liar
+}
+
+func TestALiarHoldsNobodyUpWithAPledgedBlockThatIsLeftOnlyBesideTheVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, liar := afterAHoardedPledge(t, func(t *testing.T, h *host) { require.NoError(t, h.config.FS.RemoveAll("data")) })
+		defer liar.Close()
+		c.requireBlocksAt(c.gateway)
+		liar.mu.Lock()
+		pledged := liar.told
+		liar.mu.Unlock()
+		signed, err := c.gateway.Chain().Signed(pledged.Height)
+		require.NoError(t, err)
+		require.Equal(t, pledged.Hash, signed.Hash())
+
+		c.gateway.stop()
+		for _, h := range c.signers[1:] {
+			h.stop()
+			h.start()
+			time.Sleep(time.Second)
+			require.Empty(t, h.Awaited(), "a restart became a cold start")
+		}
+		c.requireBlocksAt(c.signers[1])
+	})
+}
+
 func TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, 1, 1, 1)
-		c.start()
-		c.confirm(0)
-		time.Sleep(time.Second)
-		stopAll(c.signers[0], c.signers[3], c.gateway)
-		liar := &hoarder{keys: c.keys, pledges: map[ledger.Statement][]int{}}
-		liar.mu.Lock()
-		liar.socket = c.plug(c.signers[0].key(), liar)
-		liar.mu.Unlock()
+		c, liar := afterAHoardedPledge(t, loseEveryBlock)
 		defer liar.Close()
-		time.Sleep(3 * time.Second)
-		for _, h := range []*host{c.producer, c.signers[1], c.signers[2]} {
-			h.stop()
-			loseEveryBlock(t, h)
-		}
-
-		startAll(c.hosts()[1:]...)
 		height := c.gateway.Chain().Tip().Height
 		time.Sleep(50 * time.Second)
 		require.Equal(t, height, c.gateway.Chain().Tip().Height, "the signers were not held, or did not wait for the block")

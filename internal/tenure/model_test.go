@@ -21,9 +21,9 @@ import (
 const (
 	lap          = 3
 	chaosBases   = 2       // base blocks while anything may happen
-	chaosRungs   = lap + 1 // and rungs
-	modelBases   = 3       // base blocks in all
-	modelRungs   = 16      // to need more is to stall
+	chaosRungs   = lap + 2 // and rungs
+	modelBases   = 5       // base blocks in all
+	modelRungs   = 10      // to need more is to stall
 	heavy, light = 0, 1
 	never        = 1 << 20
 )

@@ -87,6 +87,19 @@ func TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn(t *testing.T) 
 	})
 }
 
+// With this disk, blocks are signed at about the moment when the ration would be lifted, so it may or may not be.
+func TestLiarsWhoFetchAsTheRationIsAboutToBeLiftedCostTheProducerNoTurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a whole network")
+	}
+	devnettest.Simulate(t, func(t *testing.T) {
+		faults := []string{lightestMute + " tactic=ambush", "slow_disk count=1 pick=heaviest delay_ms=150"}
+		paid := siege{signers: 14, rate: 1000, linkMbit: 1000, producerMbit: 13, faults: faults}.play(t)
+		require.Zero(t, paid.handOffs)
+		require.Less(t, paid.longestGap, relaysMute.P99)
+	})
+}
+
 // Behind the backlog of an outage, the least window is over 5 s of the heaviest signer's uplink, which is longer than a turn.
 func TestOnTheThinnestLinksHandOffsEndAfterAnOutage(t *testing.T) {
 	if testing.Short() {
