@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,8 @@ func withLittleRoom(t *testing.T, test func(r *rig)) {
 	withRig(t, options{outbox: 2 * room}, func(r *rig) {
 		o := r.gateways[0]
 		o.mu.Lock()
+		unlock := sync.OnceFunc(o.mu.Unlock)
+		defer unlock() // or a failure would hang the rig
 		for nonce := range uint64(room) {
 			junk := unsigned(key(0), key(1), 1, far+nonce, 0)
 			require.False(r, o.outOfReach(junk, 0, Client{ID: 1}), "while there is room, nothing is refused")
@@ -24,7 +27,7 @@ func withLittleRoom(t *testing.T, test func(r *rig)) {
 		for range 2000 {
 			o.pending.evict(o.pending.queued.front())
 		}
-		o.mu.Unlock()
+		unlock()
 		test(r)
 	})
 }
