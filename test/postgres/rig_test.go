@@ -3,6 +3,7 @@ package postgres_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -60,14 +61,15 @@ func newDatabase(t testing.TB) *database {
 	needs(t, err)
 	claim := must(ports.Find(1))
 	_, port, _ := net.SplitHostPort(claim.Address(0))
-	server, err := labpostgres.Start(t.Context(), devnettest.Folder(t), port,
+	dir := devnettest.Folder(t)
+	server, err := labpostgres.Start(t.Context(), dir, port,
 		"synchronous_commit=off", "wal_writer_delay=10s", "default_transaction_isolation=repeatable read")
 	require.NoError(t, err)
 	d := &database{t, server, must(pgxpool.New(context.Background(), server.URL("postgres")+"&pool_max_conns=12"))}
 	t.Cleanup(func() {
 		d.pool.Close()
 		server.Stop()
-		require.NoError(t, claim.Close())
+		require.NoError(t, errors.Join(claim.Close(), os.RemoveAll(dir+"/data"))) // a test that fails keeps only the log
 	})
 	d.exec("SET LOCAL synchronous_commit = on; CREATE TABLE credits (number serial, ref text)")
 	return d
