@@ -20,7 +20,7 @@ func TestOnlyAFirstBlockThatSignersCouldNotTakeNarrowsTheNext(t *testing.T) {
 			stream := relay.Stream{Turn: ledger.Turn{Attempt: w.stream.Turn.Attempt + 1}, Height: height + 1}
 			w.update(stream, signers, now)
 			transfers := w.within(longestLead)
-			w.seal(stream.Height, transfers, 10_000, now)
+			w.seal(stream.Height, transfers, 10_000, ledger.DefaultSlack, now)
 			stream.Height++
 			w.update(stream, signers, now)
 			if reported {

@@ -21,7 +21,7 @@ func (b *Builder) Spares(replyBytes int) bool {
 	tip, now := b.chain.Tip(), time.Now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if last := b.window.last; b.mandate == nil || last.height > tip.Height && now.Sub(last.at) >= stuckAfter {
+	if b.mandate == nil || b.window.last.isStuck(tip.Height, now) {
 		return true
 	}
 	b.ration.SetLimitAt(now, rate.Limit(rationBytesPerSecond+float64(int(tip.Count)*ledger.MinTransferBytes)/tip.BlockInterval().Seconds()))

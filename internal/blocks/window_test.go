@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -133,7 +134,7 @@ func TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign(t *testing.T) {
 			w.update(id, set, now)
 		}
 		stream()
-		w.seal(1, c.transfers, c.promised, now)
+		w.seal(1, c.transfers, c.promised, ledger.DefaultSlack, now)
 		now = now.Add(c.endsAfter)
 		w.endTurn(c.tipHeight, now)
 		now = now.Add(c.nextIn)
@@ -161,7 +162,7 @@ const floodBlock = 38_000
 func loseTurn(now time.Time) *window {
 	w := new(window)
 	w.falseReports(3, now)
-	w.seal(1, floodBlock, 10_000, now)
+	w.seal(1, floodBlock, 10_000, ledger.DefaultSlack, now)
 	w.endTurn(0, now.Add(2*time.Second))
 	return w
 }
@@ -187,7 +188,7 @@ func TestASignerThatStopsHoldsUpOneBlockOfACautiousProducerAndIsAwaitedOnceItIsB
 	w := loseTurn(now)
 	w.falseReports(2, now.Add(time.Minute))
 	require.Equal(t, 2*minWindow, w.spareLimit(time.Second))
-	w.seal(1, 2*minWindow, 10_000, now.Add(time.Minute))
+	w.seal(1, 2*minWindow, 10_000, ledger.DefaultSlack, now.Add(time.Minute))
 	w.falseReports(2, now.Add(2*time.Minute))
 	require.Greater(t, w.spareLimit(time.Second), floodBlock)
 	w.falseReports(3, now.Add(3*time.Minute))
