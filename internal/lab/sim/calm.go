@@ -20,13 +20,25 @@ const (
 // slept through. Then the turn in progress may fail, and a winner's, and each lying standing producer's.
 func (w *world) recoveryBound() time.Duration {
 	const restart = 5 * time.Second // for an operator, the links and the base chain
-	t, turns := tenure.DefaultTiming, 2
+	turns := 2
 	for _, m := range w.standing {
 		if w.liars.has(m.id) {
 			turns++
 		}
 	}
-	return restart + time.Duration(len(w.sets))*t.Wary + time.Duration(turns)*(w.interval+t.Start+t.Slack+t.Gather)
+	return restart + time.Duration(len(w.sets))*tenure.DefaultTiming.Wary + time.Duration(turns)*w.longestTurn()
+}
+
+// longestTurn is how long a turn may take to fail, at the slowest pace of the run.
+func (w *world) longestTurn() (longest time.Duration) {
+	for epoch := range w.sets {
+		tip, settings := *w.genesis, *w.genesis.Settings
+		tip.Settings = &settings
+		w.setRules(&settings, uint64(epoch))
+		t := tenure.DefaultTiming.Under(&tip)
+		longest = max(longest, tip.BlockInterval()+t.Start+t.Slack+t.Gather)
+	}
+	return longest
 }
 
 // calm ends the faults and waits for blocks. Lying producers go on lying, and so do lying signers

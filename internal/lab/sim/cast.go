@@ -48,6 +48,7 @@ type cast struct {
 	standing  []*member           // producers that the chain names; if none is given, the first four
 	listed    []*member           // gateways that it names
 	oldEpochs uint64              // how many of the first epochs are under rule version 1
+	paces     []ledger.Pace       // by epoch; with none, the genesis's interval and the default slack last
 
 	// Together these two hold under 40% of every set.
 	liars     group
@@ -77,11 +78,16 @@ func (c *cast) addSet(signers []*member, weights []uint64) {
 	c.sets = append(c.sets, set)
 }
 
-func (c *cast) rulesOf(epoch uint64) uint32 {
+// setRules gives an epoch's settings their rule version and pace.
+func (c *cast) setRules(s *ledger.Settings, epoch uint64) {
 	if epoch < c.oldEpochs {
-		return ledger.FirstRuleVersion
+		s.RuleVersion = ledger.FirstRuleVersion
+		return
 	}
-	return ledger.NewestRuleVersion
+	s.RuleVersion = ledger.NewestRuleVersion
+	if c.paces != nil {
+		s.SetPace(c.paces[epoch])
+	}
 }
 
 func (c *cast) withRole(role tenure.Role) []*member {
@@ -121,6 +127,18 @@ func drawCast(d dice) *cast { return drawCastOf(d, 1, 3, 4, 4, 4, 5, 5, 5, 6, 7,
 
 // drawCrowd has more signers than there are tellers. A group has room for 64 members.
 func drawCrowd(d dice) *cast { return drawCastOf(d, 20, 30, 47) }
+
+// drawPacedCast has at least one switch, and so one change of pace.
+func drawPacedCast(d dice) *cast {
+	c := drawCast(d)
+	for len(c.sets) < 2 {
+		c = drawCast(d)
+	}
+	for range c.sets {
+		c.paces = append(c.paces, ledger.Pace{IntervalMillis: pick[uint32](d, 0, 50, 100, 500, 5000), SlackMillis: pick[uint32](d, 0, 400, 1000, 4000, 10_000)})
+	}
+	return c
+}
 
 func drawCastOf(d dice, sizes ...int) *cast {
 	c := &cast{interval: pick(d, 300*time.Millisecond, time.Second, 2*time.Second, 2*time.Second)}

@@ -150,8 +150,11 @@ func factsOf(n *node) standing.Facts {
 }
 
 // gatewayFacts leaves out what the base chain would show, so that the signers' answers alone must keep reads right.
+// They cannot once keys of the tip's set have been sold, so then the gateway goes by the anchors too.
 func (r *readers) gatewayFacts(g *readGateway) standing.GatewayFacts {
 	facts := standing.GatewayFacts{Facts: factsOf(g.node), InOffice: true}
+	sold := slices.ContainsFunc(facts.Tip.Signers.Signers, func(s ledger.Signer) bool { return r.world.plot.retired.has(idOf(s.Key)) })
+	facts.AnchorAbove = sold && g.needed > facts.Tip.Height
 	for _, m := range r.world.members {
 		if g.links[m.id] != 0 {
 			facts.Connected = append(facts.Connected, m.key)

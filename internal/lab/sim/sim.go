@@ -48,7 +48,9 @@ func Run(seed uint64, trace io.Writer) Result {
 		kinds := withMishaps(dice)
 		storm = func(w *world) { w.stormOf(kinds, (*node).pause) }
 	}
-	if seed >= FirstCrowd {
+	if seed >= FirstPaced {
+		draw = drawPacedCast
+	} else if seed >= FirstCrowd {
 		draw = drawCrowd
 	}
 	w := newWorld(dice, draw(dice), trace)

@@ -39,7 +39,7 @@ func TestThePromisesHoldWhenMishapsMeetTheOtherFaults(t *testing.T) {
 		seeds, crowds = 30, 0
 	}
 	counts := map[string]int{}
-	for first, count := range map[uint64]uint64{FirstMishap: seeds, FirstCrowd: crowds} {
+	for first, count := range map[uint64]uint64{FirstMishap: seeds, FirstCrowd: crowds, FirstPaced: seeds / 2} {
 		Sweep(t.Context(), first, count, runtime.GOMAXPROCS(0), func(result Result) {
 			if result.Violation != nil {
 				t.Errorf("%s\nsee how with: go run ./cmd/quillway simulate --trace --from %d", result.Violation, result.Seed)
@@ -64,6 +64,7 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 		972, 1387, // a signer that had slept signed a rival block that retired keys had decided
 		1392,     // the check of a proposal against the saved turn was itself wrong
 		576, 701, // so was the first check of the height that a node aims for
+		FirstPaced + 7551, // the model of a gateway had no anchors to go by, when sold keys vouched for it
 	} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { require.Nil(t, Run(seed, nil).Violation) })
 	}
