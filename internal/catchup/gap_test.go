@@ -144,3 +144,22 @@ func TestWhatNoPeerHasIsRepairedFromTheGatewaysOwnBucket(t *testing.T) {
 		require.NoError(t, readFirst())
 	})
 }
+
+// Old files that are put back can have a head listed as damaged, which the node then finds that it had skipped.
+func TestRepairingAHeadThatTurnsOutToBeSkippedDoesNotStopAGateway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.honest.Grow(9).Renew().Grow(29).Switch().Grow(39).Renew().Grow(80)
+	server := w.oldServer(64, 5, 10, 20, 30, 40, 50, 70, 75)
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
+	n.link(lacks(lacks(lacks(server.respond, kindTrace, 40), kindRun, 64), kindHeads, 1))
+	n.start().reaches(80)
+
+	repairer := w.node(n.chain, true)
+	repairer.archive = storyArchive{Story: w.honest}
+	for _, damage := range []chain.Damage{{Height: 20, Head: true}, {Height: 20}} {
+		err := repairer.repairOne(t.Context(), damage, nil)
+		require.ErrorIs(t, err, chain.ErrPruned)
+		require.False(t, isFatal(err), "%v", err)
+	}
+}
