@@ -69,3 +69,17 @@ So nothing was changed. Parsing is 85% of the processor time, and a decoder of o
 
 Memory and packing grow as the accounts do. The time to assemble each account rises by half between 200 and 400 million, and is then flat. By calculation a billion would need 44 GB of snapshots and five minutes at 1 Gbit/s.
 A snapshot would take 72 s of its 128, but the first would take eight minutes.
+
+## An hour, with few accounts
+
+One signer, one producer and two gateways of 268ab8ca ran at 30,000 transfers a second for 61 minutes, with 4 million accounts, on four cores of a busy machine. The run was not audited.
+Its disk held only 25 GB, so the two buckets shared their files and old Parquet files were blanked, and it was stopped when even that was full. Its p99 was 4.3 s.
+
+| Most memory in five minutes, MiB | At first | At 30 minutes | In the last quarter |
+|---|---|---|---|
+| Signer | 687 | 884 | 779 to 854 |
+| Producer | 723 | 895 | 855 to 904 |
+| Gateways | 1,435 to 1,449 | 1,423 to 1,516 | 1,423 to 1,678 |
+
+**That is nearly flat, but not quite.** Heap profiles name two things that grew. Chunks that the signer had rebuilt from stripes took 50, 81, 115, 128, 125 and 137 MB at each ten minutes. That levels off, and we did not find what holds them.
+A gateway's tables for the archive's indexes grew by 55 MB in 50 minutes. Neither depends on the number of accounts.
