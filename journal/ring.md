@@ -74,6 +74,15 @@ That probably also counted as an overload, which gives even a hostile producer 1
 
 The first draft of that let searches mark the honest producer as failed, for waits of up to 17 s with one hostile producer: by a complaint from before its block, by a backlog that it inherited as a winner, and by its resignation at a start. Those attacks are saved too.
 
+The two scenes were then run again, with clean audits. The hostile one now had 16 cores for each design, so it does not show whether dbd0e498 cures the 30 s on full cores.
+
+| Scene | Before | Fallback | Plain ring | Kept, with dbd0e498 |
+|---|---|---|---|---|
+| Empty blocks, on 16 cores | 4.80, 10, 0.09; 4.28, 9, 0.05 | 4.49, 19, 0.08 | 4.44, 21 | 4.87, 7, 0.50; 4.30, 7, 0.18 |
+| A silent producer, twice, on 8 | 6.36, 8; 3.97, 3 | 12.7, 17; 4.08, 5 | 5.17, 5; 4.02, 4 | 5.47, 5; 4.18, 6 |
+
+So at peak the kept rules wait about as long as those before, and winners keep more. **No design kept a silent producer within 1 s of calm:** the kept one added 2.0 and 3.2 s, and the rules before 1.4 to 4.2 s.
+
 ## What failed
 
 The test of a gateway's word is only as good as its accusations. Searches found three ways to make an honest gateway accuse the honest producer, and then starved it for the whole run. Each attack is saved.
