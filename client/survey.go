@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,15 +20,18 @@ const (
 // A survey asks every gateway for its newest block, before the client believes its first proof and now and then after that.
 // So one honest gateway is enough to show the client that a liar's block is old, or that the keys which signed it have retired.
 type survey struct {
-	client  *Client
-	running chan struct{} // held by the call that is asking
-	// waited is how long the calls that ended during this survey have given the gateways. It counts, or a gateway
-	// that hangs would fail every call with a short deadline. The holder of running guards it.
-	waited time.Duration
+	client *Client
 
-	mu     sync.Mutex
-	due    time.Time
-	height uint64
+	mu      sync.Mutex
+	running *flight // or nil
+	due     time.Time
+	height  uint64
+}
+
+// A flight is one survey that is being taken.
+type flight struct {
+	done chan struct{}
+	err  error // set before done is closed
 }
 
 // newest returns the highest block that a survey has found.
@@ -40,63 +42,68 @@ func (s *survey) newest() uint64 {
 }
 
 // lateness is negative until a survey is due. It goes by the wall clock too, since the monotonic one stands still while a phone sleeps.
+// The caller holds s.mu.
 func (s *survey) lateness() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	return max(time.Since(s.due), time.Since(s.due.Round(0)))
 }
 
 // await takes a survey if one is due. It is told how long a request has just taken, to allow for a slow link.
 func (s *survey) await(ctx context.Context, took time.Duration) error {
-	if len(s.client.config.Gateways) == 1 || s.lateness() < 0 {
+	a := s.join(ctx, took)
+	if a == nil {
 		return nil
 	}
 	select {
-	case s.running <- struct{}{}:
-	default:
-		if s.lateness() < shortSurveyInterval { // so a busy client's calls do not all wait
-			return nil
-		}
-		select {
-		case s.running <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	case <-a.done:
+		return a.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	defer func() { <-s.running }()
-	if s.lateness() < 0 {
-		return nil
-	}
-	// A new connection takes three round trips. A gateway that needs longer than that, and than a second, is left out.
-	patience := s.client.config.Patience
-	return s.take(ctx, min(max(3*took, patience/4), patience))
 }
 
-func (s *survey) take(ctx context.Context, limit time.Duration) error {
-	var answers []surveyAnswer
-	for again := true; again; {
-		began, known := time.Now(), uint64(len(s.client.verifier.Lineage()))
-		answers = s.gather(ctx, limit-s.waited)
-		s.waited += time.Since(began)
-		var err error
-		if again, err = s.catchUp(ctx, answers, known); err != nil {
-			return err
-		} else if again {
-			s.waited = 0 // the question has changed
-		}
-	}
-	height, err := s.highest(answers)
-	interval := surveyInterval
-	if slices.ContainsFunc(answers, func(a surveyAnswer) bool { return a.proof == nil }) {
-		interval, err = shortSurveyInterval, cmp.Or(err, ctx.Err())
-	}
+// join returns the survey that a call must wait for, if any. A survey outlives the call that began it. Otherwise a liar could
+// answer just before each call's deadline, and no honest gateway would ever have the time to.
+func (s *survey) join(ctx context.Context, took time.Duration) *flight {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.height = max(s.height, height)
-	if err == nil {
-		s.due, s.waited = time.Now().Add(interval), 0
+	switch {
+	case len(s.client.config.Gateways) == 1 || s.lateness() < 0:
+		return nil
+	case s.running != nil && s.lateness() < shortSurveyInterval: // so a busy client's calls do not all wait
+		return nil
+	case s.running != nil:
+		return s.running
 	}
-	return err
+	a, patience := &flight{done: make(chan struct{})}, s.client.config.Patience
+	s.running = a
+	go func() {
+		defer close(a.done)
+		// A new connection takes three round trips. A gateway that needs longer than that, and than a second, is left out.
+		height, interval, err := s.take(context.WithoutCancel(ctx), min(max(3*took, patience/4), patience))
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.running, s.height, a.err = nil, max(s.height, height), err; err == nil {
+			s.due = time.Now().Add(interval)
+		}
+	}()
+	return a
+}
+
+// take returns the highest block that is proven, and how soon to ask again.
+func (s *survey) take(ctx context.Context, limit time.Duration) (height uint64, interval time.Duration, err error) {
+	var answers []surveyAnswer
+	for again := true; again; {
+		known := uint64(len(s.client.verifier.Lineage()))
+		answers = s.gather(ctx, limit)
+		if again, err = s.catchUp(ctx, answers, known); err != nil {
+			return 0, 0, err
+		}
+	}
+	height, err = s.highest(answers)
+	if slices.ContainsFunc(answers, func(a surveyAnswer) bool { return a.proof == nil }) {
+		return height, shortSurveyInterval, err
+	}
+	return height, surveyInterval, err
 }
 
 // A surveyAnswer is what one gateway has said in time, unchecked. Either part may be missing.

@@ -213,6 +213,21 @@ func TestCallsWithShortDeadlinesShareTheWaitForAGatewayThatHangs(t *testing.T) {
 	})
 }
 
+func TestALiarThatAnswersJustBeforeEachDeadlineCannotUseUpTheSurveysTime(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		forger, _ := r.forging()
+		c := r.connect(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			return delayed(250*time.Millisecond)(w, request, honest) || forger(w, request, honest)
+		}), r.Gateway(delayed(100*time.Millisecond)))
+		for range 30 {
+			if account, err := c.Account(r.within(300*time.Millisecond), shop); err == nil {
+				require.EqualValues(r, clienttest.Opening, account.Balance)
+			}
+		}
+		require.NotEmpty(r, c.Verifier().Lineage())
+	})
+}
+
 func TestOnASlowLinkTheOtherGatewaysGetLonger(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		forger, _ := r.forging()

@@ -36,11 +36,6 @@ export class Survey {
   #takenAtMs = -Infinity;
   #intervalMs = 0;
   #running?: Promise<void>;
-  /**
-   * How long the calls that ended during this survey have given the gateways. It counts, or a gateway that hangs would
-   * fail every call with a short deadline.
-   */
-  #waitedMs = 0;
 
   constructor(gateways: Gateways, verifier: Verifier) {
     this.#gateways = gateways;
@@ -81,34 +76,34 @@ export class Survey {
     return Math.abs(Date.now() - this.#takenAtMs) - this.#intervalMs;
   }
 
-  /** Takes a survey if one is due. It is told how long a request has just taken, to allow for a slow link. */
+  /**
+   * Takes a survey if one is due. It is told how long a request has just taken, to allow for a slow link. A survey outlives
+   * the call that began it. Otherwise a liar could answer just before each call's deadline, and no honest gateway would
+   * ever have the time to.
+   */
   async whenTaken(tookMs: number, signal: AbortSignal): Promise<void> {
     const { urls, patienceMs } = this.#gateways;
-    while (this.#running) {
-      if (this.#latenessMs < SHORT_INTERVAL_MS) return; // so a busy client's calls do not all wait
-      await unlessAborted(this.#running, signal);
-      signal.throwIfAborted();
-    }
     if (urls.length === 1 || this.#latenessMs < 0) return;
+    if (this.#running && this.#latenessMs < SHORT_INTERVAL_MS) return; // so a busy client's calls do not all wait
     // A new connection takes three round trips. A gateway that needs longer than that, and than a second, is left out.
     const limitMs = Math.min(Math.max(3 * tookMs, patienceMs / 4), patienceMs);
-    await (this.#running = this.#take(limitMs, signal).finally(() => (this.#running = undefined)));
+    const running = (this.#running ??= this.#take(limitMs).finally(() => (this.#running = undefined)));
+    await unlessAborted(running, signal);
+    signal.throwIfAborted();
+    await running;
   }
 
-  async #take(limitMs: number, signal: AbortSignal): Promise<void> {
+  async #take(limitMs: number): Promise<void> {
+    const { signal } = new AbortController(); // each request has a limit of its own
     let answers: Answer[];
     for (;;) {
-      const [began, known] = [performance.now(), this.#verifier.generation];
-      const timeoutMs = Math.max(limitMs - this.#waitedMs, 0);
-      answers = await Promise.all(this.#gateways.urls.map((_, gateway) => this.#ask(gateway, timeoutMs, signal)));
-      this.#waitedMs += performance.now() - began;
+      const known = this.#verifier.generation;
+      answers = await Promise.all(this.#gateways.urls.map((_, gateway) => this.#ask(gateway, limitMs, signal)));
       if (!(await this.#catchUp(answers, known, signal))) break;
-      this.#waitedMs = 0; // the question has changed
     }
     await this.#findNewest(answers);
     const isWhole = answers.every(({ newest }) => newest);
-    if (!isWhole) signal.throwIfAborted();
-    [this.#takenAtMs, this.#intervalMs, this.#waitedMs] = [Date.now(), isWhole ? INTERVAL_MS : SHORT_INTERVAL_MS, 0];
+    [this.#takenAtMs, this.#intervalMs] = [Date.now(), isWhole ? INTERVAL_MS : SHORT_INTERVAL_MS];
   }
 
   /**

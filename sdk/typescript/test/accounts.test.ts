@@ -256,6 +256,17 @@ test("calls with short deadlines share the wait for a gateway that hangs", async
   await read();
 });
 
+test("a liar that answers just before each deadline cannot use up the survey's time", async (t) => {
+  const { id } = await verifyReceipt(forged, genesis);
+  const after =
+    (ms: number, gateway: Gateway): Gateway =>
+    (request) =>
+      new Promise((resolve) => setTimeout(() => resolve(gateway(request)!), ms));
+  const { client, settle } = start(t, { forger: after(200, forger), honest: after(200, retiring) });
+  for (let i = 0; i < 30; i++) await assert.rejects(settle(client.receipt(id, { timeoutMs: 300 })), UnreachableError);
+  assert.notEqual(await client.verifier.knownSigners(), "");
+});
+
 test("a partner's key is never sent in the clear", () => {
   const connect = (url: string) => new Client({ genesis, gateways: [url], partnerKeys: { [url]: "secret" } });
   for (const url of ["https://a.example", "http://127.0.0.1:80", "http://[::1]/", "http://localhost"]) connect(url);

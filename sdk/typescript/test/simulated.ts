@@ -58,7 +58,8 @@ export function simulate(t: TestContext, gateways: Record<string, Gateway>, nowM
       (isSurvey ? surveyed : heard).push(request);
       const hang = () =>
         new Promise<never>((_, reject) => signal!.addEventListener("abort", () => reject(signal!.reason)));
-      return gateways[host]!(request) ?? hang();
+      const reply = gateways[host]!(request);
+      return reply instanceof Promise ? Promise.race([reply, hang()]) : (reply ?? hang());
     },
   });
   t.after(() => end.abort());
