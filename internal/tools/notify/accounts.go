@@ -47,6 +47,16 @@ func (a *accounts) urlOf(account ledger.Key) string {
 	return ""
 }
 
+// keepsAll reports whether every row of an earlier reading is still there, unchanged.
+func (a *accounts) keepsAll(earlier *accounts) bool {
+	for account, was := range earlier.rows {
+		if r, ok := a.rows[account]; !ok || a.ref(r) != earlier.ref(was) || a.urls[r.url] != earlier.urls[was.url] {
+			return false
+		}
+	}
+	return true
+}
+
 func (a *accounts) isCurrent(path string) bool {
 	now, err := os.Stat(path)
 	return err == nil && os.SameFile(now, a.file) && now.Size() == a.file.Size() && now.ModTime().Equal(a.file.ModTime())

@@ -26,6 +26,7 @@ const (
 // tuning is what tests change.
 type tuning struct {
 	firstRetry time.Duration
+	settleFor  time.Duration
 	disk       vfs.FS
 }
 

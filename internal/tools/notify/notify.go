@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,7 @@ const (
 	// DefaultConcurrency carries 5,000 webhooks a second to an endpoint that takes 50 ms.
 	DefaultConcurrency = 256
 	retryInputEvery    = 5 * time.Second
+	settleFor          = 10 * time.Second
 	reportEvery        = time.Minute
 )
 
@@ -136,7 +138,12 @@ func (n *notifier) refresh(ctx context.Context, height uint64) error {
 		tip, _ := n.Client.Tip(brief) // even if it fails, that is a height which the chain has reached
 		cancel()
 		accounts, err := readAccounts(n.Accounts, n.URL)
-		if err == nil {
+		if err == nil && !n.isWhole(ctx, accounts) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			continue
+		} else if err == nil {
 			n.accounts, n.coversBelow = accounts, max(tip.Height, height+1)
 			n.courier.accounts.Store(accounts)
 			n.Log.Info("read the accounts again", "accounts", len(accounts.rows))
@@ -148,4 +155,19 @@ func (n *notifier) refresh(ctx context.Context, height uint64) error {
 		}
 	}
 	return nil
+}
+
+// isWhole waits to see whether a file that was written over, and has lost or changed a row, is still being written. Half
+// of it would drop the other accounts' webhooks, and could end in half a ref.
+func (n *notifier) isWhole(ctx context.Context, read *accounts) bool {
+	if !os.SameFile(read.file, n.accounts.file) || read.keepsAll(n.accounts) {
+		return true
+	}
+	n.Log.Warn("the accounts may be half written, so new webhooks wait until the file has settled; rename a new file over it to avoid the wait")
+	for began := time.Now(); time.Since(began) < cmp.Or(n.settleFor, settleFor); {
+		if !wait.For(ctx, cmp.Or(n.firstRetry, firstRetry)) || !read.isCurrent(n.Accounts) {
+			return false
+		}
+	}
+	return true
 }

@@ -64,7 +64,7 @@ func newFirm(t *testing.T) *firm {
 	f.gateway = f.Gateway(nil)
 	f.Config = Config{
 		Accounts: filepath.Join(t.TempDir(), "accounts.csv"), URL: endpoint.URL, Secrets: []Secret{Secret("one"), Secret("two")}, Dir: "state", From: 1,
-		Wait: client.Confirmed, Concurrency: 4, Log: slog.New(slog.NewTextHandler(f, nil)), tuning: tuning{time.Millisecond, vfs.NewCrashableMem()},
+		Wait: client.Confirmed, Concurrency: 4, Log: slog.New(slog.NewTextHandler(f, nil)), tuning: tuning{firstRetry: time.Millisecond, disk: vfs.NewCrashableMem()},
 	}
 	f.list("%s,ana\n%s,bo\n", dev(1).Address(), dev(2))
 	return f
@@ -310,6 +310,35 @@ func TestAnAccountThatIsAddedBeforeItIsPaidIsNeverMissed(t *testing.T) {
 	f.pay(both, 3)
 	f.gets("bo", 1, 3) // what was owed has been kept while it was not listed
 	f.gets("ana", 1, 2, 3)
+}
+
+func TestAFileThatIsWrittenOverLosesNoWebhookAndGivesNoneHalfARef(t *testing.T) {
+	for name, cut := range map[string]int{"between rows": len(dev(2).String() + ",bo\n"), "in a ref": len("o\n")} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirm(t)
+			f.settleFor = time.Hour
+			f.start()
+			f.pay(both, 1)
+			f.gets("bo", 1)
+			whole := must(os.ReadFile(f.Accounts))
+			require.NoError(t, os.WriteFile(f.Accounts, whole[:len(whole)-cut], 0o600))
+			f.pay(both, 2)
+			f.await(func() bool { return strings.Contains(f.logged.String(), "half written") || len(f.taken["ana"]) > 1 })
+			require.NoError(t, os.WriteFile(f.Accounts, whole, 0o600))
+			f.pay(both, 3)
+			f.gets("bo", 1, 2, 3)
+		})
+	}
+}
+
+func TestARefThatIsEditedInPlaceCountsOnceTheFileHasSettled(t *testing.T) {
+	f := newFirm(t)
+	f.settleFor = 10 * time.Millisecond
+	f.start()
+	f.awaitLog("watching")
+	require.NoError(t, os.WriteFile(f.Accounts, []byte(dev(1).String()+",anna\n"), 0o600))
+	f.pay(both, 1)
+	f.gets("anna", 1)
 }
 
 func TestAHoleIsPassedOnlyOnRequestAndOnlyOnce(t *testing.T) {
