@@ -124,6 +124,9 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 	}
 	held, err := c.verifier.Account(proof, key)
 	if err != nil {
+		if errors.Is(err, ledger.ErrBeforeCurrencies) && proof.Header.NextSettings != proof.Header.Epoch.Settings {
+			err = errLagging(proof.Header.Height + 1) // this very switch may have given the account a currency's supply
+		}
 		return Account{}, err
 	}
 	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen}

@@ -171,3 +171,18 @@ func TestAProducerEarnsNothingFromAnotherCurrency(t *testing.T) {
 		require.Equal(r, "true, received +1000, fees +3, 1003 UNIT", books(must(r.connect(r.honest).Statement(r.minute(), producer, client.Period{}))))
 	})
 }
+
+func TestAnIssuerIsNotCalledUnknownInTheBlockThatBringsTheSecondRules(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetSettings(func(s *ledger.Settings) {
+			s.RuleVersion = ledger.NewestRuleVersion
+			list := s.CurrenciesOn(r.Genesis.Opening)
+			list[0].Code = "UNIT"
+			s.SetCurrencies(append(list, ledger.Currency{Code: "MXN", Supply: 9000, Issuer: court.Address()}))
+		})
+		time.AfterFunc(time.Second, func() { r.Seal() })
+		account, err := r.connect(r.honest).Account(r.minute(), court.Address())
+		require.NoError(r, err)
+		require.EqualValues(r, 9000, account.Balance)
+	})
+}
