@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
@@ -98,17 +97,20 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 	if err != nil {
 		return err
 	}
+	count := len(rows)
+	if cmd.Name() == "admit" {
+		if rows, err = toAdmit(ctx, cmd, c, rows); err != nil {
+			return err
+		} else if len(rows) == 0 && f.order != "" {
+			return errors.New("it can send already, so no order was written")
+		}
+	}
 	for _, row := range rows {
 		number := row.To.Currency()
 		if kind == ledger.Freeze && (row.To == listed.Of(number).Freezer || row.To == ledger.NetworkAccountOf(number)) {
 			return fmt.Errorf("%s is the freezer or the network's account, which cannot be frozen", row.To.Address())
 		}
 		byCurrency[number] = append(byCurrency[number], row)
-	}
-	if cmd.Name() == "admit" {
-		if err := refuseOnceFrozen(ctx, c, rows); err != nil {
-			return err
-		}
 	}
 	var lists []freezeList
 	f.maxFee = cmp.Or(f.maxFee, f.fee)
@@ -136,31 +138,7 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		list.payer.ShareKey() // with no refs nothing can be paid twice, and a freeze must not wait for a reconciliation
 		lists = append(lists, list)
 	}
-	return f.sendFreezes(ctx, cmd, kind, lists, len(rows))
-}
-
-// refuseOnceFrozen fails if an account is frozen by a freeze, and not just from birth.
-func refuseOnceFrozen(ctx context.Context, c *client.Client, rows []payout.Row) error {
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(readsAtOnce)
-	for _, row := range rows {
-		reads.Go(func() error {
-			account, err := c.Account(ctx, row.To)
-			if errors.Is(err, client.ErrUnknownAccount) {
-				return nil
-			} else if err != nil || !account.Frozen {
-				return err
-			}
-			if account.Nonce == 0 { // only its history can tell
-				books, err := c.Statement(ctx, row.To, client.Period{})
-				if err != nil || !slices.ContainsFunc(books.Movements, func(m client.Movement) bool { return m.Kind == client.Freeze }) {
-					return err
-				}
-			}
-			return fmt.Errorf("%s has been frozen or seized, so nobody was admitted; leave it out, or release it with `quillway unfreeze`", row.To.Address())
-		})
-	}
-	return reads.Wait()
+	return f.sendFreezes(ctx, cmd, kind, lists, count)
 }
 
 func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.Row, error) {
@@ -193,7 +171,9 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, kind le
 	report, text := freezeReport{Kind: kind, Count: count, DryRun: f.dryRun}, ""
 	var all []client.Outcome
 	var refused error
+	needless := count // those whom admit has left out, since they can send
 	for _, list := range lists {
+		needless -= len(list.rows)
 		currency := list.payer.shown()
 		if f.dryRun {
 			text += fmt.Sprintf("It would %s %d accounts in %s.\n", kind, len(list.rows), currency.Code)
@@ -221,6 +201,7 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, kind le
 			}
 		}
 	}
+	report.Done += needless
 	err := errors.Join(refused, show(cmd, f.asJSON, report, "%s%d of %d done.\n", text, report.Done, count))
 	if err != nil && len(all) > 0 {
 		return exitError{err, exitUndecided}

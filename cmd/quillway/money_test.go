@@ -2,7 +2,12 @@ package main
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -118,6 +123,8 @@ func closedCurrency(s *shell) {
 
 	require.Contains(s, s.quillway(1, "admit --csv customers.csv"), s.address("bo@PHP")+" has been frozen")
 
+	admissionReleasesNoThief(s)
+
 	seizure := cosign("seizure", "seize bo@PHP ana")
 	s.quillway(0, "receipt -o seizure.receipt "+seizure)
 	require.Contains(s, officers[0].quillway(0, "verify seizure.receipt --settings proven.settings"), "The seizer took 19.50 PHP")
@@ -126,6 +133,44 @@ func closedCurrency(s *shell) {
 
 	var books struct{ Currencies []circulationReport }
 	s.json(0, "currencies", &books)
-	require.Equal(s, []uint64{849_950, 350, 49_700}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
-	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 497.00 PHP in circulation")
+	require.Equal(s, []uint64{849_950, 400, 49_650}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
+	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 496.50 PHP in circulation")
+}
+
+// admissionReleasesNoThief follows a freeze of bo, who has never sent anything. It costs one fee.
+func admissionReleasesNoThief(s *shell) {
+	honest := s.network.Manifest().Gateways[0]
+	target, err := url.Parse(honest)
+	require.NoError(s, err)
+	gateway := httputil.NewSingleHostReverseProxy(target)
+	// It gives bo's admission and the payment, and then says that there is no more.
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/receipts") {
+			gateway.ServeHTTP(w, r)
+			return
+		}
+		var pages [2]api.Bundle
+		for i, limit := range []string{"4096", "2"} {
+			query, reply := r.URL.Query(), httptest.NewRecorder()
+			query.Set("limit", limit)
+			r.URL.RawQuery = query.Encode()
+			gateway.ServeHTTP(reply, r)
+			_ = json.Unmarshal(reply.Body.Bytes(), &pages[i])
+		}
+		pages[0].Bundle = pages[1].Bundle
+		_ = json.NewEncoder(w).Encode(pages[0])
+	}))
+	defer liar.Close()
+	through := " --genesis devnet/genesis.json --gateways " + liar.URL
+	require.NotContains(s, s.quillway(0, "statement bo@PHP"+through), " freeze  ")
+	require.Contains(s, s.quillway(1, "admit bo@PHP"+through+","+honest), "has been frozen")
+
+	// An unfreeze for one who is admitted would undo a freeze that came while the list was being checked.
+	s.quillway(0, "keys new cy")
+	s.write("nightly.csv", s.address("ana@PHP")+"\n"+s.address("cy@PHP")+"\n")
+	before := s.account("freezer@PHP").Nonce
+	require.Contains(s, s.quillway(0, "admit --csv nightly.csv"), "2 of 2 done")
+	require.Contains(s, s.quillway(0, "admit cy@PHP"), "1 of 1 done")
+	require.Contains(s, s.quillway(1, "admit cy@PHP --order again"), "already")
+	require.Equal(s, before+1, s.account("freezer@PHP").Nonce)
 }
