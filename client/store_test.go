@@ -103,6 +103,14 @@ func TestAStoreHasOneUserAtATime(t *testing.T) {
 }
 
 // Two wallets would each pay the same ref, and write over each other's lines.
+func TestAFreeStoreOpensThoughTheTimeToWaitForItIsUp(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	store, err := OpenFileStore(ctx, filepath.Join(t.TempDir(), "store"))
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+}
+
 func TestAStoreHasOneUserUnderAllItsNames(t *testing.T) {
 	path, link := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "link")
 	if err := os.Symlink(path, link); err != nil {

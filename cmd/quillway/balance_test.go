@@ -53,3 +53,10 @@ func TestAnAnswerThatTheSignersDoNotVouchForIsShownAsStale(t *testing.T) {
 		require.Contains(t, report["stale"], "age_ms")
 	}
 }
+
+func TestAGatewayThatWithholdsTheDecimalsCannotPassCentsOffAsDollars(t *testing.T) {
+	withheld := currencies{later: func(time.Duration) (ledger.Currencies, error) { return nil, errors.New("no answer") }}
+	require.Equal(t, "1250 of the smallest unit", withheld.shown(0).format(1250))
+	unnamed := currencies{later: func(time.Duration) (ledger.Currencies, error) { return ledger.Currencies{{}}, nil }}
+	require.Equal(t, "1250", unnamed.shown(0).format(1250))
+}

@@ -76,8 +76,10 @@ func (l currencies) numberedWithin(number uint8, patience time.Duration) (ledger
 
 // shown is numbered, for a command that must go on. If the currency is not known, its amounts say so.
 func (l currencies) shown(number uint8) currencyReport {
-	currency, _ := l.numberedWithin(number, showPatience)
-	return reportCurrency(number, currency)
+	currency, err := l.numberedWithin(number, showPatience)
+	report := reportCurrency(number, currency)
+	report.unproven = err != nil
+	return report
 }
 
 // named returns the number of the currency with a code.
@@ -101,14 +103,17 @@ type currencyReport struct {
 	Number   uint8  `json:"currency"`
 	Code     string `json:"code,omitempty"`
 	Decimals uint8  `json:"decimals"`
+	unproven bool   // it may have decimals
 }
 
 func reportCurrency(number uint8, c ledger.Currency) currencyReport {
-	return currencyReport{number, c.Code, c.Decimals}
+	return currencyReport{Number: number, Code: c.Code, Decimals: c.Decimals}
 }
 
 func (r currencyReport) format(amount uint64) string {
-	if r.Code == "" {
+	if r.unproven && r.Number == 0 {
+		return fmt.Sprint(amount, " of the smallest unit")
+	} else if r.Code == "" {
 		return ledger.Currencies{}.Format(r.Number, amount)
 	}
 	return ledger.Currency{Code: r.Code, Decimals: r.Decimals}.Format(amount)
