@@ -98,6 +98,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
 | [Running as a service](services.md) | Whole blocks, and a queue of webhooks on disk; orders in PostgreSQL, and one payer at a time. |
 | [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
+| [Trying to steal money](stealing-money.md) | What a thief, rogue roles and a lying gateway could do under rule version 2: seven faults, none on the chain. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |
 | [Checking the redesigns](checking-the-redesigns.md) | Every run of the outside check since 82e19f7, with the cause of each failure. |
 | [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here. |
