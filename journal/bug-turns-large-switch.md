@@ -15,12 +15,13 @@ Failures used to lengthen the slack until that was enough. But a producer now [l
 
 ## What is still open
 
-Since [the ring](ring.md), silence too may last the whole slack while a switch is due, and the test that is named below passes, even with proposals of 10 s. That proves little:
+Since [the ring](ring.md), silence too may last the whole slack while a switch is due, and `TestASwitchTakesEffectThoughItsProposalTakesLongerThanTheSlackToArrive` passes, even with proposals of 10 s. That proves little:
 its network has two producers, whose uplinks are then both blocked, so nobody can pass the next mandate on. A switch block still gets only the slack. These figures are from before.
 
 A switch block gets no more than 4 s while other blocks are quick, and heartbeats that wait behind its proposal get half of that. With proposals of 1.9 to 6 s, the switch took up to four minutes, and in 5 of 32 runs had not come after five.
 Nor had it where signers took 5 s to check it, or 3 s and then 1.9 s to hear from the next set. By calculation, the check of 1,024 new keys takes 1 s.
-`TestASwitchTakesEffectThoughItsProposalTakesLongerThanTheSlackToArrive` is expected to fail.
+With four producers, under rule version 1, a switch whose proposals take 2.5 s or 6 s had not come after a minute in most runs.
+`TestASwitchWhoseProposalTakesLongerThanTheSlackTakesEffectAmongFourProducers` is expected to fail.
 
 We tried letting every failure over a switch count again. Such runs still failed, because the pause forgets those failures. Without the pause, liars could [hold every block up for 19 s](bug-rules-false-vouches.md).
 The cure would be a proposal that names a switch which signers already hold, and does not carry it. That changes the protocol, and has not been tried.
