@@ -12,6 +12,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
 | [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
 | [Quick blocks](quick-blocks.md) | The interval and the slack are settings; what counted blocks to mean time; fewer syncs in a row. |
+| [Faults together](faults-together.md) | The ring, the pace, the shared syncs and the stripes, attacked at once by a tester who wrote none of them. |
 | [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
