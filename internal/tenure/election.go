@@ -13,12 +13,17 @@ type elections struct {
 	lostAt  time.Time   // when its winner lost the turn with no fault seen but a backlog, or zero
 	returns int         // how often it has opened again
 
+	wonAt time.Time // when the base tip came
+
 	due  *BaseMoved // the base tip, as it was when this rung last allowed an election
 	rung uint32     // of due
 }
 
 // maxReturnSteps bounds how often the wait for a winner's return is multiplied.
 const maxReturnSteps = 6
+
+// fedAtOnce is a block whose transfers reach a winner in good time, even on links that have been idle.
+const fedAtOnce = 1 << 14
 
 // noteElection follows a mandate that is about to be entered.
 func (m *Machine) noteElection(next *ledger.Mandate) {
@@ -44,9 +49,24 @@ func (m *Machine) noteElection(next *ledger.Mandate) {
 // and gateways have had time to complain of that. The one exception is in ringIsLost.
 func (m *Machine) noteBase() {
 	provedAt := m.watch.provedAt
-	if m.inForce() && !provedAt.IsZero() && (m.mandate.Turn.Elected() || m.now.Sub(provedAt) > m.electionWait()) {
+	if m.inForce() && !provedAt.IsZero() && m.winnerIsFed() && (m.mandate.Turn.Elected() || m.now.Sub(provedAt) > m.electionWait()) {
 		m.elections.due, m.elections.rung = m.base, m.rung()
 	}
+}
+
+func (m *Machine) moveBase(base *BaseMoved) {
+	if m.base == nil || m.base.Turn != base.Turn {
+		m.elections.wonAt = m.now
+	}
+	m.base = base
+}
+
+// winnerIsFed reports whether gateways have had time to send the winner what is waiting. One that is neither standing nor
+// acting hears from them only once it has won. Under load its first block would be short, and cost it the turn.
+func (m *Machine) winnerIsFed() bool {
+	winner := m.winner()
+	return m.tip.Count <= fedAtOnce || m.tip.Settings.Standing.Has(winner) || winner == m.mandate.Producer().Key ||
+		m.now.Sub(m.elections.wonAt) >= m.timing.Slack
 }
 
 // electionWait is how long gateways have to complain of a hand-off's first block, before an election. A winner that returns waits four times as long each time, since

@@ -57,6 +57,35 @@ func TestAnElectionWaitsUntilGatewaysCouldHaveComplainedOfABlockOfTheRungItself(
 	require.False(t, o.elects(), "each rung begins the wait again")
 }
 
+func TestUnderLoadAWinnerThatGatewaysHaveNotFedWaitsForTheSlack(t *testing.T) {
+	for name, c := range map[string]struct {
+		winner ledger.Key
+		count  uint32
+		rung   uint32
+		waits  bool
+	}{
+		"an outsider":         {bidder, 100_000, 1, true},
+		"the acting producer": {bidder, 100_000, 0, false},
+		"after a small one":   {bidder, 10_000, 1, false},
+		"a standing winner":   {standing[2], 100_000, 1, false},
+	} {
+		o := newObserver(t)
+		o.enter(c.rung)
+		o.leads(blockInterval)
+		electsAfter := func(span time.Duration) bool {
+			o.step(tenure.BaseMoved{Turn: o.turn(0), Ranking: ledger.Ranking{{Key: c.winner}}})
+			o.passes(span)
+			head, m := o.signers.Next(o.config.Tip).Head, o.State().Mandate
+			head.Turn, head.Producer, head.Mandate, head.Count = m.Turn, m.Producer().Key, m, c.count
+			o.advance(head)
+			return o.elects()
+		}
+		o.base++
+		require.Equal(t, !c.waits, electsAfter(tenure.DefaultTiming.Slack-time.Millisecond), name)
+		require.True(t, !c.waits || electsAfter(time.Millisecond), name)
+	}
+}
+
 func TestARungIsLentToTheWinnerOnlyIfTheRingIsLost(t *testing.T) {
 	for name, lose := range map[string]func(*observer){
 		"a switch waits": func(o *observer) { o.step(tenure.Approved{Epoch: 1}) },
