@@ -8,9 +8,9 @@ const HEADER_BYTES = 404
 const TURN_BYTES = 52
 
 class Reader {
-  constructor(text, mark) {
+  constructor(text, mark = '') {
     this.rest = Buffer.from(text, 'hex')
-    assert.equal(this.take(4).toString(), mark)
+    assert.equal(this.take(mark.length).toString(), mark)
   }
 
   take(length) {
@@ -20,7 +20,9 @@ class Reader {
     return taken
   }
 
+  u8 = () => this.take(1)[0]
   u32 = () => this.take(4).readUInt32BE()
+  u64 = () => this.take(8).readBigUInt64BE()
   hash = () => this.take(32)
   bytes = () => this.take(this.u32())
   list = (item) => Array.from({ length: this.u32() }, item)
@@ -30,15 +32,25 @@ class Reader {
   header = () => {
     const bytes = this.take(HEADER_BYTES)
     const hash = sha256('quillway/header/v1', bytes).toString('hex')
-    return { hash, height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
+    const [producer, stateRoot] = [92, 168].map((at) => bytes.toString('hex', at, at + 32))
+    return { hash, producer, stateRoot, height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
   }
 
   certificate = () => [this.bytes(), this.take(48)]
   member = () => [this.bytes(), this.hash(), this.bytes()]
   mandate = () => [this.take(TURN_BYTES), this.list(() => [this.hash(), this.bytes()]), this.take(8 + 32 + 1), this.certificate()]
   signerSet = () => [this.take(8), this.list(() => [this.bytes(), this.take(32 + 96 + 48 + 8), this.bytes()])]
-  settings = () => [this.take(4 + 3 * 8 + 4), this.list(this.member), this.list(this.member), this.bytes()]
-  signed = () => [this.header(), this.maybe(this.mandate), this.maybe(() => [this.take(8), this.maybe(this.signerSet), this.settings(), this.certificate()]), this.certificate()]
+
+  settings = () => {
+    const [, minFee, reserve, , , , more] = [this.take(4 + 8), this.u64(), this.u64(), this.u32(), this.list(this.member), this.list(this.member), this.bytes()]
+    return { minFee, reserve, more: more.toString('hex') }
+  }
+
+  // signed gives settings only for a switch block.
+  signed = () => {
+    const [header, , change] = [this.header(), this.maybe(this.mandate), this.maybe(() => [this.take(8), this.maybe(this.signerSet), this.settings(), this.certificate()]), this.certificate()]
+    return { header, settings: change && change[2] }
+  }
 
   // settlement checks that the block is in the history of the one that the base transaction anchors.
   settlement(header) {
@@ -100,4 +112,4 @@ function readBundle(text) {
   return parts.flat()
 }
 
-module.exports = { readBundle, readReceipt }
+module.exports = { Reader, readBundle, readReceipt }

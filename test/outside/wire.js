@@ -14,7 +14,11 @@ const hex = (text) => Buffer.from(text, 'hex')
 const u64 = (n) => hex(BigInt(n).toString(16).padStart(16, '0'))
 const DOMAIN = 'quillway/transfer/v1'
 const SAVED = ['confirmed', 'anchored', 'final']
+const KIND = { pay: 1, freeze: 2, unfreeze: 3, seize: 4 }
+const MARK = 'qwacct'
+const NETWORK_ACCOUNT = Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex')
 const PKCS8_ED25519 = hex('302e020100300506032b657004220420')
+const SPKI_ED25519 = hex('302a300506032b6570032100')
 
 function devAccount(index) {
   const der = Buffer.concat([PKCS8_ED25519, sha256(`quillway/dev/${index}`)])
@@ -23,18 +27,47 @@ function devAccount(index) {
   return { secret, key }
 }
 
-function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', tag = '', version = tag ? 0x81 : 1 }) {
+const marked = (currency, tail) => Buffer.concat([Buffer.from(MARK), Buffer.of(currency), tail]).toString('hex')
+const currencyOf = (key) => (key.startsWith(Buffer.from(MARK).toString('hex')) ? hex(key)[MARK.length] : 0)
+const policyAddress = (policy, currency) => marked(currency, sha256('quillway/policy/v1', policy).subarray(0, 25))
+
+// policyAccount is the account from which any `needed` of the holders can send.
+function policyAccount(currency, needed, unsorted) {
+  const holders = unsorted.toSorted((a, b) => Buffer.compare(hex(a.key), hex(b.key)))
+  const policy = Buffer.concat([Buffer.of(needed, holders.length), ...holders.map((holder) => hex(holder.key))])
+  return { key: policyAddress(policy, currency), currency, policy, needed, holders }
+}
+
+// Of a policy, the keys from number firstKey on sign, round to the start. A seizure is signed `by` another than its sender.
+function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', tag = '', kind = KIND.pay, version = tag ? 0x80 | kind : kind, by = from, firstKey = 0 }) {
   const numbers = [amount, fee, nonce, validUntil].map(u64)
-  const body = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo), hex(tag)])
+  const body = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo), hex(tag), by.policy ?? hex('')])
   const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), body])
-  return { id: sha256(message).toString('hex'), raw: Buffer.concat([body, crypto.sign(null, message, from.secret)]).toString('hex') }
+  const { holders = [by], needed = 1 } = by
+  const signers = Array.from({ length: needed }, (_, i) => (firstKey + i) % holders.length).sort()
+  const who = by.policy ? Buffer.of(signers.reduce((bits, i) => bits | (1 << i), 0)) : hex('')
+  const signatures = signers.map((i) => crypto.sign(null, message, holders[i].secret))
+  return { id: sha256(message).toString('hex'), raw: Buffer.concat([body, who, ...signatures]).toString('hex') }
 }
 
 function parse(chainID, raw) {
   const bytes = hex(raw)
-  const [amount, fee, nonce] = [65, 73, 81].map((at) => bytes.readBigUInt64BE(at))
-  const id = sha256(DOMAIN, hex(chainID), bytes.subarray(0, -64)).toString('hex')
-  return { id, from: raw.slice(2, 66), to: raw.slice(66, 130), amount, fee, nonce: Number(nonce) }
+  const [amount, fee, nonce, validUntil] = [65, 73, 81, 89].map((at) => bytes.readBigUInt64BE(at))
+  const bodyEnd = 98 + bytes[97] + (bytes[0] & 0x80 ? 8 : 0)
+  const policy = bytes.length > bodyEnd + 64 ? bytes.subarray(bodyEnd, bodyEnd + 2 + 32 * bytes[bodyEnd + 1]) : undefined
+  const signedEnd = bodyEnd + (policy?.length ?? 0)
+  const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), bytes.subarray(0, signedEnd)])
+  return {
+    id: sha256(message).toString('hex'), kind: bytes[0] & 0x7f, from: raw.slice(2, 66), to: raw.slice(66, 130), amount, fee, nonce: Number(nonce), validUntil: Number(validUntil),
+    ...(policy && { policy, message, who: bytes[signedEnd], signatures: bytes.subarray(signedEnd + 1) }),
+  }
+}
+
+function isSignedByPolicy({ policy, message, who, signatures }) {
+  const [needed, count] = policy
+  const keys = Array.from({ length: count }, (_, i) => policy.subarray(2 + 32 * i, 34 + 32 * i)).filter((_, i) => (who >> i) & 1)
+  const holds = (key, i) => crypto.verify(null, message, { key: Buffer.concat([SPKI_ED25519, key]), format: 'der', type: 'spki' }, signatures.subarray(64 * i, 64 * (i + 1)))
+  return keys.length === needed && signatures.length === 64 * needed && keys.every(holds)
 }
 
 // call never throws: a connection that fails or times out has status 0.
@@ -138,6 +171,10 @@ class Lab {
     return JSON.parse(fs.readFileSync(path.join(this.dir, 'devnet.json')))
   }
 
+  genesis() {
+    return JSON.parse(fs.readFileSync(path.join(this.dir, 'genesis.json')))
+  }
+
   async startDevnet(...flags) {
     this.devnet = this.quillway('devnet', '--dir', this.dir, ...flags)
     await Promise.race([this.devnet.must(), until('devnet.json', () => fs.existsSync(path.join(this.dir, 'devnet.json')))])
@@ -145,4 +182,6 @@ class Lab {
   }
 }
 
-module.exports = { Lab, SAVED, call, devAccount, flood, parse, sha256, sign, sleep, until }
+module.exports = {
+  KIND, Lab, NETWORK_ACCOUNT, SAVED, call, currencyOf, devAccount, flood, isSignedByPolicy, marked, parse, policyAccount, policyAddress, sha256, sign, sleep, until,
+}

@@ -4,10 +4,9 @@
 const assert = require('node:assert/strict')
 const { checkPayments } = require('./cashier')
 const { checkHistory } = require('./historian')
-const { SAVED, call, devAccount, parse, sign, sleep, until } = require('./wire')
+const { NETWORK_ACCOUNT, SAVED, call, currencyOf, devAccount, parse, sign, sleep, until } = require('./wire')
 
 const ACCOUNTS = 12 // the first devnet accounts, which other loads must leave alone
-const NETWORK_ACCOUNT = Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex')
 
 class Witness {
   // Each note is one answer. A reader waits for each answer before it asks again.
@@ -71,8 +70,8 @@ async function fetchChain(gateway, top) {
   for (let height = 0; height <= top; height++) {
     const reply = await call(`${gateway}/v1/blocks/${height}?transfers=true`)
     assert(reply.ok, `P5: ${gateway} has lost block ${height}: ${reply.text}`)
-    const { hash, parent, producer, status, time_ms: time, certificate, transfers } = reply.json
-    chain.push({ hash, parent, producer, status, time, signers: certificate.signers, transfers: transfers ?? [] })
+    const { hash, parent, producer, status, time_ms: time, certificate, signed, transfers } = reply.json
+    chain.push({ hash, parent, producer, status, time, signed, signers: certificate.signers, transfers: transfers ?? [] })
   }
   return chain
 }
@@ -104,10 +103,11 @@ function replay(chainID, chain, sets, opening) {
     const minFee = BigInt(setAt(sets, height).min_fee)
     for (const t of block.transfers.map((raw) => parse(chainID, raw))) {
       assert.equal(t.nonce, nonces.get(t.from) ?? 0, `P2: ${t.id} is out of its sender's order`)
-      assert(t.fee >= minFee, `${t.id} paid less than the least fee of block ${height}`)
-      balances.set(NETWORK_ACCOUNT, balances.get(NETWORK_ACCOUNT) + minFee)
       nonces.set(t.from, t.nonce + 1)
       heights.set(t.id, height)
+      if (currencyOf(t.from) > 0) continue // books.js has the other currencies' prices
+      assert(t.fee >= minFee, `${t.id} paid less than the least fee of block ${height}`)
+      balances.set(NETWORK_ACCOUNT, balances.get(NETWORK_ACCOUNT) + minFee)
       if (balances.has(t.from)) balances.set(t.from, balances.get(t.from) - t.amount - t.fee)
       if (balances.has(t.to)) balances.set(t.to, balances.get(t.to) + t.amount)
     }
@@ -180,4 +180,4 @@ async function check({ notes, chainID, gateways }, history, payments, sets, open
   }
 }
 
-module.exports = { ACCOUNTS, Witness, check, checkRecency }
+module.exports = { ACCOUNTS, Witness, check, checkRecency, fetchChain }
