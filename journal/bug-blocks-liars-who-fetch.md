@@ -81,3 +81,15 @@ The test is `TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn`.
 
 Six unlisted gateways took every place at the only listed one, on links of 100 Mbit/s. A seventh fetched each block, and had the slowest of five 0.5 to 0.7 s after its seal at 30 transfers a second, and 1.0 s at 5,000.
 One of the six had it after 0.3 s at both rates. The six only held their places, and did not also fetch. The test is `TestAGatewayThatFindsNoFeederStillFollowsInTime`.
+
+## Still open
+
+**The third row of the first table still fails now and then.** `TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp` had a hand-off in 4 runs of 88, with no gap over 2.9 s. In the two whose logs we read,
+one gateway complained of a backlog 15 s into the attack. We did not find why its transfers had waited. The test is unchanged, and is not marked as expected to fail, since it mostly passes.
+
+**Replies that begin behind a burst of frames start slowly.** An idle uplink does not count frames, so the first probes are late, and the estimate falls and then rises by its smallest step.
+On 250 Mbit/s a lone caller had 0.67 of what frames left from its second 2 to its second 8, against 1.0. `TestRepliesThatBeginBehindABurstOfFramesSoonGetTheUplink` is expected to fail.
+The test of a lone caller began its frames and its calls at one instant, and so met this by chance, in 1 run of 20 on busy cores. Its frames now begin 1 ms later, and its limit is the same.
+
+We tried sparing the estimate that fall, after 5 s with no reply. The caller then had its share, but the third row had a hand-off in 3 runs of 17, so we took it out.
+Our guess is that the false fall protects a thin link from the quick first rises, and that those are behind the hand-offs too.

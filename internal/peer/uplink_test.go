@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -123,6 +124,7 @@ func TestALoneCallerGetsNearlyAllTheUplinkThatFramesLeave(t *testing.T) {
 			playStar(t, mbit, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
 				link, caller := mbit*1e6/8, s.callers[4]
 				s.keepFetching(caller, link/20)
+				time.Sleep(time.Millisecond) // so replies begin first; the next test has the other order
 				s.sendFrames(link*framesPercent/100, 2*time.Second)
 				before := caller.fetchedBytes.Load()
 				s.sendFrames(link*framesPercent/100, 6*time.Second)
@@ -132,6 +134,23 @@ func TestALoneCallerGetsNearlyAllTheUplinkThatFramesLeave(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRepliesThatBeginBehindABurstOfFramesSoonGetTheUplink(t *testing.T) {
+	if knownbug.Expect(t, "replies were slow to take the uplink") {
+		return
+	}
+	const mbit = 250
+	playStar(t, mbit, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+		link, caller := int(mbit*1e6/8), s.callers[4]
+		s.calls.Go(func() { s.sendFrames(link*3/10, 9*time.Second) })
+		time.Sleep(60 * time.Millisecond) // of the 150 that a burst takes
+		s.keepFetching(caller, link/20)
+		time.Sleep(2 * time.Second)
+		before := caller.fetchedBytes.Load()
+		time.Sleep(6 * time.Second)
+		require.Greater(t, float64(caller.fetchedBytes.Load()-before)/6/float64(link*7/10), 0.9, "replies were slow to take the uplink")
+	})
 }
 
 // Thirty light signers and thirty strangers ask for the largest replies. Frames alone take 250 ms and the way.
