@@ -65,3 +65,16 @@ The arithmetic is small: `BenchmarkStripe` checks and rebuilds 290 MB a second o
 - **A feeder that fed nothing, or doled chunks out, was never left** if the block was signed and fetched before a chunk was overdue. A subscriber now also leaves a feeder whose block it had to fetch.
 
 Signers have no ration, since a node that a hostile producer has left out must fetch from them. In simulation, seven liars who each asked every heavy signer for 40 copies of each block, on 100 Mbit/s, left a p99 of 2.6 s. More liars, or thinner links, held blocks up, until [replies were made to yield](bug-blocks-liars-who-fetch.md#the-fix).
+
+## Again, with larger chunks and paced replies
+
+`bench/stripes calm mute` ran on 32 quiet cores, three times each in turn. Every audit was clean, and there was no hand-off.
+
+| | 268ab8ca | 3c036285 |
+|---|---|---|
+| Calm: p99, s | 2.52, 2.42, 2.47 | 2.47, 2.48, 2.48 |
+| Calm: a signer's µs for a transfer | 34.0, 28.7, 31.6 | 21.7, 21.8, 20.6 |
+| 29% mute at 32,000: p99, s | 3.20, 2.82, 2.83 | 2.85, 2.86, 2.85 |
+| 29% mute: a signer's µs | 17.6, 13.6, 14.0 | 10.6, 11.3, 11.4 |
+
+The host withheld 17 s of processor time from the first run of 268ab8ca, and under 3 s from each other. The waits are the same, and a signer takes a fifth to a third less.
