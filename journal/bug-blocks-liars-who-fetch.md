@@ -58,7 +58,7 @@ No real link with a limit has carried this.
 A member may send 1,000 queries a second, and each drew a signed answer on the votes' lane, which is not paced. We played the third row of the first table with queries in place of fetches:
 3 blocks, 3 hand-offs and a gap of 7.9 s. A status and a gateway's question draw replies in the same way.
 
-Now each peer can draw 8 replies of each kind a second, and a gateway 125 answers to its questions (`internal/node/replies.go`). The rest are dropped, since honest askers repeat themselves.
+Now each peer can draw 8 replies of each kind a second, and a gateway 125 answers to its questions (`internal/allowance`). The rest are dropped, since honest askers repeat themselves.
 In three runs the same attack cost no hand-off, and gaps of 2.4 to 2.7 s. The test is `TestAPeerThatKeepsAskingDrawsFewRepliesAndIsStillAnswered`.
 The bound is for each peer, so 256 strangers can still draw 256 times that, within their share of the processor. We did not play that.
 

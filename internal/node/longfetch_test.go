@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
@@ -76,7 +77,7 @@ func TestANodeInALongFetchIsSentNoStripesAndSuspectsNoLostQuorum(t *testing.T) {
 		assert.Zero(t, stripes.Load())
 		assert.False(t, wiped.Alarms().Raised(alarm.StartBlocked))
 		c.until("it is back", wiped.caughtUp)
-		time.Sleep(2 * sparedFor)
+		time.Sleep(2 * relay.SparedFor)
 		c.confirm(3)
 		require.Positive(t, stripes.Load())
 	})

@@ -5,13 +5,14 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/budget"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 )
 
 func (n *Node) newRelay() *relay.Relay {
 	c := n.config
 	config := relay.Config{
-		ChainID: c.Genesis.ChainID(), Key: c.Key, Network: sparing{n.network, &n.spared}, IsMember: n.isMember, Feeders: n.feeders, Log: c.Log, Metrics: c.Metrics,
+		ChainID: c.Genesis.ChainID(), Key: c.Key, Network: n.spared.On(n.network), IsMember: n.isMember, Feeders: n.feeders, Log: c.Log, Metrics: c.Metrics,
 		Deliver:        func(id relay.Stream, index uint32, chunk []byte) { n.assembler.Deliver(id, index, chunk) },
 		MaxStreamBytes: func() int { return budget.After(n.chain.Tip()).StreamBytes() },
 	}
@@ -35,4 +36,10 @@ func (n *Node) feeders() []ledger.Key {
 	feeders := slices.DeleteFunc(n.network.Connected(), func(key ledger.Key) bool { return !n.standing.Knows(tip, key) || makesBlocks(key) })
 	slices.SortFunc(feeders, func(a, b ledger.Key) int { return slices.Compare(a[:], b[:]) }) // so that they are tried in turn
 	return feeders
+}
+
+func (n *Node) sayFarBehind() {
+	for _, key := range n.network.Connected() {
+		n.network.Send(key, peer.Votes, []byte{frameFarBehind})
+	}
 }

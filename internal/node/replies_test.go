@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/allowance"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -42,10 +43,10 @@ func TestAPeerThatKeepsAskingDrawsFewRepliesAndIsStillAnswered(t *testing.T) {
 		isSigner    bool
 		perSecond   int
 	}{
-		"queries":               {query, tenure.Encode(&tenure.Answer{}), true, repliesPerSecond},
-		"statuses":              {status, status, true, repliesPerSecond},
-		"a signer's questions":  {question, answer, true, repliesPerSecond},
-		"a gateway's questions": {question, answer, false, answersPerSecond},
+		"queries":               {query, tenure.Encode(&tenure.Answer{}), true, allowance.RepliesPerSecond},
+		"statuses":              {status, status, true, allowance.RepliesPerSecond},
+		"a signer's questions":  {question, answer, true, allowance.RepliesPerSecond},
+		"a gateway's questions": {question, answer, false, allowance.AnswersPerSecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, 1, 1, 1, 1)
@@ -64,7 +65,7 @@ func TestAPeerThatKeepsAskingDrawsFewRepliesAndIsStillAnswered(t *testing.T) {
 				time.Sleep(time.Second / askedPerSecond)
 			}
 			const unasked = 40 // the statuses that all four nodes send to every peer
-			require.LessOrEqual(t, int(p.count.Load()), (seconds+burstSeconds)*flood.perSecond+unasked, name)
+			require.LessOrEqual(t, int(p.count.Load()), (seconds+allowance.BurstSeconds)*flood.perSecond+unasked, name)
 			require.GreaterOrEqual(t, int(p.count.Load()), seconds*flood.perSecond, name)
 		})
 	}

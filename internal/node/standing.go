@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyport/quillway/internal/allowance"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/ledger"
@@ -17,7 +18,7 @@ type surveyor struct {
 	published atomic.Pointer[publishedView]
 	readWaits chan struct{} // a read has begun to wait for the signers
 	dueSooner chan struct{} // a message has brought the machine's next step forward
-	answers   allowances
+	answers   allowance.Table
 
 	mu      sync.Mutex
 	machine *standing.Machine // nil at other roles
@@ -45,7 +46,7 @@ func (c Config) standing() standing.Config {
 
 func (n *Node) openStanding() {
 	s := &n.surveyor
-	s.answers = newAllowances()
+	s.answers = allowance.New()
 	s.published.Store(&publishedView{replaced: make(chan struct{})})
 	if n.config.Role == Gateway {
 		s.readWaits, s.dueSooner = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -117,11 +118,11 @@ func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {
 }
 
 func (n *Node) answerQuestion(from ledger.Key, question *standing.Question) {
-	kind := answerToGateway
+	kind := allowance.AnswerToGateway
 	if _, isSigner := n.chain.Tip().Signers.Index(from); isSigner {
-		kind = answerToSigner
+		kind = allowance.AnswerToSigner
 	}
-	if n.surveyor.answers.spend(from, kind) {
+	if n.surveyor.answers.Spend(from, kind) {
 		n.network.Send(from, peer.Votes, standing.Encode(n.standing.Answer(time.Now(), n.facts(), from, question)))
 	}
 }
