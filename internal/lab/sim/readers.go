@@ -154,7 +154,7 @@ func factsOf(n *node) standing.Facts {
 func (r *readers) gatewayFacts(g *readGateway) standing.GatewayFacts {
 	facts := standing.GatewayFacts{Facts: factsOf(g.node), InOffice: true}
 	sold := slices.ContainsFunc(facts.Tip.Signers.Signers, func(s ledger.Signer) bool { return r.world.plot.retired.has(idOf(s.Key)) })
-	facts.AnchorAbove = sold && g.needed > facts.Tip.Height
+	facts.AnchorAbove = sold && g.disk.base != nil && g.disk.base.anchored > facts.Tip.Height // on its present fork, as a real one does
 	for _, m := range r.world.members {
 		if g.links[m.id] != 0 {
 			facts.Connected = append(facts.Connected, m.key)
