@@ -48,8 +48,12 @@ Exit status: 0, proven; 2, the account is unknown, or the balance is stale.`,
 				return err
 			}
 			currency := reportCurrency(key.Currency(), *known.known.Of(key.Currency()))
-			if stale == nil && account.Proof.Header.NextSettings != c.Genesis().Settings.Hash() { // otherwise to ask would add nothing
+			switch {
+			case account.Proof.Header.NextSettings == c.Genesis().Settings.Hash(): // to ask would add nothing
+			case stale == nil:
 				currency = known.shown(key.Currency())
+			default: // in an outage no gateway can prove the settings
+				currency.unproven = currency.Code == ""
 			}
 			return showBalance(cmd, f.asJSON, key.Address(), account, stale, currency)
 		}),

@@ -54,6 +54,27 @@ func TestAnAnswerThatTheSignersDoNotVouchForIsShownAsStale(t *testing.T) {
 	}
 }
 
+func TestAStaleBalanceSaysItsUnitIfTheCurrencyMayHaveBeenNamed(t *testing.T) {
+	network := clienttest.New(nil)
+	network.SetSettings(func(s *ledger.Settings) {
+		s.RuleVersion = ledger.NewestRuleVersion
+		list := s.CurrenciesOn(network.Genesis.Opening)
+		list[0].Code, list[0].Decimals = "USD", 2
+		s.SetCurrencies(list)
+	})
+	network.Seal()
+	d, server := newDesk(t), httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set(api.StaleHeader, api.Stale{Height: 1, Age: time.Minute}.String())
+		network.ServeHTTP(w, request)
+	}))
+	defer server.Close()
+	d.genesis = network.Genesis
+	d.writeGenesis()
+	out, err := d.ask([]string{server.URL}, "balance", ledger.KeyOf(ledger.DevKey(0)).Address(), "--allow-stale")
+	require.ErrorContains(t, err, "STALE")
+	require.Contains(t, out, " of the smallest unit\n")
+}
+
 func TestAGatewayThatWithholdsTheDecimalsCannotPassCentsOffAsDollars(t *testing.T) {
 	withheld := currencies{later: func(time.Duration) (ledger.Currencies, error) { return nil, errors.New("no answer") }}
 	require.Equal(t, "1250 of the smallest unit", withheld.shown(0).format(1250))
