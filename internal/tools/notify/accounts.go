@@ -20,10 +20,12 @@ const (
 
 // accounts is the file, as it was read once. It never changes. Its rows hold no pointers, so the collector need not read millions.
 type accounts struct {
-	rows map[ledger.Key]row
-	refs []byte
-	urls []string
-	file os.FileInfo
+	rows    map[ledger.Key]row
+	refs    []byte
+	urls    []string
+	file    os.FileInfo
+	last    ledger.Key // of the last row
+	unended bool       // no line end follows that row, so it may be cut short
 }
 
 type row struct {
@@ -78,6 +80,9 @@ func readAccounts(path, usualURL string) (*accounts, error) {
 	if err := a.read(file, usualURL); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	var end [1]byte
+	_, err = file.ReadAt(end[:], a.file.Size()-1)
+	a.unended = err != nil || end[0] != '\n' && end[0] != '\r'
 	return a, nil
 }
 
@@ -122,6 +127,7 @@ func (a *accounts) add(address, ref, endpoint string) error {
 	if earlier, ok := a.rows[account]; ok && (earlier.url != number || a.ref(earlier) != ref) {
 		return fmt.Errorf("%s is listed above with another ref or url", account.Address())
 	}
+	a.last = account
 	a.rows[account], a.refs = row{uint32(len(a.refs)), uint16(len(ref)), number}, append(a.refs, ref...)
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -52,6 +53,7 @@ type notifier struct {
 	// accounts has all that the file had when the blocks before coversBelow were made.
 	accounts    *accounts
 	coversBelow uint64
+	settled     *accounts // the last reading that was seen to lie still
 }
 
 // Run delivers webhooks until the context ends, or something fails that no waiting could mend.
@@ -119,6 +121,12 @@ func (n *notifier) take(ctx context.Context, block *client.Block) error {
 	if err := n.refresh(ctx, block.Height); err != nil {
 		return err
 	}
+	for n.needsUnendedRow(block) && !n.settles(ctx, n.accounts) {
+		n.coversBelow = 0
+		if err := cmp.Or(ctx.Err(), n.refresh(ctx, block.Height)); err != nil {
+			return err
+		}
+	}
 	webhooks, state := compose(block, n.accounts, n.Config), n.queue.state
 	state.Next = block.Next()
 	n.courier.number(webhooks)
@@ -163,11 +171,29 @@ func (n *notifier) isWhole(ctx context.Context, read *accounts) bool {
 	if !os.SameFile(read.file, n.accounts.file) || read.keepsAll(n.accounts) {
 		return true
 	}
-	n.Log.Warn("the accounts may be half written, so new webhooks wait until the file has settled; rename a new file over it to avoid the wait")
+	return n.settles(ctx, read)
+}
+
+// needsUnendedRow reports whether a block concerns a last row that may still be growing, and could give half a ref.
+func (n *notifier) needsUnendedRow(block *client.Block) bool {
+	a := n.accounts
+	if !a.unended || a == n.settled || time.Since(a.file.ModTime()) > cmp.Or(n.settleFor, settleFor) && a.isCurrent(n.Accounts) {
+		return false
+	}
+	for range block.Activity(func(account ledger.Key) bool { return account == a.last }) {
+		return true
+	}
+	return false
+}
+
+// settles waits, and reports whether the file has stayed as it was read.
+func (n *notifier) settles(ctx context.Context, read *accounts) bool {
+	n.Log.Warn("the accounts may be half written, so new webhooks wait until the file has settled; to avoid the wait, end its last line, and rename a new file over it")
 	for began := time.Now(); time.Since(began) < cmp.Or(n.settleFor, settleFor); {
 		if !wait.For(ctx, cmp.Or(n.firstRetry, firstRetry)) || !read.isCurrent(n.Accounts) {
 			return false
 		}
 	}
+	n.settled = read
 	return true
 }

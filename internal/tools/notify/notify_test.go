@@ -24,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -329,6 +330,48 @@ func TestAFileThatIsWrittenOverLosesNoWebhookAndGivesNoneHalfARef(t *testing.T) 
 			f.gets("bo", 1, 2, 3)
 		})
 	}
+}
+
+func TestALastRowThatIsStillBeingWrittenGivesNoHalfRef(t *testing.T) {
+	f := newFirm(t)
+	f.settleFor = time.Hour
+	whole := must(os.ReadFile(f.Accounts))
+	require.NoError(t, os.WriteFile(f.Accounts, whole[:len(whole)-len("o\n")], 0o600))
+	f.start()
+	f.pay(both, 1)
+	var halves int
+	f.await(func() bool {
+		halves = len(f.taken["b"])
+		return halves > 0 || strings.Contains(f.logged.String(), "half written")
+	})
+	require.Zero(t, halves)
+	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
+	f.gets("bo", 1)
+}
+
+func TestALastRowWithNoLineEndCountsOnceTheFileHasSettled(t *testing.T) {
+	f := newFirm(t)
+	f.settleFor = 200 * time.Millisecond
+	f.list("%s,ana\n%s,bo", dev(1), dev(2))
+	f.start()
+	f.pay(both, 1)
+	f.gets("bo", 1)
+}
+
+func TestAFileThatIsHalfWrittenAtTheStartLosesNoWebhook(t *testing.T) {
+	if knownbug.Expect(t, "a deposit got no webhook") {
+		return
+	}
+	f := newFirm(t)
+	f.list("%s,ana\n", dev(1))
+	f.start()
+	f.pay(both, 1)
+	f.gets("ana", 1)
+	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
+	f.pay(both, 2)
+	var webhooks int
+	f.await(func() bool { webhooks = len(f.taken["bo"]); return webhooks > 0 })
+	require.Equal(t, 2, webhooks, "a deposit got no webhook")
 }
 
 func TestARefThatIsEditedInPlaceCountsOnceTheFileHasSettled(t *testing.T) {
