@@ -20,6 +20,7 @@ type Account struct {
 	Balance, Nonce, Height uint64
 	Proof                  *ledger.BalanceProof // it has been checked
 	Frozen                 bool                 // its owner cannot send, though it can be paid
+	Unadmitted             bool                 // it is Frozen only because it was born so, and an admission would end that
 }
 
 // ErrUnknownAccount matches every *UnknownAccountError.
@@ -129,7 +130,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 		}
 		return Account{}, err
 	}
-	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen}
+	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted}
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
 	c.noteExists(key)
 	return account, nil

@@ -17,11 +17,12 @@ const (
 	AccountSeized   ActivityType = "account.seized"
 	AccountFrozen   ActivityType = "account.frozen" // its amount, if any, opened the account
 	AccountUnfrozen ActivityType = "account.unfrozen"
-	SupplyRaised    ActivityType = "supply.raised" // the account is the issuer
+	AccountAdmitted ActivityType = "account.admitted" // which undoes no freeze
+	SupplyRaised    ActivityType = "supply.raised"    // the account is the issuer
 )
 
 // ActivityTypes lists them all.
-var ActivityTypes = []ActivityType{PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, SupplyRaised}
+var ActivityTypes = []ActivityType{PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, AccountAdmitted, SupplyRaised}
 
 // An Activity is one thing that a block did to one account.
 type Activity struct {
@@ -62,6 +63,8 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return "", AccountFrozen
 	case kind == ledger.Unfreeze:
 		return "", AccountUnfrozen
+	case kind == ledger.Admit:
+		return "", AccountAdmitted
 	case kind == ledger.Seize && t.From() == t.To():
 		return AccountSeized, ""
 	case kind == ledger.Seize:

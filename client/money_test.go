@@ -342,7 +342,7 @@ func TestInAClosedCurrencyOnlyThoseWhoAreAdmittedCanSend(t *testing.T) {
 		require.ErrorIs(r, err, client.ErrFrozen)
 
 		unused := ledger.DevPesos(4).Address()
-		admitted := must(r.walletOf(freezer).SendAll(r.minute(), []client.Payment{{Kind: ledger.Unfreeze, To: court.Address()}, {Kind: ledger.Unfreeze, To: unused}}, client.Options{}))
+		admitted := must(r.walletOf(freezer).SendAll(r.minute(), []client.Payment{{Kind: ledger.Admit, To: court.Address()}, {Kind: ledger.Admit, To: unused}}, client.Options{}))
 		require.Equal(r, []uint64{0, pesoReserve}, []uint64{admitted[0].Transfer.Amount(), admitted[1].Transfer.Amount()})
 		require.NoError(r, payer.Prepare(r.minute(), court.Address(), unused))
 		r.pays(newcomer, back)

@@ -47,14 +47,14 @@ type Payment struct {
 	// ValidUntil is the last height that may include it, or Never. If it is 0, ValidFor counts blocks from now. With neither,
 	// the payment lasts for DefaultLifetime if its currency has a freezer, and otherwise for ever.
 	ValidUntil, ValidFor uint64
-	// Kind is ledger.Pay if it is left out. The wallet of a currency's freezer may also Freeze and Unfreeze, which need
-	// no amount. To an address that has never been paid they pay the reserve, which opens it.
+	// Kind is ledger.Pay if it is left out. The wallet of a currency's freezer may also Freeze, Unfreeze and Admit, which
+	// need no amount. To an address that has never been paid they pay the reserve, which opens it.
 	Kind ledger.TransferKind
 }
 
 func (p Payment) kind() ledger.TransferKind { return cmp.Or(p.Kind, ledger.Pay) }
 
-func (p Payment) setsFreeze() bool { return p.Kind == ledger.Freeze || p.Kind == ledger.Unfreeze }
+func (p Payment) setsFreeze() bool { return p.Kind.ByFreezer() }
 
 // wasSignedAs leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
 func (p Payment) wasSignedAs(t ledger.Transfer) bool {

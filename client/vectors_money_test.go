@@ -163,6 +163,7 @@ func (r *rig) moneyVectors() (v moneyVectors) {
 		{Name: "a freeze by a plain key", Kind: ledger.Freeze, From: dev(8), Signers: []uint64{8}, To: dev(0), Fee: 2, Tag: make([]byte, 8)},
 		{Name: "a freeze that opens its account", Kind: ledger.Freeze, From: otherKey.Address(1), Policy: otherKey, Signers: []uint64{1}, To: frozenAccount, Amount: 2000, Fee: 20},
 		{Name: "an unfreeze", Kind: ledger.Unfreeze, From: otherKey.Address(1), Policy: otherKey, Signers: []uint64{1}, To: frozenAccount, Fee: 20, Nonce: 1},
+		{Name: "an admission", Kind: ledger.Admit, From: otherKey.Address(1), Policy: otherKey, Signers: []uint64{1}, To: frozenAccount, Fee: 20, Nonce: 2},
 		{Name: "a seizure from a plain key", Kind: ledger.Seize, From: dev(0), Policy: issuerPolicy, Signers: []uint64{5, 7}, To: dev(1), Amount: 9, Fee: 2, Memo: []byte("case 17")},
 		{Name: "a seizure of pesos", Kind: ledger.Seize, From: frozenAccount, Policy: issuerPolicy, Signers: []uint64{6, 7}, To: otherKey.Address(1), Amount: 9, Fee: 20, Nonce: 7},
 	} {
@@ -218,7 +219,9 @@ func (r *rig) addProofs(v *moneyVectors) {
 	prove("the block that switches", nil)
 	send(orderVector{From: threeOfFive.Address(1), Policy: threeOfFive, Signers: []uint64{0, 1, 2}, To: otherKey.Address(1), Amount: 9000, Fee: 20})
 	prove("the switch has emptied it", &holding{})
-	send(orderVector{Kind: ledger.Freeze, From: otherKey.Address(1), Policy: otherKey, Signers: []uint64{1}, To: frozenAccount, Amount: 3000, Fee: 20})
+	send(orderVector{From: threeOfFive.Address(1), Policy: threeOfFive, Signers: []uint64{0, 1, 2}, To: frozenAccount, Amount: 2000, Fee: 20, Nonce: 1})
+	prove("it has yet to be admitted", &holding{Balance: 2000, Frozen: true})
+	send(orderVector{Kind: ledger.Freeze, From: otherKey.Address(1), Policy: otherKey, Signers: []uint64{1}, To: frozenAccount, Amount: 1000, Fee: 20})
 	send(orderVector{Kind: ledger.Seize, From: frozenAccount, Policy: issuerPolicy, Signers: []uint64{5, 6}, To: otherKey.Address(1), Amount: 80, Fee: 20})
 	prove("it is frozen", &holding{Balance: 2900, Nonce: 1, Frozen: true})
 
@@ -288,6 +291,8 @@ func oddPolicyTransfers(chainID ledger.Hash) (odd []transferVector) {
 	add("the first and third of three signed", "valid", good)
 	add("a stranger's seizure, which only the settings refuse", "valid", build(ledger.Seize, own, pesos, 1, one, 1, dev(0)))
 	add("an unfreeze of the sender itself", "valid", build(ledger.Unfreeze, dev(8), dev(8), 0, nil, 0, dev(8)))
+	add("an admission by a plain key", "valid", build(ledger.Admit, dev(8), dev(0), 0, nil, 0, dev(8)))
+	add("its kind is the one after the last", "malformed", build(ledger.Admit+1, dev(8), dev(0), 1, nil, 0, dev(8)))
 	add("its signatures are in the wrong order", "bad_signature", pays(0b101, keys[2], keys[0]))
 	add("one key signed twice", "bad_signature", pays(0b011, keys[0], keys[0]))
 	add("its first signature is a stranger's", "bad_signature", pays(0b011, dev(0), keys[1]))

@@ -31,7 +31,7 @@ which no key can arrange. So parsing does not depend on the version, and `CheckR
   all that is unissued. An issuer whose keys are stolen is frozen, replaced by a switch, and only then seized.
 - **In a closed currency an account is frozen by the payment that opens it,** and not at the end of the block, or money could pass through it within the block. The issuer, the freezer and the network's account are exempt:
   otherwise nobody could admit anybody, and fees could be seized.
-- **`admit` is an unfreeze, but refuses an account that a freeze has named.** At first it was a plain alias with a warning in its help. A nightly list of all customers would have released every thief.
+- **An admission is a kind of its own.** At first `admit` was an alias of `unfreeze`, so a nightly list of all customers would have released every thief. Then it read histories, [which a liar defeated](stealing-money.md#admission-in-the-rules).
 - **A draft must be told its block's switch,** since a switch now moves money. It refuses to give an earlier root for another switch.
 
 ## Amounts

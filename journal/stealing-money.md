@@ -10,7 +10,7 @@ No money was lost or made on the chain. Every fault was in a client or a command
 | Fault | Seen | Fix |
 |---|---|---|
 | **`notify` took a half-written file of accounts for the whole.** The guide says to rename, but `>` is what people type. | One deposit got no webhook. The next came with the ref `cust-12`, for `cust-123`. | A file that is written over, and has lost or changed a row, counts once it has lain still for 10 s. |
-| **One lying gateway made `admit` release a thief,** even beside an honest one. It left out the freeze, which moved no money, so the statement still added up. | The frozen account was admitted. | Every gateway is asked. To have each freeze pay one unit would prove it, but shows as a deposit, and misses older freezes. |
+| **One lying gateway made `admit` release a thief,** even beside an honest one. It left out the freeze, which moved no money, so the statement still added up. | The frozen account was admitted. | At first every gateway was asked; now [the rules see to it](#admission-in-the-rules). To have each freeze pay one unit would prove it, but shows as a deposit, and misses older freezes. |
 | **`admit` unfroze accounts that could send already.** That could only undo a freeze that came while a nightly list was being checked. | By reading; the test counts the unfreezes. | They are left out, which also saves their fees. |
 | **A liar could use up [the survey's](client-decision.md#retired-keys) second in small pieces,** by answering just before each call's deadline. | In simulated time, Go believed a balance from retired keys, though the honest gateway answered in 100 ms. TypeScript never heard that gateway either. | A survey outlives the call that began it. That also removed the sum of waits. |
 | **In the block that brings version 2, an issuer was "never paid".** | `currencies` showed the whole new supply as in circulation. | A client waits for the next block. |
@@ -32,9 +32,25 @@ No money was lost or made on the chain. Every fault was in a client or a command
 
 Not tried on real processes: retired keys, a restored store in an outage, a keeper that lies to a borrower, a statement from which a seizure is left out, and the store in PostgreSQL.
 
+## Admission in the rules
+
+Asking every gateway did not mend `admit`. It still released a thief if all of them hid the freeze or denied the account, or if the freeze came while it ran. The cause was that the state could not tell an account that was born frozen from one that the freezer froze.
+
+| Option | Verdict |
+|---|---|
+| Read the freezer's own history, which its nonces prove whole. | It grows with each admission, and leaves the race. |
+| Have a freeze use up a nonce of its receiver. | Statements prove themselves whole by nonces, and would lack one. |
+| **A second flag, *unadmitted*, and a kind, *admit*, that opens only an account which has it.** | Chosen. A freeze, an unfreeze and a seizure each clear the flag. It is bit 62 of the nonce, so no record grows. |
+
+An admission of any other account is valid and only pays. If it were refused, one frozen customer would hold up the freezer's later nonces, and its freezes with them. So a confirmed admission does not prove that its account can send; the balance's proof does.
+The command reads no history now. It reads each account only to save fees, and to name one that would stay frozen.
+
+## Two smaller fixes
+
+- `balance --allow-stale` printed bare digits in an outage, on a machine that had never seen the currency's name. It now adds "of the smallest unit", unless the settings are still the genesis's.
+- `notify` could still give half a ref from a file that was appended to, new, or read at the start. A block that concerns a last row with no line end now waits until the file has lain still for 10 s. Making every block wait would stall a feed whose file is often rewritten without one.
+
 ## What is left
 
-- `admit` still releases a thief if every gateway that answers hides the freeze or denies the account, or if an account that was never admitted is frozen while it runs. The freezer's own history would prove every freeze, but it grows with each admission. `TestAdmitReleasesNoThiefThoughItsOnlyGatewayLies` is expected to fail.
-- A writer that stalls for over 10 s in the middle of `notify`'s file still passes, as does a half-written file that is new, or that is read at the start.
-- `balance --allow-stale` in an outage, on a machine that has never seen the currency's name, prints bare digits.
+- A file of `notify`'s that is cut between rows looks like a shorter list. It passes if it is new, is read at the start, or stalls for over 10 s; so does half a ref after such a stall. To wait for every fresh file would delay each start and each rename by 10 s, and still miss the stall. `TestAFileThatIsHalfWrittenAtTheStartLosesNoWebhook` is expected to fail.
 - In a first currency with a freezer, a producer's tips can be frozen and seized like anyone's money. That is by reading.

@@ -31,9 +31,9 @@ type Currency struct {
 	Reserve  uint64 `json:"reserve,string"`   // what a new account must receive, and a sender keep
 	Supply   uint64 `json:"supply,string"`    // the sum of all balances, the issuer's and the network's included
 	Issuer   Key    `json:"issuer,omitzero"`  // receives each rise of the supply
-	Freezer  Key    `json:"freezer,omitzero"` // may freeze and unfreeze
+	Freezer  Key    `json:"freezer,omitzero"` // may freeze, unfreeze and admit
 	Seizer   Key    `json:"seizer,omitzero"`  // its policy signs seizures, in place of the issuer's
-	Closed   bool   `json:"closed,omitempty"` // a new account is born frozen, and an unfreeze admits it
+	Closed   bool   `json:"closed,omitempty"` // a new account is born frozen, until it is admitted
 }
 
 // Currencies is a list in which an address names its currency by the place.
@@ -94,7 +94,7 @@ func (c *Currency) SeizesAs() Key { return cmp.Or(c.Seizer, c.Issuer) }
 // Allows reports whether the signers of a transfer in this currency have the role that its kind needs.
 func (c *Currency) Allows(t Transfer) bool {
 	switch t.Kind() {
-	case Freeze, Unfreeze:
+	case Freeze, Unfreeze, Admit:
 		return t.From() == c.Freezer && c.Freezer != Key{}
 	case Seize:
 		// If the issuer could be seized, the freezer and the seizer could together make money.

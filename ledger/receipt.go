@@ -119,6 +119,7 @@ func (p *Proven) ProvesIn(currencies Currencies) []string {
 		Pay:      "%s paid %s to %s",
 		Freeze:   "The freezer %[1]s froze %[3]s and paid it %[2]s",
 		Unfreeze: "The freezer %[1]s unfroze %[3]s and paid it %[2]s",
+		Admit:    "The freezer %[1]s admitted %[3]s, which undoes no freeze, and paid it %[2]s",
 		Seize:    "The seizer took %[2]s from %[1]s and paid it to %[3]s",
 	}[t.Kind()]
 	claims := []string{

@@ -73,7 +73,7 @@ type Transfer struct {
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
 	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement."`
 	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize" doc:"Each moves its amount. A freeze or unfreeze applies to the receiver."`
+	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit" doc:"Each moves its amount. A freeze, unfreeze or admit applies to the receiver."`
 	Currency    uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
 	From        string `json:"from" doc:"The sender's address, in hex."`
 	To          string `json:"to" doc:"The receiver's address, in hex."`

@@ -37,7 +37,7 @@ type Currency struct {
 	IssuerAddress  string `json:"issuer_address,omitempty" doc:"The issuer in bech32m."`
 	FreezerAddress string `json:"freezer_address,omitempty" doc:"The freezer in bech32m."`
 	SeizerAddress  string `json:"seizer_address,omitempty" doc:"The seizer in bech32m."`
-	Closed         bool   `json:"closed" doc:"A new account is born frozen, and cannot send until an unfreeze admits it."`
+	Closed         bool   `json:"closed" doc:"A new account is born frozen, and cannot send until it is admitted."`
 	NetworkAccount string `json:"network_account" doc:"It receives the fees, and nobody can spend from it. In hex."`
 }
 

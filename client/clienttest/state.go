@@ -56,7 +56,7 @@ func (s state) get(key ledger.Key) account {
 
 func (s state) apply(t ledger.Transfer, currencies ledger.Currencies) state {
 	sender := &s[s.find(t.From())]
-	sender.Balance, sender.Nonce = sender.Balance-t.Cost(), sender.Nonce+1
+	sender.Balance, sender.Nonce, sender.Unadmitted = sender.Balance-t.Cost(), sender.Nonce+1, false
 	return s.credit(t.To(), t.Amount(), currencies)
 }
 
@@ -67,6 +67,7 @@ func (s state) credit(key ledger.Key, amount uint64, currencies ledger.Currencie
 	a := &s[s.find(key)]
 	if a.Account == (ledger.Account{}) {
 		a.Frozen = currencies.Of(key.Currency()).BornFrozen(key)
+		a.Unadmitted = a.Frozen
 	}
 	a.Balance += amount
 	return s
@@ -79,8 +80,8 @@ func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.K
 		if earner >= 0 && t.Currency() == 0 {
 			s[earner].Balance += t.Fee() - settings.MinFee
 		}
-		if t.Kind() == ledger.Freeze || t.Kind() == ledger.Unfreeze {
-			s[s.find(t.To())].Frozen = t.Kind() == ledger.Freeze
+		if t.Kind().ByFreezer() {
+			s[s.find(t.To())].SetFlags(t.Kind())
 		}
 	}
 	if change == nil {
@@ -97,7 +98,7 @@ func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.K
 	}
 	for _, currency := range currencies {
 		if i := s.find(currency.Freezer); i >= 0 {
-			s[i].Frozen = false
+			s[i].SetFlags(ledger.Unfreeze)
 		}
 	}
 	return s

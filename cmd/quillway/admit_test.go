@@ -5,22 +5,16 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// The freezer's own history would show the freeze, since its nonces prove that whole. But it grows with every admission.
 func TestAdmitReleasesNoThiefThoughItsOnlyGatewayLies(t *testing.T) {
-	if knownbug.Expect(t, "it would admit a thief") {
-		return
-	}
 	network, freezer, thief := clienttest.New(nil), ledger.DevKey(0), ledger.KeyOf(ledger.DevKey(1))
 	network.SetSettings(func(s *ledger.Settings) {
 		s.RuleVersion = ledger.NewestRuleVersion
@@ -32,15 +26,17 @@ func TestAdmitReleasesNoThiefThoughItsOnlyGatewayLies(t *testing.T) {
 	admit := func(trick clienttest.Trick) error {
 		c, err := client.New(client.Config{Gateways: []string{network.Gateway(trick).URL}, Genesis: network.Genesis, HTTP: network.HTTP()})
 		require.NoError(t, err)
-		_, err = toAdmit(t.Context(), new(cobra.Command), c, []payout.Row{{Payment: client.Payment{To: thief}}})
+		_, err = toAdmit(t.Context(), c, []payout.Row{{Payment: client.Payment{To: thief}}})
 		return err
 	}
 	require.ErrorContains(t, admit(nil), "has been frozen")
-	require.Error(t, admit(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+	require.NoError(t, admit(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 		denies := strings.HasSuffix(request.URL.Path, thief.String())
 		if denies {
 			clienttest.Reply(w, api.Account{Height: 2})
 		}
 		return denies
-	}), "it would admit a thief")
+	}), "no proof shows that an account is unknown")
+	network.Seal(ledger.Payment{Kind: ledger.Admit, To: thief, Nonce: 1}.Sign(network.Genesis.ChainID(), freezer))
+	require.ErrorContains(t, admit(nil), "has been frozen", "the admission released the thief")
 }

@@ -29,8 +29,8 @@ func newFreezeCommands() []*cobra.Command {
 			"Stop an account's owner from sending, from the next block on. It can still be paid."),
 		newFreezeCommand("unfreeze", ledger.Unfreeze, "As a currency's freezer, let an account send again",
 			"Let a frozen account's owner send again, from the next block on. Any payment that the\nowner, or a thief, signed earlier can then go through, unless it has expired."),
-		newFreezeCommand("admit", ledger.Unfreeze, "As a closed currency's freezer, let a new account send",
-			"Let an account of a closed currency send. It is an unfreeze that refuses any\naccount which the freezer has frozen, so that a list of customers releases no thief."),
+		newFreezeCommand("admit", ledger.Admit, "As a closed currency's freezer, let a new account send",
+			"Let an account of a closed currency send. An admission undoes no freeze or\nseizure, so a list of customers releases no thief."),
 	}
 }
 
@@ -98,8 +98,8 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		return err
 	}
 	count := len(rows)
-	if cmd.Name() == "admit" {
-		if rows, err = toAdmit(ctx, cmd, c, rows); err != nil {
+	if kind == ledger.Admit {
+		if rows, err = toAdmit(ctx, c, rows); err != nil {
 			return err
 		} else if len(rows) == 0 && f.order != "" {
 			return errors.New("it can send already, so no order was written")

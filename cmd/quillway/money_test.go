@@ -163,9 +163,9 @@ func admissionReleasesNoThief(s *shell) {
 	defer liar.Close()
 	through := " --genesis devnet/genesis.json --gateways " + liar.URL
 	require.NotContains(s, s.quillway(0, "statement bo@PHP"+through), " freeze  ")
-	require.Contains(s, s.quillway(1, "admit bo@PHP"+through+","+honest), "has been frozen")
+	require.Contains(s, s.quillway(1, "admit bo@PHP"+through), "has been frozen")
 
-	// An unfreeze for one who is admitted would undo a freeze that came while the list was being checked.
+	// Those who are admitted already cost no fee.
 	s.quillway(0, "keys new cy")
 	s.write("nightly.csv", s.address("ana@PHP")+"\n"+s.address("cy@PHP")+"\n")
 	before := s.account("freezer@PHP").Nonce

@@ -33,7 +33,7 @@ ACCOUNTS is a CSV file. A row is an address, then perhaps your own ref for it, a
 perhaps a url in place of --url. The file is read again whenever it changes.
 
 Only payment.received is a deposit. The other types are payment.sent, seizure.received,
-account.seized, account.frozen, account.unfrozen and supply.raised.`,
+account.seized, account.frozen, account.unfrozen, account.admitted and supply.raised.`,
 		Example: `  echo "whsec_$(openssl rand -base64 32)" > secret
   quillway notify customers.csv --url https://shop.example/hooks --secret secret --state notify`,
 		Args: cobra.ExactArgs(1),

@@ -59,7 +59,7 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 }
 
 func refuseFrozenReceiver(ctx context.Context, c *client.Client, t ledger.Transfer, evenIfFrozen bool) error {
-	if evenIfFrozen || t.Kind() == ledger.Freeze || t.Kind() == ledger.Unfreeze {
+	if evenIfFrozen || t.Kind().ByFreezer() {
 		return nil
 	}
 	receiver, err := c.Account(ctx, t.To())

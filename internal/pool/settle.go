@@ -39,7 +39,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	}
 	for _, t := range set.warmed(block.Transfers) {
 		paid(t.To())
-		if kind := t.Kind(); kind == ledger.Freeze || kind == ledger.Unfreeze {
+		if t.Kind().ByFreezer() {
 			// The run is cut even if a later block has undone this, since the producer was held up meanwhile.
 			if s := set.senders.get(t.To()); s != nil {
 				s.cutAll()

@@ -9,7 +9,7 @@ const NOBODY = '00'.repeat(32)
 const ACCOUNT_BYTES = 48
 const LEAF_BYTES = 8 * ACCOUNT_BYTES
 const TREE_LEVELS = 28
-const UNLISTED = Object.freeze({ balance: 0n, nonce: 0, frozen: false })
+const UNLISTED = Object.freeze({ balance: 0n, nonce: 0, frozen: false, unadmitted: false })
 
 const feeAccount = (currency) => (currency === 0 ? NETWORK_ACCOUNT : marked(currency, Buffer.alloc(25)))
 const isEmpty = ({ balance, nonce }) => balance === 0n && nonce === 0
@@ -57,7 +57,7 @@ class Books {
       const rise = supply - (this.currencies[number]?.supply ?? 0n)
       assert(rise >= 0n, `D97: the supply of currency ${number} fell`)
       this.#credit(issuer, rise)
-      if (this.get(freezer).frozen) this.#change(freezer, { frozen: false })
+      if (this.get(freezer).frozen) this.#change(freezer, { frozen: false, unadmitted: false })
     })
     this.currencies = next
   }
@@ -72,7 +72,7 @@ class Books {
     } else if (t.policy || number > 0) {
       assert.equal(signer, t.from, `${t.id} is signed by another policy`)
     }
-    if (t.kind === KIND.freeze || t.kind === KIND.unfreeze) assert.equal(t.from, freezer, `${t.id} is not the freezer's`)
+    if (t.kind !== KIND.pay && t.kind !== KIND.seize) assert.equal(t.from, freezer, `${t.id} is not the freezer's`)
   }
 
   #pay(t, number, height) {
@@ -83,9 +83,9 @@ class Books {
     assert(t.nonce === sender.nonce && (t.validUntil === 0 || t.validUntil >= height), `${t.id} is out of order, or has expired`)
     assert(t.fee >= minFee && sender.balance >= t.amount + t.fee + reserve, `${t.id} is underpriced or overdrawn`)
     assert(!opens || (t.amount >= reserve && t.amount > 0n), `${t.id} opens an account with too little`)
-    this.#change(t.from, { balance: sender.balance - t.amount - t.fee, nonce: t.nonce + 1 })
+    this.#change(t.from, { balance: sender.balance - t.amount - t.fee, nonce: t.nonce + 1, unadmitted: false })
     this.#credit(t.to, t.amount)
-    if (opens && closed && ![issuer, freezer, feeAccount(number)].includes(t.to)) this.#change(t.to, { frozen: true })
+    if (opens && closed && ![issuer, freezer, feeAccount(number)].includes(t.to)) this.#change(t.to, { frozen: true, unadmitted: true })
   }
 
   #shareFees(transfers, producer) {
@@ -112,7 +112,10 @@ class Books {
       this.#pay(t, currencyOf(t.from), header.height)
     }
     this.#shareFees(transfers, header.producer)
-    for (const { kind, to } of transfers) if (kind === KIND.freeze || kind === KIND.unfreeze) this.#change(to, { frozen: kind === KIND.freeze })
+    for (const { kind, to } of transfers) {
+      const counts = kind === KIND.freeze || kind === KIND.unfreeze || (kind === KIND.admit && this.get(to).unadmitted)
+      if (counts) this.#change(to, { frozen: kind === KIND.freeze, unadmitted: false })
+    }
     if (settings) this.#adopt(settings)
     if (checksRoot || settings || transfers.some((t) => t.policy)) {
       assert.equal(this.#root(), header.stateRoot, `D73: the replay of block ${header.height} gives another state root`)
@@ -126,10 +129,10 @@ class Books {
   #root() {
     const state = Buffer.alloc(Math.ceil(this.#accounts.size / 8) * LEAF_BYTES)
     let at = 0
-    for (const [key, { balance, nonce, frozen }] of this.#accounts) {
+    for (const [key, { balance, nonce, frozen, unadmitted }] of this.#accounts) {
       state.write(key, at, 'hex')
       state.writeBigUInt64BE(balance, at + 32)
-      state.writeBigUInt64BE(BigInt(nonce) | (frozen ? 1n << 63n : 0n), at + 40)
+      state.writeBigUInt64BE(BigInt(nonce) | (frozen ? 1n << 63n : 0n) | (unadmitted ? 1n << 62n : 0n), at + 40)
       at += ACCOUNT_BYTES
     }
     let level = Array.from({ length: state.length / LEAF_BYTES }, (_, i) => sha256(state.subarray(i * LEAF_BYTES, (i + 1) * LEAF_BYTES)))

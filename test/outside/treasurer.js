@@ -79,9 +79,10 @@ class Treasurer {
     const [victim, heir] = [this.#open(number, 1, 1), this.#open(number, 1, 2)]
     const steal = (nonce, amount) => this.#settle(sign(this.chainID, victim, { to: treasury.key, amount, nonce, fee: MIN_FEE }))
     await this.#read(victim, (await this.#pay(treasury, { to: victim.key, amount: 10_000 })).token)
-    if (closed) await this.#pay(freezer, { kind: KIND.unfreeze, to: victim.key, amount: 0 })
+    if (closed) await this.#pay(freezer, { kind: KIND.admit, to: victim.key, amount: 0 })
     const racing = steal(0, 1000)
-    const { token } = await this.#pay(freezer, { kind: KIND.freeze, to: victim.key, amount: 0 })
+    await this.#pay(freezer, { kind: KIND.freeze, to: victim.key, amount: 0 })
+    const { token } = await this.#pay(freezer, { kind: KIND.admit, to: victim.key, amount: 0 }) // which must not release it
     const { balance, nonce } = await this.#read(victim, token)
     const late = steal(nonce, 2000)
     const seizure = { kind: KIND.seize, by: closed ? issuer : seizer, to: heir.key, amount: balance - RESERVE - MIN_FEE, fee: MIN_FEE, nonce }
@@ -141,8 +142,8 @@ function checkNotes(notes, chain, books) {
       }
       if (note.circulation) assert.deepEqual(note.circulation.currencies, books.circulation(), `D97: a wrong circulation: ${said}`)
       if (note.account) {
-        const account = books.get(note.account)
-        assert.deepEqual(note.shown, { ...account, balance: String(account.balance), currency: currencyOf(note.account) }, `D9: a wrong account: ${said}`)
+        const { balance, nonce, frozen } = books.get(note.account)
+        assert.deepEqual(note.shown, { balance: String(balance), nonce, frozen, currency: currencyOf(note.account) }, `D9: a wrong account: ${said}`)
       }
     }
   })

@@ -14,7 +14,7 @@ const hex = (text) => Buffer.from(text, 'hex')
 const u64 = (n) => hex(BigInt(n).toString(16).padStart(16, '0'))
 const DOMAIN = 'quillway/transfer/v1'
 const SAVED = ['confirmed', 'anchored', 'final']
-const KIND = { pay: 1, freeze: 2, unfreeze: 3, seize: 4 }
+const KIND = { pay: 1, freeze: 2, unfreeze: 3, seize: 4, admit: 5 }
 const MARK = 'qwacct'
 const NETWORK_ACCOUNT = Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex')
 const PKCS8_ED25519 = hex('302e020100300506032b657004220420')

@@ -76,7 +76,7 @@ func TestWalletsKeepTrueBooksThroughTheSwitchToAClosedCurrencyAndASeizure(t *tes
 	redeem := client.Payment{To: issuer.Address(), Amount: 30}
 	_, err = phone.Send(r.ctx, redeem, client.Options{})
 	require.ErrorIs(t, err, client.ErrFrozen)
-	r.pays(desk, client.Payment{Kind: ledger.Unfreeze, To: ana.Address()})
+	r.pays(desk, client.Payment{Kind: ledger.Admit, To: ana.Address()})
 	r.pays(phone, redeem)
 
 	t.Log("The supply rises, and a court takes some of her money.")
@@ -93,7 +93,7 @@ func TestWalletsKeepTrueBooksThroughTheSwitchToAClosedCurrencyAndASeizure(t *tes
 	r.pays(desk, client.Payment{Kind: ledger.Unfreeze, To: ana.Address()})
 	r.pays(r.walletOf(ana, store), redeem)
 
-	require.Equal(t, []string{"received +900", "unfreeze +0", "sent -30", "freeze +0", "seized -200", "unfreeze +0", "sent -30"}, r.books(ana.Address()))
+	require.Equal(t, []string{"received +900", "admit +0", "sent -30", "freeze +0", "seized -200", "unfreeze +0", "sent -30"}, r.books(ana.Address()))
 	require.Equal(t, []string{"supply +5000", "sent -100", "sent -900", "received +30", "supply +30", "seizure +200", "received +30"}, r.books(issuer.Address()))
 	require.Equal(t, []uint64{900}, r.deposits(ana.Address(), 1))
 	require.Equal(t, []uint64{30, 200, 30}, r.deposits(issuer.Address(), 3))

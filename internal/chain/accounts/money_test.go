@@ -196,6 +196,42 @@ func TestOnlyAdmittedAccountsSendInAClosedCurrency(t *testing.T) {
 	require.NoError(t, b.send(successor, ledger.Unfreeze, successor, unused, 0), "a freezer is not born frozen")
 }
 
+func TestAnAdmissionUndoesNoFreezeOrSeizure(t *testing.T) {
+	const freeze, unfreeze, seize, admit = ledger.Freeze, ledger.Unfreeze, ledger.Seize, ledger.Admit
+	for _, c := range []struct {
+		kinds  []ledger.TransferKind
+		frozen bool
+	}{
+		{[]ledger.TransferKind{admit}, false},
+		{[]ledger.TransferKind{admit, admit}, false},
+		{[]ledger.TransferKind{freeze, unfreeze, admit}, false},
+		{[]ledger.TransferKind{freeze, admit}, true},
+		{[]ledger.TransferKind{admit, freeze, admit}, true},
+		{[]ledger.TransferKind{seize, admit}, true},
+	} {
+		for _, oneBlock := range []bool{false, true} {
+			b := newBank(t)
+			b.change(func(c *ledger.Currency) { c.Closed = true })
+			require.NoError(t, b.send(ana, ledger.Pay, ana, unused, 9000))
+			require.ErrorIs(t, b.send(ana, admit, ana, unused, 0), ErrNotAllowed)
+			for _, kind := range c.kinds {
+				if !oneBlock {
+					b.seal(producer, nil)
+				}
+				if kind == seize {
+					require.NoError(t, b.send(seizer, kind, unused, ben, 1))
+				} else {
+					require.NoError(t, b.send(freezer, kind, freezer, unused, 0))
+				}
+			}
+			b.seal(producer, nil)
+			held := b.Account(unused.Address())
+			require.Equal(t, c.frozen, held.Frozen, c.kinds)
+			require.False(t, held.Unadmitted, c.kinds)
+		}
+	}
+}
+
 func TestMoneyPaidToAMarkedAddressUnderTheFirstRulesNeverBecomesAnother(t *testing.T) {
 	s := newState(t, pageAccounts+2)
 	b := &bank{t, s, s.Draft(&ledger.Settings{RuleVersion: ledger.FirstRuleVersion})}
@@ -228,7 +264,7 @@ func TestMoneyPaidToAMarkedAddressUnderTheFirstRulesNeverBecomesAnother(t *testi
 	require.ErrorIs(t, stray(ana.Address()), ledger.ErrOtherCurrency)
 	require.ErrorIs(t, stray(pocket), ledger.ErrOtherCurrency)
 	require.NoError(t, b.send(issuer, ledger.Pay, issuer, ana, 2000))
-	require.Equal(t, Account{Balance: 2000, Frozen: true}, b.Account(ana.Address()), "it is opened anew")
+	require.Equal(t, Account{Balance: 2000, Frozen: true, Unadmitted: true}, b.Account(ana.Address()), "it is opened anew")
 }
 
 // Anyone signs anything, the issuer and the freezer too, and a hostile producer picks the order.
@@ -246,7 +282,7 @@ func FuzzOnlyOnePartySendsFromAnAccountAndNoMoneyIsMade(f *testing.F) {
 		b.change(func(c *ledger.Currency) { c.Closed = seed%2 == 1 })
 		draw := func() (transfer ledger.Transfer) {
 			for transfer == nil {
-				by, kind := policies[dice.IntN(len(policies))], ledger.Pay+ledger.TransferKind(dice.IntN(4))
+				by, kind := policies[dice.IntN(len(policies))], ledger.Pay+ledger.TransferKind(dice.IntN(5))
 				from := by.Address(uint8(dice.IntN(2)))
 				if kind == ledger.Seize {
 					from = everyone[dice.IntN(len(everyone))]

@@ -19,7 +19,7 @@ func (d *Draft) follow(next *ledger.Settings) {
 	}
 	for _, currency := range d.rules.Currencies {
 		if freezer := d.before(currency.Freezer); d.latest(&freezer).Frozen && currency.Freezer != (ledger.Key{}) {
-			d.touch(&freezer).Frozen = false
+			d.touch(&freezer).SetFlags(ledger.Unfreeze)
 		}
 	}
 }

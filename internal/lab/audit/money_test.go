@@ -98,6 +98,7 @@ type bank struct {
 
 // A heist doctors the bank. Its parts may be nil.
 type heist struct {
+	lawful []script // the end of block 4
 	last   []script // block 5
 	change func(*ledger.Currencies)
 }
@@ -171,9 +172,20 @@ func (w *bank) rob(t *testing.T, h heist) *Report {
 			}
 		default:
 			transfers = w.moneyIn(height)
+			if height == 4 {
+				for _, s := range h.lawful {
+					transfers = append(transfers, w.sign(s))
+				}
+			}
 		}
 		return transfers, nil
 	})
+}
+
+func TestTheReplayAdmitsANewcomerAndNoThief(t *testing.T) {
+	report := new(bank).rob(t, heist{lawful: []script{by(newFreezer, ledger.Admit, newcomer, 0, 1), by(newFreezer, ledger.Admit, thief, 0, 2)}})
+	require.Empty(t, report.Violations)
+	require.EqualValues(t, 1, report.Totals[1].Frozen)
 }
 
 func TestEachCurrencyIsAddedUpThroughFreezesSeizuresAndASwitch(t *testing.T) {
@@ -259,6 +271,7 @@ var moneyFrauds = []struct {
 	{"the issuer seizes its own account", CheckControl, "its own policy", alsoIn5(seize(issuer, issuer, 1, 1))},
 	{"a seizure takes the reserve", CheckReplay, "leaves its sender", alsoIn5(seize(seizer, thief, balance-600-3*fee+1-reserve, 2))},
 	{"the old freezer freezes", CheckControl, "not the freezer's", alsoIn5(by(oldFreezer, ledger.Freeze, citizen, 0, 5))},
+	{"a stranger admits", CheckControl, "not the freezer's", alsoIn5(by(citizen, ledger.Admit, newcomer, 0, 2))},
 	{"a stranger unfreezes", CheckControl, "not the freezer's", alsoIn5(by(citizen, ledger.Unfreeze, thief, 0, 2))},
 	{"the freezer freezes itself", CheckControl, "freezes the freezer", alsoIn5(by(newFreezer, ledger.Freeze, newFreezer, 0, 1))},
 	{"the network's account is frozen", CheckControl, "the network's account",

@@ -99,7 +99,8 @@ func (r *Report) Print(w io.Writer) {
 	say("%d blocks with %d transfers; final up to block %d; %d orphaned tenures adopted, with %d transfers",
 		r.Height, r.Transfers, r.FinalHeight, r.OrphanedTenures, r.AdoptedTransfers)
 	if len(r.Kinds) > 1 {
-		say("%d payments, %d freezes, %d unfreezes and %d seizures", r.Kinds[ledger.Pay], r.Kinds[ledger.Freeze], r.Kinds[ledger.Unfreeze], r.Kinds[ledger.Seize])
+		say("%d payments, %d freezes, %d unfreezes, %d admissions and %d seizures",
+			r.Kinds[ledger.Pay], r.Kinds[ledger.Freeze], r.Kinds[ledger.Unfreeze], r.Kinds[ledger.Admit], r.Kinds[ledger.Seize])
 	}
 	for _, t := range r.Totals {
 		if show := t.Currency.Format; t.Currency.Code != "" {
@@ -141,7 +142,7 @@ type findings struct {
 	alarms    map[string]bool
 
 	totals                            []Total
-	kinds                             [kindSeize + 1]uint64
+	kinds                             [kindAdmit + 1]uint64
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int
 }

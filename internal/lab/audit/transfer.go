@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	kindPay, kindFreeze, kindUnfreeze, kindSeize = 1, 2, 3, 4
+	kindPay, kindFreeze, kindUnfreeze, kindSeize, kindAdmit = 1, 2, 3, 4, 5
 
 	addressMark    = "qwacct"
 	currencies     = 64
@@ -64,7 +64,7 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 		t.who = take(1)[0]
 	}
 	t.unsigned, t.signatures, t.size = raw[:end], take(signatureBytes*needed), len(raw)
-	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindSeize) {
+	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindAdmit) {
 		err = errors.New("it has an unknown kind, too long a memo, or bytes after its signatures")
 	}
 	t.id = sha256.Sum256(t.message(chainID))

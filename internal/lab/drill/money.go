@@ -226,8 +226,13 @@ func (b *bank) admit(issuer, freezer ledger.DevOwner) {
 	b.paid(b.transfer(issuer, ledger.Pay, customer.Address(), 5000))
 	payment := b.transfer(customer, ledger.Pay, issuer.Address(), 1)
 	b.requireHeldUp(payment, api.CodeFrozen)
-	b.settled = append(b.settled, b.paid(b.transfer(freezer, ledger.Unfreeze, customer.Address(), 0))...)
+	b.settled = append(b.settled, b.paid(b.transfer(freezer, ledger.Admit, customer.Address(), 0))...)
 	b.paid(payment)
+	suspect := ledger.NewDevOwner(issuer.Currency, 1, ledger.DevKey(8)).Address()
+	b.paid(b.transfer(issuer, ledger.Pay, suspect, 5000))
+	b.paid(b.transfer(freezer, ledger.Freeze, suspect, 0))
+	b.paid(b.transfer(freezer, ledger.Admit, suspect, 0))
+	b.Require(b.account(suspect).Frozen, "an admission undid a freeze")
 }
 
 // requireAdopted waits until the seizures and the rise have lost their tenures and have an anchor again, unchanged.

@@ -29,10 +29,10 @@ import { type Account, checkAccount, type Receipt } from "./verifier.js";
 export interface Movement {
   /**
    * `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. `seized` was
-   * taken from this account, and `seizure` from another for this one. A `freeze` or `unfreeze` is of this account, or by
-   * it. `supply` is a rise of the currency's supply, which goes to the issuer.
+   * taken from this account, and `seizure` from another for this one. A `freeze`, `unfreeze` or `admit` is of this
+   * account, or by it. `supply` is a rise of the currency's supply, which goes to the issuer.
    */
-  kind: "received" | "sent" | "self" | "fees" | "seized" | "seizure" | "freeze" | "unfreeze" | "supply";
+  kind: "received" | "sent" | "self" | "fees" | "seized" | "seizure" | "freeze" | "unfreeze" | "admit" | "supply";
   timeMs: number;
   height: number;
   in: bigint;

@@ -25,7 +25,7 @@ export class Currency {
   readonly freezer?: string;
   /** The account whose policy signs seizures. It is the issuer's, unless the settings name another. */
   readonly seizer?: string;
-  /** A new account is born frozen, and an unfreeze admits it. */
+  /** A new account is born frozen, until it is admitted. */
   readonly closed: boolean = false;
 
   constructor(number: number, fields: Partial<Currency> = {}) {

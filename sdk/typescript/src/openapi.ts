@@ -673,7 +673,7 @@ export interface components {
             [key: string]: unknown;
         };
         Currency: {
-            /** @description A new account is born frozen, and cannot send until an unfreeze admits it. */
+            /** @description A new account is born frozen, and cannot send until it is admitted. */
             closed: boolean;
             /** @description Such as USD. Currency 0 may have none yet. */
             code: string;
@@ -1267,10 +1267,10 @@ export interface components {
              */
             index: number;
             /**
-             * @description Each moves its amount. A freeze or unfreeze applies to the receiver.
+             * @description Each moves its amount. A freeze, unfreeze or admit applies to the receiver.
              * @enum {string}
              */
-            kind: "pay" | "freeze" | "unfreeze" | "seize";
+            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit";
             /** @description In hex. */
             memo: string;
             /**

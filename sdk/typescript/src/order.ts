@@ -132,6 +132,7 @@ export class Order extends Unsigned {
       pay: `Pay ${amount} from ${from} to ${to}.`,
       freeze: `Freeze ${to}, and pay it ${amount} from ${from}.`,
       unfreeze: `Unfreeze ${to}, and pay it ${amount} from ${from}.`,
+      admit: `Admit ${to}, and pay it ${amount} from ${from}.`,
       seize: `Seize ${amount} from ${from}, and pay it to ${to}.`,
     };
     // A memo is a stranger's text, which must not pass for another line.

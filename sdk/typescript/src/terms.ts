@@ -36,7 +36,8 @@ export class NotAllowedError extends Error {
 /** The least that the first transfer to an account must bring. */
 export const openingAmount = ({ reserve }: Currency): bigint => (reserve > 0n ? reserve : 1n);
 
-export const setsFreeze = ({ kind }: { kind?: TransferKind }) => kind === "freeze" || kind === "unfreeze";
+export const setsFreeze = ({ kind }: { kind?: TransferKind }) =>
+  kind === "freeze" || kind === "unfreeze" || kind === "admit";
 
 /** An account as it was last proven, and the policy that would sign for it. */
 export interface Standing {

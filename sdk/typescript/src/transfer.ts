@@ -12,7 +12,7 @@ import {
 } from "./policy.js";
 
 /** The first byte is the kind, counted from 1, plus TAGGED if a tag follows the memo. */
-const KINDS = ["pay", "freeze", "unfreeze", "seize"] as const;
+const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit"] as const;
 const TAGGED = 0x80;
 const FEE_AT = 73;
 const TAG_BYTES = 8;
@@ -24,7 +24,8 @@ export const MAX_TRANSFER_BYTES =
 
 /**
  * Every kind moves its amount. A freeze also stops the owner of `to` from sending, and an unfreeze lets it again.
- * In a seizure the seizer sends from a frozen account, in its owner's place.
+ * In a seizure the seizer sends from a frozen account, in its owner's place. An admit lets a new account of a closed
+ * currency send, and undoes no freeze.
  */
 export type TransferKind = (typeof KINDS)[number];
 
@@ -113,7 +114,7 @@ export class Unsigned {
     this.policy = kind === "seize" || ownsSender ? Policy.read(r) : undefined;
     this.unsigned = bytes.subarray(0, r.offset);
     this.currency = this.policy ? currencyOf(this.fromKey) : 0;
-    demand(this.amount > 0n || kind === "freeze" || kind === "unfreeze", "the amount must be above 0");
+    demand(this.amount > 0n || (kind !== "pay" && kind !== "seize"), "the amount must be above 0");
     demand(this.memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
     demand(!(kind === "seize" && ownsSender), "a policy cannot seize from its own account");
     if (this.policy || kind !== "pay") checkSecondVersion(this);

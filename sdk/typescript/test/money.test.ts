@@ -360,7 +360,7 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     const back = { to: mint.address, amount: 1n };
     await assert.rejects(newcomer.send(back), FrozenError);
     const unused = policyOf(1, newKeys(1)).address(gold);
-    const admitted = await desk.sendAll([newcomer.address, unused].map((to) => ({ kind: "unfreeze", to, amount: 0n })));
+    const admitted = await desk.sendAll([newcomer.address, unused].map((to) => ({ kind: "admit", to, amount: 0n })));
     assert.deepEqual(
       admitted.map(({ transfer }) => transfer.amount),
       [0n, 5n],

@@ -14,6 +14,7 @@ const REJECTIONS = {expired: 'It expired.', nonce_used: 'Another transfer used i
 const KINDS = {
   freeze: ['handoff', 'Freeze', "From the next block on, the receiver's owner cannot send."],
   unfreeze: ['final', 'Unfreeze', "From the next block on, the receiver's owner can send again."],
+  admit: ['final', 'Admission', "From the next block on, the receiver's owner can send, unless it has been frozen or seized."],
   seize: ['orphaned', 'Seizure', "The seizer sends it from a frozen account, in the owner's place."],
 };
 
