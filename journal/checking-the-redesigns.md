@@ -3,7 +3,7 @@
 Since 82e19f7, the rule for reads, the cold start, the keepers, the spreading of blocks and the snapshots have all been built anew. A model that wrote none of that code added their promises
 to [the list](../docs/reference/promises.md), as D80 to D96, and ran [the outside check](checking-the-promises.md#the-outside-check). This page has every run.
 
-**No run lost a confirmation or gave a wrong answer.** Some missed a limit on time.
+**No run lost a confirmation or gave a wrong answer.** Some missed a limit on time. [The newest runs](#runs-under-rule-version-2) are below.
 
 ## The method
 
@@ -22,7 +22,7 @@ The check's `stale` allows 5 s, which is too loose for D80. So each record was j
 the request began. `recent` allows a read with a token 2.5 s. Both held in every record. As a control, 82e19f7 played `2 --for 0 --episodes half_cut,lonely_gateway,partition`: it passed all the old checks, and broke `present` in 187 of 2,423 answers.
 `recent` has not been seen to fail.
 
-## Runs on the last code
+## Runs on the last code before the ring
 
 Each was played once, ten at a time on 16 cores. The load is the 32-core machine's load average at the run's start or end, whichever was higher.
 
@@ -83,6 +83,51 @@ On f547fbe4, `test/outside/promises` passed with `82067` and with `93186 wallets
 - **27143 and 52043, `paid_once`.** Seven runs of `send --timeout 4s` took 16 to 22 s. No order was paid twice or reported falsely. They ended in two groups, each within 0.3 s, across two networks that shared only the machine.
   A file store syncs every folder above it, past its own mount and up to `/`, and the machine's root disk was overloaded. That is the likely cause, but no trace of the calls was taken. Nodes and folder buckets sync their parents in the same way.
   Both clients' stores now stop at their own disk's top folder. The delay was not reproduced, so the cause is still inferred. A sync of the store's own disk can outlast any timeout, since no process can leave one.
+
+## Runs under rule version 2
+
+Currencies, the ring and the pace as a setting came later. A model that wrote none of them added D103 to D106, and ran the check again on networks founded under version 2.
+**No run lost a confirmation, or gave a wrong balance or status.** One gateway exited, which is fixed, and one miss of `sent_on` is open.
+
+The check was changed in three ways, and nothing was loosened. It strips `::ffff:` from peers, hashes the genesis's `more`, and has `present` and `recent` again. The ring's mandates needed no change.
+The seeds were drawn at random beforehand. The runs on 59b03b7c were played all at once, niced, beside CI. The load is the higher of the load averages at a run's start and end, on 32 cores.
+
+| Commit | Run | Load | Faults | Transfers | Answers | Checks that failed |
+|---|---|---|---|---|---|---|
+| dbd0e498 | 70854 | 300 | 105 | 138,885 | 69,771 | none |
+| dbd0e498 | 72918 | 306 | 147 | 103,488 | 73,543 | `alive` |
+| 2597fe07 | 72918, after the fix | 137 | 147 | 101,854 | 73,213 | none |
+| 59b03b7c | 11675 | 192 | 112 | 104,552 | 75,323 | `sent_on` |
+| 59b03b7c | 34970 | 192 | 116 | 66,665 | 79,163 | none |
+| 59b03b7c | 49143 | 192 | 142 | 106,208 | 67,819 | none |
+| 59b03b7c | 52304 | 172 | 82 | 82,333 | 63,885 | none |
+| 59b03b7c | 57595 | 187 | 75 | 66,678 | 82,148 | none |
+| 59b03b7c | 96787 | 192 | 105 | 98,068 | 69,369 | none |
+| 59b03b7c | A | 242 | 11 | 4,102 | 26,843 | `resume`, `rejoin`, [as before](#why-those-failed) |
+| 59b03b7c | B | 275 | 10 | 28,090 | 33,439 | none |
+| 59b03b7c | C | 215 | 3 | 44,473 | 46,165 | none |
+| 59b03b7c | D | 215 | 10 | 33,576 | 39,919 | none |
+
+- **72918, `alive`.** A gateway that had once skipped old heads got an old copy of its data over the new. It exited a second after its start, with "head 29: this node no longer keeps the block's transfers", and its next start worked.
+  Catching up took that error for a failed disk. 2b1440c3 mends it, with a unit test that gives the same message. A seed does not replay exactly, so the later pass proves little.
+- **11675, `sent_on`: 10.8 s, against 10. This is open.** Two gateways could reach only each other and a third, which reached the signers but no producer. The third said `cut_off`. The two said so briefly, and then did not until the links were mended, so the wait may have no bound.
+  No gateway could pay meanwhile, but D72 promises `cut_off`. It is neither load nor new: `11675 --for 35s` took 10.9 s on 59b03b7c and 11.3 s on 82e19f7, at a load under 100. The cause in the code was not traced.
+
+### The new kinds of transfer
+
+That check sends only plain payments. So `test/outside` now lists an open and a closed currency by a switch, issues both, pays from shared keys, and freezes and seizes from a thief who races it.
+`books.js` replays the whole state from the formats page. It compares the state root and each supply after every block that has a policy's transfer or a switch. `devnet --money` was not used, since that page does not give its opening accounts.
+
+| Where | Acceptance's prices and currencies | `promises SEED money` | All of acceptance |
+|---|---|---|---|
+| Niced, on a disk that stalled, at loads up to 880 | 9 of 14 passed | 10 of 16, seeds 1 to 16 | failed |
+| On a memory disk, at loads from 170 to 660 | 20 of 20 | 20 of 20, seeds 21 to 40, with 815 seizures | passed |
+
+In the first row, nine devnets did not start within a minute, and two runs of `money` and one of `1 wallets` ended with transfers still open after recoveries of 49 to 87 s. No audit or replay found a violation.
+Acceptance failed three checks after a signer took 45 s to start, at the same moment. That points to the disk, and does not prove it. Before those, one run of each failed because the script's own seizure left too little reserve.
+On 2597fe07, `41 wallets`, `42` and the drill `pace-change` passed.
+
+Acceptance also failed once on a right answer. It waits for a reorg to orphan a tenure, but only hand-offs had led during those three base blocks, and the ring's are never orphaned. It now waits for a winner to lead first.
 
 ## What this does not show
 
