@@ -111,7 +111,7 @@ The seeds were drawn at random beforehand. The runs on 59b03b7c were played all 
 - **72918, `alive`.** A gateway that had once skipped old heads got an old copy of its data over the new. It exited a second after its start, with "head 29: this node no longer keeps the block's transfers", and its next start worked.
   Catching up took that error for a failed disk. 2b1440c3 mends it, with a unit test that gives the same message. A seed does not replay exactly, so the later pass proves little.
 - **11675, `sent_on`: 10.8 s, against 10. This is open.** Two gateways could reach only each other and a third, which reached the signers but no producer. The third said `cut_off`. The two said so briefly, and then did not until the links were mended, so the wait may have no bound.
-  No gateway could pay meanwhile, but D72 promises `cut_off`. It is neither load nor new: `11675 --for 35s` took 10.9 s on 59b03b7c and 11.3 s on 82e19f7, at a load under 100. The cause in the code was not traced.
+  No gateway could pay meanwhile, but D72 promises `cut_off`. It is neither load nor new: `11675 --for 35s` took 10.9 s on 59b03b7c and 11.3 s on 82e19f7, at a load of 119. The cause in the code was not traced.
 
 ### The new kinds of transfer
 
