@@ -90,7 +90,8 @@ Currencies, the ring and the pace as a setting came later. A model that wrote no
 **No run lost a confirmation, or gave a wrong balance or status.** One gateway exited, which is fixed, and one miss of `sent_on` is open.
 
 The check was changed in three ways, and nothing was loosened. It strips `::ffff:` from peers, hashes the genesis's `more`, and has `present` and `recent` again. The ring's mandates needed no change.
-The seeds were drawn at random beforehand. The runs on 59b03b7c were played all at once, niced, beside CI. The load is the higher of the load averages at a run's start and end, on 32 cores.
+The seeds were drawn at random beforehand. The ten runs on 59b03b7c were played at once, and niced. So were ten more on 36023a28, which added the kind `admit` and is the last product code.
+Its six seeds are new, so their passing says nothing of 11675. The load is the higher of the load averages at a run's start and end, on 32 cores.
 
 | Commit | Run | Load | Faults | Transfers | Answers | Checks that failed |
 |---|---|---|---|---|---|---|
@@ -107,6 +108,16 @@ The seeds were drawn at random beforehand. The runs on 59b03b7c were played all 
 | 59b03b7c | B | 275 | 10 | 28,090 | 33,439 | none |
 | 59b03b7c | C | 215 | 3 | 44,473 | 46,165 | none |
 | 59b03b7c | D | 215 | 10 | 33,576 | 39,919 | none |
+| 36023a28 | 17144 | 40 | 121 | 90,636 | 69,760 | none |
+| 36023a28 | 39388 | 40 | 100 | 76,726 | 78,629 | none |
+| 36023a28 | 45136 | 46 | 110 | 84,938 | 75,186 | none |
+| 36023a28 | 57884 | 45 | 56 | 130,562 | 66,461 | none |
+| 36023a28 | 62836 | 46 | 82 | 59,590 | 63,423 | none |
+| 36023a28 | 76093 | 36 | 87 | 116,948 | 77,390 | none |
+| 36023a28 | A | 35 | 11 | 3,760 | 29,168 | `resume`, `rejoin` |
+| 36023a28 | B | 41 | 10 | 27,111 | 30,288 | none |
+| 36023a28 | C | 35 | 3 | 44,776 | 49,709 | none |
+| 36023a28 | D | 35 | 10 | 33,218 | 41,484 | none |
 
 - **72918, `alive`.** A gateway that had once skipped old heads got an old copy of its data over the new. It exited a second after its start, with "head 29: this node no longer keeps the block's transfers", and its next start worked.
   Catching up took that error for a failed disk. 2b1440c3 mends it, with a unit test that gives the same message. A seed does not replay exactly, so the later pass proves little.
