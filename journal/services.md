@@ -16,7 +16,19 @@ A filter at the gateway would cost less, but nothing in a header could prove tha
 **What waits is on disk.** Two other designs were reasoned about, and not built. With one cursor and a queue in memory, one failing account stops everybody once that queue is full.
 With a cursor for each endpoint, an endpoint that was down fetches the chain again, but one failing account still stops its endpoint. Pebble was already among the modules, and a block's webhooks and its cursor are one synced batch.
 
-**The file of accounts is checked before each block.** Reading it only at a start or on a signal would miss a customer who is listed, and then paid before the signal.
+**Accounts are added by a command, and no file is watched.** Up to 2ce11e47 the notifier read the firm's file again whenever it changed. A file that is cut between rows looks like a shorter list, so deposits were missed,
+and two rounds of waiting for the file to lie still left a new file, a start and a stall of 10 s open. The fault was to read a file at a moment that its writer had not chosen.
+
+| Option | |
+|---|---|
+| Wait longer | Misses a longer stall, and a writer that died. |
+| Ask the kernel for a lease, which fails while a writer has the file open | Only on Linux, for the file's owner. Misses a writer that died. |
+| Replay old blocks for each new row | A row that is appended after a quiet week replays the week. |
+| A last line that says that the file is whole | No spreadsheet or database writes one. |
+| Read on a signal | Misses a customer who is paid before the signal is handled, and a start still reads at any moment. |
+| **`notify add` and `remove`** | Chosen. The folder keeps the accounts, half a file drops none, and when `add` returns the account may be handed out. |
+
+That removed the waits, and one new customer no longer makes the notifier read 3 million rows again. A change goes through a folder, since Pebble lets one process open it, and a socket would fail while the notifier is down.
 
 **What was measured.** All of it is `bench/notify`: blocks of 60,000 transfers, 3 million accounts, an endpoint on loopback, and two cores of a machine whose load ranged from 30 to 900. The gateway is canned, and has one signer.
 
@@ -27,7 +39,7 @@ With a cursor for each endpoint, an endpoint that was down fetches the chain aga
 | All, one run | one every 2 s | 29,000 | 57 µs | 1,137 MB |
 | All, with the endpoint down for 20 blocks, one run | all there at once | 9,400 | 137 µs | 1,604 MB |
 
-So a firm that is paid by every transfer is at the limit of two cores, and would not catch up after an outage. Nearly every transfer is then a request of its own, and HTTP takes half of the time. Reading the file takes 10 to 20 s.
+So a firm that is paid by every transfer is at the limit of two cores, and would not catch up after an outage. Nearly every transfer is then a request of its own, and HTTP takes half of the time.
 
 The paced run began at 115 µs, under a heavier load. Sending the last two blocks' webhooks from memory, with a larger table and no compression, brought it to 67; those three were not timed apart.
 Queueing webhooks in the order of their keys, with the table halved again, brought it to 57.

@@ -52,5 +52,4 @@ The command reads no history now. It reads each account only to save fees, and t
 
 ## What is left
 
-- A file of `notify`'s that is cut between rows looks like a shorter list. It passes if it is new, is read at the start, or stalls for over 10 s; so does half a ref after such a stall. To wait for every fresh file would delay each start and each rename by 10 s, and still miss the stall. `TestAFileThatIsHalfWrittenAtTheStartLosesNoWebhook` is expected to fail.
 - In a first currency with a freezer, a producer's tips can be frozen and seized like anyone's money. That is by reading.

@@ -173,7 +173,12 @@ func run(program []string) error {
 	routes.HandleFunc("POST /hooks", w.takeWebhook)
 	server := httptest.NewServer(routes)
 	defer server.Close()
-	command := exec.Command(program[0], append(program[1:], "notify", dir+"/accounts.csv", "--secret", dir+"/secret", "--state", dir+"/state",
+	adding := time.Now()
+	if said, err := exec.Command(program[0], append(program[1:], "notify", "add", dir+"/accounts.csv", "--state", dir+"/state", "--create")...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, said)
+	}
+	fmt.Printf("added in %.1f s; ", time.Since(adding).Seconds())
+	command := exec.Command(program[0], append(program[1:], "notify", "--secret", dir+"/secret", "--state", dir+"/state",
 		"--genesis", dir+"/genesis.json", "--gateways", server.URL, "--url", server.URL+"/hooks", "--from", "1")...)
 	command.Stderr, command.Env = os.Stderr, append(os.Environ(), "XDG_CACHE_HOME="+dir)
 	started := time.Now()

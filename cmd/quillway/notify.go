@@ -23,21 +23,24 @@ func newNotifyCommand() *cobra.Command {
 	var secretFile, status string
 	var types []string
 	command := &cobra.Command{
-		Use:   "notify ACCOUNTS",
-		Short: "Send a signed webhook for all that happens to a file of accounts",
+		Use:   "notify",
+		Short: "Send a signed webhook for all that happens to your accounts",
 		Long: `Follow the chain, prove each block whole, and post what it did to your accounts, in the
 Standard Webhooks form. Each webhook comes at least once, in its account's order, and keeps
 its id. It is sent until the endpoint answers 2xx, and waits in --state meanwhile.
 
-ACCOUNTS is a CSV file. A row is an address, then perhaps your own ref for it, and then
-perhaps a url in place of --url. The file is read again whenever it changes.
+First name the accounts, with quillway notify add.
 
 Only payment.received is a deposit. The other types are payment.sent, seizure.received,
 account.seized, account.frozen, account.unfrozen, account.admitted and supply.raised.`,
 		Example: `  echo "whsec_$(openssl rand -base64 32)" > secret
-  quillway notify customers.csv --url https://shop.example/hooks --secret secret --state notify`,
-		Args: cobra.ExactArgs(1),
-		RunE: f.run(func(_ context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+  quillway notify add customers.csv --state notify --create
+  quillway notify --url https://shop.example/hooks --secret secret --state notify`,
+		Args: cobra.NoArgs,
+		RunE: f.run(func(_ context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
+			if err := notify.CheckURL(config.URL); err != nil {
+				return fmt.Errorf("--url: %w", err)
+			}
 			text, err := os.ReadFile(secretFile)
 			if err != nil {
 				return err
@@ -51,7 +54,7 @@ account.seized, account.frozen, account.unfrozen, account.admitted and supply.ra
 				}
 				config.Types = append(config.Types, client.ActivityType(name))
 			}
-			config.Accounts, config.Wait, config.Log = args[0], client.Status(status), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			config.Wait, config.Log = client.Status(status), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if !config.Wait.Reached(client.Confirmed) || config.Concurrency < 1 {
 				return errors.New("--wait is confirmed, anchored or final, and --concurrency is at least 1")
 			}
@@ -68,13 +71,62 @@ account.seized, account.frozen, account.unfrozen, account.admitted and supply.ra
 	flags := command.Flags()
 	flags.StringVar(&config.URL, "url", "", "the endpoint's `URL`, for rows that name none")
 	flags.StringVar(&secretFile, "secret", "", "a `file` with the secret that signs, or one on each line")
-	flags.StringVar(&config.Dir, "state", "", "a `folder` for the cursor, and for webhooks that wait")
+	flags.StringVar(&config.Dir, "state", "", "a `folder` for the accounts, the cursor, and webhooks that wait")
 	flags.Uint64Var(&config.From, "from", 0, "go on from this `block`; each new value counts once (default: the cursor, or at first the next block)")
 	flags.StringVar(&status, "wait", string(client.Confirmed), "the `status` to wait for: confirmed, anchored or final")
 	flags.StringSliceVar(&types, "types", nil, "send only these `types` (default: all)")
 	flags.IntVar(&config.Concurrency, "concurrency", notify.DefaultConcurrency, "the most new webhooks under way to one endpoint")
 	command.Flag("timeout").Usage, command.Flag("json").Hidden = "how long to try for the genesis", true
-	_ = cmp.Or(command.MarkFlagRequired("secret"), command.MarkFlagRequired("state")) // both exist
+	_ = cmp.Or(command.MarkFlagRequired("url"), command.MarkFlagRequired("secret"), command.MarkFlagRequired("state")) // all exist
+	command.AddCommand(
+		newNotifyChange("add", "Added", notify.List.AddTo, "Watch more accounts, or change their refs and urls",
+			"Add an account before you hand it out: no block that is made after this command has\nreturned is passed without it."),
+		newNotifyChange("remove", "Removed", notify.List.RemoveFrom, "Stop watching accounts",
+			"Webhooks that an account is still owed wait until it is added again."),
+	)
+	return command
+}
+
+func newNotifyChange(verb, done string, change func(notify.List, string) error, short, long string) *cobra.Command {
+	var dir string
+	var create bool
+	command := &cobra.Command{
+		Use:   verb + " ACCOUNTS",
+		Short: short,
+		Long: long + `
+
+ACCOUNTS is a CSV file, or - for standard input. A row is an address, then perhaps your own
+ref for it, and then perhaps a url in place of --url. Run this as the notifier's user, whether
+or not the notifier is running.`,
+		Example: "  quillway notify " + verb + " customers.csv --state notify",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !create && !notify.HasFolder(dir) { // or a mistyped folder would take accounts that nobody watches
+				return fmt.Errorf("%s is no notifier's folder; mend --state, or give --create to begin one", dir)
+			}
+			text := cmd.InOrStdin()
+			if args[0] != "-" {
+				file, err := os.Open(args[0])
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				text = file
+			}
+			list, err := notify.ReadList(text)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			if err := change(list, dir); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s accounts: %d\n", done, list.Len())
+			return err
+		},
+	}
+	command.Flags().StringVar(&dir, "state", "", "the notifier's `folder`")
+	command.Flags().BoolVar(&create, "create", false, "begin the folder, if there is none")
+	_ = command.MarkFlagRequired("state") // it exists
 	return command
 }
 

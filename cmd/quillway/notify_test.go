@@ -50,9 +50,12 @@ func TestNotifyTellsOfEachFinalPaymentThroughAKill(t *testing.T) {
 	shop := ledger.KeyOf(ledger.DevKey(9)).Address()
 	s.write("accounts.csv", shop)
 	s.write("secret", "hunter2")
-	const line = "notify accounts.csv --secret secret --state state --from 1 --wait final --url "
+	const line = "notify --secret secret --state state --from 1 --wait final --url "
 	require.Contains(t, s.quillway(1, line+endpoint.URL), "openssl rand")
 	s.write("secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n")
+	require.Contains(t, s.quillway(1, line+endpoint.URL), "first run: quillway notify add")
+	require.Contains(t, s.quillway(1, "notify add accounts.csv --state stat"), "no notifier's folder")
+	require.Contains(t, s.quillway(0, "notify add accounts.csv --state state --create"), "Added accounts: 1")
 	start := func(path string) (kill func()) {
 		command := s.command(t.Context(), devnettest.Program(t), strings.Fields(line+endpoint.URL+path)...)
 		command.Stderr = t.Output()

@@ -2,36 +2,31 @@ package notify
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
-	"net/url"
-	"os"
-	"slices"
+	"sync"
 
-	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
 
-const (
-	maxEndpoints = 256
-	maxRefBytes  = 256
-)
-
-// accounts is the file, as it was read once. It never changes. Its rows hold no pointers, so the collector need not read millions.
+// accounts are those that are watched. Their rows hold no pointers, so the collector need not read millions.
+//
+// One goroutine changes them, and may read them freely. Others call only urlOf.
 type accounts struct {
+	usualURL string
+
+	mu      sync.RWMutex
 	rows    map[ledger.Key]row
 	refs    []byte
 	urls    []string
-	file    os.FileInfo
-	last    ledger.Key // of the last row
-	unended bool       // no line end follows that row, so it may be cut short
+	numbers map[string]uint32 // of urls
 }
 
-type row struct {
-	refAt    uint32
-	refBytes uint16
-	url      uint8
+type row struct{ refAt, refBytes, url uint32 }
+
+// A listing is what a firm has said of an account. Its url is empty for the usual one.
+type listing struct{ ref, url string }
+
+func newAccounts(usualURL string) *accounts {
+	return &accounts{usualURL: usualURL, rows: map[ledger.Key]row{}, numbers: map[string]uint32{}}
 }
 
 func (a *accounts) has(account ledger.Key) bool {
@@ -39,111 +34,40 @@ func (a *accounts) has(account ledger.Key) bool {
 	return ok
 }
 
-func (a *accounts) ref(r row) string { return string(a.refs[r.refAt:][:r.refBytes]) }
+func (a *accounts) listingOf(account ledger.Key) (listing, bool) {
+	r, ok := a.rows[account]
+	if !ok {
+		return listing{}, false
+	}
+	return listing{string(a.refs[r.refAt:][:r.refBytes]), a.urls[r.url]}, true
+}
 
-// urlOf returns "" for an account that the file no longer has.
+// urlOf returns "" for an account that has been removed.
 func (a *accounts) urlOf(account ledger.Key) string {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
 	if r, ok := a.rows[account]; ok {
-		return a.urls[r.url]
+		return cmp.Or(a.urls[r.url], a.usualURL)
 	}
 	return ""
 }
 
-// keepsAll reports whether every row of an earlier reading is still there, unchanged.
-func (a *accounts) keepsAll(earlier *accounts) bool {
-	for account, was := range earlier.rows {
-		if r, ok := a.rows[account]; !ok || a.ref(r) != earlier.ref(was) || a.urls[r.url] != earlier.urls[was.url] {
-			return false
-		}
+func (a *accounts) set(account ledger.Key, l listing) {
+	if was, ok := a.listingOf(account); ok && was == l {
+		return // so that adding a whole file again takes no more memory
 	}
-	return true
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	number, ok := a.numbers[l.url]
+	if !ok {
+		number, a.urls = uint32(len(a.urls)), append(a.urls, l.url)
+		a.numbers[l.url] = number
+	}
+	a.rows[account], a.refs = row{uint32(len(a.refs)), uint32(len(l.ref)), number}, append(a.refs, l.ref...)
 }
 
-func (a *accounts) isCurrent(path string) bool {
-	now, err := os.Stat(path)
-	return err == nil && os.SameFile(now, a.file) && now.Size() == a.file.Size() && now.ModTime().Equal(a.file.ModTime())
-}
-
-// readAccounts reads the whole file, or nothing.
-func readAccounts(path, usualURL string) (*accounts, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	a := &accounts{rows: map[ledger.Key]row{}}
-	if a.file, err = file.Stat(); err != nil {
-		return nil, err
-	} else if !a.file.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a plain file, so it could not be read again when it changes", path)
-	}
-	if err := a.read(file, usualURL); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	var end [1]byte
-	_, err = file.ReadAt(end[:], a.file.Size()-1)
-	a.unended = err != nil || end[0] != '\n' && end[0] != '\r'
-	return a, nil
-}
-
-func (a *accounts) read(text io.Reader, usualURL string) error {
-	reader, err := sheet.NewReader(text, sheet.Column{"address", "account"}, sheet.Column{"ref", "customer", "name"}, sheet.Column{"url"})
-	if err != nil {
-		return err
-	}
-	for reader.Required = 1; ; {
-		row, err := reader.Read()
-		switch {
-		case errors.Is(err, io.EOF) && len(a.rows) == 0: // as it is for a moment while it is being written
-			return errors.New("it has no accounts; each line is address, address,ref or address,ref,url")
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		}
-		if err := a.add(row.Cells[0], row.Cells[1], cmp.Or(row.Cells[2], usualURL)); err != nil {
-			return &sheet.RowError{Line: row.Line, Err: err}
-		}
-	}
-}
-
-func (a *accounts) add(address, ref, endpoint string) error {
-	account, err := sheet.Address(address)
-	if err != nil {
-		return err
-	}
-	if len(ref) > maxRefBytes {
-		return fmt.Errorf("a ref has at most %d bytes", maxRefBytes)
-	}
-	if len(ref) > len(account) {
-		if _, err := ledger.ParseAddress(ref); err == nil {
-			return errors.New("it has two addresses; put each on a line of its own")
-		}
-	}
-	number, err := a.numberOf(endpoint)
-	if err != nil {
-		return err
-	}
-	if earlier, ok := a.rows[account]; ok && (earlier.url != number || a.ref(earlier) != ref) {
-		return fmt.Errorf("%s is listed above with another ref or url", account.Address())
-	}
-	a.last = account
-	a.rows[account], a.refs = row{uint32(len(a.refs)), uint16(len(ref)), number}, append(a.refs, ref...)
-	return nil
-}
-
-func (a *accounts) numberOf(endpoint string) (uint8, error) {
-	if i := slices.Index(a.urls, endpoint); i >= 0 {
-		return uint8(i), nil
-	}
-	switch u, err := url.Parse(endpoint); {
-	case endpoint == "":
-		return 0, errors.New("it has no url; give --url, or add a column url")
-	case err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https":
-		return 0, errors.New("its endpoint is not a URL such as https://shop.example/hooks") // which may hold a password
-	case len(a.urls) == maxEndpoints:
-		return 0, fmt.Errorf("the file names over %d urls; each webhook names its account, so accounts can share one", maxEndpoints)
-	}
-	a.urls = append(a.urls, endpoint)
-	return uint8(len(a.urls) - 1), nil
+func (a *accounts) remove(account ledger.Key) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.rows, account)
 }

@@ -26,7 +26,6 @@ const (
 // tuning is what tests change.
 type tuning struct {
 	firstRetry time.Duration
-	settleFor  time.Duration
 	disk       vfs.FS
 }
 
@@ -58,7 +57,7 @@ type courier struct {
 	sender      *sender
 	concurrency int
 	tick        time.Duration
-	accounts    atomic.Pointer[accounts]
+	accounts    *accounts
 	waiting     atomic.Int64 // webhooks
 
 	mu      sync.Mutex
@@ -70,11 +69,10 @@ type courier struct {
 
 func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
-		queue: queue, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
+		queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
 		lines: map[ledger.Key]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
-	c.accounts.Store(accounts)
 	return c
 }
 
@@ -116,10 +114,10 @@ func (c *courier) release(webhooks []webhook) {
 	}
 }
 
-// schedule looks up the endpoint each time, so a url that is mended in the file gets what waits. The webhooks of an account
-// that has left the file are kept until it comes back. The caller holds c.mu.
+// schedule looks up the endpoint each time, so a url that is mended gets what waits. The webhooks of an account
+// that has been removed are kept until it comes back. The caller holds c.mu.
 func (c *courier) schedule(l *line) {
-	id, most := laneID{c.accounts.Load().urlOf(l.account), l.failures > 0}, c.concurrency
+	id, most := laneID{c.accounts.urlOf(l.account), l.failures > 0}, c.concurrency
 	if id.url == "" || c.start == nil {
 		c.resting = append(c.resting, l)
 		return
@@ -218,7 +216,7 @@ func (c *courier) deliver(ctx context.Context, account ledger.Key, first, end ui
 		if err != nil {
 			return 0, err
 		}
-		if url := c.accounts.Load().urlOf(account); url == "" || !c.sender.send(ctx, url, account, message) {
+		if url := c.accounts.urlOf(account); url == "" || !c.sender.send(ctx, url, account, message) {
 			break
 		}
 		if err := c.queue.remove(account, number); err != nil {

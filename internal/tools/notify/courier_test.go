@@ -1,18 +1,15 @@
 package notify
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/ledger"
 )
 
 func TestEachAccountsWebhooksGoToOneWorkerAtATime(t *testing.T) {
 	const url = "http://127.0.0.1"
-	listed := &accounts{rows: map[ledger.Key]row{}}
-	require.NoError(t, listed.read(strings.NewReader(dev(1).Address()), url))
+	listed := newAccounts(url)
+	listed.set(dev(1), listing{})
 	c, workers := newCourier(nil, listed, Config{Concurrency: 4}), 0
 	c.start = func(laneID) { workers++ }
 	for range 2 {

@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +23,6 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -64,16 +62,34 @@ func newFirm(t *testing.T) *firm {
 	t.Cleanup(endpoint.Close)
 	f.gateway = f.Gateway(nil)
 	f.Config = Config{
-		Accounts: filepath.Join(t.TempDir(), "accounts.csv"), URL: endpoint.URL, Secrets: []Secret{Secret("one"), Secret("two")}, Dir: "state", From: 1,
+		URL: endpoint.URL, Secrets: []Secret{Secret("one"), Secret("two")}, From: 1,
 		Wait: client.Confirmed, Concurrency: 4, Log: slog.New(slog.NewTextHandler(f, nil)), tuning: tuning{firstRetry: time.Millisecond, disk: vfs.NewCrashableMem()},
 	}
-	f.list("%s,ana\n%s,bo\n", dev(1).Address(), dev(2))
+	f.moveTo("/state")
 	return f
 }
 
+func listOf(format string, args ...any) List {
+	return must(ReadList(strings.NewReader(fmt.Sprintf(format, args...))))
+}
+
 func (f *firm) list(format string, args ...any) {
-	require.NoError(f, os.WriteFile(f.Accounts+".new", fmt.Appendf(nil, format, args...), 0o600))
-	require.NoError(f, os.Rename(f.Accounts+".new", f.Accounts))
+	require.NoError(f, inbox{f.disk, f.Dir}.put(listOf(format, args...).additions()))
+}
+
+func (f *firm) unlist(account ledger.Key) {
+	require.NoError(f, inbox{f.disk, f.Dir}.put(listOf("%s", account).removals()))
+}
+
+// moveTo lists the first accounts in a new folder.
+func (f *firm) moveTo(dir string) {
+	f.Dir = dir
+	f.list("%s,ana\n%s,bo\n", dev(1).Address(), dev(2))
+}
+
+func (f *firm) cutPower(stop func()) {
+	f.disk = f.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	stop()
 }
 
 func (f *firm) Write(line []byte) (int, error) {
@@ -245,8 +261,7 @@ func TestAPowerCutLosesNoWebhookThoughTheGatewayThenLacksItsBlock(t *testing.T) 
 	f.pay(both, 1)
 	f.pay(both, 2)
 	f.gets("bo", 1, 2)
-	f.disk = f.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-	stop()
+	f.cutPower(stop)
 	f.gateway.Play(clienttest.Saying(map[string]any{"/blocks/3": api.NewProblem(api.CodeNotFound, "pruned")}))
 	f.pay(both, 3)
 	f.start()
@@ -264,7 +279,7 @@ func TestANotifierWithANewFolderGivesTheSameIDs(t *testing.T) {
 	stop := f.start()
 	f.gets("ana", 1, 2)
 	stop()
-	f.Dir = "other"
+	f.moveTo("/other")
 	f.pay(both, 3)
 	f.start()
 	f.gets("ana", 1, 2, 3)
@@ -288,100 +303,84 @@ func TestARunEndsWhereItsTypeDoes(t *testing.T) {
 		clear(f.taken)
 		return true
 	})
-	f.Dir, f.Types = "other", []client.ActivityType{client.PaymentReceived}
+	f.moveTo("/other")
+	f.Types = []client.ActivityType{client.PaymentReceived}
 	f.start()
 	f.gets("ana", 1, 3)
 }
 
 func TestAnAccountThatIsAddedBeforeItIsPaidIsNeverMissed(t *testing.T) {
 	f := newFirm(t)
+	stop := f.start()
+	f.awaitLog("watching")
+	f.list("%s,cy", dev(3))
+	f.pay([]uint64{1, 3}, 1)
+	f.gets("ana", 1)
+	f.list("%s,di", dev(4))
+	f.cutPower(stop)
+	f.pay([]uint64{3, 4}, 2)
+	f.start()
+	f.gets("cy", 1, 2)
+	f.list("%s,di", dev(4))
+	f.pay([]uint64{4}, 3)
+	f.gets("di", 2, 3)
+}
+
+func TestHalfAFileDropsNoAccountEvenAtAStart(t *testing.T) {
+	f := newFirm(t)
+	stop := f.start()
+	f.list("%s,ana\n", dev(1))
+	f.pay(both, 1)
+	f.gets("ana", 1)
+	stop()
+	f.list("%s,ana\n", dev(1))
+	f.pay(both, 2)
+	f.start()
+	f.gets("ana", 1, 2)
+	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
+	f.pay(both, 3)
+	f.gets("bo", 1, 2, 3)
+}
+
+func TestARemovedAccountKeepsWhatItWasOwedAndGetsNoMore(t *testing.T) {
+	f := newFirm(t)
 	f.play(refusing("bo"))
 	f.start()
 	f.pay(both, 1)
 	f.gets("ana", 1)
-	f.list("%s,ana\nqw1half", dev(1))
-	f.pay([]uint64{1, 3}, 2)
-	f.await(func() bool { return strings.Contains(f.logged.String(), "line 2") || len(f.taken["ana"]) > 1 })
-	f.gets("ana", 1)
-	f.list("%s,ana\n%s,cy\n", dev(1), dev(3))
-	f.gets("cy", 2)
-
-	f.play(nil)
-	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
-	f.pay(both, 3)
-	f.gets("bo", 1, 3) // what was owed has been kept while it was not listed
-	f.gets("ana", 1, 2, 3)
-}
-
-func TestAFileThatIsWrittenOverLosesNoWebhookAndGivesNoneHalfARef(t *testing.T) {
-	for name, cut := range map[string]int{"between rows": len(dev(2).String() + ",bo\n"), "in a ref": len("o\n")} {
-		t.Run(name, func(t *testing.T) {
-			f := newFirm(t)
-			f.settleFor = time.Hour
-			f.start()
-			f.pay(both, 1)
-			f.gets("bo", 1)
-			whole := must(os.ReadFile(f.Accounts))
-			require.NoError(t, os.WriteFile(f.Accounts, whole[:len(whole)-cut], 0o600))
-			f.pay(both, 2)
-			f.await(func() bool { return strings.Contains(f.logged.String(), "half written") || len(f.taken["ana"]) > 1 })
-			require.NoError(t, os.WriteFile(f.Accounts, whole, 0o600))
-			f.pay(both, 3)
-			f.gets("bo", 1, 2, 3)
-		})
-	}
-}
-
-func TestALastRowThatIsStillBeingWrittenGivesNoHalfRef(t *testing.T) {
-	f := newFirm(t)
-	f.settleFor = time.Hour
-	whole := must(os.ReadFile(f.Accounts))
-	require.NoError(t, os.WriteFile(f.Accounts, whole[:len(whole)-len("o\n")], 0o600))
-	f.start()
-	f.pay(both, 1)
-	var halves int
-	f.await(func() bool {
-		halves = len(f.taken["b"])
-		return halves > 0 || strings.Contains(f.logged.String(), "half written")
-	})
-	require.Zero(t, halves)
-	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
-	f.gets("bo", 1)
-}
-
-func TestALastRowWithNoLineEndCountsOnceTheFileHasSettled(t *testing.T) {
-	f := newFirm(t)
-	f.settleFor = 200 * time.Millisecond
-	f.list("%s,ana\n%s,bo", dev(1), dev(2))
-	f.start()
-	f.pay(both, 1)
-	f.gets("bo", 1)
-}
-
-func TestAFileThatIsHalfWrittenAtTheStartLosesNoWebhook(t *testing.T) {
-	if knownbug.Expect(t, "a deposit got no webhook") {
-		return
-	}
-	f := newFirm(t)
-	f.list("%s,ana\n", dev(1))
-	f.start()
-	f.pay(both, 1)
-	f.gets("ana", 1)
-	f.list("%s,ana\n%s,bo\n", dev(1), dev(2))
+	f.unlist(dev(2))
 	f.pay(both, 2)
-	var webhooks int
-	f.await(func() bool { webhooks = len(f.taken["bo"]); return webhooks > 0 })
-	require.Equal(t, 2, webhooks, "a deposit got no webhook")
+	f.gets("ana", 1, 2)
+	f.play(nil)
+	f.list("%s,bo", dev(2))
+	f.pay(both, 3)
+	f.gets("bo", 1, 3)
 }
 
-func TestARefThatIsEditedInPlaceCountsOnceTheFileHasSettled(t *testing.T) {
+func TestTheLastChangeOfAnAccountStands(t *testing.T) {
 	f := newFirm(t)
-	f.settleFor = 10 * time.Millisecond
+	for i := range 1000 {
+		f.list("%s,ana %d", dev(1), i)
+	}
 	f.start()
-	f.awaitLog("watching")
-	require.NoError(t, os.WriteFile(f.Accounts, []byte(dev(1).String()+",anna\n"), 0o600))
-	f.pay(both, 1)
-	f.gets("anna", 1)
+	f.pay([]uint64{1}, 1)
+	var refs []string
+	f.await(func() bool { refs = slices.Collect(maps.Keys(f.taken)); return refs != nil })
+	require.Equal(t, []string{"ana 999"}, refs)
+}
+
+func TestADamagedChangeStopsTheNotifierAndADraftDoesNot(t *testing.T) {
+	in := inbox{vfs.NewMem(), "/state"}
+	require.NoError(t, in.put(listOf("%s,ana", dev(1)).additions()))
+	require.NoError(t, must(in.disk.Create(in.path("00000000000000000002-draft"), "")).Close())
+	require.Equal(t, 1, must(in.empty(func([]byte) error { return nil })))
+
+	require.NoError(t, in.put(listOf("%s,bo", dev(2)).additions()))
+	file := must(in.disk.OpenReadWrite(in.path(must(in.waiting())[0]), ""))
+	must(file.WriteAt([]byte("rot"), 20))
+	require.NoError(t, file.Close())
+	_, err := in.empty(func([]byte) error { return nil })
+	require.ErrorContains(t, err, "is damaged")
 }
 
 func TestAHoleIsPassedOnlyOnRequestAndOnlyOnce(t *testing.T) {
@@ -428,14 +427,11 @@ func TestSignaturesAreThoseOfStandardWebhooks(t *testing.T) {
 
 func TestTheAccountsAreReadAsPeopleSaveThemOrNotAtAll(t *testing.T) {
 	ana, bo := dev(1).Address(), dev(2).Address()
-	read := func(text, url string) (*accounts, error) {
-		a := &accounts{rows: map[ledger.Key]row{}}
-		return a, a.read(strings.NewReader(text), url)
-	}
 	for _, text := range []string{ana + ",#1\n" + bo + "\n" + bo, "\ufeffCustomer;Address\r\n#1;" + ana + "\r\n;\r\n;" + bo + "\r\n"} {
-		a := must(read(text, "http://127.0.0.1"))
-		require.Len(t, a.rows, 2)
-		require.Equal(t, "#1", a.ref(a.rows[dev(1)]))
+		list := listOf("%s", text)
+		l, _ := list.accounts.listingOf(dev(1))
+		require.Equal(t, 2, list.Len())
+		require.Equal(t, "#1", l.ref)
 	}
 	for text, want := range map[string]string{
 		"address\n":                     "no accounts",
@@ -444,9 +440,7 @@ func TestTheAccountsAreReadAsPeopleSaveThemOrNotAtAll(t *testing.T) {
 		ana + ",a\n" + ana + ",b":       "listed above",
 		ana + ",a,shop.example/hooks\n": "not a URL",
 	} {
-		_, err := read(text, "http://127.0.0.1")
+		_, err := ReadList(strings.NewReader(text))
 		require.ErrorContains(t, err, want)
 	}
-	_, err := read(ana, "")
-	require.ErrorContains(t, err, "--url")
 }

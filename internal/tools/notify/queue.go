@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,11 +20,13 @@ const (
 	// memTableBytes holds some seconds of webhooks, so that most are removed before they are written a second time.
 	memTableBytes = 128 << 20
 	webhookPrefix = 'w'
+	accountPrefix = 'a'
 )
 
 var stateKey = []byte("state")
 
-// A queue is the folder: a Pebble database with the state, and each webhook under 'w' | account | number:u64.
+// A queue is the folder: a Pebble database with the state, each listing under 'a' | account, and each webhook under
+// 'w' | account | number:u64.
 type queue struct {
 	db    *pebble.DB
 	state state // only the follower uses it
@@ -120,6 +123,49 @@ func (q *queue) add(webhooks []webhook, next state) error {
 // remove is synced with the next block. A crash before that brings back the last removals, so an account's line stays unbroken.
 func (q *queue) remove(account ledger.Key, number uint64) error {
 	return q.db.Delete(keyOf(account, number), pebble.NoSync)
+}
+
+func accountKey(account ledger.Key) []byte { return append([]byte{accountPrefix}, account[:]...) }
+
+// encode ends the url with a line end, which no url has.
+func (l listing) encode() []byte { return []byte(l.url + "\n" + l.ref) }
+
+func decodeListing(value []byte) (l listing) {
+	l.url, l.ref, _ = strings.Cut(string(value), "\n")
+	return l
+}
+
+// load reads every listing.
+func (q *queue) load(into *accounts) error {
+	it, err := q.db.NewIter(&pebble.IterOptions{LowerBound: []byte{accountPrefix}, UpperBound: []byte{accountPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		into.set(ledger.Key(it.Key()[1:]), decodeListing(it.Value()))
+	}
+	return it.Close()
+}
+
+// apply makes a change from the inbox, in memory and on disk.
+func (q *queue) apply(change []byte, to *accounts) error {
+	batch := q.db.NewBatch()
+	defer batch.Close()
+	if err := batch.SetRepr(change); err != nil {
+		return err
+	}
+	for reader := batch.Reader(); ; {
+		switch kind, key, value, ok, err := reader.Next(); {
+		case err != nil:
+			return err
+		case !ok:
+			return q.db.Apply(batch, pebble.Sync)
+		case kind == pebble.InternalKeyKindSet:
+			to.set(ledger.Key(key[1:]), decodeListing(value))
+		default:
+			to.remove(ledger.Key(key[1:]))
+		}
+	}
 }
 
 // scan visits every webhook, each account's in order.

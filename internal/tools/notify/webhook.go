@@ -112,7 +112,8 @@ func compose(block *client.Block, accounts *accounts, config Config) []webhook {
 	var message []byte
 	for i, run := range runs {
 		account := run[0].Account
-		p.Type, p.Data.Account, p.Data.Ref = run[0].Type, account.Address(), accounts.ref(accounts.rows[account])
+		l, _ := accounts.listingOf(account)
+		p.Type, p.Data.Account, p.Data.Ref = run[0].Type, account.Address(), l.ref
 		p.Data.Currency, p.Data.Entries = currencies.Of(run[0].Currency).Code, p.Data.Entries[:0]
 		for _, a := range run {
 			p.Data.Entries = append(p.Data.Entries, entryOf(a, p.Data.Account, chainID))

@@ -1,0 +1,138 @@
+package notify
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	inboxName    = "inbox"
+	changeSuffix = ".change"
+)
+
+// HasFolder reports whether accounts have ever been added to a folder.
+func HasFolder(dir string) bool {
+	_, err := vfs.Default.Stat(inbox{vfs.Default, dir}.path(""))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// AddTo has the notifier of a folder watch the accounts, whether or not it is running. Once AddTo has returned, no block
+// that is made later is passed without them. An account that is there already takes its new ref and url.
+func (list List) AddTo(dir string) error { return inbox{vfs.Default, dir}.put(list.additions()) }
+
+// RemoveFrom undoes AddTo. Webhooks that the accounts are still owed wait until they are added again.
+func (list List) RemoveFrom(dir string) error { return inbox{vfs.Default, dir}.put(list.removals()) }
+
+func (list List) additions() *pebble.Batch {
+	var change pebble.Batch
+	for account := range list.accounts.rows {
+		l, _ := list.accounts.listingOf(account)
+		_ = change.Set(accountKey(account), l.encode(), nil) // only an indexed batch can fail
+	}
+	return &change
+}
+
+func (list List) removals() *pebble.Batch {
+	var change pebble.Batch
+	for account := range list.accounts.rows {
+		_ = change.Delete(accountKey(account), nil)
+	}
+	return &change
+}
+
+// An inbox is where other processes leave changes of the accounts, since only the notifier may open its database. A change
+// is a batch for that database, and its CRC-32. It gets its name only once it is whole.
+type inbox struct {
+	disk vfs.FS
+	dir  string // the notifier's
+}
+
+func (in inbox) path(name string) string { return in.disk.PathJoin(in.dir, inboxName, name) }
+
+// waiting returns the changes' names, oldest first.
+func (in inbox) waiting() ([]string, error) {
+	names, err := in.disk.List(in.path(""))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, changeSuffix) }), err
+}
+
+// put numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
+func (in inbox) put(change *pebble.Batch) error {
+	names, err := in.waiting()
+	if err := cmp.Or(err, in.disk.MkdirAll(in.path(""), 0o700)); err != nil {
+		return err
+	}
+	var last uint64
+	if len(names) > 0 {
+		if _, err := fmt.Sscanf(names[len(names)-1], "%d-", &last); err != nil {
+			return fmt.Errorf("%s is not the notifier's; move it away", in.path(names[len(names)-1]))
+		}
+	}
+	draft := in.path(fmt.Sprintf("%020d-%s", last+1, rand.Text()))
+	file, err := in.disk.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.BigEndian.AppendUint32(change.Repr(), crc32.ChecksumIEEE(change.Repr())))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, in.disk.Remove(draft))
+	}
+	return errors.Join(in.disk.Rename(draft, draft+changeSuffix), in.sync(in.path("")), in.sync(in.dir), in.sync(in.disk.PathJoin(in.dir, "..")))
+}
+
+// empty applies each change, and then removes it for good. So a crash can repeat only the last, which does no harm.
+func (in inbox) empty(apply func(change []byte) error) (changes int, _ error) {
+	names, err := in.waiting()
+	for _, name := range names {
+		change, err := in.read(name)
+		if err == nil {
+			err = apply(change)
+		}
+		if err == nil {
+			err = errors.Join(in.disk.Remove(in.path(name)), in.sync(in.path("")))
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(names), err
+}
+
+func (in inbox) read(name string) ([]byte, error) {
+	file, err := in.disk.Open(in.path(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, fmt.Errorf("%s is damaged; delete it, and add all the accounts again before you start", in.path(name))
+	}
+	return data[:end], nil
+}
+
+func (in inbox) sync(dir string) error {
+	folder, err := in.disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

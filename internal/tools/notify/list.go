@@ -1,0 +1,90 @@
+package notify
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/tallyport/quillway/internal/tools/sheet"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	maxEndpoints = 256
+	maxRefBytes  = 256
+)
+
+// A List is a file of accounts, each with perhaps a ref and a url.
+type List struct{ accounts *accounts }
+
+// ReadList reads the whole of a sheet, or nothing.
+func ReadList(text io.Reader) (List, error) {
+	reader, err := sheet.NewReader(text, sheet.Column{"address", "account"}, sheet.Column{"ref", "customer", "name"}, sheet.Column{"url"})
+	if err != nil {
+		return List{}, err
+	}
+	list := List{newAccounts("")}
+	for reader.Required = 1; ; {
+		row, err := reader.Read()
+		switch {
+		case errors.Is(err, io.EOF) && list.Len() == 0:
+			return List{}, errors.New("it has no accounts; each line is address, address,ref or address,ref,url")
+		case errors.Is(err, io.EOF):
+			return list, nil
+		case err != nil:
+			return List{}, err
+		}
+		if err := list.take(row.Cells[0], listing{row.Cells[1], row.Cells[2]}); err != nil {
+			return List{}, &sheet.RowError{Line: row.Line, Err: err}
+		}
+	}
+}
+
+// Len counts the accounts.
+func (list List) Len() int { return len(list.accounts.rows) }
+
+func (list List) take(address string, l listing) error {
+	account, err := sheet.Address(address)
+	if err != nil {
+		return err
+	}
+	if len(l.ref) > maxRefBytes {
+		return fmt.Errorf("a ref has at most %d bytes", maxRefBytes)
+	}
+	if len(l.ref) > len(account) {
+		if _, err := ledger.ParseAddress(l.ref); err == nil {
+			return errors.New("it has two addresses; put each on a line of its own")
+		}
+	}
+	if err := list.checkURL(l.url); err != nil {
+		return err
+	}
+	if earlier, ok := list.accounts.listingOf(account); ok && earlier != l {
+		return fmt.Errorf("%s is listed above with another ref or url", account.Address())
+	}
+	list.accounts.set(account, l)
+	return nil
+}
+
+// CheckURL refuses what cannot be an endpoint. Its error leaves the text out, which may hold a password.
+func CheckURL(endpoint string) error {
+	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.Contains(endpoint, "\n") {
+		return errors.New("the endpoint is not a URL such as https://shop.example/hooks")
+	}
+	return nil
+}
+
+func (list List) checkURL(endpoint string) error {
+	if _, checked := list.accounts.numbers[endpoint]; checked || endpoint == "" {
+		return nil
+	}
+	if err := CheckURL(endpoint); err != nil {
+		return err
+	}
+	if len(list.accounts.urls) >= maxEndpoints {
+		return fmt.Errorf("the file names over %d urls; each webhook names its account, so accounts can share one", maxEndpoints)
+	}
+	return nil
+}
