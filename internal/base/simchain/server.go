@@ -31,7 +31,7 @@ type Order struct {
 // Duration is how long the fault lasts.
 func (o Order) Duration() time.Duration { return time.Duration(o.ForMillis) * time.Millisecond }
 
-// Handler serves nodes and auditors; docs/reference/formats.md lists its calls. It has no controls.
+// Handler serves nodes and auditors; README.md lists its calls. It has no controls.
 func (c *Chain) Handler() http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, serve func(*http.Request, clientView) (any, error)) {

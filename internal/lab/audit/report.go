@@ -14,7 +14,7 @@ import (
 // A Check is one thing that the audit holds a network to.
 type Check string
 
-// The checks. docs/testing/load.md says what each of them compares.
+// The checks. README.md says what each of them compares.
 const (
 	CheckCertificate    Check = "certificate"     // P1: every block has a valid 70% certificate
 	CheckOneCertificate Check = "one_certificate" // P1, P4: no height has two
