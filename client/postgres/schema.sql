@@ -120,9 +120,19 @@ CREATE FUNCTION quillway_place(the_account integer, refs text[], receivers bytea
     SELECT the_account, * FROM unnest(refs, receivers, amounts, memos) ON CONFLICT DO NOTHING;
 $$;
 
-CREATE FUNCTION quillway_find_orders(the_account integer, refs text[]) RETURNS SETOF quillway_orders LANGUAGE sql STABLE SET enable_seqscan = off AS $$
-  SELECT found.* FROM unnest(refs) AS wanted, LATERAL (SELECT * FROM quillway_orders WHERE account = the_account AND ref = wanted LIMIT 1) AS found
-$$;
+-- A commit that the standby lacks can be read once its wait is cancelled, or the server has restarted. A failover would then open a
+-- rejected order again. So reading one locks its row, which is a write, and that waits for the standby.
+CREATE FUNCTION quillway_find_orders(the_account integer, refs text[]) RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  placed quillway_orders;
+BEGIN
+  FOR placed IN SELECT one.* FROM unnest(refs) AS wanted, LATERAL (SELECT * FROM quillway_orders WHERE account = the_account AND ref = wanted LIMIT 1) AS one LOOP
+    IF placed.status = 'rejected' THEN
+      PERFORM quillway_durable() FROM quillway_orders WHERE account = the_account AND ref = placed.ref FOR KEY SHARE;
+    END IF;
+    RETURN NEXT placed;
+  END LOOP;
+END $$;
 
 CREATE FUNCTION quillway_find_transfers(the_account integer, refs text[]) RETURNS TABLE (ref text, transfer bytea) LANGUAGE sql STABLE SET enable_seqscan = off AS $$
   SELECT found.* FROM unnest(refs) AS wanted, LATERAL (SELECT ref, transfer FROM quillway_transfers WHERE account = the_account AND ref = wanted LIMIT 1) AS found

@@ -137,6 +137,44 @@ func TestWhatAStoreHasSavedSurvivesAKillOfTheServerAndIsPaidOnce(t *testing.T) {
 	require.EqualValues(t, 1, p.received())
 }
 
+// A commit that the standby lacks can be read once its wait is cancelled, or the server has restarted. After a failover the order
+// would be open again, and could be paid.
+func TestARejectionIsNotToldUntilTheStandbyHasIt(t *testing.T) {
+	p := onPaper(t)
+	a := p.open(payer)
+	var result postgres.Result
+	answered, _ := p.background(func(ctx context.Context) (err error) { result, err = a.Send(ctx, order("a", 1)); return err })
+	p.await("SELECT count(*) = 1 FROM quillway_orders")
+	nameStandby := func(name string) {
+		p.exec("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'")
+		p.exec("SELECT pg_reload_conf()")
+	}
+	waitsForStandby := func(query string) bool {
+		return must(p.text("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ '"+query+"'")) != "0"
+	}
+	nameStandby("away")
+	_, stopProbing := p.background(func(ctx context.Context) (err error) {
+		for err == nil {
+			_, err = p.pool.Exec(ctx, "SET LOCAL synchronous_commit = on; INSERT INTO credits DEFAULT VALUES")
+		}
+		return err
+	})
+	require.Eventually(t, func() bool { return waitsForStandby("credits") }, patience, 10*time.Millisecond)
+	stopProbing()
+
+	p.exec(`SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET status = 'rejected';
+		UPDATE quillway_accounts SET decided = decided + 1; SET LOCAL synchronous_commit = local`)
+	require.Eventually(t, func() bool { return len(answered) > 0 || waitsForStandby("quillway_find_orders") }, patience, 10*time.Millisecond)
+	p.Kill() // the rows may have been sent before the commit
+	require.Never(t, func() bool { return len(answered) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
+
+	require.NoError(t, p.Restart(p.ctx))
+	p.pool.Reset()
+	nameStandby("")
+	require.NoError(t, <-answered)
+	require.Equal(t, client.Rejected, result.Status)
+}
+
 func TestARestoredDatabasePaysNothingUntilItIsReconciled(t *testing.T) {
 	p := onPaper(t)
 	a := p.open(payer)
