@@ -1,9 +1,9 @@
 // Quillway's binary encoding: big-endian integers, fixed-size arrays and length-prefixed lists.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { abytes, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
-export { bytesToHex as toHex, concatBytes as concat, hexToBytes as fromHex, utf8ToBytes as utf8 };
+export { concatBytes as concat, hexToBytes as fromHex, utf8ToBytes as utf8 };
 export { equalBytes as equal } from "@noble/curves/utils.js";
 
 /** Bytes that are malformed, or do not prove what they are offered for. */
@@ -15,12 +15,49 @@ export function demand(condition: unknown, otherwise: string): asserts condition
   if (!condition) throw new InvalidError(otherwise);
 }
 
+// What a busy wallet does for each payment reuses these, since to make and collect a buffer costs more than to fill it.
+const scratch = new Uint8Array(2048);
+const scratchView = new DataView(scratch.buffer);
+const room = (length: number) => (length <= scratch.length ? scratch.subarray(0, length) : new Uint8Array(length));
+
+const HEX_DIGITS = utf8ToBytes("0123456789abcdef");
+const decoder = new TextDecoder();
+
+/** Makes one flat string. Adding digits to a string would keep an object for each byte. */
+export function toHex(bytes: Uint8Array): string {
+  const digits = room(2 * abytes(bytes).length);
+  for (let i = 0; i < bytes.length; i++) {
+    digits[2 * i] = HEX_DIGITS[bytes[i]! >> 4]!;
+    digits[2 * i + 1] = HEX_DIGITS[bytes[i]! & 15]!;
+  }
+  return decoder.decode(digits);
+}
+
+/** The SHA-256 of some parts, one after another. */
+export function hashParts(...parts: Uint8Array[]): Uint8Array {
+  const whole = room(parts.reduce((sum, part) => sum + abytes(part).length, 0));
+  let at = 0;
+  for (const part of parts) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return sha256(whole);
+}
+
+/** Spares parsing the same text twice in a row. Each caller gets bytes of its own. */
+export function recallingLast(parse: (text: string) => Uint8Array): (text: string) => Uint8Array {
+  let last: { text: string; bytes: Uint8Array } | undefined;
+  return (text) => {
+    if (!last || last.text !== text) last = { text, bytes: parse(text) };
+    return last.bytes.slice();
+  };
+}
+
 export function u64(value: bigint | number | string): Uint8Array {
   const n = BigInt(value);
   if (n !== BigInt.asUintN(64, n)) throw new RangeError(`${value} does not fit in 64 unsigned bits`);
-  const bytes = new Uint8Array(8);
-  new DataView(bytes.buffer).setBigUint64(0, n);
-  return bytes;
+  scratchView.setBigUint64(0, n);
+  return scratch.slice(0, 8);
 }
 
 export function u32(value: number): Uint8Array {
@@ -30,10 +67,12 @@ export function u32(value: number): Uint8Array {
 
 export const text = (value: string) => concatBytes(u32(utf8ToBytes(value).length), utf8ToBytes(value));
 
+const prefixes: Record<string, Uint8Array> = {};
+const prefixOf = (kind: string) => (prefixes[kind] ??= utf8ToBytes(`quillway/${kind}/v1`));
+
 /** Prefixes bytes with their kind, so that one kind of thing can never pass for another. */
-export const tagged = (kind: string, ...parts: Uint8Array[]) =>
-  concatBytes(utf8ToBytes(`quillway/${kind}/v1`), ...parts);
-export const hashOf = (kind: string, ...parts: Uint8Array[]): Uint8Array => sha256(tagged(kind, ...parts));
+export const tagged = (kind: string, ...parts: Uint8Array[]) => concatBytes(prefixOf(kind), ...parts);
+export const hashOf = (kind: string, ...parts: Uint8Array[]): Uint8Array => hashParts(prefixOf(kind), ...parts);
 
 export class Reader {
   #at = 0;

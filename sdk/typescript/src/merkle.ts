@@ -3,10 +3,10 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 
-import { concat, demand, equal } from "./codec.js";
+import { concat, demand, equal, hashParts } from "./codec.js";
 
-export const leafHash = (data: Uint8Array): Uint8Array => sha256(concat(Uint8Array.of(0), data));
-const nodeHash = (left: Uint8Array, right: Uint8Array): Uint8Array => sha256(concat(Uint8Array.of(1), left, right));
+export const leafHash = (data: Uint8Array): Uint8Array => hashParts(Uint8Array.of(0), data);
+const nodeHash = (left: Uint8Array, right: Uint8Array): Uint8Array => hashParts(Uint8Array.of(1), left, right);
 
 /** The largest power of two below n. */
 function leftSize(n: number): number {

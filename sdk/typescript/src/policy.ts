@@ -14,7 +14,7 @@ const HASH_BYTES = 32 - MARK.length - 1;
 const bytesOf = (address: Uint8Array | string) => (typeof address === "string" ? parseAddress(address) : address);
 
 /** Whether an address is a policy's. Such an address is never read as a key. */
-export const isMarked = (address: Uint8Array): boolean => equal(address.subarray(0, MARK.length), MARK);
+export const isMarked = (address: Uint8Array): boolean => MARK.every((byte, i) => address[i] === byte);
 
 /** The number of the currency that an address holds, for good. */
 export function currencyOf(address: Uint8Array | string): number {

@@ -1,4 +1,4 @@
-import { concat, demand, equal, fromHex, hashOf, Reader, tagged, toHex, u64, utf8 } from "./codec.js";
+import { concat, demand, equal, fromHex, hashOf, Reader, recallingLast, tagged, toHex, u64, utf8 } from "./codec.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
 import {
   currencyOf,
@@ -21,6 +21,8 @@ const MAX_MEMO_BYTES = 64;
 const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
 export const MAX_TRANSFER_BYTES =
   98 + MAX_MEMO_BYTES + TAG_BYTES + (2 + 32 * MAX_POLICY_KEYS) + 1 + MAX_NEEDED * SIGNATURE_BYTES;
+
+const chainBytes = recallingLast(fromHex);
 
 /**
  * Every kind moves its amount. A freeze also stops the owner of `to` from sending, and an unfreeze lets it again.
@@ -149,7 +151,7 @@ export class Unsigned {
 
   /** The hash of the signed message. It leaves out the signatures, so it is the same whoever signed, and in a forged copy. */
   id(chainId: string): string {
-    return toHex(hashOf("transfer", fromHex(chainId), this.unsigned));
+    return toHex(hashOf("transfer", chainBytes(chainId), this.unsigned));
   }
 }
 
@@ -175,7 +177,7 @@ export function checkReceiver(kind: TransferKind | undefined, from: Uint8Array, 
 }
 
 /** The bytes that each key signs. */
-export const messageOf = (chainId: string, unsigned: Uint8Array) => tagged("transfer", fromHex(chainId), unsigned);
+export const messageOf = (chainId: string, unsigned: Uint8Array) => tagged("transfer", chainBytes(chainId), unsigned);
 
 /** Has a signer sign. It checks the signature, since a wallet that stored a wrong one would never get past that nonce. */
 export async function signatureOf(signer: Signer, message: Uint8Array): Promise<Uint8Array> {
