@@ -71,7 +71,7 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return AccountSeized, SeizureReceived
 	case t.From() == t.To():
 		return "", ""
-	case t.To().Currency() != t.Currency(): // the first rule version allowed it, but the receiver can never spend it
+	case t.PaysSwept(): // the first rule version allowed it, but the receiver can never spend it
 		return PaymentSent, ""
 	}
 	return PaymentSent, PaymentReceived

@@ -82,7 +82,7 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 		return from, nil
 	case from.compare(latest.Next()) >= 0:
 		return latest.Next(), nil
-	case !c.isInGenesis(latest) || account.Currency() != 0 && c.config.Genesis.Settings.RuleVersion == ledger.FirstRuleVersion:
+	case !c.isInGenesis(latest) || account.IsSwept() && c.config.Genesis.Settings.RuleVersion == ledger.FirstRuleVersion:
 		return beginning, nil
 	case opening.Dev != nil:
 		beginning.Balance = opening.Dev.Balance
@@ -294,7 +294,7 @@ func (a *audit) movementsOf(receipts []*Receipt, end Cursor) (movements []Moveme
 		if r.Next().compare(end) > 0 {
 			break
 		}
-		if r.Transfer.Currency() != a.feed.account.Currency() {
+		if t := r.Transfer; t.PaysSwept() && t.To() == a.feed.account {
 			continue // rule version 1 paid any address, and the network took that money at the switch
 		}
 		m := movementOf(r, a.feed.account)

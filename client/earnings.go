@@ -115,7 +115,7 @@ func (c *Client) appendFees(ctx context.Context, fees []Movement, account ledger
 	transfers, err := c.blockTransfers(ctx, block)
 	var share uint64
 	for _, t := range transfers {
-		if t.Currency() == 0 {
+		if t.Currency() == 0 && !t.Kind().OfPocket() {
 			share += t.Fee() - settings.MinFee
 		}
 	}

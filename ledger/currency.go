@@ -105,9 +105,10 @@ func (c *Currency) Allows(t Transfer) bool {
 }
 
 // BornFrozen reports whether an account is frozen from the payment that opens it. The issuer and the freezer are not,
-// or nobody could be admitted. Nor is the network's account, or its fees could be seized.
+// or nobody could be admitted. Nor is the network's account, or its fees could be seized, nor a pocket, whose money
+// can reach only ordinary accounts.
 func (c *Currency) BornFrozen(account Key) bool {
-	return c.Closed && account != c.Issuer && account != c.Freezer && account != NetworkAccountOf(account.Currency())
+	return c.Closed && account != c.Issuer && account != c.Freezer && account != NetworkAccountOf(account.Currency()) && !account.IsPocket()
 }
 
 // A Rise is new supply, which the issuer receives at the end of a switch block, with no transfer.
@@ -168,7 +169,7 @@ func (l Currencies) validate() error {
 }
 
 func (c *Currency) validate(number uint8) error {
-	holds := func(role Key) bool { return role.Currency() == number && role != NetworkAccountOf(number) }
+	holds := func(role Key) bool { return classOf(role[:]) == number && role != NetworkAccountOf(number) }
 	switch none := (Key{}); {
 	case strings.IndexAny(c.Code, capitals) != 0 || strings.Trim(c.Code, capitals+digits) != "" || len(c.Code) > maxCodeBytes:
 		return fmt.Errorf("a code has 1 to %d capital letters and digits, and begins with a letter", maxCodeBytes)

@@ -49,7 +49,7 @@ func TestAUnitOfWeightHasAtMostOneSignatureAndThePlainBytes(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, []int{525, 525}, []int{longest, ledger.MaxTransferBytes})
+	require.Equal(t, 525, longest)
 	require.Equal(t, 4, ledger.TotalWeight(append(payments(3, 1), paymentOf(t, ownerOf(1, 1), 0))))
 }
 

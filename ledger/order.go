@@ -20,8 +20,25 @@ type Order struct {
 }
 
 // Order begins a transfer from an account. The policy is the account's own, or zero if it is a plain key. In a seizure
-// it is the seizer's.
+// it is the seizer's, and in a take the takers'.
 func (p Payment) Order(chainID Hash, from Key, policy Policy) (*Order, error) {
+	if p.Kind == Exchange {
+		return nil, errLegAlone
+	}
+	return p.order(chainID, from, policy)
+}
+
+var errLegAlone = errors.New("this is one leg of an exchange, which is signed only together with the other")
+
+func (p Payment) order(chainID Hash, from Key, policy Policy) (*Order, error) {
+	if (p.Pocket != nil) != (p.Kind.OfPocket() && p.Kind != Return) || p.HoldSeconds != 0 && p.Kind != Hold {
+		return nil, fmt.Errorf("%w: a hold, a take or an exchange needs its pocket's terms, no other transfer has any, and only a hold lasts for a time", ErrMalformed)
+	}
+	if p.Pocket != nil {
+		if err := p.Pocket.Validate(); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+	}
 	if len(p.Memo) > MaxMemoBytes || len(p.Tag) != 0 && len(p.Tag) != TagBytes {
 		return nil, fmt.Errorf("%w: a memo has at most %d bytes, and a tag has %d", ErrMalformed, MaxMemoBytes, TagBytes)
 	}
@@ -55,6 +72,8 @@ func newOrder(chainID Hash, unsigned Transfer) (*Order, error) {
 	}
 	blanks := make([]byte, len(Signature{}))
 	switch policy := unsigned[unsigned.bodyBytes():]; {
+	case unsigned.Kind() == Return:
+		return nil, errors.New("a return is signed by nobody")
 	case unsigned.namesPolicy() != (len(policy) > 0):
 		return nil, fmt.Errorf("%w: a seizure or a transfer from a policy's address needs a policy, and no other has one", ErrMalformed)
 	case unsigned.namesPolicy():
@@ -171,6 +190,18 @@ func (o *Order) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON implements json.Unmarshaler. It refuses an order with a signature that is not good.
 func (o *Order) UnmarshalJSON(data []byte) error {
+	var read Order
+	if err := read.read(data); err != nil {
+		return err
+	} else if read.preview.Kind() == Exchange {
+		return errLegAlone
+	}
+	*o = read
+	return nil
+}
+
+// read also takes a leg of an exchange.
+func (o *Order) read(data []byte) error {
 	file, err := readOrderFile(data)
 	if err != nil {
 		return fmt.Errorf("not an order: %w", err)

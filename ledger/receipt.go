@@ -121,6 +121,10 @@ func (p *Proven) ProvesIn(currencies Currencies) []string {
 		Unfreeze: "The freezer %[1]s unfroze %[3]s and paid it %[2]s",
 		Admit:    "The freezer %[1]s admitted %[3]s, which undoes no freeze, and paid it %[2]s",
 		Seize:    "The seizer took %[2]s from %[1]s and paid it to %[3]s",
+		Hold:     "%s held %s in the pocket %s, which pays nobody until it is taken",
+		Take:     "The takers of the pocket %s paid %s from it to %s",
+		Return:   "The pocket %s refunded %s to its home, %s",
+		Exchange: "In an exchange whose other leg is beside it in the block, the pocket %s paid %s to %s",
 	}[t.Kind()]
 	claims := []string{
 		fmt.Sprintf(deed, t.From().Address(), currencies.Format(t.Currency(), t.Amount()), t.To().Address()) +

@@ -165,8 +165,11 @@ func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	r.Retirement = make([]ledger.Hash, 30)
 	require.Less(t, len(r.Bytes()), 5<<10)
 
-	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	r.Transfer = make(ledger.Transfer, len(paymentOf(t, ownerOf(ledger.MaxNeeded, ledger.MaxPolicyKeys), ledger.MaxMemoBytes)))
 	require.LessOrEqual(t, len(r.Bytes()), 5344, "with the longest policy")
+
+	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	require.LessOrEqual(t, len(r.Bytes()), 5511, "of the longest hold")
 }
 
 func FuzzReceipt(f *testing.F) {

@@ -42,13 +42,13 @@ type Result struct {
 	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected" doc:"Absent if the transfer was refused."`
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
-	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement."`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement."`
 	TimeMs     uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
 	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
-	Needed     uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
+	Needed     uint64 `json:"needed,omitempty,string" doc:"With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve."`
 	Receipt    string `json:"receipt,omitempty" doc:"With proof=true, once a single transfer is confirmed: its binary receipt, in hex. If it is absent, fetch it."`
 }
 
@@ -71,9 +71,9 @@ type Transfer struct {
 	TimeMs      uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
-	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement."`
+	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement."`
 	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit" doc:"Each moves its amount. A freeze, unfreeze or admit applies to the receiver."`
+	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit,hold,take,return,exchange" doc:"Each moves its amount. A freeze, unfreeze or admit applies to the receiver."`
 	Currency    uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
 	From        string `json:"from" doc:"The sender's address, in hex."`
 	To          string `json:"to" doc:"The receiver's address, in hex."`
@@ -85,6 +85,9 @@ type Transfer struct {
 	ValidUntil  uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
 	Memo        string `json:"memo" doc:"In hex."`
 	Tag         string `json:"tag,omitempty" doc:"In hex: the 8 random bytes that tell this payment from an equal one, if it has them."`
+	Pocket      string `json:"pocket,omitempty" doc:"In a hold, take or exchange: the pocket's terms, in hex."`
+	HoldSeconds uint32 `json:"hold_seconds,omitempty" doc:"How long a hold keeps its pocket open."`
+	Refund      bool   `json:"refund,omitempty" doc:"A pocket pays its own home, so this is no deposit."`
 	Raw         string `json:"transfer" doc:"The signed transfer, in hex."`
 }
 
@@ -113,6 +116,7 @@ type Account struct {
 	Nonce    uint64 `json:"nonce" doc:"The next to confirm."`
 	Currency uint8  `json:"currency" doc:"The number of the balance's currency. From rule version 2 the address fixes it."`
 	Frozen   bool   `json:"frozen" doc:"Its owner cannot send, and its currency's seizer can. It can still be paid."`
+	Deadline uint64 `json:"deadline,omitempty" doc:"Of a pocket: the last height at which its takers can send."`
 	Height   uint64 `json:"height" doc:"The block after which this was so."`
 	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`
 	Settings string `json:"settings,omitempty" doc:"With known_settings, if the proof's header names other settings for the next block: those, in hex."`

@@ -21,6 +21,10 @@ const (
 	CodeFrozen            = "frozen"
 	CodeNotFrozen         = "not_frozen"
 	CodeNotAllowed        = "not_allowed"
+	CodeFeeTooHigh        = "fee_too_high" // a take pays exactly the least fee
+	CodeNotOpen           = "not_open"     // a take's pocket is past its deadline
+	CodePocketDue         = "pocket_due"   // a hold's pocket has yet to be refunded
+	CodeNotDue            = "not_due"      // a return is not the one that its pocket calls for
 	CodeOverloaded        = "overloaded"
 	CodeBehind            = "behind"
 	CodeCatchingUp        = "catching_up"
@@ -38,9 +42,9 @@ type Problem struct {
 	Title  string `json:"title" doc:"The name of the HTTP status."`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
-	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
+	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve."`
 	Slow   bool   `json:"slow,omitempty" doc:"With behind: the gateway takes blocks in late. If no other answers, send Prefer: wait=30, and it holds the read for up to that many seconds."`
 	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
 }
@@ -60,7 +64,7 @@ func NewProblem(code, detail string) *Problem {
 		status, retry = http.StatusBadRequest, false
 	case CodeTooLarge:
 		status, retry = http.StatusRequestEntityTooLarge, false
-	case CodeFeeTooLow, CodeBelowReserve:
+	case CodeFeeTooLow, CodeFeeTooHigh, CodeBelowReserve:
 		status = http.StatusUnprocessableEntity
 	case CodeExpired:
 		status, retry = http.StatusUnprocessableEntity, false
@@ -68,7 +72,7 @@ func NewProblem(code, detail string) *Problem {
 		status, retry = http.StatusConflict, false
 	case CodeNotFound:
 		status, retry = http.StatusNotFound, false
-	case CodeInsufficientFunds, CodeNonceTooFar, CodeFrozen, CodeNotFrozen, CodeNotAllowed:
+	case CodeInsufficientFunds, CodeNonceTooFar, CodeFrozen, CodeNotFrozen, CodeNotAllowed, CodeNotOpen, CodePocketDue, CodeNotDue:
 		status = http.StatusConflict
 	case CodeOverloaded:
 		status = http.StatusTooManyRequests

@@ -22,20 +22,22 @@ const cachedRows = 1024
 
 // A row is a transfer as SQL engines see it. Gateways never read these: they are a copy, without signatures.
 type row struct {
-	Height     uint64   `parquet:"height,delta"`
-	Position   uint32   `parquet:"position,delta"`
-	Time       int64    `parquet:"time,timestamp(millisecond),delta"`
-	ID         [32]byte `parquet:"id,uncompressed"` // hashes do not compress
-	Kind       string   `parquet:"kind,dict"`
-	Currency   uint64   `parquet:"currency,dict"` // its number; amounts count its smallest unit
-	Sender     [32]byte `parquet:"sender"`
-	Receiver   [32]byte `parquet:"receiver"`
-	Amount     uint64   `parquet:"amount"`
-	Fee        uint64   `parquet:"fee"`
-	Nonce      uint64   `parquet:"nonce"`
-	ValidUntil uint64   `parquet:"valid_until"`
-	Memo       []byte   `parquet:"memo"`
-	Tag        []byte   `parquet:"tag"`
+	Height      uint64   `parquet:"height,delta"`
+	Position    uint32   `parquet:"position,delta"`
+	Time        int64    `parquet:"time,timestamp(millisecond),delta"`
+	ID          [32]byte `parquet:"id,uncompressed"` // hashes do not compress
+	Kind        string   `parquet:"kind,dict"`
+	Currency    uint64   `parquet:"currency,dict"` // its number; amounts count its smallest unit
+	Sender      [32]byte `parquet:"sender"`
+	Receiver    [32]byte `parquet:"receiver"`
+	Amount      uint64   `parquet:"amount"`
+	Fee         uint64   `parquet:"fee"`
+	Nonce       uint64   `parquet:"nonce"`
+	ValidUntil  uint64   `parquet:"valid_until"`
+	Memo        []byte   `parquet:"memo"`
+	Tag         []byte   `parquet:"tag"`
+	Refund      bool     `parquet:"refund"` // a pocket pays its own home, which is no deposit
+	HoldSeconds uint32   `parquet:"hold_seconds"`
 }
 
 // A parquetWriter cuts a segment's transfers into files, each within one day. The cuts and the names
@@ -75,6 +77,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 		w.rows = append(w.rows, row{
 			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
 			Kind: t.Kind().String(), Currency: uint64(t.Currency()), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
+			Refund: t.IsRefund(), HoldSeconds: t.HoldSeconds(),
 		})
 		if len(w.rows) == cachedRows || i == len(b.Transfers)-1 {
 			if _, err := w.writer.Write(w.rows); err != nil {

@@ -221,7 +221,7 @@ func (c *Chain) Draft() *accounts.Draft {
 func (c *Chain) Next() (*ledger.Tip, ledger.Hash, *accounts.Draft) {
 	for {
 		v := c.view.Load()
-		if draft := v.state.Draft(v.tip.Settings); c.view.Load() == v {
+		if draft := v.state.Draft(v.tip.Genesis, v.tip.Settings); c.view.Load() == v {
 			return v.tip, v.history.root(), draft
 		}
 	}

@@ -17,7 +17,7 @@ func TestEachCheckOfACommitStandsAlone(t *testing.T) {
 	// hold offers a first block with a draft that has executed the good one's transfers.
 	hold := func(b ledger.Block, settings *ledger.Settings) error {
 		c := s.open(t, vfs.NewMem())
-		draft := c.view.Load().state.Draft(settings)
+		draft := c.view.Load().state.Draft(c.Tip().Genesis, settings)
 		_, err := draft.ApplyAll(good.Transfers)
 		require.NoError(t, err)
 		if settings != c.Tip().Settings {

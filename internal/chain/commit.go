@@ -142,7 +142,7 @@ func (v *tipView) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.
 			return executed, nil
 		}
 	}
-	draft, applyErr := apply(v.state, v.tip.Settings, b)
+	draft, applyErr := apply(v.state, v.tip, b)
 	// Only Finish can tell a transfer that fails from a state that has moved on.
 	switch root, err := draft.FinishAs(&b.Head); {
 	case errors.Is(err, accounts.ErrStale) || draft.Height() != b.Height:
@@ -155,8 +155,8 @@ func (v *tipView) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.
 	return draft, nil
 }
 
-func apply(state *accounts.State, settings *ledger.Settings, b *ledger.Block) (*accounts.Draft, error) {
-	draft := state.Draft(settings)
+func apply(state *accounts.State, tip *ledger.Tip, b *ledger.Block) (*accounts.Draft, error) {
+	draft := state.Draft(tip.Genesis, tip.Settings)
 	draft.Reserve(2 * len(b.Transfers))
 	if applied, err := draft.ApplyAll(b.Transfers); err != nil {
 		return draft, fmt.Errorf("transfer %d: %w", applied, err)

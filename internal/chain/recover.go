@@ -246,7 +246,7 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 		if err != nil {
 			return err
 		}
-		draft, err := apply(state, h.tip.Settings, next.block)
+		draft, err := apply(state, h.tip, next.block)
 		if err != nil {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
 			break

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -79,7 +80,7 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 	}
 	s.height = s.chain.Tip().Height
 	switch l := s.parse(lone); {
-	case !l.open() || !s.resolveInMemory(l):
+	case !l.open() || l.isLeg() || !s.resolveInMemory(l):
 	case l.open():
 		return s.acceptLone(l)
 	case !s.proof && !s.mayHaveShownMore(l) && (s.goal.status == "" || s.goal.met(s.now(), l)): // confirmed already
@@ -158,7 +159,14 @@ func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 		for _, text := range piece {
 			lookups = append(lookups, req.parse(text))
 		}
-		if fresh := req.stillOpen(lookups[len(lookups)-len(piece):]); !s.view.Halted {
+		begin := len(lookups) - len(piece)
+		if last := lookups[len(lookups)-1]; last.isLeg() && !last.transfer.IsSecondLeg() && len(lookups) < len(texts) {
+			if next := req.parse(texts[len(lookups)]); next.isLeg() && next.transfer.IsSecondLeg() {
+				lookups = append(lookups, next) // a piece does not end inside an exchange
+			}
+		}
+		req.refuseLoneLegs(lookups[begin:])
+		if fresh := req.stillOpen(lookups[begin:]); !s.view.Halted {
 			req.toOutbox(fresh)
 		}
 	}
@@ -212,7 +220,7 @@ func (req *request) settle(l *lookup, err error) {
 	// A block may have come meanwhile, and it may hold this very transfer.
 	req.advance(l)
 	if l.open() {
-		l.refusal = outboxRefusal(err, req.chain.Tip().Settings, l.transfer)
+		l.refusal = cmp.Or(req.pocketFeeRefusal(err, l.transfer), outboxRefusal(err, req.chain.Tip().Settings, l.transfer))
 	} else {
 		req.checkDecided(l)
 	}
@@ -229,6 +237,7 @@ var (
 		pool.ErrNonceTooFar:       api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
 		pool.ErrFrozen: api.CodeFrozen, pool.ErrNotFrozen: api.CodeNotFrozen, pool.ErrNotAllowed: api.CodeNotAllowed,
 		ledger.ErrFirstRules: api.CodeNotAllowed, ledger.ErrMalformed: api.CodeMalformed,
+		accounts.ErrNotOpen: api.CodeNotOpen, accounts.ErrDue: api.CodePocketDue, accounts.ErrNotDue: api.CodeNotDue, accounts.ErrWornOut: api.CodeNotAllowed,
 	}
 )
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/pool/returns"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -15,7 +16,7 @@ import (
 func (n *Node) openGateway(waiting pool.Config, sources *blocks.Sources) {
 	n.outbox = pool.NewOutbox(waiting)
 	sources.Unchecked = n.outbox.Unchecked
-	n.parts = append(n.parts, n.outbox.Run, n.watchBacklog, n.watchStanding)
+	n.parts = append(n.parts, n.outbox.Run, n.watchBacklog, n.watchStanding, returns.New(n.chain, n.outbox, n.Standing).Run)
 }
 
 // Outbox takes wallets' transfers. Only a gateway has one.

@@ -76,7 +76,7 @@ func TestNothingIsLostOrLeftWaitingWhenWalletsAndBlocksRace(t *testing.T) {
 	take(pool, draft, ample)
 	for s := range pool.pending.senders.all {
 		for _, e := range s.all() {
-			if checkPrice(l, new(accounts.RulesOf(draft.Settings())), e.transfer(), false) == nil { // or it waits until the block that opens its receiver is signed
+			if checkPrice(l, new(accounts.RulesOf(genesis, draft.Settings())), e.transfer(), false) == nil { // or it waits until the block that opens its receiver is signed
 				require.Error(t, draft.Apply(e.transfer()), "it was left out")
 			}
 		}

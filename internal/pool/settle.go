@@ -46,6 +46,9 @@ func (set *pendingSet) settle(block *ledger.Block) {
 				touch(s)
 			}
 		}
+		if t.Kind() != ledger.Pay {
+			set.watches.stir(t)
+		}
 		if s := set.senders.get(t.From()); s != nil {
 			set.spend(s, t.Nonce()+1, t)
 			touch(s)
@@ -64,6 +67,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 			set.yield()
 		}
 	}
+	set.reviewPockets(block, touch)
 	for ; len(set.expiring) > 0 && set.expiring[0].transfer().ExpiredAt(block.Height+1); set.yield() {
 		s := set.expiring[0].sender
 		touch(s)
@@ -75,6 +79,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	for some := range slices.Chunk(touched, warmBatch) {
 		set.refresh(some, now)
 	}
+	set.reconcileLoosened(now)
 }
 
 // refresh reads the accounts of senders that a block has touched, and reconciles them. It may let go of the lock.

@@ -4,7 +4,7 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, Retired, UnknownRules, address, is_transaction, parse_address, policy_address, policy_keys, unhex
+from quillway import Invalid, Network, Retired, UnknownRules, address, is_transaction, parse_address, policy_address, policy_keys, read_transfer, unhex
 
 folder = pathlib.Path(__file__).parent / "../../client/testdata"
 vectors, money = (json.loads((folder / name).read_text(encoding="utf-8")) for name in ("vectors.json", "money.json"))
@@ -46,6 +46,16 @@ class Vectors(unittest.TestCase):
             self.assertEqual(with_money.id(unhex(order["transfer"])).hex(), order["id"], order["name"])
         for receipt in money["receipts"]:
             self.assertEqual(with_money.receipt(unhex(receipt["proof"]))["id"], receipt["id"])
+
+    def test_pockets(self):
+        pockets = json.loads((folder / "../../ledger/testdata/pockets.json").read_text(encoding="utf-8"))
+        chain = Network(money["genesis"])
+        chain.chain_id = unhex(pockets["chain_id"])
+        for vector in pockets["transfers"]:
+            self.assertEqual(chain.id(unhex(vector["transfer"])).hex(), vector["id"], vector["kind"])
+        for vector in pockets["malformed"]:
+            with self.subTest(vector["why"]):
+                self.assertRaises(Invalid, read_transfer, unhex(vector["transfer"]))
 
     def test_accounts_in_another_currency(self):
         for vector in money["accounts"]:

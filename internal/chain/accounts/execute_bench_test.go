@@ -35,7 +35,7 @@ func BenchmarkExecution(b *testing.B) {
 			body = append(body, pay(from, ledger.IdleAccount(rand.Uint64N(s.Len())), 1, 0, account.Nonce, 0)...)
 		}
 		transfers, _ := ledger.SplitTransfers(nil, body)
-		streamed, whole := s.Draft(free), s.Draft(free)
+		streamed, whole := s.Draft(genesis, free), s.Draft(genesis, free)
 		timed("streamed", func() {
 			streamed.Reserve(2 * count)
 			for chunk := range slices.Chunk(transfers, 300) {

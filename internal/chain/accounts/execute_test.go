@@ -24,7 +24,7 @@ func playBlocks(t require.TestingT, seed uint64, accounts, transfers int) {
 	m.settings = &ledger.Settings{MinFee: random.Uint64N(2), Reserve: 4 * random.Uint64N(3)}
 	anybody := func() ledger.Key { return ledger.IdleAccount(random.Uint64N(2 * uint64(accounts))) }
 	var parent *Draft
-	for d := s.Draft(m.settings); d.Height() <= 2; parent, d = d, d.Next(m.settings) {
+	for d := s.Draft(genesis, m.settings); d.Height() <= 2; parent, d = d, d.Next(m.settings) {
 		var block, valid []ledger.Transfer
 		var refused []int
 		for to := anybody(); len(block) < transfers; {
@@ -43,7 +43,7 @@ func playBlocks(t require.TestingT, seed uint64, accounts, transfers int) {
 		if parent != nil {
 			require.NoError(t, s.Commit(parent, nil))
 		}
-		checked := s.Draft(m.settings)
+		checked := s.Draft(genesis, m.settings)
 		applied, err := checked.ApplyAll(slices.Concat(valid, []ledger.Transfer{pay(ledger.Key{}, ledger.Key{}, 1, 0, 1, 0)}, block))
 		require.Equal(t, len(valid), applied)
 		require.ErrorIs(t, err, ErrNonceAhead)
@@ -101,7 +101,7 @@ func TestSendersAreAllReadAtOneHeightWhileBlocksAreCommitted(t *testing.T) {
 	defer committing.Wait()
 	transfers, found := block(0), make([]Account, count)
 	for nonce := range uint64(blocks) {
-		d := s.Draft(free)
+		d := s.Draft(genesis, free)
 		_, err := d.ApplyAll(block(nonce))
 		require.NoError(t, err)
 		_, err = d.Finish(ledger.Key{})

@@ -111,7 +111,7 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 		key := rapid.Map(rapid.Uint64Range(0, 40), ledger.IdleAccount)
 		committed := newModel(opening, 100)
 		committed.settings = settings.Draw(t, "settings")
-		d := s.Draft(committed.settings)
+		d := s.Draft(genesis, committed.settings)
 		require.Equal(t, committed.finish(ledger.Key{}), s.Root())
 		drafted := committed.clone()
 		var uncommitted *Draft // the parent of d, if it is finished but not yet committed
@@ -147,7 +147,7 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 			},
 			"abandon": func(*rapid.T) {
 				commit()
-				drafted, d = committed.clone(), s.Draft(committed.settings)
+				drafted, d = committed.clone(), s.Draft(genesis, committed.settings)
 			},
 			"": func(t *rapid.T) {
 				k := key.Draw(t, "peek")

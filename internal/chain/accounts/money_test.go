@@ -33,7 +33,7 @@ func newBank(t *testing.T) *bank {
 	for number := range list {
 		list[number].Supply = moneyed.Supply(moneyed.Owned(), uint8(number))
 	}
-	return &bank{t, s, s.Draft(settingsOf(list))}
+	return &bank{t, s, s.Draft(genesis, settingsOf(list))}
 }
 
 func settingsOf(list ledger.Currencies) *ledger.Settings {
@@ -75,7 +75,7 @@ func (b *bank) seal(producer ledger.Key, change *ledger.Switch) {
 	if change != nil {
 		settings = change.Settings
 	}
-	b.Draft = b.state.Draft(settings)
+	b.Draft = b.state.Draft(genesis, settings)
 }
 
 func TestAFreezePassesAnAccountToTheSeizerFromTheNextBlock(t *testing.T) {
@@ -234,7 +234,7 @@ func TestAnAdmissionUndoesNoFreezeOrSeizure(t *testing.T) {
 
 func TestMoneyPaidToAMarkedAddressUnderTheFirstRulesNeverBecomesAnother(t *testing.T) {
 	s := newState(t, pageAccounts+2)
-	b := &bank{t, s, s.Draft(&ledger.Settings{RuleVersion: ledger.FirstRuleVersion})}
+	b := &bank{t, s, s.Draft(genesis, &ledger.Settings{RuleVersion: ledger.FirstRuleVersion})}
 	shared, pocket, late := ledger.DevShared(0), ana.Policy.Address(ledger.MaxCurrencies+1), ben.Address()
 	stray := func(to ledger.Key) error {
 		return b.Apply(pay(account(0), to, 7000, 1, b.Account(account(0)).Nonce, 0))
@@ -257,12 +257,13 @@ func TestMoneyPaidToAMarkedAddressUnderTheFirstRulesNeverBecomesAnother(t *testi
 		r := s.pages.at(position)
 		sums[r.key().Currency()] += r.account().Balance
 	}
-	require.Equal(t, map[uint8]uint64{0: list[0].Supply, 1: 50_000, pocket.Currency(): 0}, sums)
+	require.Equal(t, map[uint8]uint64{0: list[0].Supply, 1: 50_000}, sums)
+	require.Zero(t, b.Account(pocket))
 	require.Equal(t, Account{Balance: 50_000}, b.Account(issuer.Address()))
 	require.EqualValues(t, 6*7000+7, b.Account(ledger.NetworkAccount).Balance)
 	require.NoError(t, b.send(shared, ledger.Pay, shared, shared, 1), "a policy's dollars are still dollars, and are now its own")
 	require.ErrorIs(t, stray(ana.Address()), ledger.ErrOtherCurrency)
-	require.ErrorIs(t, stray(pocket), ledger.ErrOtherCurrency)
+	require.ErrorIs(t, stray(pocket), ledger.ErrPaysPocket)
 	require.NoError(t, b.send(issuer, ledger.Pay, issuer, ana, 2000))
 	require.Equal(t, Account{Balance: 2000, Frozen: true, Unadmitted: true}, b.Account(ana.Address()), "it is opened anew")
 }
@@ -303,7 +304,7 @@ func FuzzOnlyOnePartySendsFromAnAccountAndNoMoneyIsMade(f *testing.F) {
 		for range 12 {
 			var waiting []ledger.Transfer
 			for range 20 {
-				if transfer := draw(); b.state.Draft(b.Settings()).Apply(transfer) == nil {
+				if transfer := draw(); b.state.Draft(genesis, b.Settings()).Apply(transfer) == nil {
 					waiting = append(waiting, transfer)
 				}
 			}

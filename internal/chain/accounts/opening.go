@@ -76,8 +76,8 @@ func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 	for position := range s.count {
 		r := s.pages.at(position)
 		account, currency := r.account(), r.key().Currency()
-		if account != (Account{Balance: account.Balance}) || int(currency) >= len(currencies) {
-			return fmt.Errorf("%s cannot open with a nonce, a freeze, or a currency that is not listed", r.key().Address())
+		if account != (Account{Balance: account.Balance}) || int(currency) >= len(currencies) || r.key().IsPocket() {
+			return fmt.Errorf("%s cannot open as a pocket, or with a nonce, a freeze, or a currency that is not listed", r.key().Address())
 		} else if account.Balance > math.MaxInt64-sums[currency] {
 			return ErrSupply
 		}

@@ -14,7 +14,7 @@ func BenchmarkSweep(b *testing.B) {
 	s := newState(b, brief.Size[uint64](40_000_000))
 	head := headOf(producer, &ledger.Switch{Settings: &ledger.Settings{RuleVersion: ledger.NewestRuleVersion}})
 	for b.Loop() {
-		_, err := s.Draft(&ledger.Settings{RuleVersion: ledger.FirstRuleVersion}).FinishAs(head)
+		_, err := s.Draft(genesis, &ledger.Settings{RuleVersion: ledger.FirstRuleVersion}).FinishAs(head)
 		require.NoError(b, err)
 	}
 }

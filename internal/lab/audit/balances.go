@@ -46,6 +46,7 @@ func (s *state) open(key ledger.Key, balance uint64) error {
 
 // WriteBalances writes the balances after the last block, as a CSV from which a new network can be founded. It leaves
 // out what nobody can spend. A genesis has no freezes, so frozen accounts are comments, for the founders to decide on.
+// It has no pockets either, so their money is their homes'.
 // Evidence of a fork is no obstacle once the operators have settled it, since the
 // liars may then refuse to be removed, and a new network is all that remains.
 func (r *Report) WriteBalances(out io.Writer) error {
@@ -57,8 +58,10 @@ func (r *Report) WriteBalances(out io.Writer) error {
 	}
 	w := bufio.NewWriter(out) // it keeps the first error
 	_, _ = fmt.Fprintf(w, "# After block %d.\naddress,amount\n", r.Height)
+	refunds := r.state.refunds()
 	for position := range r.state.count {
-		a := r.state.at(position)
+		a := *r.state.at(position)
+		a.balance += refunds[position]
 		currency, listed := r.Totals[0].Currency, int(currencyOf(a.key)) < len(r.Totals)
 		if listed {
 			currency = r.Totals[currencyOf(a.key)].Currency
@@ -66,6 +69,7 @@ func (r *Report) WriteBalances(out io.Writer) error {
 		switch {
 		case a.key == networkAccount(currencyOf(a.key)):
 		case !listed: // nobody can spend what the first rules let be paid there
+		case isPocket(a.key) && !a.frozen():
 		case a.frozen():
 			_, _ = fmt.Fprintf(w, "# Frozen: %s,%s\n", a.key.Address(), currency.Format(a.balance))
 		default:

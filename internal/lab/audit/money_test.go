@@ -115,7 +115,7 @@ func (w *bank) play(t *testing.T, settings *ledger.Settings, dev ledger.DevOpeni
 	require.NoError(t, w.openAccounts(t.Context()))
 	for height := uint64(1); height <= 5; height++ {
 		transfers, next := blockAt(height)
-		head, draft := ledger.Head{Header: ledger.Header{Height: height, Producer: ledger.DevShared(3).Address()}}, nodes.Draft(w.chain.settings)
+		head, draft := ledger.Head{Header: ledger.Header{Height: height, Producer: ledger.DevShared(3).Address()}}, nodes.Draft(genesis, w.chain.settings)
 		var texts []string
 		for _, transfer := range transfers {
 			if texts = append(texts, hex.EncodeToString(transfer)); height < 5 {

@@ -102,6 +102,9 @@ func (r *Report) Print(w io.Writer) {
 		say("%d payments, %d freezes, %d unfreezes, %d admissions and %d seizures",
 			r.Kinds[ledger.Pay], r.Kinds[ledger.Freeze], r.Kinds[ledger.Unfreeze], r.Kinds[ledger.Admit], r.Kinds[ledger.Seize])
 	}
+	if r.Kinds[ledger.Hold] > 0 {
+		say("%d holds, %d takes, %d returns and %d exchanges", r.Kinds[ledger.Hold], r.Kinds[ledger.Take], r.Kinds[ledger.Return], r.Kinds[ledger.Exchange]/2)
+	}
 	for _, t := range r.Totals {
 		if show := t.Currency.Format; t.Currency.Code != "" {
 			say("%s = %s in circulation + %s unissued + %s of fees; %d accounts, %d frozen",
@@ -142,7 +145,7 @@ type findings struct {
 	alarms    map[string]bool
 
 	totals                            []Total
-	kinds                             [kindAdmit + 1]uint64
+	kinds                             [kindExchange + 1]uint64
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int
 }

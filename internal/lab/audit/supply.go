@@ -37,7 +37,7 @@ func (a *auditor) checkCurrencies(height uint64, from, to *ledger.Settings) {
 		none := ledger.Key{}
 		a.require(CheckSupply, after.Issuer != none || after.Supply == before.Supply, "block %d raises the supply of %s, which has no issuer", height, after.Code)
 		fits := func(role ledger.Key) bool {
-			return int(currencyOf(role)) == number && role != networkAccount(uint8(number))
+			return int(classOf(role)) == number && role != networkAccount(uint8(number))
 		}
 		a.require(CheckControl, after.Issuer == none || fits(after.Issuer) && isPolicyAddress(after.Issuer),
 			"block %d gives %s an issuer that is not a policy's account in it", height, after.Code)

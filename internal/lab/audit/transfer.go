@@ -30,12 +30,13 @@ type transfer struct {
 	from, to                       ledger.Key
 	amount, fee, nonce, validUntil uint64
 
-	policy     []byte // nil if from is the key that signs
-	who        byte
-	unsigned   []byte
-	signatures []byte
-	size       int
-	id         ledger.Hash
+	policy        []byte // nil if from is the key that signs
+	who           byte
+	unsigned      []byte
+	signatures    []byte
+	size          int
+	id            ledger.Hash
+	*pocketFields // nil for the first five kinds
 }
 
 // readTransfer only finds the fields. Whether they make sense together is for flaw to say.
@@ -55,16 +56,23 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 	t.amount, t.fee, t.nonce, t.validUntil = number(), number(), number(), number()
 	memo := take(int(take(1)[0]))
 	take(8 * int(first>>7)) // the tag
+	if t.kind >= kindHold {
+		t.pocketFields = &pocketFields{bare: first == t.kind && len(memo) == 0}
+		t.readPocketFields(take, len(raw)-len(rest))
+	}
 	end, needed := len(raw)-len(rest), 1
 	// Under the first rules a key that began with the mark paid like any other.
-	if t.kind == kindSeize || isPolicyAddress(t.from) && (t.kind != kindPay || len(rest) != signatureBytes) {
+	if t.kind == kindSeize || t.byTakers() || isPolicyAddress(t.from) && t.kind != kindReturn && (t.kind != kindPay || len(rest) != signatureBytes) {
 		sizes := take(2)
 		take(keyBytes * int(sizes[1]))
 		t.policy, end, needed = raw[end:len(raw)-len(rest)], len(raw)-len(rest), int(sizes[0])
 		t.who = take(1)[0]
 	}
+	if t.byTakers() {
+		t.terms = slices.Concat(t.terms, t.policy)
+	}
 	t.unsigned, t.signatures, t.size = raw[:end], take(signatureBytes*needed), len(raw)
-	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindAdmit) {
+	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindExchange) {
 		err = errors.New("it has an unknown kind, too long a memo, or bytes after its signatures")
 	}
 	t.id = sha256.Sum256(t.message(chainID))
@@ -76,7 +84,7 @@ func (t *transfer) message(chainID ledger.Hash) []byte {
 }
 
 func (t *transfer) currency() uint8 {
-	if t.policy == nil {
+	if t.policy == nil && t.kind != kindReturn {
 		return 0
 	}
 	return currencyOf(t.from)
@@ -85,6 +93,14 @@ func (t *transfer) currency() uint8 {
 func isPolicyAddress(key ledger.Key) bool { return bytes.HasPrefix(key[:], []byte(addressMark)) }
 
 func currencyOf(key ledger.Key) uint8 {
+	if isPocket(key) {
+		return classOf(key) - currencies
+	}
+	return classOf(key)
+}
+
+// classOf is the byte after the mark.
+func classOf(key ledger.Key) uint8 {
 	if isPolicyAddress(key) {
 		return key[len(addressMark)]
 	}
@@ -95,6 +111,8 @@ func currencyOf(key ledger.Key) uint8 {
 func (t *transfer) signedAs() ledger.Key {
 	if t.policy == nil {
 		return t.from
+	} else if t.byTakers() {
+		return pocketOf(t.terms)
 	}
 	hash := sha256.Sum256(append([]byte("quillway/policy/v1"), t.policy...))
 	return ledger.Key(slices.Concat([]byte(addressMark), []byte{t.currency()}, hash[:]))
@@ -112,12 +130,12 @@ func networkAccount(currency uint8) (key ledger.Key) {
 // flaw says what the bytes alone show to be wrong under a version of the rules, and which check that fails.
 func (t *transfer) flaw(version uint32) (Check, string) {
 	switch own := t.signedAs() == t.from; {
-	case t.amount == 0 && (t.kind == kindPay || t.kind == kindSeize):
+	case t.amount == 0 && !t.byFreezer():
 		return CheckReplay, "moves nothing"
 	case version == 1 && (t.kind != kindPay || t.policy != nil):
 		return CheckControl, "is of a kind that the first rules do not have"
 	case version == 1:
-	case t.policy == nil && isPolicyAddress(t.from):
+	case t.policy == nil && isPolicyAddress(t.from) && t.kind != kindReturn:
 		return CheckControl, "reads a policy's address as a key"
 	case t.currency() != currencyOf(t.to) || t.currency() >= currencies:
 		return CheckSupply, "does not stay within one currency"
@@ -131,6 +149,8 @@ func (t *transfer) flaw(version uint32) (Check, string) {
 		return CheckControl, "seizes an account under its own policy"
 	case t.kind == kindFreeze && (t.to == t.from || t.to == networkAccount(t.currency())):
 		return CheckControl, "freezes the freezer or the network's account"
+	case t.pocketFlaw() != "":
+		return CheckControl, t.pocketFlaw()
 	}
 	return "", ""
 }
@@ -167,8 +187,13 @@ func allSigned(chainID ledger.Hash, transfers []transfer) bool {
 	inShares(len(batches), 1, func(share int) {
 		some := batches[share]
 		batch := ed25519.NewBatchVerifierWithCapacity(len(some)).ForceNoPublicKeyExpansion()
+		signed := false
 		for i := range some {
 			t := &some[i]
+			if t.kind == kindReturn {
+				continue
+			}
+			signed = true
 			keys, message := t.signers(), t.message(chainID)
 			if len(keys)*signatureBytes != len(t.signatures) {
 				forged.Store(true)
@@ -178,7 +203,7 @@ func allSigned(chainID ledger.Hash, transfers []transfer) bool {
 				batch.AddWithOptions(key, message, t.signatures[j*signatureBytes:][:signatureBytes], zip215)
 			}
 		}
-		if !batch.VerifyBatchOnly(nil) {
+		if signed && !batch.VerifyBatchOnly(nil) {
 			forged.Store(true)
 		}
 	})

@@ -104,6 +104,8 @@ func (b Balances) amountsUnder(settings *ledger.Settings) amountReader {
 		number := key.Currency()
 		if settings.RuleVersion == ledger.FirstRuleVersion {
 			number = 0
+		} else if key.IsPocket() {
+			return 0, errors.New("the address is a pocket's, which only a hold can fill; give the money to its home")
 		} else if int(number) >= len(currencies) {
 			return 0, fmt.Errorf("the address is in currency %d, which the genesis does not list; give a --currency for each", number)
 		}

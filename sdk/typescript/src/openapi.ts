@@ -426,6 +426,11 @@ export interface components {
              * @description The number of the balance's currency. From rule version 2 the address fixes it.
              */
             currency: number;
+            /**
+             * Format: int64
+             * @description Of a pocket: the last height at which its takers can send.
+             */
+            deadline?: number;
             /** @description Its owner cannot send, and its currency's seizer can. It can still be paid. */
             frozen: boolean;
             /**
@@ -856,12 +861,12 @@ export interface components {
              * @description What went wrong, for programs.
              * @enum {string}
              */
-            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
             /** @description With unavailable, the blocks that the answer depends on and that this gateway lacks. */
             hole?: components["schemas"]["Hole"];
-            /** @description An amount, in decimal. With fee_too_low, the least fee in force; with below_reserve, the reserve. */
+            /** @description An amount, in decimal. With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve. */
             needed?: string;
             /** @description Whether the same request may succeed later. */
             retry: boolean;
@@ -936,7 +941,7 @@ export interface components {
             height?: number;
             /** @description Absent only if the transfer could not be parsed. */
             id?: string;
-            /** @description An amount, in decimal. With fee_too_low, the least fee in force; with below_reserve, the reserve. */
+            /** @description An amount, in decimal. With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve. */
             needed?: string;
             /**
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
@@ -957,7 +962,7 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;
@@ -1259,6 +1264,11 @@ export interface components {
              * @description Of its block, once confirmed.
              */
             height?: number;
+            /**
+             * Format: int32
+             * @description How long a hold keeps its pocket open.
+             */
+            hold_seconds?: number;
             /** @description The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed. */
             id: string;
             /**
@@ -1270,7 +1280,7 @@ export interface components {
              * @description Each moves its amount. A freeze, unfreeze or admit applies to the receiver.
              * @enum {string}
              */
-            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit";
+            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit" | "hold" | "take" | "return" | "exchange";
             /** @description In hex. */
             memo: string;
             /**
@@ -1278,11 +1288,15 @@ export interface components {
              * @description Its place among its sender's transfers, which count from 0 with no gaps.
              */
             nonce: number;
+            /** @description In a hold, take or exchange: the pocket's terms, in hex. */
+            pocket?: string;
             /**
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
             reason?: "expired" | "nonce_used" | "cut_off";
+            /** @description A pocket pays its own home, so this is no deposit. */
+            refund?: boolean;
             /**
              * @description Only pending is not saved, and only rejected can never be confirmed.
              * @enum {string}
@@ -1306,7 +1320,7 @@ export interface components {
              * @description The last height that may include it, or 0 for none.
              */
             valid_until: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role or a replacement. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;

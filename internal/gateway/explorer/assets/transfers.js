@@ -16,9 +16,15 @@ const KINDS = {
   unfreeze: ['final', 'Unfreeze', "From the next block on, the receiver's owner can send again."],
   admit: ['final', 'Admission', "From the next block on, the receiver's owner can send, unless it has been frozen or seized."],
   seize: ['orphaned', 'Seizure', "The seizer sends it from a frozen account, in the owner's place."],
+  hold: ['anchored', 'Hold', 'The money waits in a pocket for its takers. What is left at the deadline goes back to the sender.'],
+  take: ['final', 'Take', "The pocket's takers pay its payee."],
+  cancel: ['handoff', 'Cancelled', "The pocket's takers send the money back to its home. It is no deposit."],
+  return: ['handoff', 'Refund', "The pocket's deadline has passed, so all that is left goes back to its home. It is no deposit."],
+  exchange: ['final', 'Exchange', 'One of two transfers from pockets, which their block has side by side. Neither can happen alone.'],
 };
 
-const kindBadge = ({kind}) => kind in KINDS && badge(KINDS[kind][0], KINDS[kind][1]);
+const kindOf = ({kind, refund}) => KINDS[refund && kind !== 'return' ? 'cancel' : kind];
+const kindBadge = transfer => kindOf(transfer) !== undefined && badge(...kindOf(transfer).slice(0, 2));
 const amountCell = (transfer, amount) => html('span.amount', kindBadge(transfer), amount);
 
 const idColumn = ['Transfer', transfer => link(`transfer/${transfer.id}`, html('code', transfer.id.slice(0, 8), html('span.wide', `…${transfer.id.slice(-6)}`)))];
@@ -58,11 +64,12 @@ export async function transferPage(id) {
       ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), REJECTIONS[transfer.reason]))
       : progress(transfer),
     card('Details', undefined, facts(
-      ['Kind', transfer.kind in KINDS ? [kindBadge(transfer), ` ${KINDS[transfer.kind][2]}`] : 'Payment'],
+      ['Kind', transfer.kind in KINDS ? [kindBadge(transfer), ` ${kindOf(transfer)[2]}`] : 'Payment'],
       ['Amount', html('b', money(transfer.amount, transfer.currency))],
       transfer.time_ms && ['Time', date(transfer.time_ms)],
       ['From', party(transfer.from_address)],
       ['To', party(transfer.to_address)],
+      transfer.hold_seconds && ['Held for', `${number(transfer.hold_seconds)} s`],
       ['Memo', memo(transfer.memo)],
       ['Fee', money(transfer.fee, transfer.currency)],
       ['Nonce', number(transfer.nonce)],
@@ -87,11 +94,12 @@ export async function accountPage(given, query) {
     location.hash = `#/${at(new FormData(event.target))}`;
   };
   return [
-    heading(['Account ', chain.names.has(address) && badge('anchored', untrusted(producerName(address))), roleBadge(address, currency)], copyable(address)),
+    heading([account.deadline ? 'Pocket ' : 'Account ', chain.names.has(address) && badge('anchored', untrusted(producerName(address))), roleBadge(address, currency)], copyable(address)),
     account.frozen && html('div.notice.handoff', icon('warning'),
       html('p', html('b', 'This account is frozen. '), `Its owner cannot send${currency.closed ? ', perhaps because it has yet to be admitted' : ''}. It can still be paid, and the seizer of ${currency.code} may take what it holds.`)),
     html('div.stats',
       stat('Balance', money(account.balance, currency), ['after block ', blockLink(account.height)]),
+      account.deadline && stat('Deadline', `Block ${number(account.deadline)}`, pocketState(account)),
       stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
     card('History',
       html('div.actions',
@@ -100,6 +108,12 @@ export async function accountPage(given, query) {
       historyTable(address, history, filter),
       chain.names.has(address) && html('p.muted', 'The fees that it has earned as a producer are in its balance, and have no rows.')),
   ];
+}
+
+function pocketState({frozen, height, deadline, balance}) {
+  if (frozen) return 'frozen, so it cannot be taken or refunded';
+  if (height < deadline) return 'open to its takers until then';
+  return balance === '0' ? 'passed, and nothing is left' : 'passed, so the rest is on its way home';
 }
 
 function roleBadge(address, currency) {
@@ -116,7 +130,7 @@ function historyTable(address, {transfers, problem, next_cursor: more}, filter) 
   const sent = transfer => address === transfer.from || address === transfer.from_address;
   const sign = transfer => (transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+');
   const amount = transfer => amountCell(transfer,
-    transfer.amount !== '0' && html(sent(transfer) ? 'span' : 'span.gain', sign(transfer), money(transfer.amount, transfer.currency)));
+    transfer.amount !== '0' && html(sent(transfer) || transfer.refund ? 'span' : 'span.gain', sign(transfer), money(transfer.amount, transfer.currency)));
   const fee = transfer => sent(transfer) && transfer.fee !== '0' && `−${money(transfer.fee, transfer.currency)}`; // only the sender pays it
   return table(transfers, transfer => transfer.id,
     ['Time', transfer => link(`transfer/${transfer.id}`, stamp(transfer.time_ms))],
