@@ -30,6 +30,8 @@ type DevOpening struct {
 	Balance uint64 `json:"balance,string"`
 	// Money adds accounts for the DevCurrencies. The chain id covers it through the opening's root, and not by itself.
 	Money bool `json:"money,omitempty"`
+	// Gap is how many idle accounts follow each that can be spent from. The chain id covers it as it does Money.
+	Gap uint32 `json:"gap,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -38,7 +40,7 @@ func (d *DevOpening) Code(c *codec.Codec) {
 	c.U64(&d.Balance)
 }
 
-// Owned is how many of the opening accounts can be spent from. They come first.
+// Owned is how many of the opening accounts can be spent from. With no Gap they come first.
 func (d *DevOpening) Owned() uint64 {
 	if d.Money {
 		return 3*d.Keyed + 4
@@ -60,11 +62,14 @@ func (d *DevOpening) Supply(accounts uint64, currency uint8) uint64 {
 
 // Account returns the address of opening account i.
 func (d *DevOpening) Account(i uint64) Key {
+	stride := uint64(d.Gap) + 1
+	if i%stride != 0 || i/stride >= d.Owned() {
+		return IdleAccount(i)
+	}
+	i /= stride
 	switch role := i - 3*d.Keyed; {
 	case i < d.Keyed:
 		return KeyOf(DevKey(i))
-	case i >= d.Owned():
-		return IdleAccount(i)
 	case i < 2*d.Keyed:
 		return DevPesos(i - d.Keyed).Address()
 	case i < 3*d.Keyed:

@@ -36,7 +36,10 @@ type Options struct {
 
 	Accounts     uint64 // whose keys are ledger.DevKey(i)
 	IdleAccounts uint64 // that only take up room
-	Balance      uint64 // of each
+	// Scatter deals the accounts evenly among the idle ones. Traffic that falls on a few pages flatters the state root, replay
+	// and snapshots, so turn it on to measure those. It is off so that account i is at position i. See journal/an-hour-of-a-country.md.
+	Scatter bool
+	Balance uint64 // of each
 
 	Base                        string // service.Simchain, or service.Bitcoin for btcd in regtest mode
 	BaseInterval, BlockInterval time.Duration
@@ -109,7 +112,11 @@ func (o Options) keepers() int {
 }
 
 func (o Options) opening() *ledger.DevOpening {
-	return &ledger.DevOpening{Keyed: o.Accounts, Balance: o.Balance, Money: o.Money}
+	dev := &ledger.DevOpening{Keyed: o.Accounts, Balance: o.Balance, Money: o.Money}
+	if o.Scatter {
+		dev.Gap = uint32(o.IdleAccounts / max(dev.Owned(), 1))
+	}
+	return dev
 }
 
 // currencies are those of a devnet with Money.
