@@ -63,6 +63,18 @@ func TestMergedRunsGiveWhatASortedListWould(t *testing.T) {
 	}
 }
 
+func TestAMergeLeavesNoneOfItsInputsInMemory(t *testing.T) {
+	s, inputs, merged := newStore(t), []Run{{Prefix: "a"}, {Prefix: "b"}}, Merge{}
+	for i := range inputs {
+		require.NoError(t, s.Write(t.Context(), &inputs[i], []Entry{{1, chain.At(1, i)}}))
+	}
+	for !merged.Done() {
+		require.NoError(t, s.Advance(t.Context(), &merged, inputs))
+	}
+	require.Len(t, merged.Parts, 1)
+	require.Zero(t, s.directories.Len())
+}
+
 func TestEveryReadIsCheckedAgainstItsRun(t *testing.T) {
 	s, run := newStore(t), Run{}
 	require.NoError(t, s.Write(t.Context(), &run, []Entry{{1, chain.At(1, 0)}, {2, chain.At(1, 1)}}))

@@ -230,7 +230,13 @@ func (s *Store) Advance(ctx context.Context, m *Merge, inputs []Run) error {
 		}
 		m.Parts = append(m.Parts, p)
 	}
-	m.next = high
+	if m.next = high; m.Done() { // the inputs will soon be deleted, and would only crowd the cache
+		for _, input := range inputs {
+			for _, p := range input.Parts {
+				s.directories.Remove(p.Directory)
+			}
+		}
+	}
 	return nil
 }
 
