@@ -48,7 +48,7 @@ the keepers have archived, so these are the only copies. Balances never depend o
   s3://BUCKET/PREFIX  survives the loss of this machine
   FOLDER              survives the loss or restoring of the folder data, and of the machine only if it is a mount from elsewhere
   data                is inside the folder data, and is lost or rolled back with it; signers do not rely on it
-  none                keeps only recent blocks, and sends wallets to other gateways for older ones`
+  none                keeps only recent blocks, and borrows older ones from the keepers`
 
 // HistorySurvives says what a gateway's choice of history protects against.
 func (n Node) HistorySurvives() string {
