@@ -72,7 +72,7 @@ account.seized, account.frozen, account.unfrozen, account.admitted and supply.ra
 	flags.StringVar(&config.URL, "url", "", "the endpoint's `URL`, for rows that name none")
 	flags.StringVar(&secretFile, "secret", "", "a `file` with the secret that signs, or one on each line")
 	flags.StringVar(&config.Dir, "state", "", "a `folder` for the accounts, the cursor, and webhooks that wait")
-	flags.Uint64Var(&config.From, "from", 0, "go on from this `block`; each new value counts once (default: the cursor, or at first the next block)")
+	flags.Uint64Var(&config.From, "from", 0, "go on from this `block`; each new value counts once (default: the cursor, or at first a minute before accounts were added)")
 	flags.StringVar(&status, "wait", string(client.Confirmed), "the `status` to wait for: confirmed, anchored or final")
 	flags.StringSliceVar(&types, "types", nil, "send only these `types` (default: all)")
 	flags.IntVar(&config.Concurrency, "concurrency", notify.DefaultConcurrency, "the most new webhooks under way to one endpoint")

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,25 @@ func (in inbox) waiting() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, changeSuffix) }), err
 }
 
+// parse reads a change's name.
+func (in inbox) parse(name string) (number uint64, putAt time.Time, _ error) {
+	var millis int64
+	if _, err := fmt.Sscanf(name, "%d-%d-", &number, &millis); err != nil {
+		return 0, putAt, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
+	}
+	return number, time.UnixMilli(millis), nil
+}
+
+// oldest returns when the first change that waits was put, or else the present.
+func (in inbox) oldest() (time.Time, error) {
+	names, err := in.waiting()
+	if err != nil || len(names) == 0 {
+		return time.Now(), err
+	}
+	_, putAt, err := in.parse(names[0])
+	return putAt, err
+}
+
 // put numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
 func (in inbox) put(change *pebble.Batch) error {
 	names, err := in.waiting()
@@ -78,11 +98,11 @@ func (in inbox) put(change *pebble.Batch) error {
 	}
 	var last uint64
 	if len(names) > 0 {
-		if _, err := fmt.Sscanf(names[len(names)-1], "%d-", &last); err != nil {
-			return fmt.Errorf("%s is not the notifier's; move it away", in.path(names[len(names)-1]))
+		if last, _, err = in.parse(names[len(names)-1]); err != nil {
+			return err
 		}
 	}
-	draft := in.path(fmt.Sprintf("%020d-%s", last+1, rand.Text()))
+	draft := in.path(fmt.Sprintf("%020d-%d-%s", last+1, time.Now().UnixMilli(), rand.Text()))
 	file, err := in.disk.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

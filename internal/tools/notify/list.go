@@ -21,7 +21,8 @@ type List struct{ accounts *accounts }
 
 // ReadList reads the whole of a sheet, or nothing.
 func ReadList(text io.Reader) (List, error) {
-	reader, err := sheet.NewReader(text, sheet.Column{"address", "account"}, sheet.Column{"ref", "customer", "name"}, sheet.Column{"url"})
+	var last lastByte
+	reader, err := sheet.NewReader(io.TeeReader(text, &last), sheet.Column{"address", "account"}, sheet.Column{"ref", "customer", "name"}, sheet.Column{"url"})
 	if err != nil {
 		return List{}, err
 	}
@@ -31,6 +32,8 @@ func ReadList(text io.Reader) (List, error) {
 		switch {
 		case errors.Is(err, io.EOF) && list.Len() == 0:
 			return List{}, errors.New("it has no accounts; each line is address, address,ref or address,ref,url")
+		case errors.Is(err, io.EOF) && last != '\n' && last != '\r' && list.hasRefsOrURLs():
+			return List{}, errors.New("its last row has no line end, so its ref or url may be cut short; if it is whole, end that line")
 		case errors.Is(err, io.EOF):
 			return list, nil
 		case err != nil:
@@ -40,6 +43,21 @@ func ReadList(text io.Reader) (List, error) {
 			return List{}, &sheet.RowError{Line: row.Line, Err: err}
 		}
 	}
+}
+
+// A lastByte is that of all that was written to it.
+type lastByte byte
+
+func (b *lastByte) Write(data []byte) (int, error) {
+	if len(data) > 0 {
+		*b = lastByte(data[len(data)-1])
+	}
+	return len(data), nil
+}
+
+// hasRefsOrURLs is false for bare addresses, of which half is never taken for a whole one.
+func (list List) hasRefsOrURLs() bool {
+	return len(list.accounts.refs) > 0 || strings.Join(list.accounts.urls, "") != ""
 }
 
 // Len counts the accounts.

@@ -32,7 +32,8 @@ type Config struct {
 	URL     string // for the accounts that name none
 	Secrets []Secret
 	Dir     string // of the accounts, the cursor and the queue
-	// From is the block to go on from, if it differs from the last that was given. Without one, a new folder begins at the tip.
+	// From is the block to go on from, if it differs from the last that was given. Without one, a new folder
+	// begins just before its first accounts were added.
 	From        uint64
 	Wait        client.Status
 	Types       []client.ActivityType // nil for all
@@ -60,6 +61,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := n.queue.load(n.accounts); err != nil {
 		return err
 	}
+	if err := n.begin(ctx); err != nil {
+		return err
+	}
 	if err := n.takeChanges(); err != nil {
 		return err
 	}
@@ -78,9 +82,6 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // follow queues each block's webhooks. It never passes a block that it has not got.
 func (n *notifier) follow(ctx context.Context) error {
-	if err := n.begin(ctx); err != nil {
-		return err
-	}
 	n.Log.Info("watching", "accounts", len(n.accounts.rows), "from_block", n.queue.state.Next.Height, "waiting", n.courier.waiting.Load())
 	for reportedAt := time.Now(); ; {
 		for block, err := range n.Client.Blocks(ctx, n.queue.state.Next, n.Wait) {
@@ -104,13 +105,14 @@ func (n *notifier) follow(ctx context.Context) error {
 }
 
 // begin moves the cursor only for a From that is new, so a service may keep the flag through its restarts.
+// It must come before the inbox is emptied, which has the date of the first accounts.
 func (n *notifier) begin(ctx context.Context) (err error) {
 	state := n.queue.state
 	switch {
 	case n.From != 0 && n.From != state.From:
 		state.From, state.Next = n.From, client.BlockCursor{Height: n.From}
 	case state.Next.Height == 0:
-		if state.Next, err = n.Client.Tip(ctx); err != nil {
+		if state.Next, err = n.firstPlace(ctx); err != nil {
 			return err
 		}
 	}
@@ -132,8 +134,10 @@ func (n *notifier) take(block *client.Block) error {
 	return nil
 }
 
+func (n *notifier) inbox() inbox { return inbox{cmp.Or(n.disk, vfs.Default), n.Dir} }
+
 func (n *notifier) takeChanges() error {
-	changes, err := inbox{cmp.Or(n.disk, vfs.Default), n.Dir}.empty(func(change []byte) error { return n.queue.apply(change, n.accounts) })
+	changes, err := n.inbox().empty(func(change []byte) error { return n.queue.apply(change, n.accounts) })
 	if changes > 0 {
 		n.Log.Info("the accounts have changed", "accounts", len(n.accounts.rows))
 	}

@@ -70,7 +70,7 @@ func newFirm(t *testing.T) *firm {
 }
 
 func listOf(format string, args ...any) List {
-	return must(ReadList(strings.NewReader(fmt.Sprintf(format, args...))))
+	return must(ReadList(strings.NewReader(fmt.Sprintf(format, args...) + "\n")))
 }
 
 func (f *firm) list(format string, args ...any) {
@@ -253,12 +253,13 @@ func TestAFailingAccountOrAHungEndpointHoldsUpNoOtherAndLosesNothing(t *testing.
 
 func TestAPowerCutLosesNoWebhookThoughTheGatewayThenLacksItsBlock(t *testing.T) {
 	f := newFirm(t)
-	f.From = 0
-	f.pay(both, 99) // before the first start
+	f.From, f.Skew = 0, -time.Hour
+	f.pay(both, 99) // before the accounts were added
+	f.Skew = 0
+	f.pay(both, 1)
 	f.play(refusing("ana"))
 	stop := f.start()
 	f.awaitLog("watching")
-	f.pay(both, 1)
 	f.pay(both, 2)
 	f.gets("bo", 1, 2)
 	f.cutPower(stop)
@@ -324,6 +325,43 @@ func TestAnAccountThatIsAddedBeforeItIsPaidIsNeverMissed(t *testing.T) {
 	f.list("%s,di", dev(4))
 	f.pay([]uint64{4}, 3)
 	f.gets("di", 2, 3)
+}
+
+func TestAnAccountThatIsPaidBeforeTheFirstStartIsNotMissed(t *testing.T) {
+	for _, older := range []int{0, 1, 20} {
+		for _, amounts := range [][]uint64{{}, {1}, {1, 2, 3, 4, 5, 6, 7}} {
+			t.Run(fmt.Sprint(older, amounts), func(t *testing.T) {
+				f := newFirm(t)
+				in := inbox{f.disk, f.Dir}
+				anHourOld := fmt.Sprintf("1-%d-a%s", time.Now().Add(-time.Hour).UnixMilli(), changeSuffix)
+				require.NoError(t, f.disk.Rename(in.path(must(in.waiting())[0]), in.path(anHourOld)))
+				f.From, f.Skew = 0, -2*time.Hour
+				for range older {
+					f.pay(both, 99)
+				}
+				f.Skew = -time.Hour - clockSlack/2
+				for _, amount := range amounts {
+					f.pay(both, amount)
+				}
+				f.Skew = 0
+				f.pay(both, 8)
+				f.start()
+				f.awaitLog("watching")
+				f.pay(both, 9)
+				f.gets("ana", slices.Concat(amounts, []uint64{8, 9})...)
+			})
+		}
+	}
+}
+
+func TestAListThatIsCutInsideItsLastRowIsRefused(t *testing.T) {
+	first, last := fmt.Sprintf("%s,cust-1\n", dev(1)), fmt.Sprintf("%s,cust-123,https://shop.example/hooks", dev(2))
+	for end := range len(last) {
+		_, err := ReadList(strings.NewReader(first + last[:end+1]))
+		require.Error(t, err, last[:end+1])
+	}
+	require.Equal(t, 2, listOf("%s%s\n", first, last).Len())
+	require.Equal(t, 2, must(ReadList(strings.NewReader(dev(1).Address()+"\n"+dev(2).Address()))).Len())
 }
 
 func TestHalfAFileDropsNoAccountEvenAtAStart(t *testing.T) {
