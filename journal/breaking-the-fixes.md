@@ -65,6 +65,34 @@ A ref `TRUE` that a spreadsheet has saved as `WAHR`, or `004471` as `4 471 €`,
 
 Not tried on real processes: a real snapshot of memory or step of the clock, a read that gives wrong bytes only once, lying keepers, and a false index with a valid signature.
 
+## A third tester
+
+This one had written none of the code either, and tried what [the others](stealing-money.md) had not, on devnets of four signers. Each case ran once, unless it says otherwise.
+
+| Fault | Seen | Fix |
+|---|---|---|
+| **A rejected order was paid after a failover to a synchronous standby.** A commit that waits for the standby can be read once the wait is cancelled, or the primary restarts. The standby was stopped, then the primary, and the standby took over. | In two runs of four, one in each language, a caller was told `rejected` of an order that was then open again. TypeScript's account then got funds, and paid it. | Reading a rejection locks its row. That is a write, so it waits for the standby. In eight more runs none was open again. |
+| **`notify` lost a deposit that came between the first `add` and the first start,** since a new folder began at the tip. | One account of 81 got no webhook. | A change's name has its date, and a new folder begins a minute before the first. |
+| **`notify add` took a list that was cut inside its last row.** | The ref `cust-702` became `cust-70`, with exit status 0. | A list with refs or urls must end its last line. |
+
+Reading 4,096 pending orders took a median of 16.8 ms before the first fix and 17.8 ms after, in nine alternate runs on busy cores. A confirmed order needs no lock, since the standby had its transfer before that was sent.
+`add` could have asked a gateway for the tip, but would then fail without a network. The minute allows for clocks, so a new folder may tell of deposits from just before the `add`.
+Some spreadsheets save no last line end. Such a file gets a message that says so, since nothing tells it from one that was cut.
+
+**Tests.** `TestARejectionIsNotToldUntilTheStandbyHasIt`, `TestAnAccountThatIsPaidBeforeTheFirstStartIsNotMissed` and `TestAListThatIsCutInsideItsLastRowIsRefused`.
+
+| Fix | Tried | Result |
+|---|---|---|
+| [Retired keys](client-decision.md#retired-keys) | Half of the signers were replaced, and a copy of the old network made a longer chain. A gateway with an old disk, and one with none, reached only the copy and the true base chain. | Neither took a forged block. Both raised `heads_missing`, and refused reads. |
+| | A proxy replayed the copy's answers to new clients, in Go and TypeScript, in two runs. | Beside an honest gateway, neither believed it. Listed first, it cost Go about 8 s and once cost TypeScript over 4 s, since its token is kept. Alone it was believed, as the known issue says, but not by a command with a list of signers. |
+| [Restored stores](restored-stores.md) | Seven stores from before the rent paid singly, in batches and in overlapping calls. There was no quorum, and the only gateway had been cut off before the rent. Then the outage ended. | Each stopped, in the commands and in TypeScript, and each rent stayed paid once. A whole store paid its batch once. |
+| [Borrowed history](borrowing-history.md) | In a special build, one keeper of two denied everything, left a transfer out, named wrong places, claimed a hole or no archive, looked at nothing, or changed a byte. | Statuses, receipts and blocks were always right. Histories and statements were whole, or refused. |
+| [Proven stretches](proven-stretches.md) | A proxy hid a seizure from its victim and its receiver. It also hid a credit of the same size, so that the balance added up. | Statements and `Incoming`, in both languages, gave an error and no payment. Beside an honest gateway they were whole. |
+| [Replicas](services.md#replicas) | Three in each language were given 800 orders twice, through kills of replicas, the standby and the primary, and a failover. | Each order was confirmed, and credited once. |
+| [Admission](stealing-money.md#admission-in-the-rules) | Admitting an account that was frozen, frozen before it was ever paid, or seized; an order signed before a freeze and sent after it; the issuer, or the account itself, as freezer. | Each account stayed frozen. A list with a repeat and an unpaid address was admitted. |
+
+The first proxy for seizures edited the JSON history, which no client's statement reads, so it seemed to be beaten without ever having lied.
+
 ## What is left
 
 **Transfers that a store lost while they were pending.** No proof shows them, so a restored wallet that signs several payments can still pay one twice. `TestARestoredStorePaysNoRefTwiceThoughItsLostTransfersAreStillPending` is expected to fail. [So can one that signs a single payment](testing-the-redesigns.md#a-new-wallet-in-an-outage).

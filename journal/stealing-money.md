@@ -30,7 +30,7 @@ No money was lost or made on the chain. Every fault was in a client or a command
 | [Signed false index](auditing-indexes.md) | In a special build, one gateway left a payment out of the indexes that it signed. The other shared its bucket, and came back with an empty disk. | That one said `catching_up` and then `final`, never `not_found`, and found the index false. |
 | [Lying keeper](keepers.md) | In that build, one keeper claimed every block while the other was dead for 148. That is a short absence. | The signer dropped none until the other was back. |
 
-Not tried on real processes: retired keys, a restored store in an outage, a keeper that lies to a borrower, a statement from which a seizure is left out, and the store in PostgreSQL.
+[Another tester](breaking-the-fixes.md#a-third-tester) tried retired keys, a restored store in an outage, a keeper that lies to a borrower, a statement from which a seizure is left out, and the store in PostgreSQL.
 
 ## Admission in the rules
 
