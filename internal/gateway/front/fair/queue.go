@@ -53,6 +53,7 @@ type Queue struct {
 
 // A flow is one client's part of a queue.
 type flow struct {
+	queue     *Queue
 	client    Client
 	charged   time.Duration // divided by its weight
 	lastCost  time.Duration // which is charged in advance, or one client could take every slot at once
@@ -85,13 +86,14 @@ const (
 // it is added.
 type Task struct {
 	Client Client
-	Run    func(*Slot) // must return with the slot held
+	Run    func(*Slot) // if it returns with the slot held, its goroutine goes on to the next task
 	Refuse func()      // if nil, it waits for as long as it takes
 	Size   Size
 	Order  uint64 // above 0 it is deferred behind its client's tasks of a lower order; see order.go
 
 	element *list.Element // while it is queued, unless it is deferred
 	added   time.Time
+	known   *flow // its client's, when it was last added
 	blocked *Slot // in place of Run: the slot that a goroutine waits to acquire
 	queued  bool
 	index   int // among the deferred
@@ -151,7 +153,8 @@ func (q *Queue) Backlogged(client Client) time.Duration {
 func (q *Queue) Add(t *Task) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.add(q.flowOf(t.Client), t)
+	t.known = q.refresh(t.known, t.Client)
+	q.add(t.known, t)
 }
 
 // Dispatch starts tasks in the slots that are free.
@@ -267,6 +270,16 @@ func (s *Slot) Release() {
 	q.mu.Unlock()
 }
 
+// PassTo has another slot, which is not held, be held in this one's place. If that is another queue's, it only releases this one.
+func (s *Slot) PassTo(other *Slot) {
+	if s.queue != other.queue {
+		s.Release()
+		return
+	}
+	other.client, other.flow, other.since, other.advance = s.client, s.flow, s.since, s.advance
+	s.flow = nil
+}
+
 // rest keeps the slot from everyone. Its client is charged for all of that, since it may have caused it.
 func (s *Slot) rest() (rested time.Duration) {
 	q := s.queue
@@ -336,12 +349,12 @@ func (q *Queue) flowOf(client Client) *flow { return q.refresh(nil, client) }
 
 // refresh is flowOf for a caller that may have the flow already, which spares a look in a large map.
 func (q *Queue) refresh(f *flow, client Client) *flow {
-	if f == nil || f.forgotten {
+	if f == nil || f.queue != q || f.client != client || f.forgotten {
 		f = q.flows[client]
 	}
 	if f == nil {
 		q.sweep()
-		f = &flow{client: client}
+		f = &flow{queue: q, client: client}
 		q.flows[client] = f
 	}
 	if f.queued() == 0 {
@@ -421,7 +434,9 @@ func (q *Queue) work(s *Slot, t *Task) {
 	for t != nil {
 		s.yield()
 		s.since = time.Now()
-		t.Run(s)
+		if t.Run(s); s.flow == nil {
+			return
+		}
 		rested := s.rest()
 		q.mu.Lock()
 		q.give(s, rested)

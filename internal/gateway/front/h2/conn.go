@@ -10,7 +10,6 @@
 package h2
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -61,8 +60,8 @@ type Config struct {
 // A Host is the socket beneath a connection, and the server above it. Only Read and Yield may block.
 type Host interface {
 	io.Writer
-	// Read is told how many streams are open.
-	Read(buffer []byte, streams int) (int, error)
+	// Read is told how many streams are open, and whether it may return ErrIdle in place of waiting.
+	Read(buffer []byte, streams int, mayIdle bool) (int, error)
 	// Overdue is asked after each frame. If it reports true, Yield follows, to let other connections go first.
 	Overdue() bool
 	// Yield reports false if the socket has closed.
@@ -84,11 +83,13 @@ type Host interface {
 type Conn struct {
 	config *Config
 	host   Host
-	framer *http2.Framer // read by Serve alone, and written under mu
+	framer *http2.Framer // only writes, under mu
 
 	// Serve's own.
-	decoder   decoder
-	fragments []byte // of headers that go on in further frames
+	decoder                  decoder
+	fragments                []byte // of headers that go on in further frames
+	fields                   int    // that the client has sent, until they are more than fewFields
+	bufferBytes, tablesBytes int    // that the host has been told of
 
 	mu      sync.Mutex
 	streams openStreams
@@ -117,15 +118,11 @@ type Conn struct {
 	quietAt       int64 // the last id when the connection was last seen with no stream, or -1
 }
 
-// NewConn greets a client whose preface has been read. Serve must follow.
-func NewConn(host Host, config *Config) *Conn {
-	c := &Conn{
-		config: config, host: host, decoder: decoder{table{maxBytes: tableBytes}}, encoder: encoder{table: table{maxBytes: replyTableBytes}},
-		sendWindow: firstWindowBytes, streamSendWindow: firstWindowBytes, receiveWindow: window{size: connectionWindowBytes},
-	}
-	c.framer = http2.NewFramer((*output)(c), bufio.NewReader((*input)(c)))
-	c.framer.SetMaxReadFrameSize(frameBytes)
-	c.framer.SetReuseFrames()
+// Greet begins a zero Conn, for a client whose preface has been read. Serve must follow.
+func (c *Conn) Greet(host Host, config *Config) {
+	c.config, c.host, c.decoder.maxBytes, c.encoder.maxBytes = config, host, tableBytes, replyTableBytes
+	c.sendWindow, c.streamSendWindow, c.receiveWindow.size = firstWindowBytes, firstWindowBytes, connectionWindowBytes
+	c.framer = http2.NewFramer((*output)(c), nil)
 
 	c.mu.Lock()
 	defer c.unlock()
@@ -137,7 +134,6 @@ func NewConn(host Host, config *Config) *Conn {
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 	)
 	_ = c.framer.WriteWindowUpdate(0, connectionWindowBytes-firstWindowBytes)
-	return c
 }
 
 // grantCredit keeps the client's limit on streams near the number that are open, plus its credit. Only
@@ -176,9 +172,15 @@ func (c *Conn) watchCredit() {
 	})
 }
 
-// Serve reads the connection until it ends. Then it closes every stream, and tells the client why.
-func (c *Conn) Serve() {
-	cause := c.read()
+// Serve reads the connection until the host returns ErrIdle, and then reports true: call it again when there is more. Otherwise
+// the connection has ended, so it closes every stream, and tells the client why.
+func (c *Conn) Serve() (idle bool) {
+	in := borrowInput(c)
+	cause := c.read(in)
+	if cause == ErrIdle { //nolint:errorlint // it is never wrapped
+		in.giveBack()
+		return true
+	}
 	code, _ := errors.AsType[http2.ConnectionError](cause)
 	if errors.Is(cause, http2.ErrFrameTooLarge) {
 		code = http2.ConnectionError(http2.ErrCodeFrameSize)
@@ -190,6 +192,7 @@ func (c *Conn) Serve() {
 	}
 	c.reading = false
 	c.leave(http2.ErrCode(code))
+	return false
 }
 
 // Leave opens no more streams, and hangs up once the open ones have ended.
@@ -229,27 +232,26 @@ type arrival struct {
 	last   bool
 }
 
-func (c *Conn) read() error {
-	var bufferBytes, tablesBytes, fields int
+func (c *Conn) read(in *input) error {
 	var h headers
 	for {
-		header, err := c.framer.ReadFrameHeader()
+		header, err := in.nextFrame(h.id == 0)
 		if err != nil {
 			return err
 		}
-		heldBytes := bufferBytes + tablesBytes
+		heldBytes := c.bufferBytes + c.tablesBytes
 		if header.Length > smallFrameBytes {
-			bufferBytes = max(bufferBytes, 2*frameBytes) // the framer and the decoder keep their largest buffers
+			c.bufferBytes = max(c.bufferBytes, 2*frameBytes) // the framer and the decoder keep their largest buffers
 		}
 		// A client can make headers that go on in further frames take as long as it likes, and both
 		// they and the decoder's buffer can be many times their size on the wire.
 		if header.Type == http2.FrameHeaders && !header.Flags.Has(http2.FlagHeadersEndHeaders) {
-			bufferBytes = 4 * c.config.MaxHeaderBytes
+			c.bufferBytes = 4 * c.config.MaxHeaderBytes
 		}
-		if bufferBytes+tablesBytes > heldBytes {
-			c.host.Holding(bufferBytes + tablesBytes)
+		if c.bufferBytes+c.tablesBytes > heldBytes {
+			c.host.Holding(c.bufferBytes + c.tablesBytes)
 		}
-		frame, err := c.framer.ReadFrameForHeader(header)
+		frame, err := in.framer.ReadFrameForHeader(header)
 		var whole bool
 		if header.Type == http2.FrameHeaders || header.Type == http2.FrameContinuation {
 			if _, ok := errors.AsType[http2.StreamError](err); ok {
@@ -258,10 +260,10 @@ func (c *Conn) read() error {
 				whole, err = c.gather(&h, frame)
 			}
 		}
-		if whole && tablesBytes == 0 {
-			if fields += h.fields; fields > fewFields {
-				tablesBytes = grownTablesBytes
-				c.host.Holding(bufferBytes + tablesBytes)
+		if whole && c.tablesBytes == 0 {
+			if c.fields += h.fields; c.fields > fewFields {
+				c.tablesBytes = grownTablesBytes
+				c.host.Holding(c.bufferBytes + c.tablesBytes)
 			}
 		}
 		var a arrival
@@ -295,8 +297,9 @@ func (c *Conn) read() error {
 }
 
 func (c *Conn) yield() (open bool) {
-	c.pause(func(int) { open = c.host.Yield() })
-	return open
+	c.pause()
+	defer c.resume()
+	return c.host.Yield()
 }
 
 var (
@@ -481,26 +484,4 @@ func (o *output) Write(frame []byte) (int, error) {
 		(*Conn)(o).flush()
 	}
 	return len(frame), nil
-}
-
-// input sends the replies to all that has been read, in one write, before it waits for more.
-type input Conn
-
-func (i *input) Read(buffer []byte) (n int, err error) {
-	(*Conn)(i).pause(func(streams int) { n, err = i.host.Read(buffer, streams) })
-	return n, err
-}
-
-// pause holds no reply back while Serve waits for its host. The wait is told how many streams are open.
-func (c *Conn) pause(wait func(streams int)) {
-	c.mu.Lock()
-	c.reading = false
-	streams := len(c.streams)
-	c.grantCredit()
-	c.flush()
-	c.unlock()
-	wait(streams)
-	c.mu.Lock()
-	c.reading = true
-	c.unlock()
 }
