@@ -168,11 +168,17 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, respo
 		return err
 	}
 	text, proof, attached := data.Bytes(), []byte(nil), response.Header.Get("Content-Type") == api.AttachedType
+	short := response.Header.Get("Content-Type") == api.ShortProofType
 	if attached {
 		text, proof, _ = bytes.Cut(text, []byte("\n"))
+	} else if short {
+		text, proof = nil, text
 	}
 	if data.Len()+len(proof) >= most || bytes.Count(text, []byte(",")) > maxReplyValues+r.listed { // a proof counts as its hex would
 		return errTooLarge
+	}
+	if short {
+		return api.ReadShortProof(reply, proof)
 	}
 	if err := json.Unmarshal(text, reply); err != nil || !attached {
 		return err

@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/hex"
 	"errors"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 // AttachedType is the media type of a reply whose proof comes as bytes, which takes half the room of hex. Such a reply is
@@ -12,8 +14,27 @@ import (
 // A client asks for it by naming it first in Accept. A reply that has no proof is plain JSON all the same.
 const AttachedType = "application/vnd.quillway.attached"
 
+// ShortProofType is the media type of a reply that is nothing but a balance proof in its short form, which says all that the
+// JSON would. A client offers to take it by naming it in Accept, first or straight after AttachedType.
+const ShortProofType = "application/vnd.quillway.short-proof"
+
 // AcceptAttached is the Accept header of a client that takes proofs as bytes.
-const AcceptAttached = AttachedType + ", application/json"
+const AcceptAttached = AttachedType + ", " + ShortProofType + ", application/json"
+
+// ReadShortProof fills in an *Account from a reply of ShortProofType. It checks nothing, and leaves out the currency.
+func ReadShortProof(reply any, short []byte) error {
+	account, ok := reply.(*Account)
+	if !ok {
+		return errors.New("a balance proof stands in place of another reply")
+	}
+	proof, err := ledger.ParseShortBalanceProof(short)
+	if err != nil {
+		return err
+	}
+	claim := proof.Account.Claim()
+	*account = Account{Balance: claim.Balance, Nonce: claim.Nonce, Frozen: claim.Frozen, Height: proof.Header.Height}
+	return Attach(account, proof.Bytes())
+}
 
 // Attach puts a proof that came as bytes where the JSON form of its reply has it.
 func Attach(reply any, proof []byte) error {

@@ -77,6 +77,10 @@ func (req *request) replyBalance(q balanceQuery) (front.Result, error) {
 	if err != nil {
 		return front.Result{}, err
 	}
+	if answer.proof != nil && room.reply.Settings == "" && takesShortProof(req.raw.Get("accept")) {
+		buffer := front.NewBuffer()
+		return req.replyFrom(buffer, api.ShortProofType, room.proof.AppendShort(buffer.Body[:0])), nil
+	}
 	return req.replyProven(answer), nil
 }
 

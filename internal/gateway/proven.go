@@ -40,6 +40,11 @@ func (req *request) replyProven(p proven) front.Result {
 	if p.optional && req.hold(2*len(body)) != nil { // here, and on its way out
 		return req.reply(p.reply, nil)
 	}
+	return req.replyFrom(buffer, contentType, body)
+}
+
+// replyFrom sends a body that was written in a buffer.
+func (req *request) replyFrom(buffer *front.Buffer, contentType string, body []byte) front.Result {
 	header := append(buffer.Header[:0], front.Field{Name: "content-type", Value: contentType})
 	return front.Result{Response: req.complete(front.Response{Status: http.StatusOK, Header: header, Body: slices.Clip(body), Buffer: buffer})}
 }
@@ -50,10 +55,25 @@ func wantsBytes(accept string) bool {
 	return first == api.AttachedType
 }
 
+// takesShortProof reports whether an Accept header has api.ShortProofType first, or straight after api.AttachedType.
+func takesShortProof(accept string) bool {
+	if wantsBytes(accept) {
+		_, accept, _ = strings.Cut(accept, ",")
+	}
+	first, _, _ := strings.Cut(accept, ",")
+	return strings.TrimSpace(first) == api.ShortProofType
+}
+
 // attaches describes the second form of an operation's reply.
 func attaches(op *huma.Operation, member string) {
 	op.Responses["200"].Content[api.AttachedType] = &huma.MediaType{Schema: &huma.Schema{
 		Type: huma.TypeString, Format: "binary",
 		Description: `If Accept begins with this type, and there is a proof: the JSON on one line, with "attached":"` + member + `" in place of that member; a newline; and the proof's bytes.`,
 	}}
+	if member == "proof" {
+		op.Responses["200"].Content[api.ShortProofType] = &huma.MediaType{Schema: &huma.Schema{
+			Type: huma.TypeString, Format: "binary",
+			Description: "If Accept has this type first, or straight after the attached one, and there is a proof and no settings: the proof alone, in its short form.",
+		}}
+	}
 }

@@ -145,6 +145,9 @@ func isDown(code string) bool {
 // decode fills in reply, or returns why not.
 func decode(r *mux.Reply, reply any) *api.Problem {
 	body := r.Body
+	if account, ok := reply.(*accountReply); ok && r.Get("content-type") == api.ShortProofType && account.readShort(body) {
+		return nil
+	}
 	if proven, ok := reply.(provenReply); ok && r.Get("content-type") == api.AttachedType {
 		var data []byte
 		body, data, _ = bytes.Cut(body, []byte("\n"))

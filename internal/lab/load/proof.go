@@ -181,6 +181,20 @@ type (
 	}
 )
 
+// readShort takes a reply of api.ShortProofType, and reports whether it is well formed.
+func (r *accountReply) readShort(short []byte) bool {
+	shown, err := ledger.ParseShortBalanceProof(short)
+	if err != nil {
+		return false
+	}
+	claim := shown.Account.Claim()
+	r.Balance, r.Nonce, r.Height, r.Proof.present = claim.Balance, claim.Nonce, shown.Header.Height, true
+	if r.Proof.drawn {
+		r.Proof.data = shown.Bytes()
+	}
+	return true
+}
+
 // A provenReply is one whose proof may come as bytes.
 type provenReply interface{ proofField() *proof }
 

@@ -39,7 +39,7 @@ func (h *host) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (h *host) Read(buffer []byte, _ int) (int, error) { return h.Conn.Read(buffer) }
+func (h *host) Read(buffer []byte, _ int, _ bool) (int, error) { return h.Conn.Read(buffer) }
 
 func (h *host) HangUp()     { close(h.writes) }
 func (*host) Overdue() bool { return false }
@@ -65,7 +65,8 @@ func (h *host) serve(socket net.Conn, config *Config) (*Conn, chan struct{}) {
 			_, _ = socket.Write(data)
 		}
 	}()
-	c, ended := NewConn(h, config), make(chan struct{})
+	c, ended := new(Conn), make(chan struct{})
+	c.Greet(h, config)
 	go func() {
 		defer close(ended)
 		c.Serve()
@@ -295,7 +296,8 @@ func TestTheListOfStreamsShrinksAndFindsWhatIsLeft(t *testing.T) {
 
 func TestRepliesToACorkedConnectionShareOneWrite(t *testing.T) {
 	h := &host{writes: make(chan []byte, 10)}
-	c := NewConn(h, generous())
+	c := new(Conn)
+	c.Greet(h, generous())
 	defer c.Leave()
 	<-h.writes // its greeting
 	c.Cork()

@@ -17,7 +17,7 @@ import (
 const (
 	crowd  = 64
 	period = 20 * time.Millisecond
-	beat   = 2 * time.Millisecond
+	beat   = 4 * time.Millisecond
 )
 
 // A poller is an epoll, and a goroutine that takes its events. A process has one, which runs from its first socket on.
