@@ -51,6 +51,24 @@ func TestAReplyWithItsProofAsBytesSaysWhatItsJSONDoes(t *testing.T) {
 	}
 }
 
+func TestAShortProofSaysWhatTheJSONDoes(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.switchSigners()
+	s.seal(s.pay(0, 1, 0))
+	brief := s.settle().over(true)
+	brief.client = &http.Client{Transport: accepting{brief.client.Transport, api.AcceptAttached}}
+	target := "/v1/accounts/" + key(0).String() + "?proof=true"
+
+	got, want := brief.get(target), as[api.Account](s.get(target))
+	require.Equal(t, api.ShortProofType, got.header.Get("Content-Type"))
+	var account api.Account
+	require.NoError(t, api.ReadShortProof(&account, got.body))
+	require.Equal(t, want, account)
+	require.Equal(t, api.AttachedType, brief.get(target+"&known_settings=00").header.Get("Content-Type"), "the settings must come too")
+	require.False(t, takesShortProof(api.AttachedType+", "+api.ShortProofType+";q=0"))
+}
+
 func TestOnlyAClientThatPrefersBytesGetsThem(t *testing.T) {
 	for accept, want := range map[string]bool{
 		"": false, "*/*": false, "application/*": false, jsonType: false,

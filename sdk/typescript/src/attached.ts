@@ -33,7 +33,7 @@ export function parseAttached(text: string): unknown {
 export function parseShortProof(text: string): { height: number; proof: string } {
   const [short, packed] = [fromHex(text), new Uint8Array(PACKED_BYTES)];
   const rest = Reader.whole(short, (r) => {
-    for (let at = 0; at < PACKED_BYTES; ) {
+    for (let at = 0; at < PACKED_BYTES;) {
       const [kept, zeros] = [r.take(r.u8()), r.u8()];
       demand(at + kept.length + zeros <= PACKED_BYTES, "its runs are too long");
       packed.set(kept, at);

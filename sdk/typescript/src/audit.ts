@@ -23,7 +23,7 @@ import { currencyOf, isMarked, isNetworkAccount } from "./policy.js";
 import { readAccountProof } from "./proofs.js";
 import { accountPath, type Prover } from "./prover.js";
 import type { TransferKind } from "./transfer.js";
-import { type Account, checkAccount, type Receipt } from "./verifier.js";
+import { type Account, checkAccount, type Paid, type Receipt } from "./verifier.js";
 
 /** One line of a statement. It changes the balance by `in - out - fee`. */
 export interface Movement {
@@ -156,16 +156,23 @@ export class Audit {
   readonly #key: Uint8Array;
   readonly #feed: Feed;
   readonly #keepsReceipts: boolean;
+  readonly #isForCredits: boolean;
   readonly #excused: number[];
 
-  constructor(prover: Prover, address: string, wantedFrom: number, keepsReceipts = false) {
+  get stock() {
+    return this.#feed.stock;
+  }
+
+  constructor(prover: Prover, address: string, wantedFrom: number, wait?: Paid) {
     this.#prover = prover;
     this.#key = parseAddress(address);
     demand(!isNetworkAccount(this.#key), "the network's account has no list of credits");
     this.#feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
     this.#feed.wantedFrom = wantedFrom;
-    this.#keepsReceipts = keepsReceipts;
-    this.most = keepsReceipts ? MAX_HELD_RECEIPTS : MAX_HELD_MOVEMENTS;
+    this.#keepsReceipts = wait === "confirmed";
+    this.most = this.#keepsReceipts ? MAX_HELD_RECEIPTS : MAX_HELD_MOVEMENTS;
+    this.#isForCredits = wait !== undefined;
+    if (wait && wait !== "confirmed") [this.stock.status, this.stock.room] = [wait, MAX_HELD_RECEIPTS];
     this.#excused = prover.gateways.urls.map(() => -Infinity);
   }
 
@@ -351,7 +358,7 @@ export class Audit {
           fee: pays ? t.fee : 0n,
           balance: 0n,
           id,
-          counterparty: this.#keepsReceipts ? undefined : toAddress(pays ? t.toKey : t.fromKey),
+          counterparty: this.#isForCredits ? undefined : toAddress(pays ? t.toKey : t.fromKey),
           memo: t.memo.slice(),
         };
         const more = pays ? { nonce: t.nonce } : this.#keepsReceipts && { receipt };

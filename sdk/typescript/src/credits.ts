@@ -2,20 +2,40 @@
 
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
-import { compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
-import type { Prover } from "./prover.js";
+import { BUNDLE_TRANSFERS, compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
+import { reached } from "./outcome.js";
+import { BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
 
-/** An audit finds the payments once they are confirmed. If they must have a higher status, a feed fetches them again. */
+/** An audit finds the payments once they are confirmed. If they must have a higher status than they had, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
   const [{ gateways, cadence }, count] = [prover, prover.gateways.urls.length];
-  const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait === "confirmed");
+  const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait);
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];
 
+  /** Ends at the first payment whose receipt is lacking, or is not borne out by the base chain. */
+  async function* stocked(due: Entry[]): AsyncGenerator<Receipt[]> {
+    try {
+      for (let at = 0, blocks; (blocks = audit.stock.take(due.slice(at, at + BUNDLE_TRANSFERS))).length > 0;)
+        for await (const receipts of prover.settle(blocks, signal)) {
+          if (!reached(receipts[0]!.status, wait)) return;
+          at += receipts.length;
+          yield receipts;
+        }
+    } catch (error) {
+      if (!(error instanceof BaseNodeError)) throw error; // the feed reports a failure that lasts
+    }
+  }
+
   async function* receiptsOf(due: Entry[]): AsyncGenerator<Receipt> {
     if (wait === "confirmed") return yield* due.map((entry) => entry.receipt!);
-    settling.expect(due.map((entry) => entry.next));
+    let given = 0;
+    for await (const receipts of stocked(due)) {
+      given += receipts.length;
+      yield* receipts;
+    }
+    settling.expect(due.slice(given).map((entry) => entry.next));
     for await (const receipts of settling.blocks(signal)) yield* receipts;
   }
 
@@ -47,6 +67,8 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
       // What lies before the cursor is not read twice.
       while (audit.waypoints[0] && compare(audit.waypoints[0], from) <= 0) audit.at = audit.waypoints.shift()!;
     }
+    audit.stock.room = 0; // later payments are new
+    audit.stock.receipts.clear();
     // Now and then it probes each gateway in turn, since the one that proves the balances could keep to an old one.
     const [sinceProbe, isQuiet] = [performance.now() - probedAt, performance.now() - creditedAt > gateways.patienceMs];
     if (count > 1 && sinceProbe > (isQuiet ? gateways.patienceMs : EXCUSED_MS)) {

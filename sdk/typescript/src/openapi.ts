@@ -1388,6 +1388,7 @@ export interface operations {
                 content: {
                     "application/json": components["schemas"]["Account"];
                     "application/vnd.quillway.attached": string;
+                    "application/vnd.quillway.short-proof": string;
                 };
             };
             /** @description Error */

@@ -458,6 +458,13 @@ describe("a client", () => {
       return { amounts: receipts.map((r) => r.transfer.amount), next: receipts[0]!.next };
     };
     for (const lie of lies) assert.deepEqual((await amountsFrom(lie, 3)).amounts, [1n, 2n, 3n]);
+    const asked: string[] = [];
+    const counting = devnet.connect({
+      gateways: [gateways[1]!],
+      fetch: (url, init) => (asked.push(String(url)), fetch(url, init)),
+    });
+    for await (const { transfer } of counting.incoming(to, { wait: "final" })) if (transfer.amount === 3n) break;
+    assert.ok(!asked.some((url) => url.includes("incoming=true")), "what was final already is read once");
     const repeating = () => Response.json(truth);
     const { next } = await amountsFrom(repeating, 1);
     assert.deepEqual((await amountsFrom(repeating, 2, next)).amounts, [2n, 3n]);
