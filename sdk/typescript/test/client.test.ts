@@ -459,11 +459,16 @@ describe("a client", () => {
     };
     for (const lie of lies) assert.deepEqual((await amountsFrom(lie, 3)).amounts, [1n, 2n, 3n]);
     const asked: string[] = [];
-    const counting = devnet.connect({
-      gateways: [gateways[1]!],
-      fetch: (url, init) => (asked.push(String(url)), fetch(url, init)),
+    const noting: typeof fetch = (url, init) => (asked.push(String(url)), outwait(String(url), init));
+    const alone = new Client({
+      gateways: [gateways[1]],
+      genesis,
+      base: baseNode(devnet.base),
+      patienceMs: 60_000,
+      fetch: noting,
     });
-    for await (const { transfer } of counting.incoming(to, { wait: "final" })) if (transfer.amount === 3n) break;
+    await alone.receipt(paid.at(-1)!.id, { wait: "final" });
+    for await (const { transfer } of alone.incoming(to, { wait: "final" })) if (transfer.amount === 3n) break;
     assert.ok(!asked.some((url) => url.includes("incoming=true")), "what was final already is read once");
     const repeating = () => Response.json(truth);
     const { next } = await amountsFrom(repeating, 1);
