@@ -459,7 +459,7 @@ describe("a client", () => {
     };
     for (const lie of lies) assert.deepEqual((await amountsFrom(lie, 3)).amounts, [1n, 2n, 3n]);
     const asked: string[] = [];
-    const noting: typeof fetch = (url, init) => (asked.push(String(url)), outwait(String(url), init));
+    const noting: typeof fetch = (url) => (asked.push(String(url)), outwait(String(url)));
     const alone = new Client({
       gateways: [gateways[1]],
       genesis,
