@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
@@ -149,6 +150,19 @@ func TestABusySendersOldTransfersDoNotWaitForAWholeBacklog(t *testing.T) {
 		block := r.block()
 		require.Subset(r, block, old)
 		require.Contains(r, block, pay(funded-1, 0))
+	})
+}
+
+func TestABusyGatewaysOldBacklogGoesFirstAndStillLeavesTheOthersAShare(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.claim(0, payments(0, 0, 700)...)
+		r.claim(0, payments(0, 700, 700)...)
+		r.pass(time.Second)
+		r.claim(1, payments(1, 0, 200)...)
+		r.submit(0, payments(2, 0, 200)...)
+		r.pass(time.Second)
+		r.blockSize = 40
+		require.ElementsMatch(r, slices.Concat(payments(0, 0, 20), payments(1, 0, 10), payments(2, 0, 10)), r.block())
 	})
 }
 
