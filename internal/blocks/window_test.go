@@ -194,3 +194,29 @@ func TestASignerThatStopsHoldsUpOneBlockOfACautiousProducerAndIsAwaitedOnceItIsB
 	w.falseReports(3, now.Add(3*time.Minute))
 	require.Equal(t, progressStep+2*minWindow, w.spareLimit(time.Second))
 }
+
+func TestAnOutageLeavesTheWindowOpenUntilThatCostsATurn(t *testing.T) {
+	set, now := ledgertest.NewSigners(0, 1).Set, time.Now()
+	var w window
+	w.shown(60_000, 2*time.Second, now)
+	before := w.within(longestLead)
+	for range time.Minute / chunkPeriod {
+		now = now.Add(chunkPeriod)
+		w.update(relay.Stream{Height: 1}, set, now)
+	}
+	w.update(relay.Stream{Turn: ledger.Turn{Attempt: 1}, Height: 1}, set, now)
+	require.Greater(t, w.within(longestLead), before*3/4)
+
+	w.seal(1, before, 10_000, ledger.DefaultSlack, now)
+	w.endTurn(0, now.Add(stuckAfter))
+	w.narrow = narrowing{}
+	require.Less(t, w.within(longestLead), before/2)
+}
+
+func TestUnderAShortSlackSignersAreLeftLessToCheckThanTheSlackAllows(t *testing.T) {
+	w := window{slack: ledger.MinSlack}
+	m := signersModel{100_000, 50 * time.Millisecond}
+	size, overhang := m.flood(&w, 4, func(time.Duration) int { return w.within(longestLead) })
+	require.Greater(t, size, 2*m.perSecond*8/10)
+	require.Less(t, overhang, ledger.MinSlack/2)
+}
