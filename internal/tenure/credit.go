@@ -87,6 +87,12 @@ func (m *Machine) noteComplaint(from ledger.Key, height uint64) {
 	}
 	r.heardAt, r.height = m.now, height
 	m.secondOusting()
+	m.secondLoss()
+}
+
+// noteAccusation follows a complaint for which the producer has no excuse.
+func (m *Machine) noteAccusation(from ledger.Key, height uint64) {
+	c, r := &m.complaints, m.complaints.credit[from]
 	flowing := m.overdue() <= m.timing.Slack/4 // or the wait may be that of an outage, which no producer could have spared it
 	if flowing && (!m.inWakeOfFailure() || m.complainers() == 1) && c.trial.isBlamedBy(height, m.mandate.Turn, m.now, m.timing.Slack/2) && slices.Contains(c.trial.gateways, from) {
 		r.grumbled[c.trial.producer] = m.now

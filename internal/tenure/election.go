@@ -10,7 +10,7 @@ import (
 // elections is what a node knows of base blocks' tenures.
 type elections struct {
 	last    ledger.Turn // the latest that has opened, as on rung 0
-	lostAt  time.Time   // when its winner lost the turn with no fault seen but a backlog, or zero
+	lostAt  time.Time   // when its winner lost the turn on one gateway's word, which nobody can check, or zero
 	returns int         // how often it has opened again
 
 	wonAt time.Time // when the base tip came
@@ -39,6 +39,7 @@ func (m *Machine) noteElection(next *ledger.Mandate) {
 		e.lostAt, e.returns = time.Time{}, min(e.returns+1, maxReturnSteps)
 	case m.mandate.Turn.Elected() && (!m.blamesActing() || w.cause == ledger.CauseBacklog):
 		e.lostAt = m.now
+		m.secondLoss()
 	}
 }
 
@@ -46,10 +47,10 @@ func (m *Machine) noteElection(next *ledger.Mandate) {
 // a whole interval for the next one.
 //
 // Invariant: no winner takes a standing producer's place in the ring, because an election waits until the rung has made a block,
-// and gateways have had time to complain of that. The one exception is in ringIsLost.
+// gateways have had time to complain of that, and the backlog that it inherited has gone. The one exception is in ringIsLost.
 func (m *Machine) noteBase() {
-	provedAt := m.watch.provedAt
-	if m.inForce() && !provedAt.IsZero() && m.winnerIsFed() && (m.mandate.Turn.Elected() || m.now.Sub(provedAt) > m.electionWait()) {
+	provedAt, drained := m.watch.provedAt, len(m.complaints.inherited) == 0
+	if m.inForce() && !provedAt.IsZero() && drained && m.winnerIsFed() && (m.mandate.Turn.Elected() || m.now.Sub(provedAt) > m.electionWait()) {
 		m.elections.due, m.elections.rung = m.base, m.rung()
 	}
 }
@@ -95,13 +96,15 @@ func (m *Machine) elects(base *BaseMoved) bool {
 	}
 	turn := base.Turn.OnRung(m.rung())
 	return m.opens(turn) && turn != m.tip.Turn &&
-		(base.Turn.After(m.elections.last) || m.inForce() && (m.ringIsLost() || base.Turn == m.elections.last && m.lostOnOneWord()))
+		(base.Turn.After(m.elections.last) || m.inForce() && (m.ringIsLost() || base.Turn == m.elections.last && !m.elections.lostAt.IsZero()))
 }
 
-// lostOnOneWord reports whether nothing speaks against the last winner but one gateway's word, which nobody can check.
-func (m *Machine) lostOnOneWord() bool {
-	lostAt := m.elections.lostAt
-	return !lostAt.IsZero() && m.complainersSince(lostAt.Add(-m.waitLimit())) < 2
+// secondLoss keeps the last winner from returning if a second gateway complained about when it lost its turn. A later
+// complaint says nothing of the winner: it may be of the delay that a liar's hand-off caused.
+func (m *Machine) secondLoss() {
+	if e := &m.elections; m.now.Sub(e.lostAt) <= 2*m.timing.Heartbeat && m.complainersSince(e.lostAt.Add(-m.waitLimit())) > 1 {
+		e.lostAt = time.Time{}
+	}
 }
 
 // ringIsLost reports whether to lend this rung to the winner, because no standing producer is within reach, or because

@@ -199,3 +199,17 @@ func TestAWinnerWaitsFourTimesAsLongForEachReturn(t *testing.T) {
 		require.True(t, o.elects())
 	}
 }
+
+func TestAComplaintOfTheDelayThatALiarCausedDoesNotKeepTheWinnerOut(t *testing.T) {
+	for after, returns := range map[time.Duration]bool{tenure.DefaultTiming.Heartbeat: false, time.Second: true} {
+		o := newObserver(t)
+		o.mine()
+		o.seat()
+		o.complaints(0, listed[0])
+		o.handOff()
+		o.passes(after)
+		o.complaint(listed[1])
+		o.leads(2 * blockInterval)
+		require.Equal(t, returns, o.elects())
+	}
+}

@@ -89,5 +89,7 @@ func (m *Machine) passesOver(next *ledger.Mandate) bool {
 	returnsTooSoon := m.inWakeOfFailure() && producer == m.failures.last && m.lap() > 2
 	unwanted := m.complainers() <= 1 && m.failedLately(producer) || returnsTooSoon
 	sound := func(p ledger.Member) bool { return m.eligible(p.Key) && p.Key != producer && !m.failedLately(p.Key) }
-	return onWord && unwanted && !next.Turn.Elected() && slices.ContainsFunc(m.tip.Settings.Standing, sound)
+	// A winner that signers saw fail has used up its place in the ring, if that comes next.
+	succeedsItself := m.isActing(producer) && m.mandate.Turn.Elected() && m.failures.at[producer].Equal(m.now)
+	return (onWord && unwanted || succeedsItself) && !next.Turn.Elected() && slices.ContainsFunc(m.tip.Settings.Standing, sound)
 }

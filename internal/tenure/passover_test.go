@@ -128,3 +128,18 @@ func TestAGatewayNeedNotAccuseAProducerThatHasLatelyFailedToGoUnheeded(t *testin
 	o.complaints(10*time.Second, listed[0])
 	require.Empty(t, o.cause())
 }
+
+func TestAWinnerThatSignersSawFailDoesNotSucceedItself(t *testing.T) {
+	for cause, fail := range map[string]func(*observer){
+		"passed_over": func(o *observer) { o.passes(waitLimit) },
+		"":            func(o *observer) { o.complaint(listed[0]) },
+	} {
+		o := newObserver(t)
+		o.elect(standing[0])
+		o.signsOwn()
+		fail(o)
+		o.handOff()
+		require.Equal(t, standing[0], o.acting())
+		require.Equal(t, cause, o.cause())
+	}
+}
