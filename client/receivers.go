@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxReadsAtOnce = 8
+	// maxReadsAtOnce is high because each read may wait for a round trip to the signers, which reads that overlap share.
+	maxReadsAtOnce = 512
 	// maxOpenReceivers bounds the accounts that a wallet remembers to be open.
 	maxOpenReceivers = 1024
 )

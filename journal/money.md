@@ -51,7 +51,9 @@ The price is one more request. While the genesis leaves currency 0 unnamed, `sen
 
 ## Lists
 
-A freeze of an unused address must open it, so a wallet proves each account of a list before it sends any. A list of 10,000 took 28 s on a busy machine, and a thief on it has that long: freeze an urgent account by itself.
+A freeze of an unused address must open it, so a wallet proves each account of a list before it sends any. With 8 reads at once, a list of 10,000 took 28 s on a busy machine.
+With five signers in five regions it took 251 s, since each read waits for a round of vouching. There 128 at once took 22 s, and 512 took 11.5 to 12.1 s in three runs, which is what Go now does. A thousand unused addresses went from 48 s to 3.8 s.
+TypeScript asks 64 at once, and was not timed. A thief on a list still has that long, so freeze an urgent account by itself.
 The warning about a payout's frozen receivers first read them one by one, and gave up after 10 s. Read 32 at a time, 5,000 take 3.4 s.
 
 ## What a plain payment pays for it

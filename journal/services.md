@@ -41,6 +41,9 @@ That removed the waits, and one new customer no longer makes the notifier read 3
 
 So a firm that is paid by every transfer is at the limit of two cores, and would not catch up after an outage. Nearly every transfer is then a request of its own, and HTTP takes half of the time.
 
+One run had a real gateway, over TLS: 900,000 transfers at 30,000 a second, of which a fifth concerned a watched account. Each took 19 µs. Its two cores were shared with other work, which had half of their time:
+it fell 8 s behind while the load ran, and replayed the same blocks at about 50,000 a second.
+
 The paced run began at 115 µs, under a heavier load. Sending the last two blocks' webhooks from memory, with a larger table and no compression, brought it to 67; those three were not timed apart.
 Queueing webhooks in the order of their keys, with the table halved again, brought it to 57.
 
@@ -73,6 +76,8 @@ It now checks with WebCrypto, and a `PrivateKey` signs with Node's own Ed25519.
 | TypeScript | 5,000 asked, 2,700 paid | 20 s | 12 s | 18 s |
 
 The TypeScript payer is held by its one thread, which signs, checks each confirmed transfer again, and collects garbage. Before the change, a run at 5,000 had not ended after 165 s, and was stopped.
+A profile then showed a third of that thread going to small buffers: one for each hash, number and prefix, and a string for each byte of hex. Reusing one buffer took it from 3,700 to 4,400 on a busy machine, in one run each.
+That figure counts the last order's wait, so a payer that keeps up for 20 s shows about 4,500.
 The drill gives each order to two replicas, and twice kills the payer and another, freezes the payer, and kills the server. It passed 20 runs of 20 with both languages mixed. The longest wait in the runs that were read was 10 s.
 
 **A kill of the server is a weak test of durability.** With the schema's `synchronous_commit` taken out, the quick test still passed. Its tables now refuse a commit that would not wait for the disk.

@@ -75,7 +75,7 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 }
 
 // readsAtOnce bounds the accounts that a command asks about together.
-const readsAtOnce = 32
+const readsAtOnce = 512
 
 // warnOfFrozen names a payout's frozen receivers. It never stops the payout, and holds it up only briefly, since one
 // frozen payee must not keep the others waiting.
