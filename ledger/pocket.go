@@ -242,7 +242,8 @@ func (t Transfer) IsRefund() bool {
 	return t.Kind() == Return || terms != nil && t.To() == Key(terms)
 }
 
-// HoldSeconds is how long a hold keeps its pocket open, at least, from the block that has it. It is 0 for any other kind.
+// HoldSeconds is how long a hold keeps its pocket open, from the block that has it. That block turns it into a count of
+// intervals, so an outage uses up none of it. It is 0 for any other kind.
 func (t Transfer) HoldSeconds() uint32 {
 	if t.Kind() != Hold {
 		return 0

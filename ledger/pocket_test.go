@@ -71,6 +71,8 @@ func flawedPocketTransfers() (list []flawed) {
 	add("a return is from a pocket", refund, validUntil, 1)
 	add("a return is from a pocket", refund, extension, 1)
 	add("different currencies", refund, to, plain[:]...)
+	record := ledger.HomeRecordOf(pocket)
+	add("number is below", market.Govern(ledger.Seize, pesoPurse, 9), from, slices.Repeat(record[:], 2)...)
 	add("the first, 0, or the second, 1", aPair()[1], extension, 2)
 	return list
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
@@ -70,4 +72,11 @@ func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
 	last := s.blocks[207].Transfers[PageTransfers]
 	require.Equal(t, []map[string]string{{"id": last.ID(s.genesis.ChainID()).String(), "receiver": last.To().String(), "ms": fmt.Sprint(s.blocks[207].TimeMillis)}},
 		query("SELECT lower(hex(id)) AS id, lower(hex(receiver)) AS receiver, epoch_ms(time) AS ms FROM 'transfers/*/*.parquet' WHERE height = 207 AND position = 256"))
+
+	purse := ledgertest.NewPurse(ledger.DevMXN, 0)
+	market := ledgertest.Market{Read: func(ledger.Key) (ledger.Account, uint64) { return ledger.Account{Balance: 9}, 1 }}
+	later.Height, later.Transfers, table = 10_000, []ledger.Transfer{market.Hold(purse, 9, 60), market.Return(purse)}, x.newParquetWriter()
+	require.NoError(t, errors.Join(table.add(t.Context(), later, make([]ledger.Hash, 2)), table.flush(t.Context()), table.finish()))
+	require.Equal(t, []map[string]string{{"row": "hold 1 60 false"}, {"row": "return 1 0 true"}},
+		query("SELECT concat_ws(' ', kind, currency, hold_seconds, refund) AS row FROM read_parquet('transfers/*/*.parquet', union_by_name = true) WHERE height = 10000 ORDER BY position"))
 }

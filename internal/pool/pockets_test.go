@@ -99,6 +99,7 @@ func TestNothingBehindAPairHasAClock(t *testing.T) {
 func TestBothLegsAreOwedTogether(t *testing.T) {
 	withPurses(t, 600, func(r *rig, m ledgertest.Market) {
 		r.promise(1) // less than one leg weighs
+		r.pass(time.Second)
 		r.setTamper(func(frame []byte) []byte {
 			return Filter(frame, func(ledger.Transfer) bool { return IsOwed(frame) }) // the producer has no room for what is spare
 		})
@@ -176,6 +177,45 @@ func FuzzNoPocketGetsAnHonestProducerBlamed(f *testing.F) {
 				synctest.Wait()
 				require.LessOrEqual(r, r.overdue(), time.Second, "something could execute before the seal, and was left out")
 				for _, set := range []*pendingSet{r.pool.pending, r.gateways[0].pending, r.gateways[1].pending} {
+					checkPendingSet(r, set)
+					checkRuns(r, set)
+					checkPairs(r, set)
+				}
+			}
+		})
+	})
+}
+
+// The ledger runs up to two blocks ahead of the news of it, and some news never comes.
+func FuzzLateNewsOfBlocksLeavesNoPocketsTransferMisjudged(f *testing.F) {
+	for seed := range uint64(4) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		withPurses(t, 8, func(r *rig, m ledgertest.Market) {
+			dice := rand.New(rand.NewPCG(seed, 0))
+			submit := func() {
+				for range dice.IntN(6) {
+					r.gateways[0].Submit(r.Context(), m.Draw(dice, purses))
+				}
+				r.settle()
+			}
+			for range 30 {
+				var news []*ledger.Block
+				for range 1 + dice.IntN(3) {
+					submit()
+					draft, transfers := r.Draft(), m.Draw(dice, purses)
+					if _, err := draft.ApplyAll(transfers); err != nil {
+						transfers = nil
+					}
+					news = append(news, r.commit(r, append(transfers, take(r.pool, draft, dice.IntN(9))...)...))
+				}
+				for _, block := range news[dice.IntN(len(news))*dice.IntN(2):] {
+					r.pool.Committed(block)
+					r.gateways[0].Committed(block)
+					submit()
+				}
+				for _, set := range []*pendingSet{r.pool.pending, r.gateways[0].pending} {
 					checkPendingSet(r, set)
 					checkRuns(r, set)
 					checkPairs(r, set)

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// This file has the clerk's work of the drill money.
+// This file has the clerk's work of the drills money and pockets.
 
 // crowd adds a fifth to the load, in pesos and from accounts under three keys. What it returns requires that all were paid.
 func (b *bank) crowd() (end func()) {
@@ -156,6 +156,9 @@ func (b *bank) requireHeldUp(t ledger.Transfer, code string) {
 	}
 }
 
-func batchOf(t ledger.Transfer) api.BatchRequest {
-	return api.BatchRequest{Transfers: []string{hex.EncodeToString(t)}}
+func batchOf(transfers ...ledger.Transfer) (batch api.BatchRequest) {
+	for _, t := range transfers {
+		batch.Transfers = append(batch.Transfers, hex.EncodeToString(t))
+	}
+	return batch
 }
