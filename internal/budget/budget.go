@@ -117,9 +117,14 @@ func (g Gateway) Room() int { return g.Promised(g.Stretched(LeastRoom)) }
 func (g Gateway) Outbox() int { return max(LeastOutbox, (g.Room()/3+1)*4) }
 
 // Window is the most that the gateway has sent to one peer and not seen acknowledged.
-func (g Gateway) Window() int {
-	return min(max(g.Promised(catchUp*WidestRoundTrip), LeastWindow), MostWindow)
-}
+func (g Gateway) Window() int { return max(g.onLink(), LeastWindow) }
+
+// onLink allows for each transfer being sent twice: when it comes ahead of its turn, and when it becomes owed.
+func (g Gateway) onLink() int { return min(g.Promised(2*catchUp*WidestRoundTrip), MostWindow) }
+
+// QueuedWindow is how full the window may be when transfers that cannot execute at the gateway are sent. They may be junk, so they
+// get little of a link that need not be wide. But when senders' nonces are scattered over gateways, they are the whole promise.
+func (g Gateway) QueuedWindow() int { return max(g.onLink()/3*2, LeastWindow/4) }
 
 // Unchecked is the most that a producer keeps of the gateway's batches before it has checked them. That is a window,
 // and another that was sent again after a timeout.

@@ -30,6 +30,8 @@ func TestEachLimitLeavesRoomForWhatItsNeighboursAllow(t *testing.T) {
 		require.GreaterOrEqual(t, g.Room(), g.Owed()+g.Promised(interval), "an outbox must not refuse the promised rate")
 		require.GreaterOrEqual(t, g.Outbox()/4*3, g.Room())
 		require.GreaterOrEqual(t, g.Unchecked(), g.Window())
+		require.Less(t, g.QueuedWindow(), g.Window()/4*3, "spare transfers go first")
+		require.GreaterOrEqual(t, g.QueuedWindow(), min(g.Promised(2*WidestRoundTrip), MostWindow/2), "nonces may be scattered over gateways")
 		if interval >= 2*time.Second { // quicker blocks of 120 MiB may promise more than any link carries
 			require.GreaterOrEqual(t, g.Window(), g.Promised(WidestRoundTrip), "the farthest gateway's link must carry its promise")
 		}

@@ -158,12 +158,12 @@ func TestOwedTransfersPassSpareOnesOnTheLinkAndInTheChecks(t *testing.T) {
 		spare.pushBack(&e.state, e)
 	}
 	fq := newFairQueue()
-	for batch := f.nextBatch(moment{}, window); len(batch.transfers) > 0; batch = f.nextBatch(moment{}, window) {
+	for batch := f.nextBatch(moment{}, budget.Gateway{}); len(batch.transfers) > 0; batch = f.nextBatch(moment{}, budget.Gateway{}) {
 		fq.put(f.peer, batch, 2*window)
 	}
 	picked := spare.last.owner
 	owed.pushBack(&picked.ordered, picked)
-	fq.put(f.peer, f.nextBatch(moment{time: time.Millisecond}, window), 2*window)
+	fq.put(f.peer, f.nextBatch(moment{time: time.Millisecond}, budget.Gateway{}), 2*window)
 	_, first := fq.take()
 	require.Len(t, first, 1)
 	require.True(t, first[0].owed)

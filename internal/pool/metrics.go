@@ -24,7 +24,7 @@ func newOutboxMetrics(registry prometheus.Registerer, set *pendingSet) outboxMet
 	return outboxMetrics{
 		forwarded: counter("quillway_outbox_forwarded_total", "Transfers sent to a producer, repeats included."),
 		owed:      counter("quillway_outbox_owed_total", "Transfers that this gateway picked for its promised rate."),
-		shed:      counter("quillway_outbox_shed_total", "Transfers, or whole requests, refused because blocks were full."),
+		shed:      counter("quillway_outbox_shed_total", "Transfers, or whole requests, refused because blocks or the outbox were full."),
 	}
 }
 

@@ -260,7 +260,7 @@ func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
 	}
 	f := newForwarder(ledger.Key{'p'}, [...]*list[entry]{&owed, &none, &none}, moment{})
 	send := func(now moment) (serials []uint64, count int) {
-		for m := f.nextBatch(now, window); len(m.transfers) > 0; m = f.nextBatch(now, window) {
+		for m := f.nextBatch(now, budget.Gateway{}); len(m.transfers) > 0; m = f.nextBatch(now, budget.Gateway{}) {
 			serials, count = append(serials, m.serial), count+len(m.transfers)
 		}
 		return serials, count

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/budget"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -43,7 +44,7 @@ func TestHeavyTransfersFillABlockAndAWindowByTheirWeight(t *testing.T) {
 	s.add(weighing(4, 0, 0, 1000)...)
 	require.Equal(t, weighing(4, 0, 0, 25), take(s.pool, s.Draft(), 100))
 	f := s.outbox.forwarders[0]
-	require.Len(t, f.nextBatch(moment{}, window).transfers, maxBatchTransfers/4)
+	require.Len(t, f.nextBatch(moment{}, budget.Gateway{}).transfers, maxBatchTransfers/4)
 	require.Equal(t, maxBatchTransfers, f.inFlight)
 }
 
