@@ -25,7 +25,7 @@ func (o *observer) complaints(span time.Duration, gateways ...ledger.Key) {
 	}
 }
 
-func (o *observer) handOff() { o.enter(o.State().Mandate.Turn.Rung() + 1) }
+func (o *observer) handOff() { o.enter(o.handOffs() + 1) }
 
 // lap has gateways complain, each time for a span, until the winner and so many standing producers have lost their turns.
 func (o *observer) lap(producers int, span time.Duration, gateways ...ledger.Key) {
