@@ -19,6 +19,8 @@ const (
 	leastRound = 50 * time.Millisecond
 	// maxHold bounds the stop, since the signers may have been cut off.
 	maxHold = time.Second
+	// restAfter is how long after the last round no reply can still be in a queue. One that waits gets a slice far sooner.
+	restAfter = 2 * maxHold
 	// Signers that are short of processor time echo late too, and callers must not starve for that. So a stop that did not
 	// help is followed by one part in creditParts of what was sent meanwhile.
 	creditParts = 8
@@ -31,8 +33,9 @@ const (
 	// fallMemory after its last fall, the estimate is fresh again, since the cause may have been a pause.
 	fallMemory = 15 * time.Second
 
-	// A fresh estimate rises by startStep of itself in a round. After a fall it rises by firstStep, and by
-	// twice as much in each further round, up to lastStep. A rise that was wrong shows only two rounds later.
+	// A rise that was wrong shows only two rounds later, and its queue drains only in what frames leave of the uplink. So
+	// a fresh estimate rises in a round by startStep of that spare part, or by lastStep of itself if that is more.
+	// After a fall it rises by firstStep of itself, and by twice as much in each further round, up to lastStep.
 	startStep = 1.0 / 2
 	firstStep = 1.0 / 32
 	lastStep  = 1.0 / 8
@@ -64,7 +67,9 @@ func (c *capacity) beat(frameBytes int64) {
 func (c *capacity) rise(usedBytes int64, began time.Time) {
 	now, round := c.bytesPerSecond(), time.Since(began)
 	if began.Sub(c.usedUntil) <= maxYield+lookEvery {
-		c.found, c.step = now*(1+c.step), max(c.step, min(2*c.step, lastStep))
+		spare := 1 - c.frames/beatInterval.Seconds()/now
+		step := min(c.step, max(c.step*spare, lastStep))
+		c.found, c.step = now*(1+step), max(c.step, min(2*c.step, lastStep))
 	}
 	if c.usedUntil = (time.Time{}); float64(usedBytes) >= now*round.Seconds()/2 {
 		c.usedUntil = time.Now()
@@ -104,7 +109,7 @@ func (m *Mesh) keepProbing() {
 		wait.For(m.ctx, time.Until(least))
 		return timely
 	}
-	for {
+	for endedAt := (time.Time{}); ; endedAt = time.Now() {
 		// A round begins with a slice, when the uplink is thought to be empty. So a queue shows that the estimate is too high.
 		select {
 		case <-m.ctx.Done():
@@ -128,7 +133,10 @@ func (m *Mesh) keepProbing() {
 			if u.held = false; !cleared {
 				u.credit, used = used/creditParts, 0 // it is not known to have left
 			}
-			u.capacity.fall(used, took)
+			// The first probes after a rest had no reply in front of them, so their queue was not the estimate's doing.
+			if !cleared || began.Sub(endedAt) < restAfter {
+				u.capacity.fall(used, took)
+			}
 		})
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -137,9 +136,6 @@ func TestALoneCallerGetsNearlyAllTheUplinkThatFramesLeave(t *testing.T) {
 }
 
 func TestRepliesThatBeginBehindABurstOfFramesSoonGetTheUplink(t *testing.T) {
-	if knownbug.Expect(t, "replies were slow to take the uplink") {
-		return
-	}
 	const mbit = 250
 	playStar(t, mbit, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
 		link, caller := int(mbit*1e6/8), s.callers[4]
