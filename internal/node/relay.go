@@ -12,7 +12,7 @@ import (
 func (n *Node) newRelay() *relay.Relay {
 	c := n.config
 	config := relay.Config{
-		ChainID: c.Genesis.ChainID(), Key: c.Key, Network: n.spared.On(n.network), IsMember: n.isMember, Feeders: n.feeders, Log: c.Log, Metrics: c.Metrics,
+		ChainID: c.Genesis.ChainID(), Key: c.Key, Tip: n.chain.Tip, Network: n.spared.On(n.network), IsMember: n.isMember, Feeders: n.feeders, Log: c.Log, Metrics: c.Metrics,
 		Deliver:        func(id relay.Stream, index uint32, chunk []byte) { n.assembler.Deliver(id, index, chunk) },
 		MaxStreamBytes: func() int { return budget.After(n.chain.Tip()).StreamBytes() },
 	}
