@@ -10,7 +10,8 @@ import (
 // A chunk costs every node a frame from each signer, however small it is. So the builder holds transfers back until they are
 // worth that. But votes wait for the last chunk, so it also sends what it has lastChunkPeriod before the seal, unless
 // that is a trifle: less than one part in trifleParts of a worthwhile chunk. Until then nothing waits for a chunk, so
-// it sends one only every earlyChunkPeriod, or when it has half of the largest.
+// it sends one only every earlyChunkPeriod, or when it has half of the largest. A block that is little longer than
+// lastChunkPeriod is not split for that, since its last chunk would be hardly smaller.
 const (
 	earlyChunkPeriod = 200 * time.Millisecond
 	lastChunkPeriod  = 200 * time.Millisecond
@@ -25,7 +26,7 @@ func (f *filling) isWorthSending(code *relay.Code, now time.Time) bool {
 	switch ending := f.dueAt.Add(-lastChunkPeriod); {
 	case now.Before(ending) && now.Sub(f.sentAt) < earlyChunkPeriod:
 		worthwhile = code.MaxChunkBytes() / 2
-	case !now.Before(ending) && f.sentAt.Before(ending):
+	case !now.Before(ending) && f.sentAt.Before(ending) && (f.chunks > 0 || ending.Sub(f.sentAt) >= lastChunkPeriod/2):
 		worthwhile /= trifleParts
 	}
 	return f.bytes-f.sentBytes >= worthwhile

@@ -114,12 +114,20 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 		d := s.Draft(genesis, committed.settings)
 		require.Equal(t, committed.finish(ledger.Key{}), s.Root())
 		drafted := committed.clone()
-		var uncommitted *Draft // the parent of d, if it is finished but not yet committed
-		commit := func() {
-			if uncommitted != nil {
-				require.NoError(t, s.Commit(uncommitted, nil))
-				uncommitted = nil
+		var uncommitted []*Draft // the ancestors of d that are finished but not yet committed
+		commitAllBut := func(left int) {
+			for ; len(uncommitted) > left; uncommitted = uncommitted[1:] {
+				require.NoError(t, s.Commit(uncommitted[0], nil))
 			}
+		}
+		commit := func() { commitAllBut(0) }
+		finish := func(t *rapid.T, how func(ledger.Key) (ledger.Hash, error)) {
+			producer := key.Draw(t, "producer")
+			root, err := how(producer)
+			require.NoError(t, err)
+			require.Equal(t, drafted.finish(producer), root)
+			drafted.settings = settings.Draw(t, "settings")
+			committed, uncommitted, d = drafted.clone(), append(uncommitted, d), d.Next(drafted.settings)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"transfer": func(t *rapid.T) {
@@ -132,12 +140,15 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 			},
 			"finish": func(t *rapid.T) {
 				commit()
-				producer := key.Draw(t, "producer")
-				root, err := d.Finish(producer)
-				require.NoError(t, err)
-				require.Equal(t, drafted.finish(producer), root)
-				drafted.settings = settings.Draw(t, "settings")
-				committed, uncommitted, d = drafted.clone(), d, d.Next(drafted.settings)
+				finish(t, d.Finish)
+			},
+			"finish ahead": func(t *rapid.T) {
+				if len(uncommitted) > 1 {
+					_, err := d.FinishAhead(ledger.Key{})
+					require.ErrorIs(t, err, ErrStale)
+				}
+				commitAllBut(1)
+				finish(t, d.FinishAhead)
 			},
 			"commit": func(t *rapid.T) {
 				commit()
@@ -155,4 +166,22 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestDraftsThatAreFinishedAheadDoNotPileUpChanges(t *testing.T) {
+	s, err := Derive(100, ledger.DevOpening{Balance: 100})
+	require.NoError(t, err)
+	defer s.Close()
+	parent := s.Draft(genesis, free)
+	_, err = parent.Finish(ledger.Key{})
+	require.NoError(t, err)
+	for i := range uint64(20) {
+		d := parent.Next(free)
+		require.NoError(t, d.Apply(pay(ledger.IdleAccount(2*i), ledger.IdleAccount(2*i+1), 1, 0, 0, 0)))
+		_, err := d.FinishAhead(ledger.Key{})
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(d.changes), 4)
+		require.NoError(t, s.Commit(parent, nil))
+		parent = d
+	}
 }

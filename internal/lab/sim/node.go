@@ -66,6 +66,7 @@ type process struct {
 	fetching bool
 	wanted   map[ledger.Hash]bool
 	sealed   ledger.Hash
+	ahead    *block // sealed before its parent was signed
 	mustHave uint64 // the highest signed block when it started
 }
 

@@ -28,7 +28,7 @@ func TestThePromisesHoldAndBlocksFlowAgain(t *testing.T) {
 	for _, f := range faults {
 		require.Positive(t, counts["fault: "+f.name], f.name)
 	}
-	for _, name := range []string{"switch", "conviction", "crash during a write", "disk wiped", "old disk put back", "message forged", "read served", "old read held back"} {
+	for _, name := range []string{"switch", "conviction", "crash during a write", "disk wiped", "old disk put back", "message forged", "block sealed ahead", "read served", "old read held back"} {
 		require.Positive(t, counts[name], name)
 	}
 }

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+)
+
+const quickInterval = 250 * time.Millisecond
+
+// newQuickScript has trips of up to 90 ms, over which a block takes about 0.4 s from its seal to its certificate.
+func newQuickScript(t *testing.T) *script {
+	s := newPacedScript(t, quickInterval, 0, equal(7))
+	s.network.latency, s.diskTime = 90*time.Millisecond, time.Millisecond
+	s.blocksFlow(20)
+	return s
+}
+
+func TestQuickBlocksKeepTheirIntervalThoughEachTakesLongerToSign(t *testing.T) {
+	s := newQuickScript(t)
+	began := s.now
+	s.blocksFlow(100)
+	require.InEpsilon(t, quickInterval, (s.now-began)/100, 0.04)
+}
+
+func TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap(t *testing.T) {
+	s := newQuickScript(t)
+	for i := range time.Duration(20) {
+		s.runFor(i * quickInterval / 20)
+		s.reorg(0)
+		began := s.now
+		var longest time.Duration
+		for s.tip().Turn.OnRung(0) != s.base.tip.turn {
+			longest = max(longest, s.blocksFlow(1))
+			require.Less(t, s.now-began, 2*time.Second, "the election was put off")
+		}
+		require.Less(t, longest, 2*quickInterval)
+		s.blocksFlow(8)
+	}
+}
+
+func TestAProducerCannotPutAnElectionOffByProposingAhead(t *testing.T) {
+	s := newQuickScript(t)
+	s.network.latency *= 2 // so that signers always have the next proposal by their last vote
+	producer, old := s.producer(), s.base.tip
+	s.reorg(0)
+	for began := s.now; s.tip().Turn.OnRung(0) != s.base.tip.turn; s.runFor(time.Millisecond) {
+		producer.step(tenure.BaseMoved{Turn: old.turn, Height: old.height, Ranking: old.ranking})
+		require.Less(t, s.now-began, 5*time.Second)
+	}
+}
+
+// The oracle fails a producer that proposes twice.
+func TestAProducerThatLosesABlockThatItProposedAheadProposesNoOther(t *testing.T) {
+	s := newQuickScript(t)
+	producer, turn := s.producer(), s.tip().Turn
+	s.until("no block is sealed ahead", func() bool { return producer.ahead == nil })
+	s.until("a block is sealed ahead", func() bool { return producer.ahead != nil })
+	producer.ahead = nil
+	s.blocksFlow(10)
+	require.NotEqual(t, turn, s.tip().Turn)
+}
