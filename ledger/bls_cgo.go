@@ -52,10 +52,20 @@ func sumKeys(keys []*keyPoint) *keyPoint {
 	return sum.ToAffine()
 }
 
-// verifyVote stays on the calling goroutine, unlike blst's own Verify.
+var minusGenerator = new(blst.P2).Sub(blst.P2Generator()).ToAffine()
+
+// verifyVote stays on the calling goroutine, unlike blst's own Verify, and runs both pairings in one Miller loop,
+// unlike its CoreVerify.
 func verifyVote(key *keyPoint, message, suite []byte, signature VoteSignature) error {
 	point := new(blst.P1Affine).Uncompress(signature[:])
-	if point == nil || !point.SigValidate(true) || blst.CoreVerifyPkInG2(key, point, true, message, suite) != 0 {
+	if point == nil || !point.SigValidate(true) || !isPublicKey(key) {
+		return errBadVote
+	}
+	pairs := blst.PairingCtx(false, nil)
+	blst.PairingRawAggregate(pairs, minusGenerator, point)
+	blst.PairingRawAggregate(pairs, key, blst.HashToG1(message, suite).ToAffine())
+	product, one := blst.PairingAsFp12(pairs), blst.Fp12One()
+	if product.FinalExp(); !product.Equals(&one) {
 		return errBadVote
 	}
 	return nil

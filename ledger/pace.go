@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/ledger/codec"
@@ -56,14 +57,31 @@ func (s *Settings) SetPace(pace Pace) {
 	s.More = a.More()
 }
 
+// lastPace spares decoding the additions, since a node asks for the pace several times for each message.
+var lastPace atomic.Pointer[decodedPace]
+
+type decodedPace struct {
+	more string
+	pace Pace
+}
+
+func (s *Settings) pace() Pace {
+	last := lastPace.Load()
+	if last == nil || last.more != string(s.More) {
+		last = &decodedPace{string(s.More), s.Additions().Pace}
+		lastPace.Store(last)
+	}
+	return last.pace
+}
+
 // BlockInterval is the time between blocks under these settings, on the network of this genesis.
 func (s *Settings) BlockInterval(genesis *Genesis) time.Duration {
-	return cmp.Or(millis(s.Additions().Pace.IntervalMillis), genesis.BlockInterval())
+	return cmp.Or(millis(s.pace().IntervalMillis), genesis.BlockInterval())
 }
 
 // Slack is how long a block may be overdue under these settings.
 func (s *Settings) Slack() time.Duration {
-	return cmp.Or(millis(s.Additions().Pace.SlackMillis), DefaultSlack)
+	return cmp.Or(millis(s.pace().SlackMillis), DefaultSlack)
 }
 
 // BlockInterval is the time from this tip to the next block.

@@ -56,8 +56,11 @@ func (r *rules) lagAlarm() (Alarm, bool) {
 		r.unanchored = anchorWait{r.tip.Height, r.fork.Tip().Height, r.now}
 	}
 	patience := time.Duration(ledger.FinalDepth) * r.genesis.BaseInterval()
-	signed, err := r.chain.Signed(oldest)
-	lags := err == nil && signed.TimeMillis < r.fork.Tip().EarliestMillis && r.now.Sub(signed.Time()) > patience ||
+	if r.oldestUnanchored == nil || r.oldestUnanchored.Height != oldest {
+		r.oldestUnanchored, _ = r.chain.Signed(oldest) // without it, the node goes by its own timing
+	}
+	signed := r.oldestUnanchored
+	lags := signed != nil && signed.TimeMillis < r.fork.Tip().EarliestMillis && r.now.Sub(signed.Time()) > patience ||
 		r.fork.Tip().Height >= r.unanchored.baseHeight+ledger.FinalDepth && r.now.Sub(r.unanchored.since) > patience
 	return Alarm{FinalityLags, fmt.Sprintf("block %d has had no anchor for %d base blocks or more, so nothing new becomes final and no "+
 		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth)}, lags
