@@ -109,6 +109,7 @@ func TestOnTheThinnestLinksHandOffsEndAfterAnOutage(t *testing.T) {
 		ctx, end := context.WithCancel(t.Context())
 		defer end()
 		var blocks uint64
+		var first time.Duration
 		d := swampedSigners()
 		d.MinSigners, d.Script = 14, func(r *Run) {
 			r.Steady()
@@ -119,9 +120,11 @@ func TestOnTheThinnestLinksHandOffsEndAfterAnOutage(t *testing.T) {
 			height := func() uint64 { return r.Net.Statuses(r.ctx, producer)[producer].Height }
 			before := height()
 			for began := time.Now(); blocks < 8 && time.Since(began) < 90*time.Second; blocks = height() - before {
-				r.SleepUntil(time.Now().Add(time.Second))
+				if r.SleepUntil(time.Now().Add(250 * time.Millisecond)); blocks == 0 {
+					first = time.Since(began)
+				}
 			}
-			r.Say("%d blocks have come", blocks)
+			r.Say("%d blocks have come, the first within %s", blocks, first)
 			end()
 		}
 		config := simulated(t, d, 1)
@@ -130,5 +133,6 @@ func TestOnTheThinnestLinksHandOffsEndAfterAnOutage(t *testing.T) {
 		_, err := d.Run(ctx, config)
 		require.Error(t, ctx.Err(), "the drill ended early: %v", err)
 		require.GreaterOrEqual(t, blocks, uint64(8))
+		require.Less(t, first, 12*time.Second, "producers found out what fits by losing turns")
 	})
 }
