@@ -37,7 +37,10 @@ func (m *Machine) aheadAt() (at time.Time, waiting bool) {
 		return time.Time{}, false
 	}
 	interval := m.tip.BlockInterval()
-	return earliest(m.paceAt(m.proposedTip(), l.offeredAt, true), l.offeredAt.Add(interval/16)).Add(interval), true
+	due := earliest(m.paceAt(m.proposedTip(), l.offeredAt, true), l.offeredAt.Add(interval/16)).Add(interval)
+	// The parent has two votes to go, and a stripe takes as long as one and a half. A block that was sealed any sooner would only
+	// wait at the signers. Where that matters, three votes take about an interval.
+	return latest(due, b.pledgedAt.Add(interval/6)), true
 }
 
 // proposedTip is the tip as it will be once the proposed block is signed, but for the certificate.
