@@ -121,8 +121,9 @@ Its six seeds are new, so their passing says nothing of 11675. The load is the h
 
 - **72918, `alive`.** A gateway that had once skipped old heads got an old copy of its data over the new. It exited a second after its start, with "head 29: this node no longer keeps the block's transfers", and its next start worked.
   Catching up took that error for a failed disk. 2b1440c3 mends it, with a unit test that gives the same message. A seed does not replay exactly, so the later pass proves little.
-- **11675, `sent_on`: 10.8 s, against 10. This is open.** Two gateways could reach only each other and a third, which reached the signers but no producer. The third said `cut_off`. The two said so briefly, and then did not until the links were mended, so the wait may have no bound.
-  No gateway could pay meanwhile, but D72 promises `cut_off`. It is neither load nor new: `11675 --for 35s` took 10.9 s on 59b03b7c and 11.3 s on 82e19f7, at a load of 119. The cause in the code was not traced.
+- **11675, `sent_on`: 10.8 s, against 10.** Two gateways could reach only each other and a third, which reached the signers but no producer. The third said `cut_off`. The two said so briefly, and then did not until the links were mended, so the wait may have no bound.
+  No gateway could pay meanwhile, but D72 promises `cut_off`. It is neither load nor new: `11675 --for 35s` took 10.9 s on 59b03b7c and 11.3 s on 82e19f7, at a load of 119.
+  The third passed each block on, and a block gave the two 500 ms for their links to come back. Blocks came every 200 ms, so that time never ran out. Now it is not given while their transfers are overdue: `TestAGatewayThatOnlyGetsBlocksThroughACutOffGatewayIsCutOffToo`.
 
 ### The new kinds of transfer
 

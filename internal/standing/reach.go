@@ -86,8 +86,9 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 		}
 	}
 	leftBehind := (signers.IsQuorum(inTouch) || blocksArrive && inTouch > 0) && unserved
-	// A block is a sign that links are back, so their answers get time to arrive.
-	isolated := signers.IsQuorum(signers.Total()-reached) && now.Sub(f.BlockAt) > ticksToConclude*tick
+	// A block is a sign that links are back, so their answers get time to arrive. It is no such sign if it leaves the
+	// gateway's transfers behind: it may have come from another gateway, which reaches no producer either.
+	isolated := signers.IsQuorum(signers.Total()-reached) && (now.Sub(f.BlockAt) > ticksToConclude*tick || unserved)
 	return detour, (isolated || leftBehind) && sure
 }
 

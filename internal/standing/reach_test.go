@@ -123,6 +123,20 @@ func TestADetourThroughAnUnlistedGatewayCountsOnlyWhileTransfersGetIn(t *testing
 	require.LessOrEqual(t, r.timeTo(func() bool { return !r.view.CutOff }), tick)
 }
 
+// The other gateway reaches signers and no producer. So it passes each block on, and offers no detour.
+func TestAGatewayThatOnlyGetsBlocksThroughACutOffGatewayIsCutOffToo(t *testing.T) {
+	r := newRig(t, 1)
+	r.facts.HeartbeatAt = time.Time{}
+	r.reports[helper] = Report{}
+	r.relayed = func(nonce Nonce) []*Answer { return r.signedBy(nonce, vouching(0), 0) }
+	r.facts.Waits = Waits{Backlog: time.Minute, Overdue: time.Minute, KeptWaiting: true}
+	require.LessOrEqual(t, r.timeTo(func() bool { return r.view.CutOff }), (ticksToConclude+1)*tick)
+	r.stays("blocks keep coming", func() bool { return r.view.CutOff })
+
+	r.facts.HeartbeatAt = forEver
+	require.LessOrEqual(t, r.timeTo(func() bool { return !r.view.CutOff }), tick)
+}
+
 func TestAStrangerIsNoDetour(t *testing.T) {
 	r := newRig(t, 1)
 	r.facts.Contact = Contact{}
