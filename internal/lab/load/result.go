@@ -25,6 +25,9 @@ type Result struct {
 	// PerSecond is Confirmed over the length of the plan, or over the time from
 	// the first confirmation to the last if that is longer.
 	PerSecond float64 `json:"per_second"`
+	// ToldPerSecond counts the confirmations that came from the end of the warm-up to the end of the plan, whenever they were
+	// due. Under overload it is the useful rate, since wallets then hear of the warm-up's transfers first.
+	ToldPerSecond float64 `json:"told_per_second"`
 	Waits
 	// WorstP99Ms is the highest p99 of the transfers that were due in any 30 s.
 	WorstP99Ms        float64 `json:"worst_30s_p99_ms"`
@@ -39,6 +42,8 @@ type Result struct {
 	CutOff         int64 `json:"cut_off"`      // tries that were answered so, which is no refusal
 	RivalsRejected int64 `json:"rivals_rejected"`
 	Events         int64 `json:"events"`
+	// TransfersRefused counts the tries of transfers that were answered overloaded, with the reads that a wallet made for them.
+	TransfersRefused int64 `json:"transfers_refused"`
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
 	LateP99Ms float64 `json:"late_p99_ms"`
 	Seed      uint64  `json:"seed,omitempty"`

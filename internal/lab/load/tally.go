@@ -14,6 +14,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
@@ -51,7 +52,8 @@ type tally struct {
 	shownUs                 map[uint64]int64                           // when any gateway first showed each height
 	firstDoneUs, lastDoneUs int64                                      // of confirmations
 	endUs                   int64
-	falseProofs             int64 // in the warm-up too
+	told                    map[int64]int // confirmations by the second in which they came, from 1, whenever they were due
+	falseProofs             int64         // in the warm-up too
 
 	// These count the warm-up too, and are only for showing progress.
 	open      atomic.Int64
@@ -72,7 +74,7 @@ func newTally(fromUs, untilUs int64) *tally {
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
 		groups:  map[string]*groupTally{},
 		seconds: map[int]map[string]*hdrhistogram.Histogram{},
-		shownUs: map[uint64]int64{},
+		shownUs: map[uint64]int64{}, told: map[int64]int{},
 	}
 }
 
@@ -97,6 +99,7 @@ func (t *tally) add(r *history.Record) {
 		t.open.Add(-1)
 		if last.Paid() {
 			t.confirmed++
+			t.told[(r.DoneUs-t.fromUs+secondUs)/secondUs]++
 			count(t.recent, r.DoneUs-r.DueUs)
 		}
 	}
@@ -124,6 +127,9 @@ func (t *tally) addTries(r *history.Record) {
 		}
 		if try.Code != "" && !(r.Rival && try.Never()) {
 			t.counts.Refusals[try.Code]++
+		}
+		if try.Code == api.CodeOverloaded && r.Op == history.OpTransfer {
+			t.counts.TransfersRefused++
 		}
 		if try.Proof != "" {
 			t.counts.Proofs[try.Proof]++
@@ -196,6 +202,7 @@ func (t *tally) result() *Result {
 	if r.Confirmed > 0 {
 		r.PerSecond = tenths(float64(r.Confirmed) * 1e6 / float64(max(endUs-t.fromUs, t.lastDoneUs-t.firstDoneUs, 1)))
 	}
+	r.ToldPerSecond = t.toldPerSecond((endUs - t.fromUs) / secondUs)
 	r.Waits = waitsOf(t.waits, time.Microsecond)
 	r.ReadP99Ms = waitsOf(t.reads, time.Microsecond).P99Ms
 	r.LateP99Ms = waitsOf(t.lateness, time.Microsecond).P99Ms
@@ -214,6 +221,14 @@ func (t *tally) result() *Result {
 	}
 	r.WorstP99Ms = r.worstP99Ms()
 	return &r
+}
+
+func (t *tally) toldPerSecond(seconds int64) float64 {
+	told := 0
+	for second := range seconds {
+		told += t.told[second+1]
+	}
+	return tenths(float64(told) / float64(max(seconds, 1)))
 }
 
 // longestGapUs is the longest time, of those that overlap the figures, in which

@@ -38,9 +38,10 @@ var (
 
 // A stream is one request. Whoever takes it off its connection, with release, calls done.
 type stream struct {
-	Request // its Body is what has yet to be sent
-	done    func(*Reply, error)
-	timeout *time.Timer
+	Request  // its Body is what has yet to be sent
+	done     func(*Reply, error)
+	timeout  *time.Timer
+	patience time.Duration // once it has been sent
 
 	id       uint32 // 0 until its headers are written
 	credit   int    // its send window, less the connection's streamWindow
@@ -71,6 +72,7 @@ type conn struct {
 	encoder              *hpack.Encoder // writes to block
 	indexed              []indexedField
 	unopened, sending    []*stream
+	heldBack             bool // the server's limit on streams has kept some unopened
 	open                 map[uint32]*stream
 	nextID               uint32
 	window, streamWindow int // what the server will take: in all, and of a new stream
@@ -109,13 +111,26 @@ func (c *conn) reserve() bool {
 	return false
 }
 
+// overbook is reserve for a request that will wait here until the server allows it.
+func (c *conn) overbook() bool {
+	if c.leaving.Load() {
+		return false
+	}
+	c.reserved.Add(1)
+	return true
+}
+
 // excess is how many of its requests wait for the server to allow them.
 func (c *conn) excess() int64 { return c.reserved.Load() - c.allowed.Load() }
 
 // start queues a stream whose room has been reserved.
 func (c *conn) start(s *stream, timeout time.Duration) {
 	c.mu.Lock()
+	s.patience = timeout
 	s.timeout = time.AfterFunc(timeout, func() { c.cancel(s, context.DeadlineExceeded) })
+	if c.heldBack {
+		s.timeout.Stop()
+	}
 	if c.leaving.Load() {
 		c.fail(s, cmp.Or(c.err, errGoneAway))
 	} else {
@@ -245,6 +260,9 @@ func (c *conn) writeStreams() {
 			if int64(len(c.open)) >= c.allowed.Load() {
 				break
 			}
+			if c.heldBack { // or it would be sent just as its time ran out, and no server could answer it
+				s.timeout.Reset(s.patience)
+			}
 			c.writeHeaders(s)
 			c.writeBody(s)
 			c.sending = append(c.sending, s)
@@ -252,6 +270,7 @@ func (c *conn) writeStreams() {
 		taken++
 	}
 	c.unopened = slices.Delete(c.unopened, 0, taken)
+	c.heldBack = len(c.unopened) > 0
 	c.sending = slices.DeleteFunc(c.sending, func(s *stream) bool { return len(s.Body) == 0 })
 }
 

@@ -8,6 +8,7 @@ package mux
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -53,8 +54,9 @@ type Pool struct {
 	most         int // connections
 	dial         func(context.Context) (net.Conn, error)
 
-	last  atomic.Pointer[conn] // that had room; most requests need look no further
-	guard chan struct{}        // a lock that a request can give up on
+	last  atomic.Pointer[conn]    // that had room; most requests need look no further
+	full  atomic.Pointer[[]*conn] // all of them, once it has had as many as it may
+	guard chan struct{}           // a lock that a request can give up on
 	conns []*conn
 	next  int // where there was room last
 }
@@ -67,11 +69,11 @@ func NewPool(scheme, host string, most int, dial func(context.Context) (net.Conn
 // Start begins a request, and never blocks. It calls done once, on another goroutine, with either a reply or an error.
 // That may be the goroutine that reads the connection, so done must not block either.
 //
-// After the timeout the error is context.DeadlineExceeded. The context bounds only the wait for a connection: to end
-// requests early, close the pool.
+// After the timeout the error is context.DeadlineExceeded. A request that the server's limit on streams has held back gets
+// its whole timeout again when it is sent. The context bounds only the wait for a connection: to end requests early, close the pool.
 func (p *Pool) Start(ctx context.Context, request Request, timeout time.Duration, done func(*Reply, error)) {
 	s := &stream{Request: request, done: done}
-	if c := p.last.Load(); c != nil && c.reserve() {
+	if c := p.reserveAtOnce(); c != nil {
 		c.start(s, timeout)
 		return
 	}
@@ -83,6 +85,23 @@ func (p *Pool) Start(ctx context.Context, request Request, timeout time.Duration
 			c.start(s, time.Until(deadline))
 		}
 	}()
+}
+
+// reserveAtOnce returns nil if the request needs a search, or a new connection.
+func (p *Pool) reserveAtOnce() *conn {
+	if c := p.last.Load(); c != nil && c.reserve() {
+		return c
+	}
+	if all := p.full.Load(); all != nil {
+		c, other := (*all)[rand.N(len(*all))], (*all)[rand.N(len(*all))]
+		if other.excess() < c.excess() {
+			c = other
+		}
+		if c.overbook() {
+			return c
+		}
+	}
+	return nil
 }
 
 // Do is Start for a caller that can wait. It cancels the request if the context ends, and returns once done has.
@@ -142,6 +161,7 @@ func (p *Pool) findRoom(ctx context.Context) (*conn, error) {
 	}
 	p.conns = slices.DeleteFunc(p.conns, (*conn).hasEnded)
 	if staying := slices.DeleteFunc(slices.Clone(p.conns), func(c *conn) bool { return c.leaving.Load() }); len(staying) >= p.most {
+		p.full.Store(&staying)
 		c := slices.MinFunc(staying, func(a, b *conn) int { return cmp.Compare(a.excess(), b.excess()) })
 		c.reserved.Add(1)
 		return c, nil
