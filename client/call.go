@@ -33,7 +33,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	k := &caller[T]{client: c, request: r, check: check, doubt: c.newTokenDoubt(), failures: map[string]error{}, holds: map[string]int{}}
 	began, count := time.Now(), len(c.config.Gateways)
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
-	for laps := 0; ctx.Err() == nil; {
+	for laps, inOutage := 0, false; ctx.Err() == nil; {
 		place := len(round.Replies)
 		attempts[place] = k.try(ctx, c.config.Gateways[(first+uint64(place))%uint64(count)])
 		if attempts[place].err != nil && ctx.Err() != nil {
@@ -42,6 +42,10 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), time.Since(began) >= c.config.Patience
 		switch action, believed := decision.Next(r.goal, round); action {
 		case decision.AskNext:
+			// Reads pile up in an outage. If each kept asking every gateway, they would take the time that payments need.
+			if inOutage && attempts[place].isUnvouched() {
+				c.pause(ctx, laps+place)
+			}
 		case decision.AskAgain:
 			round.Replies = round.Replies[:place]
 		case decision.Fail:
@@ -53,6 +57,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 			}
 			fallthrough
 		case decision.Pause:
+			inOutage = showOutage(attempts)
 			c.pause(ctx, laps)
 			first, round.Replies, laps = c.preferred.Load(), nil, laps+1
 		}

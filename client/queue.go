@@ -48,10 +48,14 @@ const maxMisses = 4
 
 func (t terms) isStuck() bool { return t.misses == maxMisses }
 
+// hold is how long a gateway is asked to hold a poll.
+func (t terms) hold(patience time.Duration) time.Duration { return patience << (t.misses / 2) }
+
 // An answer is what a gateway said of a posting.
 type answer struct {
-	results  []api.Result             // unproven
-	receipts map[ledger.Hash]*Receipt // checked; they may be of other postings too
+	results   []api.Result             // unproven
+	receipts  map[ledger.Hash]*Receipt // checked; they may be of other postings too
+	unvouched bool                     // the gateway says that no quorum vouches for it
 }
 
 // A batch is one request, which ends early if all its callers leave.
@@ -60,10 +64,19 @@ type batch struct {
 	transfers []ledger.Transfer
 	weight    int // of those
 	callers   int
+	sentAt    time.Time
 	cancel    context.CancelFunc
 	ended     chan struct{}
 	answer
 	err error
+}
+
+// load is what a batch takes of its queue's window. Stuck transfers take nothing, or they could keep it full for ever.
+func (b *batch) load() int {
+	if b.tickets[0].isStuck() {
+		return 0
+	}
+	return b.weight
 }
 
 // A queue holds what a client has yet to send to one gateway. It keeps the excess of a flood here, where it costs
@@ -83,6 +96,7 @@ type queue struct {
 	stuck   int       // of the open requests
 	next    time.Time // no request leaves before this
 	timer   *time.Timer
+	window  window
 }
 
 // A ticket is a posting's place in one queue.
@@ -149,7 +163,7 @@ func (q *queue) dispatch() {
 	}
 	b := q.take()
 	if b.callers == 0 {
-		if len(q.waiting) > 0 { // all are stuck, and are not to be looked through again for each that joins
+		if len(q.waiting) > 0 { // none may go now, and they are not to be looked through again for each that joins
 			q.next = time.Now().Add(postGap)
 		}
 		return
@@ -163,6 +177,8 @@ func (q *queue) dispatch() {
 	}
 	ctx, b.cancel = context.WithCancel(ctx)
 	q.open, q.next = q.open+1, time.Now().Add(postGap)
+	b.sentAt = time.Now()
+	q.window.flying += b.load()
 	go func() {
 		b.answer, b.err = q.exchange(ctx, b)
 		q.finish(b)
@@ -183,7 +199,7 @@ func (q *queue) take() *batch {
 			return t.left
 		}
 		weight := b.weight + ledger.TotalWeight(t.transfers)
-		full = b.callers > 0 && weight > most
+		full = b.callers > 0 && weight > most || !t.isStuck() && q.window.flying+b.callers > 0 && !q.window.fits(weight)
 		if !full {
 			t.batch, t.offset, b.weight = b, len(b.transfers), weight
 			b.tickets, b.transfers, b.callers = append(b.tickets, t), append(b.transfers, t.transfers...), b.callers+1
@@ -202,6 +218,7 @@ func (q *queue) finish(b *batch) {
 	if b.tickets[0].isStuck() {
 		q.stuck--
 	}
+	q.resize(b)
 	if until := retryAt(b.err); until.After(q.next) {
 		q.next = until
 	}
@@ -216,13 +233,25 @@ func (q *queue) finish(b *batch) {
 	q.dispatch()
 }
 
+// resize takes a batch out of the window. An outage shrinks nothing, since its answers come on time.
+func (q *queue) resize(b *batch) {
+	patience := q.client.config.Patience
+	switch late := time.Since(b.sentAt) > b.tickets[0].hold(patience)+patience/4; {
+	case late || asksToWait(b.err):
+		q.window.halve(b.sentAt)
+	case slices.ContainsFunc(b.results, isConfirmed):
+		q.window.grow(b.weight)
+	}
+	q.window.flying -= b.load()
+}
+
 // exchange sends a batch as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as
 // soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
 func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	c, terms := q.client, b.tickets[0].terms
 	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(b.weight) * timePerTransfer, tokenless: true}
 	if terms.wait {
-		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
+		r = r.waiting(Confirmed, terms.hold(c.config.Patience))
 		if !q.proofTooLong.Swap(false) {
 			r.path += "&proof=true"
 			r = r.withKnownSigners()
@@ -230,7 +259,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	}
 	var reply api.BatchReply
 	began := time.Now()
-	err = c.ask(ctx, q.gateway, r, &reply)
+	s, err := c.askStamped(ctx, q.gateway, r, &reply)
 	q.portion.note(ctx, b.weight, time.Since(began), c.config.Patience, err)
 	if errors.Is(err, errSlowReply) && b.weight <= leastPortion {
 		q.proofTooLong.Store(true)
@@ -243,7 +272,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	case all(reply.Results, isOverloaded):
 		return a, later(errOverloaded, overloadRest)
 	}
-	a.results = reply.Results
+	a.results, a.unvouched = reply.Results, s.stale != nil
 	a.receipts, err = c.checkAttached(ctx, reply.Bundle, len(b.transfers))
 	if err != nil { // the results say which receipts to fetch instead
 		_ = c.report(ctx, q.gateway, err)
@@ -292,6 +321,7 @@ func batchBody(transfers []ledger.Transfer) []byte {
 }
 
 func isOverloaded(r api.Result) bool { return r.Code == api.CodeOverloaded }
+func isConfirmed(r api.Result) bool  { return Status(r.Status).Reached(Confirmed) }
 func isCutOff(r api.Result) bool     { return r.Reason == api.ReasonCutOff }
 
 func all(results []api.Result, is func(api.Result) bool) bool {

@@ -39,6 +39,7 @@ type stop struct {
 	// Of the oldest posting that was lately seen in an open request here: when its call began, and when it was seen.
 	// The route's lock guards them.
 	oldest, seenAt time.Time
+	stall          stall
 }
 
 func newStop(gateway uint64) *stop {
@@ -111,7 +112,9 @@ func (r *route) noteMiss(at *stop) {
 // seems to be serving the sender, and could otherwise hold a payout until it expired.
 func (r *route) hasOutstayed(at *stop, p posting) bool {
 	const patiences = 15
-	return min(time.Since(at.began), time.Since(p.since)) >= patiences*r.client.config.Patience
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return min(time.Since(at.began), time.Since(at.stall.confirmedAt), time.Since(p.since)) >= patiences*r.client.config.Patience
 }
 
 // bearsOverload reports whether to wait for a gateway that has no room. A lone transfer has nothing to keep together,
@@ -229,5 +232,5 @@ func (t *ticket) answer() (answer, error) {
 	case t.wait && all(results, isCutOff):
 		return answer{}, errCutOff
 	}
-	return answer{results, t.batch.receipts}, nil
+	return answer{results, t.batch.receipts, t.batch.unvouched}, nil
 }

@@ -135,6 +135,7 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 	for pending := all; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
 		began, left := time.Now(), len(pending)
 		var at *stop
+		var last answer
 		for rest := pending; len(rest) > 0; {
 			batch := rest[:min(len(rest), api.MaxBatch)]
 			p.transfers = transfersOf(batch)
@@ -156,6 +157,7 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 				route.noteServed()
 			}
 			at, left = from, left-len(batch)+len(pendingOf(batch))+len(rest)
+			last = a
 			if options.Progress != nil {
 				options.Progress(len(all)-left, len(all))
 			}
@@ -167,10 +169,15 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 			p.misses = 0
 			continue
 		}
-		route.noteMiss(at)
+		stays := last.unvouched && route.sitsOutStall(ctx, at)
+		if !stays {
+			route.noteMiss(at)
+		}
 		c.pauseIfQuick(ctx, began, p.misses)
 		p.misses = min(p.misses+1, maxMisses)
-		stuck(ctx, pending)
+		if !stays || slices.ContainsFunc(last.results, needsMoreThanABlock) {
+			stuck(ctx, pending)
+		}
 	}
 }
 
@@ -283,3 +290,5 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 		}
 	}
 }
+
+func needsMoreThanABlock(r api.Result) bool { return r.WaitingFor != "block" }

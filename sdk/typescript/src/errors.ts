@@ -126,3 +126,7 @@ export class OldAnswer<T> extends Error {
     [this.value, this.height] = [value, height];
   }
 }
+
+/** Whether a gateway has no room, and says when to come back. */
+export const asksToWait = (error: unknown) =>
+  error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;

@@ -2,11 +2,12 @@
 
 import { MAX_BATCH } from "./api.js";
 import { demand, equal, toHex } from "./codec.js";
+import { within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
-import { overloaded, ProblemError, retryAt, unanswered } from "./errors.js";
+import { asksToWait, overloaded, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
 import { leading } from "./portion.js";
-import { type Answer, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
+import { type Answer, holdMs, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
 import type { Transfer } from "./transfer.js";
 
 /** A sender's stay at one gateway. */
@@ -19,6 +20,8 @@ export interface Stop {
   /** Of the oldest posting that was lately seen in an open request here: when its call began, and when it was seen. */
   oldest: number;
   seenAt: number;
+  /** How many other gateways have been asked whether the chain has stopped, when the last was, and when one said so. */
+  stall: { asked: number; askedAt: number; confirmedAt: number; height?: number };
   /** Each ends one caller's wait here. */
   waits: Set<(error: unknown) => void>;
 }
@@ -29,6 +32,7 @@ const stopAt = (gateway: number): Stop => ({
   servedAt: -Infinity,
   oldest: Infinity,
   seenAt: -Infinity,
+  stall: { asked: 0, askedAt: -Infinity, confirmedAt: -Infinity },
   waits: new Set(),
 });
 const MOVED = new Error("the sender has moved to another gateway");
@@ -93,8 +97,8 @@ export class Route {
    * serving the sender, and could otherwise hold a payout until it expired.
    */
   #hasOutstayed({ since }: Posting): boolean {
-    const patiences = 15;
-    return performance.now() - Math.max(this.#stop.began, since) >= patiences * this.#gateways.patienceMs;
+    const [patiences, { began, stall }] = [15, this.#stop];
+    return performance.now() - Math.max(began, stall.confirmedAt, since) >= patiences * this.#gateways.patienceMs;
   }
 
   /** Whether to wait for a gateway that has no room. A lone transfer has nothing to keep together, so it goes at once. */
@@ -130,6 +134,30 @@ export class Route {
     this.#move(at);
   }
 
+  /**
+   * Takes note of a wait that decided nothing, at a gateway that nobody vouches for, and says whether the sender stays.
+   * Senders that kept moving in an outage would leave a copy of the whole backlog at each gateway. So a sender stays for
+   * as long as the others say the same, at one height. They are asked in turn, one after each wait, so a gateway that
+   * lies keeps a sender about as long as one that withholds in silence. All of a sender's calls share that question.
+   */
+  async sitsOutStall({ stall, gateway }: Stop, signal: AbortSignal): Promise<boolean> {
+    const [others, { patienceMs }] = [this.#queues.length - 1, this.#gateways];
+    if (performance.now() - stall.askedAt < holdMs(this.#misses, patienceMs)) return true;
+    stall.askedAt = performance.now();
+    for (let tries = 0; tries < others && !signal.aborted; tries++) {
+      const other = (gateway + 1 + (stall.asked++ % others)) % (others + 1);
+      const briefly = { signal, timeoutMs: patienceMs / 4 }; // since the caller has no wait open meanwhile
+      const request = { path: "/v1/status?allow_stale=true", tokenless: true };
+      const reply = await within(briefly, (s) => this.#gateways.askStamped(other, request, s)).catch(() => undefined);
+      if (!reply) continue;
+      if (!reply.stale || reply.stale.height !== (stall.height ??= reply.stale.height)) return false;
+      stall.confirmedAt = performance.now();
+      this.#misses++;
+      return true;
+    }
+    return false;
+  }
+
   /** Takes the sender on from a stop, unless another of its calls has done so. */
   #move(from: Stop): void {
     if (this.#stop !== from || this.#queues.length === 1) return;
@@ -154,9 +182,8 @@ export class Route {
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
         return { ...answer, at };
       } catch (error) {
-        const asksToWait = error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;
         // The queue waits as long as it was told to.
-        round.replies.push(asksToWait && this.#bearsOverload() ? { kind: "early" } : classify(error));
+        round.replies.push(asksToWait(error) && this.#bearsOverload() ? { kind: "early" } : classify(error));
         const { action } = next("pay", round);
         if (action === "fail") throw error;
         if (signal.aborted) break;

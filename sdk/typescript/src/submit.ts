@@ -44,6 +44,7 @@ export async function pursue(
     for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];
+      let [unvouched, inLine] = [false, false];
       for (let rest = pending; rest.length > 0;) {
         const transfers = rest.slice(0, api.MAX_BATCH).map((o) => o.transfer);
         const answer = await route.post({ transfers, since, wait: true, misses }, signal);
@@ -56,6 +57,7 @@ export async function pursue(
         rest = pendingOf(unsent);
         [left, at] = [left + pendingOf(batch).length + rest.length, answer.at];
         if (batch.some((o) => reached(o.status))) route.noteServed(at);
+        [unvouched, inLine] = [answer.unvouched === true, answer.results.every((r) => r.waiting_for === "block")];
         // In a task of its own, so that a callback that throws cannot hide what has been sent.
         const decided = outcomes.length - left;
         queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
@@ -65,9 +67,10 @@ export async function pursue(
         misses = 0;
         continue;
       }
-      route.noteMiss(at!);
+      const stays = unvouched && (await route.sitsOutStall(at!, signal));
+      if (!stays) route.noteMiss(at!);
       await prover.gateways.pauseIfQuick(began, misses++, signal);
-      await stuck?.(pending);
+      if (!stays || !inLine) await stuck?.(pending);
     }
   }
 }

@@ -5,7 +5,8 @@ import { Portion } from "../src/portion.js";
 import type { Prover } from "../src/prover.js";
 import type { Queue, Ticket } from "../src/queue.js";
 import { Route } from "../src/route.js";
-import { eachResult, type Gateway, signed, simulate } from "./simulated.js";
+import type { Transfer } from "../src/transfer.js";
+import { eachResult, type Gateway, refusing, signed, simulate } from "./simulated.js";
 
 test("the same bytes go past a gateway that is cut off", async (t) => {
   const { submit, pass, heard } = simulate(t, {
@@ -101,4 +102,49 @@ test("a gateway that takes blocks in late is given longer, once every other has 
   const preferred = (name: string) => heard.filter(({ host }) => host === name).map((h) => h.headers.get("Prefer"));
   assert.deepEqual(preferred("slow").slice(0, 5), [null, "wait=8", "wait=16", "wait=32", "wait=32"]);
   assert.deepEqual(new Set(preferred("other")), new Set([null]));
+});
+
+const stalled: Gateway = async (request) => {
+  const response = request.path === "/v1/status" ? Response.json({}) : await holds(request)!;
+  response.headers.set("Quillway-Stale", "height=1, age_ms=3000");
+  return response;
+};
+
+test("a sender stays at its gateway while the others agree that the chain has stopped", async (t) => {
+  const { submit, pass, heard } = simulate(t, { a: stalled, b: stalled, c: stalled });
+  submit(signed(0, 0));
+  await pass(90_000);
+  const hostsOf = (wanted: string) => new Set(heard.filter(({ path }) => path === wanted).map(({ host }) => host));
+  assert.deepEqual(hostsOf("/v1/transfers/batch"), new Set(["a"]));
+  assert.deepEqual(hostsOf("/v1/status"), new Set(["b", "c"]));
+});
+
+test("a gateway that only says that the chain has stopped keeps a sender for one wait", async (t) => {
+  const { submit, pass, heard } = simulate(t, { liar: stalled, well: eachResult({ status: "pending" }) });
+  submit(signed(0, 0));
+  await pass(4100);
+  assert.ok(heard.some(({ host, transfers }) => host === "well" && transfers.length > 0));
+});
+
+test("a gateway that answers late is sent less", async (t) => {
+  const late: Gateway = async (request) => {
+    await new Promise((resolve) => setTimeout(resolve, 6000));
+    return eachResult({ status: "pending" })(request)!;
+  };
+  const { submit, pass, heard } = simulate(t, { late });
+  const transfers = Array<Transfer>(200).fill(signed(0, 0));
+  for (let call = 0; call < 6; call++) submit(...transfers);
+  await pass(3000);
+  const sent = () => heard.splice(0).flatMap((request) => request.transfers).length;
+  assert.equal(sent(), 1200);
+  await pass(8000);
+  assert.equal(sent(), 600);
+});
+
+test("a read in an outage asks no more often for having more gateways", async (t) => {
+  const behind = refusing("behind", "1");
+  const { client, signal, pass, heard } = simulate(t, { a: behind, b: behind, c: behind, d: behind, e: behind });
+  client.account(signed(0, 0).from, { signal: signal() }).catch(() => {});
+  await pass(30_000);
+  assert.ok(heard.length > 15 && heard.length < 45, `it asked ${heard.length} times`);
 });

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
+)
+
+// While there is no quorum, no gateway does better than another. Senders that kept moving would leave a copy of the whole
+// backlog at each, which then has no room for new payments. So a sender stays at a gateway that says that nobody vouches for
+// it, for as long as the others say the same, at one height. They are asked in turn, one after each wait, so a gateway that
+// lies keeps a sender about as long as one that withholds in silence.
+
+// A stall is what other gateways have said during one stop.
+type stall struct {
+	asked                uint64 // how many
+	askedAt, confirmedAt time.Time
+	height               uint64 // once it is confirmed
+}
+
+// sitsOutStall is told of a wait that decided nothing, at a gateway that nobody vouches for. It reports whether the sender
+// stays. All of a sender's calls share one question in each wait.
+func (r *route) sitsOutStall(ctx context.Context, at *stop) bool {
+	c := r.client
+	r.mu.Lock()
+	s, others := at.stall, uint64(len(c.queues)-1)
+	isDue := time.Since(s.askedAt) >= terms{misses: r.misses}.hold(c.config.Patience)
+	if isDue {
+		at.stall.askedAt = time.Now()
+	}
+	r.mu.Unlock()
+	if !isDue {
+		return true
+	}
+	for range others {
+		stale, err := c.staleness(ctx, c.config.Gateways[(at.gateway+1+s.asked%others)%(others+1)])
+		if s.asked++; err != nil {
+			continue
+		}
+		if stale == nil || !s.confirmedAt.IsZero() && stale.Height != s.height {
+			return false
+		}
+		r.mu.Lock()
+		at.stall.asked, at.stall.confirmedAt, at.stall.height = s.asked, time.Now(), stale.Height
+		r.misses = min(r.misses+1, maxMisses)
+		r.mu.Unlock()
+		return true
+	}
+	return false
+}
+
+// staleness returns nil for a gateway that is current. It is brief, since its caller has no wait open meanwhile.
+func (c *Client) staleness(ctx context.Context, gateway string) (*api.Stale, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)
+	defer cancel()
+	s, err := c.exchange(ctx, gateway, request{path: "/v1/status", tokenless: true}.allowingStale(), new(struct{}))
+	return s.stale, err
+}
+
+func (a attempt[T]) isUnvouched() bool {
+	problem, ok := errors.AsType[*api.Problem](a.err)
+	return ok && problem.Code == api.CodeBehind && !problem.Slow
+}
+
+// showOutage reports whether a round of attempts has found no quorum, at all the gateways that answered.
+func showOutage[T any](round []attempt[T]) bool {
+	return slices.ContainsFunc(round, attempt[T].isUnvouched) &&
+		!slices.ContainsFunc(round, func(a attempt[T]) bool { return !a.isUnvouched() && a.Kind != decision.Failed })
+}

@@ -1,0 +1,121 @@
+package client_test
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// inAStall is a gateway that says that the chain has stopped at some height, and holds each post for its whole wait.
+func inAStall(height func() uint64) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		switch query := request.URL.Query(); {
+		case request.Method == http.MethodPost:
+			select {
+			case <-time.After(must(time.ParseDuration(query.Get("timeout")))):
+			case <-request.Context().Done():
+			}
+		case !query.Has(api.AllowStale):
+			refusing(api.CodeBehind, "1")(w, request)
+			return true
+		}
+		w.Header().Set(api.StaleHeader, api.Stale{Height: height(), Stalled: true}.String())
+		if request.Method == http.MethodPost {
+			eachResult(api.Result{Status: api.Pending, WaitingFor: "block"})(w, request)
+		}
+		return request.Method == http.MethodPost
+	}
+}
+
+func atOne() uint64 { return 1 }
+
+func TestASenderStaysAtItsGatewayWhileTheOthersAgreeThatTheChainHasStopped(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		a, b, c := r.Gateway(inAStall(atOne)), r.Gateway(inAStall(atOne)), r.Gateway(inAStall(atOne))
+		must(r.connect(a, b, c).Submit(r.within(2*time.Minute), []ledger.Transfer{r.sign(0, ledger.Payment{Amount: 1})}, client.Options{}))
+		require.Empty(r, append(posts(b), posts(c)...))
+		require.NotEmpty(r, unsurveyed(c), "each of the others is asked")
+		require.Less(r, len(unsurveyed(b))+len(unsurveyed(c)), len(posts(a)), "one question after each wait")
+	})
+}
+
+func TestAGatewayThatOnlySaysThatTheChainHasStoppedKeepsNoSender(t *testing.T) {
+	var height atomic.Uint64
+	for waits, other := range map[int]clienttest.Trick{1: nil, 2: inAStall(func() uint64 { return height.Add(1) })} {
+		onPaper(t, func(r *rig) {
+			liar := r.Gateway(inAStall(atOne))
+			r.honest.Play(other)
+			within := r.within(time.Duration(waits)*4*time.Second + time.Second)
+			must(r.connect(liar, r.honest).Submit(within, []ledger.Transfer{r.sign(0, ledger.Payment{Amount: 1})}, client.Options{}))
+			require.NotEmpty(r, posts(r.honest))
+		})
+	}
+}
+
+func TestAReadInAnOutageAsksNoMoreOftenForHavingMoreGateways(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var gateways []*clienttest.Gateway
+		for range 10 {
+			g := r.Gateway(inAStall(atOne))
+			gateways = append(gateways, g)
+			time.AfterFunc(50*time.Second, func() { g.Play(nil) })
+		}
+		must(r.connect(gateways...).Status(r.within(53 * time.Second)))
+		require.Less(r, len(gateways[0].Heard()), 8)
+	})
+}
+
+// A liar's word for a stall must hide no more from a restored store than its word for a quorum does.
+func TestAWalletThatOpensInAStallSignsEveryPaymentOnlyIfTheLastBlockIsRecent(t *testing.T) {
+	for age, signs := range map[time.Duration]bool{20 * time.Second: true, 40 * time.Second: false} {
+		onPaper(t, func(r *rig) {
+			r.Stalled = true
+			r.Seal()
+			time.Sleep(age)
+			r.honest.Play(inAStall(atOne))
+			_, err := r.device().start(r.honest).SendAll(r.within(time.Second), payout(3), client.Options{})
+			require.Equal(r, signs, err == nil)
+			require.Equal(r, signs, len(posts(r.honest)) > 0)
+		})
+	}
+}
+
+func TestAGatewayThatAnswersLateIsSentLessUntilItIsPromptAgain(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		const size, calls = 200, 12
+		r.Interval = 2 * time.Second
+		r.honest.Play(onPosts(func(w http.ResponseWriter, request *http.Request) {
+			time.Sleep(6 * time.Second)
+			eachResult(api.Result{Status: api.Pending})(w, request)
+		}))
+		c, ctx := r.connect(r.honest), r.minute()
+		var transfers []ledger.Transfer
+		for nonce := range uint64(size * calls) {
+			transfers = append(transfers, r.sign(0, ledger.Payment{To: shop, Amount: 1, Nonce: nonce}))
+		}
+		var sending sync.WaitGroup
+		for part := range slices.Chunk(transfers, size) {
+			sending.Go(func() { must(c.Submit(ctx, part, client.Options{})) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		sentDuring := func(d time.Duration) int {
+			from := time.Now()
+			time.Sleep(d)
+			return len(noncesAt(r.honest, from))
+		}
+		require.Equal(r, size*calls/2, sentDuring(9*time.Second), "all the late answers count as one")
+		require.LessOrEqual(r, sentDuring(6*time.Second), size*calls/4)
+		r.honest.Play(nil)
+		require.Less(r, timed(sending.Wait), 3*time.Second+3*r.Interval, "a window that stayed as it was would need four blocks")
+	})
+}
