@@ -279,6 +279,7 @@ func (s *submission) wait(lookups []*lookup) front.Result {
 	s.reconsider(lookups, s.height)
 	return s.await(s.goal, lookups, func() (any, error) {
 		s.awaitSettledTransfers(lookups)
+		s.countWallet(lookups[0])
 		return s.answer(lookups)
 	})
 }

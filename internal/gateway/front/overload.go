@@ -17,10 +17,15 @@ import (
 const (
 	leastCredit = 8
 	maxLag      = 250 * time.Millisecond
+	mostLag     = time.Second
 )
 
-// firstCredit is small for a client whose other requests are waiting, since one that is held back opens more.
+// firstCredit is small for a client whose other requests are waiting, since one that is held back opens more. It is
+// small for everyone while a crowd waits to be read.
 func (c *conn) firstCredit() int32 {
+	if c.server.queues[transport].Len() > MaxConnectionStreams {
+		return leastCredit
+	}
 	for _, class := range []Class{transport, crowding, Reads, Submissions} {
 		if c.server.queues[class].Backlogged(c.client()) > maxLag/10 {
 			return leastCredit
@@ -32,9 +37,26 @@ func (c *conn) firstCredit() int32 {
 // noteLag is told, after each read, how long ago the connection was last read to its end.
 func (c *conn) noteLag(lag time.Duration) {
 	c.lagging.Store(lag > maxLag)
+	c.swamped.Store(lag > mostLag)
 	if lag > maxLag {
-		c.credit.Store(leastCredit)
+		c.loseCredit(lag)
 	}
+}
+
+// loseCredit is told how late some of the connection's work began. If there are thousands of connections, even leastCredit for
+// each is more than can begin before it times out. So credit falls further, in proportion, until work waits for about mostLag.
+func (c *conn) loseCredit(late time.Duration) {
+	credit := min(c.credit.Load(), leastCredit)
+	c.credit.Store(max(int32(time.Duration(credit)*mostLag/max(late, mostLag)), 1))
+}
+
+// unusedCredit is below 0 for a connection that was read very late. Its client gives up on requests that have been read, and
+// would otherwise send as many again, which are read as late. So it would never have fewer open, and never hear of any.
+func (c *conn) unusedCredit() int {
+	if c.swamped.Load() {
+		return -1
+	}
+	return int(max(c.credit.Load()-c.unbegun.Load(), 0))
 }
 
 // noteQueued counts a request that waits for its first slot. It costs nothing on a connection that a proxy shares
@@ -61,7 +83,7 @@ func (c *conn) noteBegun(class Class, waited time.Duration) {
 	if waited <= maxLag {
 		c.earnCredit()
 	} else {
-		c.credit.Store(leastCredit)
+		c.loseCredit(waited)
 	}
 }
 
@@ -118,14 +140,15 @@ func (s *Server) Behind() time.Duration {
 // Replies hold back only their own client, since a client can choose how many there are.
 //
 // A client's reads also give way to its unread bytes and its submissions. A wallet reads before it pays, so a flood of
-// wallets would otherwise spend the gateway's time on payments that it then has no time to take.
+// wallets would otherwise spend the gateway's time on payments that it then has no time to take. So do its handshakes, since a
+// client that is told to send less may open more connections instead.
 //
 // For example, 400 ms behind, a slot rests for three times as long as it worked. Clients always keep an eighth of
 // the slots' time, because it may be the network that the process is waiting for.
 func (s *Server) rest(class Class, client fair.Client, worked time.Duration) time.Duration {
 	const step, mostSteps, longest = 100 * time.Millisecond, 7, 50 * time.Millisecond
 	behind := max(s.Behind(), s.queues[Replies].Backlogged(client))
-	if class == Reads {
+	if class == Reads || class == handshakes {
 		behind = max(behind, s.queues[transport].Backlogged(client), s.queues[crowding].Backlogged(client), s.queues[Submissions].Backlogged(client))
 	}
 	return min(worked*min(max(behind/step-1, 0), mostSteps), longest)

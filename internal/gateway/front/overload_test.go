@@ -102,6 +102,24 @@ func TestAClientThatCannotBeReadInTimeIsToldToSendLess(t *testing.T) {
 	}
 }
 
+// Its client will give up on the requests that it has open. If it could replace them, those would be read as late.
+func TestAConnectionThatIsReadVeryLateMayNotReplaceItsRequests(t *testing.T) {
+	const waits = 20
+	s := open(t, Config{})
+	flood := s.speakHTTP2(s.dial(1))
+	slots := s.starve(transport)
+	flood.get("/wait", waits)
+	s.awaitQueued(transport, 1)
+	time.Sleep(2 * mostLag)
+	slots.release()
+	flood.settle()
+	require.Equal(t, 1, flood.lowest)
+	require.Eventually(t, func() bool {
+		flood.settle()
+		return flood.limit > waits
+	}, time.Minute, time.Millisecond, "it may again once it is read in time")
+}
+
 // Go's client counts the streams that it has promised to its callers, and sends none of them while they are over the limit.
 func TestRequestsThatAClientHadPlannedAreNotStuckBehindALoweredLimit(t *testing.T) {
 	const planned = 400
@@ -282,10 +300,11 @@ func TestOneClientCannotUseUpTheCreditOfAProxysConnection(t *testing.T) {
 }
 
 // longestWaitOfACarrier has 27 addresses each ask for a tenth of one slot, where there are two. The first is a mobile
-// carrier's, and the others copy it.
-func longestWaitOfACarrier(weight uint32) time.Duration {
+// carrier's, whose wallets pay from so many accounts. The others copy it, payments included.
+func longestWaitOfACarrier(weight uint32, accounts int) time.Duration {
 	const addresses, every, cost, length = 27, 100 * time.Millisecond, 10 * time.Millisecond, 20 * time.Second
 	queue := fair.NewQueue(2, time.Minute)
+	queue.Census = new(fair.Census)
 	var requests sync.WaitGroup
 	waits := make([]time.Duration, length/every)
 	for i := range waits {
@@ -294,6 +313,7 @@ func longestWaitOfACarrier(weight uint32) time.Duration {
 			if address == 0 {
 				client.Weight = weight
 			}
+			queue.Census.Count(client, []byte{byte(i % accounts)})
 			requests.Add(1)
 			queue.Add(&fair.Task{Client: client, Run: func(*fair.Slot) {
 				defer requests.Done()
@@ -311,11 +331,9 @@ func longestWaitOfACarrier(weight uint32) time.Duration {
 }
 
 func TestAttackersWhoCopyACarrierDoNotSlowItsWallets(t *testing.T) {
-	if knownbug.Expect(t, "the carrier's wallets waited") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		require.Less(t, longestWaitOfACarrier(2), 250*time.Millisecond, "even a partner waited")
-		require.Less(t, longestWaitOfACarrier(1), 3*time.Second, "the carrier's wallets waited")
+		require.Less(t, longestWaitOfACarrier(2, 1), 250*time.Millisecond, "even a partner waited")
+		require.Less(t, longestWaitOfACarrier(1, 200), 3*time.Second, "the carrier's wallets waited")
+		require.Greater(t, longestWaitOfACarrier(1, 1), 3*time.Second, "one account that pays often is no carrier")
 	})
 }

@@ -34,6 +34,9 @@ func (s *service) paceCollector(ctx context.Context) {
 	for percent, transfers := 100, uint32(0); ; {
 		if n := s.opened.Load(); n != nil {
 			transfers = max(n.Chain().Tip().Count, transfers/8*7) // one short block does not end a busy spell
+			if outbox := n.Outbox(); outbox != nil {
+				transfers = max(transfers, uint32(outbox.HeldUp())) // an outage's backlog is as dear to walk
+			}
 		}
 		metrics.Read(live)
 		// A new setting stops the world, so small changes are not worth it.

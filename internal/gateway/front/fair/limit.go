@@ -25,6 +25,9 @@ const Ranks = 4
 // less than one batch needs. So parked holdings are counted apart, and while they fill over half of the limit they
 // give way to the others, except to those of a client that holds over an eighth of it.
 type Limit struct {
+	// Census, if it is set before the limit is used, gives more room to a client with many wallets.
+	Census *Census
+
 	mu             sync.Mutex
 	most           int
 	active, parked group
@@ -41,6 +44,7 @@ type holder struct {
 	group    *group
 	client   Client
 	used     int
+	excused  int // of that, for the wallets that it had when it last set a holding
 	holdings [Ranks]list.List
 	index    int // in the heap
 }
@@ -64,11 +68,11 @@ func (l *Limit) Most() int {
 	return l.most
 }
 
-// Raise makes that at least so much.
-func (l *Limit) Raise(most int) {
+// Resize changes that. Any excess gives way at the next Set.
+func (l *Limit) Resize(most int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.most = max(l.most, most)
+	l.most = most
 }
 
 // A Holding is one thing that a client holds. It must not be copied once it has been set.
@@ -100,7 +104,11 @@ func (l *Limit) Set(h *Holding, client Client, size, rank int) bool {
 		h.holder, h.rank = g.holderOf(client), rank
 		h.element = h.holder.holdings[rank].PushBack(h)
 	}
-	h.resize(size)
+	// Only an eighth of the limit is held at the earned weight. Most rivals are phones that hold next to nothing, so an
+	// attacker inside a carrier could otherwise have every batch evicted.
+	owner := h.holder
+	sheltered := int64(min(owner.used+size-h.size, l.most/8))
+	h.resize(size, int(sheltered-sheltered*int64(client.Weight)/l.Census.weight(client, len(l.active.largest)+len(l.parked.largest)-1)))
 	for l.active.used+l.parked.used > l.most {
 		victim := l.loser().first()
 		victim.drop()
@@ -144,14 +152,14 @@ func (g *group) holderOf(client Client) *holder {
 	return owner
 }
 
-func (h *Holding) resize(size int) {
-	if size == h.size {
+func (h *Holding) resize(size, excused int) {
+	owner := h.holder
+	if size == h.size && excused == owner.excused {
 		return
 	}
-	owner := h.holder
 	owner.group.used += size - h.size
 	owner.used += size - h.size
-	h.size = size
+	h.size, owner.excused = size, excused
 	owner.group.largest.rekey(owner.index, owner.key())
 }
 
@@ -160,7 +168,7 @@ func (h *Holding) drop() {
 	if owner == nil {
 		return
 	}
-	h.resize(0)
+	h.resize(0, min(owner.excused, owner.used-h.size))
 	owner.holdings[h.rank].Remove(h.element)
 	h.holder, h.element = nil, nil
 	if owner.first() == nil {
@@ -185,5 +193,5 @@ func (o *holder) first() *Holding {
 // key is least for the holder that has most for its weight.
 func (o *holder) key() int64 {
 	const fractionBits = 20
-	return -int64(o.used) << fractionBits / int64(o.client.Weight)
+	return -int64(o.used-o.excused) << fractionBits / int64(o.client.Weight)
 }

@@ -21,7 +21,7 @@ func (q *Queue) Hopeless(client Client, order uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	f := q.flows[client]
-	if f == nil || !f.floods() || time.Since(f.since) < maxOrderedWait {
+	if f == nil || !f.floods() || time.Since(f.since) < maxOrderedWait+q.leeway {
 		return false
 	}
 	before := 0
@@ -40,13 +40,13 @@ func (f *flow) deferredGoesFirst() bool {
 }
 
 // overdue returns the deferred tasks that have waited too long, and are not among the next few to be served.
-func (f *flow) overdue() []*Task {
+func (f *flow) overdue(leeway time.Duration) []*Task {
 	tasks := make([]*Task, len(f.deferred))
 	for i, t := range f.deferred {
 		tasks[i] = t.item
 	}
 	slices.SortFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.Order, b.Order) })
 	return slices.DeleteFunc(tasks[min(len(tasks), shortQueue):], func(t *Task) bool {
-		return t.Refuse == nil || time.Since(t.added) < maxOrderedWait
+		return t.Refuse == nil || time.Since(t.added) < maxOrderedWait+leeway
 	})
 }

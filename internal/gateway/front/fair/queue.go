@@ -36,12 +36,16 @@ const (
 type Queue struct {
 	// Rest, if it is set before the queue is used, says how long a slot stays idle after some work.
 	Rest func(client Client, worked time.Duration) time.Duration
+	// Census, if it is set before the queue is used, gives more time to a client with many wallets.
+	Census *Census
+
 	owed atomic.Int64 // rest that is too short to be worth a sleep yet
 	busy atomic.Bool  // tasks wait; it spares most questions the lock
 
 	mu          sync.Mutex
 	slots, free int
 	maxCharge   time.Duration
+	leeway      time.Duration
 	flows       map[Client]*flow
 	waiting     ordered[*flow] // the flows that have tasks
 	queued      int            // tasks
@@ -55,6 +59,7 @@ type Queue struct {
 type flow struct {
 	queue     *Queue
 	client    Client
+	weight    int64         // with what it has earned
 	charged   time.Duration // divided by its weight
 	lastCost  time.Duration // which is charged in advance, or one client could take every slot at once
 	tasks     list.List
@@ -109,7 +114,7 @@ type Slot struct {
 	flow    *flow // nil unless it is held
 	known   *flow // its client's, when it was last acquired
 	since   time.Time
-	advance time.Duration // charged when it was acquired
+	advance time.Duration // added to its flow's charge when it was acquired
 	yields  bool          // its holder must give up the processor before it begins
 	granted chan struct{}
 }
@@ -124,6 +129,13 @@ func (q *Queue) Resize(slots int) {
 	q.slots = slots
 	q.mu.Unlock()
 	q.Dispatch()
+}
+
+// SetLeeway lets tasks wait so much longer before they are refused.
+func (q *Queue) SetLeeway(leeway time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.leeway = leeway
 }
 
 // Len is how many tasks wait.
@@ -354,7 +366,7 @@ func (q *Queue) refresh(f *flow, client Client) *flow {
 	}
 	if f == nil {
 		q.sweep()
-		f = &flow{queue: q, client: client}
+		f = &flow{queue: q, client: client, weight: int64(client.Weight)}
 		q.flows[client] = f
 	}
 	if f.queued() == 0 {
@@ -377,7 +389,7 @@ func (q *Queue) sweep() {
 }
 
 func (q *Queue) charge(f *flow, cost time.Duration) {
-	f.charged += cost / time.Duration(f.client.Weight)
+	f.charged += cost / time.Duration(f.weight)
 	if f.queued() > 0 {
 		q.waiting.rekey(f.index, int64(f.charged))
 	}
@@ -386,9 +398,10 @@ func (q *Queue) charge(f *flow, cost time.Duration) {
 func (q *Queue) take(s *Slot, f *flow) {
 	q.free--
 	f.running++
+	f.weight = q.Census.weight(f.client, len(q.waiting)-min(f.queued(), 1))
 	q.clock = max(q.clock, f.charged)
-	s.client, s.flow, s.advance = f.client, f, f.lastCost
-	q.charge(f, s.advance)
+	s.client, s.flow, s.advance = f.client, f, f.lastCost/time.Duration(f.weight)
+	q.charge(f, f.lastCost)
 	if s.yields = q.worked >= yieldEvery; s.yields {
 		q.worked = 0
 	}
@@ -399,11 +412,12 @@ func (q *Queue) give(s *Slot, rested time.Duration) {
 	q.free++
 	f.running--
 	f.lastCost, s.flow, q.worked = cost, nil, q.worked+cost
-	q.charge(f, cost-s.advance)
+	f.charged -= s.advance
+	q.charge(f, cost)
 	// The clock moves even if every task is a newcomer's. Otherwise an attacker with endless
 	// addresses would always be ahead of a client that has been served once.
 	if len(q.waiting) > 0 && time.Duration(q.waiting[0].key) <= q.clock {
-		q.clock += cost / time.Duration((len(q.waiting)+q.slots)*int(f.client.Weight))
+		q.clock += cost / time.Duration((len(q.waiting)+q.slots)*int(f.weight))
 	}
 }
 
@@ -458,7 +472,7 @@ func (q *Queue) shed() {
 	q.shedding = false
 	for _, waiting := range slices.Clone(q.waiting) {
 		f := waiting.item
-		for _, t := range f.overdue() {
+		for _, t := range f.overdue(q.leeway) {
 			q.remove(f, t)
 			refusals = append(refusals, t.Refuse)
 		}
@@ -469,7 +483,7 @@ func (q *Queue) shed() {
 			if t.Refuse == nil || f.refusable[t.Size] <= shortQueue {
 				continue
 			}
-			if time.Since(t.added) < MaxWait {
+			if time.Since(t.added) < MaxWait+q.leeway {
 				q.shedding = true
 				break
 			}

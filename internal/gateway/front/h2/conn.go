@@ -55,6 +55,8 @@ type Config struct {
 	MaxStreams     int
 	MaxHeaderBytes int
 	IdleTimeout    time.Duration // a connection with no stream is closed within twice this
+
+	watches rota // of all the connections' credit
 }
 
 // A Host is the socket beneath a connection, and the server above it. Only Read and Yield may block.
@@ -70,7 +72,8 @@ type Host interface {
 	HangUp()
 	// Holding says how much more than usual the connection's buffers now take.
 	Holding(bytes int)
-	// Credit is how many streams the client should open beyond those that are open. It is asked on any goroutine.
+	// Credit is how many streams the client should open beyond those that are open. Below 0, it should not even replace those
+	// as they end, but for the last. It is asked on any goroutine.
 	Credit() int
 	// CreditUnused says, on any goroutine, that a client has had room for more streams for a while, and opened none.
 	CreditUnused()
@@ -141,6 +144,9 @@ func (c *Conn) Greet(host Host, config *Config) {
 func (c *Conn) grantCredit() {
 	credit := c.host.Credit()
 	limit := min(len(c.streams)+credit, c.config.MaxStreams)
+	if credit < 0 {
+		limit, credit = 1, 0
+	}
 	if limit < c.config.MaxStreams && !c.leaving && !c.watchesCredit {
 		c.watchCredit()
 	}
@@ -161,7 +167,7 @@ func (c *Conn) grantCredit() {
 func (c *Conn) watchCredit() {
 	c.watchesCredit = true
 	lastID, hadRoom := c.lastID, len(c.streams) < c.allowed
-	time.AfterFunc(creditUnusedAfter, func() {
+	c.config.watches.add(func() {
 		c.mu.Lock()
 		defer c.unlock()
 		if hadRoom && c.lastID == lastID {
