@@ -84,6 +84,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Serving more wallets](serving.md) | Reads answered where they are read; proofs as bytes; what the transport costs. |
 | [What was left in a gateway's requests](serving-again.md) | Shared header tables, replies that share a write, and what gained nothing. |
+| [Telling wallets, in an overload and after an outage](telling-wallets.md) | Credit that shrinks what is open, senders that stay, and shares that a carrier earns. |
 | [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
 | [A gateway that is offered too much](credit-and-priority.md) | Credit for each connection by HTTP/2's limit on streams, and slots that rest while the chain waits. |
 | [Wallets that share an address](wallets-that-share-an-address.md) | A queue for handshakes, parked memory that gives way, and a proxy that decides nothing. |
@@ -288,7 +289,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [gateway-a-lost-index-hid-its-neighbours](bug-gateway-a-lost-index-hid-its-neighbours.md) | A segment that was lost with its heads and its index hid the payments on both sides. |
 | [gateway-after-a-minute](bug-gateway-after-a-minute.md) | After a minute with no quorum, wallets waited 74 s (narrowed, and open). **Open.** |
 | [gateway-bundle-across-a-switch](bug-gateway-bundle-across-a-switch.md) | A bundle that was built while the signers changed did not verify. |
-| [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients (partly open). **Open.** |
+| [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients. |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
 | [gateway-description-race](bug-gateway-description-race.md) | The first readers of /openapi.json raced. |
 | [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. |

@@ -1,4 +1,4 @@
-# Attacks on a busy gateway slowed other clients (partly open)
+# Attacks on a busy gateway slowed other clients
 
 **Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
 
@@ -18,11 +18,13 @@ Another address made 150 reads of each of three kinds: a proven balance, a short
 
 **Cost.** A long list takes longer while others wait.
 
-## A carrier's address gets one share (open)
+## A carrier's address gets one share
 
 **How it showed.** Under attacks from 26 addresses, wallets behind one carrier's address [waited 6 to 10 s](refused-work.md#found-and-not-mended), where the target is 3 s.
 
-**Why no rule can mend it.** Attackers can send just what the carrier sends, payments included. The gateway then sees 27 addresses that are alike, so whatever it gives the carrier it must give the others too.
-A carrier that needs more than a 27th of the gateway then waits. Only a weight that the operator gives it can tell them apart. `clients.carriers` now gives that weight by address, since a carrier's wallets have no partner key. The bug stays open for a carrier that is not listed.
+**Why it seemed that no rule could mend it.** Attackers can send just what the carrier sends, payments included. The gateway then sees 27 addresses that are alike, so whatever it gives the carrier it must give the others too.
+A carrier that needs more than a 27th of the gateway then waits. Only a weight that the operator gives it can tell them apart. `clients.carriers` now gives that weight by address, since a carrier's wallets have no partner key.
 
-**Test.** `TestAttackersWhoCopyACarrierDoNotSlowItsWallets` is expected to fail. In simulated time the carrier waits 7 s with the weight of one address, and under 250 ms with the weight of two.
+**Fix.** An address now [earns weight](telling-wallets.md#a-carriers-address) by the accounts whose payments are confirmed through it.
+
+**Test.** `TestAttackersWhoCopyACarrierDoNotSlowItsWallets`. In simulated time the carrier waits 7 s with the weight of one address, and under 250 ms with the weight of two.

@@ -1,0 +1,48 @@
+# Telling wallets, in an overload and after an outage
+
+Unless it says otherwise, each figure is one run on four cores of a busy machine. Only the large differences mean much.
+
+## A gateway that is offered too much
+
+**The problem.** Offered ten times its capacity, a gateway [kept its rate in blocks](serving-again.md#ten-times-too-many-payments), and no measured wallet heard. The load now reports `told_per_second`, which counts confirmations by when they came.
+The old figure could not have shown any, since the warm-up's transfers alone were a minute's work. The gateway has one core, and each connection has an address of its own. Its best on 4,000 connections was about 13,000 a second.
+
+| Connections; offered | Change | Told a second, before and after |
+|---|---|---|
+| 4,000; 60,000 | **The load** starts the timeout of a request that credit held back when it is sent, as the shipped clients do. This is no gain of the product's. | 2,601 and 15,475 |
+| 4,000; 60,000 | Credit falls below 8, to 1, when work begins over a second late. | 20,114, falling to 11,000; and 14,666, steady |
+| 13,000; 60,000 | One timer watches every connection's credit. Their own timers had taken a tenth of the core. | 15 and 106: no cure by itself |
+| 8,000; 80,000 | A connection that is read over a second late may not replace its requests. | 6,942 and 10,227 |
+| 13,000; 60,000, and then 80,000 | The same | 1,886, falling to 400; and 4,292, rising to 7,000 |
+
+**Credit bounded what was unread, but not what was open.** The first seconds of a flood left each connection with many requests open. Its client gave up on them after 5 s and sent as many again, which were read as late. Nothing ever made that number fall.
+
+At 13,000 connections the gateway also closed thousands. It had files for 17,500, and one that has had a burst counts as two.
+
+**The clients' window** is that of 75133d4, with two changes. It halves once for all the batches that were open together, where 64 late answers took it straight to its least. And it grows with any timely confirmation, whatever the block interval.
+
+## A minute with no quorum
+
+| Cause | Change | Gain |
+|---|---|---|
+| A wallet that opened in the outage signed one payment. | It believes a proof that is under 30 s old, if the gateway says `stalled`. | In `minute-at-peak` with default wallets, the longest wait fell from 71.7 to 60.8 s. |
+| Senders moved after every wait, which left up to seven copies of the backlog. At 30,000 a second no outbox has room for its part of those. | A sender asks one other gateway, and stays if that is stale too. | In the same run, abandoned requests fell from 18,490 to 3,914, and refused reads from 46,698 to 16,885. |
+| Each open read asked every gateway every 1.5 s. | It asks one. | By the number of gateways; not timed. |
+| 256 MiB holds 146,000 waits. | The limit grows with what the outage has held up, at the promised rate. | One gateway held 229,000. |
+| The collector's limit left 176 MB of headroom, and repeats were refused after 500 ms while the backlog's replies went out. | The backlog counts as a large block does, and submissions get leeway. | At one gateway with 5,000 a second: 114 and 82 s of processor time; 33,781 refusals and none. Its peak rose from 1.5 to 2.1 GB. |
+
+**Why `stalled` is safe enough.** [Signing on any recent proof](serving-again.md#wallets-that-open-during-an-outage) was rejected, because an honest gateway that is cut off would hide a restored store's lost transfers.
+An honest gateway says `stalled` only if over 30% of the weight has just told it that they have signed nothing later. So it hides a block only if signers lie, and then no more than a lying gateway always could.
+A wallet that opens later than 30 s still signs one payment, but has that much less to wait. So does any wallet if the outage began between the signing of a block and its certificate.
+
+**Rejected.** Reads that pause for up to 8 s in an outage would halve what is left, but a test holds them to resuming within 3 s. Giving late payments the age of the outage needed a new order in both the outbox and the pool.
+
+## A carrier's address
+
+[It had been said](bug-gateway-busy.md#a-carriers-address-gets-one-share) that no rule can tell a carrier from attackers who copy it. They can copy its requests, but not its confirmations: those take as many funded accounts, each paying a fee.
+So an address earns a share for every 16 accounts whose payments were confirmed through it in a minute, and an account counts for one address.
+
+The first design gave that weight without a bound. One attacker's phone inside a carrier would then have had a thousand shares. So in a queue an address earns no more than its waiting rivals have together, and in a limit its weight covers an eighth.
+The outbox's shares stay as they were, or a flood from many accounts would earn room in blocks by having had some.
+
+In the model of 27 addresses the carrier waited 7 s, and now waits under 3. Attackers who pay from as many accounts as the carrier's wallets still get as much as it does.
