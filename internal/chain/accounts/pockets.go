@@ -110,10 +110,7 @@ func (d *Draft) applyLeg(t ledger.Transfer, sender, receiver *change) error {
 // repace moves the deadline of every open pocket at a switch to another interval, so that the blocks left take as long
 // as they would have, rounded up. It reads every account's address, and needs the state's treeMu.
 func (d *Draft) repace(from, to time.Duration) {
-	for _, key := range d.keysWhere(ledger.Key.IsPocket) {
-		if before := d.before(key); d.latest(&before).Deadline > d.Height() {
-			pocket := d.touch(&before)
-			pocket.Deadline = ledger.DeadlineAfter(d.Height(), time.Duration(pocket.Deadline-d.Height())*from, to)
-		}
+	for pocket := range d.touchMarked(func(c *change) bool { return c.Deadline > d.Height() }) {
+		pocket.Deadline = ledger.DeadlineAfter(d.Height(), time.Duration(pocket.Deadline-d.Height())*from, to)
 	}
 }

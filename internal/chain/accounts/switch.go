@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger"
@@ -32,30 +33,41 @@ func (d *Draft) follow(next *ledger.Settings) {
 // network's account. A network does this once.
 func (d *Draft) sweep() {
 	var sum uint64
-	for _, key := range d.keysWhere(ledger.Key.IsSwept) {
-		before := d.before(key)
-		c := d.touch(&before)
+	for c := range d.touchMarked(func(c *change) bool { return c.key.IsSwept() }) {
 		sum, c.Balance = sum+c.Balance, 0
 	}
 	d.credit(ledger.NetworkAccount, sum)
 }
 
-// keysWhere reads every account's address, and returns the marked ones that are wanted. It needs the state's treeMu.
-func (d *Draft) keysWhere(wanted func(ledger.Key) bool) []ledger.Key {
+// touchMarked yields each marked account that is wanted, for the caller to change. It reads every account's address, on
+// every core, and looks none up. It needs the state's treeMu.
+func (d *Draft) touchMarked(wanted func(*change) bool) iter.Seq[*change] {
 	s := d.state
-	found := make([][]ledger.Key, pagesFor(s.count))
+	found := make([][]change, pagesFor(s.count)) // those that the draft has not touched
 	spread(len(found), func(number int) {
+		var c change
 		for slot := range accountsIn(number, s.count) {
-			if key := recordIn(s.pages.all[number].records[:], slot).key(); key.HasPolicy() && wanted(*key) {
-				found[number] = append(found[number], *key)
+			if r := recordIn(s.pages.all[number].records[:], slot); r.key().HasPolicy() {
+				c = change{key: *r.key(), Account: r.account(), position: uint32(number)*pageAccounts + slot}
+				if !wanted(&c) {
+					continue
+				}
+				if c.hash = touchedHash(&c.key); d.latest(&c) == &c {
+					found[number] = append(found[number], c)
+				}
 			}
 		}
 	})
-	keys := slices.Concat(found...)
+	d.changes = slices.Concat(append([][]change{d.changes}, found...)...)
+	d.byKey = newTouched(len(d.changes))
 	for i := range d.changes {
-		if c := &d.changes[i]; c.position == unplaced && wanted(c.key) {
-			keys = append(keys, c.key)
+		d.byKey = d.byKey.add(d.changes[i].hash, int32(i))
+	}
+	return func(yield func(*change) bool) {
+		for i := range d.changes {
+			if c := &d.changes[i]; wanted(c) && !yield(c) {
+				return
+			}
 		}
 	}
-	return keys
 }
