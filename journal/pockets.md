@@ -49,14 +49,33 @@ All gateways go round in the same order and send the same bytes, so more gateway
 | A sum of intervals, with an offset in the state | A switch costs nothing. But every reader of a pocket needs a second proof, of a record whose absence cannot be proved. |
 | **A height that the switch rescales, rounding up** | Built. A hold carries seconds, so one that was signed before a switch means the same after it. |
 
-The price is that such a switch changes every open pocket in one block. REPACE
+The price is that such a switch changes every open pocket in one block. `BenchmarkRepace` gives 0.16, 0.22 and 0.16 s for a million on four cores of a busy machine, and 1.6 s for ten million (one run).
+Looking each pocket up again after the scan took 0.6 and 5.8 s. Above some twelve million the block outlasts the default slack, so raise that first. No network was run at that size; if it comes to matter, the third option is the cure.
 
 A second is a share of an interval, and not of the clock. Blocks are usually a little late, which gives takers more. But [a hand-off's first block need not wait](interval.md), so each quick hand-off brings a deadline up to one interval nearer,
 and a producer may run [a little ahead](clocks.md) of the pace. What is exact is the height in the record. It has 35 bits, since the design's 32 last under seven years of 50 ms blocks.
 
 ## Measurements
 
-FIGURES
+**A plain payment.** `bench/measure --net '--signers 16 --accounts 100000' --load '--rate 20000 --duration 20s --reads 0'` ran five times for each of 81d6be0c and bd4c55ee, in turn, on a quiet machine of 32 cores without IFMA. Every audit was clean.
+
+| | Before: median, and each run | After |
+|---|---|---|
+| p99 of the wait, ms | **2,146**: 2,196, 2,146, 2,134, 2,124, 2,165 | **2,128**: 2,118, 2,118, 2,128, 2,142, 2,142 |
+| One signer's processor time for a transfer, µs | **12.0**: 14.6, 11.7, 12.0, 11.8, 12.7 | **12.1**: 12.1, 12.0, 11.9, 12.3, 12.4 |
+| The whole machine's, load and audit included, s | **234**: 273, 228, 234, 234, 251 | **237**: 237, 234, 235, 244, 249 |
+
+Each median is inside the other's range. These runs could not show a change of under about 3%.
+
+**A million pockets due within a few blocks.** `BenchmarkPocketsFallDueAtOnce` at 26f99bcd had 8 signers as real processes, and wallets at 2,000 a second, all on four cores of a busy machine. Every home got all its money back, no producer was blamed, and the audits were clean.
+
+| Run | All refunded in | Wallets' p99, calm and then | Their longest wait |
+|---|---|---|---|
+| 1 | 97 s | 2,127 and 2,191 ms | 2,191 and 2,271 ms |
+| 2 | 101 s | 2,143 and 2,223 ms | 2,255 and 2,383 ms |
+| 3 | 89 s | 2,127 and 2,175 ms | 2,223 and 2,303 ms |
+
+Blocks were not full. It was not run with wallets that use up the promised rate.
 
 ## What went wrong
 
