@@ -42,7 +42,7 @@ func atOne() uint64 { return 1 }
 func TestASenderStaysAtItsGatewayWhileTheOthersAgreeThatTheChainHasStopped(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		a, b, c := r.Gateway(inAStall(atOne)), r.Gateway(inAStall(atOne)), r.Gateway(inAStall(atOne))
-		must(r.connect(a, b, c).Submit(r.within(2*time.Minute), []ledger.Transfer{r.sign(0, ledger.Payment{Amount: 1})}, client.Options{}))
+		must(r.connect(a, b, c).Submit(r.within(110*time.Second), []ledger.Transfer{r.sign(0, ledger.Payment{Amount: 1})}, client.Options{}))
 		require.Empty(r, append(posts(b), posts(c)...))
 		require.NotEmpty(r, unsurveyed(c), "each of the others is asked")
 		require.Less(r, len(unsurveyed(b))+len(unsurveyed(c)), len(posts(a)), "one question after each wait")
