@@ -11,7 +11,7 @@ type ActivityType string
 
 // Only PaymentReceived is a deposit. The other types that bring money in are no customer's payment.
 const (
-	PaymentReceived ActivityType = "payment.received"
+	PaymentReceived ActivityType = "payment.received" // also from a pocket to its payee, by a take or an exchange
 	PaymentSent     ActivityType = "payment.sent"
 	SeizureReceived ActivityType = "seizure.received" // the account got what was seized from another
 	AccountSeized   ActivityType = "account.seized"
@@ -19,10 +19,17 @@ const (
 	AccountUnfrozen ActivityType = "account.unfrozen"
 	AccountAdmitted ActivityType = "account.admitted" // which undoes no freeze
 	SupplyRaised    ActivityType = "supply.raised"    // the account is the issuer
+	HoldSent        ActivityType = "hold.sent"
+	HoldReceived    ActivityType = "hold.received" // the account is the pocket; its payee has nothing until a take
+	RefundSent      ActivityType = "refund.sent"
+	RefundReceived  ActivityType = "refund.received" // the account's own money is back from a pocket
 )
 
 // ActivityTypes lists them all.
-var ActivityTypes = []ActivityType{PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, AccountAdmitted, SupplyRaised}
+var ActivityTypes = []ActivityType{
+	PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, AccountAdmitted, SupplyRaised,
+	HoldSent, HoldReceived, RefundSent, RefundReceived,
+}
 
 // An Activity is one thing that a block did to one account.
 type Activity struct {
@@ -69,6 +76,10 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return AccountSeized, ""
 	case kind == ledger.Seize:
 		return AccountSeized, SeizureReceived
+	case kind == ledger.Hold:
+		return HoldSent, HoldReceived
+	case t.IsRefund():
+		return RefundSent, RefundReceived
 	case t.From() == t.To():
 		return "", ""
 	case t.PaysSwept(): // the first rule version allowed it, but the receiver can never spend it

@@ -17,11 +17,12 @@ const OrderLifetime = 72 * time.Hour
 // A Draft says what an order is to do.
 type Draft struct {
 	// Policy signs. It is the paying account's own, or in a seizure the seizer's. It is zero for a plain key.
+	// A take needs neither this nor From, since its Pocket gives both.
 	Policy ledger.Policy
 	// From is the account that pays, or that is seized from. Left out, it is Policy's in the currency of To.
 	From ledger.Key
 	// Payment has no Ref here: the order's file is its record. It is by default valid for OrderLifetime, and a
-	// seizure with no Amount takes all but the reserve and the fee.
+	// seizure or a take with no Amount takes all but the fee and any reserve.
 	Payment
 	// Nonce is by default the account's next. Of two orders with one nonce, only one can be confirmed. So give later
 	// nonces to orders that are to wait for signatures side by side, and to replace an order, give its nonce.
@@ -32,7 +33,14 @@ type Draft struct {
 // and refuses as a wallet would. Each co-signer then calls Sign on a copy, which needs no network. Merge the
 // copies, and give what Finish returns to Submit.
 func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
+	if d.Payment = d.addressed(); d.Pocket != nil && d.holds() {
+		d.From = cmp.Or(d.From, d.Pocket.Home)
+	} else if d.Pocket != nil {
+		d.From, d.Policy = d.Pocket.Address(), d.Pocket.Takers
+	}
 	switch {
+	case d.Kind.OfPocket() && d.Pocket == nil:
+		return nil, d.checkPocket(d.From)
 	case d.Ref != "":
 		return nil, errors.New("an order has no ref; keep its file, and submit that again to learn what became of it")
 	case d.From == ledger.Key{} && (d.Policy.IsZero() || d.Kind == ledger.Seize):
@@ -52,12 +60,15 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if nonce < w.account.Nonce {
 		return nil, fmt.Errorf("nonce %d has been used, and the account's next is %d; if an order had it, see what became of that one", nonce, w.account.Nonce)
 	}
-	if d.Kind == ledger.Seize && d.Amount == 0 {
+	if (d.Kind == ledger.Take || d.Kind == ledger.Seize) && d.Amount == 0 {
 		d.Amount = max(w.funds-min(w.funds, max(d.Fee, w.currency.MinFee)), 1)
 	}
 	d.ValidFor = cmp.Or(d.ValidFor, w.blocksIn(OrderLifetime))
 	unsigned := []ledger.Transfer{nil}
 	payments, err := w.checkReceivers(ctx, []Payment{d.Payment}, unsigned)
+	if err == nil {
+		err = w.checkHolds(ctx, payments, unsigned)
+	}
 	if err == nil {
 		err = w.checkTerms(payments, unsigned)
 	}

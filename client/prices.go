@@ -18,9 +18,9 @@ func (w *Wallet) LimitFee(most uint64) {
 	w.feeLimit = &most
 }
 
-// feeFor returns what to pay for a transfer, given any fee that was asked for. The caller holds w.mu.
-func (w *Wallet) feeFor(asked uint64) (uint64, error) {
-	fee, limit := max(asked, w.currency.MinFee), cmp.Or(asked, w.currency.MinFee)
+// feeFor returns what to pay for a payment, given any fee that it asks for. The caller holds w.mu.
+func (w *Wallet) feeFor(p Payment) (uint64, error) {
+	fee, limit := max(p.Fee, w.leastFee(p)), cmp.Or(p.Fee, w.leastFee(p))
 	if w.feeLimit != nil {
 		limit = *w.feeLimit
 	}
@@ -33,7 +33,7 @@ func (w *Wallet) feeFor(asked uint64) (uint64, error) {
 // replacement returns the same payment at the least fee, or nil if the transfer needs none or the
 // limit or the funds allow none. The caller holds w.mu.
 func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
-	fee := w.currency.MinFee
+	fee := w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.Nonce()]})
 	allowed := w.unpriced[t.Nonce()]
 	if w.feeLimit != nil {
 		allowed = fee <= *w.feeLimit
@@ -49,10 +49,11 @@ func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, 
 // samePayment reports whether two transfers were signed for one payment. Only a tag can show that.
 func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalButForFee(a, b) }
 
-// equalButForFee compares the kinds too, since a seizure can copy every other field of the owner's payment.
+// equalButForFee compares the kinds too, since a seizure can copy every other field of the owner's payment. No leg of
+// an exchange stands for another, since their partners may differ.
 func equalButForFee(a, b ledger.Transfer) bool {
 	return a.Kind() == b.Kind() && a.From() == b.From() && a.Nonce() == b.Nonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
-		a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
+		!isLeg(a) && a.HoldSeconds() == b.HoldSeconds() && a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
 }
 
 // followReplacements points each outcome at the transfer with the highest fee that was signed for its

@@ -42,7 +42,7 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 	for i, p := range payments {
 		first := !seen[p.To]
 		seen[p.To] = true
-		if !first || signed[i] != nil || p.Amount >= opening {
+		if !first || signed[i] != nil || p.Amount >= opening || p.holds() {
 			continue
 		}
 		if _, open := w.recallReceiver(p.To); open {
@@ -52,6 +52,8 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 			switch _, err := w.readReceiver(ctx, p.To, proven); {
 			case !errors.Is(err, ErrUnknownAccount):
 				return err
+			case p.To.IsPocket():
+				return fmt.Errorf("payment %d: no gateway that answered knows the pocket %s, and only a hold can open it", i+1, p.To.Address())
 			case p.setsFreeze():
 				payments[i].Amount = opening
 				return nil

@@ -140,6 +140,7 @@ func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid 
 			return nil, fmt.Errorf("the transfer for %q is named twice, and can have paid only one ref", r.Ref)
 		}
 		orders[i], named[t.Nonce()] = Payment{Ref: r.Ref, Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
+		orders[i].HoldFor = time.Duration(t.HoldSeconds()) * time.Second
 	}
 	if err := checkPayments(orders); err != nil {
 		return nil, err

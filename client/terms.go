@@ -50,6 +50,14 @@ type Payment struct {
 	// Kind is ledger.Pay if it is left out. The wallet of a currency's freezer may also Freeze, Unfreeze and Admit, which
 	// need no amount. To an address that has never been paid they pay the reserve, which opens it.
 	Kind ledger.TransferKind
+	// Pocket goes with the kinds Hold, which the wallet of its home sends, and Take, which begins with NewOrder. To may then
+	// be left out: a hold pays the pocket, and a take its payee. To cancel, take to its home.
+	Pocket *ledger.Pocket
+	// HoldFor is how long a hold keeps the pocket open to its takers: from a second to 30 days. A hold always expires, and
+	// its least fee is Currency.HoldFee.
+	HoldFor time.Duration
+
+	isFirstHold bool // its pocket is not known to have had one
 }
 
 func (p Payment) kind() ledger.TransferKind { return cmp.Or(p.Kind, ledger.Pay) }
@@ -58,7 +66,8 @@ func (p Payment) setsFreeze() bool { return p.Kind.ByFreezer() }
 
 // wasSignedAs leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
 func (p Payment) wasSignedAs(t ledger.Transfer) bool {
-	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && (t.Amount() == p.Amount || p.setsFreeze() && t.Amount() > p.Amount)
+	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && t.HoldSeconds() == p.holdSeconds() &&
+		(t.Amount() == p.Amount || p.setsFreeze() && t.Amount() > p.Amount)
 }
 
 // check refuses a payment that no block could hold. A wallet that stored one would never get past its nonce.
@@ -73,7 +82,7 @@ func (p Payment) check(from ledger.Key) error {
 	case p.Kind == ledger.Freeze && (p.To == from || p.To == ledger.NetworkAccountOf(from.Currency())):
 		return errors.New("neither the freezer nor the network's account can be frozen")
 	}
-	return nil
+	return p.checkPocket(from)
 }
 
 // checkTerms refuses new payments that could not be confirmed now. One that the balance does not cover would hold up
@@ -88,7 +97,7 @@ func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) err
 		if p.ValidUntil != 0 && p.ValidUntil <= w.account.Height {
 			return fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
 		}
-		fee, err := w.feeFor(p.Fee)
+		fee, err := w.feeFor(p)
 		if err := cmp.Or(w.checkControl(p), err); err != nil {
 			return fmt.Errorf("payment %d: %w", i+1, err)
 		}
@@ -101,7 +110,7 @@ func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) err
 	}
 	if format := w.currency.Format; cost > w.funds {
 		return fmt.Errorf("%w: %s has %s to spend beyond the reserve of %s, and this needs %s",
-			ErrInsufficientFunds, w.Key().Address(), format(w.funds), format(w.currency.Reserve), format(cost))
+			ErrInsufficientFunds, w.Key().Address(), format(w.funds), format(w.reserve()), format(cost))
 	}
 	return nil
 }
@@ -121,6 +130,10 @@ func (w *Wallet) checkControl(p Payment) error {
 		return fmt.Errorf("%w: freeze %s before you seize from it", ErrNotFrozen, w.key.Address())
 	case !seizes && w.account.Frozen:
 		return w.errFrozen()
+	case p.Kind == ledger.Take && w.account.Deadline <= w.account.Height:
+		return fmt.Errorf("%w: its deadline was block %d, and the chain is at %d", ErrPocketNotOpen, w.account.Deadline, w.account.Height)
+	case p.Kind == ledger.Take && p.Fee > w.currency.MinFee:
+		return fmt.Errorf("a take pays exactly the least fee, which is %s", w.currency.Format(w.currency.MinFee))
 	}
 	return nil
 }
@@ -135,7 +148,8 @@ func (w *Wallet) mayFreeze() bool { return w.currency.Freezer != ledger.Key{} }
 // complete fills in what a payment leaves to the wallet. The caller holds w.mu.
 func (w *Wallet) complete(p Payment, nonce uint64) ledger.Payment {
 	return ledger.Payment{
-		Kind: p.Kind, To: p.To, Amount: p.Amount, Fee: max(p.Fee, w.currency.MinFee), Nonce: nonce, ValidUntil: w.expiry(p, nonce), Memo: p.Memo, Tag: ledger.NewTag(),
+		Kind: p.Kind, To: p.To, Amount: p.Amount, Fee: max(p.Fee, w.leastFee(p)), Nonce: nonce, ValidUntil: w.expiry(p, nonce), Memo: p.Memo, Tag: ledger.NewTag(),
+		Pocket: p.Pocket, HoldSeconds: p.holdSeconds(),
 	}
 }
 
@@ -143,7 +157,7 @@ func (w *Wallet) expiry(p Payment, nonce uint64) uint64 {
 	switch {
 	case p.ValidUntil == Never:
 		return 0
-	case p.ValidUntil != 0 || p.ValidFor == 0 && !w.mayFreeze():
+	case p.ValidUntil != 0 || p.ValidFor == 0 && !w.mayFreeze() && !p.holds():
 		return p.ValidUntil
 	}
 	// It counts from where the chain can be by now, since the proof may be old, and the payment must not be born expired.

@@ -179,11 +179,13 @@ func (n *Network) seal(change *ledger.Switch) {
 	currencies := n.tip.Settings.Currencies()
 	for executed := -1; executed < len(next.transfers); {
 		executed = len(next.transfers)
+		waiting := slices.Clone(n.pool)
 		n.pool = slices.DeleteFunc(n.pool, func(t ledger.Transfer) bool {
 			code := n.obstacle(next.state, t)
-			if code == "" {
+			if code == "" && !n.isLoneLeg(&next, t, waiting) {
 				n.places[t.ID(n.Genesis.ChainID())] = place{n.tip.Height + 1, len(next.transfers)}
 				next.state, next.transfers = next.state.apply(t, currencies), append(next.transfers, t)
+				n.extend(next.state, t)
 			}
 			return code != api.CodeNonceTooFar
 		})

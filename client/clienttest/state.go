@@ -11,6 +11,7 @@ import (
 // obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.
 func (n *Network) obstacle(s state, t ledger.Transfer) string {
 	sender, currency, seizes := s.get(t.From()), n.tip.Settings.Currencies().Of(t.Currency()), t.Kind() == ledger.Seize
+	ofPocket := n.pocketObstacle(s, t, currency)
 	switch {
 	case t.Nonce() < sender.Nonce:
 		return api.CodeNonceUsed
@@ -22,11 +23,13 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 		return api.CodeFrozen
 	case seizes && !sender.Frozen:
 		return api.CodeNotFrozen
-	case t.Fee() < currency.MinFee:
+	case ofPocket != "":
+		return ofPocket
+	case t.Fee() < currency.MinFee && t.Kind() != ledger.Return:
 		return api.CodeFeeTooLow
 	case t.Cost() > sender.Balance:
 		return api.CodeInsufficientFunds
-	case sender.Balance-t.Cost() < currency.Reserve || s.find(t.To()) < 0 && t.Amount() < max(currency.Reserve, 1):
+	case sender.Balance-t.Cost() < currency.Reserve && !t.From().IsPocket() || s.find(t.To()) < 0 && t.Kind() != ledger.Hold && t.Amount() < max(currency.Reserve, 1):
 		return api.CodeBelowReserve
 	case t.Nonce() > sender.Nonce:
 		return api.CodeNonceTooFar
@@ -77,7 +80,7 @@ func (s state) credit(key ledger.Key, amount uint64, currencies ledger.Currencie
 func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.Key, change *ledger.Switch) state {
 	settings, earner := n.tip.Settings, s.find(producer)
 	for _, t := range transfers {
-		if earner >= 0 && t.Currency() == 0 {
+		if earner >= 0 && t.Currency() == 0 && !t.Kind().OfPocket() {
 			s[earner].Balance += t.Fee() - settings.MinFee
 		}
 		if t.Kind().ByFreezer() {
@@ -88,7 +91,7 @@ func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.K
 		return s
 	}
 	for i := range s {
-		if s[i].key.Currency() != 0 && settings.RuleVersion == ledger.FirstRuleVersion && change.Settings.RuleVersion > ledger.FirstRuleVersion {
+		if s[i].key.IsSwept() && settings.RuleVersion == ledger.FirstRuleVersion && change.Settings.RuleVersion > ledger.FirstRuleVersion {
 			s[i].Balance = 0 // it was currency 0, and goes to the network
 		}
 	}

@@ -48,6 +48,8 @@ func (o Order) check(from ledger.Key) error {
 		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
 	case o.To.Currency() != from.Currency():
 		return fmt.Errorf("%s holds another currency than the sender", o.To.Address())
+	case o.To.IsPocket():
+		return fmt.Errorf("%s is a pocket, which takes no payment", o.To.Address())
 	}
 	return nil
 }

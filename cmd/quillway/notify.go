@@ -32,7 +32,9 @@ its id. It is sent until the endpoint answers 2xx, and waits in --state meanwhil
 First name the accounts, with quillway notify add.
 
 Only payment.received is a deposit. The other types are payment.sent, seizure.received,
-account.seized, account.frozen, account.unfrozen, account.admitted and supply.raised.`,
+account.seized, account.frozen, account.unfrozen, account.admitted, supply.raised,
+hold.sent, hold.received, refund.sent and refund.received. A payment from a pocket to its
+payee has the kind take or exchange in its entry.`,
 		Example: `  echo "whsec_$(openssl rand -base64 32)" > secret
   quillway notify add customers.csv --state notify --create
   quillway notify --url https://shop.example/hooks --secret secret --state notify`,

@@ -85,6 +85,7 @@ type entry struct {
 	Amount uint64 `json:"amount,string"`
 	Fee    uint64 `json:"fee,string"`
 	Memo   string `json:"memo,omitempty"` // in hex
+	Kind   string `json:"kind,omitempty"` // only for a pocket's kinds, since a take and an exchange have the type of a payment
 }
 
 // compose returns a block's webhooks, each account's in order.
@@ -128,6 +129,9 @@ func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {
 	e := entry{Index: a.Index, To: address, Amount: a.Amount}
 	if t := a.Transfer; t != nil {
 		e.ID, e.Fee, e.Memo = t.ID(chainID).String(), t.Fee(), hex.EncodeToString(t.Memo())
+		if t.Kind().OfPocket() {
+			e.Kind = t.Kind().String()
+		}
 		if t.From() == a.Account {
 			e.From, e.To = address, t.To().Address()
 		} else {

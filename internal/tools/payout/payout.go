@@ -161,6 +161,9 @@ func parseRow(cells []string, amounts Amounts) (p client.Payment, err error) {
 	if err != nil {
 		return p, err
 	}
+	if p.To.IsPocket() {
+		return p, errors.New("this address is a pocket, which takes no payment; ask the receiver for an ordinary account")
+	}
 	if p.To.Currency() != amounts.Number {
 		return p, fmt.Errorf("this address holds currency %d, and the payout is in currency %d; pay each currency from a file of its own", p.To.Currency(), amounts.Number)
 	}

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/client/internal/decision"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// holdSeconds rounds up, so that takers get all the time that they were promised.
+func (p Payment) holdSeconds() uint32 { return uint32((p.HoldFor + time.Second - 1) / time.Second) }
+
+// addressed fills in the receiver that a pocket's terms imply.
+func (p Payment) addressed() Payment {
+	if p.Pocket != nil && p.Kind == ledger.Hold {
+		p.To = cmp.Or(p.To, p.Pocket.Address())
+	} else if p.Pocket != nil {
+		p.To = cmp.Or(p.To, p.Pocket.Payee)
+	}
+	return p
+}
+
+func allAddressed(payments []Payment) []Payment {
+	if slices.ContainsFunc(payments, Payment.holds) {
+		payments = slices.Clone(payments)
+		for i, p := range payments {
+			payments[i] = p.addressed()
+		}
+	}
+	return payments
+}
+
+func (p Payment) holds() bool { return p.Kind == ledger.Hold }
+
+// checkPocket is the part of check that concerns pockets.
+func (p Payment) checkPocket(from ledger.Key) error {
+	switch usesPocket := p.holds() || p.Kind == ledger.Take; {
+	case p.Kind.OfPocket() && !usesPocket:
+		return errors.New("a return is sent by Refund, and an exchange begins with NewTrade")
+	case usesPocket != (p.Pocket != nil) || !p.holds() && p.HoldFor != 0:
+		return errors.New("the kinds Hold and Take need a Pocket, no other kind has one, and only a hold lasts for a time")
+	case p.To.IsPocket() && !p.holds() && (p.Amount > 0 || !p.setsFreeze()):
+		return fmt.Errorf("%s is a pocket, to which only its home can bring money, by a hold", p.To.Address())
+	case !usesPocket && from.IsPocket() && p.Kind != ledger.Seize:
+		return fmt.Errorf("%s is a pocket, from which its takers pay by a take", from.Address())
+	case !usesPocket:
+		return nil
+	}
+	switch err := p.Pocket.Validate(); {
+	case err != nil:
+		return err
+	case p.ValidUntil == Never:
+		return errors.New("a hold or a take must expire")
+	case !p.holds():
+		return nil // an order checks the rest
+	case from != p.Pocket.Home || p.To != p.Pocket.Address():
+		return errors.New("a hold is from the pocket's home, to the pocket")
+	case p.Amount == 0:
+		return errors.New("the amount must be above 0")
+	case p.HoldFor < time.Second || p.HoldFor > ledger.MaxHoldSeconds*time.Second:
+		return errors.New("a hold lasts from a second to 30 days")
+	}
+	return nil
+}
+
+// leastFee is that of a payment which has been through checkHolds. The caller holds w.mu.
+func (w *Wallet) leastFee(p Payment) uint64 {
+	if p.holds() {
+		return w.currency.HoldFee(p.isFirstHold)
+	}
+	return w.currency.MinFee
+}
+
+// reserve is what the wallet's account must keep. The caller holds w.mu.
+func (w *Wallet) reserve() uint64 {
+	if w.key.IsPocket() {
+		return 0
+	}
+	return w.currency.Reserve
+}
+
+// readPocket gives zeros for a pocket that no gateway knows. If they all lie, the network gets a first hold's fee again.
+func (w *Wallet) readPocket(ctx context.Context, address ledger.Key) (Account, error) {
+	read, err := w.client.account(ctx, address, request{goal: decision.ProveAbsent, tokenless: true, oldProofWillDo: true}, anyAge)
+	if errors.Is(err, ErrUnknownAccount) {
+		return Account{}, nil
+	}
+	return read.Account, err
+}
+
+// checkHolds marks each new hold that is its pocket's first, and so costs more. A hold in a due pocket would hold up
+// every later nonce, so it has such a pocket refunded, and refuses one that is frozen.
+func (w *Wallet) checkHolds(ctx context.Context, payments []Payment, signed []ledger.Transfer) error {
+	if !slices.ContainsFunc(payments, Payment.holds) {
+		return nil
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxPocketReads)
+	seen := map[ledger.Key]bool{}
+	for i, p := range payments {
+		if !p.holds() || signed[i] != nil || seen[p.To] {
+			continue
+		}
+		seen[p.To] = true
+		reads.Go(func() error {
+			pocket, err := w.readPocket(ctx, p.To)
+			payments[i].isFirstHold = pocket.Deadline == 0
+			switch {
+			case pocket.Frozen:
+				return fmt.Errorf("payment %d: the pocket %s: %w", i+1, p.To.Address(), ErrReceiverFrozen)
+			case pocket.Balance > 0 && pocket.Deadline <= pocket.Height:
+				refund := ledger.NewReturn(p.To, w.key, ledger.Account{Balance: pocket.Balance, Nonce: pocket.Nonce})
+				_, err = w.client.Submit(ctx, []ledger.Transfer{refund}, Options{})
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	return reads.Wait()
+}
+
+// findFirstHolds learns which open holds must pay a first hold's fee and do not, so that their replacements can.
+func (w *Wallet) findFirstHolds(ctx context.Context) {
+	w.mu.Lock()
+	earliest, fee := map[ledger.Key]ledger.Transfer{}, w.currency.HoldFee(true)
+	if w.review() == nil && (w.feeLimit != nil || len(w.unpriced) > 0) {
+		for nonce, replacements := range w.open {
+			if t := replacements[len(replacements)-1]; t.Kind() == ledger.Hold && (earliest[t.To()] == nil || nonce < earliest[t.To()].Nonce()) {
+				earliest[t.To()] = t
+			}
+		}
+	}
+	w.firstHolds = map[uint64]bool{}
+	w.mu.Unlock()
+	var reads errgroup.Group
+	reads.SetLimit(maxPocketReads)
+	for address, t := range earliest {
+		if t.Fee() >= fee {
+			continue
+		}
+		reads.Go(func() error {
+			pocket, err := w.readPocket(ctx, address)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.firstHolds[t.Nonce()] = err == nil && pocket.Deadline == 0
+			return nil
+		})
+	}
+	_ = reads.Wait() // a pocket that could not be read is tried again while its hold is stuck
+}

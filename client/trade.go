@@ -1,0 +1,105 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// TradeBlocks is how long an exchange stays valid if it does not say. It is short, since whoever signs last can wait
+	// until then to see how the rate moves.
+	TradeBlocks = 15
+	// tradeLagBlocks is how far one party's gateway may be behind the other's.
+	tradeLagBlocks = 5
+)
+
+// A Leg is one side of an exchange: what a pocket pays its payee. The pocket pays the least fee too.
+type Leg struct {
+	Pocket *ledger.Pocket
+	Amount uint64
+	Memo   []byte
+}
+
+// NewTrade is NewOrder for an exchange between two open pockets that have the same takers. It is valid for so many
+// blocks, or with 0 for TradeBlocks. Each party calls CheckTrade, reads both legs of Preview, and signs. Then give Submit
+// the two legs from Finish, and nothing else.
+//
+// It has the pockets' next nonces, so of the quotes that are open at once only one can be confirmed.
+func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64) (*ledger.Trade, error) {
+	var legs [2]ledger.Payment
+	for i, leg := range [...]Leg{first, second} {
+		if leg.Amount == 0 {
+			return nil, fmt.Errorf("leg %d: the amount must be above 0", i+1)
+		}
+		take, err := c.NewOrder(ctx, Draft{Payment: Payment{Kind: ledger.Take, Pocket: leg.Pocket, Amount: leg.Amount, Memo: leg.Memo}})
+		if err != nil {
+			return nil, fmt.Errorf("leg %d: %w", i+1, err)
+		}
+		legs[i] = take.Preview().Payment()
+	}
+	// It counts from a proven height and not by the clock, so that an old proof can only shorten it.
+	end := c.prove(0) + min(cmp.Or(blocks, TradeBlocks), math.MaxInt64)
+	legs[0].ValidUntil, legs[1].ValidUntil = end, end
+	return ledger.NewTrade(c.Genesis().ChainID(), legs[0], legs[1])
+}
+
+// CheckTrade refuses the tricks that a reader of an exchange could miss: a leg that pays its own home, and an expiry
+// beyond so many blocks, or with 0 beyond TradeBlocks. Whether the amounts and the payees are those agreed is for you to check.
+func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uint64) error {
+	if trade.ChainID() != c.Genesis().ChainID() {
+		return fmt.Errorf("the exchange is for another chain, %s", trade.ChainID().Short())
+	}
+	legs := trade.Preview()
+	if i := slices.IndexFunc(legs[:], ledger.Transfer.IsRefund); i >= 0 {
+		return fmt.Errorf("leg %d pays its own pocket's home, and so gives the other party nothing", i+1)
+	}
+	now, err := c.Account(ctx, legs[0].From())
+	switch end, most := legs[0].ValidUntil(), min(cmp.Or(blocks, TradeBlocks), math.MaxInt64); {
+	case err != nil:
+		return err
+	case end <= now.Height:
+		return fmt.Errorf("the exchange expired after block %d, and the chain is at %d", end, now.Height)
+	case end-now.Height > most+tradeLagBlocks:
+		return fmt.Errorf("the exchange is valid for %d more blocks, and not at most %d; whoever signs last could wait so long for the rate to move", end-now.Height, most)
+	}
+	return nil
+}
+
+func isLeg(t ledger.Transfer) bool { return t.Kind() == ledger.Exchange }
+
+// checkLegs lets an exchange be sent only by itself, so that no request can end between its legs.
+func checkLegs(transfers []ledger.Transfer) error {
+	if !slices.ContainsFunc(transfers, isLeg) {
+		return nil
+	} else if len(transfers) != 2 {
+		return errors.New("submit both legs of an exchange in one call, with no other transfer")
+	}
+	return ledger.CheckPair(transfers[0], transfers[1])
+}
+
+// sendingOrder is that of nonces, so that no batch waits for a later one. Legs keep their own.
+func sendingOrder(a, b *Outcome) int {
+	if isLeg(a.Transfer) {
+		return 0
+	}
+	return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce())
+}
+
+// joinLegs gives each leg of an exchange what is proven of the other, since a block has both or neither. So no gateway
+// can have half an exchange reported, or one leg sent again alone.
+func joinLegs(batch []*Outcome) {
+	if len(batch) != 2 || !isLeg(batch[0].Transfer) {
+		return
+	}
+	for i, o := range batch {
+		if other := batch[1-i]; o.Status == Pending && other.Status != Pending {
+			o.Status, o.Reason, o.Height, o.BlockHash, o.Time = other.Status, other.Reason, other.Height, other.BlockHash, other.Time
+		}
+	}
+}
