@@ -21,6 +21,7 @@ type Account struct {
 	Proof                  *ledger.BalanceProof // it has been checked
 	Frozen                 bool                 // its owner cannot send, though it can be paid
 	Unadmitted             bool                 // it is Frozen only because it was born so, and an admission would end that
+	Deadline               uint64               // of a pocket: the last height at which its takers can send
 }
 
 // ErrUnknownAccount matches every *UnknownAccountError.
@@ -132,7 +133,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 		}
 		return Account{}, err
 	}
-	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted}
+	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted, Deadline: held.Deadline}
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
 	c.noteExists(key)
 	return account, nil

@@ -15,6 +15,7 @@ import (
 
 // Submit sends signed transfers, and sends the same bytes again as often as it takes, until each has
 // the status waited for or is rejected, or the context ends. Calling it again is always safe.
+// The two legs of an exchange need a call of their own, and both get the same status.
 //
 // An error means that this call sent nothing. A timeout is not an error: it leaves outcomes Pending.
 func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, options Options) ([]Outcome, error) {
@@ -25,6 +26,9 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 		if err := c.checkSigned(t); err != nil {
 			return nil, fmt.Errorf("transfer %d: %w", i, err)
 		}
+	}
+	if err := checkLegs(transfers); err != nil {
+		return nil, err
 	}
 	return c.pursue(ctx, transfers, options, func(context.Context, []*Outcome) {}), nil
 }
@@ -127,8 +131,7 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 }
 
 func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
-	// Send in nonce order, so that no batch waits for a later one.
-	slices.SortStableFunc(all, func(a, b *Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
+	slices.SortStableFunc(all, sendingOrder)
 	route, release := c.routeFor(transfersOf(all))
 	defer release()
 	p := posting{since: time.Now(), terms: terms{wait: true}}
@@ -224,6 +227,7 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 	for sender, claimed := range senders {
 		explain(claimed, c.proveRejected(ctx, sender, claimed))
 	}
+	joinLegs(batch)
 }
 
 // explain gives an error as the reason for those still pending, unless they have a better one.

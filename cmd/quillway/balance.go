@@ -71,7 +71,8 @@ func showBalance(cmd *cobra.Command, asJSON bool, address string, account client
 		Decimals uint8        `json:"decimals"`
 		Stale    *staleReport `json:"stale,omitempty"`
 	}{address, api.Account{
-		Balance: account.Balance, Nonce: account.Nonce, Currency: currency.Number, Frozen: account.Frozen, Height: account.Height, Proof: hex.EncodeToString(account.Proof.Bytes()),
+		Balance: account.Balance, Nonce: account.Nonce, Currency: currency.Number, Frozen: account.Frozen, Deadline: account.Deadline,
+		Height: account.Height, Proof: hex.EncodeToString(account.Proof.Bytes()),
 	}, currency.Code, currency.Decimals, reportStale(stale)}
 	var frozen string
 	if account.Frozen {

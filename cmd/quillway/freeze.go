@@ -26,7 +26,7 @@ may mix currencies. To run it again is safe, and costs only the fees.`
 func newFreezeCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newFreezeCommand("freeze", ledger.Freeze, "As a currency's freezer, stop an account from sending",
-			"Stop an account's owner from sending, from the next block on. It can still be paid."),
+			"Stop an account's owner from sending, from the next block on. It can still be paid.\nThat does not stop the takers of its pockets, so it then lists those, on standard error."),
 		newFreezeCommand("unfreeze", ledger.Unfreeze, "As a currency's freezer, let an account send again",
 			"Let a frozen account's owner send again, from the next block on. Any payment that the\nowner, or a thief, signed earlier can then go through, unless it has expired."),
 		newFreezeCommand("admit", ledger.Admit, "As a closed currency's freezer, let a new account send",
@@ -138,7 +138,7 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		list.payer.ShareKey() // with no refs nothing can be paid twice, and a freeze must not wait for a reconciliation
 		lists = append(lists, list)
 	}
-	return f.sendFreezes(ctx, cmd, kind, lists, count)
+	return f.sendFreezes(ctx, cmd, c, kind, lists, count)
 }
 
 func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.Row, error) {
@@ -166,7 +166,7 @@ type freezeReport struct {
 }
 
 // sendFreezes goes on to the other currencies if one is refused, since each account that is stopped counts.
-func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, kind ledger.TransferKind, lists []freezeList, count int) error {
+func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *client.Client, kind ledger.TransferKind, lists []freezeList, count int) error {
 	const maxShown = 10
 	report, text := freezeReport{Kind: kind, Count: count, DryRun: f.dryRun}, ""
 	var all []client.Outcome
@@ -190,6 +190,7 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, kind le
 			if err := showOutcome(cmd, f.asJSON, outcomes[0], currency); err != nil {
 				return exitError{err, exitUndecided}
 			}
+			tellOfPockets(ctx, cmd, c, outcomes)
 			return verdict(f.wait, outcomes[0])
 		}
 		for i, o := range outcomes {
@@ -203,6 +204,7 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, kind le
 	}
 	report.Done += needless
 	err := errors.Join(refused, show(cmd, f.asJSON, report, "%s%d of %d done.\n", text, report.Done, count))
+	tellOfPockets(ctx, cmd, c, all)
 	if err != nil && len(all) > 0 {
 		return exitError{err, exitUndecided}
 	}

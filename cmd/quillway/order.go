@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,7 +22,8 @@ func newOrderCommand() *cobra.Command {
 		Use:   "order",
 		Short: "Sign a transfer on several machines, or offline, and send it",
 		Long: `An order is a transfer in a file, which collects signatures. "send", "freeze",
-"unfreeze" and "seize" write one if they are given --order, and need no key for it.
+"unfreeze", "seize" and "pocket" write one if they are given --order, and need no key
+for it. An exchange is one order, with both of its legs.
 
 Co-signers may pass one file round, or sign copies side by side. The file holds no
 secret, but whoever has enough signatures can send it until it expires, by default
@@ -47,7 +47,11 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 	if err != nil {
 		return err
 	}
-	if err := refuseFrozenReceiver(ctx, c, order.Preview(), f.evenIfFrozen); err != nil {
+	return f.saveOrder(ctx, cmd, c, singleOrder{order})
+}
+
+func (f *sendFlags) saveOrder(ctx context.Context, cmd *cobra.Command, c *client.Client, order orderFile) error {
+	if err := refuseFrozenReceivers(ctx, c, order.preview(), f.evenIfFrozen); err != nil {
 		return err
 	}
 	if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
@@ -58,42 +62,22 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 	return showOrder(cmd, f.asJSON, order, currenciesOf(ctx, c), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", f.order))
 }
 
-func refuseFrozenReceiver(ctx context.Context, c *client.Client, t ledger.Transfer, evenIfFrozen bool) error {
-	if evenIfFrozen || t.Kind().ByFreezer() {
+func refuseFrozenReceivers(ctx context.Context, c *client.Client, transfers []ledger.Transfer, evenIfFrozen bool) error {
+	if evenIfFrozen || transfers[0].Kind().ByFreezer() {
 		return nil
 	}
-	receiver, err := c.Account(ctx, t.To())
-	if receiver.Frozen {
-		return fmt.Errorf("%s: %w; %s", t.To().Address(), client.ErrReceiverFrozen, frozenAdvice)
-	} else if errors.Is(err, client.ErrUnknownAccount) {
-		return nil
-	}
-	return err
-}
-
-func encodeOrder(order *ledger.Order) []byte {
-	data, _ := json.MarshalIndent(order, "", "  ") // it holds only text
-	return append(data, '\n')
-}
-
-// readOrder merges copies of one order, which must be for this chain.
-func readOrder(genesis *ledger.Genesis, paths []string) (merged *ledger.Order, err error) {
-	for _, path := range paths {
-		merged, err = readDocument(path, func(data []byte) (*ledger.Order, error) {
-			order := new(ledger.Order)
-			if err := order.UnmarshalJSON(data); err != nil {
-				return nil, err
-			}
-			if order.ChainID() != genesis.ChainID() {
-				return nil, fmt.Errorf("it is for chain %s, and this is chain %s", order.ChainID().Short(), genesis.ChainID().Short())
-			}
-			return order, order.Merge(cmp.Or(merged, order))
-		})
-		if err != nil {
-			return nil, err
+	for _, t := range transfers {
+		to := t.To()
+		if t.Kind() == ledger.Hold {
+			to = t.Pocket().Payee
+		}
+		if receiver, err := c.Account(ctx, to); receiver.Frozen {
+			return fmt.Errorf("%s: %w; %s", to.Address(), client.ErrReceiverFrozen, frozenAdvice)
+		} else if err != nil && !errors.Is(err, client.ErrUnknownAccount) {
+			return err
 		}
 	}
-	return merged, nil
+	return nil
 }
 
 // maySign returns the keys that may sign a transfer.
@@ -105,15 +89,23 @@ func maySign(t ledger.Transfer) []ledger.Key {
 }
 
 // showOrder shows all that a signature would cover, from the order's own bytes.
-func showOrder(cmd *cobra.Command, asJSON bool, order *ledger.Order, known currencies, last string) error {
-	t, signed := order.Preview(), order.Signers()
-	currency := known.shown(t.Currency())
+func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencies, last string) error {
+	transfers, signed := order.preview(), order.Signers()
+	t, text, unnamed := transfers[0], fmt.Sprintf("An order on chain %s:", order.ChainID().Short()), false
+	var legs []transferReport
+	for i, t := range transfers {
+		if i > 0 {
+			text += "\n\nAnd, both or neither:"
+		}
+		currency := known.shown(t.Currency())
+		text += fmt.Sprintf("%s\n  nonce   %d", describeTransfer(t, currency, true), t.Nonce())
+		legs, unnamed = append(legs, reportTransfer(t, currency)), unnamed || currency.Code == ""
+	}
 	expiry := "never"
 	if t.ValidUntil() > 0 {
 		expiry = fmt.Sprint("after block ", t.ValidUntil())
 	}
-	text := fmt.Sprintf("An order on chain %s:%s\n  nonce   %d\n  expires %s\n  id      %s\n\nIt needs %d more of these keys:\n",
-		order.ChainID().Short(), describeTransfer(t, currency, true), t.Nonce(), expiry, order.ID(), order.Missing())
+	text += fmt.Sprintf("\n  expires %s\n  id      %s\n\nIt needs %d more of these keys:\n", expiry, order.ID(), order.Missing())
 	for _, key := range maySign(t) {
 		text += "  " + key.Address()
 		if slices.Contains(signed, key) {
@@ -121,15 +113,19 @@ func showOrder(cmd *cobra.Command, asJSON bool, order *ledger.Order, known curre
 		}
 		text += "\n"
 	}
-	if currency.Code == "" {
+	if unnamed {
 		text += "\nWARNING: the amounts count the smallest unit, since this machine knows no name for the currency. If it has one, give --settings.\n"
 	}
 	report := struct {
 		ID ledger.Hash `json:"id"`
-		transferReport
-		Signed  []ledger.Key `json:"signed"`
-		Missing int          `json:"missing"`
-	}{order.ID(), reportTransfer(t, currency), signed, order.Missing()}
+		*transferReport
+		Legs    []transferReport `json:"legs,omitempty"` // of an exchange, in place of one transfer
+		Signed  []ledger.Key     `json:"signed"`
+		Missing int              `json:"missing"`
+	}{order.ID(), &legs[0], nil, signed, order.Missing()}
+	if len(legs) > 1 {
+		report.transferReport, report.Legs = nil, legs
+	}
 	return show(cmd, asJSON, report, "%s%s", text, last)
 }
 
@@ -161,6 +157,7 @@ func newSignOrderCommand() *cobra.Command {
 	var trust offlineFlags
 	var keys []string
 	var out, id string
+	var until uint64
 	command := &cobra.Command{
 		Use:   "sign ORDER",
 		Short: "See what an order says, and sign it",
@@ -168,7 +165,10 @@ func newSignOrderCommand() *cobra.Command {
 no network. What it shows is read from the very bytes that you would sign.
 
 A signature cannot be withdrawn. It is good until the order expires, or another
-transfer uses its nonce.`,
+transfer uses its nonce.
+
+Only for an exchange does it ask QUILLWAY_GATEWAYS, to prove that the order expires
+soon. Otherwise whoever signs last could wait for the rate to move. Offline, give --until.`,
 		Example: "  quillway order sign topup.json --genesis genesis.json --out ana.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
@@ -182,6 +182,11 @@ transfer uses its nonce.`,
 			}
 			if err := showOrder(cmd, false, order, network.currencies, "\n"); err != nil {
 				return err
+			}
+			if trade, ok := order.(tradeOrder); ok {
+				if err := checkExchange(cmd, trade.Trade, trust, until); err != nil {
+					return fmt.Errorf("nothing was signed: %w", err)
+				}
 			}
 			if err := confirm(cmd, "Sign this order?", order.ID(), "id", id); err != nil {
 				return fmt.Errorf("nothing was signed: %w", err)
@@ -200,10 +205,11 @@ transfer uses its nonce.`,
 	command.Flags().StringArrayVar(&keys, "key", nil, "a `key` to sign with (default: any of your keys that the order needs)")
 	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write (default: one named for the order and its signatures)")
 	command.Flags().StringVar(&id, "id", "", "sign without asking, if this is the order's id")
+	command.Flags().Uint64Var(&until, "until", 0, "sign an exchange with no network, if it expires by this `block`")
 	return command
 }
 
-func signOrder(order *ledger.Order, names []string) error {
+func signOrder(order orderFile, names []string) error {
 	if order.Missing() == 0 {
 		return errors.New("it has all the signatures that it needs; send it with `quillway order submit`")
 	}
@@ -211,7 +217,7 @@ func signOrder(order *ledger.Order, names []string) error {
 	if err != nil {
 		return err
 	}
-	wanted := slices.DeleteFunc(maySign(order.Preview()), func(key ledger.Key) bool { return slices.Contains(order.Signers(), key) })
+	wanted := slices.DeleteFunc(maySign(order.preview()[0]), func(key ledger.Key) bool { return slices.Contains(order.Signers(), key) })
 	signers, err := ring.Signers(names, wanted, order.Missing())
 	if err != nil {
 		return err
@@ -245,25 +251,34 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			if err != nil {
 				return err
 			}
-			t, err := order.Finish()
+			transfers, err := order.finish()
 			if err != nil {
 				return fmt.Errorf("%w; `quillway order show` says who has yet to sign", err)
 			}
-			currency := currenciesOf(ctx, c).shown(t.Currency())
-			if err := refuseFrozenReceiver(ctx, c, t, evenIfFrozen); err != nil {
+			t, known := transfers[0], currenciesOf(ctx, c)
+			currency := known.shown(t.Currency())
+			if err := refuseFrozenReceivers(ctx, c, transfers, evenIfFrozen); err != nil {
 				if earlier, _ := c.Check(ctx, t); !earlier.Paid() && earlier.Status != client.Rejected {
 					return err
 				}
 			}
-			outcomes, err := c.Submit(ctx, []ledger.Transfer{t}, client.Options{Wait: wait})
+			outcomes, err := c.Submit(ctx, transfers, client.Options{Wait: wait})
 			if err != nil {
 				return err
 			}
-			if err := showOutcome(cmd, f.asJSON, outcomes[0], currency); err != nil {
+			if len(outcomes) > 1 {
+				err = showExchange(cmd, f.asJSON, outcomes, known)
+			} else {
+				err = showOutcome(cmd, f.asJSON, outcomes[0], currency)
+			}
+			if err != nil {
 				return exitError{err, exitUndecided}
 			}
 			if o := outcomes[0]; o.Status == client.Pending && aboutFee.MatchString(o.Reason) {
-				return exitError{fmt.Errorf("its fee is too low for now; replace it with a new order that has --nonce %d, so that only one can be paid", t.Nonce()), exitUndecided}
+				if len(outcomes) > 1 {
+					return exitError{errors.New("the least fee has changed; run this again until it is rejected, and then write a new exchange"), exitUndecided}
+				}
+				return exitError{fmt.Errorf("its fee does not fit the least now in force; replace it with a new order that has --nonce %d, so that only one can be paid", t.Nonce()), exitUndecided}
 			}
 			// A replacement is a new order with a tag of its own, so no proof shows that it is for the same debt.
 			if o := outcomes[0]; o.Status == client.Rejected && o.Reason == api.CodeNonceUsed {

@@ -1,6 +1,14 @@
 // Placing orders, and waiting for their results.
 
-import { currencyOf, type Deadline, InvalidError, parseAddress, RefReusedError, toAddress } from "@tallyport/quillway";
+import {
+  currencyOf,
+  type Deadline,
+  InvalidError,
+  isPocket,
+  parseAddress,
+  RefReusedError,
+  toAddress,
+} from "@tallyport/quillway";
 
 import { CALL_TIMEOUT_MS, type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
 
@@ -59,6 +67,7 @@ function checked({ ref, to, amount, memo }: Order, currency: number) {
     throw new InvalidError("the amount must be a bigint above 0 and below 2^63");
   if (row.memo.length > 64) throw new InvalidError("a memo has at most 64 bytes");
   if (currencyOf(row.receiver) !== currency) throw new InvalidError(`${to} holds another currency than the sender`);
+  if (isPocket(row.receiver)) throw new InvalidError(`${to} is a pocket, which takes no payment`);
   return row;
 }
 

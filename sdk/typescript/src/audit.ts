@@ -19,10 +19,10 @@ import {
   OmissionError,
 } from "./incoming.js";
 import { parseAddress, toAddress } from "./keys.js";
-import { currencyOf, isMarked, isNetworkAccount } from "./policy.js";
+import { isMarked, isNetworkAccount, isSwept } from "./policy.js";
 import { readAccountProof } from "./proofs.js";
 import { accountPath, type Prover } from "./prover.js";
-import type { TransferKind } from "./transfer.js";
+import type { Transfer } from "./transfer.js";
 import { type Account, checkAccount, type Paid, type Receipt } from "./verifier.js";
 
 /** One line of a statement. It changes the balance by `in - out - fee`. */
@@ -30,9 +30,24 @@ export interface Movement {
   /**
    * `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. `seized` was
    * taken from this account, and `seizure` from another for this one. A `freeze`, `unfreeze` or `admit` is of this
-   * account, or by it. `supply` is a rise of the currency's supply, which goes to the issuer.
+   * account, or by it. `supply` is a rise of the currency's supply, which goes to the issuer. A `hold` goes from a
+   * pocket's home to the pocket, a `take` or an `exchange` from there to its payee, and a `refund` back home.
    */
-  kind: "received" | "sent" | "self" | "fees" | "seized" | "seizure" | "freeze" | "unfreeze" | "admit" | "supply";
+  kind:
+    | "received"
+    | "sent"
+    | "self"
+    | "fees"
+    | "seized"
+    | "seizure"
+    | "freeze"
+    | "unfreeze"
+    | "admit"
+    | "supply"
+    | "hold"
+    | "take"
+    | "exchange"
+    | "refund";
   timeMs: number;
   height: number;
   in: bigint;
@@ -119,7 +134,7 @@ export async function knownBefore(
   if (compare(from, latest.next) >= 0) return latest.next;
   const beginning = (balance: bigint | string) => ({ height: 1, index: 0, balance: String(balance), nonce: 0 });
   const { dev, root } = prover.genesis.file.opening;
-  const isLaterCurrency = currencyOf(address) !== 0 && prover.genesis.settings.ruleVersion === 1;
+  const isLaterCurrency = isSwept(address) && prover.genesis.settings.ruleVersion === 1;
   if (!isInGenesis(prover, latest) || isLaterCurrency) return beginning(0n);
   if (dev) return beginning(dev.balance);
   const request = {
@@ -343,14 +358,14 @@ export class Audit {
 
   #entriesOf(receipts: Receipt[], end: Cursor): Entry[] {
     // Rule version 1 paid any address in currency 0, and the network took that money at the switch.
-    const currency = currencyOf(this.#key);
+    const wasSwept = ({ kind, policy }: Transfer) => kind === "pay" && !policy && isSwept(this.#key);
     return receipts
-      .filter((receipt) => compare(receipt, end) < 0 && receipt.transfer.currency === currency)
+      .filter((receipt) => compare(receipt, end) < 0 && !wasSwept(receipt.transfer))
       .map((receipt) => {
         const { transfer: t, timeMs, height, id } = receipt;
         const [pays, isPaid] = [equal(t.fromKey, this.#key), equal(t.toKey, this.#key)];
         const movement: Movement = {
-          kind: kindOf(t.kind, pays, isPaid),
+          kind: kindOf(t, pays, isPaid),
           timeMs,
           height,
           in: isPaid ? t.amount : 0n,
@@ -416,15 +431,16 @@ export class Audit {
   }
 }
 
-function kindOf(kind: TransferKind, pays: boolean, isPaid: boolean): Movement["kind"] {
+function kindOf({ kind, isRefund }: Transfer, pays: boolean, isPaid: boolean): Movement["kind"] {
+  if (kind === "return" || isRefund) return "refund";
   if (kind === "seize") return pays ? "seized" : "seizure";
   if (kind !== "pay") return kind;
   return !pays ? "received" : isPaid ? "self" : "sent";
 }
 
-/** Whether it is a transfer of some money from another account. */
+/** Whether it is a transfer of some money from another account. A refund is the account's own money. */
 export const isCredit = ({ movement, nonce }: Entry) =>
-  nonce === undefined && movement.in > 0n && movement.id !== undefined;
+  nonce === undefined && movement.in > 0n && movement.id !== undefined && movement.kind !== "refund";
 
 /** Works forward from a cursor. Returns the movements that took place, with their balances, and the cursor after them. */
 function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Error {

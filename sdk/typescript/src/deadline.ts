@@ -36,12 +36,11 @@ export class Watchdog {
   }
 }
 
+export const timeoutOf = ({ signal, timeoutMs }: Deadline) => timeoutMs ?? (signal ? Infinity : DEFAULT_TIMEOUT_MS);
+
 /** Runs work with a signal that aborts at the deadline. */
-export async function within<T>(
-  { signal, timeoutMs }: Deadline,
-  work: (signal: AbortSignal) => Promise<T>,
-): Promise<T> {
-  const watchdog = new Watchdog(signal, timeoutMs ?? (signal ? Infinity : DEFAULT_TIMEOUT_MS));
+export async function within<T>(deadline: Deadline, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const watchdog = new Watchdog(deadline.signal, timeoutOf(deadline));
   try {
     return await work(watchdog.signal);
   } finally {

@@ -1,25 +1,31 @@
 // Beginning a transfer whose keys are elsewhere.
 
 import { demand } from "./codec.js";
+import type { Deadline } from "./deadline.js";
+import { checkHolds } from "./holds.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { Order } from "./order.js";
-import { currencyOf, type Policy } from "./policy.js";
+import type { Pocket } from "./pocket.js";
+import { currencyOf, isPocket, type Policy } from "./policy.js";
 import type { Prover } from "./prover.js";
 import { Receivers } from "./receivers.js";
 import { currencyIn } from "./settings.js";
-import { checkControl, heightIn, InsufficientFundsError } from "./terms.js";
+import { checkControl, heightIn, InsufficientFundsError, leastFee, PocketStateError } from "./terms.js";
+import { Trade } from "./trade.js";
 import { checkReceiver, newTag, type Terms } from "./transfer.js";
 
 /** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
 const ORDER_LIFE_MS = 3 * 86_400_000;
 
 /** A transfer for co-signers. Its currency is that of `to`. */
-export interface OrderTerms extends Omit<Terms, "amount"> {
+export interface OrderTerms extends Omit<Terms, "amount" | "to"> {
+  /** With a `pocket` it may be left out: a hold pays the pocket, and a take its payee. To cancel, take to its home. */
+  to?: string;
   /** Who must sign: the sender's policy, or in a seizure the seizer's. A plain key that is kept offline has none. */
   policy?: Policy;
-  /** The account that pays, or that is seized from. By default it is the policy's own. */
+  /** The account that pays, or that is seized from. By default it is the policy's own, or the one that `pocket` implies. */
   from?: string;
-  /** `all` is the balance, less the fee and the reserve. */
+  /** `all` is the balance, less the fee and any reserve. */
   amount: bigint | "all";
   /** By default the account's next, so of two orders that are open at once only one can be confirmed. */
   nonce?: number;
@@ -27,30 +33,92 @@ export interface OrderTerms extends Omit<Terms, "amount"> {
   validUntil?: number;
 }
 
-export async function draftOrder(prover: Prover, terms: OrderTerms, signal: AbortSignal): Promise<Order> {
+/** Fills in what a pocket's terms imply. */
+function withPocket(terms: OrderTerms): OrderTerms & { to: string } {
+  const { kind, pocket, to = kind === "hold" ? pocket?.address : pocket?.payee } = terms;
+  demand(kind !== "return" && kind !== "exchange", "a return is sent by refund, and an exchange begins with trade");
+  demand(
+    !pocket !== (kind === "hold" || kind === "take"),
+    "a hold or a take needs a pocket, and no other order has one",
+  );
+  demand(to, "an order must name its receiver");
+  if (kind === "take") return { ...terms, to, from: pocket!.address, policy: pocket!.takers };
+  return { from: pocket?.home, ...terms, to };
+}
+
+export async function draftOrder(prover: Prover, given: OrderTerms, signal: AbortSignal): Promise<Order> {
+  const terms = withPocket(given);
   const [{ kind, policy, to }, { genesis }] = [terms, prover];
   demand(
     terms.from || (policy && kind !== "seize"),
     "a seizure, or an order with no policy, must name the account that it is from",
   );
   const from = terms.from ? parseAddress(terms.from) : policy!.account(currencyOf(to));
-  checkReceiver(kind, from, parseAddress(to));
+  checkReceiver(kind, from, parseAddress(to), terms.amount === "all" ? 1n : terms.amount);
   const address = toAddress(from);
   const { account, settings } = await prover.accountAndSettings(address, genesis.settings, "absent", signal);
   const currency = currencyIn(settings, currencyOf(from));
   checkControl(kind, { address, policy, frozen: account.frozen, settings, currency });
+  if (kind === "take" && account.deadline <= account.height)
+    throw new PocketStateError(`the pocket is not open: its deadline was block ${account.deadline}`);
 
-  const { fee = currency.minFee, nonce = account.nonce } = terms;
+  const [priced] = await checkHolds(prover, [{ ...terms, amount: 1n }], () => true, signal);
+  const [least, reserve] = [leastFee(priced!, currency), isPocket(from) ? 0n : currency.reserve];
+  const { fee = least, nonce = account.nonce } = terms;
   const { validUntil = heightIn(ORDER_LIFE_MS, account, settings, genesis) } = terms;
-  demand(fee >= currency.minFee, `the least fee is ${currency.format(currency.minFee)}`);
+  demand(fee >= least, `the least fee is ${currency.format(least)}`);
+  demand(kind !== "take" || fee === least, `a take pays exactly the least fee, which is ${currency.format(least)}`);
   demand(nonce >= account.nonce, `nonce ${nonce} has been used, and the account's next is ${account.nonce}`);
   demand(!validUntil || validUntil > account.height, `the chain is already at block ${account.height}`);
-  const free = account.balance - currency.reserve - fee;
+  const free = account.balance - reserve - fee;
   const asked = { ...terms, amount: terms.amount !== "all" ? terms.amount : free > 0n ? free : 1n };
   const [payment] = await new Receivers(prover).check([asked], () => true, currency, signal);
   if (payment!.amount > free) {
-    const [balance, kept] = [account.balance, currency.reserve + fee].map((amount) => currency.format(amount));
+    const [balance, kept] = [account.balance, reserve + fee].map((amount) => currency.format(amount));
     throw new InsufficientFundsError(`${address} has ${balance}, of which the fee and the reserve take ${kept}`);
   }
   return Order.create(genesis.chainId, from, policy, { ...payment!, fee, nonce, validUntil, tag: newTag() });
+}
+
+/** How long an exchange stays valid. It is short, since whoever signs last can wait until then to see how the rate moves. */
+const TRADE_BLOCKS = 15;
+/** How far one party's gateway may be behind the other's. */
+const TRADE_LAG_BLOCKS = 5;
+
+/** One side of an exchange: what a pocket pays its payee. The pocket pays the least fee too. */
+export interface Leg extends Pick<Terms, "amount" | "memo"> {
+  pocket: Pocket;
+}
+
+export interface TradeOptions extends Deadline {
+  /** For how many blocks the exchange is valid; 15 by default. */
+  blocks?: number;
+}
+
+function blocksOf({ blocks = TRADE_BLOCKS }: TradeOptions): number {
+  demand(Number.isSafeInteger(blocks) && blocks > 0, "an exchange is valid for a whole number of blocks, above 0");
+  return blocks;
+}
+
+export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: TradeOptions, signal: AbortSignal) {
+  const takes = await Promise.all(
+    legs.map(({ pocket, amount, memo }) => draftOrder(prover, { kind: "take", pocket, amount, memo }, signal)),
+  );
+  // It counts from a proven height and not by the clock, so that an old proof can only shorten it.
+  const validUntil = prover.gateways.proven + blocksOf(options);
+  const [first, second] = takes.map((take) => ({ ...take, to: take.to, pocket: take.pocket!, validUntil }));
+  return Trade.create(prover.genesis.chainId, first!, second!);
+}
+
+export async function checkTrade(prover: Prover, trade: Trade, options: TradeOptions, signal: AbortSignal) {
+  const [{ from, validUntil }, most] = [trade.legs[0], blocksOf(options)];
+  demand(trade.chainId === prover.genesis.chainId, `the exchange is for another chain, ${trade.chainId}`);
+  for (const [i, { isRefund }] of trade.legs.entries())
+    demand(!isRefund, `leg ${i + 1} pays its own pocket's home, and so gives the other party nothing`);
+  const { height } = await prover.account(from, false, signal);
+  demand(validUntil > height, `the exchange expired after block ${validUntil}, and the chain is at ${height}`);
+  demand(
+    validUntil - height <= most + TRADE_LAG_BLOCKS,
+    `the exchange is valid for ${validUntil - height} more blocks, and not at most ${most}; whoever signs last could wait so long for the rate to move`,
+  );
 }

@@ -8,19 +8,21 @@ export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions, typ
 export { fromHex, InvalidError, toHex } from "./codec.js";
 export type { Currency } from "./currency.js";
 export type { Deadline } from "./deadline.js";
-export type { OrderTerms } from "./draft.js";
+export type { Leg, OrderTerms, TradeOptions } from "./draft.js";
 export type { Event, Subscription } from "./events.js";
 export { isNotFound, ProblemError, UnknownAccountError, UnreachableError } from "./errors.js";
 export { type GatewayConfig, type Stale } from "./gateways.js";
 export { newerToken } from "./tokens.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
+export type { PocketAccount } from "./holds.js";
 export { type Cursor, HoleError, NoOpeningError, OmissionError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Owner } from "./owner.js";
-export { currencyOf, Policy } from "./policy.js";
+export { Pocket } from "./pocket.js";
+export { currencyOf, isPocket, Policy } from "./policy.js";
 export type { Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
@@ -31,7 +33,9 @@ export {
   FrozenError,
   InsufficientFundsError,
   NotAllowedError,
+  PocketStateError,
 } from "./terms.js";
+export { Trade, type TradeFile } from "./trade.js";
 export { type Body, newTag, type Terms, Transfer, type TransferKind } from "./transfer.js";
 export {
   type Account,
@@ -42,4 +46,4 @@ export {
   Verifier,
   verifyReceipt,
 } from "./verifier.js";
-export { MayBeStoredError, type Payment, RefReusedError, Wallet } from "./wallet.js";
+export { type Hold, MayBeStoredError, type Payment, RefReusedError, Wallet } from "./wallet.js";

@@ -15,6 +15,9 @@ export interface OrderFile {
   signatures: Record<string, string>;
 }
 
+/** Lets a `Trade` make the orders for its legs. Nobody else may, or one leg could be signed with the other unseen. */
+export const AS_LEG = Symbol("as a leg");
+
 /**
  * A transfer with the signatures that it has so far. Each of those has been checked. Its fields are read
  * from the bytes that are signed, so whoever passed the file on cannot make it say one thing and do another.
@@ -36,8 +39,13 @@ export class Order extends Unsigned {
   }
 
   /** Makes an order of a body and any policy. */
-  static ofUnsigned(chainId: string, unsigned: Uint8Array): Order {
-    return Reader.whole(unsigned, (r) => new Order(chainId, unsigned, r));
+  static ofUnsigned(chainId: string, unsigned: Uint8Array, role?: unknown): Order {
+    const order = Reader.whole(unsigned, (r) => new Order(chainId, unsigned, r));
+    demand(
+      !order.link || role === AS_LEG,
+      "this is one leg of an exchange, which is signed only together with the other",
+    );
+    return order;
   }
 
   /**
@@ -50,10 +58,10 @@ export class Order extends Unsigned {
   }
 
   /** Reads an order's file, or what that parses to. */
-  static parse(file: string | OrderFile): Order {
+  static parse(file: string | OrderFile, role?: unknown): Order {
     try {
       const { chain_id, unsigned, signatures } = typeof file === "string" ? (JSON.parse(file) as OrderFile) : file;
-      const order = Order.ofUnsigned(chain_id, fromHex(unsigned));
+      const order = Order.ofUnsigned(chain_id, fromHex(unsigned), role);
       for (const [key, signature] of Object.entries(signatures ?? {})) order.#add(fromHex(key), fromHex(signature));
       return order;
     } catch (cause) {
@@ -127,18 +135,28 @@ export class Order extends Unsigned {
       currency,
       `these settings do not list currency ${this.currency}; give the present ones, from Client.settings`,
     );
-    const [{ from, to }, amount] = [this, currency.format(this.amount)];
+    const [{ from, to, pocket }, amount] = [this, currency.format(this.amount)];
+    const taken = this.isRefund
+      ? `Refund ${amount} from the pocket ${from} to its own home, ${to}. Its payee gets nothing.`
+      : `Pay ${amount} from the pocket ${from} to its payee, ${to}.`;
     const what = {
       pay: `Pay ${amount} from ${from} to ${to}.`,
       freeze: `Freeze ${to}, and pay it ${amount} from ${from}.`,
       unfreeze: `Unfreeze ${to}, and pay it ${amount} from ${from}.`,
       admit: `Admit ${to}, and pay it ${amount} from ${from}.`,
       seize: `Seize ${amount} from ${from}, and pay it to ${to}.`,
+      hold: `Hold ${amount} from ${from} in the pocket ${to}, for ${this.holdSeconds} seconds.`,
+      take: taken,
+      return: taken,
+      exchange: taken,
     };
     // A memo is a stranger's text, which must not pass for another line.
     const memo = String.fromCharCode(...this.memo);
     return [
       what[this.kind],
+      pocket && `The pocket's home is ${pocket.home}, and its payee ${pocket.payee}.`,
+      pocket &&
+        `Its takers are any ${pocket.takers.needed} of ${pocket.takers.keys.map((key) => toAddress(key)).join(", ")}.`,
       `The fee is ${currency.format(this.fee)}, and the nonce ${this.nonce}.`,
       memo && `The memo is ${/^[ -~]*$/.test(memo) ? JSON.stringify(memo) : `0x${toHex(this.memo)}`}.`,
       this.validUntil ? `It expires after block ${this.validUntil}.` : "It never expires.",

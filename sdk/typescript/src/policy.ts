@@ -16,8 +16,28 @@ const bytesOf = (address: Uint8Array | string) => (typeof address === "string" ?
 /** Whether an address is a policy's. Such an address is never read as a key. */
 export const isMarked = (address: Uint8Array): boolean => MARK.every((byte, i) => address[i] === byte);
 
+/** The byte that follows the mark in a pocket's address is its currency's number plus this. */
+export const POCKET_CLASS = MAX_CURRENCIES;
+
+/** Only a hold can bring money to a pocket. */
+export const isPocket = (address: Uint8Array | string): boolean => isPocketClass(classOf(address));
+
+const isPocketClass = (byte: number) => byte >= POCKET_CLASS && byte < POCKET_CLASS + MAX_CURRENCIES;
+
 /** The number of the currency that an address holds, for good. */
 export function currencyOf(address: Uint8Array | string): number {
+  const byte = classOf(address);
+  return isPocketClass(byte) ? byte - POCKET_CLASS : byte;
+}
+
+/** Whether the network took what rule version 1 had paid to this address, at the switch to version 2. */
+export const isSwept = (address: Uint8Array | string): boolean => classOf(address) !== 0;
+
+export const markedAddress = (byte: number, hash: Uint8Array): Uint8Array =>
+  concat(MARK, Uint8Array.of(byte), hash.subarray(0, HASH_BYTES));
+
+/** The byte that follows the mark, or 0 for a plain key. */
+export function classOf(address: Uint8Array | string): number {
   const bytes = bytesOf(address);
   return isMarked(bytes) ? bytes[MARK.length]! : 0;
 }
@@ -99,7 +119,7 @@ export class Policy {
 
   /** The policy's account in a currency, as its 32 bytes. */
   account(currency: CurrencyRef): Uint8Array {
-    return concat(MARK, Uint8Array.of(numberOf(currency)), hashOf("policy", this.bytes).subarray(0, HASH_BYTES));
+    return markedAddress(numberOf(currency), hashOf("policy", this.bytes));
   }
 
   /** The policy's account in a currency. Work out only your own: ask other people for theirs. */

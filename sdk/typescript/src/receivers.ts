@@ -1,8 +1,9 @@
 // What a payer must know of the accounts that it pays: whether they are open, and whether they are frozen.
 
+import { demand } from "./codec.js";
 import type { Currency } from "./currency.js";
 import { parseAddress, toAddress } from "./keys.js";
-import { isNetworkAccount } from "./policy.js";
+import { isNetworkAccount, isPocket } from "./policy.js";
 import type { Prover } from "./prover.js";
 import { BelowReserveError, openingAmount, setsFreeze } from "./terms.js";
 import type { Terms } from "./transfer.js";
@@ -31,10 +32,15 @@ export class Receivers {
     const [seen, opening, checked] = [new Set<string>(), openingAmount(currency), [...payments]];
     const doubtful = [...payments.entries()].filter(
       ([i, p]) =>
-        isNew(i) && !seen.has(p.to) && seen.add(p.to) && p.amount < (setsFreeze(p) ? opening : currency.reserve),
+        isNew(i) &&
+        p.kind !== "hold" &&
+        !seen.has(p.to) &&
+        seen.add(p.to) &&
+        p.amount < (setsFreeze(p) ? opening : currency.reserve),
     );
     const check = async ([i, p]: [number, T]) => {
       if (this.#freeAt.has(p.to) || (await this.#read(p.to, currency, signal))) return;
+      demand(!isPocket(p.to), `no gateway that answered knows the pocket ${p.to}, and only a hold can open it`);
       if (setsFreeze(p)) return void (checked[i] = { ...p, amount: opening });
       throw new BelowReserveError(
         `no gateway that answered knows ${p.to}, and a first payment must be at least ${currency.format(opening)}`,

@@ -39,8 +39,8 @@ export async function pursue(
 
   async function decideAll(route: Route): Promise<void> {
     const since = performance.now();
-    // By nonce, so that no batch waits for a later one.
-    let pending = pendingOf(outcomes).sort((a, b) => a.transfer.nonce - b.transfer.nonce);
+    // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
+    let pending = pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce));
     for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];
@@ -53,6 +53,7 @@ export async function pursue(
           if (mustStop(error)) throw error;
           explain(batch)(error);
         });
+        joinLegs(batch);
         left -= rest.length;
         rest = pendingOf(unsent);
         [left, at] = [left + pendingOf(batch).length + rest.length, answer.at];
@@ -73,6 +74,17 @@ export async function pursue(
       if (!stays || !inLine) await stuck?.(pending);
     }
   }
+}
+
+/**
+ * Gives each leg of an exchange what is proven of the other, since a block has both or neither. So no gateway can have
+ * half an exchange reported, or one leg sent again alone.
+ */
+function joinLegs(batch: Outcome[]): void {
+  const decided = batch[0]?.transfer.link && batch.find(({ status }) => status !== "pending");
+  if (!decided) return;
+  const { status, reason, height, blockHash, timeMs } = decided;
+  for (const outcome of pendingOf(batch)) Object.assign(outcome, { status, reason, height, blockHash, timeMs });
 }
 
 /** Gives an error as the reason for those still pending, unless they have a better one. */

@@ -5,7 +5,7 @@ import type { Currency } from "./currency.js";
 import type { Genesis } from "./genesis.js";
 import type { Policy } from "./policy.js";
 import type { Settings } from "./settings.js";
-import type { TransferKind } from "./transfer.js";
+import { isByFreezer, type TransferKind } from "./transfer.js";
 import type { Account } from "./verifier.js";
 
 const DAY_MS = 86_400_000;
@@ -33,11 +33,26 @@ export class NotAllowedError extends Error {
   override name = "NotAllowedError";
 }
 
+/** The pocket is not open to its takers, is not yet due to go home, or has nothing to refund. */
+export class PocketStateError extends Error {
+  override name = "PocketStateError";
+}
+
 /** The least that the first transfer to an account must bring. */
 export const openingAmount = ({ reserve }: Currency): bigint => (reserve > 0n ? reserve : 1n);
 
-export const setsFreeze = ({ kind }: { kind?: TransferKind }) =>
-  kind === "freeze" || kind === "unfreeze" || kind === "admit";
+export const setsFreeze = ({ kind }: { kind?: TransferKind }) => isByFreezer(kind);
+
+/** What decides a transfer's least fee. */
+export interface Priced {
+  kind?: TransferKind;
+  /** Its pocket is not known to have had a hold. */
+  isFirstHold?: boolean;
+}
+
+/** A hold also pays for its return, and a pocket's first for the pocket's two records. */
+export const leastFee = ({ kind, isFirstHold }: Priced, { minFee, reserve }: Currency): bigint =>
+  kind === "hold" ? 2n * (minFee + (isFirstHold ? reserve : 0n)) : minFee;
 
 /** An account as it was last proven, and the policy that would sign for it. */
 export interface Standing {
@@ -57,7 +72,7 @@ export function checkControl(kind: TransferKind = "pay", { address, policy, froz
       throw new NotAllowedError("only the currency's seizer may seize, or its issuer if it has none");
     if (address === currency.issuer) throw new NotAllowedError("the issuer's account cannot be seized");
     if (!frozen) throw new NotAllowedError(`${address} is not frozen; have the freezer freeze it first`);
-  } else if (kind !== "pay" && address !== currency.freezer) {
+  } else if (isByFreezer(kind) && address !== currency.freezer) {
     throw new NotAllowedError(`${address} is not the freezer of its currency`);
   } else if (frozen) {
     throw new FrozenError(`${address} cannot send until the freezer of ${currency.code} admits or releases it`);

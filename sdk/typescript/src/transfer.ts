@@ -1,9 +1,24 @@
-import { concat, demand, equal, fromHex, hashOf, Reader, recallingLast, tagged, toHex, u64, utf8 } from "./codec.js";
+import {
+  concat,
+  demand,
+  equal,
+  fromHex,
+  hashOf,
+  Reader,
+  recallingLast,
+  tagged,
+  toHex,
+  u32,
+  u64,
+  utf8,
+} from "./codec.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
+import { MAX_HOLD_SECONDS, MAX_TERMS_BYTES, Pocket } from "./pocket.js";
 import {
   currencyOf,
   isMarked,
   isNetworkAccount,
+  isPocket,
   MAX_CURRENCIES,
   MAX_NEEDED,
   MAX_POLICY_KEYS,
@@ -12,15 +27,23 @@ import {
 } from "./policy.js";
 
 /** The first byte is the kind, counted from 1, plus TAGGED if a tag follows the memo. */
-const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit"] as const;
+const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange"] as const;
 const TAGGED = 0x80;
 const FEE_AT = 73;
 const TAG_BYTES = 8;
 const SIGNATURE_BYTES = 64;
+/** In a leg of an exchange: 0 for the first or 1 for the second, and then the other's `legHash`. */
+const LINK_BYTES = 1 + 32;
 const MAX_MEMO_BYTES = 64;
 const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
 export const MAX_TRANSFER_BYTES =
-  98 + MAX_MEMO_BYTES + TAG_BYTES + (2 + 32 * MAX_POLICY_KEYS) + 1 + MAX_NEEDED * SIGNATURE_BYTES;
+  98 +
+  MAX_MEMO_BYTES +
+  TAG_BYTES +
+  (4 + MAX_TERMS_BYTES) +
+  (2 + 32 * MAX_POLICY_KEYS) +
+  1 +
+  MAX_NEEDED * SIGNATURE_BYTES;
 
 const chainBytes = recallingLast(fromHex);
 
@@ -28,6 +51,9 @@ const chainBytes = recallingLast(fromHex);
  * Every kind moves its amount. A freeze also stops the owner of `to` from sending, and an unfreeze lets it again.
  * In a seizure the seizer sends from a frozen account, in its owner's place. An admit lets a new account of a closed
  * currency send, and undoes no freeze.
+ *
+ * A hold brings money from a pocket's home to the pocket. In a take the pocket's takers pay its payee or its home, and
+ * an exchange is a take that happens only together with another. A return sends all home after the deadline.
  */
 export type TransferKind = (typeof KINDS)[number];
 
@@ -43,6 +69,10 @@ export interface Terms {
   memo?: Uint8Array | string;
   /** The last height that may include the transfer, or 0 for no limit. */
   validUntil?: number;
+  /** The receiver of a hold, or the sender of a take. */
+  pocket?: Pocket;
+  /** How long a hold keeps its pocket open to the takers: from a second to 30 days. */
+  holdSeconds?: number;
 }
 
 /** All that is signed, but for the sender. */
@@ -62,7 +92,7 @@ export const newTag = (): Uint8Array => crypto.getRandomValues(new Uint8Array(TA
 export const memoBytes = ({ memo = "" }: Pick<Terms, "memo">): Uint8Array =>
   typeof memo === "string" ? utf8(memo) : memo;
 
-export function bodyOf(from: Uint8Array, terms: Body): Uint8Array {
+export function bodyOf(from: Uint8Array, terms: Body, link?: Uint8Array): Uint8Array {
   const memo = memoBytes(terms);
   demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
   const numbers = [terms.amount, terms.fee ?? 0n, terms.nonce, terms.validUntil ?? 0].map(u64);
@@ -70,8 +100,35 @@ export function bodyOf(from: Uint8Array, terms: Body): Uint8Array {
   demand(tag.length === 0 || tag.length === TAG_BYTES, `a tag has ${TAG_BYTES} bytes`);
   demand(KINDS.includes(kind), `a transfer's kind is one of ${KINDS.join(", ")}`);
   const first = Uint8Array.of((KINDS.indexOf(kind) + 1) | (tag.length > 0 ? TAGGED : 0));
-  return concat(first, from, parseAddress(terms.to), ...numbers, Uint8Array.of(memo.length), memo, tag);
+  return concat(
+    first,
+    from,
+    parseAddress(terms.to),
+    ...numbers,
+    Uint8Array.of(memo.length),
+    memo,
+    tag,
+    ...extensionOf(terms, link),
+  );
 }
+
+/** In a take or an exchange the takers' policy is left to follow the body, as any policy does. */
+function extensionOf({ kind, pocket, holdSeconds = 0 }: Terms, link?: Uint8Array): Uint8Array[] {
+  demand(
+    !pocket !== (kind === "hold" || kind === "take" || kind === "exchange") && (kind === "hold" || !holdSeconds),
+    "a hold, a take or an exchange needs a pocket, no other transfer has one, and only a hold lasts for a time",
+  );
+  if (!pocket) return [];
+  if (kind !== "hold") return [link ?? new Uint8Array(), pocket.bytes.subarray(0, -pocket.takers.bytes.length)];
+  checkHoldSeconds(holdSeconds);
+  return [u32(holdSeconds), pocket.bytes];
+}
+
+const checkHoldSeconds = (seconds: number) =>
+  demand(
+    Number.isInteger(seconds) && seconds > 0 && seconds <= MAX_HOLD_SECONDS,
+    "a hold lasts from a second to 30 days, in whole seconds",
+  );
 
 /** Goes by the bytes, since a number rounds a `validUntil` above 2^53, which other clients can sign. */
 export const bodyAtFee = ({ unsigned, policy }: Unsigned, fee: bigint): Uint8Array =>
@@ -96,8 +153,14 @@ export class Unsigned {
   readonly memo: Uint8Array;
   /** Tells this payment from an equal one. It is empty if the transfer has none. */
   readonly tag: Uint8Array;
-  /** Who must sign: the sender's policy, or in a seizure the seizer's. It is absent if `from` is a plain key that does. */
+  /** Who must sign: the sender's policy, the seizer's or the takers'. It is absent for a plain key, and in a return. */
   readonly policy?: Policy;
+  /** The terms that a hold, a take or a leg of an exchange carries. */
+  readonly pocket?: Pocket;
+  /** It is 0 but in a hold. */
+  readonly holdSeconds: number;
+  /** What ties a leg of an exchange to the other. */
+  readonly link?: Uint8Array;
   /** The body, and then any policy. */
   readonly unsigned: Uint8Array;
 
@@ -110,13 +173,17 @@ export class Unsigned {
     [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.count()];
     this.memo = r.take(r.u8());
     this.tag = r.take(first & TAGGED ? TAG_BYTES : 0);
+    this.holdSeconds = kind === "hold" ? r.u32() : 0;
+    this.link = kind === "exchange" ? r.take(LINK_BYTES) : undefined;
+    const isTaken = kind === "take" || kind === "exchange";
+    this.pocket = isTaken || kind === "hold" ? Pocket.read(r) : undefined;
     // Rule version 1 knew no mark, so a payment from a marked address has a policy only if that address's own follows.
     const rest = bytes.subarray(r.offset);
     const ownsSender = isMarked(this.fromKey) && namesPolicy(this.fromKey, rest.subarray(0, 2 + 32 * (rest[1] ?? 0)));
-    this.policy = kind === "seize" || ownsSender ? Policy.read(r) : undefined;
+    this.policy = isTaken ? this.pocket!.takers : kind === "seize" || ownsSender ? Policy.read(r) : undefined;
     this.unsigned = bytes.subarray(0, r.offset);
-    this.currency = this.policy ? currencyOf(this.fromKey) : 0;
-    demand(this.amount > 0n || (kind !== "pay" && kind !== "seize"), "the amount must be above 0");
+    this.currency = this.policy || kind === "return" ? currencyOf(this.fromKey) : 0;
+    demand(this.amount > 0n || isByFreezer(kind), "the amount must be above 0");
     demand(this.memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
     demand(!(kind === "seize" && ownsSender), "a policy cannot seize from its own account");
     if (this.policy || kind !== "pay") checkSecondVersion(this);
@@ -128,6 +195,11 @@ export class Unsigned {
 
   get to(): string {
     return toAddress(this.toKey);
+  }
+
+  /** Whether a pocket pays its own home, at the deadline or because its takers cancel. That is no deposit. */
+  get isRefund(): boolean {
+    return this.kind === "return" || (this.pocket !== undefined && this.to === this.pocket.home);
   }
 
   get cost(): bigint {
@@ -144,9 +216,9 @@ export class Unsigned {
     return this.tag.length > 0 && this.equalButForFee(other);
   }
 
-  /** Whether the two bodies differ in nothing but the fee. */
+  /** Whether the two bodies differ in nothing but the fee. No leg of an exchange stands for another, since its partner differs. */
   equalButForFee(other: Unsigned): boolean {
-    return equal(bodyAtFee(this, 0n), bodyAtFee(other, 0n));
+    return !this.link && equal(bodyAtFee(this, 0n), bodyAtFee(other, 0n));
   }
 
   /** The hash of the signed message. It leaves out the signatures, so it is the same whoever signed, and in a forged copy. */
@@ -155,17 +227,54 @@ export class Unsigned {
   }
 }
 
+export const isByFreezer = (kind?: TransferKind) => kind === "freeze" || kind === "unfreeze" || kind === "admit";
+
 /** Checks what rule version 2 asks of every transfer, beyond what version 1 did. */
-export function checkSecondVersion({ kind, fromKey, toKey, currency, policy }: Unsigned): void {
+export function checkSecondVersion(t: Unsigned): void {
+  const { kind, fromKey, toKey, currency, policy, pocket } = t;
   demand(
-    policy || !isMarked(fromKey),
+    policy || !isMarked(fromKey) || kind === "return",
     "the sender is the address of a policy, and that policy does not follow the body",
   );
   demand(currency < MAX_CURRENCIES, `there is no currency ${currency}`);
-  checkReceiver(kind, fromKey, toKey);
+  checkReceiver(kind, fromKey, toKey, t.amount);
+  demand(!isPocket(fromKey) || !(kind === "pay" || isByFreezer(kind)), "the sender is a pocket, which has no owner");
+  if (kind === "return")
+    demand(isPocket(fromKey) && !t.fee && !t.validUntil && !t.memo.length && !t.tag.length, NOT_A_RETURN);
+  if (!pocket) return;
+  demand(pocket.address === (kind === "hold" ? t.to : t.from), "the terms are not those of the pocket");
+  demand(t.validUntil, "a hold, a take or an exchange must expire");
+  if (kind !== "hold") return demand(t.isRefund || t.to === pocket.payee, "a pocket pays only its payee or its home");
+  demand(t.from === pocket.home, "only a pocket's home can hold money in it");
+  checkHoldSeconds(t.holdSeconds);
 }
 
-export function checkReceiver(kind: TransferKind | undefined, from: Uint8Array, to: Uint8Array): void {
+const NOT_A_RETURN = "a return is from a pocket, has no fee, expiry, memo or tag, and has zeros for a signature";
+
+/** Covers all that is signed in a leg of an exchange, but for the hash of its partner. */
+export function legHash({ unsigned, pocket }: Unsigned): Uint8Array {
+  const termsAt = unsigned.length - pocket!.bytes.length;
+  return hashOf("leg", unsigned.subarray(0, termsAt - 32), unsigned.subarray(termsAt));
+}
+
+/** Checks that two transfers are the legs of one exchange, in this order. */
+export function checkPair(first: Unsigned, second: Unsigned): void {
+  const names = (leg: Unsigned, place: number, other: Unsigned) =>
+    equal(leg.link!, concat(Uint8Array.of(place), legHash(other)));
+  demand(
+    first.link && second.link && names(first, 0, second) && names(second, 1, first),
+    "the two legs of an exchange must be side by side, the first before the second",
+  );
+  demand(first.from !== second.from, "an exchange is between two pockets, and both legs are from one");
+  demand(equal(first.policy!.bytes, second.policy!.bytes), "both pockets of an exchange must have the same takers");
+  demand(first.validUntil === second.validUntil, "both legs of an exchange must expire at the same height");
+}
+
+export function checkReceiver(kind: TransferKind | undefined, from: Uint8Array, to: Uint8Array, amount = 1n): void {
+  demand(
+    !isPocket(to) || kind === "hold" || !amount,
+    "the receiver is a pocket, to which only its home can bring money, by a hold",
+  );
   demand(
     currencyOf(to) === currencyOf(from),
     "the receiver holds another currency than the sender; ask for an address in the sender's",
@@ -202,7 +311,8 @@ export class Transfer extends Unsigned {
   private constructor(bytes: Uint8Array, r: Reader) {
     super(bytes, r);
     this.bytes = bytes;
-    this.signedBy = [this.fromKey];
+    this.signedBy = this.kind === "return" ? [] : [this.fromKey];
+    if (this.kind === "return") demand(!r.take(SIGNATURE_BYTES).some(Boolean), NOT_A_RETURN);
     if (this.policy) {
       const [{ keys, needed }, who] = [this.policy, r.u8()];
       this.signedBy = keys.filter((_, i) => who & (1 << i));
@@ -226,6 +336,12 @@ export class Transfer extends Unsigned {
   /** `sign` for any signer. */
   static async signWith(chainId: string, signer: Signer, terms: Body): Promise<Transfer> {
     return signBody(chainId, signer, bodyOf(signer.publicKey, terms));
+  }
+
+  /** What sends all of a due pocket home. It needs no key, and everyone makes the same bytes. */
+  static returnOf({ address, home }: Pocket, { balance, nonce }: { balance: bigint; nonce: number }): Transfer {
+    const body = bodyOf(parseAddress(address), { kind: "return", to: home, amount: balance, nonce });
+    return Transfer.parse(concat(body, new Uint8Array(SIGNATURE_BYTES)));
   }
 
   /** How many plain payments it counts as, wherever transfers are rationed by number. */
