@@ -33,6 +33,7 @@ func TestMoney(t *testing.T) {
 		s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
 	})
 	play("reads back the amounts that it writes", amountsReadBack)
+	play("holds, exchanges, takes and cancels between machines", pocketsBetweenMachines)
 	play("lists a closed currency, and has co-signers on other machines", closedCurrency)
 }
 

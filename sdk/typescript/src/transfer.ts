@@ -242,6 +242,7 @@ export function checkSecondVersion(t: Unsigned): void {
   if (kind === "return")
     demand(isPocket(fromKey) && !t.fee && !t.validUntil && !t.memo.length && !t.tag.length, NOT_A_RETURN);
   if (!pocket) return;
+  demand(!t.link || t.link[0]! <= 1, "a leg of an exchange is the first, 0, or the second, 1");
   demand(pocket.address === (kind === "hold" ? t.to : t.from), "the terms are not those of the pocket");
   demand(t.validUntil, "a hold, a take or an exchange must expire");
   if (kind !== "hold") return demand(t.isRefund || t.to === pocket.payee, "a pocket pays only its payee or its home");
