@@ -102,7 +102,7 @@ func (w *Wallet) checkHolds(ctx context.Context, payments []Payment, signed []le
 		return nil
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxPocketReads)
+	reads.SetLimit(maxReadsAtOnce)
 	seen := map[ledger.Key]bool{}
 	for i, p := range payments {
 		if !p.holds() || signed[i] != nil || seen[p.To] {
@@ -139,7 +139,7 @@ func (w *Wallet) findFirstHolds(ctx context.Context) {
 	w.firstHolds = map[uint64]bool{}
 	w.mu.Unlock()
 	var reads errgroup.Group
-	reads.SetLimit(maxPocketReads)
+	reads.SetLimit(maxReadsAtOnce)
 	for address, t := range earliest {
 		if t.Fee() >= fee {
 			continue

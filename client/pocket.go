@@ -15,9 +15,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// maxPocketReads bounds the pockets that are being proven at once.
-const maxPocketReads = 64
-
 // Why money cannot leave a pocket.
 var (
 	ErrPocketNotOpen   = errors.New("the pocket is not open")
@@ -94,7 +91,7 @@ func (c *Client) Pockets(ctx context.Context, home ledger.Key) ([]PocketAccount,
 		}
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxPocketReads)
+	reads.SetLimit(maxReadsAtOnce)
 	for i, p := range pockets {
 		reads.Go(func() (err error) {
 			if pockets[i], err = c.Pocket(ctx, p.Address); errors.Is(err, ErrUnknownAccount) {

@@ -106,7 +106,7 @@ func newListPocketsCommand() *cobra.Command {
 // tellOfPockets lists what freezes have not stopped: the takers of a frozen account's pockets can still pay from them. It
 // comes after the freezes, so that it delays none, and no hold can follow it.
 func tellOfPockets(ctx context.Context, cmd *cobra.Command, c *client.Client, outcomes []client.Outcome) {
-	const patience, accountsAtOnce, maxFailuresShown = 30 * time.Second, 64, 10
+	const patience, accountsAtOnce, maxFailuresShown = 30 * time.Second, 512, 10
 	frozen := slices.DeleteFunc(slices.Clone(outcomes), func(o client.Outcome) bool { return !o.Paid() || o.Transfer.Kind() != ledger.Freeze })
 	known, pockets, failures := currenciesOf(ctx, c), make([][]client.PocketAccount, len(frozen)), make([]error, len(frozen))
 	ctx, cancel := context.WithTimeout(ctx, patience)

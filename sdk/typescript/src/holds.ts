@@ -10,13 +10,12 @@ import { type Outcome, reached, type SendOptions } from "./outcome.js";
 import type { Pocket } from "./pocket.js";
 import { isPocket } from "./policy.js";
 import { accountPath, type Prover } from "./prover.js";
+import { READS_AT_ONCE } from "./receivers.js";
 import { statementOf } from "./statement.js";
 import { pursue } from "./submit.js";
 import { FrozenError, PocketStateError, type Priced } from "./terms.js";
 import { type Terms, Transfer } from "./transfer.js";
 import type { Account } from "./verifier.js";
-
-const READS_AT_ONCE = 64;
 
 /**
  * A pocket's proven balance. Its takers may empty it at any moment, and the proof may be some seconds old. So hand over

@@ -11,7 +11,7 @@ import type { Terms } from "./transfer.js";
 /** Bounds the accounts that are remembered to be open. */
 const MAX_OPEN_RECEIVERS = 1024;
 /** Each read may wait for a round trip to the signers, which reads that overlap share. */
-const READS_AT_ONCE = 64;
+export const READS_AT_ONCE = 64;
 /** How long a proof that an account is not frozen spares another. */
 const FREE_FOR_MS = 30_000;
 

@@ -1,0 +1,39 @@
+package notify
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestAPickUpIsAPaymentAndARefundIsNot(t *testing.T) {
+	f := newFirm(t)
+	chainID, pocket := f.Genesis.ChainID(), &ledger.Pocket{Home: dev(1), Payee: dev(2), Takers: must(ledger.NewPolicy(1, dev(3)))}
+	take := func(to ledger.Key, amount, nonce uint64) ledger.Transfer {
+		p := ledger.Payment{Kind: ledger.Take, To: to, Amount: amount, Nonce: nonce, ValidUntil: 99, Pocket: pocket}
+		return must(p.SignAs(chainID, pocket.Address(), pocket.Takers, ledger.DevKey(3)))
+	}
+	hold := ledger.Payment{Kind: ledger.Hold, To: pocket.Address(), Amount: 100, ValidUntil: 99, Pocket: pocket, HoldSeconds: 1}
+	f.Seal(hold.Sign(chainID, ledger.DevKey(1)), take(pocket.Payee, 10, 0), take(pocket.Home, 20, 1))
+	for range 10 {
+		f.Seal()
+	}
+	f.Seal(ledger.NewReturn(pocket.Address(), pocket.Home, ledger.Account{Balance: 70, Nonce: 2}))
+	stop := f.start()
+	f.gets("ana", 100, 20, 70)
+	f.gets("bo", 10)
+	stop()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var told []string
+	for _, body := range f.bodies {
+		var p payload
+		require.NoError(t, json.Unmarshal([]byte(body), &p))
+		told = append(told, string(p.Type)+" "+p.Data.Entries[0].Kind)
+	}
+	require.ElementsMatch(t, []string{"hold.sent hold", "payment.received take", "refund.received take", "refund.received return"}, told)
+}
