@@ -29,3 +29,14 @@ It depends on whether the pocket has had a hold, which the signed bytes do not s
 ## Listing pockets after a freeze
 
 History alone would let a gateway hide the one hold that matters. The list comes from the account's statement, whose nonces show any omission. It is read after the freeze is confirmed, so it delays no freeze, and no later hold is possible. It gets 30 s, and an account with a longer statement is named for `pocket list`.
+
+## Times
+
+Three runs on a devnet with one signer and 2 s blocks, on four cores of a busy machine:
+
+| Step | Time |
+|---|---|
+| One hold | 2.0 s, which is one block |
+| 5,000 holds in new pockets | 3.9 to 4.0 s; as many payments take 1.8 to 1.9 s. One run that proved 64 pockets at a time, and not 512, took 6.0 s. |
+| `Pockets`, with one and with 5,000 | 8 to 9 ms; 0.81 to 0.87 s |
+| `freeze` of 5,000 accounts that have each paid once | 4 s, and then 3 s to look for pockets |
