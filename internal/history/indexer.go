@@ -127,7 +127,7 @@ func (s *Store) nextToIndex(m *memory) (*ledger.Block, []ledger.Hash) {
 			return b.Block, b.ids
 		}
 		if block, err := s.chain.Block(height); err == nil {
-			return block, s.ids(block)
+			return block, s.digestOf(block).ids
 		}
 	}
 	return nil, nil

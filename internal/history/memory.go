@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
+	"hash/maphash"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,8 +14,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// The blocks kept in memory. The last leastRecentBlocks always are, since the chain keeps their transfers anyway, and a batch
-// that timed out is sent again within that many. Others make room once they are indexed, and without waiting for that at
+// The blocks kept in memory. The last leastRecentBlocks always are, since the chain keeps their transfers anyway.
+// Others make room once they are indexed, and without waiting for that at
 // LagAllowance times these bounds.
 const (
 	leastRecentBlocks = 4
@@ -28,14 +29,13 @@ const (
 type memory struct {
 	tip      uint64
 	blocks   []*recentBlock // consecutive and ending with the tip, or none
+	digests  []*digest      // oldest first, of those blocks and some before
 	replaced chan struct{}  // closed when there is a newer one
 }
 
 type recentBlock struct {
 	*ledger.Block
-	hash      ledger.Hash
-	ids       []ledger.Hash
-	positions *places.Table
+	*digest
 	// What all questions about the block share is made when the first needs it.
 	mentions func() []mention
 	signed   func() (*ledger.Signed, error)
@@ -56,10 +56,8 @@ func (m *memory) block(height uint64) *recentBlock {
 func (m *memory) find(id ledger.Hash, in chain.Span) *Entry {
 	for height := min(m.tip, in.Last); height >= in.First && height > m.floor(); height-- {
 		b := m.block(height)
-		for position := range b.positions.Candidates(id[:]) {
-			if b.ids[position] == id {
-				return b.entry(position)
-			}
+		if position, ok := b.positionOf(id); ok {
+			return b.entry(position)
 		}
 	}
 	return nil
@@ -89,7 +87,9 @@ func (s *Store) Advance(tip uint64, keep bool) {
 	}
 	next := &memory{tip: tip, replaced: make(chan struct{})}
 	if keep {
-		next.blocks = s.trim(s.extend(old, tip))
+		blocks := s.extend(old, tip)
+		next.digests = s.withDigests(old, blocks)
+		next.blocks = s.trim(blocks)
 	}
 	s.memory.Store(next)
 	close(old.replaced)
@@ -109,8 +109,7 @@ func (s *Store) extend(old *memory, height uint64) []*recentBlock {
 			recent = nil
 			continue
 		}
-		b := &recentBlock{Block: block, hash: block.Hash(), ids: s.ids(block)}
-		b.positions = places.New(len(b.ids), func(i int) []byte { return b.ids[i][:] })
+		b := &recentBlock{Block: block, digest: s.digestOf(block)}
 		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
 		b.signed = sync.OnceValues(func() (*ledger.Signed, error) { return s.chain.Signed(block.Height) })
 		b.tree = sync.OnceValue(func() merkleTree { return newMerkleTree(ledger.TransferLeaves(block.Transfers)) })
@@ -134,20 +133,20 @@ func (s *Store) trim(recent []*recentBlock) []*recentBlock {
 	return recent
 }
 
-// ids hashes a block's transfers on every core, since all who wait for them wait for this.
-func (s *Store) ids(block *ledger.Block) []ledger.Hash {
-	ids := make([]ledger.Hash, len(block.Transfers))
+// digestOf hashes a block's transfers on every core, since all who wait for them wait for this.
+func (s *Store) digestOf(block *ledger.Block) *digest {
+	ids, marks := make([]ledger.Hash, len(block.Transfers)), make([]uint64, len(block.Transfers))
 	share := max(2048, len(ids)/runtime.GOMAXPROCS(0)+1)
 	var workers sync.WaitGroup
 	for from := 0; from < len(ids); from += share {
 		workers.Go(func() {
 			for i := from; i < min(from+share, len(ids)); i++ {
-				ids[i] = block.Transfers[i].ID(s.chainID)
+				ids[i], marks[i] = block.Transfers[i].ID(s.chainID), maphash.Bytes(markSeed, block.Transfers[i])
 			}
 		})
 	}
 	workers.Wait()
-	return ids
+	return &digest{block.Height, block.TimeMillis, block.Hash(), ids, marks, places.New(len(ids), func(i int) []byte { return ids[i][:] })}
 }
 
 // A mention says that a transfer is from or to an account whose key begins in a certain way.
