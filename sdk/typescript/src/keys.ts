@@ -38,18 +38,25 @@ export async function webCryptoSigner(pair: CryptoKeyPair): Promise<Signer> {
 }
 
 /** Signs with Node's own Ed25519 where there is one. It gives the same bytes as the library, in a fraction of the time. */
-function signerOf(seed: Uint8Array): (message: Uint8Array) => Uint8Array {
+function signerOf(seed: Uint8Array): Pick<PrivateKey, "sign" | "signAside"> {
   const node = globalThis.process?.getBuiltinModule?.("node:crypto");
-  if (!node) return (message) => ed25519.sign(message, seed);
+  const sign = (message: Uint8Array) => ed25519.sign(message, seed);
+  if (!node) return { sign, signAside: async (message) => sign(message) };
   const pkcs8 = Buffer.concat([fromHex("302e020100300506032b657004220420"), seed]);
   const key = node.createPrivateKey({ key: pkcs8, format: "der", type: "pkcs8" });
-  return (message) => new Uint8Array(node.sign(null, message, key));
+  return {
+    sign: (message) => new Uint8Array(node.sign(null, message, key)),
+    signAside: (message) =>
+      new Promise((resolve, reject) =>
+        node.sign(null, message, key, (error, bytes) => (error ? reject(error) : resolve(new Uint8Array(bytes)))),
+      ),
+  };
 }
 
 /** An account's private key. Logging it, or turning it into JSON, shows only what is public. */
 export class PrivateKey implements Signer {
   readonly #seed: Uint8Array;
-  #sign?: (message: Uint8Array) => Uint8Array;
+  #signer?: ReturnType<typeof signerOf>;
   readonly publicKey: Uint8Array;
   readonly address: string;
 
@@ -75,7 +82,12 @@ export class PrivateKey implements Signer {
   }
 
   sign(message: Uint8Array): Uint8Array {
-    return (this.#sign ??= signerOf(this.#seed))(message);
+    return (this.#signer ??= signerOf(this.#seed)).sign(message);
+  }
+
+  /** `sign`, on another thread where there is one, so that many messages can be signed side by side. */
+  signAside(message: Uint8Array): Promise<Uint8Array> {
+    return (this.#signer ??= signerOf(this.#seed)).signAside(message);
   }
 }
 

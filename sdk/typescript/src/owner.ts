@@ -1,10 +1,10 @@
 // Whose keys a wallet signs with.
 
 import { concat, demand } from "./codec.js";
-import type { Signer } from "./keys.js";
+import { PrivateKey, type Signer } from "./keys.js";
 import { Order } from "./order.js";
 import { type CurrencyRef, numberOf, Policy } from "./policy.js";
-import { signBody, type Transfer } from "./transfer.js";
+import { messageOf, signBody, Transfer } from "./transfer.js";
 
 /** An account, and enough of its keys to send from it. Keys that are on different machines use an `Order` instead. */
 export interface Owner {
@@ -20,13 +20,29 @@ export interface Sender {
   account: Uint8Array;
   policy?: Policy;
   sign(body: Uint8Array): Promise<Transfer>;
+  /** Is there if its calls may overlap, which those of a caller's own signer may not. */
+  signAside?(body: Uint8Array): Promise<Transfer>;
+}
+
+/** Signs some bodies, side by side if that is allowed. */
+export async function signAll(sender: Sender, bodies: Uint8Array[]): Promise<Transfer[]> {
+  if (sender.signAside && bodies.length > 1) return Promise.all(bodies.map(sender.signAside));
+  const transfers = [];
+  for (const body of bodies) transfers.push(await sender.sign(body));
+  return transfers;
+}
+
+function plainSender(chainId: string, signer: Signer): Sender {
+  const sender: Sender = { account: signer.publicKey, sign: (body) => signBody(chainId, signer, body) };
+  if (signer instanceof PrivateKey)
+    sender.signAside = async (body) => Transfer.parse(concat(body, await signer.signAside(messageOf(chainId, body))));
+  return sender;
 }
 
 export function senderOf(chainId: string, owner: Signer | Owner): Sender {
   const { signers, currency = 0, policy: given }: Owner = "signers" in owner ? owner : { signers: [owner] };
   demand(given || signers.length === 1, "an account with no policy has exactly one signer");
-  if (!given && numberOf(currency) === 0)
-    return { account: signers[0]!.publicKey, sign: (body) => signBody(chainId, signers[0]!, body) };
+  if (!given && numberOf(currency) === 0) return plainSender(chainId, signers[0]!);
 
   const policy = given ?? Policy.of(1, [signers[0]!.publicKey]);
   const places = signers.map((signer) => policy.indexOf(signer.publicKey));

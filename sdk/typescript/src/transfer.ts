@@ -87,7 +87,13 @@ export interface Body extends Terms {
  * signs the very bytes of an earlier, equal payment, and takes that one's receipt for its own. A payment keeps its
  * tag when it is signed again with a higher fee.
  */
-export const newTag = (): Uint8Array => crypto.getRandomValues(new Uint8Array(TAG_BYTES));
+export const newTag = (): Uint8Array => newTags(1)[0]!;
+
+/** Many tags cost little more than one, if they are drawn together. */
+export function newTags(count: number): Uint8Array[] {
+  const drawn = crypto.getRandomValues(new Uint8Array(count * TAG_BYTES));
+  return Array.from({ length: count }, (_, i) => drawn.subarray(i * TAG_BYTES, (i + 1) * TAG_BYTES));
+}
 
 export const memoBytes = ({ memo = "" }: Pick<Terms, "memo">): Uint8Array =>
   typeof memo === "string" ? utf8(memo) : memo;
