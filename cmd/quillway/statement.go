@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/hex"
@@ -158,11 +160,12 @@ func harmlessMemo(memo []byte) string {
 
 func printStatement(w io.Writer, s *client.Statement) error {
 	fmt.Fprintf(w, "Statement of %s\n\n", s.Account.Address())
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	buffered := bufio.NewWriter(w) // the table writes each cell by itself
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	for _, row := range statementRows(s) {
 		fmt.Fprintln(table, strings.Join(row[:len(row)-1], "\t")) // ids are in the other forms
 	}
-	err := table.Flush()
+	err := cmp.Or(table.Flush(), buffered.Flush())
 	if err != nil {
 		return err
 	}
