@@ -1,5 +1,5 @@
-// Package h2 serves the streams of an HTTP/2 connection, with no goroutine for any of them. Frames
-// and Huffman's code are x/net's.
+// Package h2 serves the streams of an HTTP/2 connection, with no goroutine for any of them. Frames,
+// the decoding of headers and Huffman's code are x/net's.
 //
 // It exists because net/http's server keeps goroutines for each request, and spends nearly as much on
 // a refusal as on an answer. Here a reply is a few bytes added to a buffer, and all that is in the
@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -89,10 +90,11 @@ type Conn struct {
 	framer *http2.Framer // only writes, under mu
 
 	// Serve's own.
-	decoder                  decoder
-	fragments                []byte // of headers that go on in further frames
-	fields                   int    // that the client has sent, until they are more than fewFields
-	bufferBytes, tablesBytes int    // that the host has been told of
+	decoder                  *hpack.Decoder
+	expanding                *headers // which it is decoding
+	fragments                []byte   // of headers that go on in further frames
+	fields                   int      // that the client has sent, until they are more than fewFields
+	bufferBytes, tablesBytes int      // that the host has been told of
 
 	mu      sync.Mutex
 	streams openStreams
@@ -123,7 +125,8 @@ type Conn struct {
 
 // Greet begins a zero Conn, for a client whose preface has been read. Serve must follow.
 func (c *Conn) Greet(host Host, config *Config) {
-	c.config, c.host, c.decoder.maxBytes, c.encoder.maxBytes = config, host, tableBytes, replyTableBytes
+	c.config, c.host, c.encoder.maxBytes = config, host, replyTableBytes
+	c.decoder = hpack.NewDecoder(tableBytes, func(field hpack.HeaderField) { c.expanding.add(field) })
 	c.sendWindow, c.streamSendWindow, c.receiveWindow.size = firstWindowBytes, firstWindowBytes, connectionWindowBytes
 	c.framer = http2.NewFramer((*output)(c), nil)
 
@@ -239,7 +242,7 @@ type arrival struct {
 }
 
 func (c *Conn) read(in *input) error {
-	var h headers
+	h := &in.headers
 	for {
 		header, err := in.nextFrame(h.id == 0)
 		if err != nil {
@@ -263,7 +266,7 @@ func (c *Conn) read(in *input) error {
 			if _, ok := errors.AsType[http2.StreamError](err); ok {
 				return errProtocol // they were not decoded, so the client's table is no longer ours
 			} else if err == nil {
-				whole, err = c.gather(&h, frame)
+				whole, err = c.gather(h, frame)
 			}
 		}
 		if whole && c.tablesBytes == 0 {
@@ -275,7 +278,7 @@ func (c *Conn) read(in *input) error {
 		var a arrival
 		c.mu.Lock()
 		if err == nil && whole {
-			a, err = c.receiveHeaders(&h)
+			a, err = c.receiveHeaders(h)
 		} else if err == nil {
 			a, err = c.receive(frame)
 		}
@@ -291,7 +294,7 @@ func (c *Conn) read(in *input) error {
 			a.stream.receiver = c.host.Open(a.stream, h.Head)
 		}
 		if whole {
-			h = headers{} // nobody is charged for them now
+			*h = headers{} // nobody is charged for them now
 		}
 		if a.stream != nil {
 			a.stream.receiver.Receive(a.body, a.last)

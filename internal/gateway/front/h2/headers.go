@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
@@ -37,33 +38,47 @@ type headers struct {
 	pseudo     uint8 // a bit for each of pseudoNames that it has
 	malformed  bool  // or too large
 	fields     int
+	leftBytes  int
 }
 
 var pseudoNames = [...]string{":method", ":path", ":scheme", ":authority"}
 
+var errCompression = http2.ConnectionError(http2.ErrCodeCompression)
+
 // expand decodes a block of headers. It goes on to the end of a malformed one, to keep the table in step with the client's.
-func (h *headers) expand(d *decoder, block []byte, leftBytes int) error {
-	const usualFields = 16
-	regular := make([]hpack.HeaderField, 0, usualFields)
-	values := [len(pseudoNames)]*string{&h.Method, &h.Target, &h.scheme, &h.Host}
-	err := d.decode(block, func(field hpack.HeaderField, valid bool) {
-		h.fields, leftBytes = h.fields+1, leftBytes-int(field.Size())
-		h.malformed = h.malformed || !valid || leftBytes < 0
-		switch {
-		case h.malformed:
-		case field.IsPseudo():
-			i := slices.Index(pseudoNames[:], field.Name)
-			if h.malformed = i < 0 || h.pseudo&(1<<i) != 0 || len(regular) > 0; !h.malformed {
-				*values[i], h.pseudo = field.Value, h.pseudo|1<<i
-			}
-		case len(regular) == MaxFields || onlyForHTTP1(field):
-			h.malformed = true
-		default:
-			regular = append(regular, field)
+func (c *Conn) expand(h *headers, block []byte) error {
+	c.expanding, h.leftBytes = h, c.config.MaxHeaderBytes
+	_, err := c.decoder.Write(block)
+	if c.expanding = nil; err != nil || c.decoder.Close() != nil {
+		return errCompression
+	}
+	return nil
+}
+
+// add takes the next field.
+func (h *headers) add(field hpack.HeaderField) {
+	const usualFields = 4
+	h.fields, h.leftBytes = h.fields+1, h.leftBytes-int(field.Size())
+	h.malformed = h.malformed || h.leftBytes < 0 || !isValid(field)
+	switch {
+	case h.malformed:
+	case field.IsPseudo():
+		i, values := slices.Index(pseudoNames[:], field.Name), [len(pseudoNames)]*string{&h.Method, &h.Target, &h.scheme, &h.Host}
+		if h.malformed = i < 0 || h.pseudo&(1<<i) != 0 || len(h.Header) > 0; !h.malformed {
+			*values[i], h.pseudo = field.Value, h.pseudo|1<<i
 		}
-	})
-	h.Header = append(make([]hpack.HeaderField, 0, len(regular)), regular...)
-	return err
+	case len(h.Header) == MaxFields || onlyForHTTP1(field):
+		h.malformed = true
+	case h.Header == nil:
+		h.Header = append(make([]hpack.HeaderField, 0, usualFields), field)
+	default:
+		h.Header = append(h.Header, field)
+	}
+}
+
+func isValid(field hpack.HeaderField) bool {
+	return httpguts.ValidHeaderFieldName(strings.TrimPrefix(field.Name, ":")) && field.Name == strings.ToLower(field.Name) &&
+		httpguts.ValidHeaderFieldValue(field.Value)
 }
 
 func onlyForHTTP1(field hpack.HeaderField) bool {
@@ -93,7 +108,7 @@ func (c *Conn) gather(h *headers, frame http2.Frame) (whole bool, err error) {
 		}
 		block, c.fragments = c.fragments, nil
 	}
-	return true, h.expand(&c.decoder, block, c.config.MaxHeaderBytes)
+	return true, c.expand(h, block)
 }
 
 func (c *Conn) receiveHeaders(h *headers) (none arrival, err error) {

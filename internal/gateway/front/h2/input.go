@@ -22,6 +22,7 @@ type input struct {
 	conn    *Conn
 	buffer  *bufio.Reader
 	framer  *http2.Framer
+	headers headers // that are being read
 	mayIdle bool
 }
 
