@@ -112,9 +112,12 @@ func (c *conn) readingClass() Class {
 
 // MustQueue reports whether a read that Handler.Serve could answer at once should take a slot instead. It should when
 // there is too little time for everything, since only in a queue does it give way to payments, and use credit.
+//
+// But a queued read needs a write of its own, while those that are answered at once share more the later they are read. So
+// only a read that is very late queues, or the replies of one block would push a busy server over its limit for good.
 func (r *Request) MustQueue() bool {
-	s := r.conn.server
-	return r.Began.Sub(r.conn.socket.arrivedAt) > maxLag/2 || s.queues[Reads].Len() > MaxConnectionStreams
+	const veryLate = 400 * time.Millisecond
+	return r.Began.Sub(r.conn.socket.arrivedAt) > veryLate
 }
 
 // SetBehind says whether the process is behind with work that must come before its clients', such as

@@ -28,20 +28,20 @@ func TestAConnectionWithManyReadsQueuedIsNotReadAmongTheWallets(t *testing.T) {
 	flood.settle() // it is among the wallets again
 }
 
-func TestAReadMustQueueWhenItsConnectionWasReadLateOrManyWait(t *testing.T) {
+func TestAReadMustQueueOnlyWhenItsConnectionWasReadVeryLate(t *testing.T) {
 	s := open(t, Config{})
 	mustQueue := func(lag time.Duration) bool {
 		c := &conn{server: s.Server}
 		c.socket.arrivedAt = time.Now()
 		return (&Request{conn: c, Began: c.socket.arrivedAt.Add(lag)}).MustQueue()
 	}
-	require.False(t, mustQueue(time.Millisecond))
-	require.True(t, mustQueue(maxLag))
+	require.False(t, mustQueue(maxLag))
+	require.True(t, mustQueue(2*maxLag))
 	s.starve(Reads)
 	s.speakHTTP2(s.dial(1)).get("/slow", MaxConnectionStreams)
 	s.send(2, get("/slow"))
 	s.awaitQueued(Reads, MaxConnectionStreams+1)
-	require.True(t, mustQueue(0))
+	require.False(t, mustQueue(0), "or a long queue would keep itself long")
 }
 
 func TestAHelloWhoseClientHasGoneCostsNoCryptography(t *testing.T) {
