@@ -11,6 +11,7 @@ import (
 // A file is what lies beneath a socket: a netFile, or a poll.Socket, which describes the methods.
 type file interface {
 	Read(buffer []byte) (int, error)
+	ReadUnlessEmpty(buffer []byte) (int, error)
 	ReadNow(buffer []byte) int
 	Empty() bool
 	WriteNow(data []byte) int
@@ -78,6 +79,8 @@ func (f *netFile) ReadNow(buffer []byte) (n int) {
 
 // Empty is never sure.
 func (*netFile) Empty() bool { return false }
+
+func (f *netFile) ReadUnlessEmpty(buffer []byte) (int, error) { return f.Read(buffer) }
 
 func (f *netFile) WriteNow(data []byte) int {
 	f.out.data, f.out.n = data, 0

@@ -63,16 +63,26 @@ func (s *Socket) read(buffer []byte) (int, error) {
 	return n, err
 }
 
-// Read waits for bytes.
-func (s *Socket) Read(buffer []byte) (int, error) {
-	for {
-		if s.emptied && s.state.CompareAndSwap(reading, blocked) {
-			<-s.hasBytes
-		}
+// ReadUnlessEmpty is Read, but returns 0 and no error once the socket is Empty.
+func (s *Socket) ReadUnlessEmpty(buffer []byte) (int, error) {
+	for !s.Empty() { // an event may be for bytes that have been read already
 		if n, err := s.read(buffer); n == 0 && err == nil {
 			return 0, io.EOF
 		} else if !wouldBlock(err) {
 			return n, err
+		}
+	}
+	return 0, nil
+}
+
+// Read waits for bytes.
+func (s *Socket) Read(buffer []byte) (int, error) {
+	for {
+		if n, err := s.ReadUnlessEmpty(buffer); n > 0 || err != nil {
+			return n, err
+		}
+		if s.state.CompareAndSwap(reading, blocked) {
+			<-s.hasBytes
 		}
 	}
 }
