@@ -23,7 +23,7 @@ test("a busy sender batches, and needs no permission from a browser", async (t) 
   await stream(s, 40, 10);
   assert.deepEqual([s.heard.length, noncesOf(s.heard)], [11, [...Array(40).keys()]]);
   // A browser sends Accept without asking, if its value is short and plain.
-  s.heard[0]!.headers.forEach((value, name) => assert.match(`${name}: ${value}`, /^accept: [a-z/., ]{1,128}$/));
+  s.heard[0]!.headers.forEach((value, name) => assert.match(`${name}: ${value}`, /^accept: [a-z/., -]{1,128}$/));
 });
 
 test("a gateway that answers nothing is sent only so much", async (t) => {
