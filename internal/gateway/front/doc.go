@@ -73,7 +73,7 @@ package front
 //
 // The replies that one block owes one client on one HTTP/2 connection share a turn of up to 1 ms, and a write.
 //
-// A proven read is answered as it is read, unless its connection was read 400 ms late. Then it
+// A proven read is answered as it is read, unless its connection was read 400 ms late or over 500 reads are queued. Then it
 // queues too. A connection with four reads queued is read apart from the others, with slots of its own.
 //
 // A client has 5 s for its headers, of at most 96 KiB and 128 fields, 15 s for its body, and 30 s to take more of a reply.

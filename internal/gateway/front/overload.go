@@ -114,10 +114,10 @@ func (c *conn) readingClass() Class {
 // there is too little time for everything, since only in a queue does it give way to payments, and use credit.
 //
 // But a queued read needs a write of its own, while those that are answered at once share more the later they are read. So
-// only a read that is very late queues, or the replies of one block would push a busy server over its limit for good.
+// only reads that are very late begin a queue, or the replies of one block would push a busy server over its limit for good.
 func (r *Request) MustQueue() bool {
 	const veryLate = 400 * time.Millisecond
-	return r.Began.Sub(r.conn.socket.arrivedAt) > veryLate
+	return r.Began.Sub(r.conn.socket.arrivedAt) > veryLate || r.conn.server.queues[Reads].Len() > MaxConnectionStreams
 }
 
 // SetBehind says whether the process is behind with work that must come before its clients', such as

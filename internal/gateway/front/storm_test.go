@@ -28,7 +28,7 @@ func TestAConnectionWithManyReadsQueuedIsNotReadAmongTheWallets(t *testing.T) {
 	flood.settle() // it is among the wallets again
 }
 
-func TestAReadMustQueueOnlyWhenItsConnectionWasReadVeryLate(t *testing.T) {
+func TestAReadMustQueueWhenItsConnectionWasReadLateOrManyWait(t *testing.T) {
 	s := open(t, Config{})
 	mustQueue := func(lag time.Duration) bool {
 		c := &conn{server: s.Server}
@@ -41,7 +41,7 @@ func TestAReadMustQueueOnlyWhenItsConnectionWasReadVeryLate(t *testing.T) {
 	s.speakHTTP2(s.dial(1)).get("/slow", MaxConnectionStreams)
 	s.send(2, get("/slow"))
 	s.awaitQueued(Reads, MaxConnectionStreams+1)
-	require.False(t, mustQueue(0), "or a long queue would keep itself long")
+	require.True(t, mustQueue(0))
 }
 
 func TestAHelloWhoseClientHasGoneCostsNoCryptography(t *testing.T) {
