@@ -206,7 +206,7 @@ func (m *remitter) requireBooks() {
 // cheat tries what must be refused, on pockets that are open or past their deadlines.
 func (m *remitter) cheat() {
 	dollars, pesos := m.purses[0], m.purses[1]
-	later := func(p *ledger.Payment) { p.Nonce, p.ValidUntil = p.Nonce+9, p.ValidUntil+300 }
+	later := func(p *ledger.Payment) { p.Nonce, p.ValidUntil = p.Nonce+9, ledger.MaxDeadline }
 	lone := m.market.Exchange(m.market.Leg(dollars, 1, later), m.market.Leg(pesos, 1, later))[1]
 	m.Require(m.answer(0, lone).Code == api.CodeMalformed, "a gateway took one leg of an exchange")
 	cent := ledger.Payment{To: dollars.Address(), Amount: 1, Fee: 1}.Sign(m.market.ChainID, ledger.DevKey(2))
