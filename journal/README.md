@@ -84,6 +84,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Serving more wallets](serving.md) | Reads answered where they are read; proofs as bytes; what the transport costs. |
 | [What was left in a gateway's requests](serving-again.md) | Shared header tables, replies that share a write, and what gained nothing. |
+| [Connections without goroutines](serving-without-goroutines.md) | Parking, a trap near the limit, a shorter proof, and the time of every call. |
 | [Telling wallets, in an overload and after an outage](telling-wallets.md) | Credit that shrinks what is open, senders that stay, and shares that a carrier earns. |
 | [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
 | [A gateway that is offered too much](credit-and-priority.md) | Credit for each connection by HTTP/2's limit on streams, and slots that rest while the chain waits. |
