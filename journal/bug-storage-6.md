@@ -36,14 +36,16 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
 **Cost.** [1.7 GiB](bug-storage-reserve-grew-at-a-switch.md) of each signer's disk are not used for payments, and a full signer may use 512 MiB more memory.
 On real processes with full disks, blocks flowed again 9 s after `settings submit` began.
 
-**Still open.** To vote, a signer needs every head since its tip, and the base chain. Both grow without end, so any reserve is used up at last, and the signer then counts as down until it has more disk.
-By calculation the heads take about two weeks, at 8 GB a year. The base chain takes five years, or a day if a stranger fills every base block with signed junk.
-The links that a signer saves for anchors also go on growing, by roughly 60 MB a year.
-The signers that filled last have missed no heads, and they have over 70% of the weight, so the first limit matters only if some of those are down too.
-A full signer could skip heads as an empty one does, but that shortcut would have to learn to keep a disk's old blocks, which is too large a change for what is left.
-`TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway` is marked as expected to fail.
+**A signer that had long been full** needed every head since its tip, and those outgrew the reserve in two weeks. We had thought that it could skip them only if [the shortcut](shortcut.md) learnt to keep a disk's old blocks.
+That was wrong: the shortcut never touches them. A full signer that must catch up now has its deep anchors judged again by their links, and saves only the last 20,000 heads or so.
+The first try failed all the same, since the filler of gaps then fetched every skipped head, whatever the room. It now waits for room, as it did for bodies. `TestASignerThatHasLongBeenFullSkipsOldHeadsToHelpUnlistADeadGateway`.
+
+**Still open.** To vote, a signer needs the base chain, which grows without end. That takes five years to fill its memory, or a day if a stranger fills every base block with signed junk.
+The links that it saves for anchors also go on growing, by roughly 60 MB a year. And it can skip only heads that lie below an anchor and a mandate, so two weeks of blocks without either still use the reserve up.
+The signers that filled last have missed nothing, and they have over 70% of the weight, so these limits matter only if some of those are down too.
+`TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway`, which has no anchors, is marked as expected to fail.
 So is `TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway`, which lowers the 512 MiB to 1,000 bytes and restarts the signer. In that test, a signer that is not restarted still helps.
 
 Two shorter cures were weighed, and neither was built. To keep missed heads in memory, as base blocks are kept, would only move the limit: 512 MiB of heads is three weeks more.
-To let a signer vote without having read the base chain would end the second limit, but that reading is what tells it whether [the signers have retired meanwhile](bug-finality-1.md).
+To let a signer vote without having read the base chain would end that limit, but that reading is what tells it whether [the signers have retired meanwhile](bug-finality-1.md).
 A safe cure for that limit must drop old base blocks from the signer's copy.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/offers"
 	"github.com/tallyport/quillway/internal/peer"
@@ -350,23 +351,27 @@ func TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway
 	})
 }
 
-// A headsDisk counts the heads too.
-type headsDisk struct{ fillingDisk }
+// A headsDisk counts the heads too, as if they were so many times smaller.
+type headsDisk struct {
+	fillingDisk
+	smaller uint64
+}
 
 func (d headsDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, _ := d.fillingDisk.GetDiskUsage(path)
 	if info, err := d.Stat("data/chain/heads/000000000000.log"); err == nil {
-		usage.AvailBytes -= min(usage.AvailBytes, uint64(info.Size()))
+		usage.AvailBytes -= min(usage.AvailBytes, uint64(info.Size())/d.smaller)
 	}
 	return usage, nil
 }
 
+// No anchor lands here, so no head can be skipped.
 func TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway(t *testing.T) {
 	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		c, leave, unlist := newFilling(t, func(c *cluster) { c.signers[0].config.FS = headsDisk{c.signers[0].config.FS.(fillingDisk)} })
+		c, leave, unlist := newFilling(t, func(c *cluster) { c.signers[0].config.FS = headsDisk{c.signers[0].config.FS.(fillingDisk), 1} })
 		leave(0, fullBytes)
 		time.Sleep(50 * c.genesis.BlockInterval())
 		leave(1, lowBytes)
@@ -374,6 +379,41 @@ func TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADea
 		c.signers[3].stop()
 		unlist()
 	})
+}
+
+func TestASignerThatHasLongBeenFullSkipsOldHeadsToHelpUnlistADeadGateway(t *testing.T) {
+	for _, restart := range slices.Compact([]bool{false, !testing.Short()}) {
+		synctest.Test(t, func(t *testing.T) {
+			c, leave, unlist := newFilling(t, func(c *cluster) {
+				full := &c.signers[0].config
+				full.FS, full.TraceBlocks = headsDisk{full.FS.(fillingDisk), 12}, 1
+			})
+			full := c.signers[0]
+			leave(0, fullBytes)
+			time.Sleep(10 * time.Second)
+			last := full.Chain().Tip().Height
+			for c.gateway.Chain().Tip().Height < 270 {
+				for i := 1; i < len(c.signers); i++ {
+					leave(i, 4*lowBytes)
+				}
+				time.Sleep(8 * c.genesis.BlockInterval())
+				postAnchor(t, c.baseChain, c.gateway.Chain().Tip().Anchor())
+			}
+			leave(1, lowBytes)
+			if time.Sleep(10 * time.Second); restart {
+				full.stop()
+				full.start()
+			}
+			require.Equal(t, last, full.Chain().Tip().Height)
+			c.signers[3].stop()
+			unlist()
+			c.never("it spends its reserve on what it skipped", 10*time.Second, func() bool { return full.Chain().Room() == chain.Spent })
+			for height := uint64(1); height <= last; height++ {
+				_, err := full.Chain().Block(height)
+				require.NoError(t, err, "it must still serve what it had")
+			}
+		})
+	}
 }
 
 // unlistsAfterTheBaseChainGrows has 64 base blocks come while a signer is full, and then needs that signer's vote.
