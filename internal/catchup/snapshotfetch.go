@@ -46,7 +46,7 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, chosen offer, offeredBy back
 		if err == nil || isFatal(err) || errors.Is(err, errRetracing) || errors.Is(err, errNotAdmitted) || f.provenPieces == 0 {
 			return err
 		}
-		offers := s.survey(ctx)
+		offers := s.survey(ctx, surveyAgain)
 		next, found := f.successor(offers)
 		if !found || ctx.Err() != nil || !s.hasHonestSigner(offers[next]) && f.mustYield(offers) {
 			return err
@@ -65,8 +65,9 @@ func (f *snapshotFetch) installWhileBacked(ctx context.Context) error {
 	f.taken.Store(0)
 	f.movingOn.Store(false)
 	watching.Go(func() {
-		for wait.For(ctx, surveyAgain) {
-			offers := f.survey(ctx)
+		for surveyed := time.Now(); wait.For(ctx, surveyAgain-time.Since(surveyed)); {
+			surveyed = time.Now()
+			offers := f.survey(ctx, surveyAgain)
 			if ctx.Err() != nil {
 				return
 			}
@@ -170,8 +171,10 @@ func (f *snapshotFetch) install(ctx context.Context, height uint64) error {
 	if install.Pieces() == 0 || isFatal(err) {
 		return cmp.Or(err, errSuperseded)
 	}
+	if f.provenPieces == 0 {
+		f.log.Info("fetching a snapshot from peers", "height", height, "pieces", install.Pieces())
+	}
 	f.provenPieces = install.Pieces()
-	f.log.Info("fetching a snapshot from peers", "height", height, "pieces", f.provenPieces)
 	for tries := 1; len(install.Missing()) > 0; tries++ {
 		if f.movingOn.Load() {
 			return errSuperseded

@@ -81,6 +81,27 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 	}
 }
 
+func TestAFetchHearsOfANewerSnapshotThoughOffersQueueBehindItsPieces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 70_000)
+		w.honest.Grow(70)
+		server, n := w.snapshotter(70).start(), w.holder(w.honest, 0)
+		n.linkSigner(0, func(ctx context.Context, r request) ([]byte, error) {
+			switch {
+			case r.kind == kindOffers && n.asked(kindPiece) > 0:
+				return after(2*callLimit, server.respond)(ctx, r)
+			case r.kind == kindPiece && r.height == 70 && r.number > 0:
+				return hang(ctx, r)
+			}
+			return lacks(server.respond, kindRun, 70)(ctx, r)
+		})
+		n.start()
+		time.Sleep(5 * time.Second)
+		w.honest.Grow(140).Tell(server.chain, 140)
+		n.catchesUp(140, 4*surveyAgain)
+	})
+}
+
 func TestOnlyASnapshotThatIsAsSureToExistSucceedsTheChosenOne(t *testing.T) {
 	w, liars := newWorldWithLiars(t, 2)
 	n, member, all := w.holder(w.honest, 0), ledger.Key{1}, backers{}
