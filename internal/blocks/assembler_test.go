@@ -206,3 +206,14 @@ func TestABlockThatIsNoLongerWantedIsNeitherFetchedNorChecked(t *testing.T) {
 	}
 	require.True(t, c.finds(block, 0), "it can be wanted again")
 }
+
+func TestWhatWasStreamedSinceTheLastRestartIsOfferedToAFetch(t *testing.T) {
+	story := storyOf(t, 4)
+	c, block := newChecker(t, story), story.Blocks[1]
+	all := block.Transfers
+	c.stream(block, Payload(false, all[3:]), Payload(true, all[:1]), Payload(false, all[1:3]))
+	require.Equal(t, all[:3], c.Streamed(&block.Header))
+	c.Follow(block.Turn, block.Height)
+	c.stream(block, Payload(false, all))
+	require.Empty(t, c.chunks, "a signed block's chunks stay in memory")
+}

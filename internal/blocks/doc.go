@@ -10,7 +10,7 @@ package blocks
 //	payload = restart:flag | transfers, end to end
 //
 // A block's transfers are those of its chunks in order, from the last one with `restart` set, or from the first. A node whose
-// chunks do not give the header's transfer root fetches the block in runs, and holds nothing against the producer.
+// chunks do not give the header's transfer root fetches the runs that it lacks, and holds nothing against the producer.
 //
 // # Bounds: blocks on their way
 //

@@ -20,6 +20,8 @@ const (
 	nearSpan = 900 * time.Millisecond
 	// stripesResume is long enough for peers to send stripes again, and for the node to have used the first.
 	stripesResume = 8 * time.Second
+	// A node that has needed so many replays in a row is trailing: the others sign each block before it has that.
+	trailingReplays = 3
 	// The rests between batches of old blocks stay within both bounds.
 	mostGapRestFactor = 15
 	longestGapRest    = 30 * time.Second
@@ -31,7 +33,14 @@ type lag struct {
 	far       atomic.Bool
 	farUntil  atomic.Pointer[time.Time] // when it last ceased to be
 	replaying atomic.Bool               // more than one block
-	since     time.Time                 // when it was first seen not to be near the tip; zero if it is. It belongs to follow.
+	trailsTo  atomic.Uint64             // the last height for which it counts as trailing
+
+	// The rest belong to follow. A spell of lagging ends only once the node has stayed near the tip for stripesResume. On a link
+	// that is full it hears late of new blocks, and so often seems to be there.
+	away        bool      // it is not near the tip
+	since, last time.Time // when it was first and last away, in this spell
+	replays     int       // in a row
+	replayedTo  uint64
 }
 
 // FarBehind reports whether the node is in a long fetch of a snapshot that some honest signer offers, or in a long
@@ -44,7 +53,9 @@ func (l *lag) forget() {
 		l.farUntil.Store(new(time.Now()))
 	}
 	l.far.Store(false)
-	l.since = time.Time{}
+	if l.away {
+		l.away, l.last = false, time.Now()
+	}
 }
 
 // lacksStripes reports whether the node is far behind, or so lately was that stripes may not have come again.
@@ -61,13 +72,30 @@ func (l *lag) sawHeads(tips []*ledger.Tip, goal uint64) {
 	last := tips[len(tips)-1]
 	if goal <= last.Height && last.Time().Sub(tips[0].Time()) < nearSpan {
 		l.forget()
-	} else if l.since.IsZero() {
+		return
+	}
+	if !l.away && time.Since(l.last) >= stripesResume {
 		l.since = time.Now()
 	}
+	l.away = true
+}
+
+// beginReplay counts a replay as one in a row if the node has managed at most one block by itself since the last.
+func (l *lag) beginReplay(first, last uint64) {
+	if first > l.replayedTo+2 {
+		l.replays = 0
+	}
+	if first > l.replayedTo { // and is not a second try
+		l.replays++
+	}
+	if l.replayedTo = last; l.replays >= trailingReplays {
+		l.trailsTo.Store(last + 1)
+	}
+	l.replaying.Store(last > first)
 }
 
 func (l *lag) replayedBlock() {
-	if !l.since.IsZero() && time.Since(l.since) >= longReplay {
+	if l.away && time.Since(l.since) >= longReplay {
 		l.far.Store(true)
 	}
 }

@@ -189,3 +189,37 @@ func TestEachFallFarBehindLeavesOldBlocksLessOfTheLink(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeTrailsOnlyWhileItNeedsOneReplayAfterAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		replayed []uint64
+		trailsTo uint64
+	}{
+		"in a row":          {[]uint64{10, 11, 13}, 14},
+		"now and then":      {[]uint64{10, 11, 20, 21}, 0},
+		"one block, thrice": {[]uint64{10, 10, 10}, 0},
+		"no longer":         {[]uint64{10, 11, 12, 20}, 13},
+	} {
+		var l lag
+		for _, height := range c.replayed {
+			l.beginReplay(height, height)
+		}
+		require.Equal(t, c.trailsTo, l.trailsTo.Load(), name)
+	}
+}
+
+func TestANodeThatOnlyTouchesTheTipNowAndThenGivesUpItsStripes(t *testing.T) {
+	for atTheTip, isFar := range map[time.Duration]bool{time.Second: true, stripesResume: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var l lag
+			for range 3 {
+				l.forget()
+				time.Sleep(atTheTip)
+				l.sawHeads([]*ledger.Tip{{}}, 1)
+				time.Sleep(longReplay / 2)
+				l.replayedBlock()
+			}
+			require.Equal(t, isFar, l.far.Load())
+		})
+	}
+}
