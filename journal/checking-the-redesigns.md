@@ -123,7 +123,7 @@ Its six seeds are new, so their passing says nothing of 11675. The load is the h
   Catching up took that error for a failed disk. 2b1440c3 mends it, with a unit test that gives the same message. A seed does not replay exactly, so the later pass proves little.
 - **11675, `sent_on`: 10.8 s, against 10.** Two gateways could reach only each other and a third, which reached the signers but no producer. The third said `cut_off`. The two said so briefly, and then did not until the links were mended, so the wait may have no bound.
   No gateway could pay meanwhile, but D72 promises `cut_off`. It is neither load nor new: `11675 --for 35s` took 10.9 s on 59b03b7c and 11.3 s on 82e19f7, at a load of 119.
-  The third passed each block on, and a block gave the two 500 ms for their links to come back. Blocks came every 200 ms, so that time never ran out. Now it is not given while their transfers are overdue: `TestAGatewayThatOnlyGetsBlocksThroughACutOffGatewayIsCutOffToo`.
+  The third passed each block on, and a block gave the two 500 ms for their links to come back. Blocks came every 200 ms, so that time never ran out. Now it is not given while their transfers are overdue: `TestAGatewayThatOnlyGetsBlocksThroughACutOffGatewayIsCutOffToo`. With that, the same arguments took 1.6 s, against 11.4 s just before.
 
 ### The new kinds of transfer
 

@@ -46,3 +46,33 @@ The first design gave that weight without a bound. One attacker's phone inside a
 The outbox's shares stay as they were, or a flood from many accounts would earn room in blocks by having had some.
 
 In the model of 27 addresses the carrier waited 7 s, and now waits under 3. Attackers who pay from as many accounts as the carrier's wallets still get as much as it does.
+
+The drill `abuse`, cut down to its scene of all attacks together at full size, was interrupted after a minute or two. With everything on four cores the carrier's p99 was 7.2 s without the census, and 4.1 s with it.
+On 11 quiet cores, with it, the p99 was 2.2 s, and that of reads 85 ms. There was no control on those. The newcomer's figures and the scene through the proxy were not reached.
+
+## On 32 cores
+
+Each row is one run, with no audit, and with the loads on the same machine. None has a control. **The targets are missed.**
+
+| `bench/outage` | Reads a second | Longest wait | Tries of payments refused | The loads' lateness, p99 |
+|---|---|---|---|---|
+| 5,000, before the collector's change and the leeway | 5,000 | 87.6 s | 391 | 17 s |
+| 30,000, the same | 30,000 | 65.7 s, which means nothing with loads so late | 3.4 million | 46 s |
+| 30,000, the same | 3,000 | 84.5 s | 752,635 | 11 s |
+| 5,000, on 7b93f157 | 500 | 67.9 s; p99 62.4 s | 9,847, with wallets' reads of their accounts | 1.6 s |
+| 30,000, on 7b93f157 | 3,000 | It was stopped after 135 s, with no figures. | | |
+
+Every payment of the runs that ended was confirmed. In the last two the cores waited 114 and 147 s for their host. The first three had reads that paused for up to 8 s.
+
+**What is in the way.** By the end of each outage the machine had a tenth of its time idle, or less. Every waiting wallet sends its transfer again every 16 s, which at 1.8 million is over 110,000 transfers a second before the first proof is made.
+So one machine cannot show what gateways with cores of their own would do. Which limit refused the 9,847 was not found out. The next things to try are longer waits once another gateway has confirmed the stall, and that run on many machines.
+
+| A gateway of one core, on 7b93f157 | Offered | Told | In blocks |
+|---|---|---|---|
+| 4,000 connections | 14,000 | 11,799 | 11,536 |
+| | 150,000 | 9,114, or 77% | 12,402 |
+| One address, a trusted proxy's, that opens up to 1,024 | 22,000 | 12,700 | 15,317 |
+| | 220,000 | 7,526, or 59% | 12,488 |
+
+The lower rates were already too much, so the true shares may be lower. Blocks keep their rate better than the telling does: over these 14 s the gateway still took in more than it answered in time.
+A client's handshakes now give way to its own backlog, which was not timed apart. Each new connection still brings credit, so that test is still expected to fail. The clients' window has tests, and no benchmark.
