@@ -44,7 +44,7 @@ var (
 	ErrStale = errors.New("the chain's tip is elsewhere")
 	// ErrNotFound means that the chain has not reached a height, or has no such snapshot.
 	ErrNotFound = errors.New("this node does not have it")
-	// ErrPruned means that a block's transfers were dropped or skipped by a snapshot, or its head by SkipTo.
+	// ErrPruned means that a block's transfers were dropped or skipped by a snapshot, or its head likewise.
 	ErrPruned = errors.New("this node no longer keeps the block's transfers; ask a gateway that keeps them all")
 	// ErrDamaged means that the disk lost something. Damaged lists it until it is repaired.
 	ErrDamaged = errors.New("damaged on this node's disk; it will be fetched again from peers")
@@ -76,6 +76,9 @@ type Config struct {
 	HoldForGateways bool
 	// MayHoldLater is for any signer. Its chain notes what HoldForGateways would need to know at a later start.
 	MayHoldLater bool
+	// Self is the node's key, and KeptHeads how many it keeps below its first body, or 0 for the default. See oldheads.go.
+	Self      ledger.Key
+	KeptHeads uint64
 	// BeforeTip, unless nil, is called while a new tip's head is being saved. No reader sees that tip until both are done.
 	// Open calls it too. Its error counts as a failed write.
 	BeforeTip func(height uint64) error
@@ -115,6 +118,9 @@ type Chain struct {
 	dropMu       wait.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
 	droppedBelow uint64
 	grace        grace
+
+	wantedFirstHead   atomic.Uint64
+	headsDroppedBelow uint64 // guarded by dropMu
 
 	writeMu    wait.Mutex // one change of the tip or the heads at a time
 	schedule   schedule

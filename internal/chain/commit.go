@@ -249,7 +249,7 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 		return err
 	}
 	// A crash from here on is made good by replay.
-	next := &tipView{headState: v.after(signed), state: v.state}
+	next := &tipView{headState: c.withoutOldHeads(v.after(signed)), state: v.state}
 	next.recent = append(slices.Clone(v.recent[max(0, len(v.recent)+1-recentBlocks):]), held.block)
 	if err := v.state.Commit(held.draft, func() { c.publish(next) }); err != nil {
 		return err

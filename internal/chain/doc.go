@@ -4,7 +4,7 @@ package chain
 //
 // # A node's chain folder
 //
-//   - `heads/N.log`. Heads with their certificates, for the 1,024 heights from `N`. Never dropped.
+//   - `heads/N.log`. Heads with their certificates, for the 1,024 heights from `N`. See oldheads.go for which are dropped.
 //   - `bodies/N.log`. Whole blocks for the 32 heights from `N`, including any that were held and never signed.
 //   - `heads/N.log.unsynced`, `bodies/N.log.unsynced`. Nothing. It marks an older file whose last write may not be saved,
 //     which the next start writes again.
@@ -53,7 +53,7 @@ package chain
 // # The heights that a node keeps
 //
 //   - First head (Chain.FirstHead). The node has every head from here on. A node that started far behind skipped the
-//     older ones.
+//     older ones, and one that has run for long has dropped them.
 //   - First body (Chain.FirstBody). The node means to have every block's transfers from here on. Older ones were
 //     dropped, or skipped by a snapshot.
 //   - Released (Chain.Release). Others have the bodies below this, so the node may drop them: a gateway's bucket has

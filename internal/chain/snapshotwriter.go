@@ -29,6 +29,9 @@ func (c *Chain) keepSnapshots(ctx context.Context) error {
 		if err := c.dropBodies(); err != nil {
 			return err
 		}
+		if err := c.dropHeads(); err != nil {
+			return err
+		}
 	}
 }
 

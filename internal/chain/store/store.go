@@ -282,10 +282,13 @@ func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {
 	return numbers, err
 }
 
-// DropBelow deletes every segment that lies wholly below a height. It syncs each deletion before the next, or a
-// power loss could undo only an earlier one, and leave a hole that looks like damage.
-func (l *Log) DropBelow(height uint64) error {
+// DropBelow deletes every segment that lies wholly below a height, unless it has a spared one. It syncs each deletion
+// before the next, or a power loss could undo only an earlier one, and leave a hole that looks like damage.
+func (l *Log) DropBelow(height uint64, spared ...uint64) error {
 	numbers, err := l.segments()
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool {
+		return slices.ContainsFunc(spared, func(h uint64) bool { return h/l.heightsPerSegment == number })
+	})
 	for i := 0; err == nil && i < len(numbers) && numbers[i] < height/l.heightsPerSegment; i++ {
 		err = l.write(func() error { return l.remove(numbers[i]) }) // so an Append waits for one sync, and not for all
 	}
