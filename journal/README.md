@@ -11,7 +11,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Three voting steps](three-steps.md) | Pledge, lock and sign, since with fewer a height can stall for good; and the model that shows it. |
 | [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
 | [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
-| [Quick blocks](quick-blocks.md) | The interval and the slack are settings; what counted blocks to mean time; fewer syncs in a row. |
+| [Quick blocks](quick-blocks.md) | The interval and the slack are settings; what counted blocks to mean time; fewer syncs in a row; proposing ahead. |
 | [Faults together](faults-together.md) | The ring, the pace, the shared syncs and the stripes, attacked at once by a tester who wrote none of them. |
 | [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
@@ -32,6 +32,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Sortition](sortition.md) | The lower median of six burns; copies and order count for nothing. |
 | [Anchors that an outsider posts](hostile-anchors.md) | One reader of a transaction, no skipped switch, final only on a trusted base chain, and a place for each standing producer. |
 | [Starting on an old chain](shortcut.md) | A link in place of the heads between two anchors, and one verdict when a history root lies. |
+| [Who keeps old heads](old-heads.md) | Only the heaviest signers and the buckets keep them all. |
 | [Judging anchors](judging-anchors.md) | Follow heads down from the anchor, and halt only when somebody must have lied. |
 
 | Moving transfers | Chosen |

@@ -82,14 +82,30 @@ The test is `TestLiarsWhoFetchWhileTheRationIsLiftedCostTheProducerNoTurn`.
 Six unlisted gateways took every place at the only listed one, on links of 100 Mbit/s. A seventh fetched each block, and had the slowest of five 0.5 to 0.7 s after its seal at 30 transfers a second, and 1.0 s at 5,000.
 One of the six had it after 0.3 s at both rates. The six only held their places, and did not also fetch. The test is `TestAGatewayThatFindsNoFeederStillFollowsInTime`.
 
-## Still open
+## Votes waited behind the next block
 
-**The third row of the first table still fails now and then.** `TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp` had a hand-off in 4 runs of 88, with no gap over 2.9 s. In the two whose logs we read,
-one gateway complained of a backlog 15 s into the attack. We did not find why its transfers had waited. The test is unchanged, and is not marked as expected to fail, since it mostly passes.
+The third row of the first table still had a hand-off in 4 runs of 88, and later in 2 of 24. We had guessed that replies were the cause. A trace of every vote showed that they were the smallest part of it.
+A gateway complains at 3.5 s. The unlucky transfer took 0.45 s to leave a gateway whose own 6 Mbit/s were busy, just missed a seal, waited 2 s for the next, and then 1.1 to 1.2 s for the certificate.
 
-**Replies that begin behind a burst of frames start slowly.** An idle uplink does not count frames, so the first probes are late, and the estimate falls and then rises by its smallest step.
-On 250 Mbit/s a lone caller had 0.67 of what frames left from its second 2 to its second 8, against 1.0. `TestRepliesThatBeginBehindABurstOfFramesSoonGetTheUplink` is expected to fail.
-The test of a lone caller began its frames and its calls at one instant, and so met this by chance, in 1 run of 20 on busy cores. Its frames now begin 1 ms later, and its limit is the same.
+Most of that last wait was a signer's own doing. It passed each parcel of the *next* block to 17 members at once, which took its uplink 280 ms, and each of its three votes could land behind such a burst. With the liars mute, a quorum needs every heavy signer.
 
-We tried sparing the estimate that fall, after 5 s with no reply. The caller then had its share, but the third row had a hand-off in 3 runs of 17, so we took it out.
-Our guess is that the false fall protects a thin link from the quick first rises, and that those are behind the hand-offs too.
+| Step | From seal to a gateway's commit, ms, typically |
+|---|---|
+| Before any liar | 500 |
+| Liars only mute, 8 runs | 860 |
+| Liars who fetch, 24 runs | 920 |
+| **The next block's parcels go out evenly** while a block is unsigned. Only mute, 6 runs | 690 |
+| The same with fetches, and with no false first fall (below), 9 runs | 820, and once 1,397 |
+| **A fresh estimate rises by half of what frames leave,** and not of all of it, 34 runs | 790, and at most 1,163 |
+
+The parcels go at the pace at which they come, for at most a fifth of an interval (`internal/blocks/relay/trickle.go`). That needs no estimate of the link. We did not pace frames by the uplink's estimate, since busy signers echo late, and would then slow blocks.
+Nor did we hold the next block back at the producer, since a link that is three quarters full cannot stand idle through the votes.
+
+The 1,397 ms was the second cause. The estimate rose from 607 to 2,051 KB a second, on a link of 750, before a probe could tell, and its queue drained only in the quarter that frames leave.
+
+With both changes the unchanged test passed 150 runs of 150, with no gap over 2.9 s. In 16 traced runs the longest wait at a gateway was 2.9 to 3.25 s.
+
+## Replies that began behind a burst of frames started slowly
+
+The first probes met a queue of frames alone, so the estimate fell, and then rose by its smallest step. On 250 Mbit/s a lone caller had 0.67 of what frames left. A queue that no reply was in now stops replies, and leaves the estimate alone.
+We had tried that before, and taken it out because the test above then failed in 3 runs of 17: the false fall had been hiding the rise that was too steep.

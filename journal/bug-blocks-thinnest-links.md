@@ -11,4 +11,13 @@ The first block then came 24 s after the pause. `TestOnTheThinnestLinksHandOffsE
 
 **What we did not do.** A smaller window for all needs more reports, which every fast network would pay for. A window that shrinks with the length of an outage would slow the recovery of fast networks too.
 
-**What is left.** Each producer learns for itself, at the price of a turn or two. Blocks go no lower than 1,024 transfers, so a link that cannot pass those on in a turn is too thin.
+**Beginning narrow.** Those 24 s were six lost turns: three producers tried 4,096 transfers, and then 2,048. But the pace before the outage is known. A chain that was carrying under 4,096 in a slack now begins with half of what it carried, and at least 1,024.
+Signers report on a turn's first 1,024, and a report within 800 ms ends the narrowing. So a quiet chain on fast links loses one round trip, by reasoning, and a busy chain or a fresh start loses nothing.
+
+| | First block after the pause | Eight blocks |
+|---|---|---|
+| Before, 2 runs | 23 to 24 s | 37 to 38 s |
+| Narrow only while no block has come, 8 runs | 3 to 6 s | 21 to 34 s, since successors began wide again |
+| And for as long as the outage's backlog lasts, 6 runs | 3.8 to 5.3 s | 18 to 23 s |
+
+**What is left.** Blocks go no lower than 1,024 transfers, which take 1.5 s of such a link. A link that cannot pass those on in a turn is too thin. A producer that has just started knows no pace, and still learns by losing turns.

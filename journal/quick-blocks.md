@@ -71,7 +71,7 @@ So on a sound disk the savings are 7% of a signer's time at 5,000 a second, and 
 **A block has a fixed cost of 20 to 25 ms at each signer,** which triples a transfer's at 5,000 a second and adds 40% at 30,000. We guessed that syncs were much of it. In a profile they were 7% of the signer's time.
 BLS was 24%, writing to links 17%, reading them 14%, and the scheduler 11%. Three certificates must each be checked before the next vote, so they cannot share a pairing. Caching the hash and the generator's lines would save about 5% by our estimate, and was not built.
 
-## Five regions: missed
+## Five regions: missed at first
 
 The target was a p99 of 1 s for wallets anywhere, with 200 signers, 250 ms blocks and 5,000 a second.
 
@@ -84,8 +84,55 @@ The target was a p99 of 1 s for wallets anywhere, with 200 signers, 250 ms block
 
 The simulated figures are one run each of `TestQuickBlocksInFiveRegionsKeepThePromises`. They show that quicker code cannot meet the target. With 50 signers a block took 70 ms for its last stripe to arrive and 340 ms for three votes,
 so blocks came every 0.4 s and not every 0.25 s. The unluckiest payment waits for two such rounds, and for four trips of up to 110 ms. Sealing without the last stripe would save about 70 ms, by reasoning.
-The rest needs several heights at once.
+We thought that the rest needed several heights at once.
 
-## What is left
+## Proposing ahead
 
-Heads are still [never dropped](shortcut.md), and at 100 ms they take 160 GB a year. An archive needs signers' heads to go on past a hole, so dropping them needs a rule for when keepers' copies are enough.
+A trace of 200 signers in simulated time accounts for the unluckiest payment. The producer is in the east, and times are in ms. A quorum needs four regions of five, so each vote takes one trip of about 87 ms.
+
+| | Before | Now | Floor |
+|---|---|---|---|
+| Wallet to a far gateway and back | 215 | 215 | 215 |
+| Gateway to producer | 107 | 107 | 107 |
+| Until the next seal | 398 | 268 | 262, for three votes |
+| Last stripe: two trips | 130 | 145 | 130 |
+| Three votes | 268 | 258 | 262 |
+| In all | 1,118 | 993 | 976 |
+| From seal to seal at an election | 605 | 517 | |
+
+So the waste was that a block's stripe set out only when its parent was signed. Now, if the interval is at most a quarter of the slack (`internal/tenure/quick.go`):
+
+- **The producer proposes a block once its parent has a pledge certificate.** Signers already kept early proposals, and still vote at one height at a time. The state root needs the parent's changes, so the draft takes them over and hashes both.
+- **It waits a sixth of an interval after that certificate.** Without the wait, blocks queued at signers for 30 ms: a p99 of 1,003 ms in place of 987.
+- **Signatures go to the tellers too** when the next block is waiting. By way of the producer, signers had the certificate 73 ms later.
+- **Signers ask for an election with their last vote,** and a producer that knows of one stops proposing ahead. With a base block every 20 s, elections are over 1% of the time.
+- **A block of under 300 ms is one stripe,** where it was two, unless it is large.
+
+Only the second was measured by itself. We reckoned, and did not build, two smaller changes. To close the block early and propose it as before leaves 350 ms between seals, and to propose at the lock certificate leaves 310.
+
+| p99 at 5,000 a second | Before | Now |
+|---|---|---|
+| 200 signers, simulated, over one tenure of 20 s | not run | **987 ms** |
+| The same over the 10 s that hold the election, as measured above | 1,191 ms (1,260 above) | 1,047 ms |
+| 20 signers, simulated, without the wait of a sixth | 1,120 ms, above | 927 ms |
+| 50 signers on real processes and 32 cores, old and new in turn | 1,191, 1,203, 1,192 ms | 1,114, 1,115, 1,123 ms |
+| A signer's µs for a transfer in those | 40.9, 34.3, 37.1 | 38.8, 41.4, 41.6 |
+
+The simulated figures are one run each. They skipped the checks of signatures, which take no simulated time, to finish in a quarter of an hour.
+**Where work is free the target is met narrowly, and on real processes it is missed.** There a round is 300 ms: each vote takes 6 ms more, and a signer checks and writes a block for 20 ms, which it begins only when the block's height comes.
+Checking an early proposal's signatures at once might save half of those 20. A wallet that lists a near gateway first saves up to 215 ms, which no rule can. Signers work about a tenth more, since there are more blocks.
+
+## A block's fixed cost, again
+
+A profile of 16 signers at 100 ms and 1,000 a second had 12 ms for a block: 38% BLS, 28% links, 8% the scheduler and 6% syncs. Three small things went.
+
+| Change | By itself |
+|---|---|
+| A certificate's two pairings share one Miller loop | 0.93 to 0.82 ms for each of three |
+| The pace is not decoded from the settings for each message | 2% of the profile |
+| The oldest unanchored head is not read for each block | 1% of the profile |
+
+At 5,000 a second, in turn, a signer's µs for a transfer were 73.1 (a busy host), 58.2 and 62.1 before, and 59.2, 58.5 and 57.5 after. That is about 6%, and within the noise. **Short blocks are still not cheap.**
+The floor is three checks of a certificate and three votes, about 3.3 ms, and the rest is mostly a system call and a wake-up for each message. Only fewer votes or fewer messages would change that.
+
+[Old heads are now dropped](old-heads.md), except at the heaviest signers.

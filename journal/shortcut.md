@@ -55,7 +55,7 @@ So it walks no old heads and indexes nothing old. The 66 MiB are 2.4% of the 2.7
 and no signer was asked how far it is. **At that rate the 2,240 blocks hold 22 million transfers, 3.6 GB.** A gateway serves wallets while it fetches and
 indexes them, but is not ready until it has, at any age. That was not measured, and may well take `/readyz` past 180 s.
 
-**Heads are still never dropped.** The switch blocks lie in the same files as the rest, the scrubber fetches again whatever is missing above the first
+**Heads were not dropped** until [later](old-heads.md). The switch blocks lie in the same files as the rest, the scrubber fetches again whatever is missing above the first
 head, and a gateway with a gap needs heads from whoever has them. At [8 GB a year](../docs/operate/size.md#what-still-grows) that was left.
 
 **The copy of the base chain** was to be made plainer, with its index in memory. That would be 5 MB more each year, where today's takes none,

@@ -185,3 +185,25 @@ func TestDraftsThatAreFinishedAheadDoNotPileUpChanges(t *testing.T) {
 		parent = d
 	}
 }
+
+func TestADraftHasTheSameRootWhetherOrNotItIsFinishedAhead(t *testing.T) {
+	var roots []ledger.Hash
+	for _, ahead := range []bool{false, true} {
+		s, err := Derive(100, ledger.DevOpening{Balance: 100})
+		require.NoError(t, err)
+		t.Cleanup(s.Close)
+		parent := s.Draft(genesis, free)
+		require.NoError(t, parent.Apply(pay(ledger.IdleAccount(0), ledger.IdleAccount(200), 1, 0, 0, 0)))
+		_, err = parent.Finish(ledger.Key{})
+		require.NoError(t, err)
+		d := parent.Next(free)
+		require.NoError(t, d.Apply(pay(ledger.IdleAccount(50), ledger.IdleAccount(201), 1, 0, 0, 0)))
+		if !ahead {
+			require.NoError(t, s.Commit(parent, nil))
+		}
+		root, err := d.FinishAhead(ledger.Key{})
+		require.NoError(t, err)
+		roots = append(roots, root)
+	}
+	require.Equal(t, roots[0], roots[1])
+}
