@@ -178,10 +178,18 @@ func (g *gate) lacksRoom(t ledger.Transfer, accountNonce uint64, client Client) 
 	return true
 }
 
-// stale returns the entry that has been queued longest, if that is so long that it makes way for any other.
+// stale returns the entry that has been queued longest, if that is so long that it makes way for any other. One whose sender
+// blocks are still serving is no junk, but the front of a deep backlog, so its clock starts again.
 func (o *Outbox) stale(now moment) *entry {
-	if oldest := o.pending.queued.front(); oldest != nil && now.after(oldest.since, queuedBlocks, queuedWait) {
-		return oldest
+	for range pieceSteps {
+		oldest := o.pending.queued.front()
+		if oldest == nil || !now.after(oldest.since, queuedBlocks, queuedWait) {
+			break
+		}
+		if oldest.sender.servedAt <= oldest.since.height {
+			return oldest
+		}
+		o.pending.enqueue(oldest, now)
 	}
 	return nil
 }

@@ -114,3 +114,32 @@ func TestAClientsOwnJunkShortensItsReachOnlyUntilThatIsStale(t *testing.T) {
 func TestANonceThatIsTooFarCostsNoSignatureCheck(t *testing.T) {
 	withRig(t, options{}, func(r *rig) { require.ErrorIs(r, r.submitAs(1, forged(pay(1, MaxNonceAhead)))[0], ErrNonceTooFar) })
 }
+
+func TestQueuedTransfersAreNotStaleWhileBlocksServeTheirSender(t *testing.T) {
+	withRig(t, options{outbox: 40}, func(r *rig) {
+		r.submit(0, payments(0, 10, 20)...)
+		r.blockOf(pay(0, 0))
+		for _, want := range []error{ErrOverloaded, nil} {
+			for range queuedBlocks {
+				r.block()
+			}
+			require.Equal(r, want, r.refusal(pay(1, 5000)))
+		}
+	})
+}
+
+func TestAReachOutlastsItsClientsEntriesForAWhile(t *testing.T) {
+	withLittleRoom(t, func(r *rig) {
+		var all []ledger.Transfer
+		for i := range littleRoom + 4 {
+			all = append(all, unsigned(key(4+i%4), key(1), 1, uint64(i/4), 0))
+		}
+		r.blockOf(all...)
+		require.Zero(r, r.gateways[0].Len())
+		require.True(r, r.gateways[0].Refuses(pay(1, 5000), Client{ID: 1}))
+		for range 25 {
+			r.blockOf()
+		}
+		require.Empty(r, r.gateways[0].holders)
+	})
+}

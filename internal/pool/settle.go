@@ -103,6 +103,7 @@ func (set *pendingSet) refresh(touched []*sender, now moment) {
 // It may let go of the lock.
 func (set *pendingSet) spend(s *sender, below uint64, confirmed ledger.Transfer) {
 	if s.account.Nonce < below {
+		s.servedAt = set.height + 1
 		// Until the account is read, its old balance stands in. That errs only towards what a block has yet to decide.
 		s.follow(accounts.Account{Nonce: below, Balance: s.account.Balance, Frozen: s.account.Frozen})
 	}
