@@ -237,7 +237,13 @@ func (b *bank) admit(issuer, freezer ledger.DevOwner) {
 
 // requireAdopted waits until the seizures and the rise have lost their tenures and have an anchor again, unchanged.
 func (b *bank) requireAdopted() {
-	for _, o := range b.settled {
+	for i, o := range b.settled {
+		whole := []ledger.Transfer{o.Transfer}
+		if o.Transfer.Kind() == ledger.Exchange && o.Transfer.IsSecondLeg() {
+			continue
+		} else if o.Transfer.Kind() == ledger.Exchange { // a client takes a leg only with its partner
+			whole = append(whole, b.settled[i+1].Transfer)
+		}
 		b.Await(fmt.Sprintf("block %d to be orphaned, adopted and anchored", o.Height), func() bool {
 			for _, tenure := range b.Tenures() { // a hand-off names no base block, so it goes with the election before it
 				if tenure.FirstHeight <= o.Height && tenure.BaseHeight != nil {
@@ -246,7 +252,7 @@ func (b *bank) requireAdopted() {
 			}
 			return false
 		})
-		now := b.paid(o.Transfer)[0]
+		now := b.paid(whole...)[0]
 		b.Require(now.BlockHash == o.BlockHash, "a transfer of kind %s moved from block %d to %d", o.Transfer.Kind(), o.Height, now.Height)
 	}
 }
