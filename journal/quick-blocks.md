@@ -103,7 +103,7 @@ A trace of 200 signers in simulated time accounts for the unluckiest payment. Th
 So the waste was that a block's stripe set out only when its parent was signed. Now, if the interval is at most a quarter of the slack (`internal/tenure/quick.go`):
 
 - **The producer proposes a block once its parent has a pledge certificate.** Signers already kept early proposals, and still vote at one height at a time. The state root needs the parent's changes, so the draft takes them over and hashes both.
-- **It waits a sixth of an interval after that certificate.** Without the wait, blocks queued at signers for 30 ms: a p99 of 1,003 ms in place of 987.
+- **It waits a sixth of an interval after that certificate.** Without the wait, blocks queued at signers for 30 ms. The p99 was then 1,003 ms, which is within the spread of the runs with it.
 - **Signatures go to the tellers too** when the next block is waiting. By way of the producer, signers had the certificate 73 ms later.
 - **Signers ask for an election with their last vote,** and a producer that knows of one stops proposing ahead. With a base block every 20 s, elections are over 1% of the time.
 - **A block of under 300 ms is one stripe,** where it was two, unless it is large.
@@ -112,14 +112,14 @@ Only the second was measured by itself. We reckoned, and did not build, two smal
 
 | p99 at 5,000 a second | Before | Now |
 |---|---|---|
-| 200 signers, simulated, over one tenure of 20 s | not run | **987 ms** |
-| The same over the 10 s that hold the election, as measured above | 1,191 ms (1,260 above) | 1,047 ms |
+| 200 signers, simulated, over one tenure of 20 s | not run | **987 and 1,011 ms** |
+| The same over the 10 s that hold the election, as measured above | 1,191 ms (1,260 above) | 1,047 and 1,031 ms |
 | 20 signers, simulated, without the wait of a sixth | 1,120 ms, above | 927 ms |
 | 50 signers on real processes and 32 cores, old and new in turn | 1,191, 1,203, 1,192 ms | 1,114, 1,115, 1,123 ms |
 | A signer's µs for a transfer in those | 40.9, 34.3, 37.1 | 38.8, 41.4, 41.6 |
 
-The simulated figures are one run each. They skipped the checks of signatures, which take no simulated time, to finish in a quarter of an hour.
-**Where work is free the target is met narrowly, and on real processes it is missed.** There a round is 300 ms: each vote takes 6 ms more, and a signer checks and writes a block for 20 ms, which it begins only when the block's height comes.
+Each simulated figure is one run. They skipped the checks of signatures, which take no simulated time, to finish in a quarter of an hour.
+**Where work is free the p99 is on the line, and on real processes the target is missed.** There a round is 300 ms: each vote takes 6 ms more, and a signer checks and writes a block for 20 ms, which it begins only when the block's height comes.
 Checking an early proposal's signatures at once might save half of those 20. A wallet that lists a near gateway first saves up to 215 ms, which no rule can. Signers work about a tenth more, since there are more blocks.
 
 ## A block's fixed cost, again
