@@ -20,4 +20,6 @@ Signers report on a turn's first 1,024, and a report within 800 ms ends the narr
 | Narrow only while no block has come, 8 runs | 3 to 6 s | 21 to 34 s, since successors began wide again |
 | And for as long as the outage's backlog lasts, 6 runs | 3.8 to 5.3 s | 18 to 23 s |
 
+In 20 more runs the first block came after 2.5 to 5.3 s, and once after 8.5 s.
+
 **What is left.** Blocks go no lower than 1,024 transfers, which take 1.5 s of such a link. A link that cannot pass those on in a turn is too thin. A producer that has just started knows no pace, and still learns by losing turns.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const quickInterval = 250 * time.Millisecond
@@ -44,12 +45,18 @@ func TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap(t *testing.T) {
 
 func TestAProducerCannotPutAnElectionOffByProposingAhead(t *testing.T) {
 	s := newQuickScript(t)
-	s.network.latency *= 2 // so that signers always have the next proposal by their last vote
-	producer, old := s.producer(), s.base.tip
+	s.network.latency *= 2 // so that each true proposal comes early, and replaces the false one
+	producer, mandate, old := s.producer(), s.tip().Tenure, s.base.tip
 	s.reorg(0)
 	for began := s.now; s.tip().Turn.OnRung(0) != s.base.tip.turn; s.runFor(time.Millisecond) {
 		producer.step(tenure.BaseMoved{Turn: old.turn, Height: old.height, Ranking: old.ranking})
+		for _, signer := range s.signers {
+			p := &tenure.Proposal{Mandate: *mandate, Head: ledger.Head{Header: ledger.Header{Height: signer.state.Height + 3}}}
+			p.Signature = keys{producer.key}.Sign(p.Statement())
+			signer.step(tenure.Received{From: producer.key, Message: p})
+		}
 		require.Less(t, s.now-began, 5*time.Second)
+		require.Equal(t, mandate.Turn.Rung(), s.tip().Turn.Rung(), "it took a hand-off")
 	}
 }
 
