@@ -124,9 +124,12 @@ func (m *Machine) heeds(from ledger.Key) bool {
 		return false
 	}
 	overloaded := m.everyStanding(func(p ledger.Key) bool { return !r.accused[p].Before(r.spellAt) })
-	working := 8*m.tip.Count >= m.complaints.largest // an overloaded producer's blocks are not nearly empty
+	working := m.tipIsBusy()
 	return !overloaded || !working || m.now.Sub(m.watch.climbedAt) > m.maxSlack()
 }
+
+// tipIsBusy reports whether the last block was far from empty, as an overloaded producer's are.
+func (m *Machine) tipIsBusy() bool { return 8*m.tip.Count >= m.complaints.largest }
 
 // everyStanding reports whether something holds for each standing producer that could take a turn.
 func (m *Machine) everyStanding(holds func(ledger.Key) bool) bool {

@@ -38,7 +38,8 @@ func (m *Machine) isDraining(from ledger.Key, c *Complaint) bool {
 	if !inherited || w.firstBlock == 0 || !m.backlogIsShared() {
 		return false
 	}
-	served := c.Height < w.firstBlock || m.now.Add(-c.Waited()).Sub(found.oldest) > m.timing.Heartbeat
+	// A busy block may not have reached this gateway's oldest transfer yet. An idle one ends the grace at once.
+	served := c.Height < w.firstBlock || m.tip.Count > 0 && m.tipIsBusy() || m.now.Add(-c.Waited()).Sub(found.oldest) > m.timing.Heartbeat
 	return served && c.Waited() < found.allowed-max(m.now.Sub(w.graceUntil), 0)/drainParts
 }
 

@@ -114,3 +114,18 @@ func TestOnceAnOutagesBacklogHasGoneAGatewayComplainsOfTheNext(t *testing.T) {
 		require.Equal(t, complains, len(sent[*tenure.Complaint](o.subject)) > 0)
 	}
 }
+
+func TestABusyBlockThatLeavesAGatewaysOldestTransferKeepsTheGraceAndNoMore(t *testing.T) {
+	o := newObserver(t)
+	o.enter(1)
+	o.complainOf(inheritedWait, listed...)
+	m, head := o.State().Mandate, o.signers.Next(o.config.Tip).Head
+	head.Turn, head.Producer, head.Mandate, head.Count = m.Turn, m.Producer().Key, m, 8000
+	o.advance(head)
+	o.passes(blockInterval)
+	o.complainOf(inheritedWait+blockInterval, listed...)
+	require.Empty(t, o.cause())
+	o.passes(grace - blockInterval)
+	o.complainOf(inheritedWait+grace, listed...)
+	require.Equal(t, "backlog", o.cause())
+}
