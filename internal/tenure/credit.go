@@ -93,7 +93,7 @@ func (m *Machine) noteComplaint(from ledger.Key, height uint64) {
 // noteAccusation follows a complaint for which the producer has no excuse.
 func (m *Machine) noteAccusation(from ledger.Key, height uint64) {
 	c, r := &m.complaints, m.complaints.credit[from]
-	flowing := m.overdue() <= m.timing.Slack/4 // or the wait may be that of an outage, which no producer could have spared it
+	flowing := m.overdue() <= m.timing.Slack/4 && height > c.resumed // or the wait may be that of an outage, which no producer could have spared it
 	if flowing && (!m.inWakeOfFailure() || m.complainers() == 1) && c.trial.isBlamedBy(height, m.mandate.Turn, m.now, m.timing.Slack/2) && slices.Contains(c.trial.gateways, from) {
 		r.grumbled[c.trial.producer] = m.now
 		if m.hasLasted(r) {

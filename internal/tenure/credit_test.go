@@ -193,3 +193,15 @@ func TestAComplaintThatCameBeforeItsBlockCountsWithThatBlock(t *testing.T) {
 	o.signsOwn()
 	require.Equal(t, "backlog", o.cause())
 }
+
+func TestABlockThatAnOutageHeldUpAccusesNobody(t *testing.T) {
+	o := newObserver(t)
+	o.lap(len(standing)-1, time.Second, listed[0])
+	o.signsOwn()
+	o.hear(o.signer(1), o.proof(ledger.KindLock, 0, o.block(0))) // so it is not late
+	o.passes(waitLimit)
+	o.complaints(3*tenure.DefaultTiming.Heartbeat, listed[0])
+	o.handOff()
+	o.complaints(time.Second, listed[0])
+	require.Equal(t, "backlog", o.cause())
+}

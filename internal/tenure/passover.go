@@ -39,6 +39,10 @@ func (m *Machine) noteCause() {
 // noteFailure follows the end of a rung.
 func (m *Machine) noteFailure() {
 	w, f := &m.watch, &m.failures
+	if m.inForce() && m.lapFailed() { // that is an outage, in which only a hostile producer can keep its record clean
+		clear(f.at)
+		return
+	}
 	if !m.inForce() || w.blamed == nil || w.unfair || !m.tip.Settings.Standing.Has(w.blamed.Producer().Key) {
 		return
 	}

@@ -143,3 +143,18 @@ func TestAWinnerThatSignersSawFailDoesNotSucceedItself(t *testing.T) {
 		require.Equal(t, cause, o.cause())
 	}
 }
+
+func TestFailuresInAnOutageAreForgotten(t *testing.T) {
+	o := newObserverOfThree(t)
+	o.enter(1)
+	for range 2 {
+		for range len(standing) - 1 {
+			o.wait(2 * tenure.DefaultTiming.Slack)
+			o.handOff()
+		}
+		o.handOff() // liars end the third's turn before this signer has a cause
+	}
+	o.complaints(0, listed[0])
+	o.handOff()
+	require.Empty(t, o.cause())
+}
