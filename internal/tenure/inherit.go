@@ -12,7 +12,8 @@ import (
 // works the backlog off.
 //
 // Invariant: that makes no wallet wait longer than the successor could have by idling through its grace. So hostile
-// producers in a row still add one grace each to the longest wait.
+// producers in a row still add one grace each to the longest wait. But new transfers queue behind the backlog, and after a
+// long outage a hostile successor could keep them waiting for nearly as long. So the excuse ends after Timing.Drain.
 
 // drainParts is how fast an inherited wait must fall: by one part in so many of the time that passes.
 const drainParts = 8
@@ -35,7 +36,7 @@ func (m *Machine) noteInheritance(from ledger.Key, c *Complaint) {
 func (m *Machine) isDraining(from ledger.Key, c *Complaint) bool {
 	w := &m.watch
 	found, inherited := m.complaints.inherited[from]
-	if !inherited || w.firstBlock == 0 || !m.backlogIsShared() {
+	if !inherited || w.firstBlock == 0 || !m.backlogIsShared() || m.now.Sub(w.climbedAt) > m.timing.Drain {
 		return false
 	}
 	// A busy block may not have reached this gateway's oldest transfer yet. An idle one ends the grace at once.

@@ -40,12 +40,12 @@ func TestASuccessorKeepsTheJobWhileItDrainsABacklogAndNoWaitOutgrowsItsGrace(t *
 		gateways []ledger.Key
 		goneIn   time.Duration // or 0, if it keeps the job
 	}{
-		"it gains quickly":      {2 * blockInterval, listed, 0},
-		"it gains slowly":       {blockInterval * 6 / 5, listed, 0},
-		"it only holds its own": {blockInterval, listed, 18 * time.Second},
-		"it falls behind":       {blockInterval / 2, listed, 5 * time.Second},
-		"its blocks are empty":  {0, listed, 1250 * time.Millisecond},
-		"one gateway says so":   {2 * blockInterval, listed[:1], 1250 * time.Millisecond},
+		"it gains quickly":     {3 * blockInterval, listed, 0},
+		"it gains slowly":      {blockInterval * 6 / 5, listed, 8500 * time.Millisecond},
+		"it loses a little":    {blockInterval * 3 / 4, listed, 7500 * time.Millisecond},
+		"it falls behind":      {blockInterval / 2, listed, 5 * time.Second},
+		"its blocks are empty": {0, listed, 1250 * time.Millisecond},
+		"one gateway says so":  {2 * blockInterval, listed[:1], 1250 * time.Millisecond},
 	} {
 		o := newObserver(t)
 		o.enter(1)
@@ -62,7 +62,7 @@ func TestAnElectionWaitsForABacklogToDrainWhichThenExcusesNoOther(t *testing.T) 
 	o.complainOf(inheritedWait, listed...)
 	o.handOff()
 	o.mine()
-	o.drains(2*blockInterval, listed...)
+	o.drains(3*blockInterval, listed...)
 	require.False(t, o.elects())
 	o.leads(blockInterval)
 	require.True(t, o.elects())
