@@ -17,6 +17,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
 | [The ring](ring.md) | Hand-offs go round the standing producers, and the ring tests a gateway's word; against the rules before, and two simpler designs. |
+| [Draining a backlog](draining-a-backlog.md) | A successor fills its first block, and keeps the job while it works off what it inherited. |
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Things that hang or crawl](gray-failures.md) | A queue for the log, a group commit for slow disks, and health that means progress. |
