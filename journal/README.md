@@ -49,6 +49,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [A signer's fixed costs](a-signers-fixed-costs.md) | Waking up costs more than the work. Raw socket calls, and fewer chunks early in a block. |
 | [Stripes over real TCP](stripes-over-tcp.md) | A far link keeps its window under BBR, but its first burst is two round trips late. |
 | [A gentle slope](gentle-slope.md) | Why a full network collapsed. A gateway serves the nearest nonces first, and its memory for waits follows the budget. |
+| [A scattered backlog](scattered-backlog.md) | Every gateway spends its room on the nearest nonces. What is still in the way of 250,000 a second. |
 | [The roofline](roofline.md) | Each stage beside its limit. The pool keeps one lock, execution keeps one copy of the rules, and signatures run on AVX2. |
 | [A country at full size](a-country-at-full-size.md) | 200 signers in five regions at 30,000 a second, through every fault, and at the ceiling. |
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |

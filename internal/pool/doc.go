@@ -33,8 +33,8 @@ package pool
 //   - `0x30` batch, to a listed gateway. From: Anyone. Time: 1,024 signatures, in turn with wallets', within 1.5 s. Memory:
 //     As one client of the outbox for each address; a listed or named gateway counts as 64. The node sends: An ack.
 //   - A gateway's outbox. From: Wallets. Time: As a pool. Each block also costs a step for each client that has something
-//     pending. Memory: 524,288 transfers. Queued ones are admitted to half, and make way when room is needed; 4 at one
-//     nonce, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
+//     pending. Memory: 524,288 transfers. Queued ones are admitted to half, and the farthest make way when room is needed;
+//     4 at one nonce, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
 //     at most 6 producers and a detour: when it comes, when it becomes executable, and when it becomes owed.
 //   - `0x31` ack, or none. From: Counts from those that a gateway sends to. Time: A look through at most 2,048 batches.
 //     Memory: 32,768 transfers that are not acknowledged, for each of them. The node sends: A refused batch goes again once
