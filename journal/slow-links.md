@@ -38,4 +38,4 @@ At the tip, stripes take 6.6 MB a second with two signers, and about two copies 
 The last gains little, and would make a peer that hangs cost more. A copy that overtakes such a peer still earns another.
 
 **What it costs.** A signer that was far behind takes four times as long to fetch what it skipped, even on a fast link, and sixteen times if it fell back. Its `history_gap` alarm stays raised meanwhile.
-A gateway's archive fetches its own holes, and is not paced. No run had many signers, or all 200 million accounts.
+A gateway's archive fetches its own holes, and is not paced. No run had many signers. [One with all 200 million accounts](an-hour-of-a-country.md#the-slow-link-missed-in-two-ways) later found two more causes.

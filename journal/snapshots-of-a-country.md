@@ -81,5 +81,5 @@ Its disk held only 25 GB, so the two buckets shared their files and old Parquet 
 | Producer | 723 | 895 | 855 to 904 |
 | Gateways | 1,435 to 1,449 | 1,423 to 1,516 | 1,423 to 1,678 |
 
-**That is nearly flat, but not quite.** Heap profiles name two things that grew. Chunks that the signer had rebuilt from stripes took 50, 81, 115, 128, 125 and 137 MB at each ten minutes. That levels off, and we did not find what holds them.
+**That is nearly flat, but not quite.** Heap profiles name two things that grew. Chunks that the signer had rebuilt from stripes took 50, 81, 115, 128, 125 and 137 MB at each ten minutes. That levels off, and [a cache held them](an-hour-of-a-country.md#what-had-grown).
 A gateway's tables for the archive's indexes grew by 55 MB in 50 minutes. Neither depends on the number of accounts.
