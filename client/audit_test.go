@@ -193,6 +193,32 @@ func TestNoFinalPaymentIsOmittedThatWasSeenConfirmed(t *testing.T) {
 	})
 }
 
+func TestNoFinalPaymentIsOmittedThatWasAnchoredAfterItWasFound(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, 1, 500, 3)
+		noneYet := clienttest.Editing("/receipts", func(reply *api.Bundle) {
+			bundle := must(fromHex(reply.Bundle, ledger.ParseBundle))
+			bundle.Blocks = nil
+			*reply = api.Bundle{Bundle: toHex(bundle)}
+		})
+		anchoringLate := func(omitted uint64) *clienttest.Gateway {
+			return r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if query := request.URL.Query(); query.Get("status") == api.Final && query.Get("incoming") == "false" {
+					return noneYet(w, request, honest)
+				}
+				return r.anchors(omitted)(w, request, honest)
+			})
+		}
+		for height := uint64(1); height <= 3; height++ {
+			_, _, err := r.creditAll(r.withBase(holdsAll, anchoringLate(height)), marketStall, client.Cursor{}, client.Final)
+			require.ErrorIs(r, err, client.ErrOmission)
+			require.ErrorContains(r, err, "is missing")
+			amounts, cursor, err := r.creditAll(r.withBase(holdsAll, anchoringLate(height), anchoringLate(0)), marketStall, client.Cursor{}, client.Final)
+			require.Equal(r, []any{[]uint64{1, 500, 3}, uint64(504), nil}, []any{amounts, cursor.Balance, err})
+		}
+	})
+}
+
 func TestAWaitForFinalLeavesOnlyAGatewayThatHoldsAPaymentBack(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(marketStall, 1, 2)
