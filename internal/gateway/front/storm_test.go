@@ -35,8 +35,8 @@ func TestAReadMustQueueWhenItsConnectionWasReadLateOrManyWait(t *testing.T) {
 		c.socket.arrivedAt = time.Now()
 		return (&Request{conn: c, Began: c.socket.arrivedAt.Add(lag)}).MustQueue()
 	}
-	require.False(t, mustQueue(maxLag))
-	require.True(t, mustQueue(2*maxLag))
+	require.False(t, mustQueue(400*time.Millisecond))
+	require.True(t, mustQueue(401*time.Millisecond))
 	s.starve(Reads)
 	s.speakHTTP2(s.dial(1)).get("/slow", MaxConnectionStreams)
 	s.send(2, get("/slow"))

@@ -294,6 +294,22 @@ func TestTheListOfStreamsShrinksAndFindsWhatIsLeft(t *testing.T) {
 	}
 }
 
+// The framer keeps a buffer as large as its largest frame, for as long as the connection lasts.
+func TestABodyBypassesTheFramer(t *testing.T) {
+	h := &host{writes: make(chan []byte, 10)}
+	c := new(Conn)
+	c.Greet(h, generous())
+	defer c.Leave()
+	<-h.writes // its greeting
+	var framed bytes.Buffer
+	c.framer = http2.NewFramer(&framed, nil)
+	s := &Stream{conn: c, id: 1, complete: true}
+	s.receiver = h.Open(s, Head{})
+	s.Send(http.StatusOK, nil, []byte("reply"), true)
+	require.NotContains(t, framed.String(), "reply")
+	require.Contains(t, string(<-h.writes), "reply")
+}
+
 func TestRepliesToACorkedConnectionShareOneWrite(t *testing.T) {
 	h := &host{writes: make(chan []byte, 10)}
 	c := new(Conn)
