@@ -36,7 +36,7 @@ One gateway was then a block late. It was sealing a segment, and its host was wi
 **A gateway with no history** lost its disk in the second network, and stayed away for 150 s. It then proved final both a payment of that time and one of block 3, and gave the account's whole statement, each in about 0.1 s.
 
 **The audit** ran out of 32 GiB at its first try, since the collector let its 200 million accounts double. It now collects at a fifth, and took 24 GiB and six minutes for the second network's 39 million transfers. It found nothing.
-The hour's audit replayed all 110 million transfers, which filled its 32 GiB. It then read the history too slowly to finish in the time that we had.
+The hour's audit replayed all 110 million transfers, which filled its 32 GiB. It then crawled, and we stopped it after 46% of the history, with nothing found. So it never checked the supply or the base chain.
 
 **Growth,** by `BenchmarkScale` on three of those machines, after a run that had touched their memory:
 
