@@ -25,7 +25,7 @@ A deadline passes with no transfer, and a hold depends on its receiver, so the p
 
 **The evidence.** In `FuzzNoPocketGetsAnHonestProducerBlamed` the attacker has every key and two listed gateways, and writes straight into the producer's draft, so he wins every race. Two real outboxes and a real pool run 60 blocks, with drafts a block ahead.
 Nothing that was executable before a seal may outlast that block. It held for 494 runs of the fuzzer, and fails with each of four planted bugs. `FuzzLateNewsOfBlocks…` held for 750 runs with the ledger ahead of the pool. Neither fills a pool.
-By reading, one race is left, which plain replacements share: a spare leg can be pushed out of a producer that is a block behind, by eight others at its nonce, and is sent again only two blocks later.
+By reading, one race is left, which plain replacements share: a spare leg can be pushed out of a producer that is a block behind, by eight others at its nonce, and is sent again only two blocks later. [It was played and mended](attacking-pockets.md), but for a lying gateway.
 
 ## A refund needs no history
 
