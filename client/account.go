@@ -70,7 +70,6 @@ type accountRead struct {
 	settings  string // unchecked
 	isOld     bool
 	isVouched bool // by the gateway's word
-	isStalled bool // by its word too: nobody vouches for it, but the chain has stopped at this block
 }
 
 // account completes a request whose path is only more of the query. It takes no proof that is older than maxAge.
@@ -96,7 +95,6 @@ func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge 
 			err = oldAnswerError{read.Height}
 		}
 		read.settings, read.isOld, read.isVouched = reply.Settings, err != nil, s.stale == nil || !r.oldProofWillDo
-		read.isStalled = s.stale != nil && s.stale.Stalled
 		return err
 	})
 	if err != nil {

@@ -29,7 +29,7 @@ func inAStall(height func() uint64) clienttest.Trick {
 			refusing(api.CodeBehind, "1")(w, request)
 			return true
 		}
-		w.Header().Set(api.StaleHeader, api.Stale{Height: height(), Stalled: true}.String())
+		w.Header().Set(api.StaleHeader, api.Stale{Height: height()}.String())
 		if request.Method == http.MethodPost {
 			eachResult(api.Result{Status: api.Pending, WaitingFor: "block"})(w, request)
 		}
@@ -75,19 +75,26 @@ func TestAReadInAnOutageAsksNoMoreOftenForHavingMoreGateways(t *testing.T) {
 	})
 }
 
-// A liar's word for a stall must hide no more from a restored store than its word for a quorum does.
-func TestAWalletThatOpensInAStallSignsEveryPaymentOnlyIfTheLastBlockIsRecent(t *testing.T) {
-	for age, signs := range map[time.Duration]bool{20 * time.Second: true, 40 * time.Second: false} {
-		onPaper(t, func(r *rig) {
-			r.Stalled = true
-			r.Seal()
-			time.Sleep(age)
-			r.honest.Play(inAStall(atOne))
-			_, err := r.device().start(r.honest).SendAll(r.within(time.Second), payout(3), client.Options{})
-			require.Equal(r, signs, err == nil)
-			require.Equal(r, signs, len(posts(r.honest)) > 0)
+// The gateway is honest, but cut off with signers who tell it that the chain has stopped. Some lie: they helped to confirm
+// the rent. Whatever it passes on of that, only a quorum's word may let the wallet sign a second payment.
+func TestAStallThatIsAPartitionLetsNoRestoredStorePayTwice(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		rent, height := order("rent", 700), r.Seal()
+		before := r.Fork(height)
+		r.pays(r.wallet(r.honest), rent)
+		r.honest.Play(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			if !inAStall(func() uint64 { return height })(w, request, nil) {
+				w.Header().Set(api.StaleHeader, w.Header().Get(api.StaleHeader)+", stalled")
+				before.ServeHTTP(w, request)
+			}
+			return true
 		})
-	}
+		time.AfterFunc(10*time.Second, func() { r.honest.Play(nil) })
+		restored := r.device().start(r.honest)
+		_, _ = restored.SendAll(r.minute(), []client.Payment{five, rent}, client.Options{}) // it may refuse, or leave them pending
+		_, nonce := r.Account(restored.Key())
+		require.EqualValues(r, 1, nonce, "the rent was paid again")
+	})
 }
 
 func TestAGatewayThatAnswersLateIsSentLessUntilItIsPromptAgain(t *testing.T) {

@@ -25,15 +25,18 @@ At 13,000 connections the gateway also closed thousands. It had files for 17,500
 
 | Cause | Change | Gain |
 |---|---|---|
-| A wallet that opened in the outage signed one payment. | It believes a proof that is under 30 s old, if the gateway says `stalled`. | In `minute-at-peak` with default wallets, the longest wait fell from 71.7 to 60.8 s. |
+| A wallet that opened in the outage signed one payment. | **Taken back:** it believed a proof that was under 30 s old, if the gateway said `stalled`. | In `minute-at-peak` with default wallets, the longest wait fell from 71.7 to 60.8 s. |
 | Senders moved after every wait, which left up to seven copies of the backlog. At 30,000 a second no outbox has room for its part of those. | A sender asks one other gateway, and stays if that is stale too. | In the same run, abandoned requests fell from 18,490 to 3,914, and refused reads from 46,698 to 16,885. |
 | Each open read asked every gateway every 1.5 s. | It asks one. | By the number of gateways; not timed. |
 | 256 MiB holds 146,000 waits. | The limit grows with what the outage has held up, at the promised rate. | One gateway held 229,000. |
 | The collector's limit left 176 MB of headroom, and repeats were refused after 500 ms while the backlog's replies went out. | The backlog counts as a large block does, and submissions get leeway. | At one gateway with 5,000 a second: 114 and 82 s of processor time; 33,781 refusals and none. Its peak rose from 1.5 to 2.1 GB. |
 
-**Why `stalled` is safe enough.** [Signing on any recent proof](serving-again.md#wallets-that-open-during-an-outage) was rejected, because an honest gateway that is cut off would hide a restored store's lost transfers.
-An honest gateway says `stalled` only if over 30% of the weight has just told it that they have signed nothing later. So it hides a block only if signers lie, and then no more than a lying gateway always could.
-A wallet that opens later than 30 s still signs one payment, but has that much less to wait. So does any wallet if the outage began between the signing of a block and its certificate.
+**`stalled` paid a ref twice, and is gone.** Its code is in 6a488cfe. [Signing on any recent proof](serving-again.md#wallets-that-open-during-an-outage) had been rejected, because an honest gateway that is cut off would hide a restored store's lost transfers.
+So a gateway said `stalled` only if over 30% of the weight had just told it that they had signed nothing later. The wrong guess was that this gave liars no more than a lying gateway has. But D88 is promised to every wallet whose gateway is honest.
+Liars with 30% can confirm a block on one side of a partition, and deny it on the other, where one honest signer then makes up the weight.
+
+`TestAStallThatIsAPartitionLetsNoRestoredStorePayTwice` plays that gateway's replies to a restored wallet, which paid its rent again. A higher threshold does not help: the witnesses must share an honest signer with every quorum, so they need over 60%, and an outage of half the weight has not got that.
+So a wallet that opens in an outage again signs one payment, and its 71.7 s are again a known issue.
 
 **Rejected.** Reads that pause for up to 8 s in an outage would halve what is left, but a test holds them to resuming within 3 s. Giving late payments the age of the outage needed a new order in both the outbox and the pool.
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -20,21 +19,12 @@ const StaleHeader = "Quillway-Stale"
 type Stale struct {
 	Height uint64        // of the gateway's newest block
 	Age    time.Duration // since the gateway was last known to have every block
-	// Stalled is the gateway's word that the chain has stopped at Height: signers with over 30% of the weight have just
-	// told it that they have signed nothing later.
-	Stalled bool
 }
 
-const staleFormat, stalledMark = "height=%d, age_ms=%d", ", stalled"
+const staleFormat = "height=%d, age_ms=%d"
 
 // String returns the value of StaleHeader.
-func (s Stale) String() string {
-	text := fmt.Sprintf(staleFormat, s.Height, s.Age.Milliseconds())
-	if s.Stalled {
-		text += stalledMark
-	}
-	return text
-}
+func (s Stale) String() string { return fmt.Sprintf(staleFormat, s.Height, s.Age.Milliseconds()) }
 
 // ParseStale reads the value of StaleHeader.
 func ParseStale(text string) (s Stale, err error) {
@@ -42,6 +32,6 @@ func ParseStale(text string) (s Stale, err error) {
 	if _, err := fmt.Sscanf(text, staleFormat, &s.Height, &millis); err != nil {
 		return Stale{}, fmt.Errorf("the %s header %.60q: %w", StaleHeader, text, err)
 	}
-	s.Age, s.Stalled = time.Duration(millis)*time.Millisecond, strings.Contains(text, stalledMark)
+	s.Age = time.Duration(millis) * time.Millisecond
 	return s, nil
 }

@@ -191,17 +191,3 @@ func TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock(t *testing.T) {
 	r.commit(1)
 	require.False(t, r.view.Lagging)
 }
-
-func TestAGatewaySaysThatTheChainHasStoppedOnlyIfNoBlockCanBeHiddenFromIt(t *testing.T) {
-	r := newRig(t, 30, 1, 69)
-	r.facts.Contact = Contact{}
-	stalled := func() bool { return r.view.Stalled(r.now) }
-	r.say(vouching(0), 0)
-	r.stays("the rest are a quorum", func() bool { return !stalled() })
-	r.say(vouching(0), 1)
-	r.timeTo(stalled)
-	r.stays("they are not", stalled)
-	r.say(Report{LastSigned: 1}, 1)
-	r.run(MaxStaleness)
-	require.False(t, stalled(), "that block may have been confirmed elsewhere")
-}

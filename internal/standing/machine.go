@@ -146,11 +146,7 @@ func (m *Machine) weigh(now time.Time) {
 	// Two quorums share more weight than may lie. So if a block above the tip had been confirmed, one of those who vouch
 	// would have signed it, and would say so. That holds only for signers in office: retired keys can vouch for anything.
 	if f.InOffice && !f.AnchorAbove {
-		isCovered := func(c claim) bool { return c.isCoveredBy(tip) }
-		v.VouchedAt = later(v.VouchedAt, said.lastHeld(tip.Signers.IsQuorum, isCovered))
-		if !v.Current(now) {
-			v.CoveredAt = later(v.CoveredAt, said.lastHeld(said.includesHonest, isCovered))
-		}
+		v.VouchedAt = later(v.VouchedAt, said.lastHeld(tip.Signers.IsQuorum, func(c claim) bool { return c.isCoveredBy(tip) }))
 		v.LevelAt = later(v.LevelAt, v.VouchedAt)
 	}
 	if overtaken := v.Elsewhere.Height > tip.Height; !overtaken { // or liars and one late signer could say these

@@ -14,8 +14,6 @@ const MaxStaleness = 2500 * time.Millisecond
 type View struct {
 	// VouchedAt is when a quorum had signed no block that the gateway lacks. So it has every block confirmed before then.
 	VouchedAt time.Time
-	// CoveredAt is when signers that every quorum needs had signed none. That is as good unless some of them lie.
-	CoveredAt time.Time
 	// LevelAt is when signers that every quorum needs had no block that the gateway lacks. They may have signed one more.
 	LevelAt time.Time
 	// SettledAt is when such signers also had no more that was anchored or final.
@@ -40,11 +38,6 @@ func (v *View) Current(now time.Time) bool { return isWithin(now, v.VouchedAt, M
 // stay in service, to hold payments and to serve what is confirmed.
 func (v *View) Unvouched(now time.Time) bool {
 	return !v.Current(now) && (v.PassedBy || !v.isLevel(now))
-}
-
-// Stalled reports whether the gateway is not current only because the chain has stopped, so that no other has more blocks.
-func (v *View) Stalled(now time.Time) bool {
-	return !v.Current(now) && !v.PassedBy && isWithin(now, v.CoveredAt, MaxStaleness)
 }
 
 // isLevel reports whether the chain waits for signers that have no more than the gateway.

@@ -59,7 +59,7 @@ class Witness {
       if (!reply.ok) continue
       if (keepsToken) token = reply.token
       const { height, hash, balance, nonce, final_height: final } = reply.json
-      const age = query && /^height=\d+, age_ms=(\d+)(, stalled)?$/.exec(reply.headers.get('Quillway-Stale'))
+      const age = query && /^height=\d+, age_ms=(\d+)$/.exec(reply.headers.get('Quillway-Stale'))
       this.notes.push({ reader, keepsToken, account, height, hash, balance, nonce, final, asked, ...(age && { ageMs: Number(age[1]) + 1 }) })
     }
   }

@@ -114,7 +114,7 @@ describe("a store that is behind its account", { concurrency: true }, () => {
       const response = await fetch(url, init);
       if (held || !String(url).includes("allow_stale")) return response;
       const headers = new Headers(response.headers);
-      headers.set("Quillway-Stale", "height=1, age_ms=3000");
+      headers.set("Quillway-Stale", "height=1, age_ms=3000, stalled"); // no excuse stands in for a quorum
       return new Response(response.body, { status: response.status, headers });
     };
     const restored = async (wallet: Wallet) => {
