@@ -61,7 +61,10 @@ That fits the kernel's 9 to 12 cores in [first runs](gentle-slope.md#measured), 
 | `distinct` | 873aa5be | 166,000 | 15 s | It held 200,000 until the disk stalled two blocks for 1.9 s, 50 s in. Then came 9 hand-offs. |
 
 Calm takes 26 cores at the ceiling, and 29 when senders differ. Once waits pass the load's 5 s, each transfer is sent again, and a gateway takes 30 µs for it in place of 19. No core is left to catch up with.
-In `ceiling` half of an outbox was still behind gaps, which we did not trace. Old and new nodes were not run in turn, so these runs do not rule out a loss.
+In `ceiling` half of an outbox was still behind gaps, which we did not trace.
+
+**Old and new in turn,** with 64 GiB touched beforehand and no audit: 2ce11e47 held 250,000 three times, with a p99 of 2.53, 2.49 and 2.54 s. The first of those was the machine's first run, which bears the guess about memory out.
+325e565f held it twice, with 2.49 and 2.56 s, and then confirmed 214,000 with 12.0 s. We have no logs of that run. In calm both use the same processor time, but three runs cannot say whether the new code falls more often.
 
 **A signer's time** among 16, with IFMA on four busy cores, is 6.2, 6.6 and 6.8 µs, against 7.1, 7.3 and 6.8 for 82e19f7, in turn. In a short profile signatures were a third of it, and nothing else over an eighth. So even free signatures would not reach 60%.
 
