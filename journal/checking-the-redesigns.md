@@ -3,7 +3,7 @@
 Since 82e19f7, the rule for reads, the cold start, the keepers, the spreading of blocks and the snapshots have all been built anew. A model that wrote none of that code added their promises
 to [the list](../docs/reference/promises.md), as D80 to D96, and ran [the outside check](checking-the-promises.md#the-outside-check). This page has every run.
 
-**No run lost a confirmation or gave a wrong answer.** Some missed a limit on time. [The newest runs](#runs-under-rule-version-2) are below.
+**No run lost a confirmation or gave a wrong answer.** Some missed a limit on time. [The newest runs](#runs-with-quick-blocks-and-dropped-heads) are below.
 
 ## The method
 
@@ -141,9 +141,67 @@ On 2597fe07, `41 wallets`, `42` and the drill `pace-change` passed.
 
 Acceptance also failed once on a right answer. It waits for a reorg to orphan a tenure, but only hand-offs had led during those three base blocks, and the ring's are never orphaned. It now waits for a winner to lead first.
 
+## Runs with quick blocks and dropped heads
+
+Next came [proposing ahead](quick-blocks.md), [dropping old heads](old-heads.md), pockets and short proofs. A model that wrote none of them added D111 to D115, and checked 325e565f.
+**No run of that code lost a confirmation or gave a wrong answer.** Three runs missed a limit on time, and six drills failed.
+
+The first three seeds were drawn at random. Seeds 701 to 720 play chosen episodes. The first runs were niced, and began together with ten drills beside other tests.
+That was a mistake: the load passed 1,000, so their times say little. The two drawn seeds that failed were each played once more, to see whether the load was the cause.
+
+| Run | Load | Faults | Transfers | Answers | Checks that failed |
+|---|---|---|---|---|---|
+| 25447 | 1,047 | 75 | 33,687 | 56,494 | none |
+| 58306 | 954 | 103 | 53,299 | 55,468 | `rejoin` |
+| 58306, not niced | 904 | 134 | 79,705 | 69,291 | none |
+| 92923 | 924 | 65 | 69,049 | 67,116 | `resume` |
+| 92923, not niced | 284 | 80 | 128,405 | 83,743 | none |
+| 701 | 972 | 52 | 37,882 | 45,770 | none |
+| 702 | 854 | 67 | 89,762 | 102,657 | `resume` |
+| 708, not niced | 361 | 99 | 240,416 | 337,123 | none |
+| 720, not niced | 284 | 61 | 214,797 | 356,639 | `present`, before the upgrade |
+
+- **58306, `rejoin`.** Four nodes with empty or old disks replayed about a block a second, and were still behind after 60 s. The second run's slowest took 10.5 s.
+- **92923 and 702, `resume`: 13.7 and 13.4 s, against about 10.** Starved cores are the likely cause of all three misses. No trace proves it.
+- **701** begins at 100 ms. A new episode changes the interval while the producer and others fail. Twins, a replaced signer and partitions come between. Producers proposed ahead 388 times, as a build that logs each one showed.
+- **702 and 708** have 50 ms blocks and `trace_blocks = 20`, so nodes keep 1,024 old heads. 702 made too few blocks to drop any. In 708 nodes dropped the first 4,095, and then lost power and disks.
+- **720** is like 708, but 82e19f7 makes the first three minutes of blocks. Every node then loses power, and comes back as the new program, which drops heads that the old one wrote.
+  The 24 answers that broke `present` were all 82e19f7's, as in [the control](#the-method). At the end of both runs, every gateway passed `kept`.
+
+`TestAnOldNetworkOpensWholeAndSwitches` and the tests of the new rows passed, once each.
+
+### Drills across regions
+
+The outside check has no distance between its nodes. So drills were played with `--regions --base-interval 4s --rate 400 --reads 200`, where the votes outlast a short interval.
+**Every check of the audit passed in every one.** The failures are of the drills' own demands.
+
+| Drill | Interval | Proposed ahead | At a load near 1,000 | Again, near 300 |
+|---|---|---|---|---|
+| `equivocation` | 100 ms | 98 | passed | |
+| `lying-signers` | 250 ms | 24 | passed | |
+| `meddlers` | 250 ms | 195 | passed | |
+| `power-loss` | 100 ms | 224 | passed | |
+| `mishaps` | 100 ms | 1,391 | passed | |
+| `money --shipped-clients`, whose wallets ask for short proofs | 200 ms | 784 | passed | |
+| `bad-block` | 100 ms | 88, 374 | A reorg's winner was to lie, and had a valid block signed. The cause was not found. | passed |
+| `signer-change` | 100 ms | 385, 299 | Two new signers had not caught up, so `submit` refused. A gateway was still filling its gap at the audit. | passed |
+| `pace-change` | 250 ms | 384, 392 | It demands a block every 100 ms, which votes across regions cannot give. A wiped gateway filled its gap just after the audit began. | failed on the 100 ms |
+| `pockets` | 200 ms | 579, 672 | No take won its race. Its holds last six blocks, which is probably too few here. | failed likewise |
+
+The drills' liar forges a block only once its parent is signed, so it never lies ahead. A throwaway build did. For one proposal ahead in five, every producer sent half or more of its peers another head.
+It played `calm` at 100 ms, and `mixed` and `signer-change` at 200 ms, and all three passed.
+
+| The other head | Sent | Signed |
+|---|---|---|
+| A false state root | 10 | 0 |
+| The grandparent as its parent | 11 | 0 |
+| A valid twin, dated a millisecond later | 46 | 35, each as the only block at its height |
+
+No signer was in league with those lies. Heads were never dropped at the default of a million, and no lying gateway sent a false short proof to a real process.
+
 ## What this does not show
 
-The check has no liars but a key that runs twice, at most seven signers, and a few thousand transfers a second at most. It plays no unlisted gateway, gateway without history, restored wallet, `allow_stale`, proof as bytes, `stop-waiting` or upgrade.
+The check has no liars but a key that runs twice, at most seven signers, and a few thousand transfers a second at most. It plays no unlisted gateway, gateway without history, restored wallet, `allow_stale`, proof as bytes, `stop-waiting` or change of rule version.
 For those, the list rests on their authors' tests. The tests and drills of the older rows were not run again for this page.
 
 ## The manual, tried as a new user would
