@@ -95,6 +95,8 @@ type Try struct {
 	SentUs int64 `json:"sent_us"`
 	AtUs   int64 `json:"at_us"`
 	Answer
+	// IsRead marks a read that a shipped client made, perhaps on the way to a payment. It is only for the load's figures.
+	IsRead bool `json:"-"`
 }
 
 // An Answer is what a gateway said. It has a Code, or else those of the other

@@ -50,7 +50,7 @@ func (l *link) close() {
 // RoundTrip implements http.RoundTripper.
 func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
 	g := l.gateways[slices.IndexFunc(l.gateways, func(g *gateway) bool { return g.host == request.URL.Host })]
-	try := history.Try{Via: g.index, SentUs: l.nowUs()}
+	try := history.Try{Via: g.index, SentUs: l.nowUs(), IsRead: request.Method == http.MethodGet}
 	l.travel(l.from, g)
 	response, body, err := l.exchange(g, request)
 	l.travel(l.from, g)

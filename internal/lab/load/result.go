@@ -42,7 +42,7 @@ type Result struct {
 	CutOff         int64 `json:"cut_off"`      // tries that were answered so, which is no refusal
 	RivalsRejected int64 `json:"rivals_rejected"`
 	Events         int64 `json:"events"`
-	// TransfersRefused counts the tries of transfers that were answered overloaded, with the reads that a wallet made for them.
+	// TransfersRefused counts the tries of signed transfers that were answered overloaded. Refusals has the reads too.
 	TransfersRefused int64 `json:"transfers_refused"`
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
 	LateP99Ms float64 `json:"late_p99_ms"`

@@ -128,7 +128,7 @@ func (t *tally) addTries(r *history.Record) {
 		if try.Code != "" && !(r.Rival && try.Never()) {
 			t.counts.Refusals[try.Code]++
 		}
-		if try.Code == api.CodeOverloaded && r.Op == history.OpTransfer {
+		if try.Code == api.CodeOverloaded && r.Op == history.OpTransfer && !try.IsRead {
 			t.counts.TransfersRefused++
 		}
 		if try.Proof != "" {
