@@ -79,3 +79,23 @@ So one machine cannot show what gateways with cores of their own would do. Which
 
 The lower rates were already too much, so the true shares may be lower. Blocks keep their rate better than the telling does: over these 14 s the gateway still took in more than it answered in time.
 A client's handshakes now give way to its own backlog, which was not timed apart. Each new connection still brings credit, so that test is still expected to fail. The clients' window has tests, and no benchmark.
+
+## What refuses, and what waits
+
+`bench/outage` now prints the gateways' reasons and the blocks, and counts refused payments apart from a wallet's reads. Each row is one unaudited run on 32 cores without IFMA, with `READS=20`. The outage ends at second 66. No gain here is the gateway's: its code is as above.
+
+| Payments a second | Longest wait; p99 | Signed payments refused | The loads' lateness, p99 | Seconds that the cores waited for their host |
+|---|---|---|---|---|
+| 5,000, from the Go client | 70.3; 66.2 s | None as `overloaded`, one as `behind` | 3.4 s | 299 |
+| 30,000, in bare requests | 66.4; 63.8 s | None | 4.0 s | 18 |
+| 30,000, with the trial below | 74.6; 66.4 s, and 108,207 were not told before the load ended | 6,897 | 10.9 s | 212 |
+
+**30,000 met its target once, but new payments wait long.** Its blocks stayed between 71,000 and 166,000 for the first 28 s, while 60,000 more came for each. The oldest go first, so the longest wait is short, and the median was 43 s. What held the blocks there was not found.
+
+**At 5,000 the blocks are in the way.** The turn changed as the outage ended, as it did in every run. The successor sealed 19,683 at second 67.5 and 66,821 at 69.5, and lost the turn. The next began again at 30,922, so the backlog lasted until 77.5.
+The block that the outage held up already costs 62.5 s, so 64 s needs the oldest transfers in the first new block, and their wallets told at once. The wallets are the other part: on four cores, 60,000 waiting Go clients took 4.5 GB and over a core, a fifth of it to collect garbage.
+
+**The refusals are nearly all for processor time,** and none was the outbox's. The last row also cut short or refused 26,090 requests for memory. In two runs of the Go client at 2,000 a second on four busy cores, only reads were answered `overloaded`.
+The old count included a wallet's reads, so that may explain the 9,847, which did not recur. With a whole network and 5,000 a second on those four cores, 123,358 tries of signed payments were refused.
+
+**A trial that failed.** `Queue.Hopeless` refuses a batch at sight once its client's queue has long not been empty, which a backlog also causes. Turning that off while the leeway was long made those 123,358 into 697,215, and the longest wait of 83 s into 105 s. The last row is no better. Both had busy hosts, so the harm is not proven, but it was not kept.
