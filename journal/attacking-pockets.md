@@ -60,4 +60,4 @@ The likely cure is to charge an entry to each gateway that sent it, and drop it 
 
 Signers let a producer run 5 s ahead of the pace, in all. So one that hurries ends a hold up to 5 s early, as `TestAProducerThatHurries` shows.
 By reading, a hand-off's first block is not paced either, so each quick hand-off may take up to one more interval. One try with ten spells of bad blocks, at 2 s, did not show that: a hold of 30 s was returned after 34.5 s.
-A margin in `DeadlineAfter` would cure the first. It changes the rules, the audit and the vectors, and was not built.
+A margin in `DeadlineAfter` would cure the first. A trial of 5 s for each hold passed that test, but nine others count a hold's blocks exactly, and it does nothing about hand-offs. It was not kept.
