@@ -78,6 +78,9 @@ It now checks with WebCrypto, and a `PrivateKey` signs with Node's own Ed25519.
 The TypeScript payer is held by its one thread, which signs, checks each confirmed transfer again, and collects garbage. Before the change, a run at 5,000 had not ended after 165 s, and was stopped.
 A profile then showed a third of that thread going to small buffers: one for each hash, number and prefix, and a string for each byte of hex. Reusing one buffer took it from 3,700 to 4,400 on a busy machine, in one run each.
 That figure counts the last order's wait, so a payer that keeps up for 20 s shows about 4,500.
+Then it signed each batch on Node's other threads, and drew its tags together. In three runs each of 25 s, in turn on a quiet machine, that took 3,840 to 4,100 up to 4,390, 4,430 and 4,710.
+Only the last kept up, with a p99 of 3.1 s; the others had 6.2 and 5.6 s. What we would take out next is the second check of each signature that the wallet itself has made, a tenth of the thread.
+
 The drill gives each order to two replicas, and twice kills the payer and another, freezes the payer, and kills the server. It passed 20 runs of 20 with both languages mixed. The longest wait in the runs that were read was 10 s.
 
 **A kill of the server is a weak test of durability.** With the schema's `synchronous_commit` taken out, the quick test still passed. Its tables now refuse a commit that would not wait for the disk.
