@@ -199,6 +199,23 @@ It played `calm` at 100 ms, and `mixed` and `signer-change` at 200 ms, and all t
 
 No signer was in league with those lies. Heads were never dropped at the default of a million, and no lying gateway sent a false short proof to a real process.
 
+### After the last fixes
+
+Six more seeds, drawn beforehand, and the four lettered runs were played on 2d8323eb, once each and all at once. **None lost a confirmation or gave a wrong answer.**
+
+| Run | Load | Faults | Transfers | Answers | Checks that failed |
+|---|---|---|---|---|---|
+| 17948 | 61 | 137 | 110,476 | 76,105 | none |
+| 36016 | 61 | 90 | 78,818 | 67,952 | none |
+| 48690 | 61 | 132 | 66,818 | 87,770 | none |
+| 71588 | 61 | 117 | 110,501 | 72,760 | none |
+| 76076 | 61 | 141 | 105,886 | 72,197 | none |
+| 79101 | 61 | 117 | 101,476 | 74,838 | none |
+| A | 74 | 11 | 4,100 | 28,562 | `resume`, `rejoin`, [as before](#why-those-failed) |
+| B | 87 | 10 | 28,482 | 32,085 | none |
+| C | 113 | 3 | 44,707 | 49,860 | none |
+| D | 111 | 10 | 33,401 | 41,420 | none |
+
 ## What this does not show
 
 The check has no liars but a key that runs twice, at most seven signers, and a few thousand transfers a second at most. It plays no unlisted gateway, gateway without history, restored wallet, `allow_stale`, proof as bytes, `stop-waiting` or change of rule version.
