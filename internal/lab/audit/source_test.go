@@ -25,3 +25,12 @@ func TestABaseChainThatHangsUpOnceIsAskedAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, ledger.Hash{7}, tip)
 }
+
+func TestAnAuditThatGivesUpOnAGatewaySaysWhy(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer server.Close()
+	g := &gateway{url: server.URL}
+	require.ErrorContains(t, g.fetch(t.Context(), "/v1/blocks/1", nil), "it stopped answering: 502 Bad Gateway")
+	server.Close()
+	require.ErrorContains(t, g.fetch(t.Context(), "/v1/blocks/2", nil), "502 Bad Gateway", "it is not asked again")
+}
