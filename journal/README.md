@@ -53,6 +53,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [The roofline](roofline.md) | Each stage beside its limit. The pool keeps one lock, execution keeps one copy of the rules, and signatures run on AVX2. |
 | [A country at full size](a-country-at-full-size.md) | 200 signers in five regions at 30,000 a second, through every fault, and at the ceiling. |
 | [A country at full size, again](a-country-again.md) | The same runs after the mends, on capped links. |
+| [Holding the ceiling across regions](holding-the-ceiling.md) | Why a network that fell behind stayed behind, and the last runs on many machines. |
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
 | [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |

@@ -113,8 +113,9 @@ func (g Gateway) Claims() (perSecond, atOnce int) {
 // Room is what the outbox admits even while blocks are full.
 func (g Gateway) Room() int { return g.Promised(g.Stretched(LeastRoom)) }
 
-// Outbox is the most that the outbox holds. It turns bulk senders away when it is three quarters full, so Room must fit in that.
-func (g Gateway) Outbox() int { return max(LeastOutbox, (g.Room()/3+1)*4) }
+// Outbox is the most that the outbox holds. Only half is for transfers that wait for a nonce, and Room must fit in that with
+// some to spare: once a backlog is scattered over gateways nearly all wait so, for over two blocks, and many at two gateways.
+func (g Gateway) Outbox() int { return max(LeastOutbox, g.Room()*5/2) }
 
 // Window is the most that the gateway has sent to one peer and not seen acknowledged.
 func (g Gateway) Window() int { return max(g.onLink(), LeastWindow) }

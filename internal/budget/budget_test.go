@@ -29,6 +29,7 @@ func TestEachLimitLeavesRoomForWhatItsNeighboursAllow(t *testing.T) {
 		require.GreaterOrEqual(t, claimRate, g.Promised(time.Second+PromiseBurst))
 		require.GreaterOrEqual(t, g.Room(), g.Owed()+g.Promised(interval), "an outbox must not refuse the promised rate")
 		require.GreaterOrEqual(t, g.Outbox()/4*3, g.Room())
+		require.GreaterOrEqual(t, g.Outbox()/2, g.Room(), "all may be queued, when nonces are scattered over gateways")
 		require.GreaterOrEqual(t, g.Unchecked(), g.Window())
 		require.Less(t, g.QueuedWindow(), g.Window()/4*3, "spare transfers go first")
 		require.GreaterOrEqual(t, g.QueuedWindow(), min(g.Promised(2*WidestRoundTrip), MostWindow/2), "nonces may be scattered over gateways")

@@ -19,8 +19,11 @@ import (
 var backlogTenths = flag.Int("backlog-tenths", 1, "the size of the network that falls behind, in tenths of 250,000 a second")
 
 const (
-	regions     = 5
-	regionsTick = 10 * time.Millisecond
+	regions         = 5
+	regionsTick     = 10 * time.Millisecond
+	regionsInterval = 2 * time.Second
+	// regionsSigning is from a large block's seal until gateways have its room. What clients then send again misses the next block.
+	regionsSigning = 1600 * time.Millisecond
 )
 
 // A payout is a batch of one sender's. Its client sends it to one gateway after another, whatever becomes of its other batches.
@@ -44,6 +47,8 @@ type spread struct {
 	rate    int
 	regions [regions]region
 	pool    *Pool
+	draft   *accounts.Draft
+	filling []ledger.Transfer
 	random  *rand.Rand
 	keys    []ledger.Key
 	signed  []uint64 // each sender's next nonce
@@ -68,11 +73,12 @@ func newSpread(t *testing.T, tenths int) *spread {
 	settings := s.settings.Load()
 	settings.Gateways, settings.MaxBlockBytes, settings.PromisedRate = nil, 125_000_000, 52_000
 	whole := budget.Of(settings, genesis.BlockInterval())
+	outbox := whole.Gateway(ledger.Key{}).Outbox()
 	settings.PromisedRate = uint32(5200 * tenths)
 	config := Config{Genesis: genesis, Ledger: s.testLedger, Network: nowhere{}, MaxTransfers: whole.Pool() * tenths / 10}
-	s.pool = NewPool(config)
+	s.pool, s.draft = NewPool(config), s.Draft()
 	for i := range s.regions {
-		config.Self, config.MaxTransfers = ledger.Key{'g', byte(i)}, 52_000*32/3*tenths/10
+		config.Self, config.MaxTransfers = ledger.Key{'g', byte(i)}, outbox*tenths/10
 		settings.Gateways = append(settings.Gateways, ledger.Member{Key: config.Self})
 		s.regions[i] = region{NewOutbox(config), time.Duration(40+60*i) * time.Millisecond}
 		s.regions[i].Direct(ledger.Turn{}, ledger.Key{'p'})
@@ -82,7 +88,7 @@ func newSpread(t *testing.T, tenths int) *spread {
 
 func (s *spread) after(d time.Duration, do func()) { s.later[s.now+d] = append(s.later[s.now+d], do) }
 
-// run seals a block of at most so many transfers every 2 s, which is signed 0.8 s later. With 0 it seals none.
+// run fills blocks evenly, with at most so many transfers each. So a producer cannot make up for a time in which it had none.
 func (s *spread) run(length time.Duration, blockSize int) {
 	for range length / regionsTick {
 		time.Sleep(regionsTick)
@@ -95,21 +101,30 @@ func (s *spread) run(length time.Duration, blockSize int) {
 		for _, r := range s.regions {
 			s.forward(r)
 		}
-		if s.now%(2*time.Second) == 0 && blockSize > 0 {
-			taken := take(s.pool, s.Draft(), blockSize)
-			s.after(800*time.Millisecond, func() { s.sign(taken) })
+		s.filling = append(s.filling, take(s.pool, s.draft, blockSize/int(regionsInterval/regionsTick))...)
+		if s.now%regionsInterval == 0 {
+			s.seal()
 		}
 	}
 }
 
-func (s *spread) sign(transfers []ledger.Transfer) {
-	block := s.commit(s, transfers...)
+func (s *spread) seal() {
+	draft, block := s.draft, &ledger.Block{Transfers: s.filling}
+	block.Height = draft.Height()
+	_, err := draft.Finish(block.Producer)
+	require.NoError(s, err)
+	s.draft, s.filling = draft.Next(s.settings.Load()), nil
+	s.after(regionsSigning, func() { s.sign(block, draft) })
+}
+
+func (s *spread) sign(block *ledger.Block, draft *accounts.Draft) {
+	require.NoError(s, s.Commit(draft, nil))
 	s.pool.Committed(block)
 	for _, r := range s.regions {
 		r.Committed(block)
 	}
-	s.confirmed += len(transfers)
-	s.Logf("%v: block of %d, backlog %d, checked %d, queued in the pool %d", s.now, len(transfers), s.offered-s.confirmed, s.checked, s.pool.pending.queued.length)
+	s.confirmed += len(block.Transfers)
+	s.Logf("%v: block of %d, backlog %d, checked %d, queued in the pool %d", s.now, len(block.Transfers), s.offered-s.confirmed, s.checked, s.pool.pending.queued.length)
 }
 
 // pay sends new payouts of 10 to 2,000 transfers, and the old ones whose answers have come, at most once a second.
