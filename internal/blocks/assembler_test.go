@@ -16,17 +16,19 @@ import (
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A checker is a node's assembler and chain, with peers that have one block to give.
 type checker struct {
 	*Assembler
-	t       *testing.T
-	story   *chaintest.Story
-	disk    vfs.FS
-	served  *ledger.Block
-	fetches int
-	reports chan Progress
+	t        *testing.T
+	story    *chaintest.Story
+	disk     vfs.FS
+	served   *ledger.Block
+	fetches  int
+	reports  chan Progress
+	holdings Holdings // the last
 }
 
 func newChecker(t *testing.T, story *chaintest.Story) *checker {
@@ -38,7 +40,13 @@ func newChecker(t *testing.T, story *chaintest.Story) *checker {
 func (c *checker) restart() {
 	c.Assembler = NewAssembler(c.story.Open(c.disk), Sources{
 		Expect: func(relay.Stream, uint32) {},
-		Report: func(p Progress) { c.reports <- p },
+		Report: func(r Report) {
+			if p, ok := r.(Progress); ok {
+				c.reports <- p
+			} else {
+				c.holdings = r.(Holdings)
+			}
+		},
 		Fetch: func(context.Context, ledger.Hash, *ledger.Head, ledger.Key) (*ledger.Block, error) {
 			c.fetches++
 			return c.served, nil
@@ -171,9 +179,10 @@ func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	block := story.Blocks[1]
 	s := &assembly{
 		chain: story.Open(vfs.NewMem()), id: relay.Stream{Turn: block.Turn, Height: 1},
-		payloads: [][]byte{Payload(false, withForgery(block.Transfers, 1))},
+		body:     new(body),
 		proposal: &tenure.Proposal{Head: block.Head, Chunks: 1},
 	}
+	s.add(Payload(false, withForgery(block.Transfers, 1)))
 	s.ctx, s.abandon = context.WithCancel(t.Context())
 	s.abandon()
 	require.Nil(t, s.run())
@@ -183,10 +192,12 @@ func FuzzParsePayload(f *testing.F) {
 	transfer := ledger.Payment{Amount: 1, Memo: []byte("rent")}.Sign(ledger.Hash{}, ledger.DevKey(0))
 	f.Add(Payload(true, nil))
 	f.Add(Payload(false, []ledger.Transfer{transfer, transfer}))
+	f.Add((&chunk{kind: chunkCarry, count: 7}).payload())
+	f.Add((&chunk{kind: chunkSupply, count: 7, transfers: []ledger.Transfer{transfer}}).payload())
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if restart, transfers, err := ParsePayload(payload); err == nil {
-			require.Equal(t, payload, Payload(restart, transfers))
+		if k := new(chunk); codec.Decode(payload, k) == nil {
+			require.Equal(t, payload, k.payload())
 		}
 	})
 }
@@ -215,5 +226,5 @@ func TestWhatWasStreamedSinceTheLastRestartIsOfferedToAFetch(t *testing.T) {
 	require.Equal(t, all[:3], c.Streamed(&block.Header))
 	c.Follow(block.Turn, block.Height)
 	c.stream(block, Payload(false, all))
-	require.Empty(t, c.chunks, "a signed block's chunks stay in memory")
+	require.Empty(t, c.Streamed(&block.Header), "a signed block's chunks stay in memory")
 }

@@ -7,37 +7,9 @@ package blocks
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/tallyport/quillway/ledger"
 )
-
-// A chunk's payload is one of these bytes, and then transfers end to end.
-const (
-	chunkAppend  byte = iota
-	chunkRestart      // the block's parent changed, so the earlier chunks are void
-)
-
-// Payload encodes a chunk.
-func Payload(restart bool, transfers []ledger.Transfer) []byte {
-	payload := make([]byte, 1, 1+ledger.TransferBytes(transfers))
-	if restart {
-		payload[0] = chunkRestart
-	}
-	for _, t := range transfers {
-		payload = append(payload, t...)
-	}
-	return payload
-}
-
-// ParsePayload decodes a chunk. The transfers point into the payload.
-func ParsePayload(payload []byte) (restart bool, transfers []ledger.Transfer, err error) {
-	if len(payload) == 0 || payload[0] > chunkRestart {
-		return false, nil, fmt.Errorf("%w: unknown kind of chunk", ledger.ErrMalformed)
-	}
-	transfers, err = ledger.SplitTransfers(make([]ledger.Transfer, 0, len(payload)/ledger.MinTransferBytes), payload[1:])
-	return payload[0] == chunkRestart, transfers, err
-}
 
 var errForged = errors.New("a transfer in it lacks its sender's signature")
 

@@ -32,31 +32,46 @@ func (f *filling) isWorthSending(code *relay.Code, now time.Time) bool {
 	return f.bytes-f.sentBytes >= worthwhile
 }
 
-// send publishes the transfers that are held back, in as few chunks as hold them, of about equal size. They are coded and sent
-// while the caller takes more, and it must wait for b.sending before it leaves the stream.
+// send publishes the transfers that are held back.
 func (b *Builder) send(signers *ledger.SignerSet) {
 	f := b.open
-	id, first, restart := f.stream(), f.chunks, f.restart
-	unsent, unsentBytes := f.transfers[f.sent:], f.bytes-f.sentBytes
-	// A chunk ends with the transfer that takes it past evenBytes.
-	evenBytes := unsentBytes / (1 + unsentBytes/(relay.CodeOf(signers).MaxChunkBytes()-ledger.MaxTransferBytes))
-	var chunks [][]ledger.Transfer
-	for len(unsent) > 0 || f.restart {
-		count := 0
-		for size := 0; count < len(unsent) && size <= evenBytes; count++ {
-			size += len(unsent[count])
+	chunks := split(f.transfers[f.sent:], signers)
+	if f.restart {
+		if len(chunks) == 0 {
+			chunks = make([]chunk, 1)
 		}
-		chunks, unsent = append(chunks, unsent[:count]), unsent[count:]
-		f.chunks, f.restart = f.chunks+1, false
+		chunks[0].kind, f.restart = chunkRestart, false
 	}
-	if len(chunks) == 0 {
-		return
+	if len(chunks) > 0 {
+		f.sent, f.sentBytes, f.sentAt = len(f.transfers), f.bytes, time.Now()
+		b.publish(signers, chunks)
 	}
-	f.sent, f.sentBytes, f.sentAt = len(f.transfers), f.bytes, time.Now()
+}
+
+// split puts transfers into as few chunks as hold them, of about equal size.
+func split(transfers []ledger.Transfer, signers *ledger.SignerSet) (chunks []chunk) {
+	// A chunk ends with the transfer that takes it past evenBytes.
+	bytes := ledger.TransferBytes(transfers)
+	evenBytes := bytes / (1 + bytes/(relay.CodeOf(signers).MaxChunkBytes()-ledger.MaxTransferBytes-chunkHeaderBytes))
+	for len(transfers) > 0 {
+		count := 0
+		for size := 0; count < len(transfers) && size <= evenBytes; count++ {
+			size += len(transfers[count])
+		}
+		chunks, transfers = append(chunks, chunk{transfers: transfers[:count]}), transfers[count:]
+	}
+	return chunks
+}
+
+// publish adds chunks to the open block's stream. They are coded and sent while the caller takes more, and it must wait for
+// b.sending before it leaves the stream.
+func (b *Builder) publish(signers *ledger.SignerSet, chunks []chunk) {
+	id, first := b.open.stream(), b.open.chunks
+	b.open.chunks += uint32(len(chunks))
 	b.sending.Wait()
 	b.sending.Go(func() {
-		for i, chunk := range chunks {
-			b.relay.Publish(signers, id, first+uint32(i), Payload(restart && i == 0, chunk))
+		for i, k := range chunks {
+			b.relay.Publish(signers, id, first+uint32(i), k.payload())
 		}
 	})
 }

@@ -7,14 +7,20 @@ package blocks
 //
 // Package relay carries a block's chunks, and has the layouts and bounds of its frames. Each chunk is a payload:
 //
-//	payload = restart:flag | transfers, end to end
+//	append  = 0x00 | transfers, end to end
+//	restart = 0x01 | transfers
+//	carry   = 0x02 | stream | count:u32     only as the first chunk
+//	supply  = 0x03 | place:u32 | transfers
 //
-// A block's transfers are those of its chunks in order, from the last one with `restart` set, or from the first. A node whose
+// A block's transfers are those of its chunks in order, from the last restart, or from the first. A carry stands for the first
+// `count` transfers of an earlier turn's stream, and a supply gives some of those. Both need rule version 2. A node whose
 // chunks do not give the header's transfer root fetches the runs that it lacks, and holds nothing against the producer.
 //
 // # Bounds: blocks on their way
 //
 //   - `0x51` progress. From: Signers, to the producer. Time: No check. Memory: One number for each signer.
+//   - `0x57` holdings. From: Signers and listed gateways, to a new turn's producer. Time: No check. Memory: One for each.
+//     The node sends: Each carried transfer once, as stripes.
 //   - `0x50` switch. From: Anyone. Time: A pairing. After a false one the sender loses its link for 5 s. Memory: The last
 //     eight that a quorum has approved, saved at most twice a second. The node sends: The same frame, to the producers,
 //     after each of 16 blocks and then every 16th, or every 8 s while no block comes, until one includes it. A gateway

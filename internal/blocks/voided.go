@@ -5,36 +5,32 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/sys/places"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A change of turn voids what has been streamed, and the next producer streams much the same transfers again, in less time.
-// Checking their signatures twice would take the most processor time just when there is least. So a node remembers what it
-// found to be signed in its last voided streams, until their heights are signed.
+// A change of turn voids what has been streamed, and the next block has much the same transfers. So a node remembers its last
+// voided streams, until their heights are signed. The next producer may carry one over, and whatever it streams again is not checked twice.
 
-// mostVoided is the two streams that a turn can have open: of a block that is proposed, and of the one after.
-const mostVoided = 2
+// mostVoided is the two streams that a turn can have open, of a block that is proposed and of the one after, and that of a
+// brief turn in between.
+const mostVoided = 3
 
-// voided is the transfers of one stream whose very bytes were found to be signed.
+// voided is one stream of a turn that has ended. The zero value is an empty one.
 type voided struct {
-	height uint64
-	index  func() ([]ledger.Transfer, *places.Table)
+	id        relay.Stream
+	transfers []ledger.Transfer
+	signed    int // the very bytes of the first so many were found to be signed
+	index     func() *places.Table
 }
 
-func newVoided(height uint64, signed [][]ledger.Transfer) voided {
-	return voided{height, sync.OnceValues(func() ([]ledger.Transfer, *places.Table) {
-		all := slices.Concat(signed...)
-		return all, places.New(len(all), func(i int) []byte { return all[i] })
-	})}
-}
-
-// unchecked returns the transfers that v lacks.
+// unchecked returns the transfers that v does not show to be signed.
 func (v voided) unchecked(transfers []ledger.Transfer) []ledger.Transfer {
-	signed, table := v.index()
+	table := v.index()
 	return slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool {
 		for place := range table.Candidates(t) {
-			if bytes.Equal(signed[place], t) {
+			if bytes.Equal(v.transfers[place], t) {
 				return true
 			}
 		}
@@ -42,12 +38,65 @@ func (v voided) unchecked(transfers []ledger.Transfer) []ledger.Transfer {
 	})
 }
 
+// Voided is a node's voided streams. A producer's Assembler and Builder share one. It is safe for concurrent use.
+type Voided struct {
+	mu      sync.Mutex
+	streams []voided // oldest first
+}
+
+func (v *Voided) add(id relay.Stream, transfers []ledger.Transfer, signed int) {
+	if len(transfers) == 0 {
+		return
+	}
+	index := sync.OnceValue(func() *places.Table { return places.New(signed, func(i int) []byte { return transfers[i] }) })
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.streams = append(slices.DeleteFunc(v.streams, func(s voided) bool { return s.id == id }), voided{id, transfers, signed, index})
+	v.streams = slices.Delete(v.streams, 0, max(len(v.streams)-mostVoided, 0))
+}
+
+func (v *Voided) forgetUpTo(height uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.streams = slices.DeleteFunc(v.streams, func(s voided) bool { return s.id.Height <= height })
+}
+
+func (v *Voided) all() []voided {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Clone(v.streams)
+}
+
+func (v *Voided) find(id relay.Stream) (found voided) {
+	for _, s := range v.all() {
+		if s.id == id {
+			found = s
+		}
+	}
+	return found
+}
+
+// longest returns the stream of a height that has most signed transfers.
+func (v *Voided) longest(height uint64) (found voided) {
+	for _, s := range v.all() {
+		if s.id.Height == height && s.signed >= found.signed {
+			found = s
+		}
+	}
+	return found
+}
+
+func (v *Voided) holdings(turn ledger.Turn, tip uint64) Holdings {
+	h := Holdings{Turn: turn, Tip: tip}
+	for _, s := range v.all() {
+		h.streams = append(h.streams, holding{s.id, uint32(len(s.transfers)), uint32(s.signed)})
+	}
+	return h
+}
+
 // unchecked leaves out the transfers that this node has already found to be signed, in any way.
 func (a *Assembler) unchecked(transfers []ledger.Transfer) []ledger.Transfer {
-	a.mu.Lock()
-	remembered := slices.Clone(a.voided)
-	a.mu.Unlock()
-	for _, v := range remembered {
+	for _, v := range a.voided.all() {
 		transfers = v.unchecked(transfers)
 	}
 	if a.sources.Unchecked != nil {

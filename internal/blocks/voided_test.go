@@ -13,13 +13,13 @@ import (
 
 // afterVoiding has a node check some transfers in an earlier turn, and returns how many it has checked since.
 func afterVoiding(c *checker, block *ledger.Block, streamed []ledger.Transfer) *atomic.Int64 {
-	checked, earlier := new(atomic.Int64), ledger.Turn{Attempt: 77}
+	checked := new(atomic.Int64)
 	c.sources.Unchecked = func(transfers []ledger.Transfer) []ledger.Transfer {
 		checked.Add(int64(len(transfers)))
 		return transfers
 	}
-	c.Follow(earlier, block.Height-1)
-	c.Deliver(relay.Stream{Turn: earlier, Height: block.Height}, 0, Payload(false, streamed))
+	c.Follow(earlierTurn, block.Height-1)
+	c.Deliver(relay.Stream{Turn: earlierTurn, Height: block.Height}, 0, Payload(false, streamed))
 	synctest.Wait()
 	c.Follow(block.Turn, block.Height-1)
 	checked.Store(0)
@@ -37,7 +37,7 @@ func TestWhatAVoidedStreamCarriedIsNotCheckedAgain(t *testing.T) {
 		require.EqualValues(t, 10, checked.Load())
 
 		c.Follow(block.Turn, block.Height)
-		require.Empty(t, c.voided, "it is forgotten once the height is signed")
+		require.Empty(t, c.voided.all(), "it is forgotten once the height is signed")
 	})
 }
 

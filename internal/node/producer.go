@@ -5,26 +5,15 @@ import (
 	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/pool"
-	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // openProducer adds the parts that only a producer has.
 func (n *Node) openProducer(waiting pool.Config, sources *blocks.Sources) {
 	c := n.config
 	n.pool = pool.NewPool(waiting)
-	sources.Unchecked = n.pool.Unchecked
 	n.builder = blocks.NewBuilder(n.chain, n.pool, n.relay, n.inbox.post)
+	sources.Unchecked, sources.Voided = n.pool.Unchecked, n.builder.Voided()
 	bidder := base.Bidder{Genesis: c.Genesis, Base: n.base, Source: c.Source, Key: c.Key, Address: c.Advertise, Burn: c.Burn, Log: c.Log}
 	poster := finality.Poster{Tracker: n.tracker, Key: c.Key, Source: c.Source, Log: c.Log}
 	n.parts = append(n.parts, n.pool.Run, n.builder.Run, bidder.Run, poster.Run)
-}
-
-func (n *Node) receiveProgress(from ledger.Key, body []byte) error {
-	var p blocks.Progress
-	err := codec.Decode(body, &p)
-	if err == nil && n.builder != nil {
-		n.builder.Hear(from, p)
-	}
-	return err
 }

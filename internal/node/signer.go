@@ -7,7 +7,6 @@ import (
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // openSigner adds the parts that only a signer has.
@@ -15,9 +14,11 @@ func (n *Node) openSigner() {
 	n.parts = append(n.parts, n.offers.Vouch, n.heedOperators)
 }
 
-func (n *Node) reportProgress(p blocks.Progress) {
-	if m := n.rules().Mandate; n.config.Role == Signer && m != nil && m.Turn == p.Stream.Turn {
-		n.network.Send(m.Producer().Key, peer.Votes, codec.Append([]byte{frameProgress}, &p))
+func (n *Node) reportProgress(r blocks.Report) {
+	if m := n.rules().Mandate; m != nil {
+		if frame := r.Frame(m.Turn, n.chain.Tip(), n.self); frame != nil {
+			n.network.Send(m.Producer().Key, peer.Votes, frame)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func TestAPeerIsShunnedForAFrameThatNoHonestNodeSends(t *testing.T) {
 		c := newCluster(t, 1, 1)
 		c.signers[0].start()
 		unapproved := c.keys.Approve(c.genesis.ChainID(), 1, nil, &c.genesis.Settings, 0)
-		for i, frame := range [][]byte{tenure.Encode(&tenure.Query{})[:1], {offers.FrameSwitch}, {frameProgress}, codec.Append([]byte{offers.FrameSwitch}, unapproved)} {
+		for i, frame := range [][]byte{tenure.Encode(&tenure.Query{})[:1], {offers.FrameSwitch}, {blocks.FrameProgress}, codec.Append([]byte{offers.FrameSwitch}, unapproved)} {
 			(*handler)(c.signers[0].Node).Receive(ledger.Key{9}, frame)
 			require.Len(t, c.shunned, i+1)
 		}
