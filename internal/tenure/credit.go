@@ -125,7 +125,7 @@ func (m *Machine) heeds(from ledger.Key) bool {
 	}
 	overloaded := m.everyStanding(func(p ledger.Key) bool { return !r.accused[p].Before(r.spellAt) })
 	working := m.tipIsBusy()
-	return !overloaded || !working || m.now.Sub(m.watch.climbedAt) > m.maxSlack()
+	return !overloaded || !working || m.rungHasHad(m.maxSlack())
 }
 
 // tipIsBusy reports whether the last block was far from empty, as an overloaded producer's are.

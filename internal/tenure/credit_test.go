@@ -158,9 +158,9 @@ func TestInAnOverloadedNetworkTheJobMovesOnlyOnceInTheLongestSlack(t *testing.T)
 	o.swamp(listed...)
 	o.handOff()
 	for range 2 * len(standing) {
-		o.complaints(8*tenure.DefaultTiming.Slack, listed...)
+		o.complaints(8*tenure.DefaultTiming.Slack-blockInterval, listed...)
 		require.Empty(t, o.cause())
-		o.complaints(tenure.DefaultTiming.Heartbeat, listed...)
+		o.complaints(blockInterval+tenure.DefaultTiming.Heartbeat, listed...)
 		require.Equal(t, "backlog", o.cause())
 		o.handOff()
 	}

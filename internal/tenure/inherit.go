@@ -7,7 +7,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Under load, the backlog that a failure leaves is more than one block can take. Each hand-off voids what was streamed, so
+// Under load, the backlog that a failure leaves is more than one block can take. Each hand-off costs time, so
 // to depose the successor for the rest would only leave the next one more. A successor may therefore keep the job while it
 // works the backlog off.
 //
@@ -36,12 +36,18 @@ func (m *Machine) noteInheritance(from ledger.Key, c *Complaint) {
 func (m *Machine) isDraining(from ledger.Key, c *Complaint) bool {
 	w := &m.watch
 	found, inherited := m.complaints.inherited[from]
-	if !inherited || w.firstBlock == 0 || !m.backlogIsShared() || m.now.Sub(w.climbedAt) > m.timing.Drain {
+	if !inherited || w.firstBlock == 0 || !m.backlogIsShared() || m.rungHasHad(m.timing.Drain) {
 		return false
 	}
 	// A busy block may not have reached this gateway's oldest transfer yet. An idle one ends the grace at once.
 	served := c.Height < w.firstBlock || m.tip.Count > 0 && m.tipIsBusy() || m.now.Add(-c.Waited()).Sub(found.oldest) > m.timing.Heartbeat
 	return served && c.Waited() < found.allowed-max(m.now.Sub(w.graceUntil), 0)/drainParts
+}
+
+// rungHasHad reports whether a time that the rung was given is up. It ends early with the last block that fits in it, since a
+// hand-off just after a block voids no proposal, and leaves the successor a stream to carry over.
+func (m *Machine) rungHasHad(given time.Duration) bool {
+	return latest(m.now, m.watch.signedAt.Add(m.tip.BlockInterval())).Sub(m.watch.climbedAt) > given
 }
 
 // backlogIsShared reports whether several gateways have lately complained. One alone could invent a backlog, to keep winners out.

@@ -129,3 +129,25 @@ func TestABusyBlockThatLeavesAGatewaysOldestTransferKeepsTheGraceAndNoMore(t *te
 	o.complainOf(inheritedWait+grace, listed...)
 	require.Equal(t, "backlog", o.cause())
 }
+
+func TestASuccessorsTimeEndsJustAfterABlock(t *testing.T) {
+	o := newObserver(t)
+	o.enter(1)
+	began := o.now
+	o.drains(blockInterval*6/5, listed...)
+	require.Equal(t, time.Second+3*blockInterval+tenure.DefaultTiming.Heartbeat, o.now.Sub(began))
+}
+
+func TestAGatewayAllowsForVeryLargeBlocksAndNoMoreThanHalfASecond(t *testing.T) {
+	for count, allowed := range map[uint32]time.Duration{200_000: 0, 500_000: time.Second / 2, 750_000: time.Second / 2} {
+		o := newObserver(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] })
+		o.wait(tenure.DefaultTiming.Drain)
+		head := o.signers.Next(o.config.Tip).Head
+		head.Count = count
+		o.advance(head)
+		o.step(tenure.Waited{Longest: waitLimit + allowed, Height: 1})
+		require.Empty(t, sent[*tenure.Complaint](o.subject), count)
+		o.step(tenure.Waited{Longest: waitLimit + allowed + time.Millisecond, Height: 1})
+		require.Len(t, sent[*tenure.Complaint](o.subject), 1, count)
+	}
+}
