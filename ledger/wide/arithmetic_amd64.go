@@ -2,17 +2,41 @@
 
 package wide
 
-import "golang.org/x/sys/cpu"
+import (
+	"sync"
 
-// The arithmetic comes in two forms, on the same numbers in memory: for AVX-512 IFMA, and for AVX2, which takes about
+	"golang.org/x/sys/cpu"
+)
+
+// The arithmetic comes in two forms: on integers for AVX-512 IFMA, and on doubles for AVX2, which takes about
 // twice as long. In all of it a result may be stored over an argument, and a count must be at least 1.
 
 // Available reports whether this processor can run All and Each.
-func Available() bool { return cpu.X86.HasAVX2 }
+func Available() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
 
 func hasIFMA() bool { return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW }
 
-var withIFMA = hasIFMA()
+var withIFMA bool
+
+func init() {
+	if Available() {
+		chooseForm(hasIFMA())
+	}
+}
+
+// chooseForm voids every element that there is.
+func chooseForm(ifma bool) {
+	withIFMA = ifma
+	prepareConstants()
+	baseMultiples = sync.OnceValue(tabulateBase)
+}
+
+// prepare takes plain limbs to the form that the arithmetic works on.
+func prepare(x *element) {
+	if !withIFMA {
+		prepareAVX2(x)
+	}
+}
 
 func mul(dst, x, y *element) {
 	if withIFMA {
@@ -38,7 +62,7 @@ func sub(dst, x, y *element) {
 	}
 }
 
-// reduce gives x its one form below p.
+// reduce takes x back to plain limbs, and below p.
 func reduce(x *element) {
 	if withIFMA {
 		reduceIFMA(x)

@@ -29,6 +29,9 @@ func reduceIFMA(x *element)
 func reduceAVX2(x *element)
 
 //go:noescape
+func prepareAVX2(x *element)
+
+//go:noescape
 func squareIFMA(x *element, count, times int)
 
 //go:noescape

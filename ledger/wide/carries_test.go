@@ -15,18 +15,17 @@ import (
 
 var products = flag.Int("products", 10_000, "how many products of edge cases to compare with math/big")
 
-// AVX2 cuts each limb at bit 26, so it has carries that the edges of whole limbs do not reach.
-func TestProductsAreRightAtTheEdgesOfHalfLimbs(t *testing.T) {
+// Products of such limbs have halves that are as large as can be, and sums that lie just between two doubles.
+func TestProductsAreRightWhenLimbsAreNearPowersOfTwo(t *testing.T) {
 	needVectors(t)
-	edge := func(bits int) uint64 {
-		most := uint64(1)<<bits - 1
-		return []uint64{0, 1, most, most, most - 1, most - 18, most - 19, most / 19, most/19 + 1, 1 << rand.N(bits), rand.N(most)}[rand.N(11)]
-	}
+	least, most := limbBounds()
 	draw := func() (e element) {
 		for i := range len(e) * lanes {
-			if e[i/lanes][i%lanes] = edge(25)<<26 | edge(26); rand.N(4) == 0 {
-				e[i/lanes][i%lanes] = 1<<51 | edge(16)
+			size := []int64{0, most, most / 19, 1 << 50, 1<<50 + rand.N[int64](1<<13), 1 << rand.N(52), 3 << rand.N(50), rand.N(most)}[rand.N(8)]
+			if size += rand.N[int64](5) - 2; least < 0 && rand.N(2) == 0 {
+				size = -size
 			}
+			e[i/lanes][i%lanes] = preparedLimb(min(max(size, least), most))
 		}
 		return e
 	}
@@ -40,8 +39,8 @@ func TestProductsAreRightAtTheEdgesOfHalfLimbs(t *testing.T) {
 			reduced := *c.got
 			reduce(&reduced)
 			for lane := range lanes {
-				want := new(big.Int).Mul(x.number(lane), c.factor.number(lane))
-				if want.Mod(want, fieldPrime).Cmp(reduced.number(lane)) != 0 || slices.Max(c.got[lane%len(x)][:]) >= limbBound {
+				want, got := new(big.Int).Mul(x.number(t, lane), c.factor.number(t, lane)), c.got.number(t, lane)
+				if want.Mod(want, fieldPrime).Cmp(reduced.plainNumber(lane)) != 0 || got.Mod(got, fieldPrime).Cmp(want) != 0 {
 					t.Fatalf("%x times %x gave %x", x, *c.factor, *c.got)
 				}
 			}
@@ -57,11 +56,12 @@ func TestPointsAtTheEdgesAddAndDoubleAsInAnotherLibrary(t *testing.T) {
 	expect := func(want *edwards25519.Point, lane int) {
 		x, y, z, xy := want.ExtendedCoordinates()
 		for got, wanted := range map[*element][]byte{&w.total.x: x.Bytes(), &w.total.y: y.Bytes(), &w.total.t: xy.Bytes()} {
-			cross := new(big.Int).Mul(got.number(lane), littleEndian(z.Bytes()))
-			cross.Sub(cross, new(big.Int).Mul(littleEndian(wanted), w.total.z.number(lane)))
+			cross := new(big.Int).Mul(got.number(t, lane), littleEndian(z.Bytes()))
+			cross.Sub(cross, new(big.Int).Mul(littleEndian(wanted), w.total.z.number(t, lane)))
 			require.Zero(t, cross.Mod(cross, fieldPrime).Sign(), "lane %d", lane)
 		}
-		require.Zero(t, w.total.z.zeros())
+		spent := w.total.z
+		require.Zero(t, spent.zeros())
 	}
 	points := map[[32]byte]*edwards25519.Point{}
 	for _, encoding := range edgeEncodings {

@@ -72,7 +72,9 @@ func (w *workspace) tabulate(rows int) {
 	}
 }
 
-var baseMultiples = sync.OnceValue(func() (multiples *[256]cell) {
+var baseMultiples func() *[256]cell
+
+func tabulateBase() *[256]cell {
 	multiples, w := new([256]cell), new(workspace)
 	w.decode([][32]byte{basePoint})
 	w.point(&w.addend, 0)
@@ -84,7 +86,7 @@ var baseMultiples = sync.OnceValue(func() (multiples *[256]cell) {
 		w.add(&w.running, &w.addend)
 	}
 	return multiples
-})
+}
 
 // checkLanes returns a bit for each of up to eight signatures for which 8·(s·B − h·A − R) = 0.
 func (w *workspace) checkLanes(signatures []Signature) (valid uint8) {

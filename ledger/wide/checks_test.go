@@ -21,7 +21,7 @@ import (
 // TestMain runs every test again with AVX2, if it has run them with IFMA. To fuzz or time AVX2: GODEBUG=cpu.avx512ifma=off
 func TestMain(m *testing.M) {
 	if m.Run() == 0 && withIFMA && flag.Lookup("test.bench").Value.String()+flag.Lookup("test.fuzz").Value.String() == "" {
-		withIFMA = false
+		chooseForm(false)
 		if m.Run() != 0 {
 			fmt.Println("these failures are with AVX2")
 		}
@@ -47,8 +47,8 @@ func TestAProcessorThatLacksAnyOfTheInstructionsIsNotUsed(t *testing.T) {
 	for has := range 8 {
 		cpu.X86.HasAVX512IFMA, cpu.X86.HasAVX512DQ, cpu.X86.HasAVX512BW = has&1 != 0, has&2 != 0, has&4 != 0
 		require.Equal(t, has == 7, hasIFMA(), has)
-		cpu.X86.HasAVX2 = has > 0
-		require.Equal(t, has > 0, Available(), has)
+		cpu.X86.HasAVX2, cpu.X86.HasFMA = has&1 != 0, has&2 != 0
+		require.Equal(t, has&3 == 3, Available(), has)
 	}
 }
 
@@ -72,7 +72,7 @@ func TestDigitsAndLimbsAddUpToTheirNumber(t *testing.T) {
 		var e element
 		e.set(3, (*[32]byte)(b))
 		b[31] &= 0x7f
-		require.Zero(t, littleEndian(b).Cmp(e.number(3)), "%x", b)
+		require.Zero(t, littleEndian(b).Cmp(e.plainNumber(3)), "%x", b)
 
 		b[31] &= 0x1f
 		digits, sum := signedDigits(b), new(big.Int)
@@ -159,6 +159,7 @@ func TestAResultPassesOnlyIfItIsTheIdentity(t *testing.T) {
 	for limb := range len(zero) {
 		var e element
 		e[limb][2] = 1
+		prepare(&e)
 		require.EqualValues(t, 0xff&^(1<<2), e.zeros(), limb)
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 type (
-	// An element is eight numbers modulo p = 2^255 − 19, by limb and then lane. Limbs are below 2^51 + 2^16.
+	// An element is eight numbers modulo p = 2^255 − 19, by limb and then lane. Plain limbs are integers below 2^51.
+	// The arithmetic takes only limbs that are prepared: the generators give their forms and bounds.
 	element [5][lanes]uint64
 	// A point is eight points in extended coordinates.
 	point struct {
@@ -23,13 +24,20 @@ type (
 )
 
 var (
-	zero, one    = constant("0"), constant("1")
-	curveD       = constant("37095705934669439343138083508754565189542113879843219016388785533085940283555")
-	twoD         = constant("16295367250680780974490674513165176452449235426866156013048779062215315747161")
-	sqrtMinusOne = constant("19681161376707505956807079304988542015446066515923890162744021073123829784752")
-	identity     = point{y: one, z: one}
-	identityCell = cell{5: 1, 10: 1}
+	zero, one, curveD, twoD, sqrtMinusOne element
+
+	identity     point
+	identityCell cell
 )
+
+func prepareConstants() {
+	zero, one = constant("0"), constant("1")
+	curveD = constant("37095705934669439343138083508754565189542113879843219016388785533085940283555")
+	twoD = constant("16295367250680780974490674513165176452449235426866156013048779062215315747161")
+	sqrtMinusOne = constant("19681161376707505956807079304988542015446066515923890162744021073123829784752")
+	identity = point{y: one, z: one}
+	identityCell = cell{5: one[0][0], 10: one[0][0]}
+}
 
 const limbMask = 1<<51 - 1
 
@@ -40,10 +48,11 @@ func constant(decimal string) (e element) {
 			e[limb][lane] = new(big.Int).Rsh(n, uint(51*limb)).Uint64() & limbMask
 		}
 	}
+	prepare(&e)
 	return e
 }
 
-// set reads 255 bits, which may be p or more: ZIP-215 allows that.
+// set reads 255 bits as plain limbs, which may be p or more: ZIP-215 allows that.
 func (e *element) set(lane int, b *[32]byte) {
 	for limb := range e {
 		at := min(51*limb/8, 24)
@@ -57,7 +66,7 @@ func (e *element) copyLane(lane int, from *element, fromLane int) {
 	}
 }
 
-// zeros reduces e, and returns a bit for each lane that is zero.
+// zeros returns a bit for each lane that is zero. It leaves e in plain limbs.
 func (e *element) zeros() (bits uint8) {
 	reduce(e)
 	for lane := range lanes {
@@ -97,6 +106,7 @@ func (c *calculator) decode(encodings [][32]byte) (onCurve [maxDecoded]uint8) {
 		for lane := range lanes {
 			y.set(lane, encoding(i, lane))
 		}
+		prepare(y)
 		mul(u, y, y)
 		mul(v, u, &curveD)
 		sub(u, u, &one)
@@ -119,10 +129,12 @@ func (c *calculator) decode(encodings [][32]byte) (onCurve [maxDecoded]uint8) {
 				x.copyLane(lane, other, lane)
 			}
 		}
-		reduce(x)
+		plain := right
+		*plain = *x
+		reduce(plain)
 		sub(other, &zero, x)
 		for lane := range lanes {
-			if byte(x[0][lane]&1) != encoding(i, lane)[31]>>7 {
+			if byte(plain[0][lane]&1) != encoding(i, lane)[31]>>7 {
 				x.copyLane(lane, other, lane)
 			}
 		}

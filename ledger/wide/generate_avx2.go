@@ -1,10 +1,9 @@
 //go:build ignore
 
-// This writes field_amd64.s: the field's arithmetic for processors that have AVX2 and no IFMA.
+// This writes field_amd64.s: the field's arithmetic for processors that have AVX2 and FMA, and no IFMA.
 //
-// In memory an element is just what generate.go makes of it, with the same bounds. A register holds four lanes, so each
-// routine runs twice. AVX2 multiplies only 32 bits by 32, so a product cuts each limb into 26 bits and 25, and joins them again.
-// AVX2 has only 16 registers. If a routine needs more, avo quietly takes those of AVX-512, which a test forbids.
+// A register holds four lanes, so each routine runs twice. AVX2 has only 16 registers. If a routine needs more, avo quietly
+// takes those of AVX-512, which a test forbids. generate_doubles.go has the arithmetic itself.
 package main
 
 import (
@@ -19,42 +18,33 @@ const (
 	elementBytes  = 5 * limbBytes
 )
 
-type (
-	limbs [5]reg.VecVirtual
-	// columns is a product before it is reduced. Column i is worth 2^⌈25.5 i⌉, and is below 2^60.
-	columns [10]reg.VecVirtual
-)
-
-var (
-	mask25, mask26, mask51, nineteen Mem
-	twoP                             [2]Mem // the lowest limb of 2p, and then each of the others
-)
-
 func main() {
 	ConstraintExpr("amd64,gc,!purego")
-	mask25, mask26, mask51 = constant("mask25", 1<<25-1), constant("mask26", 1<<26-1), constant("mask51", 1<<51-1)
-	nineteen, twoP = constant("nineteen", 19), [2]Mem{constant("twoPLowest", 1<<52-38), constant("twoP", 1<<52-2)}
-
 	for _, op := range []struct {
 		name string
-		emit func(x, y Mem) limbs
-	}{{"mul", mul}, {"add", add}, {"sub", sub}} {
+		emit func(dst, x, y Mem)
+	}{{"mul", mul}, {"add", limbByLimb(number.plus)}, {"sub", limbByLimb(number.minus)}} {
 		begin(op.name, "dst, x, y *byte")
 		dst, x, y := pointer("dst"), pointer("x"), pointer("y")
-		eachHalf(func() { store(dst, carry(op.emit(x, y))) }, dst, x, y)
+		eachHalf(func() { op.emit(dst, x, y) }, dst, x, y)
 		end()
 	}
 
-	begin("reduce", "x *byte")
-	x := pointer("x")
-	eachHalf(func() { store(x, reduce(x)) }, x)
-	end()
+	for _, op := range []struct {
+		name string
+		emit func(x Mem)
+	}{{"prepare", prepare}, {"reduce", reduce}} {
+		begin(op.name, "x *byte")
+		x := pointer("x")
+		eachHalf(func() { op.emit(x) }, x)
+		end()
+	}
 
 	begin("square", "x *byte, count, times int")
 	repeat("times", func() {
 		x := pointer("x")
 		repeat("count", func() {
-			eachHalf(func() { store(x, carry(square(x))) }, x)
+			eachHalf(func() { square(x) }, x)
 			ADDQ(U32(elementBytes-limbBytes), x.Base)
 		})
 	})
@@ -72,8 +62,6 @@ func end() {
 	VZEROUPPER()
 	RET()
 }
-
-func constant(name string, value uint64) Mem { return table(name, value, value, value, value) }
 
 func table(name string, values ...uint64) Mem {
 	m := GLOBL(name, RODATA|NOPTR)
@@ -116,155 +104,7 @@ func of(instruction func(...Op), operands ...Op) reg.VecVirtual {
 	return result
 }
 
-func and(mask Mem, x reg.VecVirtual) reg.VecVirtual {
-	result := YMM()
-	VPAND(mask, x, result)
-	return result
-}
-
-func load(m Mem) reg.VecVirtual {
-	x := YMM()
-	VMOVDQU(m, x)
-	return x
-}
-
 func limb(m Mem, i int) Mem { return m.Offset(i * limbBytes) }
-
-func store(m Mem, x limbs) {
-	for i := range x {
-		VMOVDQU(x[i], limb(m, i))
-	}
-}
-
-// carry takes limbs below 2^62. Each carry is below 2^11, and 19 times the last is below 2^16.
-func carry(x limbs) (z limbs) {
-	for i := range x {
-		over := of(VPSRLQ, U8(51), x[(i+4)%5])
-		if i == 0 {
-			over = of(VPMULUDQ, nineteen, over)
-		}
-		z[i] = of(VPADDQ, over, and(mask51, x[i]))
-	}
-	return z
-}
-
-func add(x, y Mem) (z limbs) {
-	for i := range z {
-		z[i] = of(VPADDQ, limb(y, i), load(limb(x, i)))
-	}
-	return z
-}
-
-// sub adds 2p first, so that no limb goes below zero.
-func sub(x, y Mem) (z limbs) {
-	for i := range z {
-		z[i] = of(VPSUBQ, limb(y, i), of(VPADDQ, twoP[min(i, 1)], load(limb(x, i))))
-	}
-	return z
-}
-
-// cut returns a limb's lowest 26 bits, and the rest, which is at most 2^25.
-func cut(m Mem) [2]reg.VecVirtual {
-	whole := load(m)
-	return [2]reg.VecVirtual{and(mask26, whole), of(VPSRLQ, U8(26), whole)}
-}
-
-// factors are an element's ten parts, on the stack. Since 2^255 = 19, a product beyond the last column takes
-// 19 times a part, which is below 2^31.
-type factors struct{ plain, wrapped [10]Mem }
-
-func newFactors(x Mem, firstWrapped int) (f factors) {
-	room := Mem{Base: GP64()}
-	LEAQ(AllocLocal(21*registerBytes).Offset(registerBytes-1), room.Base)
-	ANDQ(I8(-registerBytes), room.Base)
-	for i := range 5 {
-		for half, part := range cut(limb(x, i)) {
-			j := 2*i + half
-			f.plain[j] = room.Offset(2 * j * registerBytes)
-			VMOVDQU(part, f.plain[j])
-			if j >= firstWrapped {
-				f.wrapped[j] = f.plain[j].Offset(registerBytes)
-				VMOVDQU(of(VPMULUDQ, nineteen, part), f.wrapped[j])
-			}
-		}
-	}
-	return f
-}
-
-// addProduct adds a multiple of part i of one element, times part j of another. Multiples are 1, 2 and 4 times the
-// part, and are worked out as needed. Two odd parts are together worth twice their column.
-func (z *columns) addProduct(i int, multiples *[3]reg.VecVirtual, doublings, j int, y factors) {
-	doublings += i & j & 1
-	for d := range doublings {
-		if multiples[d+1] == nil {
-			multiples[d+1] = of(VPADDQ, multiples[d], multiples[d])
-		}
-	}
-	factor, column := y.plain[j], (i+j)%10
-	if i+j >= 10 {
-		factor = y.wrapped[j]
-	}
-	if product := of(VPMULUDQ, factor, multiples[doublings]); z[column] == nil {
-		z[column] = product
-	} else {
-		VPADDQ(product, z[column], z[column])
-	}
-}
-
-// join leaves limbs below 2^61. The last column has no factor of 19, so it is below 2^55, and its excess fits in 32 bits.
-func (z *columns) join() (x limbs) {
-	for i := range x {
-		over := of(VPSRLQ, U8(25), z[(2*i+9)%10])
-		if i == 0 {
-			over = of(VPMULUDQ, nineteen, over)
-		}
-		x[i] = of(VPADDQ, of(VPADDQ, over, z[2*i]), of(VPSLLQ, U8(26), and(mask25, z[2*i+1])))
-	}
-	return x
-}
-
-func mul(x, y Mem) limbs {
-	var z columns
-	f := newFactors(y, 1)
-	for i := range 5 {
-		for half, part := range cut(limb(x, i)) {
-			multiples := [3]reg.VecVirtual{part}
-			for j := range 10 {
-				z.addProduct(2*i+half, &multiples, 0, j, f)
-			}
-		}
-	}
-	return z.join()
-}
-
-// square doubles the products of two different parts, which mul would compute twice.
-func square(x Mem) limbs {
-	var z columns
-	f := newFactors(x, 5)
-	for i := range 10 {
-		multiples := [3]reg.VecVirtual{load(f.plain[i])}
-		for j := i; j < 10; j++ {
-			z.addProduct(i, &multiples, min(j-i, 1), j, f)
-		}
-	}
-	return z.join()
-}
-
-// reduce gives the one form below p. The element is below 2p, so p comes off once if x + 19 reaches 2^255.
-func reduce(x Mem) (z limbs) {
-	over := load(nineteen)
-	for i := range z {
-		over = of(VPSRLQ, U8(51), of(VPADDQ, limb(x, i), over))
-	}
-	over = of(VPMULUDQ, nineteen, over)
-	for i := range z {
-		sum := of(VPADDQ, limb(x, i), over)
-		if z[i] = and(mask51, sum); i < 4 {
-			over = of(VPSRLQ, U8(51), sum)
-		}
-	}
-	return z
-}
 
 // transposePoint copies eight cells, each of one point, into the lanes of a point, or back.
 func transposePoint(name, parameter string, back bool) {

@@ -1,4 +1,4 @@
-// Package wide checks ed25519 signatures eight at a time, on processors with AVX2 or AVX-512 IFMA. Its rule is
+// Package wide checks ed25519 signatures eight at a time, on processors with AVX2 and FMA, or AVX-512 IFMA. Its rule is
 // that of ledger.Key.Verify: ZIP-215, and no keys of small order.
 //
 // It may only say yes. Package ledger takes every no to the library, which is also the only check on
@@ -6,7 +6,7 @@
 package wide
 
 //go:generate go run -modfile generate.mod generate.go -out curve_amd64.s
-//go:generate go run -modfile generate.mod generate_avx2.go -out field_amd64.s
+//go:generate go run -modfile generate.mod generate_avx2.go generate_doubles.go -out field_amd64.s
 
 import "crypto/sha512"
 

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"os"
@@ -366,12 +367,41 @@ func TestPointsDecodeAsTheLibraryDecodesThem(t *testing.T) {
 
 var fieldPrime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
-const limbBound = 1<<51 + 1<<16
+// limbBounds gives the least and the most that a prepared limb may be.
+func limbBounds() (least, most int64) {
+	if withIFMA {
+		return 0, 1<<51 + 1<<16 - 1
+	}
+	return -(1<<50 + 1<<13), 1<<50 + 1<<13
+}
 
-func (e *element) number(lane int) *big.Int {
+func preparedLimb(value int64) uint64 {
+	if withIFMA {
+		return uint64(value)
+	}
+	return math.Float64bits(float64(value))
+}
+
+// number reads a prepared element, whose limbs must be whole and within their bounds.
+func (e *element) number(t *testing.T, lane int) *big.Int {
+	var plain element
+	for limb := range e {
+		value := float64(e[limb][lane])
+		if !withIFMA {
+			value = math.Float64frombits(e[limb][lane])
+		}
+		if least, most := limbBounds(); value != math.Trunc(value) || value < float64(least) || value > float64(most) {
+			t.Fatalf("limb %d is %f", limb, value)
+		}
+		plain[limb][lane] = uint64(int64(value))
+	}
+	return plain.plainNumber(lane)
+}
+
+func (e *element) plainNumber(lane int) *big.Int {
 	n := new(big.Int)
 	for _, limb := range slices.Backward(e[:]) {
-		n.Add(n.Lsh(n, 51), new(big.Int).SetUint64(limb[lane]))
+		n.Add(n.Lsh(n, 51), big.NewInt(int64(limb[lane])))
 	}
 	return n
 }
@@ -380,12 +410,16 @@ func (e *element) number(lane int) *big.Int {
 func TestFieldArithmeticIsRightAtItsLimits(t *testing.T) {
 	needVectors(t)
 	f := newForger(5)
-	edges := []uint64{0, 1, limbMask - 19, limbMask - 18, limbMask, limbMask + 1, limbBound - 1}
+	least, most := limbBounds()
+	edges := []int64{0, 1, limbMask - 19, limbMask - 18, limbMask, limbMask + 1, most}
+	if !withIFMA {
+		edges = []int64{least, -1 << 50, -1, 0, 19, 1<<50 + 1, most}
+	}
 	var numbers [][5]uint64 // every choice of an edge for each limb
 	for choice := range 7 * 7 * 7 * 7 * 7 {
 		var n [5]uint64
 		for limb := range n {
-			n[limb], choice = edges[choice%7], choice/7
+			n[limb], choice = preparedLimb(edges[choice%7]), choice/7
 		}
 		numbers = append(numbers, n)
 	}
@@ -399,15 +433,14 @@ func TestFieldArithmeticIsRightAtItsLimits(t *testing.T) {
 			for limb := range x {
 				x[limb][lane], y[limb][lane] = n[limb], others[lane][limb]
 				if lane == lanes-1 {
-					y[limb][lane] = f.Uint64N(limbBound)
+					y[limb][lane] = preparedLimb(least + f.Int64N(most-least))
 				}
 			}
 		}
 		expect := func(name string, op func(z, x, y *big.Int) *big.Int, x, y *element) {
 			for lane := range lanes {
-				want := op(new(big.Int), x.number(lane), y.number(lane))
-				wrong := want.Mod(want.Sub(want, z.number(lane)), fieldPrime).Sign() != 0
-				if wrong || max(z[0][lane], z[1][lane], z[2][lane], z[3][lane], z[4][lane]) >= limbBound {
+				want := op(new(big.Int), x.number(t, lane), y.number(t, lane))
+				if want.Mod(want.Sub(want, z.number(t, lane)), fieldPrime).Sign() != 0 {
 					t.Fatalf("%s of %x and %x gave %x", name, *x, *y, z)
 				}
 			}
@@ -425,10 +458,12 @@ func TestFieldArithmeticIsRightAtItsLimits(t *testing.T) {
 		expect("square", (*big.Int).Mul, &y, &y)
 		z = y
 		reduce(&z)
-		expect("reduce", (*big.Int).Add, &y, &zero)
 		for lane := range lanes {
-			require.Negative(t, z.number(lane).Cmp(fieldPrime))
+			require.Zero(t, new(big.Int).Mod(y.number(t, lane), fieldPrime).Cmp(z.plainNumber(lane)))
+			require.Zero(t, (z[0][lane]|z[1][lane]|z[2][lane]|z[3][lane]|z[4][lane])&^limbMask)
 		}
+		prepare(&z)
+		expect("prepare", (*big.Int).Add, &y, &zero)
 	}
 }
 
