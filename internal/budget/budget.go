@@ -69,9 +69,12 @@ func (b Budget) Promised(period time.Duration) int {
 func (b Budget) FullBlock() int { return b.Promised(b.interval) }
 
 // KeptBytes is the room in a block that spare transfers must leave for owed ones that have yet to come. It is all
-// given up by the time of the seal.
+// given up by the time of the seal, and never more slowly than evenly. Where the promises may need over half of a block, a
+// backlog would otherwise be kept out until late in the interval, and a producer cannot stream a whole block in what is left.
 func (b Budget) KeptBytes(untilSeal time.Duration) int {
-	return b.Promised(catchUp*untilSeal) * ledger.WeightBytes
+	untilSeal = max(untilSeal, 0)
+	evenly := float64(b.settings.MaxBlockBytes) * untilSeal.Seconds() / b.interval.Seconds()
+	return min(b.Promised(catchUp*untilSeal)*ledger.WeightBytes, int(evenly))
 }
 
 // StreamBytes is the most that a block's stream may carry: the block, and once more after a restart.

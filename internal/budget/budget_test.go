@@ -38,6 +38,8 @@ func TestEachLimitLeavesRoomForWhatItsNeighboursAllow(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, b.Pool(), 3*b.FullBlock())
 		require.GreaterOrEqual(t, b.KeptBytes(interval), b.FullBlock()*ledger.WeightBytes)
+		require.GreaterOrEqual(t, b.KeptBytes(interval/2)+ledger.WeightBytes, b.Promised(interval/2)*ledger.WeightBytes)
+		require.LessOrEqual(t, b.KeptBytes(interval/2), int(settings.MaxBlockBytes)/2, "a backlog of spare transfers is streamed all through the interval")
 		require.Zero(t, b.KeptBytes(-time.Millisecond), "by the seal spare transfers may fill the whole block")
 		require.Greater(t, b.StreamBytes(), 2*int(settings.MaxBlockBytes))
 	})

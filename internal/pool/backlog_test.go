@@ -73,9 +73,9 @@ func newSpread(t *testing.T, tenths int) *spread {
 	settings := s.settings.Load()
 	settings.Gateways, settings.MaxBlockBytes, settings.PromisedRate = nil, 125_000_000, 52_000
 	whole := budget.Of(settings, genesis.BlockInterval())
-	outbox := whole.Gateway(ledger.Key{}).Outbox()
-	settings.PromisedRate = uint32(5200 * tenths)
-	config := Config{Genesis: genesis, Ledger: s.testLedger, Network: nowhere{}, MaxTransfers: whole.Pool() * tenths / 10}
+	pool, outbox := whole.Pool(), whole.Gateway(ledger.Key{}).Outbox()
+	settings.PromisedRate, settings.MaxBlockBytes = uint32(5200*tenths), uint64(12_500_000*tenths)
+	config := Config{Genesis: genesis, Ledger: s.testLedger, Network: nowhere{}, MaxTransfers: pool * tenths / 10}
 	s.pool, s.draft = NewPool(config), s.Draft()
 	for i := range s.regions {
 		config.Self, config.MaxTransfers = ledger.Key{'g', byte(i)}, outbox*tenths/10
@@ -101,11 +101,19 @@ func (s *spread) run(length time.Duration, blockSize int) {
 		for _, r := range s.regions {
 			s.forward(r)
 		}
-		s.filling = append(s.filling, take(s.pool, s.draft, blockSize/int(regionsInterval/regionsTick))...)
+		s.fill(blockSize / int(regionsInterval/regionsTick))
 		if s.now%regionsInterval == 0 {
 			s.seal()
 		}
 	}
+}
+
+// fill keeps room for what is owed, as a builder does.
+func (s *spread) fill(most int) {
+	settings, untilSeal := s.settings.Load(), (regionsInterval-s.now%regionsInterval)%regionsInterval
+	kept := budget.Of(settings, regionsInterval).KeptBytes(untilSeal)
+	taken, _ := s.pool.Take(s.draft, Room{most, ample}, Room{most, int(settings.MaxBlockBytes) - kept - len(s.filling)*ledger.MinTransferBytes})
+	s.filling = append(s.filling, taken...)
 }
 
 func (s *spread) seal() {
