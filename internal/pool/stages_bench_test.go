@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -87,3 +88,51 @@ type fixedTip struct {
 }
 
 func (f fixedTip) Tip() *ledger.Tip { return f.tip }
+
+// BenchmarkBusyProducer fills blocks of 500,000 as fast as it can, while five gateways replace what it takes and the
+// block before is settled. So it shows what Take loses in waiting for the lock.
+func BenchmarkBusyProducer(b *testing.B) {
+	const count, gateways, sendersEach, takeTransfers = 500_000, 5, 32, 4700
+	state, err := accounts.Derive(*stageAccounts, ledger.DevOpening{Balance: 1 << 30})
+	require.NoError(b, err)
+	l := ledgerOn(state, genesis)
+	l.settings.Load().PromisedRate = 1e6
+	p, d := NewPool(Config{Genesis: genesis, Ledger: fixedTip{l, l.Tip()}, Network: nowhere{}, MaxTransfers: 8 * count}), l.Draft()
+	var admitting, settling sync.WaitGroup
+	b.Cleanup(func() { admitting.Wait(); settling.Wait(); state.Close() })
+	for g := range uint64(gateways) {
+		admitting.Go(func() {
+			for turn := uint64(0); b.Context().Err() == nil; turn++ {
+				for p.Len() > 3*count && b.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+				from, batch := ledger.IdleAccount(g*sendersEach+turn%sendersEach), make([]ledger.Transfer, maxBatchTransfers)
+				for i := range batch {
+					batch[i] = unsigned(from, ledger.IdleAccount(rand.Uint64N(state.Len())), 1, turn/sendersEach*maxBatchTransfers+uint64(i), 0)
+				}
+				fresh, _ := p.sift(ledger.Key{'g', byte(g)}, true, []message{{transfers: batch}})
+				p.add(ledger.Key{'g', byte(g)}, true, fresh)
+			}
+		})
+	}
+	var taking time.Duration
+	for b.Loop() {
+		block := &ledger.Block{Transfers: make([]ledger.Transfer, 0, count+takeTransfers)}
+		for len(block.Transfers) < count {
+			began := time.Now()
+			taken := take(p, d, takeTransfers)
+			block.Transfers, taking = append(block.Transfers, taken...), taking+time.Since(began)
+			if len(taken) < takeTransfers {
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+		settling.Wait()
+		block.Height = d.Height()
+		_, err := d.Finish(block.Producer)
+		require.NoError(b, err)
+		require.NoError(b, l.Commit(d, nil))
+		d = d.Next(d.Settings())
+		settling.Go(func() { p.Committed(block) })
+	}
+	b.ReportMetric(float64(taking)/float64(b.N*count), "ns/taken")
+}
