@@ -54,3 +54,38 @@ func TestTheReleasedPackagePays(t *testing.T) {
 	require.Contains(t, string(output), "\n250\n")
 	require.Contains(t, string(output), `"violations":[]`)
 }
+
+// Git is told that the module's URL means a repository made of this tree, and the other modules come from this
+// machine's cache. So the test needs neither the network nor git's history.
+func TestTheProgramPaysOnceItIsReleasedAtAGitURL(t *testing.T) {
+	if testing.Short() || os.Getenv("QUILLWAY_REQUIRE_TOOLS") == "" {
+		t.Skip("go install was not tested, because it compiles everything again and QUILLWAY_REQUIRE_TOOLS is not set")
+	}
+	out := t.TempDir()
+	script := exec.CommandContext(t.Context(), "bash", "-ec", `
+		module=$(go list -m) cache=$(go env GOMODCACHE)
+		git init --quiet --bare "$OUT/origin"
+		origin() { git -C .. --git-dir "$OUT/origin" --work-tree . -c user.name=test -c user.email=test@example.com "$@"; }
+		origin add --all
+		origin commit --quiet --message release
+		origin tag v1.2.3
+
+		cd "$OUT"
+		GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0="url.file://$OUT/origin.insteadOf" GIT_CONFIG_VALUE_0="https://$module" \
+			GOPROXY="file://$cache/cache/download" GONOPROXY="$module" GOSUMDB=off GOMODCACHE="$OUT/modules" GOBIN="$OUT/bin" \
+			go install -trimpath -modcacherw "$module/cmd/quillway@v1.2.3"
+
+		export HOME="$OUT" PATH="$OUT/bin:$PATH"
+		quillway version
+		quillway devnet --dir devnet --signers 4 --accounts 10 --block-interval 250ms >devnet.log 2>&1 &
+		trap 'kill $!; wait' EXIT
+		until [ -e devnet/devnet.json ]; do kill -0 $!; sleep 0.1; done
+		quillway keys new ann
+		quillway send ann 250 --from dev:1
+		quillway balance ann`)
+	script.Env = append(os.Environ(), "OUT="+out, "QUILLWAY_HOME="+filepath.Join(out, "wallet"))
+	output, err := script.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "quillway v1.2.3 ")
+	require.Contains(t, string(output), "\n250\n")
+}
