@@ -5,6 +5,11 @@ day; [the current ones](../docs/performance.md) are elsewhere. [Bugs](bugs.md) l
 and audit found. [The records](../bench/results/README.md) says which tables have their raw results kept, and which do not.
 The last two sections list [the bugs that were found since](#the-bugs), and say what became of [the losing designs](#the-losing-designs).
 
+Read these first: [the rules are a pure machine](rules-as-a-machine.md),
+[votes are the only data that a node cannot fetch again](vote-journal.md), [only the gateway remembers a waiting transfer](pool.md),
+[accounts are a flat array](accounts.md), [confirmations do not wait for the index](gateway-index.md), [an overloaded gateway refuses](sharing-a-gateway.md),
+and [the audit shares no rules or storage with the nodes](audit.md).
+
 | Agreeing | Chosen |
 |---|---|
 | [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
@@ -113,6 +118,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Trying to steal money](stealing-money.md) | What a thief, rogue roles and a lying gateway could do under rule version 2: seven faults, none on the chain. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |
 | [Checking the redesigns](checking-the-redesigns.md) | Every run of the outside check since 82e19f7, with the cause of each failure. |
+| [Replaced tests](replaced-tests.md) | Each test of 82e19f7 that is gone, beside the nearest one today. |
 | [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here. |
 | [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
 

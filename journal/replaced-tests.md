@@ -1,0 +1,102 @@
+# The tests of 82e19f7 that are gone
+
+Seventy-seven of that release's Go tests no longer exist by name. Each left in a commit that replaced the rule it tested. This page gives the nearest test of today's rule, so that a reviewer can see whether a promise lost its test.
+They were matched by their names and commits. Their bodies were not compared, so a successor may be narrower.
+
+## Turns: 37f8f7ad, b5d4aa78
+
+[The ring](ring.md) replaced the suspect, the lone word and the doubling of the slack by laps.
+
+| Gone | Nearest today |
+|---|---|
+| `TestAnElectionWaitsForABlockOfTheTurnItself` | `TestAnElectionWaitsUntilGatewaysCouldHaveComplainedOfABlockOfTheRungItself` |
+| `TestAWinnerAnswersAtOnceForAListedGatewaysBacklog`, `TestAStandingWinnerAnswersAtOnceOnlyIfItWasTheLastToHaveItsChance`, `TestTheSuspectIsPassedOverIfItWinsInTheMiddleOfABacklog` | `TestAWinnerThatFollowsAnotherAnswersAtOnceForAListedGatewaysBacklog` |
+| `TestATurnThatMadeBlocksDoesNotCountAgainstAWinnersGrace`, `TestAWinnersEarlierTurnsCountAgainstItsGraceUntilAnotherProducerMakesABlock` | `TestOnlyTheFirstWinnerOnARungHasAGrace` |
+| `TestAnElectionWaitsNoLongerOnceAHandOffToEveryProducerHasFailed` | `TestAWinnerCarriesOnThoughEveryStandingProducerIsDead` |
+| `TestABidderThatWinsInTheMiddleOfABacklogGetsNoVoteAtFirst` | `TestAnElectionWaitsForABacklogToDrainWhichThenExcusesNoOther` |
+| `TestOneGatewaysWordCannotPassTheJobRoundAndIsNeverUsedUp` | `TestAGatewayThatHasComplainedOfEveryStandingProducerIsNotHeededAlone` |
+| `TestTheSlackDoublesOnlyOnceEveryStandingProducerHasFailed`, `TestBacklogsDoubleTheSlackOnlyOnceUnlessTheyStopBlocks`, `TestEveryLapThatFailsInOtherWaysDoublesTheSlackThoughItMadeBlocks` | `TestTheSlackGrowsWithRungsThatMakeNoBlockAndFallsAtOneThatDoes` |
+| `TestSwitchBlocksThatFailDoubleTheSlackOnlyOnceWhileOthersAreSigned` | `TestASwitchThatIsLeftOutDoublesTheSlackOnlyOnce` |
+
+## Spreading blocks: 3b7a02ab
+
+[Stripes](stripes.md) replaced trees, their lots and the busy producer's deep tree.
+
+| Gone | Nearest today |
+|---|---|
+| `TestNoReportsLetAFloodOutrunRelaysThatLie`, `TestAProducerIsBusyOnlyWellAboveThePeakAndNotForLong`, `TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt` | `TestOnlyWhatSignersCanCheckLimitsAFlood` |
+| `TestAProducerCannotHaveEverySignerSendEveryChunkToAll` | `TestAProducerCannotMakeAnOwnerSendWithoutEnd` |
+| `TestTheHeaviestSignersBudgetGrowsOnlyForWhatAShallowTreeCarries`, `TestAnHonestProducersTreesAreAlwaysWithinWhatASignerPassesOn`, `TestTheBudgetOfBytesHoldsHoweverTheLotsFall`, `TestABusyProducerReachesEveryoneWithFiveCopies` | `TestTheHeaviestSignerSendsWhatIsForetold` |
+| `TestLiarsWhoAskForEverythingGetLittleAndTakeNobodysShare` | `TestLiarsWhoAskForEverythingGetLittleAndLeaveSomeForOthers` |
+| `TestOnlyTheProducersTreeForThatChunkIsFollowedAndOnlyOnce` | `TestOnlyTheProducerCanMakeANodeForwardAndOnlyOnce` |
+| `TestADeepTreeReachesEveryoneWhateverTheRoundTrips`, `TestATreeReachesEveryoneWhateverTheRoundTrips`, `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes` | `TestNothingIsAskedForWhileLinksHold` |
+| `TestRepairReachesEveryoneWhenMostRelaysFail` | `TestOwnersThatMissedTheirParcelsGetThemFromTheProducerAndPassThemOn` |
+| `TestChunksPublishedBeforeFollowGoOutAfterIt` | `TestChunksThatOutrunTheirTurnAreKept` |
+| `TestNobodyCanSpendASignersRepairsAtTheProducer`, `TestAskingOverAndOverGainsNothing` | `TestNobodyCanHaveMoreOfTheProducerThanItsOwnParcelsOnce` |
+| `TestMeasureBusySpreading`, `TestMeasureMuteRelays` | `TestMeasureSpreading` |
+| `TestAPeakBlockSpreadsWhicheverThirtyPercentIsMute` | `TestAPeakBlockSpreadsWhicheverThirtyPercentLie` |
+| `TestALostChunkComesInTimeHoweverTheLotsFall`, `TestALostChunkComesInTimeOnceAStreamHasFourForEachCopy`, `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` | `TestANodeThatLostItsLinksMidBlockIsSentOnlyWhatItLacksBeforeTheSeal` |
+| `TestALargeBacklogSpreadsThoughRelaysAreMute`, `TestABlockOfLargePromisesSpreadsThoughRelaysAreMute` | `TestBlocksOfAnySizeSpreadAmongAnyNumberOfSignersThoughThirtyPercentAreMute` |
+| `TestManyLightSignersAreNotDrawnBeforeTheWeight` | `TestWhateverTheWeightsAnyLiarsLeaveEnoughPieces` |
+| `TestOnlySoManyStrangersAreRelayedTo` | `TestOnlySoManyStrangersAreFedAndTheyKeepNoNamedPeerOut` |
+
+## A cold start: 2dde9c8d
+
+The first five rows asserted that blocks go on beside a dead member. That could lose a block, so [a cold start now waits](cold-start.md), and their successors assert the wait and its remedies.
+
+| Gone | Nearest today |
+|---|---|
+| `TestBlocksGoOnAfterRestartsWhileOnlySignersOrOnlyGatewaysAreDead` | `TestAfterRestartsBesideTheDeadOnlyAColdStartWaitsAndEachRemedyEndsThat` |
+| `TestBlocksGoOnAfterAPowerCutThatKillsOneNode` | `TestAfterAPowerCutThatKillsOneNodeTheRestNameItAndEachRemedyEndsTheWait` |
+| `TestBlocksGoOnAfterAPowerCutThatKillsOneGatewayOfTwo` | `TestAfterAPowerCutThatKillsOneGatewayOfTwoBlocksGoOnOnceItIsUnlisted` |
+| `TestBlocksGoOnUnderANewSetThatHasJustStarted` | `TestANewSetThatRestartsAtOnceWithoutOneSignerGoesOnWhenOperatorsSaySo` |
+| `TestANetworkIsFoundedThoughAPowerCutBeforeBlockOneKillsASigner` | `TestOperatorsCanFoundANetworkThoughAPowerCutBeforeBlockOneKillsASigner` |
+| `TestARolledBackGatewayIsNoWitnessOnceItsOperatorHasSaidSo`, `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasTheMarkOfANewKey` | `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasAnOldDiskAndNoMark` |
+| `TestANetworkWhoseGatewayHasNoMarkIsFoundedOnceEverySignerIsUp` | `TestANetworkIsFoundedOnceEverySignerIsUp` |
+| `TestAfterAPowerCutThatKillsEveryGatewayBlocksGoOnOnceOneIsBackOrOperatorsStepIn` | `TestAfterAPowerCutThatKillsEveryGatewayBlocksGoOnOnceAllAreBackOrOperatorsStepIn` |
+| `TestEverySignerNeedsOneOfSeveralGatewaysUnlessTheNetworkIsNew` | `TestAColdStartWaitsForEveryListedGatewayThoughTheNetworkLooksNew` |
+| `TestThoseWhoLostTheirDisksAreNoWitnessesUnlessNobodyElseIsLeft` | `TestThoseWhoLostTheirDisksHaveRepliedAndTheWaitForTheOthersGoesOn` |
+| `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsOtherWitnesses` | `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsAQuorumOfOthers` |
+
+## Clients: 8016a8af, 3c71672f
+
+A client no longer credits past a hole that its caller has not accepted, or calls an unknown account empty.
+
+| Gone | Nearest today |
+|---|---|
+| `TestAnOmissionBeforeAHoleComesToLightOnceTheHoleIsFilled` | `TestAnOmissionBeforeAHoleIsCreditedOnceTheHoleIsFilled` |
+| `TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement` | `TestAHoleInThePastCanBeAcceptedWhileAGatewayIsDead` |
+| `TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement` | `TestAHoleInThePastCanBeAcceptedThoughALiarClaimsToHavePassedIt` |
+| `TestACallerIsToldWhenAHoleLeavesPaymentsUnproven` | `TestAHoleIsReportedOnlyIfEveryGatewayHasItAndNeverPassedOver` |
+| `TestAnAccountIsEmptyOnlyIfEveryGatewayThatIsUpToDateSaysSo` | `TestAnAccountThatGatewaysDoNotKnowIsNoBalanceOfZero` |
+| `TestADeadGatewayHoldsUpNothingButTheBalanceOfAnAccountThatWasNeverPaid` | `TestADeadGatewayHoldsUpNoCallAboutAnAccountThatWasNeverPaid` |
+
+## Reads: 27d2f97a
+
+A gateway that no quorum [vouches](vouching.md) for now refuses, where it used to mark its token.
+
+| Gone | Nearest today |
+|---|---|
+| `TestAGatewayThatMayBeBehindServesOnlyTokensAndDeniesNothing`, `TestAGatewayWhoseBaseNodeIsSilentMarksANewClientsToken` | `TestAGatewayThatNobodyVouchesForSaysNothingOfThePresentWithATokenOrWithout` |
+| `TestAStalledGatewaysStatusIsNoOlderThanAMarkedToken` | `TestAnOldAnswerIsNeverOlderThanTheToken` |
+| `TestAGatewayThatIsNotSettledSaysThatTheStatusOfAResentTransferMayBeOld` | `TestAGatewayThatHearsNoSignersSaysThatTheStatusOfAResentTransferMayBeOld` |
+| `TestAGatewayThatHasLostItsBaseNodeIsNotReadyAndMarksANewClientsToken` | `TestAGatewayThatHasLostItsBaseNodeIsNotReady` |
+| `TestAGatewayIsCurrentInAStallOnlyWhileOverThirtyPercentVouchForIt` | `TestAGatewayIsCurrentInAStallOnlyWhileAQuorumVouchesForIt` |
+| `TestLiarsAndALateSignerCannotVouchAgainstAnAnchor` | `TestNotEvenAQuorumCanVouchAgainstAnAnchor` |
+| `TestLiarsCannotMakeAGatewayPassOnTooFewOfTheSignersAnswers` | `TestAGatewayPassesOnEachSignersAnswerOnceWhateverLiarsSay` |
+| `TestAGatewayIsCurrentInAStallThatBeganInTheMiddleOfABlock` | `TestAGatewayKnowsOfAStallThatBeganInTheMiddleOfABlock` |
+| `TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime` | `TestAGatewayOutOfTouchAsksOnlyThoseItKnows` |
+
+## Keepers and storage: 595f7a30, f154d247, 1c2b66d9, 75557414
+
+The settings now name [the keepers](keepers.md), so signers no longer learn who shares a bucket.
+
+| Gone | Nearest today |
+|---|---|
+| `TestASignerReleasesOnlyWhatEnoughGatewaysKeep` | `TestASignerReleasesOnlyWhatEveryKeeperHas` |
+| `TestNoLiarsMakeASignerDropWhatTwoHonestGatewaysLack` | `TestNoLiarsMakeASignerDropWhatOneHonestKeeperLacks` |
+| `TestAGatewayThatIsAwayStillSharesABucketThatIsRenamed`, `TestASignerThatRestartsStillKnowsThatADeadGatewaySharesABucket`, `TestANewDiskLearnsFromEnoughSignersThatADeadGatewaySharesABucket` | `TestADeadGatewayThatIsNoKeeperHoldsNobodyUp` |
+| `TestRetiredKeysCannotForkANodeThatReadsASecondSimulator` | `TestRetiredKeysCannotForkANodeThatReadsAStrangersSimulator` |
+| `TestANodeWithNoHistoryMeansToHaveTheBlocksThatAreNotFinal` | `TestAGatewayWithNoHistoryProvesFinalWhatWasPaidWhileItWasAway` |
+| `TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem` | `TestASnapshotWritesOnlyNewKeysAndDamagedOnes` |
+| `TestATipIsAnnouncedAfterItsHeadIsSavedAndBeforeItIsShown` | `TestATipIsAnnouncedBeforeItIsShown` |
