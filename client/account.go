@@ -74,7 +74,7 @@ type accountRead struct {
 
 // account completes a request whose path is only more of the query. It takes no proof that is older than maxAge.
 func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge time.Duration) (read accountRead, err error) {
-	r.path = "/v1/accounts/" + key.String() + "?proof=true" + r.path
+	r.path, r.account = "/v1/accounts/"+key.String()+"?proof=true"+r.path, &key
 	if r.oldProofWillDo {
 		r = r.allowingStale()
 	}
@@ -126,6 +126,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 	}
 	held, err := c.verifier.Account(proof, key)
 	if err != nil {
+		c.held.Store(nil) // it may be the cause, if retired keys made the proof that it came from
 		if errors.Is(err, ledger.ErrBeforeCurrencies) && proof.Header.NextSettings != proof.Header.Epoch.Settings {
 			err = errLagging(proof.Header.Height + 1) // this very switch may have given the account a currency's supply
 		}
@@ -133,6 +134,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 	}
 	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted, Deadline: held.Deadline}
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
+	c.held.Store(proof.Held())
 	c.noteExists(key)
 	return account, nil
 }

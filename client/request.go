@@ -56,6 +56,9 @@ type request struct {
 	proves bool
 	// carriesSwitches says that the reply has the changes of signers that the client does not name as known.
 	carriesSwitches bool
+	// account, if set, is the one whose balance proof is asked for. Each exchange then fills in held, with what the client has.
+	account *ledger.Key
+	held    *ledger.Held
 }
 
 // with adds a parameter to the query.
@@ -139,6 +142,9 @@ func (c *Client) exchangeFitting(ctx context.Context, gateway string, r request,
 func (c *Client) exchange(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience+r.extra)
 	defer cancel()
+	if r.account != nil {
+		r.held = c.held.Load()
+	}
 	askedAt := time.Now()
 	response, err := c.open(ctx, gateway, r)
 	if err != nil {
@@ -178,7 +184,7 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, respo
 		return errTooLarge
 	}
 	if short {
-		return api.ReadShortProof(reply, proof)
+		return api.ReadShortProof(reply, proof, r.held)
 	}
 	if err := json.Unmarshal(text, reply); err != nil || !attached {
 		return err
@@ -204,7 +210,9 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	if r.body != nil {
 		outgoing.Header.Set("Content-Type", "application/json")
 	}
-	if strings.Contains(r.path, "proof=true") {
+	if r.held != nil {
+		outgoing.Header.Set("Accept", api.AcceptOffering(r.held.Offer(*r.account)))
+	} else if strings.Contains(r.path, "proof=true") {
 		outgoing.Header.Set("Accept", api.AcceptAttached)
 	}
 	if r.hold > 0 {

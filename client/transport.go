@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -22,6 +23,9 @@ var defaultHTTP = sync.OnceValue(func() *http.Client {
 		return http.DefaultClient
 	}
 	transport = transport.Clone()
+	if config := transport.TLSClientConfig; config != nil && config.ClientSessionCache == nil {
+		config.ClientSessionCache = tls.NewLRUClientSessionCache(0) // so a gateway sends its certificates only once
+	}
 	if transport.DialContext != nil { // in a browser it is nil, and must stay so
 		transport.DialContext = dial.Default.DialContext
 	}

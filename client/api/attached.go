@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"errors"
+	"strings"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -21,13 +22,36 @@ const ShortProofType = "application/vnd.quillway.short-proof"
 // AcceptAttached is the Accept header of a client that takes proofs as bytes.
 const AcceptAttached = AttachedType + ", " + ShortProofType + ", application/json"
 
+// AcceptOffering is AcceptAttached for a client that holds parts of a balance proof. The offer goes in Accept since a
+// browser sends up to 128 bytes of that without asking permission, and a gateway that does not know of offers ignores it.
+func AcceptOffering(offer ledger.Offer) string {
+	if offer == (ledger.Offer{}) {
+		return AcceptAttached
+	}
+	var keys string
+	if offer.Keys {
+		keys = keysParam
+	}
+	return AttachedType + ", " + ShortProofType + tenureParam + hex.EncodeToString(offer.Tenure[:]) + keys + ", application/json"
+}
+
+const tenureParam, keysParam = ";tenure=", ";keys=1"
+
+// ParseOffer reads one member of an Accept header, and reports whether it is ShortProofType with no other parameter.
+func ParseOffer(member string) (offer ledger.Offer, ok bool) {
+	member, offer.Keys = strings.CutSuffix(strings.TrimSpace(member), keysParam)
+	member, name, named := strings.Cut(member, tenureParam)
+	tenure, err := hex.AppendDecode(offer.Tenure[:0], []byte(name))
+	return offer, member == ShortProofType && err == nil && (!named || len(tenure) == len(offer.Tenure))
+}
+
 // ReadShortProof fills in an *Account from a reply of ShortProofType. It checks nothing, and leaves out the currency.
-func ReadShortProof(reply any, short []byte) error {
+func ReadShortProof(reply any, short []byte, held *ledger.Held) error {
 	account, ok := reply.(*Account)
 	if !ok {
 		return errors.New("a balance proof stands in place of another reply")
 	}
-	proof, err := ledger.ParseShortBalanceProof(short)
+	proof, err := ledger.ParseShortBalanceProof(short, held)
 	if err != nil {
 		return err
 	}

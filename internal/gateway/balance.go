@@ -77,9 +77,9 @@ func (req *request) replyBalance(q balanceQuery) (front.Result, error) {
 	if err != nil {
 		return front.Result{}, err
 	}
-	if answer.proof != nil && room.reply.Settings == "" && takesShortProof(req.raw.Get("accept")) {
+	if offer, short := takesShortProof(req.raw.Get("accept")); short && answer.proof != nil && room.reply.Settings == "" {
 		buffer := front.NewBuffer()
-		return req.replyFrom(buffer, api.ShortProofType, room.proof.AppendShort(buffer.Body[:0])), nil
+		return req.replyFrom(buffer, api.ShortProofType, room.proof.AppendShort(buffer.Body[:0], offer)), nil
 	}
 	return req.replyProven(answer), nil
 }

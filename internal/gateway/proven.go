@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -56,12 +57,12 @@ func wantsBytes(accept string) bool {
 }
 
 // takesShortProof reports whether an Accept header has api.ShortProofType first, or straight after api.AttachedType.
-func takesShortProof(accept string) bool {
+func takesShortProof(accept string) (ledger.Offer, bool) {
 	if wantsBytes(accept) {
 		_, accept, _ = strings.Cut(accept, ",")
 	}
 	first, _, _ := strings.Cut(accept, ",")
-	return strings.TrimSpace(first) == api.ShortProofType
+	return api.ParseOffer(first)
 }
 
 // attaches describes the second form of an operation's reply.
@@ -73,7 +74,7 @@ func attaches(op *huma.Operation, member string) {
 	if member == "proof" {
 		op.Responses["200"].Content[api.ShortProofType] = &huma.MediaType{Schema: &huma.Schema{
 			Type: huma.TypeString, Format: "binary",
-			Description: "If Accept has this type first, or straight after the attached one, and there is a proof and no settings: the proof alone, in its short form.",
+			Description: "If Accept has this type first, or straight after the attached one, and there is a proof and no settings: the proof alone, in its short form. The type's parameters tenure and keys say what the client holds already.",
 		}}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // accepting adds an Accept header to each request.
@@ -63,10 +64,23 @@ func TestAShortProofSaysWhatTheJSONDoes(t *testing.T) {
 	got, want := brief.get(target), as[api.Account](s.get(target))
 	require.Equal(t, api.ShortProofType, got.header.Get("Content-Type"))
 	var account api.Account
-	require.NoError(t, api.ReadShortProof(&account, got.body))
+	require.NoError(t, api.ReadShortProof(&account, got.body, nil))
 	require.Equal(t, want, account)
 	require.Equal(t, api.AttachedType, brief.get(target+"&known_settings=00").header.Get("Content-Type"), "the settings must come too")
-	require.False(t, takesShortProof(api.AttachedType+", "+api.ShortProofType+";q=0"))
+	for _, parameter := range []string{";q=0", ";tenure=", ";tenure=0011223344556677;q=0", ";tenure=001122334455667788", ";keys=0"} {
+		_, takes := takesShortProof(api.AttachedType + ", " + api.ShortProofType + parameter)
+		require.False(t, takes, parameter)
+	}
+
+	proof, err := ledger.ParseShortBalanceProof(got.body, nil)
+	require.NoError(t, err)
+	accept := api.AcceptOffering(proof.Held().Offer(key(0)))
+	require.LessOrEqual(t, len(accept), 128, "or a browser would ask permission first")
+	brief.client = &http.Client{Transport: accepting{s.over(true).client.Transport, accept}}
+	again := brief.get(target)
+	require.Less(t, len(again.body), len(got.body)-300)
+	require.NoError(t, api.ReadShortProof(&account, again.body, proof.Held()))
+	require.Equal(t, want, account)
 }
 
 func TestOnlyAClientThatPrefersBytesGetsThem(t *testing.T) {

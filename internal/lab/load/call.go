@@ -14,6 +14,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/lab/load/mux"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -63,6 +64,7 @@ type request struct {
 	client *caller
 	path   string
 	body   []byte
+	offer  ledger.Offer
 	extra  time.Duration // that the answer may take, beyond answerTimeout
 }
 
@@ -102,7 +104,7 @@ func (c *call) afterTravel(next func(*call)) {
 func (c *call) send() {
 	header := make([]mux.Field, 0, 3)
 	if _, ok := c.reply.(provenReply); ok && c.run.Proofs.On && !c.run.Proofs.Hex {
-		header = append(header, mux.Field{Name: "accept", Value: api.AcceptAttached})
+		header = append(header, mux.Field{Name: "accept", Value: api.AcceptOffering(c.offer)})
 	}
 	if c.body != nil {
 		header = append(header, mux.Field{Name: "content-type", Value: "application/json"})

@@ -26,6 +26,8 @@ type Proofs struct {
 	// Hex asks for proofs inside the JSON, which doubles their size. It is off because the shipped clients take them as bytes.
 	// Turn it on to size gateways for wallets that do not. See journal/serving.md.
 	Hex bool
+	// RepeatShare of the reads are by wallets that hold an earlier proof of their account, and so get a shorter one.
+	RepeatShare float64
 }
 
 // A proof is that field of a reply. Its bytes are kept only if it has been drawn to be checked.
@@ -178,19 +180,23 @@ type (
 	accountReply struct {
 		api.Account
 		Proof proof `json:"proof"`
+
+		offer ledger.Offer
+		held  *ledger.Held // that made the offer
+		fresh *ledger.Held // of this reply's proof, if that is to be checked
 	}
 )
 
 // readShort takes a reply of api.ShortProofType, and reports whether it is well formed.
 func (r *accountReply) readShort(short []byte) bool {
-	shown, err := ledger.ParseShortBalanceProof(short)
+	shown, err := ledger.ParseShortBalanceProof(short, r.held)
 	if err != nil {
 		return false
 	}
 	claim := shown.Account.Claim()
 	r.Balance, r.Nonce, r.Height, r.Proof.present = claim.Balance, claim.Nonce, shown.Header.Height, true
 	if r.Proof.drawn {
-		r.Proof.data = shown.Bytes()
+		r.Proof.data, r.fresh = shown.Bytes(), shown.Held()
 	}
 	return true
 }

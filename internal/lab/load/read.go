@@ -39,11 +39,11 @@ type reading struct {
 
 func (e *reading) next(p proof) (request, any) {
 	var query string
-	if e.Proofs.On {
+	if e.reply = (accountReply{Proof: p}); e.Proofs.On {
 		query = "?proof=true"
+		e.reply.held, e.reply.offer = e.recall(e.account, p.drawn)
 	}
-	e.reply = accountReply{Proof: p}
-	return request{lane: e.personsLane(laneRead), client: e.caller(e.read.Client), path: "/v1/accounts/" + e.read.Account + query}, &e.reply
+	return request{lane: e.personsLane(laneRead), client: e.caller(e.read.Client), path: "/v1/accounts/" + e.read.Account + query, offer: e.reply.offer}, &e.reply
 }
 
 func (e *reading) hear(_ context.Context, try *history.Try) bool {
@@ -51,6 +51,9 @@ func (e *reading) hear(_ context.Context, try *history.Try) bool {
 		try.Answer = history.Answer{Height: e.reply.Height, Balance: e.reply.Balance, Nonce: e.reply.Nonce}
 		if e.Proofs.On {
 			try.Proof = e.judgeBalance(&e.reply.Proof, e.account, try.Answer)
+		}
+		if try.Proof == history.ProofChecked {
+			e.held.Store(e.reply.fresh)
 		}
 	}
 	addTry(e.read, *try)

@@ -1,6 +1,8 @@
 // Replies whose proof comes as bytes: one line of JSON, a newline, and the proof; or a balance proof alone.
 
-import { concat, demand, fromHex, Reader, toHex } from "./codec.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+
+import { concat, demand, equal, fromHex, Reader, toHex } from "./codec.js";
 import { readBalanceProof } from "./proofs.js";
 
 export const ATTACHED_TYPE = "application/vnd.quillway.attached";
@@ -8,6 +10,33 @@ export const SHORT_PROOF_TYPE = "application/vnd.quillway.short-proof";
 const NEWLINE = 0x0a;
 /** The part of a balance proof that has a fixed size. It ends with two hashes of an epoch, two of the next, and one more. */
 const PACKED_BYTES = 1704;
+/** The offsets and lengths of what a short form may leave out, for each bit of its first byte: the leaf's keys, and the tenure. */
+const PARTS: [at: number, bytes: number][][] = [
+  Array.from({ length: 8 }, (_, i) => [20 + 48 * i, 32]),
+  [
+    [1340, 84],
+    [1532, 76],
+  ],
+];
+
+/** The Accept header of a client that takes proofs as bytes. Its length stays within what a browser sends without asking. */
+export const accept = (offer = "") => `${ATTACHED_TYPE}, ${SHORT_PROOF_TYPE}${offer}, application/json`;
+
+/** What a client keeps of a balance proof, so that the next can leave that out. It is not trusted: the whole is checked again. */
+export class Held {
+  readonly parts: Uint8Array[][];
+
+  constructor(proofHex: string) {
+    this.parts = PARTS.map((part) => part.map(([at, bytes]) => fromHex(proofHex.slice(2 * at, 2 * (at + bytes)))));
+  }
+
+  /** Says what a proof for this account may leave out. The keys of a leaf that is not full may yet change. */
+  offer(account: Uint8Array): string {
+    const [keys = [], tenure = []] = this.parts;
+    const hasKeys = keys.at(-1)!.some(Boolean) && keys.some((key) => equal(key, account));
+    return `;tenure=${toHex(sha256(concat(...tenure)).subarray(0, 8))}${hasKeys ? ";keys=1" : ""}`;
+  }
+}
 
 /** Yields such a reply as it arrives, with its proof in hex, so that it is bounded just as its JSON form is. */
 export async function* readAttached(response: Response): AsyncGenerator<string> {
@@ -29,10 +58,11 @@ export function parseAttached(text: string): unknown {
   return { ...reply, [attached]: proof };
 }
 
-/** Gives a short balance proof, in hex, its runs of zeros and its repeated hashes back. It checks nothing. */
-export function parseShortProof(text: string): { height: number; proof: string } {
+/** Gives a short balance proof, in hex, all that it leaves out back. It checks nothing. */
+export function parseShortProof(text: string, held?: Held): { height: number; proof: string } {
   const [short, packed] = [fromHex(text), new Uint8Array(PACKED_BYTES)];
   const rest = Reader.whole(short, (r) => {
+    demand(r.u8() < 1 << (held?.parts.length ?? 0), "it leaves out what the client does not hold");
     for (let at = 0; at < PACKED_BYTES;) {
       const [kept, zeros] = [r.take(r.u8()), r.u8()];
       demand(at + kept.length + zeros <= PACKED_BYTES, "its runs are too long");
@@ -41,6 +71,8 @@ export function parseShortProof(text: string): { height: number; proof: string }
     }
     return r.take(short.length - r.offset);
   });
+  for (const [bit, part] of PARTS.entries())
+    if (short[0]! & (1 << bit)) part.forEach(([at], i) => packed.set(held!.parts[bit]![i]!, at));
   for (let i = PACKED_BYTES - 96; i < PACKED_BYTES - 32; i++) packed[i]! ^= packed[i - 64]!;
   const proof = concat(packed, rest);
   return { height: Reader.whole(proof, readBalanceProof).header.height, proof: toHex(proof) };

@@ -88,6 +88,22 @@ async function strand(me: PrivateKey, payment: Payment): Promise<[Outcome, FileS
 describe("a client", () => {
   after(() => devnet.stop());
 
+  promise("is sent less of a balance that it has read before, and still checks all of it", async ({ address }) => {
+    const leftOut: number[] = [];
+    const front: typeof fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (!response.headers.get("Content-Type")?.endsWith("short-proof")) return response;
+      assert.match(new Headers(init?.headers).get("Accept")!, /^[\w/., ;=-]{1,128}$/, "a browser need not ask first");
+      const short = new Uint8Array(await response.arrayBuffer());
+      if (leftOut.push(short[0]!) === 3) short[200]! ^= 1; // in the path
+      return new Response(short, response);
+    };
+    const client = new Client({ gateways, genesis, patienceMs: PATIENCE_MS, fetch: front });
+    for (let i = 0; i < 3; i++) assert.equal((await client.account(address)).balance, OPENING);
+    const lacksKeys = leftOut.slice(0, 4).map((bits) => bits & 1);
+    assert.deepEqual(lacksKeys, [0, 1, 1, 0], "after the lie, the client asks for everything");
+  });
+
   it("has the types of the gateway's present OpenAPI description", async () => {
     assert.ok(
       readFileSync(here("src/openapi.ts"), "utf8") === (await typesOf(gateways[0])),

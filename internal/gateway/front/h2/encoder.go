@@ -28,12 +28,16 @@ const (
 	neverAdded = 0x10 // without it too, the field is not added this time
 	compressed = 0x80 // a string
 
-	staticFields = 61
+	staticFields   = 61
+	lengthNotAdded = "\x0f\x0d" // begins a field that is not added, with the 28th of those names: content-length
 )
 
 func (e *encoder) appendField(block []byte, field hpack.HeaderField) []byte {
 	if !e.announced {
 		block, e.announced = appendNumber(block, resized, uint64(e.maxBytes)), true
+	}
+	if field.Name == "content-length" { // lengths differ, so they would keep pushing every other field out of the table
+		return appendString(append(block, lengthNotAdded...), field.Value)
 	}
 	shared := replyEntries.share(field.Name, field.Value)
 	if index := e.index(func(known *entry) bool { return known == shared }); index > 0 {

@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -42,5 +43,14 @@ func TestAnotherDecoderReadsEveryHeaderAsItWasMeant(t *testing.T) {
 func TestAFieldThatIsRepeatedTakesOneByte(t *testing.T) {
 	e, field := encoder{table: table{maxBytes: replyTableBytes}}, hpack.HeaderField{Name: "cache-control", Value: "no-store"}
 	e.appendField(nil, field)
+	require.Len(t, e.appendField(nil, field), 1)
+}
+
+func TestLengthsPushNoFieldOutOfTheTable(t *testing.T) {
+	e, field := encoder{table: table{maxBytes: replyTableBytes}}, hpack.HeaderField{Name: "cache-control", Value: "no-store"}
+	e.appendField(nil, field)
+	for length := range 100 {
+		e.appendField(nil, hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(length)})
+	}
 	require.Len(t, e.appendField(nil, field), 1)
 }
