@@ -33,13 +33,16 @@ func (req *request) account(address string, query url.Values) front.Result {
 	if err != nil {
 		return req.refuse(err)
 	}
-	quick := req.isQuick(q)
+	brief := req.isBrief(q)
+	quick := brief && (!q.proof || !req.raw.MustQueue()) // one with no proof costs no more than its refusal would
 	if quick && req.hasToken {
 		if result, err := req.replyBalance(q); err == nil {
 			return result
 		}
 	}
-	return req.balanceLater(q, quick && !req.hasToken)
+	result := req.balanceLater(q, quick && !req.hasToken)
+	result.Pending.Brief = brief
+	return result
 }
 
 // balanceLater needs no first slot for a read that only has to wait for the signers.
@@ -96,13 +99,12 @@ func parseBalanceQuery(address string, query url.Values) (q balanceQuery, err er
 	return q, err
 }
 
-// isQuick reports whether a read may be tried without a slot. Only one that may wait finds out whether its answer is stale.
-// One with no proof costs no more than its refusal would, however busy the gateway is.
-func (req *request) isQuick(q balanceQuery) bool {
+// isBrief reports whether a read needs nothing but memory. Only one that may wait finds out whether its answer is stale.
+func (req *request) isBrief(q balanceQuery) bool {
 	if req.allowStale || req.now().view.Halted || !req.isCurrent() {
 		return false
 	}
-	return !q.proof || !req.raw.MustQueue() && req.store.KnowsAllSigners(q.knownSigners)
+	return !q.proof || req.store.KnowsAllSigners(q.knownSigners)
 }
 
 func (req *request) balance(q balanceQuery, room *balanceRoom) (proven, error) {

@@ -56,6 +56,9 @@ package front
 //   - Connections. Bound: 65,536, or 20,000 behind a proxy, or the limit on open files. One that takes more than 32 KiB
 //     counts as more than one. When it is full: The client's idlest is closed. While over half have yet to make a request,
 //     those go first.
+//   - The link. Bound: 90% of what it has delivered, once over a quarter of the clients and of the bytes are acknowledged late.
+//     When it is full: Reads wait, down to an eighth of the link, and the client that has read least goes next. Behind 250 ms of
+//     them, a client that has one queued already gets `overloaded`.
 //   - Pending transfers. Bound: 524,288; while blocks are full or stalled, about three blocks' worth. When it is full: The
 //     client gets `overloaded` for each, or, while blocks are full, for a whole batch whose first transfer is refused. One
 //     with under 16 pending is refused only at the first bound.
@@ -73,8 +76,8 @@ package front
 //
 // The replies that one block owes one client on one HTTP/2 connection share a turn of up to 1 ms, and a write.
 //
-// A proven read is answered as it is read, unless its connection was read 400 ms late or over 500 reads are queued. Then it
-// queues too. A connection with four reads queued is read apart from the others, with slots of its own.
+// A proven read is answered as it is read, unless its connection was read 400 ms late, over 500 reads are queued, or the link is
+// full. Then it queues too, and shares its turn and write with the connection's others. A connection with four reads queued is read apart from the others, with slots of its own.
 //
 // A client has 5 s for its headers, of at most 96 KiB and 128 fields, 15 s for its body, and 30 s to take more of a reply.
 // Time that the gateway keeps it waiting does not count towards the 5 s. TLS uses X25519MLKEM768, X25519 or P-256. An HTTP/2

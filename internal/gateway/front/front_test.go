@@ -33,13 +33,15 @@ type site struct {
 	news    Event
 	dear    atomic.Int64 // requests that have taken their time
 	blocked atomic.Int64
+	refused atomic.Int64
 	lent    atomic.Pointer[Buffer]
 	trust   *tls.Config
 }
 
 func (*site) MaxBodyBytes(*Request) int { return 4 << 20 }
 
-func (*site) Refuse(_ *Request, reason Reason) Response {
+func (s *site) Refuse(_ *Request, reason Reason) Response {
+	s.refused.Add(1)
 	return Response{Status: http.StatusTooManyRequests, Body: []byte(reason)}
 }
 
@@ -71,6 +73,12 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Class: Reads, Resume: func() Result { return s.block(r) }}}
 	case "/slow":
 		return Result{Pending: Pending{Class: Reads, Resume: func() Result { return text("read") }}}
+	case "/brief":
+		resume := func() Result { return text("read") }
+		if strings.HasSuffix(r.Target, "?blocks") {
+			resume = func() Result { return s.block(r) }
+		}
+		return Result{Pending: Pending{Class: Reads, Brief: true, Resume: resume}}
 	case "/dear":
 		s.dear.Add(1)
 		time.Sleep(time.Millisecond)

@@ -111,13 +111,13 @@ func (c *conn) readingClass() Class {
 }
 
 // MustQueue reports whether a read that Handler.Serve could answer at once should take a slot instead. It should when
-// there is too little time for everything, since only in a queue does it give way to payments, and use credit.
+// there is too little time or bandwidth for everything, since only in a queue does it give way to payments, and use credit.
 //
-// But a queued read needs a write of its own, while those that are answered at once share more the later they are read. So
-// only reads that are very late begin a queue, or the replies of one block would push a busy server over its limit for good.
+// But a queued read costs a little more. So only reads that are very late begin a queue, and the replies of one block do not.
 func (r *Request) MustQueue() bool {
 	const veryLate = 400 * time.Millisecond
-	return r.Began.Sub(r.conn.socket.arrivedAt) > veryLate || r.conn.server.queues[Reads].Len() > MaxConnectionStreams
+	link, queued := &r.conn.server.link, r.conn.server.queues[Reads].Len()
+	return r.Began.Sub(r.conn.socket.arrivedAt) > veryLate || queued > MaxConnectionStreams || link.Busy() || queued > 0 && link.Paced()
 }
 
 // SetBehind says whether the process is behind with work that must come before its clients', such as

@@ -36,6 +36,8 @@ const (
 type Queue struct {
 	// Rest, if it is set before the queue is used, says how long a slot stays idle after some work.
 	Rest func(client Client, worked time.Duration) time.Duration
+	// Pause, if it is set before the queue is used, says how long a slot waits before its next work. Nobody is charged for that.
+	Pause func() time.Duration
 	// Census, if it is set before the queue is used, gives more time to a client with many wallets.
 	Census *Census
 
@@ -309,6 +311,9 @@ func (s *Slot) rest() (rested time.Duration) {
 func (s *Slot) yield() {
 	if s.yields {
 		runtime.Gosched()
+	}
+	if pause := s.queue.Pause; pause != nil {
+		time.Sleep(pause())
 	}
 }
 
