@@ -31,6 +31,8 @@ const (
 	segmentSuffix = ".log"
 	// cachedSegments bounds the memory of a Log, however long it grows.
 	cachedSegments = 64
+	// hugeBytes is a block of about 200,000 transfers.
+	hugeBytes = 32 << 20
 )
 
 // ErrMissing means that no intact record fits: it was never written, or was
@@ -119,6 +121,7 @@ func (l *Log) Close() error {
 // Append writes the records and returns once they would survive a power loss.
 func (l *Log) Append(records ...LogRecord) error {
 	return l.write(func() error {
+		l.recyclePages()
 		for len(records) > 0 {
 			number, n := records[0].Height/l.heightsPerSegment, 1
 			for n < len(records) && records[n].Height/l.heightsPerSegment == number {
@@ -134,6 +137,15 @@ func (l *Log) Append(records ...LogRecord) error {
 		}
 		return nil
 	})
+}
+
+// recyclePages frees the page cache that a huge record took, just as the next needs as much. Votes wait for the write, and on a
+// virtual machine it takes several times as long if it must go to memory that has not been used lately. The price is that a huge
+// block is later read from the disk. See journal/holding-the-ceiling.md.
+func (l *Log) recyclePages() {
+	if l.writing != nil && l.writing.lastBytes >= hugeBytes {
+		_ = dropCache(l.file) // only speed depends on it
+	}
 }
 
 // find calls visit with each frame of a height, newest first, until visit returns something other than ErrMissing or ErrUnread.
