@@ -29,7 +29,7 @@ package pool
 //   - A producer's pool. From: Wallets, through listed gateways. Time: A transfer costs the same however long any queue is.
 //     Work for many lets go of the lock after 1,024. Memory: 1,048,576 spare transfers, or three of the largest blocks if
 //     that is more, at about 700 bytes each. Half may be queued, and the last eighth is for gateways with less than an equal
-//     part. 8 at one nonce for each gateway and class.
+//     part. 8 at one nonce for each gateway and class. A transfer that several have sent counts for each of them.
 //   - `0x30` batch, to a listed gateway. From: Anyone. Time: 1,024 signatures, in turn with wallets', within 1.5 s. Memory:
 //     As one client of the outbox for each address; a listed or named gateway counts as 64. The node sends: An ack.
 //   - A gateway's outbox. From: Wallets. Time: As a pool. Each block also costs a step for each client that has something

@@ -100,6 +100,19 @@ func (l *list[T]) remove(k *link[T]) {
 	*k = link[T]{}
 }
 
+// replace has a link that is in no list take over another's place, if that has one.
+func (l *list[T]) replace(old, k *link[T]) {
+	if *k, *old = *old, (link[T]{}); !k.linked() {
+		return
+	}
+	*l.after(k.previous), *l.before(k.next) = k, k
+	for _, c := range l.cursors {
+		if c.at == old {
+			c.at = k
+		}
+	}
+}
+
 func weightOf(value any) int {
 	if e, ok := value.(*entry); ok {
 		return e.weight()

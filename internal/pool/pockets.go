@@ -136,14 +136,14 @@ func (set *pendingSet) review(w *watch, emptied bool, touch func(*sender)) {
 // bound is for each.
 const maxReturns = maxReplacements
 
-// admitsReturn refuses the newest rather than drop an older one, which an honest gateway may have sent too.
+// admitsReturn applies maxReturns.
 func (p *Pool) admitsReturn(t ledger.Transfer, g *gateway) bool {
 	w, own := p.pending.watches.byPocket[t.From()], 0
 	if w == nil {
 		return true
 	}
 	for _, e := range w.returns {
-		if e.holder == g.owed || e.holder == g.spare {
+		if p.chargeTo(e, g.owed, g.spare) != nil {
 			own++
 		}
 	}

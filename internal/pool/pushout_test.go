@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -53,11 +52,8 @@ func (r lagging) requireNoBlameAfter(missed ...ledger.Transfer) {
 	require.Zero(r, r.gateways[0].pending.executables.length)
 }
 
-// The liar sends a leg first, so the producer holds it on the liar's account, and the liar's replacements evict it.
+// The liar sends a leg first, so the producer holds it on the liar's account, and then sends replacements for it.
 func TestALyingGatewayCannotPushOutWhatAnHonestOneIsOwed(t *testing.T) {
-	if knownbug.Expect(t, honestIsBlamed) {
-		return
-	}
 	withLaggingProducer(t, func(r lagging, m ledgertest.Market) {
 		first, pair := m.Take(dollars, 1), m.Exchange(m.Leg(dollars, 10, ahead), m.Leg(pesos, 170))
 		r.submit(0, m.Hold(dollars, 1, 600)) // so the liar's line is no longer than the honest one
