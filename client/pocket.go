@@ -28,7 +28,9 @@ type PocketAccount struct {
 	Address ledger.Key
 	Account
 	State ledger.PocketState // as the next block finds it
-	Left  time.Duration      // until the deadline; an outage adds to it
+	Left  time.Duration      // that its takers are sure of, from the proof's block. The deadline usually comes ledger.MaxHeadStart later.
+
+	dueIn time.Duration // if blocks keep their interval
 }
 
 // Pocket is Account for a pocket.
@@ -47,7 +49,8 @@ func (c *Client) Pocket(ctx context.Context, address ledger.Key) (PocketAccount,
 		if err != nil {
 			return PocketAccount{}, err
 		}
-		pocket.Left = time.Duration(account.Deadline-account.Height) * settings.BlockInterval(c.Genesis())
+		blocks, interval := account.Deadline-account.Height, settings.BlockInterval(c.Genesis())
+		pocket.Left, pocket.dueIn = ledger.LeastTime(blocks, interval), time.Duration(blocks)*interval
 	}
 	return pocket, nil
 }
@@ -123,13 +126,13 @@ func (c *Client) Refund(ctx context.Context, terms *ledger.Pocket, options Optio
 			refund, err = c.lastRefund(ctx, pocket)
 		case pocket.Frozen:
 			err = fmt.Errorf("%w: nothing leaves the pocket until the freezer releases it", ErrFrozen)
-		case pocket.State == ledger.PocketOpen && ends && time.Until(end) < pocket.Left:
-			err = fmt.Errorf("%w: its takers have about %v left, until block %d", ErrPocketNotDue, pocket.Left, pocket.Deadline)
+		case pocket.State == ledger.PocketOpen && ends && time.Until(end) < pocket.dueIn:
+			err = fmt.Errorf("%w: it goes home in about %v, after block %d", ErrPocketNotDue, pocket.dueIn, pocket.Deadline)
 		case pocket.State == ledger.PocketOpen:
 			select {
 			case <-ctx.Done():
 				return Outcome{}, fmt.Errorf("%w: %w", ErrPocketNotDue, ctx.Err())
-			case <-time.After(min(pocket.Left, c.config.Patience)):
+			case <-time.After(min(pocket.dueIn, c.config.Patience)):
 				continue
 			}
 		}

@@ -99,7 +99,9 @@ func TestOnlyAPocketsFirstHoldPaysForItsRecordsAndADuePocketIsEmptiedFirst(t *te
 		wallet := r.walletOf(ana)
 		both := must(wallet.SendAll(r.minute(), []client.Payment{holdIn(forBo, 3, time.Second), holdIn(forBo, 4, time.Second)}, client.Options{}))
 		require.Equal(r, []uint64{firstHoldFee, 2 * pesoFee}, []uint64{both[0].Transfer.Fee(), both[1].Transfer.Fee()})
-		r.Seal()
+		for range ledger.HoldDeadline(0, time.Second, r.Genesis.Settings.BlockInterval(r.Genesis)) {
+			r.Seal()
+		}
 		_, err := r.connect(r.honest).NewOrder(r.minute(), client.Draft{Payment: client.Payment{Kind: ledger.Take, Pocket: forBo}})
 		require.ErrorIs(r, err, client.ErrPocketNotOpen)
 		require.EqualValues(r, 2*pesoFee, r.pays(wallet, holdIn(forBo, 9, time.Hour)).Transfer.Fee())

@@ -21,6 +21,13 @@ const (
 // DefaultSlack suits signers on several continents.
 const DefaultSlack = 2 * time.Second
 
+// MaxHeadStart is how far signers let heights run ahead of their clocks, over any span and whatever producers do. It leaves
+// room for a producer that hurries, and then for the first blocks of several quick hand-offs.
+const MaxHeadStart = 15 * time.Second
+
+// LeastInterval is what signers count a block as. With a whole interval, a clock that runs a little slow would find honest blocks ever earlier.
+func LeastInterval(interval time.Duration) time.Duration { return interval * 999 / 1000 }
+
 // Pace says how often blocks come, and how long signers wait for one that is overdue.
 type Pace struct {
 	// IntervalMillis is the time from one block to the next. 0 means the genesis's.

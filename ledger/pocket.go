@@ -161,6 +161,16 @@ func DeadlineAfter(height uint64, span, interval time.Duration) uint64 {
 	return min(height+uint64((span+interval-1)/interval), MaxDeadline)
 }
 
+// HoldDeadline is the deadline of a hold in the block at a height: the first that no producer can bring about within the span.
+func HoldDeadline(height uint64, span, interval time.Duration) uint64 {
+	return DeadlineAfter(height, span+MaxHeadStart, LeastInterval(interval))
+}
+
+// LeastTime is the shortest time in which so many more blocks can be signed.
+func LeastTime(blocks uint64, interval time.Duration) time.Duration {
+	return max(time.Duration(blocks)*LeastInterval(interval)-MaxHeadStart, 0)
+}
+
 // HoldFee is the least fee of a hold. It covers the return, which has none. A pocket's first hold also pays a reserve for
 // each of its two records, since a pocket keeps none. On overflow it is more than any balance.
 func (c *Currency) HoldFee(first bool) uint64 {

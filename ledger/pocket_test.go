@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -201,4 +202,15 @@ func TestThePocketVectorsAreCurrent(t *testing.T) {
 	saved, err := os.ReadFile(pocketVectorsFile)
 	require.NoError(t, err)
 	require.JSONEq(t, string(saved), string(made), "a format has changed")
+}
+
+func TestAHoldGetsTheFewestBlocksThatAreSureToLastItsTime(t *testing.T) {
+	for _, interval := range []time.Duration{ledger.MinBlockInterval, 777 * time.Millisecond, ledger.MaxBlockInterval} {
+		for _, span := range []time.Duration{time.Second, time.Hour, ledger.MaxHoldSeconds * time.Second} {
+			blocks := ledger.HoldDeadline(9, span, interval) - 9
+			require.GreaterOrEqual(t, ledger.LeastTime(blocks, interval), span)
+			require.Less(t, ledger.LeastTime(blocks-1, interval), span)
+		}
+	}
+	require.Zero(t, ledger.LeastTime(1, time.Second))
 }

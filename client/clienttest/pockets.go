@@ -34,7 +34,7 @@ func (n *Network) pocketObstacle(s state, t ledger.Transfer, currency *ledger.Cu
 func (n *Network) extend(s state, t ledger.Transfer) {
 	if t.Kind() == ledger.Hold {
 		pocket, span := &s[s.find(t.To())], time.Duration(t.HoldSeconds())*time.Second
-		pocket.Deadline = max(pocket.Deadline, ledger.DeadlineAfter(n.tip.Height+1, span, n.tip.Settings.BlockInterval(n.Genesis)))
+		pocket.Deadline = max(pocket.Deadline, ledger.HoldDeadline(n.tip.Height+1, span, n.tip.Settings.BlockInterval(n.Genesis)))
 	}
 }
 

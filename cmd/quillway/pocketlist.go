@@ -30,7 +30,7 @@ func reportPocket(p client.PocketAccount, currency currencyReport) pocketReport 
 
 func (r pocketReport) String() string {
 	return fmt.Sprintf("%s holds %s, and is %s", r.Address, r.format(r.Balance), map[ledger.PocketState]string{
-		ledger.PocketOpen:   fmt.Sprintf("open until block %d, in about %v", r.Deadline, (time.Duration(r.LeftMs) * time.Millisecond).Round(time.Second)),
+		ledger.PocketOpen:   fmt.Sprintf("open until block %d, for at least %v", r.Deadline, (time.Duration(r.LeftMs) * time.Millisecond).Truncate(time.Second)),
 		ledger.PocketDue:    "due to go home",
 		ledger.PocketFrozen: "frozen",
 		ledger.PocketIdle:   "past its deadline",

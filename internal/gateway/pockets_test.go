@@ -44,6 +44,9 @@ func TestEachRefusalOfAPocketsTransferSaysWhatToDo(t *testing.T) {
 	require.Equal(t, []any{api.CodeFeeTooLow, 22}, refusal(m.Hold(firstPurse, 100, 2, paying(2))))
 	hold := m.Hold(firstPurse, 100, 2)
 	s.seal(hold)
+	for range 8 { // the margin
+		s.seal()
+	}
 	require.Equal(t, []any{api.CodeFeeTooLow, 2}, refusal(m.Hold(firstPurse, 100, 2, paying(1))))
 	require.Equal(t, []any{api.CodeFeeTooHigh, 1}, refusal(m.Take(firstPurse, 5, paying(2))))
 	require.Equal(t, []any{api.CodeNotDue, 0}, refusal(m.Return(firstPurse)))
@@ -54,7 +57,7 @@ func TestEachRefusalOfAPocketsTransferSaysWhatToDo(t *testing.T) {
 	require.Equal(t, []string{api.Pending}, s.verdicts(refund))
 
 	for _, query := range []string{"", "?proof=true"} {
-		require.EqualValues(t, 2, as[api.Account](s.get("/v1/accounts/"+firstPurse.Address().Address()+query)).Deadline)
+		require.EqualValues(t, 10, as[api.Account](s.get("/v1/accounts/"+firstPurse.Address().Address()+query)).Deadline)
 	}
 	held, returned := as[api.Transfer](s.about(hold, "")), as[api.Transfer](s.about(refund, ""))
 	require.Equal(t, []any{"hold", firstPurse.String(), uint32(2), false}, []any{held.Kind, held.Pocket, held.HoldSeconds, held.Refund})

@@ -31,8 +31,18 @@ func withPurses(t *testing.T, seconds uint32, test func(*rig, ledgertest.Market)
 	withRig(t, options{money: true}, func(r *rig) {
 		m := r.market()
 		r.blockOf(m.Hold(dollars, 1000, seconds), m.Hold(pesos, 1000, seconds), m.Hold(morePesos, 1000, seconds, ahead))
+		r.passMargin()
 		test(r, m)
 	})
+}
+
+// marginBlocks is what ledger.MaxHeadStart adds to a hold.
+const marginBlocks = 8
+
+func (r *rig) passMargin() {
+	for range marginBlocks {
+		r.blockOf()
+	}
 }
 
 func ahead(p *ledger.Payment) { p.Nonce++ }
@@ -144,7 +154,7 @@ func TestAProducerKeepsFewFalseReturnsAndEveryOneThatIsABlockEarly(t *testing.T)
 // sends to the producer always gets there first. The producer fills each block while the last is being signed, and in some
 // worlds has no room for what is spare.
 func FuzzNoPocketGetsAnHonestProducerBlamed(f *testing.F) {
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -188,7 +198,7 @@ func FuzzNoPocketGetsAnHonestProducerBlamed(f *testing.F) {
 
 // The ledger runs up to two blocks ahead of the news of it, and some news never comes.
 func FuzzLateNewsOfBlocksLeavesNoPocketsTransferMisjudged(f *testing.F) {
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -24,6 +24,9 @@ func withLaggingProducer(t *testing.T, test func(lagging, ledgertest.Market)) {
 		behind.settings = r.settings
 		own := (&rig{testLedger: behind}).market()
 		behind.commit(r, own.Hold(dollars, 1000, 600), own.Hold(pesos, 1000, 600), own.Hold(morePesos, 1000, 600, ahead))
+		for range marginBlocks {
+			behind.commit(r)
+		}
 		config := r.config(r.producer, 0)
 		config.Ledger = behind
 		r.pool = NewPool(config)
@@ -101,6 +104,7 @@ func TestAPairAndARefundGetThroughAPoolThatIsFullOfLoneLegs(t *testing.T) {
 		const capacity = 60
 		due := ledgertest.NewPurse(ledger.DevMXN, 2)
 		r.blockOf(m.Hold(due, 1000, 1))
+		r.passMargin()
 		r.blockOf()
 		r.restartProducer(capacity)
 		for i := range uint64(200) {

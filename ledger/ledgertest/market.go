@@ -116,18 +116,18 @@ func (m Market) Draw(dice *rand.Rand, purses []Purse) []ledger.Transfer {
 	}
 	var t ledger.Transfer
 	roll := dice.IntN(24)
-	if held, height := m.Read(p.Address()); dice.IntN(2) == 0 { // whatever opens it again, so that exchanges are not rare
+	held, height := m.Read(p.Address())
+	if dice.IntN(2) == 0 { // whatever opens it again, so that exchanges are not rare
 		roll = map[ledger.PocketState]int{ledger.PocketIdle: 0, ledger.PocketOpen: roll, ledger.PocketDue: 16, ledger.PocketFrozen: 21 + dice.IntN(3)}[held.PocketAt(height)]
 	}
 	switch {
-	case roll < 5:
-		t = m.Hold(p, 1+dice.Uint64N(900), 1+dice.Uint32N(16), vary)
+	case roll < 5 && (held.Deadline < height || slip() == 1): // with its margin, a hold that was often renewed would never fall due
+		t = m.Hold(p, 1+dice.Uint64N(900), 1+dice.Uint32N(3), vary)
 	case roll < 9:
 		t = m.Take(p, part(p), vary)
 	case roll < 16:
 		return m.Exchange(m.Leg(p, part(p), vary), m.Leg(other, part(other), vary))
 	case roll < 20:
-		held, _ := m.Read(p.Address())
 		held.Balance, held.Nonce = max(held.Balance, 2)-slip(), held.Nonce+slip()
 		t = ledger.NewReturn(p.Address(), []ledger.Key{p.Home, p.Payee}[slip()], held)
 	default:

@@ -58,7 +58,7 @@ type homing struct{ record, home ledger.Key }
 func (d *Draft) hold(t ledger.Transfer, receiver *change) {
 	pocket := d.touch(receiver)
 	first := pocket.Deadline == 0
-	pocket.Deadline = max(pocket.Deadline, ledger.DeadlineAfter(d.Height(), time.Duration(t.HoldSeconds())*time.Second, d.rules.Interval))
+	pocket.Deadline = max(pocket.Deadline, ledger.HoldDeadline(d.Height(), time.Duration(t.HoldSeconds())*time.Second, d.rules.Interval))
 	if first {
 		record := d.before(ledger.HomeRecordOf(t.To()))
 		d.touch(&record)

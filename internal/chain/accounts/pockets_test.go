@@ -29,6 +29,13 @@ func (b *bank) block(transfers ...ledger.Transfer) {
 	b.seal(producer, nil)
 }
 
+// passMargin seals the blocks that a hold gets for ledger.MaxHeadStart.
+func (b *bank) passMargin() {
+	for range 8 {
+		b.block()
+	}
+}
+
 func (b *bank) offer(transfers ...ledger.Transfer) error {
 	_, err := b.ApplyAll(transfers)
 	return err
@@ -57,9 +64,10 @@ func TestAPocketIsItsTakersUntilTheDeadlineAndThenGoesHomeWhole(t *testing.T) {
 	require.ErrorIs(t, b.Apply(m.Take(pesos, 1)), ErrNotOpen)
 	require.ErrorIs(t, b.Apply(m.Hold(pesos, 1000, 3, fee(-1))), ErrFeeTooLow)
 	b.block(m.Hold(pesos, 1000, 3))
-	require.Equal(t, Account{Balance: 1000, Deadline: 3}, b.Account(pesos.Address()), "3 s is two blocks, and a pocket opens below the reserve")
+	require.Equal(t, Account{Balance: 1000, Deadline: 11}, b.Account(pesos.Address()), "3 s and the margin are just over nine least intervals, and a pocket opens below the reserve")
 	require.EqualValues(t, rich-1000-2*20-2*2000, b.Account(pesos.Home).Balance)
 
+	b.passMargin()
 	require.ErrorIs(t, b.Apply(m.Take(pesos, 1, fee(1))), ErrFeeNotLeast)
 	require.ErrorIs(t, b.Apply(m.Take(pesos, 1, fee(-1))), ErrFeeTooLow)
 	require.ErrorIs(t, b.Apply(m.Take(pesos, 981)), ErrInsufficientFunds)
@@ -80,7 +88,7 @@ func TestAPocketIsItsTakersUntilTheDeadlineAndThenGoesHomeWhole(t *testing.T) {
 	require.EqualValues(t, 2*20, again.Fee(), "its records are paid for")
 	b.block(again)
 	b.block(m.Hold(pesos, 1, 1), m.Take(pesos, 2))
-	require.Equal(t, Account{Nonce: 4, Deadline: 35}, b.Account(pesos.Address()), "a deadline never falls")
+	require.Equal(t, Account{Nonce: 4, Deadline: 51}, b.Account(pesos.Address()), "a deadline never falls")
 }
 
 func TestAProducerEarnsNothingFromAHold(t *testing.T) {
@@ -95,6 +103,7 @@ func TestAFrozenPocketIsOnlyTheSeizers(t *testing.T) {
 	m := b.market()
 	b.block(m.Hold(pesos, 1000, 2), m.Take(pesos, 80), m.Govern(ledger.Freeze, pesos, 0)) // it was not born frozen
 	require.ErrorIs(t, b.Apply(m.Take(pesos, 1)), ErrFrozen)
+	b.passMargin()
 	b.block(m.Govern(ledger.Seize, pesos, 80))
 	require.ErrorIs(t, b.Apply(m.Return(pesos)), ErrFrozen)
 	require.Empty(t, dueIn(b.state))
@@ -124,12 +133,13 @@ func TestNoTakerLosesTimeWhenTheIntervalChanges(t *testing.T) {
 	b := newBank(t)
 	m := b.market()
 	b.block(m.Hold(pesos, 1000, 600), m.Hold(dollars, 1000, 1))
+	b.passMargin()
 	left := func(p ledgertest.Purse) time.Duration {
 		return time.Duration(b.Account(p.Address()).Deadline+1-b.Height()) * b.rules.Interval
 	}
 	require.NoError(t, b.Apply(m.Hold(purses[2], 1, 10)), "in the switch block itself")
 	b.setInterval(50 * time.Millisecond)
-	require.Equal(t, []time.Duration{598 * time.Second, 10 * time.Second, 0}, []time.Duration{left(pesos), left(purses[2]), left(dollars)})
+	require.Equal(t, []time.Duration{598 * time.Second, 26 * time.Second, 0}, []time.Duration{left(pesos), left(purses[2]), left(dollars)})
 	b.setInterval(5 * time.Second)
 	require.Equal(t, 600*time.Second, left(pesos), "597.95 s, rounded up, so home does not wait a hundred times as long")
 	require.Equal(t, []ledger.Transfer{m.Return(dollars)}, dueIn(b.state), "what was due stays due")
@@ -143,9 +153,10 @@ func TestAWornOutPocketCanStillGoHome(t *testing.T) {
 	b.block(m.Take(pesos, 1))
 	require.ErrorIs(t, b.Apply(m.Take(pesos, 1)), ErrWornOut)
 	require.ErrorIs(t, b.Apply(m.Hold(pesos, 1, 1)), ErrWornOut)
+	b.passMargin()
 	b.block()
 	b.block(m.Return(pesos))
-	require.Equal(t, Account{Nonce: ledger.MaxPocketUses + 1, Deadline: 2}, b.Account(pesos.Address()))
+	require.Equal(t, Account{Nonce: ledger.MaxPocketUses + 1, Deadline: 10}, b.Account(pesos.Address()))
 }
 
 func TestMoneyPaidUnderTheFirstRulesNeverBecomesAPocket(t *testing.T) {
@@ -159,6 +170,7 @@ func TestMoneyPaidUnderTheFirstRulesNeverBecomesAPocket(t *testing.T) {
 	require.ErrorIs(t, b.Apply(b.market().Hold(dollars, 5, 1)), ledger.ErrFirstRules)
 	b.seal(producer, &ledger.Switch{Settings: &ledger.Settings{RuleVersion: ledger.NewestRuleVersion}})
 	b.block(b.market().Hold(dollars, 5, 1))
+	b.passMargin()
 	b.block()
 	require.Equal(t, []ledger.Transfer{ledger.NewReturn(dollars.Address(), dollars.Home, Account{Balance: 5})}, dueIn(s))
 }
@@ -167,8 +179,9 @@ func TestASnapshotAloneGivesEveryReturn(t *testing.T) {
 	b := newBank(t)
 	m := b.market()
 	b.block(m.Hold(pesos, 1000, 1), m.Hold(dollars, 7, 1))
+	b.passMargin()
 	b.block()
-	loaded, err := Load(bytes.NewReader(snapshotOf(t, b.state)), 2, b.state.Root())
+	loaded, err := Load(bytes.NewReader(snapshotOf(t, b.state)), 10, b.state.Root())
 	require.NoError(t, err)
 	defer loaded.Close()
 	require.Equal(t, []ledger.Transfer{m.Return(pesos), m.Return(dollars)}, dueIn(loaded))
@@ -176,7 +189,7 @@ func TestASnapshotAloneGivesEveryReturn(t *testing.T) {
 
 // One bank takes transfers one by one, as a producer does. The other takes each block as a list, as a signer does.
 func FuzzOnlyItsOwnPartySpoilsAPocketsTransferAndDueMoneyGoesHome(f *testing.F) {
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

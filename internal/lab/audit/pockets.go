@@ -165,7 +165,7 @@ func (e *execution) hold(t *transfer, home, pocket uint32, height uint64) {
 	if old == 0 {
 		e.at(e.credit(homeRecordOf(t.to), 0)).flaggedNonce = uint64(home) + 1
 	}
-	e.at(pocket).setDeadline(max(old, height+blocksIn(time.Duration(t.seconds)*time.Second, e.interval)))
+	e.at(pocket).setDeadline(max(old, height+blocksIn(time.Duration(t.seconds+15)*time.Second, e.interval-e.interval/1000)))
 }
 
 // repace keeps the time that each open pocket has left, at a switch to another interval.

@@ -79,7 +79,7 @@ func (b *bazaar) audit(more ...ledger.Block) *Report {
 // The two share no code, so each checks the other: on what is accepted by the state roots, and on what is refused by
 // having a lying producer include it.
 func FuzzTheAuditAndTheNodesAgreeOnPockets(f *testing.F) {
-	for seed := range uint64(3) {
+	for seed := range uint64(6) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -95,9 +95,9 @@ func newRemitter(r *Run) *remitter {
 	return m
 }
 
-// fill holds money in every pocket for some blocks, and returns the height of the first hold.
+// fill holds money in every pocket for some blocks, or as few as a hold can have, and returns the height of the first hold.
 func (m *remitter) fill(blocks time.Duration) (height uint64, lasts time.Duration) {
-	lasts = max((blocks * m.settings().BlockInterval(m.Net.Genesis)).Round(time.Second), time.Second)
+	lasts = max((blocks*m.settings().BlockInterval(m.Net.Genesis) - ledger.MaxHeadStart).Round(time.Second), time.Second)
 	m.awaitGateways()
 	var holds []ledger.Transfer
 	for i, p := range m.purses {
@@ -109,7 +109,12 @@ func (m *remitter) fill(blocks time.Duration) (height uint64, lasts time.Duratio
 
 // race has bids sent in the blocks around their deadlines, while something else happens.
 func (m *remitter) race(meanwhile func()) {
-	m.fill(6)
+	const blocks = 6
+	m.fill(blocks)
+	m.Await("the deadlines to come near", func() bool {
+		pocket, height := m.market.Read(m.purses[0].Address())
+		return pocket.Deadline > 0 && height+blocks > pocket.Deadline
+	})
 	m.awaitGateways()
 	var bids [deals][]bid
 	var deadlines [deals]uint64
@@ -224,7 +229,8 @@ func (m *remitter) quicken() {
 	m.Must(err)
 	switchedAt := min(switches[len(switches)-1].Height, deadline)
 	open := time.Duration(switchedAt-heldAt)*interval + time.Duration(deadline-switchedAt)*interval/2
-	m.Require(open >= lasts && open < lasts+interval, "a hold of %v was given blocks for %v", lasts, open)
+	given := time.Duration(ledger.HoldDeadline(0, lasts, interval)) * interval
+	m.Require(open >= lasts+ledger.MaxHeadStart && open == given, "a hold of %v was given blocks for %v", lasts, open)
 	m.awaitRefunds()
 	m.requireBooks()
 }

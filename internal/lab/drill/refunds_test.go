@@ -38,7 +38,7 @@ func BenchmarkPocketsFallDueAtOnce(b *testing.B) {
 			})
 		}
 		const calm, holdsPerSecond = 15 * time.Second, 12_000
-		due := time.Now().Add(calm + time.Duration(10+*duePockets/holdsPerSecond)*time.Second)
+		due := time.Now().Add(calm + ledger.MaxHeadStart + time.Duration(10+*duePockets/holdsPerSecond)*time.Second)
 		var homes errgroup.Group
 		currency := r.settings().Currencies()[0]
 		for home := range uint64(ownAccounts) {
@@ -75,7 +75,7 @@ func (r *Run) holdUntil(due time.Time, home uint64, pockets int, fee uint64) err
 		for i := range holds {
 			terms.Payee = ledger.IdleAccount(uint64(nonce))
 			hold := ledger.Payment{Kind: ledger.Hold, To: terms.Address(), Amount: 7, Fee: fee, Nonce: uint64(nonce), ValidUntil: 1 << 30, Pocket: &terms}
-			hold.HoldSeconds = uint32(max(time.Until(due), 0).Seconds())
+			hold.HoldSeconds = uint32(max(time.Until(due)-ledger.MaxHeadStart, 0).Seconds())
 			holds[i], nonce = hold.Sign(r.Net.Genesis.ChainID(), key), nonce+1
 		}
 		var reply api.BatchReply

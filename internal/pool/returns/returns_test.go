@@ -52,7 +52,9 @@ func TestACurrentGatewayWithNoHistoryRefundsEveryPocketWithinItsShare(t *testing
 			holds, refunds = append(holds, market.Hold(purse, 7, 1)), append(refunds, ledger.NewReturn(purse.Address(), purse.Home, ledger.Account{Balance: 7}))
 		}
 		s.commit(t, holds)
-		s.commit(t, nil)
+		for range ledger.HoldDeadline(0, time.Second, 2*time.Second) {
+			s.commit(t, nil)
+		}
 
 		var current atomic.Bool
 		outbox := pool.NewOutbox(pool.Config{Genesis: s.genesis, Ledger: s})

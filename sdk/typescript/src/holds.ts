@@ -25,9 +25,13 @@ export interface PocketAccount extends Account {
   address: string;
   /** As the next block finds it. Only the takers can send from an `open` pocket, and a `due` one can only go home. */
   state: "frozen" | "open" | "due" | "idle";
-  /** Until the deadline. An outage adds to it. */
+  /** What its takers are sure of, from the proof's block. The deadline usually comes 15 s later. */
   leftMs: number;
 }
+
+/** Signers let heights run so far ahead of their clocks, counting a block as so much of an interval. */
+const MAX_HEAD_START_MS = 15_000;
+const LEAST_INTERVAL = 0.999;
 
 const stateOf = ({ frozen, deadline, height, balance }: Account): PocketAccount["state"] =>
   frozen ? "frozen" : deadline > height ? "open" : balance > 0n ? "due" : "idle";
@@ -40,14 +44,21 @@ async function readEach<T, R>(items: T[], read: (item: T) => Promise<R>): Promis
 }
 
 export async function readPocket(prover: Prover, address: string, signal: AbortSignal): Promise<PocketAccount> {
+  return (await readWithDueTime(prover, address, signal)).pocket;
+}
+
+/** `dueInMs` is how far off the deadline is if blocks keep their interval. */
+async function readWithDueTime(prover: Prover, address: string, signal: AbortSignal) {
   demand(isPocket(address), `${address} is not a pocket`);
   const account = await prover.account(address, false, signal);
-  let leftMs = 0;
+  let dueInMs = 0;
   if (account.deadline > account.height) {
     const { pace } = await prover.settingsAt(account.height + 1, account.header.nextSettings, signal);
-    leftMs = (account.deadline - account.height) * (pace?.intervalMs || prover.genesis.file.block_interval_ms);
+    dueInMs = (account.deadline - account.height) * (pace?.intervalMs || prover.genesis.file.block_interval_ms);
   }
-  return { ...account, address: toAddress(parseAddress(address)), state: stateOf(account), leftMs };
+  const leftMs = Math.max(Math.floor(dueInMs * LEAST_INTERVAL) - MAX_HEAD_START_MS, 0);
+  const pocket = { ...account, address: toAddress(parseAddress(address)), state: stateOf(account), leftMs };
+  return { pocket, dueInMs };
 }
 
 export function pocketTerms(prover: Prover, address: string, signal: AbortSignal): Promise<Pocket> {
@@ -79,12 +90,12 @@ export async function pocketsOf(prover: Prover, home: string, signal: AbortSigna
 export async function refund(prover: Prover, terms: Pocket, options: SendOptions, signal: AbortSignal) {
   const endMs = performance.now() + timeoutOf(options);
   for (;;) {
-    const pocket = await readPocket(prover, terms.address, signal);
+    const { pocket, dueInMs } = await readWithDueTime(prover, terms.address, signal);
     if (pocket.balance > 0n && pocket.frozen)
       throw new FrozenError("nothing leaves the pocket until the freezer releases it");
     if (pocket.balance > 0n && pocket.state === "open") {
-      const isTooFar = performance.now() + pocket.leftMs > endMs;
-      if (!isTooFar) await sleep(Math.min(pocket.leftMs, prover.gateways.patienceMs), signal);
+      const isTooFar = performance.now() + dueInMs > endMs;
+      if (!isTooFar) await sleep(Math.min(dueInMs, prover.gateways.patienceMs), signal);
       if (isTooFar || signal.aborted)
         throw new PocketStateError(`the pocket is not due: its takers have until block ${pocket.deadline}`);
       continue;

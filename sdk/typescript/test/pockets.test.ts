@@ -73,6 +73,9 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
 
     assert.equal((await pesos.hold(1000n)).transfer.fee, 40n);
     await assert.rejects(client.refund(pesos.pocket), /not due/);
+    const { leftMs, deadline, height } = await client.pocket(address);
+    const intervalMs = client.genesis.file.block_interval_ms;
+    assert.equal(leftMs, Math.floor((deadline - height) * intervalMs * 0.999) - 15_000);
     await assert.rejects(pesos.wallet.send({ to: address, amount: 5000n }), /is a pocket/);
     assert.equal((await client.pocketTerms(address)).hex, pesos.pocket.hex);
     assert.deepEqual(
