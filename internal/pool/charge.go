@@ -81,8 +81,7 @@ func (p *Pool) chargeFor(e *entry, g *gateway, owed bool, now moment) *charge {
 	case c != nil && c.holder.owed, c == nil && t.Kind() == ledger.Return && !p.admitsReturn(t, g):
 		return c
 	case owed && g.owes(e, now):
-		p.addCharge(e, g.owed)
-		p.letGo(e, g.spare)
+		p.chargeAsOwed(e, g)
 	case c == nil && (p.hasShare(g.spare) || p.letGo(g.spare.queued.front(), g.spare)):
 		p.addCharge(e, g.spare)
 	default:
@@ -92,6 +91,19 @@ func (p *Pool) chargeFor(e *entry, g *gateway, owed bool, now moment) *charge {
 		p.trimUnauthorized(g, e)
 	}
 	return p.chargeTo(e, g.owed, g.spare)
+}
+
+// chargeAsOwed reuses the entry's own charge if it can, since above the promised rate every payment is first sent as spare.
+func (p *Pool) chargeAsOwed(e *entry, g *gateway) {
+	if e.holder != g.spare {
+		p.addCharge(e, g.owed)
+		p.letGo(e, g.spare)
+		return
+	}
+	p.letGo(p.surplusAt(e.sender, e.nonce, g.owed), g.owed)
+	e.end(e)
+	e.holder = g.owed
+	g.owed.count += e.weight()
 }
 
 // addCharge bounds the spare extras of all gateways by the pool's capacity. trimOwed bounds the owed ones.
