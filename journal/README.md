@@ -108,7 +108,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Pockets and the exchange](pockets.md) | Legs that are counted and owed together, refunds from the state alone, and deadlines that a switch rescales. |
 | [Wallets under rule version 2](wallets-and-money.md) | A proven seizure accounts for a nonce, audits walk back through rises of supply, and batches are cut by weight. |
 | [Pockets in the clients](pockets-in-wallets.md) | `Incoming` leaves refunds out, an exchange is sent by itself, and a long option is refused. |
-| [Attacking pockets](attacking-pockets.md) | Each attack and its result, legs that are pushed out of a pool, and blocks that come early. |
+| [Attacking pockets](attacking-pockets.md) | Each attack and its result, and why an entry is charged to every gateway that sent it. |
+| [How far heights may run ahead](head-start.md) | Signers count every block and allow 15 s, which each hold's deadline covers. |
 | [Whom a client believes](client-decision.md) | One pure decision with shared cases; unknown is not 0, old proofs are refused, and every gateway is asked for newer signers. |
 | [Proofs that do not grow](proofs.md) | A header that names its own epoch, a path to a set's retirement, and clients that remember the signers. |
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |

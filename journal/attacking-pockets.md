@@ -1,7 +1,7 @@
 # Attacking pockets
 
 **The problem.** [Pockets](pockets.md) had been tested only by their authors. A model that wrote none of them played each attack that the design lists, once, from 325e565fb.
-No money was lost and no answer was wrong. A stranger could get an honest producer blamed, which is mended. Two bugs stay open.
+No money was lost and no answer was wrong. A stranger or a lying gateway could get an honest producer blamed, and a producer could end a hold early. All three are mended.
 
 ## The design's attacks
 
@@ -43,7 +43,7 @@ The gateway sees that block, counts on the leg, sends it again, and has room for
 
 Now the entry goes that was *sent* longest ago. A gateway that counts on an entry takes only three rivals to it, so that is never the leg. `TestAStrangerCannotPushASpareLegOut` failed 20 times of 20 before, and passes 20 of 20.
 
-## A lying listed gateway still can: open
+## A lying listed gateway could too: mended
 
 The liar sends the transfer first, and calls it owed. It stays on the liar's account if his line is no longer than the honest gateway's. His eight replacements then evict it from a producer that is a block behind, and the honest gateway waits 8 s.
 A lone take went the same way, and nothing in the path is special to pockets. The first try failed, since an idle honest gateway has the shorter line and takes the entry over.
@@ -54,10 +54,16 @@ A lone take went the same way, and nothing in the path is special to pockets. Th
 | Spare whatever two gateways have sent | The liar repeats an honest gateway's stale entries, so that its live one goes. |
 | Hand an evicted entry to its other sender | The liar saves up stale ones, and hands them over all at once. |
 
-The likely cure is to charge an entry to each gateway that sent it, and drop it when the last lets go.
+**Now an entry is charged to each gateway that sent it, and leaves when the last lets go** (`internal/pool/charge.go`). A charge has its own place in its gateway's lists and its own time of sending, which answers the last two rows.
+Replacements were only one of the liar's ways. He could also overflow what he is owed, flood his spare queue, or send seizures, so every limit now goes through `letGo`.
+`FuzzNothingThatLiarsSend…` gives two pools the same honest traffic and one of them two liars. What they keep for the honest gateway must be the same, in the same order.
 
-## Blocks that come early: open
+Three things went wrong on paper, and have a rule each:
 
-Signers let a producer run 5 s ahead of the pace, in all. So one that hurries ends a hold up to 5 s early, as `TestAProducerThatHurries` shows.
-By reading, a hand-off's first block is not paced either, so each quick hand-off may take up to one more interval. One try with ten spells of bad blocks, at 2 s, did not show that: a hold of 30 s was returned after 34.5 s.
-A margin in `DeadlineAfter` would cure the first. A trial of 5 s for each hold passed that test, but nine others count a hold's blocks exactly, and it does nothing about hand-offs. It was not kept.
+- Two liars could pass entries from owed to spare without end, and so overfill the pool. What is passed on now makes room for itself.
+- Letting go of a shared entry frees no room. So one arrival could have stripped an honest gateway of all its charges, had the greediest not been worked out again at each step.
+- Above the promised rate every payment comes twice, as spare and then as owed. That reuses the entry's own charge, and allocates nothing.
+
+## Blocks that come early: mended
+
+A producer that hurried ended a hold 5 s early. That proved to be [the least of five ways](head-start.md).

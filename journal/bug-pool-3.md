@@ -49,3 +49,6 @@ Each has a test that is expected to fail.
   `TestAStrangerWhoVoidsAWholeOutboxGivesNoCauseAgainstAnHonestProducer`.
 
 With the limit of one interval for all, a stranger needs only one address and six accounts. A cure might be to share the link among clients, so that nothing waits behind another's queue. We have not built that.
+
+On a second look, sharing among clients would not do: in the second test the payment and the queues come from one address. The link would have to go round the *senders*, so that every twin is forced into the first block.
+That needs a place in each sender's queue for each forwarder, which today has three cursors in all. Sending each queue's first 1,024 ahead of the rest is cheap, but only raises the price to some 450 accounts. Neither was built.

@@ -25,7 +25,7 @@ A deadline passes with no transfer, and a hold depends on its receiver, so the p
 
 **The evidence.** In `FuzzNoPocketGetsAnHonestProducerBlamed` the attacker has every key and two listed gateways, and writes straight into the producer's draft, so he wins every race. Two real outboxes and a real pool run 60 blocks, with drafts a block ahead.
 Nothing that was executable before a seal may outlast that block. It held for 494 runs of the fuzzer, and fails with each of four planted bugs. `FuzzLateNewsOfBlocks…` held for 750 runs with the ledger ahead of the pool. Neither fills a pool.
-By reading, one race is left, which plain replacements share: a spare leg can be pushed out of a producer that is a block behind, by eight others at its nonce, and is sent again only two blocks later. [It was played and mended](attacking-pockets.md), but for a lying gateway.
+By reading, one race is left, which plain replacements share: a spare leg can be pushed out of a producer that is a block behind, by eight others at its nonce, and is sent again only two blocks later. [It was played and mended](attacking-pockets.md).
 
 ## A refund needs no history
 
@@ -52,8 +52,8 @@ All gateways go round in the same order and send the same bytes, so more gateway
 The price is that such a switch changes every open pocket in one block. `BenchmarkRepace` gives 0.16, 0.22 and 0.16 s for a million on four cores of a busy machine, and 1.6 s for ten million (one run).
 Looking each pocket up again after the scan took 0.6 and 5.8 s. Above some twelve million the block outlasts the default slack, so raise that first. No network was run at that size; if it comes to matter, the third option is the cure.
 
-A second is a share of an interval, and not of the clock. Blocks are usually a little late, which gives takers more. But [a hand-off's first block need not wait](interval.md), so each quick hand-off brings a deadline up to one interval nearer,
-and a producer may run [a little ahead](clocks.md) of the pace. What is exact is the height in the record. It has 35 bits, since the design's 32 last under seven years of 50 ms blocks.
+A second is a share of an interval, and not of the clock. Blocks are usually a little late, which gives takers more. They can also come early, so [a hold has a margin](head-start.md).
+What is exact is the height in the record. It has 35 bits, since the design's 32 last under seven years of 50 ms blocks.
 
 ## Measurements
 
