@@ -41,7 +41,8 @@ func newHoldCommand() *cobra.Command {
 		Short: "Put money in a pocket",
 		Long: `Put money in the pocket that has this home, payee, takers and number. You cannot get it
 back before the deadline without the takers. Each take pays the least fee from the pocket, so
-hold that too. A second hold adds to the pocket, and the later deadline stands.
+hold that too. A second hold adds to the pocket, and the later deadline stands. The deadline
+comes about 15 s and 0.1% after TIME, so that takers lose nothing if blocks come early.
 
 The fee is twice the least. A pocket's first hold also pays two reserves, so use pockets again.
 After a crash or a timeout, run the same command again, as with "quillway send".

@@ -3,6 +3,7 @@ package notify
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +19,7 @@ func TestAPickUpIsAPaymentAndARefundIsNot(t *testing.T) {
 	}
 	hold := ledger.Payment{Kind: ledger.Hold, To: pocket.Address(), Amount: 100, ValidUntil: 99, Pocket: pocket, HoldSeconds: 1}
 	f.Seal(hold.Sign(chainID, ledger.DevKey(1)), take(pocket.Payee, 10, 0), take(pocket.Home, 20, 1))
-	for range 10 {
+	for range ledger.HoldDeadline(0, time.Second, 100*time.Millisecond) {
 		f.Seal()
 	}
 	f.Seal(ledger.NewReturn(pocket.Address(), pocket.Home, ledger.Account{Balance: 70, Nonce: 2}))
