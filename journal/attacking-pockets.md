@@ -64,6 +64,21 @@ Three things went wrong on paper, and have a rule each:
 - Letting go of a shared entry frees no room. So one arrival could have stripped an honest gateway of all its charges, had the greediest not been worked out again at each step.
 - Above the promised rate every payment comes twice, as spare and then as owed. That reuses the entry's own charge, and allocates nothing.
 
+Old and new ran in turn, five times each, on a quiet machine of 32 cores. Each figure is for one transfer: the median, and the range.
+
+| | Before | After |
+|---|---|---|
+| A spare payment's whole stay (`BenchmarkPool`), ns | 2,702 (2,204 to 3,048) | 2,291 (2,061 to 2,409) |
+| Admitting an owed one (`BenchmarkStages`), ns | 1,291 (1,083 to 2,215) | 1,389 (1,255 to 1,426) |
+| Taking it, ns | 957 (924 to 2,089) | 1,024 (867 to 1,237) |
+| Settling it, ns | 381 (313 to 486) | 400 (335 to 409) |
+| Its gateway sends it again as owed (`BenchmarkSentAgain`), ns | 436 (358 to 464) | 439 (391 to 483) |
+| Memory, bytes | 784 | 784 |
+| A second gateway sends it, ns | 383 (361 to 414) | 1,130 (1,076 to 1,148) |
+| Memory then, bytes | 783 | 948 |
+
+A spare payment has one allocation fewer. An owed one's medians are 5 to 8% higher, inside the old range, and as much so in taking, whose work did not change. Only a second gateway's charge has a clear cost.
+
 ## Blocks that come early: mended
 
 A producer that hurried ended a hold 5 s early. That proved to be [the least of five ways](head-start.md).
