@@ -48,10 +48,8 @@ func (a *auditor) sampleBalances(ctx context.Context) (samples []sample) {
 
 // worthReading draws some of the accounts that have changed, and as many of the few that have been frozen or unfrozen.
 func (s *state) worthReading() (keys []ledger.Key) {
-	for position := range s.versions.all() {
-		if keys = append(keys, s.at(uint32(position)).key); len(keys) == sampledAccounts {
-			break
-		}
+	for _, position := range s.versions.draw(sampledAccounts) {
+		keys = append(keys, s.at(uint32(position)).key)
 	}
 	flagged := slices.Collect(maps.Keys(s.flagged))
 	return append(keys, flagged[:min(len(flagged), sampledAccounts)]...)

@@ -9,11 +9,13 @@ import (
 
 const shards = 64
 
-// A sharded is a map that every core can fill at once. Its zero value is empty.
-type sharded[K interface {
+type shardedKey interface {
 	comparable
 	shard() int
-}, V any] [shards]map[K]V
+}
+
+// A sharded is a map that every core can fill at once. Its zero value is empty.
+type sharded[K shardedKey, V any] [shards]map[K]V
 
 func (m *sharded[K, V]) get(key K) (V, bool) {
 	value, ok := m[key.shard()][key]
