@@ -65,7 +65,7 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 	if m.begun[whole] == nil {
 		m.begun[whole] = &runs.Merge{Run: (&manifest{span: whole}).index()}
 	}
-	return true, m.advance(ctx, whole, inputs)
+	return true, m.advance(m.paced(ctx, whole.end()-1, 0), whole, inputs)
 }
 
 // completeNextTable sees to one segment's files for SQL. It comes before any merge, since a start finds segments

@@ -84,7 +84,7 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 		return false, nil
 	}
 	it := segmentItem(s.leaving[0])
-	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
+	m, err := s.verifySegment(s.paced(ctx, it.first, uint64(len(s.leaving)-1)), it.first, s.damage.get(it).missing)
 	if err == nil {
 		err = s.checkLacking(m)
 	}
@@ -127,6 +127,7 @@ func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
 		s.scrubNext = 1 + rand.Uint64N(c.checked)
 	}
 	s.scrubNext--
+	ctx = s.paced(ctx, s.scrubNext, 0)
 	items := []item{segmentItem(s.scrubNext)}
 	if run := c.runAt(s.scrubNext); run.count > 1 {
 		share := func(segment uint64) int { return int((segment - run.first) * uint64(len(run.parts)) / run.count) }

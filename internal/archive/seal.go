@@ -73,7 +73,7 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	var sealers errgroup.Group
 	for i := range sealed {
 		sealers.Go(func() error {
-			sealed[i], errs[i] = s.sealFromDisk(ctx, next+uint64(i))
+			sealed[i], errs[i] = s.sealFromDisk(s.paced(ctx, next+uint64(i), due-next-1), next+uint64(i))
 			return nil
 		})
 	}

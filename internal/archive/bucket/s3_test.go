@@ -3,6 +3,7 @@ package bucket_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -59,6 +60,17 @@ func TestAnObjectMayBeLargerThanAListing(t *testing.T) {
 	data, err := s.Get(t.Context(), "object", 0, int64(len(object)))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(object, data))
+}
+
+// Only a lower bound is asserted, which a busy machine cannot break.
+func TestAServerIsSentAnObjectNoFasterThanThePace(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) }))
+	defer server.Close()
+	s, err := bucket.OpenS3("s3://history?region=us-east-1&endpoint=" + server.URL)
+	require.NoError(t, err)
+	began := time.Now()
+	require.NoError(t, s.Put(bucket.WithPace(t.Context(), 4<<20), "object", make([]byte, 4<<20)))
+	require.Greater(t, time.Since(began), 900*time.Millisecond)
 }
 
 func TestNewCredentialsInTheirFileNeedNoRestart(t *testing.T) {
