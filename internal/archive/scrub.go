@@ -84,7 +84,8 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 		return false, nil
 	}
 	it := segmentItem(s.leaving[0])
-	m, err := s.verifySegment(s.paced(ctx, it.first, uint64(len(s.leaving)-1)), it.first, s.damage.get(it).missing)
+	ctx = s.paced(ctx, it.first, uint64(len(s.leaving)-1))
+	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
 	if err == nil {
 		err = s.checkLacking(m)
 	}

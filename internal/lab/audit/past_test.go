@@ -71,7 +71,7 @@ func growPast(t *testing.T, blocks uint64) (*chain, pastModel) {
 func TestALongChainTakesLittleMemoryAndLosesNothing(t *testing.T) {
 	folder := t.TempDir()
 	t.Setenv("TMPDIR", folder)
-	c, model := growPast(t, 520)
+	c, model := growPast(t, 620)
 
 	require.Less(t, c.places.recent.size(), modelKept+modelBlockTransfers)
 	var versions int
@@ -80,6 +80,7 @@ func TestALongChainTakesLittleMemoryAndLosesNothing(t *testing.T) {
 	}
 	require.Less(t, versions, modelKept+modelBlockTransfers)
 	require.LessOrEqual(t, len(c.places.older.runs[0]), bits.Len(uint(len(model.places)/modelKept)))
+	require.Greater(t, len(c.state.versions.older.runs[0]), 1, "an account must have versions in several runs")
 	left, err := os.ReadDir(folder)
 	require.NoError(t, err)
 	require.Empty(t, left, "an audit that is killed must leave no file")
