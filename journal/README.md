@@ -82,6 +82,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
 | [Borrowing history](borrowing-history.md) | A gateway with no archive asks the keepers, and does not read their buckets itself. |
 | [Snapshots of a country](snapshots-of-a-country.md) | One file of keys with a parity, and a fetch that asks only for what differs. |
+| [Pacing the bucket](pacing-the-bucket.md) | Sealing filled a keeper's link and made blocks late, so routine work goes at four times the chain's pace. |
 | [An hour of a country](an-hour-of-a-country.md) | 200 million accounts on separate machines; what held memory; and fetching only what a stream lacked. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Reaching the tip on a slow link](slow-links.md) | Four things took the link from the blocks that a signer lacked, and what mending each gained. |

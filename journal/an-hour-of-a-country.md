@@ -31,12 +31,12 @@ The scenes were those of `bench/recovery`, played through `bench/machine`. The h
 After its first ten minutes a gateway gained 60 MiB. Its cached directories grew by 26 MB, which the collector doubles. Their caches end at 135 MB.
 
 **Waits.** In 29 snapshots of 30, the worst 10 s were within 0.18 s of calm. The other's window also took in three bad seconds, with waits of 4.4 s, that had ended 6 s before the snapshot began.
-One gateway was then a block late. It was sealing a segment, and its host was withholding up to a tenth of its processor time. We do not know which was the cause. No other 10 s of the hour were over 2.8 s.
+One gateway was then a block late. It was sealing a segment, which [could fill its link](pacing-the-bucket.md), and is now paced. No other 10 s of the hour were over 2.8 s.
 
 **A gateway with no history** lost its disk in the second network, and stayed away for 150 s. It then proved final both a payment of that time and one of block 3, and gave the account's whole statement, each in about 0.1 s.
 
 **The audit** ran out of 32 GiB at its first try, since the collector let its 200 million accounts double. It now collects at a fifth, and took 24 GiB and six minutes for the second network's 39 million transfers. It found nothing.
-The hour's audit replayed all 110 million transfers, which filled its 32 GiB. It then crawled, and we stopped it after 46% of the history, with nothing found. So it never checked the supply or the base chain.
+The hour's audit replayed all 110 million transfers, which filled its 32 GiB. It then crawled, and we stopped it after 46% of the history, with nothing found. So it never checked the supply or the base chain. It now [keeps the past on disk](audit.md#an-hour-in-bounded-memory).
 
 **Growth,** by `BenchmarkScale` on three of those machines, after a run that had touched their memory:
 

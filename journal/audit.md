@@ -26,3 +26,17 @@ On a shared 32-core machine with other work running. `BenchmarkReplay`, 10 milli
 million of 40 million accounts: 56 s, and 6.6 GB at the peak. That leaves out signatures and the
 histories, which use all cores. A whole audit of 764,450 transfers and 258,000 reads over 3 million
 accounts took 13 s.
+
+## An hour in bounded memory
+
+[An hour's audit](an-hour-of-a-country.md) filled 32 GiB. Its 200 million accounts take 13 GiB, and the rest was maps of 110 million transfers' places and of accounts' past balances.
+
+| Option | Verdict |
+|---|---|
+| Tighter tables in memory | Not built. By calculation they fit an hour, and not two. |
+| Read the histories beside the chain, and forget both | Not built. Histories are in no order, and a rejected transfer must be looked for in the whole chain. |
+| Pebble | Not tried. The records have one size, are never changed and need not survive a crash, so little of it would be used. |
+| **Sorted runs in temporary files** | **Built.** The newest four million records of each kind stay in maps, so a short audit touches no disk. |
+
+No check is weaker: each transfer is still looked for in the whole chain before it. A failed write ends the audit with what it had found. A failed read voids the report, since it would show as lost transfers.
+What still grows in memory is a key for each page of 128 records, which is 40 MB an hour, and the heads and clients' sightings, which go by blocks.
