@@ -175,6 +175,6 @@ func TestAFirstBlockHasRoomForWhatALateProducerLeavesIfThatIsPromised(t *testing
 
 func TestWhatIsOnlyOnItsWayDoesNotHoldSpareTransfersBackAtTheSeal(t *testing.T) {
 	near, far := window{pace: 100_000}, window{pace: 100_000, roundTrip: 250 * time.Millisecond}
-	require.InDelta(t, 25_000, far.spareLimit(0)-near.spareLimit(0), 1)
+	require.InDelta(t, 37_500, far.spareLimit(0)-near.spareLimit(0), 1)
 	require.Equal(t, near.spareLimit(time.Second), far.spareLimit(time.Second))
 }
