@@ -159,3 +159,19 @@ func TestAProducerDistrustsItsClockForOneTurnAtATime(t *testing.T) {
 		require.Equal(t, distrusts, asked[tenure.Seal](s)[0].KeepDate)
 	}
 }
+
+func TestAProducerThatDistrustsItsClockDoesNotMakeUpForOldDates(t *testing.T) {
+	s := newSubject(t, tenure.Producer, withTipAhead(-time.Hour))
+	s.comeBack()
+	s.askForTurn(0, 1, 2, 3)
+	m := s.mandate(1)
+	m.Cause = ledger.CauseInvalid
+	s.hear(s.signer(1), &tenure.Status{Mandate: m})
+	s.wait(blockInterval / 2)
+	s.effects = nil
+	s.advance(s.dated(1, s.justAfterTip()))
+	s.wait(blockInterval - time.Millisecond)
+	require.Empty(t, asked[tenure.Seal](s))
+	s.wait(time.Millisecond)
+	require.NotEmpty(t, asked[tenure.Seal](s))
+}
