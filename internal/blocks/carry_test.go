@@ -16,8 +16,12 @@ import (
 
 var earlierTurn = ledger.Turn{Attempt: 77}
 
+func earlierAt(height uint64) edition {
+	return edition{Stream: relay.Stream{Turn: earlierTurn, Height: height}}
+}
+
 func carryOf(block *ledger.Block, count int) []byte {
-	return (&chunk{kind: chunkCarry, earlier: relay.Stream{Turn: earlierTurn, Height: block.Height}, count: uint32(count)}).payload()
+	return (&chunk{kind: chunkCarry, earlier: earlierAt(block.Height), count: uint32(count)}).payload()
 }
 
 func supplyOf(transfers []ledger.Transfer, start, end int) []byte {
@@ -43,6 +47,7 @@ func TestACarriedStreamIsNeitherSentNorCheckedAgain(t *testing.T) {
 		"the carry is given up":    {carried, [][]byte{carry, Payload(true, all)}, -1, 0},
 		"the carry comes late":     {carried, [][]byte{Payload(false, nil), carry, rest}, 30, 1},
 		"no block is so large":     {carried, [][]byte{carryOf(block, 1<<22), Payload(true, all)}, 30, 1},
+		"others are supplied":      {carried, [][]byte{carry, supplyOf(all[1:], 0, 9), rest}, -1, 1},
 		"too much is supplied":     {carried, [][]byte{carry, supplyOf(all, 0, count)}, -1, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -76,7 +81,24 @@ func TestCarryingOverLetsNoForgeryThrough(t *testing.T) {
 	}
 }
 
-const streamedBefore = 3 * progressStep
+// A hostile producer shows its last chunk to some nodes only.
+func TestANodeThatHoldsAnotherEditionOfAStreamSaysSoAndIsSupplied(t *testing.T) {
+	story := storyOf(t, 4)
+	block, twin := story.Blocks[1], story.Branch(0).Add(4, func(*ledger.Block) {}).Blocks[1]
+	synctest.Test(t, func(t *testing.T) {
+		c := newChecker(t, story)
+		c.Follow(earlierTurn, 0)
+		c.Deliver(earlierAt(1).Stream, 0, Payload(false, block.Transfers))
+		c.Deliver(earlierAt(1).Stream, 1, Payload(true, twin.Transfers))
+		c.Follow(block.Turn, 0)
+		require.NotEqual(t, earlierAt(1), c.holdings.streams[0].id)
+		c.stream(block, carryOf(block, 4), supplyOf(block.Transfers, 0, 4))
+		require.True(t, c.finds(block, 2))
+		require.Zero(t, c.fetches)
+	})
+}
+
+const streamedBefore = 5 * progressStep
 
 // carryStory has a switch to some settings, and then a block that an earlier turn streamed.
 func carryStory(t *testing.T, edit func(*ledger.Settings)) *chaintest.Story {
@@ -93,7 +115,7 @@ func takesOver(t *testing.T, story *chaintest.Story, streamed []ledger.Transfer,
 	synctest.Wait()
 	story.Tell(w.chain, 1)
 	w.tipMoved()
-	w.voided.add(relay.Stream{Turn: earlierTurn, Height: 2}, streamed, signed)
+	w.voided.add(earlierAt(2), streamed, signed)
 	w.order(func() { w.window.pace, w.window.pacedAt = pace, time.Now() })
 	w.Lead(story.Blocks[2].Mandate)
 	synctest.Wait()
@@ -113,7 +135,7 @@ func TestAProducerCarriesOverOnlyWhatIsSignedAppliesAndLeavesRoom(t *testing.T) 
 	}{
 		"all of it":                {story, all, len(all), len(all), 100_000},
 		"some is unchecked":        {story, all, progressStep, progressStep, 100_000},
-		"the links carry less":     {story, all, len(all), 5000, 2500},
+		"the links carry less":     {story, all, len(all), 4500, 1500},
 		"it would fill the block":  {small, all, len(all), len(all) / 2, 100_000},
 		"one does not apply":       {story, slices.Concat(all[:5000], all[5001:]), len(all) - 1, 0, 100_000},
 		"old programs may be here": {old, all, len(all), 0, 100_000},
@@ -134,17 +156,16 @@ func TestAProducerSuppliesWhatANodeLacksAndGivesUpWhatSignersCouldNotCheckInTime
 		pace       float64
 		count      int
 	}{
-		"a signer holds it all":   {signer, streamedBefore, 1, 0, streamedBefore + 1},
-		"it lacks the end":        {signer, streamedBefore - 100, 101, 0, streamedBefore + 1},
+		"a signer holds it all":   {signer, streamedBefore, 1, 5000, streamedBefore + 1},
+		"it lacks the end":        {signer, streamedBefore - 100, 101, 5000, streamedBefore + 1},
 		"it lacks all":            {signer, 0, streamedBefore + 1, 100_000, streamedBefore + 1},
-		"and is slow to check it": {signer, 0, 0, 0, 0},
+		"and is slow to check it": {signer, 0, 0, 5000, 0},
 		"a stranger lacks all":    {ledger.Key{9}, 0, 1, 100_000, streamedBefore + 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			w, node := takesOver(t, story, earlier.Transfers, streamedBefore, 100_000), newChecker(t, story)
+			w, node := takesOver(t, story, earlier.Transfers, streamedBefore, c.pace), newChecker(t, story)
 			story.Tell(node.chain, 1)
 			afterVoiding(node, earlier, earlier.Transfers[:c.held])
-			w.order(func() { w.window.pace = c.pace })
 			require.NoError(t, w.Receive(c.from, node.holdings.Frame(earlier.Turn, node.chain.Tip(), signer)))
 			w.pay(streamedBefore + 1) // the switch block had a transfer too
 
@@ -177,4 +198,15 @@ func TestWhatIsOnlyOnItsWayDoesNotHoldSpareTransfersBackAtTheSeal(t *testing.T) 
 	near, far := window{pace: 100_000}, window{pace: 100_000, roundTrip: 250 * time.Millisecond}
 	require.InDelta(t, 37_500, far.spareLimit(0)-near.spareLimit(0), 1)
 	require.Equal(t, near.spareLimit(time.Second), far.spareLimit(time.Second))
+}
+
+func TestAProducerThatWillProposeAPledgedBlockStreamsNoOtherUntilItIsToldToSeal(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.LeadAbove(story.Blocks[1].Mandate, 1)
+		w.fillChunk(0)
+		require.Empty(t, w.heardChunks())
+		w.requireStreamed(t, worthAChunk)
+	})
 }

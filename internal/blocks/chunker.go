@@ -66,8 +66,17 @@ func split(transfers []ledger.Transfer, signers *ledger.SignerSet) (chunks []chu
 // publish adds chunks to the open block's stream. They are coded and sent while the caller takes more, and it must wait for
 // b.sending before it leaves the stream.
 func (b *Builder) publish(signers *ledger.SignerSet, chunks []chunk) {
-	id, first := b.open.stream(), b.open.chunks
-	b.open.chunks += uint32(len(chunks))
+	if len(chunks) == 0 {
+		return
+	}
+	f := b.open
+	id, first := f.stream(), f.chunks
+	for _, k := range chunks {
+		if f.chunks++; k.beginsEdition() {
+			f.since = f.chunks
+		}
+	}
+	b.voided.add(edition{id, f.since}, f.transfers[:f.sent:f.sent], f.sent)
 	b.sending.Wait()
 	b.sending.Go(func() {
 		for i, k := range chunks {

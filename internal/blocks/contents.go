@@ -1,9 +1,9 @@
 package blocks
 
 import (
+	"bytes"
 	"fmt"
 
-	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -19,8 +19,8 @@ const (
 // A chunk is a decoded payload.
 type chunk struct {
 	kind      byte
-	earlier   relay.Stream // of a carry
-	count     uint32       // of a carry, how many transfers; of a supply, how many come before these
+	earlier   edition // of a carry
+	count     uint32  // of a carry, how many transfers; of a supply, how many come before these
 	transfers []ledger.Transfer
 }
 
@@ -49,6 +49,8 @@ func (k *chunk) Code(c *codec.Codec) {
 		c.Fail("%v", err)
 	}
 }
+
+func (k *chunk) beginsEdition() bool { return k.kind == chunkRestart || k.kind == chunkSupply }
 
 // chunkHeaderBytes is the most that comes before a chunk's transfers.
 const chunkHeaderBytes = 5
@@ -79,8 +81,12 @@ type contents struct {
 
 func (c *contents) whole() []ledger.Transfer { return c.transfers[:c.held:c.held] }
 
-// carry begins the contents with so many of an earlier stream's transfers.
-func (c *contents) carry(earlier voided, count int) {
+// carry begins the contents with some of an earlier stream's transfers.
+func (c *contents) carry(earlier voided, k *chunk) {
+	if earlier.id != k.earlier {
+		earlier = voided{}
+	}
+	count := int(k.count)
 	c.transfers = append(c.transfers, make([]ledger.Transfer, count)...)
 	c.carried, c.held, c.signed = count, copy(c.transfers, earlier.transfers), min(count, earlier.signed)
 }
@@ -96,6 +102,8 @@ func (c *contents) add(k *chunk) error {
 		for i, t := range k.transfers {
 			if place := &c.transfers[int(k.count)+i]; *place == nil {
 				*place = t
+			} else if !bytes.Equal(*place, t) {
+				return fmt.Errorf("%w: a chunk supplies another transfer than was carried", ledger.ErrMalformed)
 			}
 		}
 	}

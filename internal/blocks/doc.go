@@ -9,7 +9,7 @@ package blocks
 //
 //	append  = 0x00 | transfers, end to end
 //	restart = 0x01 | transfers
-//	carry   = 0x02 | stream | count:u32     only as the first chunk
+//	carry   = 0x02 | stream | edition:u32 | count:u32     only as the first chunk
 //	supply  = 0x03 | place:u32 | transfers
 //
 // A block's transfers are those of its chunks in order, from the last restart, or from the first. A carry stands for the first
@@ -19,8 +19,8 @@ package blocks
 // # Bounds: blocks on their way
 //
 //   - `0x51` progress. From: Signers, to the producer. Time: No check. Memory: One number for each signer.
-//   - `0x57` holdings. From: Signers and listed gateways, to a new turn's producer. Time: No check. Memory: One for each.
-//     The node sends: Each carried transfer once, as stripes.
+//   - `0x57` holdings. From: Signers, listed gateways and standing producers, to the acting one. Time: No check.
+//     Memory: One for each. The node sends: Each carried transfer once, as stripes.
 //   - `0x50` switch. From: Anyone. Time: A pairing. After a false one the sender loses its link for 5 s. Memory: The last
 //     eight that a quorum has approved, saved at most twice a second. The node sends: The same frame, to the producers,
 //     after each of 16 blocks and then every 16th, or every 8 s while no block comes, until one includes it. A gateway

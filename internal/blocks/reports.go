@@ -40,15 +40,16 @@ func (p Progress) Frame(turn ledger.Turn, tip *ledger.Tip, self ledger.Key) []by
 	return codec.Append([]byte{FrameProgress}, &p)
 }
 
-// Holdings is a node's word for what it has of earlier turns' streams, as it enters a turn.
+// Holdings is a node's word for what it has of earlier turns' streams. It says so as it enters a turn, and after each large block.
 type Holdings struct {
 	Turn    ledger.Turn
 	Tip     uint64
+	speed   uint32 // of its checks, or 0 if it cannot tell
 	streams []holding
 }
 
 type holding struct {
-	id           relay.Stream
+	id           edition
 	held, signed uint32
 }
 
@@ -56,6 +57,7 @@ type holding struct {
 func (h *Holdings) Code(c *codec.Codec) {
 	h.Turn.Code(c)
 	c.U64(&h.Tip)
+	c.U32(&h.speed)
 	codec.List(c, &h.streams, mostVoided)
 }
 
@@ -73,10 +75,10 @@ func (h Holdings) Frame(turn ledger.Turn, tip *ledger.Tip, self ledger.Key) []by
 	return codec.Append([]byte{FrameHoldings}, &h)
 }
 
-// isAwaited reports whether wallets wait for a node to have each block.
+// isAwaited reports whether a node must have each block at once.
 func isAwaited(tip *ledger.Tip, key ledger.Key) bool {
 	_, signer := tip.Signers.Index(key)
-	return signer || tip.Settings.Gateways.Has(key)
+	return signer || tip.Settings.Gateways.Has(key) || tip.Settings.Standing.Has(key)
 }
 
 // Receive takes a report's frame. The builder may be nil. An error means that no honest node sent the frame.
@@ -92,7 +94,9 @@ func (b *Builder) Receive(from ledger.Key, frame []byte) error {
 	var h Holdings
 	err := codec.Decode(frame[1:], &h)
 	if err == nil && b != nil && isAwaited(b.chain.Tip(), from) {
-		b.order(func() { b.holdings[from] = h }) // it may come before this node has heard of the turn
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.holdings[from] = h // it may come before this node has heard of the turn
 	}
 	return err
 }

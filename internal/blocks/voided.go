@@ -8,6 +8,7 @@ import (
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/sys/places"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A change of turn voids what has been streamed, and the next block has much the same transfers. So a node remembers its last
@@ -17,9 +18,23 @@ import (
 // brief turn in between.
 const mostVoided = 3
 
+// An edition names what a stream has added up to since its last restart or supply.
+//
+// Invariant: of two nodes' transfers under one name, those of one begin with the other's, unless a third of the weight lies.
+// A producer could otherwise show a restart to its successor alone, whose block all would then have to fetch.
+type edition struct {
+	relay.Stream
+	since uint32 // the chunks up to that one
+}
+
+func (e *edition) Code(c *codec.Codec) {
+	e.Stream.Code(c)
+	c.U32(&e.since)
+}
+
 // voided is one stream of a turn that has ended. The zero value is an empty one.
 type voided struct {
-	id        relay.Stream
+	id        edition
 	transfers []ledger.Transfer
 	signed    int // the very bytes of the first so many were found to be signed
 	index     func() *places.Table
@@ -38,20 +53,20 @@ func (v voided) unchecked(transfers []ledger.Transfer) []ledger.Transfer {
 	})
 }
 
-// Voided is a node's voided streams. A producer's Assembler and Builder share one. It is safe for concurrent use.
+// Voided is a node's voided streams. A producer's Builder adds its own as it sends them, since its turn may end at any time.
+// It is safe for concurrent use.
 type Voided struct {
 	mu      sync.Mutex
 	streams []voided // oldest first
 }
 
-func (v *Voided) add(id relay.Stream, transfers []ledger.Transfer, signed int) {
-	if len(transfers) == 0 {
-		return
-	}
+func (v *Voided) add(id edition, transfers []ledger.Transfer, signed int) {
 	index := sync.OnceValue(func() *places.Table { return places.New(signed, func(i int) []byte { return transfers[i] }) })
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.streams = append(slices.DeleteFunc(v.streams, func(s voided) bool { return s.id == id }), voided{id, transfers, signed, index})
+	if v.streams = slices.DeleteFunc(v.streams, func(s voided) bool { return s.id.Stream == id.Stream }); len(transfers) > 0 {
+		v.streams = append(v.streams, voided{id, transfers, signed, index})
+	}
 	v.streams = slices.Delete(v.streams, 0, max(len(v.streams)-mostVoided, 0))
 }
 
@@ -69,7 +84,7 @@ func (v *Voided) all() []voided {
 
 func (v *Voided) find(id relay.Stream) (found voided) {
 	for _, s := range v.all() {
-		if s.id == id {
+		if s.id.Stream == id {
 			found = s
 		}
 	}
@@ -86,12 +101,11 @@ func (v *Voided) longest(height uint64) (found voided) {
 	return found
 }
 
-func (v *Voided) holdings(turn ledger.Turn, tip uint64) Holdings {
-	h := Holdings{Turn: turn, Tip: tip}
+func (v *Voided) holdings() (all []holding) {
 	for _, s := range v.all() {
-		h.streams = append(h.streams, holding{s.id, uint32(len(s.transfers)), uint32(s.signed)})
+		all = append(all, holding{s.id, uint32(len(s.transfers)), uint32(s.signed)})
 	}
-	return h
+	return all
 }
 
 // unchecked leaves out the transfers that this node has already found to be signed, in any way.

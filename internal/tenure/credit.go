@@ -116,6 +116,8 @@ func (m *Machine) heeds(from ledger.Key) bool {
 		return m.everyStanding(func(p ledger.Key) bool { return made[p].After(lately) || m.failedLately(p) && len(made) > 0 })
 	}
 	switch {
+	case m.isOverworked() && m.tipIsBusy():
+		return m.rungHasHad(m.maxSlack())
 	case exhausts(r.grumbled) && !m.hasLasted(r):
 		return false
 	case !exhausts(r.accused):

@@ -60,6 +60,9 @@ func (m *Machine) forgetDrained() {
 		r := c.credit[gateway]
 		return !shared || r == nil || m.now.Sub(r.heardAt) > pauseBeats*m.timing.Heartbeat
 	})
+	if !shared {
+		clear(c.overworkedBy)
+	}
 	if len(c.inherited) == 0 && m.complainers() < 2 {
 		m.watch.inherits = false
 	}
