@@ -18,6 +18,7 @@ func paceChange(r *Run) {
 	const quick, slow = 100 * time.Millisecond, 2500 * time.Millisecond
 	founded := r.Net.Genesis.BlockInterval()
 	r.Prove(founded > quick && founded < slow, "the network must begin between the two paces; leave out --block-interval")
+	r.Prove(!r.Network.Regions || founded >= time.Second, "across regions a block's votes take 0.3 s, so only slower blocks can quicken; give --block-interval 1s")
 	steady := r.Steady()
 
 	r.Scene("blocks quicken, though the acting producer leaves the change out", HandOff, func() {
@@ -46,6 +47,7 @@ func paceChange(r *Run) {
 		r.requirePace(height, founded, r.Net.Genesis.Settings.Slack(), slow)
 		r.Require(r.settings().Hash() == r.Net.Genesis.Settings.Hash(), "the same pace as at the founding has other settings")
 	})
+	r.awaitWholeHistories()
 }
 
 // requirePace checks what the gateways say, and the dates of the blocks after a switch. A busy machine can only delay

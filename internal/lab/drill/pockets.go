@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tools/succession"
@@ -73,9 +75,13 @@ func pockets(r *Run) {
 	})
 	r.Scene("blocks quicken while the pockets are open", HandOff, m.quicken)
 	r.Scene("the only gateway has lost its disk, and refunds what was held before", Outage, m.refundAfterAWipe)
+	m.proveEachWon()
+}
+
+func (m *remitter) proveEachWon() {
 	for _, name := range []string{"takes", "cancellations", "exchanges", "deadlines"} {
-		r.Figure("races_won_by_"+name, float64(m.wins[name]), "", 0)
-		r.Prove(m.wins[name] > 0, "no race was won by one of the %s", name)
+		m.Figure("races_won_by_"+name, float64(m.wins[name]), "", 0)
+		m.Prove(m.wins[name] > 0, "no race was won by one of the %s", name)
 	}
 }
 
@@ -84,7 +90,7 @@ func newRemitter(r *Run) *remitter {
 	m.market = ledgertest.Market{ChainID: r.Net.Genesis.ChainID(), Currencies: r.settings().Currencies(), Read: func(key ledger.Key) (ledger.Account, uint64) {
 		var a api.Account
 		r.Get("/v1/accounts/"+key.String(), &a)
-		return ledger.Account{Balance: a.Balance, Nonce: a.Nonce, Deadline: a.Deadline}, a.Height + 1
+		return asRead(&a)
 	}}
 	for i := range uint8(2 * deals) {
 		m.purses = append(m.purses, ledgertest.NewPurse(i%2, i))
@@ -93,6 +99,30 @@ func newRemitter(r *Run) *remitter {
 		m.books[p.Home], m.books[p.Payee] = m.account(p.Home).Balance, m.account(p.Payee).Balance
 	}
 	return m
+}
+
+// glance returns a market that has read every pocket at once. Across regions each read takes a round trip, and one after
+// another they would outlast a hold.
+func (m *remitter) glance() ledgertest.Market {
+	pockets := map[ledger.Key]*api.Account{}
+	m.Await("a gateway to show every pocket", func() bool {
+		var reads errgroup.Group
+		for _, p := range m.purses {
+			pocket := new(api.Account)
+			pockets[p.Address()] = pocket
+			reads.Go(func() error {
+				return call(m.ctx, m.Net.Manifest().Gateways[0]+"/v1/accounts/"+p.Address().String(), nil, pocket)
+			})
+		}
+		return reads.Wait() == nil
+	})
+	market := m.market
+	market.Read = func(key ledger.Key) (ledger.Account, uint64) { return asRead(pockets[key]) }
+	return market
+}
+
+func asRead(a *api.Account) (ledger.Account, uint64) {
+	return ledger.Account{Balance: a.Balance, Nonce: a.Nonce, Deadline: a.Deadline}, a.Height + 1
 }
 
 // fill holds money in every pocket for some blocks, or as few as a hold can have, and returns the height of the first hold.
@@ -111,16 +141,17 @@ func (m *remitter) fill(blocks time.Duration) (height uint64, lasts time.Duratio
 func (m *remitter) race(meanwhile func()) {
 	const blocks = 6
 	m.fill(blocks)
+	m.awaitGateways()
+	market := m.glance()
+	var bids [deals][]bid
+	var deadlines [deals]uint64
+	for deal := range deals {
+		bids[deal], deadlines[deal] = m.bidsFor(market, deal)
+	}
 	m.Await("the deadlines to come near", func() bool {
 		pocket, height := m.market.Read(m.purses[0].Address())
 		return pocket.Deadline > 0 && height+blocks > pocket.Deadline
 	})
-	m.awaitGateways()
-	var bids [deals][]bid
-	var deadlines [deals]uint64
-	for deal := range deals {
-		bids[deal], deadlines[deal] = m.bidsFor(deal)
-	}
 	stop := m.inBackground(func(ctx context.Context) { sendOnTime(ctx, slices.Concat(bids[:]...)) })
 	meanwhile()
 	m.awaitRefunds()
@@ -136,14 +167,14 @@ func (m *remitter) race(meanwhile func()) {
 const lateBlocks = 2
 
 // bidsFor gives each of the first three deals one bid that is early, and the fourth only late ones. The rest are close.
-func (m *remitter) bidsFor(deal int) (bids []bid, deadline uint64) {
+func (m *remitter) bidsFor(market ledgertest.Market, deal int) (bids []bid, deadline uint64) {
 	dollars, pesos, gateways := m.purses[2*deal], m.purses[2*deal+1], m.Net.Manifest().Gateways
-	pocket, _ := m.market.Read(pesos.Address())
+	pocket, _ := market.Read(pesos.Address())
 	expiry := func(p *ledger.Payment) { p.ValidUntil, p.Tag = pocket.Deadline+lateBlocks, ledger.NewTag() }
 	bids = []bid{
-		{name: "takes", transfers: []ledger.Transfer{m.market.Take(pesos, held/3, expiry)}},
-		{name: "cancellations", transfers: []ledger.Transfer{m.market.Take(pesos, held-m.market.Currencies[ledger.DevMXN].MinFee, expiry, func(p *ledger.Payment) { p.To = pesos.Home })}},
-		{name: "exchanges", transfers: m.market.Exchange(m.market.Leg(dollars, 100, expiry), m.market.Leg(pesos, 1705, expiry))},
+		{name: "takes", transfers: []ledger.Transfer{market.Take(pesos, held/3, expiry)}},
+		{name: "cancellations", transfers: []ledger.Transfer{market.Take(pesos, held-market.Currencies[ledger.DevMXN].MinFee, expiry, func(p *ledger.Payment) { p.To = pesos.Home })}},
+		{name: "exchanges", transfers: market.Exchange(market.Leg(dollars, 100, expiry), market.Leg(pesos, 1705, expiry))},
 	}
 	for i := range bids {
 		b := &bids[i]

@@ -115,19 +115,26 @@ func badBlock(r *Run) {
 		})
 	}
 	r.AwaitBaseBlocks(1)
-	r.Scene("omit_orphaned", HandOff, func() {
-		halt := r.Steady()
-		lie := r.Inject("bad_block flaw=omit_orphaned")
-		r.awaitDeed(lie, "bad_blocks")
-		r.replaced(lie)
-		// So far the bad block competed with one block. Now the winner of a reorg tries the same on a
-		// whole tenure.
-		r.AwaitBlocks(2)
-		r.reorgUntilTheWinnerLies(lie)
-		r.AwaitBlocks(2)
-		r.Heal(lie)
-		r.Heal(halt)
-	})
+	r.Scene("omit_orphaned", HandOff, r.omitOrphaned)
+}
+
+func (r *Run) omitOrphaned() {
+	halt := r.Steady()
+	for tries := 1; !r.winnerHasBlock(); tries++ { // or the reorg would orphan no block, and its winner would have none to leave out
+		r.Prove(tries < maxSceneTries, "%d winners in a row were passed over", maxSceneTries)
+		r.mine()
+		r.Heal(r.Steady())
+	}
+	lie := r.Inject("bad_block flaw=omit_orphaned")
+	r.awaitDeed(lie, "bad_blocks")
+	r.replaced(lie)
+	// So far the bad block competed with one block. Now the winner of a reorg tries the same on a
+	// whole tenure.
+	r.AwaitBlocks(2)
+	r.reorgUntilTheWinnerLies(lie)
+	r.AwaitBlocks(2)
+	r.Heal(lie)
+	r.Heal(halt)
 }
 
 // reorgUntilTheWinnerLies returns once a reorg's winner has proposed a bad block.
@@ -214,4 +221,10 @@ func (r *Run) convicted(liar, gateway string) bool {
 	var list api.EvidenceList
 	return call(r.ctx, gateway+"/v1/evidence", nil, &list) == nil &&
 		slices.ContainsFunc(list.Evidence, func(e api.Evidence) bool { return slices.Contains(e.Convicted, r.key(liar)) })
+}
+
+// winnerHasBlock reports whether the newest block is of the base tip's tenure.
+func (r *Run) winnerHasBlock() bool {
+	status := r.Status()
+	return r.Block(status.Height).Turn.Base == status.Base.Hash
 }

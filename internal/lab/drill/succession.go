@@ -63,6 +63,17 @@ func signerChange(r *Run) {
 		r.retiredKeysAttack(founders, first, sleepers, func() { r.Heal(asleep) })
 	})
 	r.awaitSignature(sleepers[1])
+	r.awaitWholeHistories()
+}
+
+// awaitWholeHistories is for a script that ends soon after an empty gateway has started. Such a gateway is at the tip before
+// it has the blocks that its snapshot skipped, and rightly raises an alarm until then.
+func (r *Run) awaitWholeHistories() {
+	began := time.Now()
+	for _, gateway := range r.Net.Manifest().Gateways {
+		r.awaitWhole(gateway)
+	}
+	r.Time("histories_whole", time.Since(began), 0)
 }
 
 // inThirds deals the founders into three groups of about equal weight.

@@ -35,6 +35,9 @@ func (l *Liar) twins(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 
 // spoil makes a block that has the lie's flaw and, as far as can be, no other.
 func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]version, error) {
+	if lie.Flaw == "replay" {
+		return l.replay(p, l.chain().BlockByHash(p.Head.Parent))
+	}
 	if lie.Flaw == "omit_orphaned" {
 		block, err := l.omitOrphaned(p)
 		if err != nil {
@@ -46,9 +49,10 @@ func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 	if err != nil {
 		return nil, err
 	}
-	var added ledger.Transfer
+	var chunk []byte
 	if lie.Flaw != "bad_root" {
-		added = l.flawedTransfer(lie.Flaw, draft)
+		added := l.flawedTransfer(lie.Flaw, draft)
+		chunk = blocks.Payload(false, []ledger.Transfer{added})
 		_ = draft.Apply(added) // which takes a bad signature, and refuses an overdraft
 		block.Transfers = append(slices.Clip(block.Transfers), added)
 	}
@@ -59,7 +63,7 @@ func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 	if lie.Flaw == "bad_root" {
 		block.StateRoot[0] ^= 1
 	}
-	return []version{l.propose(p, block, added)}, nil
+	return []version{l.propose(p, block, chunk)}, nil
 }
 
 // purse is the devnet account that a liar spends from. A load beside it should begin at account 8, as drills' loads do.
@@ -143,23 +147,28 @@ func (l *Liar) omitOrphaned(p *tenure.Proposal) (*ledger.Block, error) {
 	return block, nil
 }
 
-// propose seals a forged block, and signs it as the proposal's turn. A transfer
-// that was added to the host's block goes out as one more chunk of its stream;
-// otherwise those who cannot put the block together will fetch it.
-func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, added ledger.Transfer) version {
+// propose seals a forged block, and signs it as the proposal's turn. A chunk
+// that makes the host's stream add up to the block goes out at the end of that stream.
+// Without one, those who cannot put the block together will fetch it.
+func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, chunk []byte) version {
 	block.Turn, block.Producer = honest.Mandate.Turn, l.self
 	block.Count, block.TransferRoot = uint32(len(block.Transfers)), ledger.TransferRoot(block.Transfers)
 	block.Extras = block.HashExtras()
 
 	v := newVersion(block)
 	p := &tenure.Proposal{Mandate: honest.Mandate, Head: block.Head, Chunks: honest.Chunks}
-	if added != nil {
+	if chunk != nil {
 		id := relay.Stream{Turn: block.Turn, Height: block.Height}
-		v.stripe = relay.CodeOf(l.chain().Tip().Signers).Stripe(id, p.Chunks, blocks.Payload(false, []ledger.Transfer{added}))
+		v.stripe = relay.CodeOf(l.chain().Tip().Signers).Stripe(id, p.Chunks, chunk)
 		v.stripe.Sign(l.chainID(), l.Key)
 		p.Chunks++
 	}
-	p.Signature = ledger.Sign(l.Key, p.Statement().Message(l.chainID()))
-	v.proposal = tenure.Encode(p)
+	v.proposal = l.signed(p)
 	return v
+}
+
+// signed returns the frame of a proposal.
+func (l *Liar) signed(p *tenure.Proposal) []byte {
+	p.Signature = ledger.Sign(l.Key, p.Statement().Message(l.chainID()))
+	return tenure.Encode(p)
 }
