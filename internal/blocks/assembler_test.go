@@ -159,6 +159,23 @@ func TestABlockWithAWrongStateRootIsRefused(t *testing.T) {
 	require.Zero(t, c.fetches)
 }
 
+func TestAQuickBlockIsCheckedBeforeItsHeightComes(t *testing.T) {
+	story := storyOf(t).Amend(func(s *ledger.Settings) {
+		s.RuleVersion = ledger.NewestRuleVersion
+		s.SetPace(ledger.Pace{IntervalMillis: 250})
+	}).Grow(3)
+	synctest.Test(t, func(t *testing.T) {
+		c, block := newChecker(t, story), story.Blocks[3]
+		story.Tell(c.chain, 2)
+		id := relay.Stream{Turn: c.chain.Tip().Turn, Height: 4}
+		c.Follow(id.Turn, 2)
+		c.Deliver(id, 0, Payload(false, block.Transfers))
+		synctest.Wait()
+		_, _, signed := c.Assembler.stream(id).held()
+		require.Len(t, block.Transfers, signed)
+	})
+}
+
 func TestABlockStreamsWhileItsParentIsSigned(t *testing.T) {
 	story := storyOf(t, 1, progressStep)
 	synctest.Test(t, func(t *testing.T) {

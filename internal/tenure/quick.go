@@ -18,8 +18,10 @@ type proposalAhead struct {
 	offeredAt time.Time
 }
 
-// blocksAreQuick reports whether a calm network's votes may take as long as the interval.
-func (m *Machine) blocksAreQuick() bool { return m.tip.BlockInterval() <= m.timing.Slack/4 }
+// IsQuick reports whether a calm network's votes may take as long as an interval.
+func IsQuick(interval, slack time.Duration) bool { return interval <= slack/4 }
+
+func (m *Machine) blocksAreQuick() bool { return IsQuick(m.tip.BlockInterval(), m.timing.Slack) }
 
 // aheadAt returns when the block after the proposed one is due, if it may be proposed before that one is signed.
 //
