@@ -139,7 +139,7 @@ func TestASuccessorsTimeEndsJustAfterABlock(t *testing.T) {
 }
 
 func TestAGatewayAllowsForVeryLargeBlocksAndNoMoreThanHalfASecond(t *testing.T) {
-	for count, allowed := range map[uint32]time.Duration{200_000: 0, 500_000: time.Second / 2, 750_000: time.Second / 2} {
+	for count, allowed := range map[uint32]time.Duration{370_000: 0, 500_000: time.Second / 2, 750_000: time.Second / 2} {
 		o := newObserver(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] })
 		o.wait(tenure.DefaultTiming.Drain)
 		head := o.signers.Next(o.config.Tip).Head
