@@ -19,10 +19,12 @@ type charge struct {
 	takenAt time.Duration // in a Pool, when the source last sent it
 }
 
-// An extraCharge is one beyond the entry's own, which says in whose line the entry waits. Few entries have any.
+// An extraCharge is one beyond the entry's own, which says in whose line the entry waits. In a backlog that wallets
+// have taken to one gateway after another, most entries have some.
 type extraCharge struct {
 	charge
-	age link[extraCharge] // among its source's extras
+	age  link[extraCharge] // among its source's extras
+	next *extraCharge      // the entry's next oldest
 }
 
 // chargeTo returns nil unless the entry is charged to one of the sources.
@@ -30,19 +32,12 @@ func (p *Pool) chargeTo(e *entry, sources ...*holder) *charge {
 	if slices.Contains(sources, e.holder) {
 		return &e.charge
 	}
-	for _, c := range p.extrasOf(e) {
+	for c := e.extra; c != nil; c = c.next {
 		if slices.Contains(sources, c.holder) {
 			return &c.charge
 		}
 	}
 	return nil
-}
-
-func (p *Pool) extrasOf(e *entry) []*extraCharge {
-	if !e.shared {
-		return nil
-	}
-	return p.extras[e]
 }
 
 // sentAgain takes note that a gateway has sent a transfer that is already here.
@@ -121,15 +116,15 @@ func (p *Pool) addCharge(e *entry, to *holder) {
 func (p *Pool) letGo(e *entry, from *holder) bool {
 	if e == nil || p.chargeTo(e, from) == nil {
 		return false
-	} else if !e.shared {
+	} else if e.extra == nil {
 		return p.pending.evict(e)
 	}
 	if p.chargeTo(e, from).end(e); e.holder != from {
 		p.takeExtra(e, from)
 		return true
 	}
-	heir := p.extras[e][0].holder
-	for _, c := range p.extras[e] {
+	heir := e.extra.holder
+	for c := e.extra; c != nil; c = c.next {
 		if c.holder.isQuickerThan(heir) {
 			heir = c.holder
 		}
@@ -148,21 +143,23 @@ func (p *Pool) promote(e *entry, source *holder) { p.takeExtra(e, source).moveTo
 func (p *Pool) newExtra(e *entry, source *holder) *extraCharge {
 	c := &extraCharge{charge: charge{holder: source}}
 	source.extras.pushBack(&c.age, c)
-	e.shared, p.extras[e] = true, append(p.extras[e], c)
+	end := &e.extra
+	for *end != nil {
+		end = &(*end).next
+	}
+	*end = c
 	return c
 }
 
 // takeExtra undoes newExtra.
 func (p *Pool) takeExtra(e *entry, source *holder) *extraCharge {
-	extras := p.extras[e]
-	i := slices.IndexFunc(extras, func(c *extraCharge) bool { return c.holder == source })
-	c := extras[i]
-	source.extras.remove(&c.age)
-	if e.shared = len(extras) > 1; e.shared {
-		p.extras[e] = slices.Delete(extras, i, i+1)
-	} else {
-		delete(p.extras, e)
+	place := &e.extra
+	for (*place).holder != source {
+		place = &(*place).next
 	}
+	c := *place
+	*place = c.next
+	source.extras.remove(&c.age)
 	return c
 }
 
@@ -182,20 +179,20 @@ func (c *charge) end(e *entry) {
 // The pending set looks after an entry's own charge. These three keep the extra ones in step.
 
 func (p *Pool) counted(e *entry) {
-	for _, c := range p.extrasOf(e) {
+	for c := e.extra; c != nil; c = c.next {
 		c.holder.queued.remove(&c.held)
 	}
 }
 
 func (p *Pool) uncounted(e *entry) {
-	for _, c := range p.extrasOf(e) {
+	for c := e.extra; c != nil; c = c.next {
 		c.holder.queued.pushBack(&c.held, e)
 	}
 }
 
 func (p *Pool) removed(e *entry, _ fate) {
 	e.holder.arrivals.remove(&e.ordered)
-	for e.shared {
-		p.takeExtra(e, p.extras[e][0].holder).end(e)
+	for e.extra != nil {
+		p.takeExtra(e, e.extra.holder).end(e)
 	}
 }

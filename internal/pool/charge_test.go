@@ -51,7 +51,7 @@ func FuzzNothingThatLiarsSendChangesWhatIsKeptForAnHonestGateway(f *testing.F) {
 				}
 			}
 			beset.Committed(l.commit(t, payments(0, 0, 3)...))
-			require.Empty(t, beset.extras)
+			require.Zero(t, beset.Len())
 			for _, from := range beset.sources {
 				require.Equal(t, [4]int{}, [4]int{from.count, from.queued.length, from.arrivals.length, from.extras.length})
 			}
@@ -91,7 +91,11 @@ func TestRepeatsHoldNoMoreChargesThanAnEqualShare(t *testing.T) {
 		r.restartProducer(40)
 		r.inject(0, payments(0, 0, 30)...)
 		r.inject(1, payments(0, 0, 30)...)
-		require.Len(r, r.pool.extras, r.pool.equalShare())
+		extras := 0
+		for _, from := range r.pool.sources {
+			extras += from.extras.length
+		}
+		require.Equal(r, r.pool.equalShare(), extras)
 		require.Len(r, r.block(), 30)
 	})
 }
