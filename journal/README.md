@@ -17,6 +17,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
 | [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
 | [Quick blocks](quick-blocks.md) | The interval and the slack are settings; what counted blocks to mean time; fewer syncs in a row; proposing ahead. |
+| [A second, worldwide](a-second-worldwide.md) | The floor of the wait across five regions, what each way to lower it would gain and cost, and what a quick block still costs. |
+| [Lying ahead](lying-ahead.md) | Lies in blocks whose parent is unsigned, and why four drills failed among quick blocks. |
 | [Faults together](faults-together.md) | The ring, the pace, the shared syncs and the stripes, attacked at once by a tester who wrote none of them. |
 | [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |

@@ -136,3 +136,5 @@ At 5,000 a second, in turn, a signer's µs for a transfer were 73.1 (a busy host
 The floor is three checks of a certificate and three votes, about 3.3 ms, and the rest is mostly a system call and a wake-up for each message. Only fewer votes or fewer messages would change that.
 
 [Old heads are now dropped](old-heads.md), except at the heaviest signers.
+
+[A later look](a-second-worldwide.md) has the floor of the p99, and newer figures.
