@@ -70,7 +70,8 @@ func NewPool(scheme, host string, most int, dial func(context.Context) (net.Conn
 // That may be the goroutine that reads the connection, so done must not block either.
 //
 // After the timeout the error is context.DeadlineExceeded. A request that the server's limit on streams has held back gets
-// its whole timeout again when it is sent. The context bounds only the wait for a connection: to end requests early, close the pool.
+// its whole timeout again when it is sent, and so does one that has waited for a new connection.
+// The context bounds only the wait for a connection: to end requests early, close the pool.
 func (p *Pool) Start(ctx context.Context, request Request, timeout time.Duration, done func(*Reply, error)) {
 	s := &stream{Request: request, done: done}
 	if c := p.reserveAtOnce(); c != nil {
@@ -82,7 +83,7 @@ func (p *Pool) Start(ctx context.Context, request Request, timeout time.Duration
 		if c, err := p.reserve(ctx, deadline); err != nil {
 			done(nil, err)
 		} else {
-			c.start(s, time.Until(deadline))
+			c.start(s, timeout)
 		}
 	}()
 }
@@ -119,7 +120,7 @@ func (p *Pool) Do(ctx context.Context, request Request, timeout time.Duration, d
 		done(reply, err)
 		close(ended)
 	}}
-	c.start(s, time.Until(deadline))
+	c.start(s, timeout)
 	defer context.AfterFunc(ctx, func() { c.cancel(s, ctx.Err()) })()
 	<-ended
 }
