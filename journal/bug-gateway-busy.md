@@ -28,3 +28,14 @@ A carrier that needs more than a 27th of the gateway then waits. Only a weight t
 **Fix.** An address now [earns weight](telling-wallets.md#a-carriers-address) by the accounts whose payments are confirmed through it.
 
 **Test.** `TestAttackersWhoCopyACarrierDoNotSlowItsWallets`. In simulated time the carrier waits 7 s with the weight of one address, and under 250 ms with the weight of two.
+
+## Attackers with a carrier's accounts
+
+In the same model the carrier has 200 paying accounts. If its 26 rivals have as many between them, it waits under 3 s, since an account counts for only one address.
+
+If each of them has 200, the 27 addresses send alike, and have alike confirmed. A rule sees nothing else, so whatever it does to one it would do if that one were the carrier. Together they ask for 2.7 slots, and there are 2, so some must wait.
+A rule that kept any seven waiting to spare the rest would still starve the carrier one time in four. Favouring whoever came first has the attackers come sooner, and shuts out a carrier's new addresses.
+Those attackers are 5,200 customers who pay their fees, so this is now among the things that no rule prevents.
+
+**Tests.** `TestAttackersWithAsManyAccountsAsACarrierBetweenThemDoNotSlowItsWallets` and `TestOnlyItsOperatorCanTellACarrierFromAddressesThatEachHaveAsManyAccounts`. In the second all 27 wait alike, and a carrier that is listed with twice the weight that it would earn waits under 250 ms.
+A listed weight replaces the earned one, and does not add to it.

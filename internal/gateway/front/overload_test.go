@@ -302,24 +302,30 @@ func TestOneClientCannotUseUpTheCreditOfAProxysConnection(t *testing.T) {
 // longestWaitOfACarrier has 27 addresses each ask for a tenth of one slot, where there are two. The first is a mobile
 // carrier's, whose wallets pay from so many accounts. The others copy it, payments included.
 func longestWaitOfACarrier(weight uint32, accounts int) time.Duration {
+	return longestWaits(weight, func(_ uint64, i int) []byte { return []byte{byte(i % accounts)} })[0]
+}
+
+// longestWaits is that model, for each address, with any accounts behind their payments.
+func longestWaits(weight uint32, account func(address uint64, payment int) []byte) []time.Duration {
 	const addresses, every, cost, length = 27, 100 * time.Millisecond, 10 * time.Millisecond, 20 * time.Second
 	queue := fair.NewQueue(2, time.Minute)
 	queue.Census = new(fair.Census)
 	var requests sync.WaitGroup
-	waits := make([]time.Duration, length/every)
-	for i := range waits {
+	waits := make([]time.Duration, addresses)
+	var mu sync.Mutex
+	for i := range int(length / every) {
 		for address := range uint64(addresses) {
 			client, due := fair.Client{ID: address, Weight: 1}, time.Now()
 			if address == 0 {
 				client.Weight = weight
 			}
-			queue.Census.Count(client, []byte{byte(i % accounts)})
+			queue.Census.Count(client, account(address, i))
 			requests.Add(1)
 			queue.Add(&fair.Task{Client: client, Run: func(*fair.Slot) {
 				defer requests.Done()
-				if address == 0 {
-					waits[i] = time.Since(due)
-				}
+				mu.Lock()
+				waits[address] = max(waits[address], time.Since(due))
+				mu.Unlock()
 				time.Sleep(cost)
 			}})
 		}
@@ -327,7 +333,7 @@ func longestWaitOfACarrier(weight uint32, accounts int) time.Duration {
 		time.Sleep(every)
 	}
 	requests.Wait()
-	return slices.Max(waits)
+	return waits
 }
 
 func TestAttackersWhoCopyACarrierDoNotSlowItsWallets(t *testing.T) {
@@ -336,4 +342,40 @@ func TestAttackersWhoCopyACarrierDoNotSlowItsWallets(t *testing.T) {
 		require.Less(t, longestWaitOfACarrier(1, 200), 3*time.Second, "the carrier's wallets waited")
 		require.Greater(t, longestWaitOfACarrier(1, 1), 3*time.Second, "one account that pays often is no carrier")
 	})
+}
+
+// ownAccounts gives the carrier 200 paying accounts, and each of the attackers' addresses so many others.
+func ownAccounts(each int) func(uint64, int) []byte {
+	return func(address uint64, payment int) []byte {
+		if address > 0 {
+			payment %= each
+		}
+		return []byte{byte(address), byte(payment)}
+	}
+}
+
+func TestAttackersWithAsManyAccountsAsACarrierBetweenThemDoNotSlowItsWallets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, longestWaits(1, ownAccounts(8))[0], 3*time.Second)
+	})
+}
+
+// The 27 addresses differ in nothing that a gateway can see, and together ask for more than there is. So whichever of them a
+// rule left waiting might be the carrier. All that it can do is to treat them alike, until the operator says which that is.
+func TestOnlyItsOperatorCanTellACarrierFromAddressesThatEachHaveAsManyAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waits := longestWaits(1, ownAccounts(200))
+		require.Greater(t, slices.Min(waits), 3*time.Second, "there is too little time for all")
+		require.Less(t, slices.Max(waits)-slices.Min(waits), time.Second)
+		require.Less(t, longestWaits(2*200/fair.WalletsPerShare, ownAccounts(200))[0], 250*time.Millisecond, "a listed carrier waited")
+	})
+}
+
+func TestAConnectionThatGrowsTakesNoSecondFile(t *testing.T) {
+	most, least := connectionLimit(Config{}, 20_000)
+	require.Equal(t, 17_500, most)
+	require.Greater(t, least, 2*ConnectionBytes)
+	require.LessOrEqual(t, most*least, DefaultMaxConnections*ConnectionBytes)
+	most, least = connectionLimit(Config{MaxConnections: 100}, 20_000)
+	require.Equal(t, []int{100, ConnectionBytes}, []int{most, least}, "the operator's limit bounds the memory too")
 }
