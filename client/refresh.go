@@ -67,3 +67,11 @@ func (w *Wallet) mayRemember(ctx context.Context) bool {
 func (w *Wallet) mustRemember(ctx context.Context, since time.Time) bool {
 	return w.mayRemember(ctx) && w.tryRefresh(ctx, since) != nil && w.mayRemember(ctx)
 }
+
+// awaitsFirstVouched reports whether the wallet has only a proof that nobody vouched for, and another call is asking for a
+// better one. That call may be waiting for an outage to end.
+func (w *Wallet) awaitsFirstVouched() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.account.Proof != nil && w.readAt.IsZero() && len(w.reading) > 0
+}

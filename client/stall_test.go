@@ -126,3 +126,38 @@ func TestAGatewayThatAnswersLateIsSentLessUntilItIsPromptAgain(t *testing.T) {
 		require.Less(r, timed(sending.Wait), 3*time.Second+3*r.Interval, "a window that stayed as it was would need four blocks")
 	})
 }
+
+// A request is answered once all its transfers are confirmed, so the first payment would hear only with the last.
+func TestPaymentsThatAnOutageKeptUnsignedAreSentByTheirAge(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		height := r.Seal()
+		r.honest.Play(inAStall(func() uint64 { return height }))
+		wallet, ctx := r.device().start(r.honest), r.minute()
+		var sending sync.WaitGroup
+		for range 3 {
+			require.NoError(r, wallet.Prepare(r.within(time.Second)), "it need not wait for another call's read")
+			sending.Go(func() {
+				must(wallet.SendAll(ctx, []client.Payment{{To: shop, Amount: 5}, {To: shop, Amount: 6}}, client.Options{}))
+			})
+			time.Sleep(6 * time.Second)
+		}
+		require.Empty(r, posts(r.honest))
+		r.honest.Play(nil)
+		r.Seal()
+		sending.Wait()
+		require.Len(r, posts(r.honest), 3)
+	})
+}
+
+func TestAWalletDoesNotReadItsAccountJustBecauseAStallHasEnded(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		first := r.Gateway(nil)
+		wallet := r.wallet(first, r.honest)
+		require.NoError(r, wallet.Prepare(r.minute(), shop))
+		first.Play(inAStall(atOne))
+		r.honest.Play(inAStall(atOne))
+		time.AfterFunc(6*time.Second, func() { r.honest.Play(nil) })
+		require.True(r, must(wallet.Send(r.minute(), five, client.Options{})).Paid())
+		require.Len(r, unsurveyed(r.honest), 3, "two questions about the stall, and the payment")
+	})
+}

@@ -30,7 +30,7 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 	if err := checkLegs(transfers); err != nil {
 		return nil, err
 	}
-	return c.pursue(ctx, transfers, options, func(context.Context, []*Outcome) {}), nil
+	return c.pursue(ctx, time.Now(), transfers, options, func(context.Context, []*Outcome) {}), nil
 }
 
 // Check says what has become of a transfer, without sending it or waiting for it.
@@ -112,15 +112,15 @@ func (c *Client) newOutcome(t ledger.Transfer) Outcome {
 
 // pursue sends the transfers until each is proven confirmed or rejected, and then waits for the confirmed
 // to reach options.Wait. After a pass that decided nothing it calls stuck, which may point outcomes at
-// replacements.
-func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, options Options, stuck func(context.Context, []*Outcome)) []Outcome {
+// replacements. The transfers were ordered at since: calls that an outage kept from signing must not count as equally old.
+func (c *Client) pursue(ctx context.Context, since time.Time, transfers []ledger.Transfer, options Options, stuck func(context.Context, []*Outcome)) []Outcome {
 	outcomes, all := make([]Outcome, len(transfers)), make([]*Outcome, len(transfers))
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
 	}
 	proven := max(c.prove(0), c.provenFinal().Height)
 	if len(transfers) > 0 {
-		c.decideAll(ctx, all, options, stuck)
+		c.decideAll(ctx, since, all, options, stuck)
 	}
 	// A new payment never waits for these two: its block is above all that had been proven when the call began.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven })
@@ -130,11 +130,12 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 	return outcomes
 }
 
-func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
+func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
 	slices.SortStableFunc(all, sendingOrder)
 	route, release := c.routeFor(transfersOf(all))
 	defer release()
-	p := posting{since: time.Now(), terms: terms{wait: true}}
+	p := posting{since: since, terms: terms{wait: true}}
+	stayed := false // after the last wait that decided nothing
 	for pending := all; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
 		began, left := time.Now(), len(pending)
 		var at *stop
@@ -178,9 +179,11 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 		}
 		c.pauseIfQuick(ctx, began, p.misses)
 		p.misses = min(p.misses+1, maxMisses)
-		if !stays || slices.ContainsFunc(last.results, needsMoreThanABlock) {
+		// When a stall ends, every sender would read its account at once, with no wait open to hear of its block.
+		if !stays && !stayed || slices.ContainsFunc(last.results, needsMoreThanABlock) {
 			stuck(ctx, pending)
 		}
+		stayed = stays
 	}
 }
 

@@ -25,6 +25,7 @@ export async function pursue(
   options: SendOptions,
   signal: AbortSignal,
   stuck?: (pending: Outcome[]) => Promise<void>,
+  since = performance.now(), // when they were ordered: calls that an outage kept from signing are not equally old
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
   const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
@@ -38,10 +39,9 @@ export async function pursue(
   return outcomes;
 
   async function decideAll(route: Route): Promise<void> {
-    const since = performance.now();
     // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
     let pending = pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce));
-    for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
+    for (let misses = 0, stayed = false; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];
       let [unvouched, inLine] = [false, false];
@@ -71,7 +71,9 @@ export async function pursue(
       const stays = unvouched && (await route.sitsOutStall(at!, signal));
       if (!stays) route.noteMiss(at!);
       await prover.gateways.pauseIfQuick(began, misses++, signal);
-      if (!stays || !inLine) await stuck?.(pending);
+      // When a stall ends, every sender would read its account at once, with no wait open to hear of its block.
+      if ((!stays && !stayed) || !inLine) await stuck?.(pending);
+      stayed = stays;
     }
   }
 }
