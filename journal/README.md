@@ -100,6 +100,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [What was left in a gateway's requests](serving-again.md) | Shared header tables, replies that share a write, and what gained nothing. |
 | [Connections without goroutines](serving-without-goroutines.md) | Parking, a trap near the limit, a shorter proof, and the time of every call. |
 | [Telling wallets, in an overload and after an outage](telling-wallets.md) | Credit that shrinks what is open, senders that stay, and shares that a carrier earns. |
+| [A refused read keeps a wallet's place](latecomers.md) | Payments that an outage kept unsigned do not go behind its backlog. |
+| [The oldest wallets hear first](oldest-first.md) | After an outage, waits are woken by the age of their transfers. |
 | [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
 | [A gateway that is offered too much](credit-and-priority.md) | Credit for each connection by HTTP/2's limit on streams, and slots that rest while the chain waits. |
 | [Wallets that share an address](wallets-that-share-an-address.md) | A queue for handshakes, parked memory that gives way, and a proxy that decides nothing. |

@@ -93,7 +93,7 @@ In `minute-at-peak` with default wallets, the longest wait was 67 and 70 s in tw
 |---|---|
 | Sign on a proof that nobody vouches for, if it is under 30 s old | It widens the time in which a restored store can pay twice, from a lying gateway to an honest one that is cut off. |
 | Sign such payments to expire a few blocks after that proof | A long backlog would outlast them, and honest payments would be rejected. |
-| Let a payment that comes just after a stall count as old as the stall | It gives an attacker nothing that he could not have had by sending sooner. But the age must travel with the transfer to the producer. Not built. |
+| Let a payment that comes just after a stall count as old as the stall | It gives an attacker nothing that he could not have had by sending sooner. But the age must travel with the transfer to the producer. [It need not, after all](latecomers.md). |
 
 ## Every other call
 

@@ -109,6 +109,9 @@ func (req *request) isBrief(q balanceQuery) bool {
 
 func (req *request) balance(q balanceQuery, room *balanceRoom) (proven, error) {
 	if err := req.awaitPresent(); err != nil {
+		if errors.Is(err, errNotCurrent) && !req.inline {
+			req.node.Outbox().KeepPlace(q.key)
+		}
 		return proven{}, err
 	}
 	// Balances come straight from the chain, which may be a moment ahead of the state.

@@ -30,6 +30,7 @@ func (g *Gateway) makeRoomForOutages(ctx context.Context) {
 	for heldUp, more := 0, true; more; more = wait.For(ctx, time.Second/2) {
 		outbox := g.node.Outbox()
 		heldUp = max(outbox.HeldUp(), heldUp-heldUp/shrinkBy-fewWaits)
+		g.backlog.lasts.Store(heldUp > 0)
 		g.front.SetHeldBytes(heldBytesPerTransfer*outbox.Capacity() + loneWaitBytes*heldUp)
 		g.front.SetLeeway(front.Submissions, min(time.Duration(heldUp)*replyTime, mostLeeway))
 	}

@@ -39,6 +39,13 @@ func (e *Event) Fire() {
 	server.dispatch()
 }
 
+// Waiting is how many requests wait for an event that has yet to fire.
+func (e *Event) Waiting() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.waiting.Len()
+}
+
 // HasFired reports whether Fire has been called.
 func (e *Event) HasFired() bool {
 	e.mu.Lock()

@@ -172,19 +172,14 @@ func minuteAtPeak(ownKeys bool) *Drill {
 	}
 }
 
-// A wallet that opens in the outage signs one payment. The rest come after the outage, and so behind its backlog.
+// A wallet that opens in the outage signs one payment. The rest come after the outage, and must not go behind its backlog.
 func TestAfterAMinuteAtPeakWalletsThatCheckTheirStoresArePaidInTimeToo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("plays a minute at peak")
 	}
-	if knownbug.Expect(t, "a minute with no quorum: longest_wait_of_all") {
-		return
-	}
 	d := minuteAtPeak(true)
 	devnettest.Simulate(t, func(t *testing.T) {
-		config := simulated(t, d, 1)
-		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
-		require.Empty(t, keepsThePromises(t, d, config).Missed)
+		require.Empty(t, keepsThePromises(t, d, simulated(t, d, 1)).Missed)
 	})
 }
 
