@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"math/bits"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
@@ -8,11 +10,16 @@ import (
 // lookEvery is longer than a round trip to the far side of the world. Bytes are late if a second look finds them unacknowledged.
 const lookEvery = 250 * time.Millisecond
 
+// To ask the kernel about a connection takes a few microseconds, so about this many stand for all, where there are more.
+const fewestSampled, mostSampled = 256, 640
+
 // A Flow is one connection's part of a Link.
 type Flow struct {
 	progress atomic.Pointer[func() (Progress, bool)] // nil once it is closed
 	written  atomic.Uint64
 	watched  atomic.Bool
+	level    int32       // it is in the sample while the link's level is no higher; each has half the flows of the one below
+	skipped  atomic.Bool // it has been written to while it was not in the sample
 
 	// look's own. They count from the connection's first byte.
 	acknowledged    uint64
@@ -21,7 +28,7 @@ type Flow struct {
 
 // NewFlow takes a function that asks the connection's kernel, and reports false if that cannot say.
 func NewFlow(progress func() (Progress, bool)) *Flow {
-	f := new(Flow)
+	f := &Flow{level: int32(bits.TrailingZeros32(rand.Uint32()))}
 	f.progress.Store(&progress)
 	return f
 }
@@ -41,6 +48,10 @@ type Progress struct {
 }
 
 func (l *Link) watch(f *Flow) {
+	if f.level < l.level.Load() {
+		f.skipped.Store(true)
+		return
+	}
 	if f.watched.Load() || f.watched.Swap(true) {
 		return
 	}
@@ -53,24 +64,38 @@ func (l *Link) watch(f *Flow) {
 	}
 }
 
-// look costs a system call for each connection that has lately been written to. Only one runs at a time.
+// look costs a system call for each connection of the sample that has lately been written to. Only one runs at a time.
 func (l *Link) look() {
 	l.mu.Lock()
 	flows, seen := l.watched, sample{took: time.Since(l.lookedAt)}
 	l.watched, l.lookedAt = nil, time.Now()
 	l.mu.Unlock()
 	seen.clients = make(map[uint64]lateness, len(flows))
+	sampled := 0
 	for _, f := range flows {
 		f.watched.Store(false)
+		if f.level < l.level.Load() {
+			f.skipped.Store(true)
+			continue
+		}
+		sampled++
 		if f.addTo(&seen) {
 			l.watch(f)
 		}
+	}
+	if written := float64(l.written.Swap(0)); l.level.Load() > 0 && seen.writtenBytes > 0 {
+		seen.writtenBytes, seen.deliveredBytes = written, seen.deliveredBytes*written/seen.writtenBytes
+	}
+	if sampled > mostSampled {
+		l.level.Add(1)
+	} else if sampled < fewestSampled && l.level.Load() > 0 {
+		l.level.Add(-1)
 	}
 	l.pace.Store(int64(l.gauge.next(seen)))
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.looking = len(l.watched) > 0 || l.Paced(); l.looking {
+	if l.looking = len(l.watched) > 0 || l.Paced() || l.level.Load() > 0; l.looking {
 		time.AfterFunc(lookEvery, l.look)
 	}
 }
@@ -87,6 +112,9 @@ func (f *Flow) addTo(seen *sample) (again bool) {
 	}
 	written := f.written.Load()
 	acknowledged := min(progress.AcknowledgedBytes, written) // a FIN counts as a byte
+	if f.skipped.Swap(false) {
+		f.acknowledged, f.dueFrom, f.dueEnd = acknowledged, written, written
+	}
 	seen.writtenBytes += float64(written - f.dueEnd)
 	seen.deliveredBytes += float64(acknowledged - f.acknowledged)
 	if due := float64(f.dueEnd - f.dueFrom); due > 0 && !progress.Slow {

@@ -24,6 +24,8 @@ const (
 type Link struct {
 	pace                 atomic.Int64 // bytes a second, or 0 while nothing is held back
 	all, reads, refusals booking
+	written              atomic.Int64 // bytes, since the last look
+	level                atomic.Int32 // of the sample; see Flow
 
 	mu      sync.Mutex
 	watched []*Flow // those with bytes that may not have been acknowledged
@@ -69,6 +71,7 @@ func (l *Link) Wrote(f *Flow, bytes int) {
 		l.all.add(cost)
 	}
 	if f != nil {
+		l.written.Add(int64(bytes))
 		f.written.Add(uint64(bytes))
 		l.watch(f)
 	}

@@ -9,28 +9,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const megabyte, replyBytes, clients = 1_000_000, 1000, 100
+const megabyte, replyBytes = 1_000_000, 1000
 
-// A wire is a server with a hundred connections, and one queue on the way to them.
+// A wire is a server with some connections, and one queue on the way to them.
 type wire struct {
 	Link
 	mu           sync.Mutex
-	flows        [clients]*Flow
-	acknowledged [clients]uint64
+	flows        []*Flow
+	acknowledged []uint64
 	queue        []int // the flow of each reply
-	next         int
+	next, asked  int
 	closed       bool
 	report       func(flow int, p *Progress)
 }
 
-func onWire(t *testing.T, test func(*testing.T, *wire)) {
+func onWire(t *testing.T, clients int, test func(*testing.T, *wire)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &wire{report: func(int, *Progress) {}}
+		w := &wire{flows: make([]*Flow, clients), acknowledged: make([]uint64, clients), report: func(int, *Progress) {}}
 		for i := range w.flows {
 			w.flows[i] = NewFlow(func() (Progress, bool) {
 				w.mu.Lock()
 				defer w.mu.Unlock()
 				p := Progress{AcknowledgedBytes: w.acknowledged[i], Client: uint64(i)}
+				w.asked++
 				w.report(i, &p)
 				return p, !w.closed
 			})
@@ -45,7 +46,7 @@ func onWire(t *testing.T, test func(*testing.T, *wire)) {
 }
 
 func (w *wire) send() {
-	w.next = (w.next + 1) % clients
+	w.next = (w.next + 1) % len(w.flows)
 	w.Wrote(w.flows[w.next], replyBytes)
 	w.queue = append(w.queue, w.next)
 }
@@ -76,7 +77,7 @@ func (w *wire) play(length time.Duration, width, payments, reads int) (readRate 
 
 func TestReadsLeaveNoLongQueueOnAFullLinkAndGetMostOfWhatIsLeft(t *testing.T) {
 	for _, reads := range []int{10, 12, 20} {
-		onWire(t, func(t *testing.T, w *wire) {
+		onWire(t, 100, func(t *testing.T, w *wire) {
 			w.play(5*time.Second, 10, 1, 9)
 			require.False(t, w.Paced(), "it all fits")
 			w.play(10*time.Second, 10, 1, reads)
@@ -90,8 +91,19 @@ func TestReadsLeaveNoLongQueueOnAFullLinkAndGetMostOfWhatIsLeft(t *testing.T) {
 	}
 }
 
+func TestAFewHundredConnectionsStandForThousands(t *testing.T) {
+	onWire(t, 5000, func(t *testing.T, w *wire) {
+		w.play(10*time.Second, 50, 5, 60)
+		w.asked = 0
+		rate, longest := w.play(20*time.Second, 50, 5, 60)
+		require.Greater(t, rate, 33.0)
+		require.Less(t, longest, time.Second, "with no pace it would be 9 s")
+		require.LessOrEqual(t, w.asked, 80*mostSampled)
+	})
+}
+
 func TestReadsKeepAPartOfALinkThatOthersFill(t *testing.T) {
-	onWire(t, func(t *testing.T, w *wire) {
+	onWire(t, 100, func(t *testing.T, w *wire) {
 		w.play(5*time.Second, 10, 12, 5)
 		rate, _ := w.play(20*time.Second, 10, 12, 5)
 		require.InDelta(t, 1, rate, 0.5)
@@ -116,7 +128,7 @@ func TestClientsThatAreLateByThemselvesHoldNobodyBack(t *testing.T) {
 			}
 		},
 	} {
-		onWire(t, func(t *testing.T, w *wire) {
+		onWire(t, 100, func(t *testing.T, w *wire) {
 			w.report = report
 			rate, _ := w.play(10*time.Second, 100, 1, 9)
 			require.InDelta(t, 9, rate, 0.001, name)
@@ -125,7 +137,7 @@ func TestClientsThatAreLateByThemselvesHoldNobodyBack(t *testing.T) {
 }
 
 func TestACrowdThatNeverAcknowledgesCannotWearThePaceDown(t *testing.T) {
-	onWire(t, func(t *testing.T, w *wire) {
+	onWire(t, 100, func(t *testing.T, w *wire) {
 		w.report = func(flow int, p *Progress) { p.AcknowledgedBytes *= uint64(min(flow%3, 1)) }
 		w.play(2*time.Minute, 100, 0, 30)
 		rate, _ := w.play(10*time.Second, 100, 0, 30)
@@ -134,7 +146,7 @@ func TestACrowdThatNeverAcknowledgesCannotWearThePaceDown(t *testing.T) {
 }
 
 func TestRefusalsGetOnlyAPartOfAFullLink(t *testing.T) {
-	onWire(t, func(t *testing.T, w *wire) {
+	onWire(t, 100, func(t *testing.T, w *wire) {
 		w.play(5*time.Second, 10, 1, 20)
 		refused := 0
 		for ; refused < megabyte && w.MayRefuse(); refused++ { //nolint:revive // it counts
