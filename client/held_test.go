@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
@@ -41,5 +42,33 @@ func TestAProofThatLeavesOutWhatIsHeldIsCheckedAsAWhole(t *testing.T) {
 			require.NoError(r, err, "what the caller gets is whole")
 		}
 		require.Equal(r, []bool{false, true, true, false}, offeredKeys, "after the lie, the client asks for everything")
+	})
+}
+
+func TestAShortReceiptIsCheckedAsAWhole(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var seen []string
+		w := r.wallet(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if strings.HasSuffix(request.URL.Path, "/receipt") {
+				seen = append(seen, "fetched")
+			}
+			if request.Header.Get("Accept") != api.AcceptShortReceipt {
+				return false
+			}
+			truth, reply := httptest.NewRecorder(), new(api.BatchReply)
+			honest.ServeHTTP(truth, request)
+			must(0, json.Unmarshal(truth.Body.Bytes(), reply))
+			receipt := must(ledger.NewVerifier(r.Genesis).Bundle(must(ledger.ParseBundle(must(hex.DecodeString(reply.Bundle))))))[0][0].Proof
+			if seen = append(seen, "short"); len(seen) == 2 {
+				receipt.Header.Height += 100
+			}
+			w.Header().Set("Content-Type", api.ShortReceiptType)
+			must(w.Write(receipt.AppendShort(nil)))
+			return true
+		}))
+		for range 2 {
+			require.Less(r, r.pays(w, client.Payment{To: shop, Amount: 5}).Height, uint64(100))
+		}
+		require.Equal(r, []string{"short", "short", "fetched"}, seen)
 	})
 }

@@ -255,6 +255,9 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 		if !q.proofTooLong.Swap(false) {
 			r.path += "&proof=true"
 			r = r.withKnownSigners()
+			if len(b.transfers) == 1 {
+				r.lone = b.transfers[0]
+			}
 		}
 	}
 	var reply api.BatchReply
@@ -273,22 +276,30 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 		return a, later(errOverloaded, overloadRest)
 	}
 	a.results, a.unvouched = reply.Results, s.stale != nil
-	a.receipts, err = c.checkAttached(ctx, reply.Bundle, len(b.transfers))
+	a.receipts, err = c.checkAttached(ctx, &reply, len(b.transfers))
 	if err != nil { // the results say which receipts to fetch instead
 		_ = c.report(ctx, q.gateway, err)
 	}
 	return a, nil
 }
 
-// checkAttached returns what the bundle in a reply proves, by id.
-func (c *Client) checkAttached(ctx context.Context, text string, sent int) (map[ledger.Hash]*Receipt, error) {
-	if text == "" {
+// checkAttached returns what the bundle in a reply proves, or the receipt of a lone transfer, by id.
+func (c *Client) checkAttached(ctx context.Context, reply *api.BatchReply, sent int) (map[ledger.Hash]*Receipt, error) {
+	if reply.Bundle == "" && (sent != 1 || reply.Results[0].Receipt == "") {
 		return nil, nil
 	}
 	if err := c.survey.await(ctx, 0); err != nil { // only now, so that a refusal is acted on at once
 		return nil, err
 	}
-	bundle, err := fromHex(text, ledger.ParseBundle)
+	if reply.Bundle == "" {
+		receipt, err := c.checkReceipt(reply.Results[0].Receipt)
+		if err != nil {
+			return nil, err
+		}
+		c.prove(receipt.Height)
+		return map[ledger.Hash]*Receipt{receipt.ID: receipt}, nil
+	}
+	bundle, err := fromHex(reply.Bundle, ledger.ParseBundle)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type request struct {
 	// account, if set, is the one whose balance proof is asked for. Each exchange then fills in held, with what the client has.
 	account *ledger.Key
 	held    *ledger.Held
+	// lone, if set, is the only transfer of a batch, whose reply may then be a short receipt.
+	lone ledger.Transfer
 }
 
 // with adds a parameter to the query.
@@ -175,9 +178,10 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, respo
 	}
 	text, proof, attached := data.Bytes(), []byte(nil), response.Header.Get("Content-Type") == api.AttachedType
 	short := response.Header.Get("Content-Type") == api.ShortProofType
+	shortReceipt := response.Header.Get("Content-Type") == api.ShortReceiptType && r.lone != nil
 	if attached {
 		text, proof, _ = bytes.Cut(text, []byte("\n"))
-	} else if short {
+	} else if short || shortReceipt {
 		text, proof = nil, text
 	}
 	if data.Len()+len(proof) >= most || bytes.Count(text, []byte(",")) > maxReplyValues+r.listed { // a proof counts as its hex would
@@ -185,6 +189,14 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, respo
 	}
 	if short {
 		return api.ReadShortProof(reply, proof, r.held)
+	}
+	if batch, ok := reply.(*api.BatchReply); ok && shortReceipt {
+		result, receipt, err := api.ReadShortReceipt(proof, r.lone)
+		if err == nil {
+			result.Receipt = hex.EncodeToString(receipt.Bytes())
+			batch.Results = []api.Result{result}
+		}
+		return err
 	}
 	if err := json.Unmarshal(text, reply); err != nil || !attached {
 		return err
@@ -210,9 +222,12 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	if r.body != nil {
 		outgoing.Header.Set("Content-Type", "application/json")
 	}
-	if r.held != nil {
+	switch {
+	case r.held != nil:
 		outgoing.Header.Set("Accept", api.AcceptOffering(r.held.Offer(*r.account)))
-	} else if strings.Contains(r.path, "proof=true") {
+	case r.lone != nil:
+		outgoing.Header.Set("Accept", api.AcceptShortReceipt)
+	case strings.Contains(r.path, "proof=true"):
 		outgoing.Header.Set("Accept", api.AcceptAttached)
 	}
 	if r.hold > 0 {

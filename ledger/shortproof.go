@@ -13,18 +13,17 @@ import (
 // Held. It is only for sending: what is checked and kept is the binary form. docs/reference/formats.md gives the bytes.
 const (
 	// packedBytes is the part of a proof that has a fixed size, which ends with its header.
-	packedBytes       = headerAt + 404
-	leafAt, headerAt  = len(balanceProofMark) + 16, len(balanceProofMark) + AccountProofBytes
-	turnAt, turnBytes = headerAt + 40, 84 // with the producer
+	packedBytes, headerBytes = headerAt + headerBytes, 404
+	leafAt, headerAt         = len(balanceProofMark) + 16, len(balanceProofMark) + AccountProofBytes
+	turnAt, turnBytes        = headerAt + 40, 84 // with the producer
 	// A header ends with its epoch, whose two hashes come last, the next epoch's two, and Extras.
-	epochAt, epochBytes   = nextEpochAt - 76, 76
-	nextEpochAt, extrasAt = packedBytes - 96, packedBytes - 32
+	epochAt, epochBytes = packedBytes - 96 - epochBytes, 76
 )
 
-// flipNextEpoch turns the next epoch's hashes to zeros if they are this epoch's, and back again.
+// flipNextEpoch turns the next epoch's hashes to zeros if they are this epoch's, and back again. It is given bytes that end with a header.
 func flipNextEpoch(proof []byte) {
-	next := proof[nextEpochAt:extrasAt]
-	subtle.XORBytes(next, next, proof[nextEpochAt-len(next):nextEpochAt])
+	this, next := proof[len(proof)-160:][:64], proof[len(proof)-96:][:64]
+	subtle.XORBytes(next, next, this)
 }
 
 // AppendShort appends the short form.
@@ -32,7 +31,7 @@ func (p *BalanceProof) AppendShort(short []byte, offer Offer) []byte {
 	start := len(short)
 	short = codec.Append(short, p)
 	whole := append(make([]byte, 0, packedBytes+256), short[start:]...)
-	flipNextEpoch(whole)
+	flipNextEpoch(whole[:packedBytes])
 	var lacks byte
 	if offer.Keys && p.Account.Position|(AccountsPerLeaf-1) < p.Account.Accounts { // an older state's leaf may not be full yet
 		lacks |= lacksKeys
@@ -41,8 +40,11 @@ func (p *BalanceProof) AppendShort(short []byte, offer Offer) []byte {
 		lacks |= lacksTenure
 	}
 	new(Held).put(whole, lacks)
-	short = append(short[:start], lacks)
-	for rest := whole[:packedBytes]; len(rest) > 0; {
+	return append(appendRuns(append(short[:start], lacks), whole[:packedBytes]), whole[packedBytes:]...)
+}
+
+func appendRuns(short, rest []byte) []byte {
+	for len(rest) > 0 {
 		kept, _, _ := bytes.Cut(rest[:min(len(rest), math.MaxUint8)], []byte{0, 0, 0}) // a shorter run would save nothing
 		rest = rest[len(kept):]
 		zeros := 0
@@ -51,7 +53,20 @@ func (p *BalanceProof) AppendShort(short []byte, offer Offer) []byte {
 		}
 		short, rest = append(append(append(short, byte(len(kept))), kept...), byte(zeros)), rest[zeros:]
 	}
-	return append(short, whole[packedBytes:]...)
+	return short
+}
+
+// readRuns expands runs until it has so many bytes. They have room after them for the rest.
+func readRuns(short []byte, size int) (whole, rest []byte, err error) {
+	whole = make([]byte, 0, size+len(short))
+	for len(whole) < size && len(short) > 0 && len(short) >= int(short[0])+2 {
+		end := 1 + int(short[0])
+		whole, short = append(append(whole, short[1:end]...), make([]byte, short[end])...), short[end+1:]
+	}
+	if len(whole) != size {
+		return nil, nil, fmt.Errorf("%w: its runs make %d bytes, not %d", codec.ErrMalformed, len(whole), size)
+	}
+	return whole, short, nil
 }
 
 // ParseShortBalanceProof reads the short form, given the Held that made the offer, or nil. It does not check the proof.
@@ -59,16 +74,11 @@ func ParseShortBalanceProof(short []byte, held *Held) (*BalanceProof, error) {
 	if len(short) == 0 || short[0] > lacksKeys|lacksTenure || short[0] != 0 && held == nil {
 		return nil, fmt.Errorf("not a short balance proof: %w: it leaves out what its reader does not hold", codec.ErrMalformed)
 	}
-	lacks, short := short[0], short[1:]
-	whole := make([]byte, 0, packedBytes+len(short))
-	for len(whole) < packedBytes && len(short) > 0 && len(short) >= int(short[0])+2 {
-		end := 1 + int(short[0])
-		whole, short = append(append(whole, short[1:end]...), make([]byte, short[end])...), short[end+1:]
+	whole, rest, err := readRuns(short[1:], packedBytes)
+	if err != nil {
+		return nil, fmt.Errorf("not a short balance proof: %w", err)
 	}
-	if len(whole) != packedBytes {
-		return nil, fmt.Errorf("not a short balance proof: %w: its runs make %d bytes, not %d", codec.ErrMalformed, len(whole), packedBytes)
-	}
-	held.put(whole, lacks)
+	held.put(whole, short[0])
 	flipNextEpoch(whole)
-	return ParseBalanceProof(append(whole, short...))
+	return ParseBalanceProof(append(whole, rest...))
 }

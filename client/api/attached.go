@@ -22,6 +22,23 @@ const ShortProofType = "application/vnd.quillway.short-proof"
 // AcceptAttached is the Accept header of a client that takes proofs as bytes.
 const AcceptAttached = AttachedType + ", " + ShortProofType + ", application/json"
 
+// ShortReceiptType is the media type of a reply that is nothing but a receipt in its short form. It says that the one transfer
+// which was submitted, alone or as a batch, is confirmed.
+const ShortReceiptType = "application/vnd.quillway.short-receipt"
+
+// AcceptShortReceipt is the Accept header of a client that takes such a reply.
+const AcceptShortReceipt = AttachedType + ", " + ShortReceiptType + ", application/json"
+
+// ReadShortReceipt returns what a reply of ShortReceiptType says, but for the transfer's id, and its receipt. It checks nothing.
+func ReadShortReceipt(short []byte, sent ledger.Transfer) (Result, *ledger.Receipt, error) {
+	receipt, err := ledger.ParseShortReceipt(short, sent)
+	if err != nil {
+		return Result{}, nil, err
+	}
+	header := &receipt.Header
+	return Result{Status: Confirmed, Height: header.Height, BlockHash: header.Hash().String(), TimeMs: header.TimeMillis}, receipt, nil
+}
+
 // AcceptOffering is AcceptAttached for a client that holds parts of a balance proof. The offer goes in Accept since a
 // browser sends up to 128 bytes of that without asking permission, and a gateway that does not know of offers ignores it.
 func AcceptOffering(offer ledger.Offer) string {

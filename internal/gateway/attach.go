@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -28,6 +29,16 @@ func (req *request) attachedReceipt(l *lookup, v verdict, known string) codec.Va
 		return nil
 	}
 	return receipt
+}
+
+// shortReceipt reports false unless a receipt's short form can say all that the result does. A block may have the same transfer
+// with other signatures of its policy, and then the client does not have its bytes.
+func (s *submission) shortReceipt(l *lookup, v verdict) (codec.Value, bool) {
+	if !s.takesShort || v.Status != api.Confirmed || l.entry == nil || !bytes.Equal(l.entry.Transfer, l.transfer) {
+		return nil, false
+	}
+	receipt := s.attachedReceipt(l, v, s.knownSigners)
+	return receipt, receipt != nil
 }
 
 // attachedBundle returns the bundle of a batch's confirmed transfers, or nil.

@@ -21,6 +21,7 @@ type proven struct {
 	member   string      // the proof's name in JSON
 	proof    codec.Value // may be nil
 	optional bool        // the proof is left out if the client has no room for it
+	short    bool        // the proof is a receipt, whose short form is the whole reply
 }
 
 func (req *request) replyProven(p proven) front.Result {
@@ -28,12 +29,18 @@ func (req *request) replyProven(p proven) front.Result {
 		return req.reply(p.reply, nil)
 	}
 	buffer, contentType := front.NewBuffer(), jsonType
-	body := appendJSON(buffer.Body[:0], p.reply)
-	body = body[:len(body)-len("}")]
-	if req.wantsBytes {
+	body := buffer.Body[:0]
+	if !p.short {
+		body = appendJSON(body, p.reply)
+		body = body[:len(body)-len("}")]
+	}
+	switch {
+	case p.short:
+		body, contentType = p.proof.(*ledger.Receipt).AppendShort(body), api.ShortReceiptType
+	case req.wantsBytes:
 		body = append(append(append(body, `,"attached":"`...), p.member...), "\"}\n"...)
 		body, contentType = codec.Append(body, p.proof), api.AttachedType
-	} else {
+	default:
 		const usualBytes = 2 << 10
 		body = append(append(append(body, `,"`...), p.member...), `":"`...)
 		body = append(hex.AppendEncode(body, codec.Append(make([]byte, 0, usualBytes), p.proof)), "\"}\n"...)
@@ -57,12 +64,15 @@ func wantsBytes(accept string) bool {
 }
 
 // takesShortProof reports whether an Accept header has api.ShortProofType first, or straight after api.AttachedType.
-func takesShortProof(accept string) (ledger.Offer, bool) {
+func takesShortProof(accept string) (ledger.Offer, bool) { return api.ParseOffer(shortForm(accept)) }
+
+// shortForm returns the member of an Accept header that may name one.
+func shortForm(accept string) string {
 	if wantsBytes(accept) {
 		_, accept, _ = strings.Cut(accept, ",")
 	}
 	first, _, _ := strings.Cut(accept, ",")
-	return api.ParseOffer(first)
+	return strings.TrimSpace(first)
 }
 
 // attaches describes the second form of an operation's reply.
@@ -75,6 +85,11 @@ func attaches(op *huma.Operation, member string) {
 		op.Responses["200"].Content[api.ShortProofType] = &huma.MediaType{Schema: &huma.Schema{
 			Type: huma.TypeString, Format: "binary",
 			Description: "If Accept has this type first, or straight after the attached one, and there is a proof and no settings: the proof alone, in its short form. The type's parameters tenure and keys say what the client holds already.",
+		}}
+	} else {
+		op.Responses["200"].Content[api.ShortReceiptType] = &huma.MediaType{Schema: &huma.Schema{
+			Type: huma.TypeString, Format: "binary",
+			Description: "If Accept has this type first, or straight after the attached one, and one transfer was sent, whose status is confirmed: its receipt alone, in its short form.",
 		}}
 	}
 }

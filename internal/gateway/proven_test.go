@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -91,4 +92,43 @@ func TestOnlyAClientThatPrefersBytesGetsThem(t *testing.T) {
 	} {
 		require.Equal(t, want, wantsBytes(accept), accept)
 	}
+}
+
+func TestAShortReceiptSaysWhatTheJSONDoes(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.switchSigners()
+	paid := s.pay(0, 1, 0)
+	s.seal(s.pay(2, 1, 0), paid, s.pay(3, 1, 0))
+	brief := s.settle().over(true)
+	brief.client = &http.Client{Transport: accepting{brief.client.Transport, api.AcceptShortReceipt}}
+	text, want := hex.EncodeToString(paid), as[api.Result](s.send(paid, "?proof=true"))
+	verifier := ledger.NewVerifier(s.world.chain.Tip().Genesis)
+	batch := func(texts ...string) answer {
+		return brief.post("/v1/transfers/batch?proof=true", api.BatchRequest{Transfers: texts})
+	}
+	for _, got := range []answer{brief.send(paid, "?proof=true"), batch(text)} {
+		require.Equal(t, api.ShortReceiptType, got.header.Get("Content-Type"))
+		result, receipt, err := api.ReadShortReceipt(got.body, paid)
+		require.NoError(t, err)
+		result.ID, result.Receipt = want.ID, hex.EncodeToString(receipt.Bytes())
+		require.Equal(t, want, result)
+		_, err = verifier.Receipt(receipt)
+		require.NoError(t, err)
+		for cut := range got.body {
+			_, err := ledger.ParseShortReceipt(got.body[:cut], paid)
+			require.Error(t, err)
+		}
+	}
+	known := brief.send(paid, "?proof=true&known_signers="+verifier.KnownSigners())
+	receipt, err := ledger.ParseShortReceipt(known.body, paid)
+	require.NoError(t, err)
+	require.Empty(t, receipt.Switches, "the client knows them")
+	require.Equal(t, api.AttachedType, batch(text, text).header.Get("Content-Type"))
+	require.Equal(t, jsonType, brief.send(s.pay(0, 1, 1), "?proof=true").header.Get("Content-Type"), "it is pending")
+
+	other := &lookup{transfer: s.pay(0, 1, 1), entry: &history.Entry{}}
+	other.entry.Transfer = paid
+	_, short := (&submission{takesShort: true}).shortReceipt(other, verdict{Result: want})
+	require.False(t, short, "the block has other bytes than were sent")
 }

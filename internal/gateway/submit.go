@@ -46,6 +46,7 @@ type submission struct {
 	batch        bool
 	goal         goal
 	proof        bool
+	takesShort   bool // api.ShortReceiptType
 	knownSigners string
 	height       uint64 // of the chain when the request came
 }
@@ -65,7 +66,7 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 	var err error
 	s.goal, err = parseGoal(query)
 	if err == nil {
-		s.knownSigners = knownSigners(query)
+		s.knownSigners, s.takesShort = knownSigners(query), shortForm(s.raw.Get("accept")) == api.ShortReceiptType
 		s.proof, err = parseFlag(query, "proof")
 	}
 	if err != nil {
@@ -288,7 +289,10 @@ func (s *submission) answer(lookups []*lookup) (any, error) {
 	if s.batch {
 		results := s.results(lookups)
 		answer := proven{reply: &api.BatchReply{Results: results}, member: "bundle", optional: true}
-		if s.proof {
+		if s.proof && len(lookups) == 1 {
+			answer.proof, answer.short = s.shortReceipt(lookups[0], verdict{Result: results[0], state: s.now()})
+		}
+		if s.proof && !answer.short {
 			answer.proof = s.attachedBundle(lookups, results)
 		}
 		return answer, nil
@@ -300,6 +304,9 @@ func (s *submission) answer(lookups []*lookup) (any, error) {
 	}
 	answer := proven{reply: &v.Result, member: "receipt", optional: true}
 	if s.proof {
+		answer.proof, answer.short = s.shortReceipt(lookups[0], v)
+	}
+	if s.proof && !answer.short {
 		answer.proof = s.attachedReceipt(lookups[0], v, s.knownSigners)
 	}
 	return answer, nil

@@ -104,7 +104,11 @@ func (c *call) afterTravel(next func(*call)) {
 func (c *call) send() {
 	header := make([]mux.Field, 0, 3)
 	if _, ok := c.reply.(provenReply); ok && c.run.Proofs.On && !c.run.Proofs.Hex {
-		header = append(header, mux.Field{Name: "accept", Value: api.AcceptOffering(c.offer)})
+		accept := api.AcceptOffering(c.offer)
+		if single, ok := c.reply.(*singleReply); ok && single.sent != nil {
+			accept = api.AcceptShortReceipt
+		}
+		header = append(header, mux.Field{Name: "accept", Value: accept})
 	}
 	if c.body != nil {
 		header = append(header, mux.Field{Name: "content-type", Value: "application/json"})
@@ -148,6 +152,9 @@ func isDown(code string) bool {
 func decode(r *mux.Reply, reply any) *api.Problem {
 	body := r.Body
 	if account, ok := reply.(*accountReply); ok && r.Get("content-type") == api.ShortProofType && account.readShort(body) {
+		return nil
+	}
+	if single, ok := reply.(*singleReply); ok && single.sent != nil && r.Get("content-type") == api.ShortReceiptType && single.readShort(body) {
 		return nil
 	}
 	if proven, ok := reply.(provenReply); ok && r.Get("content-type") == api.AttachedType {

@@ -172,6 +172,8 @@ type (
 	singleReply struct {
 		api.Result
 		Receipt proof `json:"receipt"`
+
+		sent *history.Record // nil unless it answers a submission
 	}
 	batchReply struct {
 		api.BatchReply
@@ -197,6 +199,20 @@ func (r *accountReply) readShort(short []byte) bool {
 	r.Balance, r.Nonce, r.Height, r.Proof.present = claim.Balance, claim.Nonce, shown.Header.Height, true
 	if r.Proof.drawn {
 		r.Proof.data, r.fresh = shown.Bytes(), shown.Held()
+	}
+	return true
+}
+
+// readShort takes a reply of api.ShortReceiptType, and reports whether it is well formed.
+func (r *singleReply) readShort(short []byte) bool {
+	transfer, _ := hex.DecodeString(r.sent.Transfer) // the load wrote it
+	result, receipt, err := api.ReadShortReceipt(short, transfer)
+	if err != nil {
+		return false
+	}
+	r.Result = result
+	if r.ID, r.Receipt.present = r.sent.ID, true; r.Receipt.drawn {
+		r.Receipt.data = receipt.Bytes()
 	}
 	return true
 }

@@ -68,7 +68,7 @@ func (s *submission) next(p proof) (request, any) {
 	}
 	if len(s.open) == 1 {
 		q.lane, q.path, q.body = s.personsLane(laneSubmit), "/v1/transfers"+query, singleBody(s.open[0].Transfer)
-		s.single = singleReply{Receipt: p}
+		s.single = singleReply{Receipt: p, sent: s.open[0]}
 		return q, &s.single
 	}
 	q.lane, q.path, q.body = laneSubmit, "/v1/transfers/batch"+query, batchBody(s.open)

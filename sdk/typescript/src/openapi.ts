@@ -2368,6 +2368,7 @@ export interface operations {
                 content: {
                     "application/json": components["schemas"]["Result"];
                     "application/vnd.quillway.attached": string;
+                    "application/vnd.quillway.short-receipt": string;
                 };
             };
             /** @description Error */
@@ -2422,6 +2423,7 @@ export interface operations {
                 content: {
                     "application/json": components["schemas"]["BatchReply"];
                     "application/vnd.quillway.attached": string;
+                    "application/vnd.quillway.short-receipt": string;
                 };
             };
             /** @description Error */

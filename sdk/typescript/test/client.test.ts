@@ -104,6 +104,21 @@ describe("a client", () => {
     assert.deepEqual(lacksKeys, [0, 1, 1, 0], "after the lie, the client asks for everything");
   });
 
+  promise("checks a short receipt as a whole, and fetches another if it is false", async (me, to) => {
+    const seen: string[] = [];
+    const front: typeof fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (String(url).includes("/receipt")) seen.push("fetched");
+      if (!response.headers.get("Content-Type")?.endsWith("short-receipt")) return response;
+      const short = new Uint8Array(await response.arrayBuffer());
+      if (seen.push("short") === 2) short[20]! ^= 1; // in the header
+      return new Response(short, response);
+    };
+    const wallet = new Client({ gateways: [gateways[0]!], genesis, patienceMs: 30_000, fetch: front }).wallet(me);
+    for (let i = 0; i < 2; i++) assert.ok(reached((await wallet.send({ to, amount: 1000n })).status));
+    assert.deepEqual(seen, ["short", "short", "fetched"]);
+  });
+
   it("has the types of the gateway's present OpenAPI description", async () => {
     assert.ok(
       readFileSync(here("src/openapi.ts"), "utf8") === (await typesOf(gateways[0])),

@@ -72,7 +72,10 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
 function metered({ gateways, genesis }: Devnet) {
   const cost = { requests: 0, bytes: 0 };
   const counting: typeof fetch = async (url, init) => {
-    const response = await fetch(url, init);
+    // A short receipt is so small that naming the known signers, in the request, would pass for growth of the proof.
+    const headers = new Headers(init?.headers);
+    if (init?.body) headers.set("Accept", "application/vnd.quillway.attached");
+    const response = await fetch(url, { ...init, headers });
     const bytes = String(url).length + String(init?.body ?? "").length + (await response.clone().text()).length;
     Object.assign(cost, { requests: cost.requests + 1, bytes: cost.bytes + bytes });
     return response;
