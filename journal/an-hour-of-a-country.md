@@ -48,6 +48,9 @@ The hour's audit replayed all 110 million transfers, which filled its 32 GiB. It
 
 So an account takes a sixth longer at 400 million than at 50. [A billion](snapshots-of-a-country.md#measured) took no longer for each than 400 million.
 
+That sixth depends on the machine. On 8 cores of a quiet one that keeps its memory, three runs took 1.41 to 1.47 s for 50 million, and 11.34 to 11.41 s for 400 million: 28 or 29 ns an account at both sizes.
+Packing took 0.70 to 0.73 s, and 5.3 to 5.5 s. On a busy machine an account took a third longer at 400 million. Hashing cost the same there, and the rise was in first writes to new pages and in the index.
+
 ## The slow link missed, in two ways
 
 **The fetch was deaf.** Peers' offers queue behind 40 MB of pieces, and a survey gave them 3 s. So the node heard of a newer snapshot only when its own was gone, and with it the difference. It then fetched 0.9 GB of balances again.

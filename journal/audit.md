@@ -40,3 +40,13 @@ accounts took 13 s.
 
 No check is weaker: each transfer is still looked for in the whole chain before it. A failed write ends the audit with what it had found. A failed read voids the report, since it would show as lost transfers.
 What still grows in memory is a key for each page of 128 records, which is 40 MB an hour, and the heads and clients' sightings, which go by blocks.
+
+`BenchmarkAnHour` replays 109.8 million transfers among 200 million accounts, and then finds each again. One run on four busy cores took 22 minutes, without signatures or JSON:
+
+| After each ten minutes of the chain, MiB | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Live | 13,664 | 13,759 | 13,736 | 13,799 | 13,757 | 13,814 |
+| From the system | 16,516 | 16,557 | 16,643 | 16,643 | 16,691 | 16,723 |
+
+A whole audit of [a real network](pacing-the-bucket.md#at-full-size) with as many accounts and 15 million transfers took 125 s on 32 cores, and 16.7 GiB.
+**Not shown:** a whole audit of a real hour, or one whose files do not fit in the page cache. Each look-up would then read the disk.

@@ -49,3 +49,19 @@ Merging and scrubbing move more bytes than sealing does, so each has the same pa
 
 **What it costs.** A segment is in the bucket after about 46 s, where it took 8, and signers keep its blocks that much longer. A keeper that is an hour behind goes seven times as fast, and fills its link as before.
 Repairs, checks of others' indexes, and reads that a wallet or a signer waits for are not paced. Nor is a bucket that is a folder, even on a network mount.
+
+## At full size
+
+One run of 9d99f427 had 200 million accounts and 30,000 transfers a second for 500 s, all through one keeper with Parquet, behind 1 Gbit/s with a queue of 5 ms.
+The keeper, the signer and the producer each had 8 cores of one quiet machine without IFMA, whose memory had been touched. They shared its disk.
+Sealing was as shipped, but a patch made a snapshot due every 20 blocks, so that there were more of them.
+
+All 15 million transfers were confirmed, the longest in 2.56 s, and the audit found nothing. The calm p99 was 2.21 s. The signer's most memory was 12.6 GiB, the gateway's 13.5, and snapshots took 8.8 GB.
+
+| The worst 10 s | p99 over calm, s |
+|---|---|
+| Of the first snapshot | **0.32,** against a target of 0.3 |
+| Of the next eleven, the last of them unfinished | 0.05, -0.02, 0.19, 0.14, 0, 0.18, 0.02, 0.05, 0.10, 0.10, 0 |
+| Between snapshots | 0.14 |
+
+Only the first snapshot writes the keys, so three nodes were writing 23 GB to one disk. We did not test whether that was the cause. With a disk each, the hour's first snapshot cost 0.05 s.
