@@ -35,6 +35,17 @@ type extent struct {
 
 func (e extent) end() int64 { return e.offset + int64(len(e.data)) }
 
+// buffers are for large extents. New memory for each would make a lab node write a large block more slowly than a real one does.
+var buffers = sync.Pool{New: func() any { return new([maxExtentBytes]byte) }}
+
+// keep copies what is to be an extent's data.
+func keep(piece []byte) []byte {
+	if len(piece) < maxExtentBytes/2 {
+		return slices.Clone(piece)
+	}
+	return append(buffers.Get().(*[maxExtentBytes]byte)[:0], piece...)
+}
+
 // An inode is a file's unsynced writes.
 type inode struct {
 	id      inodeID
@@ -63,7 +74,7 @@ func (n *inode) write(p []byte, offset int64) error {
 		if i := len(n.waiting) - 1; i >= 0 && n.waiting[i].end() == offset && len(n.waiting[i].data)+len(piece) <= maxExtentBytes {
 			n.waiting[i].data = append(n.waiting[i].data, piece...)
 		} else {
-			n.waiting = append(n.waiting, extent{offset, slices.Clone(piece)})
+			n.waiting = append(n.waiting, extent{offset, keep(piece)})
 		}
 		n.waitingBytes += len(piece)
 		offset += int64(len(piece))
@@ -81,6 +92,9 @@ func (n *inode) writeBack(keepBytes, keepExtents int) error {
 		e := n.waiting[0]
 		if _, err := n.disk.WriteAt(e.data, e.offset); err != nil {
 			return err
+		}
+		if cap(e.data) == maxExtentBytes {
+			buffers.Put((*[maxExtentBytes]byte)(e.data[:maxExtentBytes]))
 		}
 		n.waiting[0] = extent{}
 		n.waiting, n.waitingBytes = n.waiting[1:], n.waitingBytes-len(e.data)
