@@ -19,6 +19,7 @@ const (
 	headroomPerStackByte = 16
 	// Each collection walks every waiting transfer. So while blocks are large, which somebody pays for, the heap may
 	// grow by the garbage of a few blocks, and the collector's cost for a transfer does not rise with the rate.
+	// A signer has none to walk, and on a virtual machine its votes are late for as long as its heap grows.
 	headroomPerTransfer = 4 << 10
 )
 
@@ -32,7 +33,7 @@ func (s *service) paceCollector(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for percent, transfers := 100, uint32(0); ; {
-		if n := s.opened.Load(); n != nil {
+		if n := s.opened.Load(); n != nil && s.config.Role != Signer {
 			transfers = max(n.Chain().Tip().Count, transfers/8*7) // one short block does not end a busy spell
 			if outbox := n.Outbox(); outbox != nil {
 				transfers = max(transfers, uint32(outbox.HeldUp())) // an outage's backlog is as dear to walk
