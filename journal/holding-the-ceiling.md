@@ -55,8 +55,14 @@ With 30% mute, every other signer is needed, so one starved machine sets the pac
 | P | 408088d4, on O's machines | 40 | One block took 2.4 s, 3 s in, and cost a hand-off, so the first 30 s **missed, with 4.8 s.** Calm windows later had 3.1 to 3.2 s, against O's 3.3 to 3.5. |
 | | | | After 80 s we froze a needed signer for 5 s. The longest wait was 10.6 s. Blocks then carried 315,000 a second, and **the backlog had gone 28 s later.** |
 | R | b03353fa | 200 | Fell behind at once. 11 hand-offs for backlog, and about 170,000 a second. Two of the 63 needed signers had two thirds of their time withheld, though the probe had found none. Stopped after 50 s. |
+| S | d57c4bbc, with the two changes for a signer's heap | 40 | Held, but the first 30 s **missed, with 4.35 s.** A producer that had a third of its time withheld took only 185,000 a second, and lost its turn. Later windows that we looked at had 3.2 to 3.5 s. |
+| T | The same, on S's machines | 40 | The same producer, and two hand-offs. It was meant only to trace the first 20 s, and our script missed that producer's port. |
 
-O and P confirmed all 45 million, and their five audits each were clean. The stopped runs were not audited.
+O and P confirmed all 45 million, and their five audits each were clean. S confirmed all too, but neither it nor the stopped runs were audited.
 
-**The first 15 s are the hardest.** A signer's heap then grows by 2 GB, at 3 s for each on these machines, and the slowest took 0.8 s to write a block in both O and P.
+**The first 15 s are the hardest.** A signer's heap then grew by 2 GB, at 3 s for each on these machines, and the slowest took 0.8 s to write a block in both O and P.
+So a signer no longer gets the collector's extra room, which is for walking waiting transfers. And the lab's lossy disk, which real nodes lack, no longer takes new memory for each block.
+From P to S, the needed signers' mean time from a proposal to its check in those seconds fell from 0.59 to 0.29 s, and their memory from 4.7 to 3.7 GiB, for no more processor time. The two changes were measured only together, and on other machines.
+A producer's heap still grows by 3 GB, and its builder is now what fails first.
+
 **Hand-offs still make a slow signer worse,** as N shows: no producer can help it, and each one loses time.
