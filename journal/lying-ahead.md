@@ -24,7 +24,7 @@ The tests are in `internal/lab/drill/ahead_test.go`. They found no bug in the no
 | `bad-block`: a reorg's winner had a valid block signed | If the last winner was passed over, as on a busy machine, a reorg of one base block orphans no tenure. The liar then has nothing to leave out, and stays honest. Staging that gave the same message in two seeds of two. | The drill first mines until a winner has a block. It passed 20 seeds of 20. |
 | `pockets`: no take won | The drill read accounts one after another to make its bids. Across regions each read waits for a quorum's word, and together they took 12 s. The holds had ended by then. | It reads all pockets at once. The race passed 20 seeds of 20. |
 | `pace-change`: blocks did not quicken | It began at 250 ms and wanted a gap under 175 ms. Three votes take over 210 ms there. | Across regions it says to begin at 1 s or more. |
-| `pace-change` and `signer-change`: an alarm at the audit | An empty gateway is at the tip before it has its old blocks, and rightly says so. | Both wait for that, and report the time. This is looser than before. |
+| `pace-change` and `signer-change`: an alarm at the audit | An empty gateway is at the tip before it has its old blocks, and rightly says so. | Across regions both wait for that, and report the time. They excuse only `history_gap`, and only at the gateways that began empty or slept. In one region they are as they were. |
 | `signer-change`: `submit` refused, since new signers were behind | **Not reproduced.** The machine's load was near 1,000, and `submit` waits 30 s. To refuse is right if they are behind. | Unchanged. |
 
 Afterwards each of the four passed on real processes across regions, in one run each.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/fault"
 )
 
 func init() {
@@ -41,13 +42,15 @@ func paceChange(r *Run) {
 		r.Heal(death)
 		r.requirePace(height, slow, 3*time.Second, quick)
 	})
+	var wipe fault.Report
 	r.Scene("the first pace returns, and a wiped gateway follows every change", GatewayLost, func() {
 		height := r.submit(r.approved("--block-interval", founded.String(), "--slack", r.Net.Genesis.Settings.Slack().String()))
-		r.Heal(r.Inject("wipe role=gateway count=1"))
+		wipe = r.Inject("wipe role=gateway count=1")
+		r.Heal(wipe)
 		r.requirePace(height, founded, r.Net.Genesis.Settings.Slack(), slow)
 		r.Require(r.settings().Hash() == r.Net.Genesis.Settings.Hash(), "the same pace as at the founding has other settings")
 	})
-	r.awaitWholeHistories()
+	r.awaitFarHistories(wipe.Victims...)
 }
 
 // requirePace checks what the gateways say, and the dates of the blocks after a switch. A busy machine can only delay

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/rig"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -63,16 +64,29 @@ func signerChange(r *Run) {
 		r.retiredKeysAttack(founders, first, sleepers, func() { r.Heal(asleep) })
 	})
 	r.awaitSignature(sleepers[1])
-	r.awaitWholeHistories()
+	r.awaitFarHistories(r.named("gateway")[len(gateways)-1:]...) // the sleeper and the newcomer
 }
 
-// awaitWholeHistories is for a script that ends soon after an empty gateway has started. Such a gateway is at the tip before
-// it has the blocks that its snapshot skipped, and rightly raises an alarm until then.
-func (r *Run) awaitWholeHistories() {
-	began := time.Now()
-	for _, gateway := range r.Net.Manifest().Gateways {
-		r.awaitWhole(gateway)
+// awaitFarHistories is for a script that ends soon after some gateways began from a snapshot. They are at the tip before they
+// have the blocks that it skipped, and rightly raise an alarm until then. Across regions that can outlast the wait for finality.
+// No other alarm is excused, and in one region none is.
+func (r *Run) awaitFarHistories(fetching ...string) {
+	if !r.Network.Regions {
+		return
 	}
+	began := time.Now()
+	r.Await("the gateways to have all history", func() bool {
+		whole := true
+		for _, name := range r.named("gateway") {
+			var status api.Status
+			err := call(r.ctx, r.node(name).URL+"/v1/status", nil, &status)
+			for _, a := range status.Alarms {
+				r.Require(a.Kind == string(alarm.HistoryGap) && slices.Contains(fetching, name), "%s raised %s: %s", name, a.Kind, a.Detail)
+			}
+			whole = whole && err == nil && len(status.Alarms) == 0
+		}
+		return whole
+	})
 	r.Time("histories_whole", time.Since(began), 0)
 }
 
