@@ -112,6 +112,17 @@ func FuzzTheAuditAndTheNodesAgreeOnPockets(f *testing.F) {
 	})
 }
 
+// The holds that are drawn at random differ too little to show this.
+func TestTheAuditAndTheNodesAgreeThatAShorterHoldLeavesTheDeadline(t *testing.T) {
+	b := newBazaar(t)
+	for _, seconds := range []uint32{60, 1} {
+		hold := b.Hold(purses[0], 100, seconds)
+		require.NoError(t, b.draft.Apply(hold))
+		b.seal([]ledger.Transfer{hold}, b.draft.Settings())
+	}
+	require.Empty(t, b.audit().Violations)
+}
+
 func TestTheAuditFindsEachFlawInAPocketsBytes(t *testing.T) {
 	var vectors struct {
 		ChainID              ledger.Hash `json:"chain_id"`
