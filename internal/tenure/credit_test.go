@@ -160,7 +160,7 @@ func TestInAnOverloadedNetworkTheJobMovesOnlyOnceInTheLongestSlack(t *testing.T)
 	for range 2 * len(standing) {
 		o.complaints(8*tenure.DefaultTiming.Slack-blockInterval, listed...)
 		require.Empty(t, o.cause())
-		o.complaints(blockInterval+tenure.DefaultTiming.Heartbeat, listed...)
+		o.complaints(time.Second, listed...) // no block can follow this one in time
 		require.Equal(t, "backlog", o.cause())
 		o.handOff()
 	}
