@@ -99,6 +99,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Serving more wallets](serving.md) | Reads answered where they are read; proofs as bytes; what the transport costs. |
 | [What was left in a gateway's requests](serving-again.md) | Shared header tables, replies that share a write, and what gained nothing. |
 | [Connections without goroutines](serving-without-goroutines.md) | Parking, a trap near the limit, a shorter proof, and the time of every call. |
+| [A full link](a-full-link.md) | Where a proof's bytes go, payments before reads, and the end of that trap. |
 | [Telling wallets, in an overload and after an outage](telling-wallets.md) | Credit that shrinks what is open, senders that stay, and shares that a carrier earns. |
 | [A refused read keeps a wallet's place](latecomers.md) | Payments that an outage kept unsigned do not go behind its backlog. |
 | [The oldest wallets hear first](oldest-first.md) | After an outage, waits are woken by the age of their transfers. |

@@ -32,7 +32,7 @@ One core of a busy machine with IFMA gave these p99s, in seconds:
 | 400 ms late | 2.32, 2.36; 0.21, 0.29 | **3.31**, 2.94, 2.90 |
 | **400 ms late, or behind 500** | 2.32, 2.37, 2.33; 0.29, 0.54, 0.24 | 2.14, 2.12, 2.14 |
 
-With the second rule, `gateway-connections` gave 2.10, 2.10 and 2.08 s. The floods shared three cores with the other nodes, and the rates that they reached were not recorded. **The trap is only harder to enter:** a stall of 400 ms near the limit can still spring it.
+With the second rule, `gateway-connections` gave 2.10, 2.10 and 2.08 s. The floods shared three cores with the other nodes, and the rates that they reached were not recorded. **The trap is only harder to enter:** a stall of 400 ms near the limit can still spring it. It was [removed later](a-full-link.md#the-trap-near-the-limit).
 
 With the last rule (7b93f157), `bench/target gateway` ran for 10 s on that machine, unaudited. On 8 cores that were seen to be free, payments' p99 was 2.51, 2.70 and 2.48 s, and that of reads 209, 458 and 260 ms, with 6.2 to 6.5 cores used.
 Three runs just before, on 8 other cores, **all failed**, with 4.6 to 4.8 cores used. Other work had priority there, and held at least two of them a minute later. The quiet machine has not run this build.
