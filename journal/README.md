@@ -58,6 +58,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [A gentle slope](gentle-slope.md) | Why a full network collapsed. A gateway serves the nearest nonces first, and its memory for waits follows the budget. |
 | [A scattered backlog](scattered-backlog.md) | Every gateway spends its room on the nearest nonces. What is still in the way of 250,000 a second. |
 | [The roofline](roofline.md) | Each stage beside its limit. The pool keeps one lock, execution keeps one copy of the rules, and signatures run on AVX2. |
+| [Signatures on doubles](doubles.md) | Without IFMA, the field multiplies with fused multiply-adds, and its generator proves them exact. |
+| [A flood and the votes](a-flood-and-the-votes.md) | Spare transfers wait while signers that lagged finish the last block. |
 | [A country at full size](a-country-at-full-size.md) | 200 signers in five regions at 30,000 a second, through every fault, and at the ceiling. |
 | [A country at full size, again](a-country-again.md) | The same runs after the mends, on capped links. |
 | [Holding the ceiling across regions](holding-the-ceiling.md) | Why a network that fell behind stayed behind, and the last runs on many machines. |
