@@ -3,6 +3,7 @@ package browser_test
 import (
 	"encoding/hex"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +30,9 @@ func TestAPocketIsShownAndItsRefundIsNoGain(t *testing.T) {
 	}
 	confirm(m.Hold(lapsed, 900, 1))
 	refund := ledger.NewReturn(lapsed.Address(), lapsed.Home, ledger.Account{Balance: 900}).ID(m.ChainID).String()
-	require.NoError(t, web.Call(t.Context(), v.site+"/v1/transfers/"+refund+"?wait=confirmed&timeout=2m", nil, new(api.Transfer)))
+	require.Eventually(t, func() bool { // nobody knows of the refund until the hold's margin has passed
+		return web.Call(t.Context(), v.site+"/v1/transfers/"+refund+"?wait=confirmed&timeout=2m", nil, new(api.Transfer)) == nil
+	}, 2*time.Minute, 200*time.Millisecond)
 	confirm(m.Hold(open, 170_500, 3600))
 	confirm(m.Take(open, 500))
 	confirm(m.Take(open, 700, func(p *ledger.Payment) { p.To = open.Home }))
