@@ -81,6 +81,15 @@ func TestCarryingOverLetsNoForgeryThrough(t *testing.T) {
 	}
 }
 
+// In a whole assembly, whether such a forgery would get through depends on whether the hashing has begun.
+func TestASupplyNeverReplacesACarriedTransfer(t *testing.T) {
+	honest := storyOf(t, 2).Blocks[1].Transfers
+	var c contents
+	c.carry(voided{transfers: honest, signed: 2}, &chunk{kind: chunkCarry, count: 2})
+	require.ErrorIs(t, c.add(&chunk{kind: chunkSupply, transfers: withForgery(honest, 1)}), ledger.ErrMalformed)
+	require.Equal(t, honest, c.whole())
+}
+
 // A hostile producer shows its last chunk to some nodes only.
 func TestANodeThatHoldsAnotherEditionOfAStreamSaysSoAndIsSupplied(t *testing.T) {
 	story := storyOf(t, 4)
@@ -204,6 +213,7 @@ func TestAProducerThatWillProposeAPledgedBlockStreamsNoOtherUntilItIsToldToSeal(
 	story := storyOf(t, 1)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorkshop(t, story)
+		synctest.Wait() // so it has begun a block, and must void that
 		w.LeadAbove(story.Blocks[1].Mandate, 1)
 		w.fillChunk(0)
 		require.Empty(t, w.heardChunks())
