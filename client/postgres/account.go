@@ -6,6 +6,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"sync"
@@ -83,7 +84,8 @@ func (a *Account) query(ctx context.Context, sql string, args, into []any, each 
 	defer cancel()
 	rows, _ := a.pool.Query(ctx, sql, append([]any{a.id}, args...)...) // the rows have the error
 	_, err := pgx.ForEachRow(rows, into, each)
-	return err
+	// A pool may end a call by cancelling it. If its commit was waiting for the standby, the server then reports success.
+	return cmp.Or(err, ctx.Err())
 }
 
 func (a *Account) exec(ctx context.Context, sql string, args ...any) error {
