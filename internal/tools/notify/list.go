@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +22,8 @@ type List struct{ accounts *accounts }
 
 // ReadList reads the whole of a sheet, or nothing.
 func ReadList(text io.Reader) (List, error) {
-	var last lastByte
-	reader, err := sheet.NewReader(io.TeeReader(text, &last), sheet.Column{"address", "account"}, sheet.Column{"ref", "customer", "name"}, sheet.Column{"url"})
+	var end ending
+	reader, err := sheet.NewReader(io.TeeReader(text, &end), sheet.Column{"address", "account"}, sheet.Column{"ref", "customer", "name"}, sheet.Column{"url"})
 	if err != nil {
 		return List{}, err
 	}
@@ -32,7 +33,7 @@ func ReadList(text io.Reader) (List, error) {
 		switch {
 		case errors.Is(err, io.EOF) && list.Len() == 0:
 			return List{}, errors.New("it has no accounts; each line is address, address,ref or address,ref,url")
-		case errors.Is(err, io.EOF) && last != '\n' && last != '\r' && list.hasRefsOrURLs():
+		case errors.Is(err, io.EOF) && end.mayBeCut():
 			return List{}, errors.New("its last row has no line end, so its ref or url may be cut short; if it is whole, end that line")
 		case errors.Is(err, io.EOF):
 			return list, nil
@@ -45,20 +46,21 @@ func ReadList(text io.Reader) (List, error) {
 	}
 }
 
-// A lastByte is that of all that was written to it.
-type lastByte byte
+// An ending is that of all the text that was written to it.
+type ending struct {
+	last       byte
+	hasColumns bool
+}
 
-func (b *lastByte) Write(data []byte) (int, error) {
+func (e *ending) Write(data []byte) (int, error) {
 	if len(data) > 0 {
-		*b = lastByte(data[len(data)-1])
+		e.last, e.hasColumns = data[len(data)-1], e.hasColumns || bytes.ContainsAny(data, ",;\t")
 	}
 	return len(data), nil
 }
 
-// hasRefsOrURLs is false for bare addresses, of which half is never taken for a whole one.
-func (list List) hasRefsOrURLs() bool {
-	return len(list.accounts.refs) > 0 || strings.Join(list.accounts.urls, "") != ""
-}
+// mayBeCut is false for bare addresses, of which half is never taken for a whole one.
+func (e *ending) mayBeCut() bool { return e.last != '\n' && e.last != '\r' && e.hasColumns }
 
 // Len counts the accounts.
 func (list List) Len() int { return len(list.accounts.rows) }

@@ -359,6 +359,8 @@ func TestAListThatIsCutInsideItsLastRowIsRefused(t *testing.T) {
 	for end := range len(last) {
 		_, err := ReadList(strings.NewReader(first + last[:end+1]))
 		require.Error(t, err, last[:end+1])
+		_, err = ReadList(strings.NewReader("address,ref,url\n" + last[:end+1]))
+		require.Error(t, err, "as the first row: %s", last[:end+1])
 	}
 	require.Equal(t, 2, listOf("%s%s\n", first, last).Len())
 	require.Equal(t, 2, must(ReadList(strings.NewReader(dev(1).Address()+"\n"+dev(2).Address()))).Len())
