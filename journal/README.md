@@ -126,6 +126,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
 | [Trying to steal money](stealing-money.md) | What a thief, rogue roles and a lying gateway could do under rule version 2: seven faults, none on the chain. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |
+| [Breaking the speed-ups](breaking-the-speed-ups.md) | The same for short proofs, doubles and carried streams; and a cancelled wait for a standby. |
 | [Checking the redesigns](checking-the-redesigns.md) | Every run of the outside check since 82e19f7, with the cause of each failure. |
 | [Replaced tests](replaced-tests.md) | Each test of 82e19f7 that is gone, beside the nearest one today. |
 | [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here. |
