@@ -21,7 +21,8 @@ its network has two producers, whose uplinks are then both blocked, so nobody ca
 A switch block gets no more than 4 s while other blocks are quick, and heartbeats that wait behind its proposal get half of that. With proposals of 1.9 to 6 s, the switch took up to four minutes, and in 5 of 32 runs had not come after five.
 Nor had it where signers took 5 s to check it, or 3 s and then 1.9 s to hear from the next set. By calculation, the check of 1,024 new keys takes 1 s.
 With four producers, under rule version 1, a switch whose proposals take 2.5 s or 6 s had not come after a minute in most runs.
-`TestASwitchWhoseProposalTakesLongerThanTheSlackTakesEffectAmongFourProducers` is expected to fail.
+One of 2.5 s now gets through, perhaps since [a successor proposes sooner](carrying-over.md). One of 3 or 4 s does not.
+`TestASwitchWhoseProposalTakesLongerThanTheSlackTakesEffectAmongFourProducers` has 4 s, and is expected to fail.
 
 We tried letting every failure over a switch count again. Such runs still failed, because the pause forgets those failures. Without the pause, liars could [hold every block up for 19 s](bug-rules-false-vouches.md).
 The cure would be a proposal that names a switch which signers already hold, and does not carry it. That changes the protocol, and has not been tried.
