@@ -137,6 +137,19 @@ func TestADeadlineStopsTheClocksOfTakesAndHolds(t *testing.T) {
 	})
 }
 
+func TestADeadlineThatAHoldHasMovedStopsATakesClockToo(t *testing.T) {
+	withPurses(t, 2, func(r *rig, m ledgertest.Market) {
+		late := m.Take(pesos, 1)
+		r.submit(0, late)
+		r.blockOf(m.Hold(pesos, 1, 2))
+		r.passMargin()
+		require.Equal(r, WaitBlock, r.waitOf(late))
+		r.blockOf()
+		r.requireNobodyIsBlamed()
+		require.Equal(r, WaitPocket, r.waitOf(late))
+	})
+}
+
 func TestAProducerKeepsFewFalseReturnsAndEveryOneThatIsABlockEarly(t *testing.T) {
 	withPurses(t, 2, func(r *rig, m ledgertest.Market) {
 		early := m.Return(pesos)
