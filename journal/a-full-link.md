@@ -112,4 +112,15 @@ Every audit was clean, except that today's audit cannot read 82e19f7's gateways.
 
 With the cap, the load's own lateness had a p99 of 100 to 170 ms, which counts in those waits. The miss is what led to short receipts: 30,000 answers took 0.4 s of the link.
 
+With both changes (6c5a5ea01), on another such machine, whose host withheld some time in the first run of each:
+
+| `bench/target` | Payments' p99, s | Reads' p99, ms | |
+|---|---|---|---|
+| `gateway-cost` | 2.12, 2.19, 2.13 | 76, 62, 56 | 359, 324 and 316 µs, against 937, 785 and 837: 38.3, **41.3** and 37.8% |
+| `gateway-gigabit`, padded | 2.72, 2.61, 2.51 | **623**, 500, 463 | 781 to 795 Mbit/s, and no packet dropped, against 4,200 to 5,800 a second before |
+| `gateway-storm`, padded | 2.34, 2.21, 2.19 | 373, 380, 438 | 868 to 880 Mbit/s |
+
+In those runs of `gateway-gigabit` the load's own lateness had a p99 of 386, 220 and 155 ms. At a tenth it had 6 ms, and reads met their target easily. So we suspect the cap, whose one queue every packet of the namespace passes through, but did not show it.
+The cost is at its target, with no margin. At `--scale 0.25`, on the busy machine, it was 50, 49 and 45%.
+
 On one core of the busy machine, in audited runs of f768d78cf, payments' p99 was 2.20, 2.35 and 2.74 s in `gateway-reads`, and 2.11, 2.06 and 2.07 s in `gateway-connections`. The floods shared three cores with the other nodes, and the rates that they reached were not recorded. The handshakes left the gateway's core 15 to 24% idle.
