@@ -6,10 +6,18 @@ A tester who wrote none of them read the newest changes, and four [earlier fixes
 
 | Fault | How it showed | Now |
 |---|---|---|
-| **An order was told as `rejected` though the standby lacked that.** A pgx pool can be set to cancel a call that runs out of time. PostgreSQL then stops waiting for the standby, and reports success. | After 15 s with the standby away, in Go | A call that has run out of time has failed, whatever the server says. TypeScript's driver sends no cancel. |
-| **The same, if an operator cancels the wait.** | In SQL, with a real standby: the read gave `rejected`, and the promoted standby had `pending`. | The guide forbids it, as it does any other loss of a commit. The only sign is a warning, which goes to the pool's owner. |
+| **An order was told as `rejected`, or a transfer as saved, though the standby lacked it.** If a commit's wait for the standby is cancelled, PostgreSQL warns and reports success. An operator can do that, and so can a pgx pool that cancels late calls. | In both languages. With a real standby, the read gave `rejected` and the promoted standby had `pending`. | That warning is a failure: see below. |
 | **`notify add` took a list that was cut just after its first address,** which takes that account's ref and url away. | Two of the 186 cuts of a file | A list with any separator needs its last line end. One with no header that ends exactly there looks like a bare address, and is still taken. |
 | **A signer that joins may give a second head start,** as one that restarts does. Producers need send it no proposal before it votes, so its count has not begun. | By reading only | It is in the same known issue. |
+
+TypeScript listens for the warning. pgx gives it only to the pool's owner, so Go had a choice.
+
+| Option | Verdict |
+|---|---|
+| Fail a call that has run out of time, and forbid the rest in the guide | Built first. It left the operator's cancel. |
+| A second pool, with our own handler | Weighed. It doubles the connections, and an account would need closing. |
+| An explicit `COMMIT`, whose reply we read | Weighed. A replica that froze before it would keep its locks. |
+| **One more write, whose reply we read** | Built, after a save, a claim or the read of a rejection. It took 1.6 ms with a standby on the same machine, and writes nothing without one. At 5,000 orders a second with none, the p99 was 2.4 s against 2.7 s before, in one noisy run each. |
 
 ## Tried, with nothing found
 

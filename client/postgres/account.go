@@ -6,7 +6,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	_ "embed"
 	"sync"
@@ -84,8 +83,7 @@ func (a *Account) query(ctx context.Context, sql string, args, into []any, each 
 	defer cancel()
 	rows, _ := a.pool.Query(ctx, sql, append([]any{a.id}, args...)...) // the rows have the error
 	_, err := pgx.ForEachRow(rows, into, each)
-	// A pool may end a call by cancelling it. If its commit was waiting for the standby, the server then reports success.
-	return cmp.Or(err, ctx.Err())
+	return err
 }
 
 func (a *Account) exec(ctx context.Context, sql string, args ...any) error {

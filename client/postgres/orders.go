@@ -160,7 +160,14 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 		}
 	}
 	found := make(map[string]placedOrder, len(all))
-	if err := a.readOrders(ctx, "quillway_find_orders($1, $2)", []any{all}, func(o placedOrder) { found[o.Ref] = o }); err != nil {
+	var anyRejected bool
+	err := a.readOrders(ctx, "quillway_find_orders($1, $2)", []any{all}, func(o placedOrder) {
+		found[o.Ref], anyRejected = o, anyRejected || o.Status == client.Rejected
+	})
+	if err == nil && anyRejected {
+		err = a.awaitStandby(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	a.mu.Lock()

@@ -56,8 +56,9 @@ CREATE TABLE quillway_cursors (
   PRIMARY KEY (account, name)
 );
 
--- Has this transaction survive a crash, whatever the server's default is.
+-- Has this transaction survive a crash, whatever the server's default is. A warning is the only sign of a cancelled wait for the standby.
 CREATE FUNCTION quillway_durable() RETURNS void LANGUAGE sql AS $$
+  SELECT set_config('client_min_messages', 'warning', true);
   SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'
 $$;
 

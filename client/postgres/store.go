@@ -64,8 +64,10 @@ func (s *store) claim() error {
 			claimed = true
 			return nil
 		})
-		if s.checkpoint.Store(checkpoint); claimed || err != nil {
+		if s.checkpoint.Store(checkpoint); err != nil {
 			return err
+		} else if claimed {
+			return s.account.awaitStandby(s.ctx) // this term will send what earlier ones saved
 		}
 		sleep(s.ctx, retryEvery)
 	}
@@ -85,7 +87,11 @@ func (s *store) keep() {
 func (s *store) write(transfers int, sql string, args ...any) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.account.exec(s.ctx, sql, append([]any{s.term, s.saved, s.checkpoint.Load()}, args...)...); err != nil {
+	err := s.account.exec(s.ctx, sql, append([]any{s.term, s.saved, s.checkpoint.Load()}, args...)...)
+	if err == nil && transfers > 0 {
+		err = s.account.awaitStandby(s.ctx)
+	}
+	if err != nil {
 		s.end(err)
 		return context.Cause(s.ctx)
 	}

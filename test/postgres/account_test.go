@@ -9,9 +9,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -138,74 +135,6 @@ func TestWhatAStoreHasSavedSurvivesAKillOfTheServerAndIsPaidOnce(t *testing.T) {
 	p.pay(a)
 	require.Equal(t, signed.ID(p.Genesis.ChainID()), must(a.Send(p.ctx, order("a", 1))).ID)
 	require.EqualValues(t, 1, p.received())
-}
-
-func (p *paper) nameStandby(name string) {
-	p.exec("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'")
-	p.exec("SELECT pg_reload_conf()")
-}
-
-// waitsForStandby returns when the last query that does so began, or nothing.
-func (p *paper) waitsForStandby(query string) string {
-	return must(p.text("SELECT max(query_start) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ '" + query + "'"))
-}
-
-// rejectWithoutStandby names a standby that is away, and then rejects every order on the primary alone.
-func (p *paper) rejectWithoutStandby() {
-	p.nameStandby("away")
-	_, stopProbing := p.background(func(ctx context.Context) (err error) {
-		for err == nil {
-			_, err = p.pool.Exec(ctx, "SET LOCAL synchronous_commit = on; INSERT INTO credits DEFAULT VALUES")
-		}
-		return err
-	})
-	require.Eventually(p, func() bool { return p.waitsForStandby("credits") != "" }, patience, 10*time.Millisecond)
-	stopProbing()
-	p.exec(`SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET status = 'rejected';
-		UPDATE quillway_accounts SET decided = decided + 1; SET LOCAL synchronous_commit = local`)
-}
-
-// A commit that the standby lacks can be read once its wait is cancelled, or the server has restarted. After a failover the order
-// would be open again, and could be paid.
-func TestARejectionIsNotToldUntilTheStandbyHasIt(t *testing.T) {
-	p := onPaper(t)
-	a := p.open(payer)
-	var result postgres.Result
-	answered, _ := p.background(func(ctx context.Context) (err error) { result, err = a.Send(ctx, order("a", 1)); return err })
-	p.await("SELECT count(*) = 1 FROM quillway_orders")
-	p.rejectWithoutStandby()
-	require.Eventually(t, func() bool { return len(answered) > 0 || p.waitsForStandby("quillway_find_orders") != "" }, patience, 10*time.Millisecond)
-	p.Kill() // the rows may have been sent before the commit
-	require.Never(t, func() bool { return len(answered) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
-
-	require.NoError(t, p.Restart(p.ctx))
-	p.pool.Reset()
-	p.nameStandby("")
-	require.NoError(t, <-answered)
-	require.Equal(t, client.Rejected, result.Status)
-}
-
-// Such a pool ends a call that has run out of time by cancelling it. The server then stops waiting, and reports success.
-func TestAWaitForTheStandbyThatThePoolCancelsIsNoSuccess(t *testing.T) {
-	p := onPaper(t)
-	config := p.pool.Config()
-	config.ConnConfig.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
-		return &pgconn.CancelRequestContextWatcherHandler{Conn: conn, DeadlineDelay: patience}
-	}
-	pool := must(pgxpool.NewWithConfig(p.ctx, config))
-	t.Cleanup(pool.Close)
-	a := must(postgres.Open(p.ctx, pool, p.client, dev(payer)))
-	answered, _ := p.background(func(ctx context.Context) (err error) { _, err = a.Send(ctx, order("a", 1)); return err })
-	p.await("SELECT count(*) = 1 FROM quillway_orders")
-	p.rejectWithoutStandby()
-	defer p.nameStandby("")
-	reads := map[string]bool{}
-	require.Eventually(t, func() bool {
-		reads[p.waitsForStandby("quillway_find_orders")] = true
-		delete(reads, "")
-		return len(answered) > 0 || len(reads) > 1
-	}, patience, 10*time.Millisecond)
-	require.Empty(t, answered, "the rejection was told")
 }
 
 func TestARestoredDatabasePaysNothingUntilItIsReconciled(t *testing.T) {

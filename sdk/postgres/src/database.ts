@@ -22,22 +22,43 @@ const types = { getTypeParser: (type: number) => (type === BYTEA ? pg.types.getT
 const limited = (text: string, values?: unknown[]) =>
   ({ text, values, types, query_timeout: CALL_TIMEOUT_MS }) as QueryConfig;
 
-/** It names its level, since at a higher one it would not see what was committed while it waited for a lock. */
-async function transact<T>(pool: Pool, work: (tx: PoolClient) => Promise<T>): Promise<T> {
-  const tx = await pool.connect();
-  tx.on("error", ignore); // the next query fails too
+async function borrow<T>(pool: Pool, work: (connection: PoolClient) => Promise<T>): Promise<T> {
+  const connection = await pool.connect();
+  connection.on("error", ignore); // the next query fails too
   let failed = true;
   try {
+    const result = await work(connection);
+    failed = false;
+    return result;
+  } finally {
+    if (!failed) connection.off("error", ignore);
+    connection.release(failed); // closing the connection rolls back
+  }
+}
+
+const WARNING_CLASS = "01";
+
+/** Takes a warning for a failure. If a commit's wait for the standby is cancelled, the server only warns. */
+async function queryStrictly(connection: PoolClient, query: QueryConfig) {
+  let warning: Error | undefined;
+  const hear = ({ code, message }: { code?: string; message?: string }) => {
+    if (code?.startsWith(WARNING_CLASS)) warning = new Error(`the database warned: ${message}`);
+  };
+  connection.on("notice", hear);
+  const result = await connection.query(query).finally(() => connection.off("notice", hear));
+  if (warning) throw warning;
+  return result;
+}
+
+/** It names its level, since at a higher one it would not see what was committed while it waited for a lock. */
+function transact<T>(pool: Pool, work: (tx: PoolClient) => Promise<T>): Promise<T> {
+  return borrow(pool, async (tx) => {
     await tx.query(limited("BEGIN ISOLATION LEVEL READ COMMITTED"));
     const result = await work(tx);
     const { command } = await tx.query(limited("COMMIT"));
     if (command !== "COMMIT") throw new Error("a statement of the transaction failed, so it was rolled back");
-    failed = false;
     return result;
-  } finally {
-    if (!failed) tx.off("error", ignore);
-    tx.release(failed); // closing the connection rolls back
-  }
+  });
 }
 
 export class Database {
@@ -67,7 +88,8 @@ export class Database {
 
   /** Runs one statement, whose first parameter is the account. */
   async query<Row = unknown>(sql: string, values: unknown[] = [], tx?: PoolClient): Promise<Row[]> {
-    return (await (tx ?? this.#pool).query(limited(sql, [this.#id, ...values]))).rows;
+    const query = limited(sql, [this.#id, ...values]);
+    return (await (tx?.query(query) ?? borrow(this.#pool, (connection) => queryStrictly(connection, query)))).rows;
   }
 
   transact<T>(work: (tx: PoolClient) => Promise<T>): Promise<T> {
