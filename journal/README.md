@@ -24,6 +24,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
 | [The ring](ring.md) | Hand-offs go round the standing producers, and the ring tests a gateway's word; against the rules before, and two simpler designs. |
+| [Carrying a stream over](carrying-over.md) | A new producer's block begins with what the last turn streamed, and signers that are short of time say so. |
 | [Draining a backlog](draining-a-backlog.md) | A successor fills its first block, and keeps the job while it works off what it inherited. |
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
