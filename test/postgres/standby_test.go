@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
@@ -112,4 +115,27 @@ func TestCancelledWaitsForTheStandbyPassNoTransferForSaved(t *testing.T) {
 		return <-saved
 	})
 	require.Error(t, err, "it passed for saved")
+}
+
+// Such a pool ends a call that has run out of time by cancelling it. The server then stops waiting, and reports success.
+func TestAWaitForTheStandbyThatThePoolCancelsIsNoSuccess(t *testing.T) {
+	p := onPaper(t)
+	config := p.pool.Config()
+	config.ConnConfig.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
+		return &pgconn.CancelRequestContextWatcherHandler{Conn: conn, DeadlineDelay: patience}
+	}
+	pool := must(pgxpool.NewWithConfig(p.ctx, config))
+	t.Cleanup(pool.Close)
+	a := must(postgres.Open(p.ctx, pool, p.client, dev(payer)))
+	answered, _ := p.background(func(ctx context.Context) (err error) { _, err = a.Send(ctx, order("a", 1)); return err })
+	p.await("SELECT count(*) = 1 FROM quillway_orders")
+	p.rejectWithoutStandby()
+	defer p.nameStandby("")
+	reads := map[string]bool{}
+	require.Eventually(t, func() bool {
+		reads[p.waitsForStandby("quillway_find_orders")] = true
+		delete(reads, "")
+		return len(answered) > 0 || len(reads) > 1
+	}, patience, 10*time.Millisecond)
+	require.Empty(t, answered, "the rejection was told")
 }
