@@ -123,3 +123,42 @@ func TestAWaitEndsWithItsBlockThoughALaterOneIsNotYetShown(t *testing.T) {
 	req.advance(l)
 	require.NotNil(t, l.entry)
 }
+
+// The client has seen more of the base chain than the gateway, which learns of the reorg only while it makes its answer.
+// It looks at every goroutine to see when that is, so it runs alone.
+func TestAWaitGoesOnIfAReorgTakesItsAnchorBeforeTheReply(t *testing.T) {
+	const timeout = time.Second
+	query := "?wait=anchored&timeout=" + timeout.String()
+	for name, ask := range map[string]func(*site, ledger.Transfer, string) answer{
+		"look-up":    func(s *site, paid ledger.Transfer, seen string) answer { return s.about(paid, query, seen) },
+		"receipt":    func(s *site, paid ledger.Transfer, seen string) answer { return s.about(paid, "/receipt"+query, seen) },
+		"submission": func(s *site, paid ledger.Transfer, seen string) answer { return s.send(paid, query, seen) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWorld(t).open()
+			paid := s.pay(0, 1, 0)
+			s.seal(paid)
+			s.settle().anchor(2)
+			ahead := s.now().token
+			ahead.work[len(ahead.work)-1]++
+
+			var took time.Duration
+			reply := later(func() answer {
+				for {
+					began := time.Now()
+					if a := ask(s, paid, ahead.String()); a.Code != api.CodeBehind { // as it is if the reorg is slow to come
+						took = time.Since(began)
+						return a
+					}
+				}
+			})
+			s.eventually(func() bool {
+				var stacks strings.Builder
+				return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && strings.Contains(stacks.String(), "concludeConfirmed")
+			})
+			s.reorg(2)
+			require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+			require.GreaterOrEqual(t, took, timeout, "it ended before its status and its timeout")
+		})
+	}
+}
