@@ -41,8 +41,8 @@ func TestASuccessorKeepsTheJobWhileItDrainsABacklogAndNoWaitOutgrowsItsGrace(t *
 		goneIn   time.Duration // or 0, if it keeps the job
 	}{
 		"it gains quickly":     {3 * blockInterval, listed, 0},
-		"it gains slowly":      {blockInterval * 6 / 5, listed, 8500 * time.Millisecond},
-		"it loses a little":    {blockInterval * 3 / 4, listed, 7500 * time.Millisecond},
+		"it gains slowly":      {blockInterval * 6 / 5, listed, 7250 * time.Millisecond},
+		"it loses a little":    {blockInterval * 3 / 4, listed, 6750 * time.Millisecond},
 		"it falls behind":      {blockInterval / 2, listed, 5 * time.Second},
 		"its blocks are empty": {0, listed, 1250 * time.Millisecond},
 		"one gateway says so":  {2 * blockInterval, listed[:1], 1250 * time.Millisecond},
