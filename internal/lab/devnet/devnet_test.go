@@ -130,6 +130,33 @@ func (b bench) underLoad(finalWait time.Duration, story func()) *audit.Report {
 	return report
 }
 
+// haltOnATenureWithin halts the base chain once a winner of its last few blocks has made a block.
+// While hand-offs follow one another, none does, and a reorg would orphan nothing.
+func (b bench) haltOnATenureWithin(depth int) fault.Report {
+	b.t.Helper()
+	base := func(height int) string { return b.get("base", fmt.Sprint("/v1/heights/", height)) }
+	isRecent := func() bool {
+		var newest api.Blocks
+		if json.Unmarshal([]byte(b.get("gateway-0", "/v1/blocks?limit=1")), &newest) != nil || len(newest.Blocks) == 0 {
+			return false
+		}
+		for height := 1; strings.Contains(base(height), `"hash"`); height++ {
+			if strings.Contains(base(height), `"`+newest.Blocks[0].Turn.Base+`"`) {
+				return !strings.Contains(base(height+depth), `"hash"`)
+			}
+		}
+		return false
+	}
+	for {
+		b.await("a block from a recent winner", isRecent)
+		halt := b.inject("halt_base")
+		if isRecent() {
+			return halt
+		}
+		b.heal(halt)
+	}
+}
+
 func TestNothingConfirmedIsLostThroughAHandOffAReorgAndAPowerCut(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, devnet.Options{})
@@ -140,7 +167,9 @@ func TestNothingConfirmedIsLostThroughAHandOffAReorgAndAPowerCut(t *testing.T) {
 		b.awaitReady()
 
 		b.await("three base blocks", func() bool { return strings.Contains(b.get("base", "/v1/heights/3"), "hash") })
+		halt := b.haltOnATenureWithin(3)
 		require.EqualValues(t, 3, b.inject("reorg depth=3").Counts["base_blocks_orphaned"])
+		b.heal(halt)
 		b.awaitReady()
 
 		require.EqualValues(t, 8, b.inject("kill role=all for_ms=1").Counts["killed"])
