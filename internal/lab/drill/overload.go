@@ -41,15 +41,33 @@ func init() {
 			config.Load.Traffic.FirstAccount = strangerAccounts.First + strangerAccounts.Count
 		},
 	}, &Drill{
-		Name: "overload", About: "Four and ten times what blocks hold, with a throttling producer, and attacks on what a producer owes",
-		Script: overload,
-		// Small blocks set the chain's capacity, so that it is the same on any machine.
-		Tune: func(config *Config) {
-			config.Network.PromisedRate, config.Network.MaxBlockBytes, config.Load.Traffic.Rate = 200, 512<<10, 150
-			config.Load.Traffic.FirstAccount = strangerAccounts.First + strangerAccounts.Count
-		},
-		InSimulation: func(config *Config) { config.Network.PromisedRate, config.Network.MaxBlockBytes = 60, 96<<10 },
+		Name: "overload", About: "Four and ten times what blocks hold",
+		Script: overload, Tune: smallBlocks, InSimulation: smallerBlocks,
+	}, &Drill{
+		Name: "owed", About: "Attacks on what a producer owes, and a throttling producer in a flood",
+		Script: owed, Tune: smallBlocks, InSimulation: smallerBlocks,
 	})
+}
+
+// smallBlocks set the chain's capacity, so that it is the same on any machine.
+func smallBlocks(config *Config) {
+	config.Network.PromisedRate, config.Network.MaxBlockBytes, config.Load.Traffic.Rate = 200, 512<<10, 150
+	config.Load.Traffic.FirstAccount = strangerAccounts.First + strangerAccounts.Count
+}
+
+func smallerBlocks(config *Config) {
+	config.Network.PromisedRate, config.Network.MaxBlockBytes = 60, 96<<10
+}
+
+// capacity is how many transfers a second blocks can hold.
+func (r *Run) capacity() float64 {
+	return float64(r.Net.Genesis.Settings.MaxBlockBytes) / float64(ledger.MinTransferBytes) / r.Net.Genesis.BlockInterval().Seconds()
+}
+
+// times is a flood of a multiple of the capacity.
+func (r *Run) times(multiple float64, accounts uint64) *flood.Flood {
+	rate := int(multiple * r.capacity())
+	return &flood.Flood{Rate: rate, Batch: min(rate/20+1, 500), Addresses: 5, Accounts: flood.Accounts{First: floodAccounts.First, Count: accounts}}
 }
 
 func twins(r *Run) {
@@ -66,13 +84,9 @@ func twins(r *Run) {
 }
 
 func overload(r *Run) {
-	r.Prove(r.Network.Gateways > 1 && r.Network.Producers > 1, "the attacks need two gateways, and a standby to hand off to")
+	r.Prove(r.Network.Gateways > 1 && r.Network.Producers > 1, "the floods need two gateways, and a standby to hand off to")
 	target := r.floodTarget()
-	capacity := float64(r.Net.Genesis.Settings.MaxBlockBytes) / float64(ledger.MinTransferBytes) / r.Net.Genesis.BlockInterval().Seconds()
-	times := func(multiple float64, accounts uint64) *flood.Flood {
-		rate := int(multiple * capacity)
-		return &flood.Flood{Rate: rate, Batch: min(rate/20+1, 500), Addresses: 5, Accounts: flood.Accounts{First: floodAccounts.First, Count: accounts}}
-	}
+	capacity := r.capacity()
 	honestChain := func(from time.Time) {
 		blocks := r.blocksSince(from)
 		r.Figure("in_blocks", math.Round(blocks.PerSecond), "a second", 0)
@@ -81,21 +95,29 @@ func overload(r *Run) {
 	}
 	halt := r.Steady()
 	r.Scene("from rest to two thirds of capacity", Unnoticed, func() {
-		f := times(2./3-float64(r.Load.Traffic.Rate+int(r.Net.Genesis.Settings.PromisedRate))/capacity, 20) // the honest clients offer the rest
+		f := r.times(2./3-float64(r.Load.Traffic.Rate+int(r.Net.Genesis.Settings.PromisedRate))/capacity, 20) // the honest clients offer the rest
 		r.amid(flooded, target, func() { r.during(f, target, func() {}) })
 		r.Figure("refused", float64(f.Refused.Load()), "", none)
 	})
 	r.Scene("bulk senders offer four times capacity", flooded, func() {
-		r.amid(flooded, target, func() { honestChain(r.overloading(times(4, 20), target, func() {})) })
+		r.amid(flooded, target, func() { honestChain(r.overloading(r.times(4, 20), target, func() {})) })
 	})
 	r.Scene("many accounts offer one gateway ten times capacity", flooded, func() {
-		r.amid(flooded, target, func() { honestChain(r.overloading(times(10, floodAccounts.Count), target.Only(0), func() {})) })
+		r.amid(flooded, target, func() { honestChain(r.overloading(r.times(10, floodAccounts.Count), target.Only(0), func() {})) })
 	})
 	r.Heal(halt)
-	r.Scene("in a flood the producer includes only what it owes", heldUp, func() {
-		r.amid(heldUp, target, func() { r.overloading(times(4, 20), target.Only(0), func() { r.leastIsOusted(func() {}) }) })
-	})
+}
+
+// owed needs signers that heed one gateway alone. On a machine that is too slow for a flood, a gateway complains of every
+// producer, and is then not heeded for ten minutes. So these scenes have a network of their own, and their flood comes last.
+func owed(r *Run) {
+	r.Prove(r.Network.Gateways > 1 && r.Network.Producers > 1, "the attacks need two gateways, and a standby to hand off to")
+	r.Sleep(int(tenure.DefaultTiming.Drain / r.Net.Genesis.BlockInterval())) // in which no gateway would complain
+	target := r.floodTarget()
 	r.attacksOnThePromise(target)
+	r.Scene("in a flood the producer includes only what it owes", heldUp, func() {
+		r.amid(heldUp, target, func() { r.overloading(r.times(4, 20), target.Only(0), func() { r.leastIsOusted(func() {}) }) })
+	})
 }
 
 func (r *Run) attacksOnThePromise(target flood.Target) {
