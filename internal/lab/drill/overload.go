@@ -115,6 +115,10 @@ func owed(r *Run) {
 	r.Sleep(int(tenure.DefaultTiming.Drain / r.Net.Genesis.BlockInterval())) // in which no gateway would complain
 	target := r.floodTarget()
 	r.attacksOnThePromise(target)
+	r.leastInAFlood(target)
+}
+
+func (r *Run) leastInAFlood(target flood.Target) {
 	r.Scene("in a flood the producer includes only what it owes", heldUp, func() {
 		r.amid(heldUp, target, func() { r.overloading(r.times(4, 20), target.Only(0), func() { r.leastIsOusted(func() {}) }) })
 	})
