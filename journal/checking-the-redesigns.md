@@ -3,7 +3,7 @@
 Since 82e19f7, the rule for reads, the cold start, the keepers, the spreading of blocks and the snapshots have all been built anew. A model that wrote none of that code added their promises
 to [the list](../docs/reference/promises.md), as D80 to D96, and ran [the outside check](checking-the-promises.md#the-outside-check). This page has every run.
 
-**No run lost a confirmation or gave a wrong answer.** Some missed a limit on time. [The newest runs](#runs-with-quick-blocks-and-dropped-heads) are below.
+**No run lost a confirmation or gave a wrong answer.** Some missed a limit on time. [The newest runs](#runs-on-the-final-code) are below.
 
 ## The method
 
@@ -215,6 +215,57 @@ Six more seeds, drawn beforehand, and the four lettered runs were played on 2d83
 | B | 87 | 10 | 28,482 | 32,085 | none |
 | C | 113 | 3 | 44,707 | 49,860 | none |
 | D | 111 | 10 | 33,401 | 41,420 | none |
+
+## Runs on the final code
+
+Last came carried streams, the bound on a head start, short receipts and the pacing of a full link. A model that wrote none of them added D116 to D121, whose tests passed once each. D116 and D118 are marked broken, since known issues already describe their limits.
+**No run lost a confirmation, or gave a wrong balance or status.** One wait ended early, which is fixed.
+
+The check was not changed. All 15 seeds were drawn before the first run, and each was played once, up to four at a time on four cores. The load is the whole machine's. 08c96146 is the last change to the nodes and clients.
+Two more runs aim at carried streams: `801 --for 4m --bulk 2500 --episodes hand_off,twins,flood,reorgs,partition,storm` and `802 --for 4m --block-interval 100ms --episodes hand_off,twins,no_quorum,blackout,switch,reorgs`. How often a stream was carried over was not counted.
+
+| Commit | Run | Load | Faults | Transfers | Answers | Checks that failed |
+|---|---|---|---|---|---|---|
+| eb114a0b | 23322 | 58 | 103 | 69,505 | 80,627 | none |
+| eb114a0b | 91915 | 58 | 119 | 109,460 | 82,778 | none |
+| eb114a0b | 93325 | 58 | 96 | 102,092 | 86,923 | none |
+| eb114a0b | A | 105 | 11 | 4,026 | 23,705 | `resume`, `rejoin` |
+| eb114a0b | B | 95 | 10 | 37,878 | 34,226 | none |
+| eb114a0b | C | 87 | 3 | 42,881 | 40,918 | none |
+| eb114a0b | D | 92 | 10 | 32,596 | 33,636 | none |
+| eb114a0b | 801 | 31 | 90 | 581,583 | 107,977 | none |
+| eb114a0b | 802 | 36 | 143 | 96,144 | 138,438 | none |
+| d39f30ec | 10508 | 166 | 106 | 71,881 | 71,326 | none |
+| d39f30ec | 32302 | 152 | 85 | 67,661 | 68,712 | `wait` |
+| d39f30ec | 40964 | 41 | 71 | 76,617 | 62,078 | none |
+| d39f30ec | 66726 | 161 | 113 | 65,877 | 65,330 | none |
+| d39f30ec | 81287 | 48 | 137 | 115,709 | 86,085 | none |
+| d39f30ec | 81769 | 41 | 64 | 86,060 | 63,055 | none |
+| d39f30ec | A | 541 | 11 | 3,854 | 22,985 | `resume`, `rejoin` |
+| d39f30ec | B | 525 | 10 | 48,684 | 42,140 | none |
+| d39f30ec | C | 525 | 3 | 42,020 | 39,523 | none |
+| d39f30ec | D | 534 | 10 | 32,519 | 32,304 | none |
+| 08c96146 | 18568 | 155 | 105 | 70,708 | 69,106 | none |
+| 08c96146 | 43366 | 197 | 90 | 66,811 | 66,403 | none |
+| 08c96146 | 54878 | 178 | 156 | 58,859 | 73,723 | none |
+| 08c96146 | 63724 | 197 | 76 | 109,064 | 64,676 | none |
+| 08c96146 | 68979 | 190 | 77 | 75,646 | 55,590 | none |
+| 08c96146 | 93387 | 190 | 134 | 72,574 | 88,477 | none |
+| 08c96146 | A | 142 | 11 | 3,988 | 24,452 | `resume`, `rejoin` |
+| 08c96146 | B | 129 | 10 | 39,325 | 33,974 | none |
+| 08c96146 | C | 129 | 3 | 44,424 | 40,701 | none |
+| 08c96146 | D | 129 | 10 | 31,601 | 32,750 | none |
+
+- **32302, `wait`: one of 8,480 waits that ended before their timeouts.** A request with `wait=anchored&timeout=3s` got `confirmed` after 0.17 s. That status was true, but D8 promises the wait.
+  The gateway had not yet read a deep reorg, so it had the block as anchored, and ended the wait. The answer then waited for the base tip in the client's token, and that fork had no such anchor. 59b8f94 has the same wait for the token.
+  Now a wait for `anchored` looks again once its answer is made, and goes on if the anchor is gone. `TestAWaitGoesOnIfAReorgTakesItsAnchorBeforeTheReply` failed 20 times of 20 before, and passed 20 of 20 after.
+  The model that ran the check wrote that fix. The seed was not played again: the window is a fraction of a second, so a pass would say little.
+- **A, all three times.** The two signers on old disks, with 58% of the weight, said that they had lost their votes, and waited for an operator, [as before](#why-those-failed). The five checks that decide that run held.
+
+`go test ./test/upgrade` passed on de31de29, and on 66b5ca62, which has the nodes and clients of 08c96146. Each time it opened what 59b8f94 and 82e19f7 had stored, after a clean stop and after a power cut, and switched to rule version 2.
+`test/outside/promises 803 money` passed on eb114a0b, with 27 seizures.
+
+The outside check sends no holds and does not judge D116 to D121. Only its two shipped wallets can ask for short proofs.
 
 ## What this does not show
 
