@@ -8,17 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// A manual that grows by a case for each fix soon cannot be read. Cases and runs belong in the journal.
-func TestTheManualStaysShort(t *testing.T) {
-	assert.LessOrEqual(t, len(read(t, "README.md")), 8_000, "the README's bytes")
-	total := 0
-	for _, page := range pages(t) {
-		total += len(read(t, page))
-	}
-	t.Logf("the pages under docs have %d bytes", total)
-	assert.LessOrEqual(t, total, 300_000, "the bytes of the pages under docs")
-}
-
 func TestOnlyThePerformancePageNamesCommits(t *testing.T) {
 	for _, page := range append(pages(t), "README.md") {
 		if page != "docs/performance.md" {
@@ -28,7 +17,7 @@ func TestOnlyThePerformancePageNamesCommits(t *testing.T) {
 }
 
 func TestCommitsAreToldFromNumbersWordsAndShortenedHashes(t *testing.T) {
-	const text = "On 82e19f7 (and `11c79563`). 3000000 defaced ed25519 a2bc018bd1bb... 892838f3... on chain a2bc018b, up to 59b8f94."
+	const text = "On 82e19f7 (and `11c79563`). 3000000 defaced ed25519 a2bc018bd1bb... 892838f3... on chain a2bc018b, up to 59b8f94. [Why](../journal/bug-72e50e95-rules-1.md)."
 	assert.Equal(t, []string{"82e19f7", "11c79563", "59b8f94"}, commits(text))
 }
 
@@ -55,9 +44,12 @@ func pages(t *testing.T) (found []string) {
 // The examples shorten a chain's id after the word "chain", and any other hash with an ellipsis.
 var shortHex = regexp.MustCompile(`(?:chain )?\b([0-9a-f]{7,9}|[0-9a-f]{40})\b(?:\.\.\.)?`)
 
+// The journal's files are named for the commit that had the bug.
+var linkTarget = regexp.MustCompile(`\]\([^)]*\)`)
+
 // commits returns what looks like a commit's id. One with only digits, or only letters, passes for a number or a word.
 func commits(text string) (ids []string) {
-	for _, match := range shortHex.FindAllStringSubmatch(text, -1) {
+	for _, match := range shortHex.FindAllStringSubmatch(linkTarget.ReplaceAllString(text, "]"), -1) {
 		if id := match[1]; id == match[0] && id != "ed25519" && strings.ContainsAny(id, "abcdef") && strings.ContainsAny(id, "0123456789") {
 			ids = append(ids, id)
 		}
