@@ -18,7 +18,7 @@ func ParseAccounts(data []byte) (rows []Row, err error) {
 	if err != nil {
 		return nil, err
 	}
-	reader.Required = 1
+	reader.Required, reader.OnDoubt = 1, sheet.Refuse
 	for listed := map[ledger.Key]bool{}; ; {
 		row, err := reader.Read()
 		switch {

@@ -2,48 +2,82 @@ package sheet
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
+	"strings"
 )
 
-// failedRow matches a row whose first cell is a spreadsheet's error, in any language. Most errors have a mark that gives them
-// away. One such as #NV could begin a note, so a later cell must be an amount, an address or another error.
-var failedRow = regexp.MustCompile(`^(?:(#[¡¿]?[\p{Lu}/0]+[!?]|#\p{Lu}/\p{Lu})[,;\t]|` +
-	`(#\p{Lu}[\p{Lu}/0_.]{1,20}|#{3,})(?:[,;\t].*)?[,;\t][ "]*(?:#\p{Lu}|(?i:\d|qw1|[0-9a-f]{64})))`)
+// addressLike matches a word that is as long as only an address is.
+var addressLike = regexp.MustCompile(fmt.Sprintf(`[[:alnum:]]{%d}`, shortestTypo))
 
-// A noteWatcher passes text on unchanged, and finds the first line that looks like a note but is a row. A spreadsheet writes
-// #N/A for an address that it could not look up, and to skip that row would leave somebody unpaid in silence.
-type noteWatcher struct {
+// note matches a line that a person has surely set aside: # alone, or before a space or an address. Any other line that
+// begins with # may be a row, since a spreadsheet writes #N/A, #NV or #### for an address that it cannot show.
+var note = regexp.MustCompile(`^#(?:[\s,;]*$|\p{Zs}|#+ +[^\s,;]|#*"?` + addressLike.String() + `)`)
+
+// A noteEraser passes text on a line at a time, with spaces in the place of each note, so that lines and offsets stay true.
+type noteEraser struct {
 	text    *bufio.Reader
 	rest    []byte // of the present line
 	line    int
-	midLine bool // the present line is longer than the buffer
-	failed  error
+	unended bool // the present line's end has not been seen
+	inRow   bool // a row has begun, so a further line is inside its quotes
+	inNote  bool
+	erased  []int // the lines of the notes that hold an address
 }
 
-func (w *noteWatcher) Read(to []byte) (int, error) {
-	if len(w.rest) == 0 {
+func (e *noteEraser) Read(to []byte) (int, error) {
+	if len(e.rest) == 0 {
 		var err error
-		if w.rest, err = w.text.ReadSlice('\n'); len(w.rest) == 0 {
+		if e.rest, err = e.text.ReadSlice('\n'); len(e.rest) == 0 || isFailure(err) {
 			return 0, err
 		}
-		if !w.midLine {
-			w.beginLine()
+		if !e.unended {
+			e.beginLine()
 		}
-		w.midLine = errors.Is(err, bufio.ErrBufferFull)
+		text, ended := bytes.CutSuffix(e.rest, []byte("\n"))
+		if e.unended = !ended; e.inNote {
+			copy(text, bytes.Repeat([]byte(" "), len(text)))
+		}
 	}
-	n := copy(to, w.rest)
-	w.rest = w.rest[n:]
+	n := copy(to, e.rest)
+	e.rest = e.rest[n:]
 	return n, nil
 }
 
-func (w *noteWatcher) beginLine() {
-	if w.line++; w.rest[0] != '#' || w.failed != nil {
-		return
+func isFailure(err error) bool {
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull)
+}
+
+func (e *noteEraser) beginLine() {
+	e.line++
+	e.inNote = !e.inRow && e.rest[0] == '#' && note.Match(e.rest)
+	if e.inNote && bytes.ContainsRune(bytes.TrimSpace(e.rest), '\r') {
+		e.inNote = false // rows may follow it, in a file whose line ends are refused
 	}
-	if match := failedRow.FindSubmatch(w.rest); match != nil {
-		w.failed = fmt.Errorf("line %d: %q is a spreadsheet's error; mend that cell, or delete the row. If the line is a note, put a space after its first #", w.line, slices.Concat(match[1:]...))
+	if e.inNote && addressLike.Match(e.rest) {
+		e.erased = append(e.erased, e.line)
 	}
+	e.inRow = e.inRow || len(bytes.TrimSpace(e.rest)) > 0
+}
+
+// checkMark judges a row whose first cell begins with #, though its line is no sure note.
+func (r *Reader) checkMark(line int, fields []string) error {
+	first := slices.IndexFunc(fields, func(field string) bool { return field != "" })
+	cell := fields[first]
+	switch {
+	case !strings.HasPrefix(cell, "#"):
+		return nil
+	case first >= len(r.order) || r.order[first] < r.Required || len(fields) == first+1:
+		return &RowError{line, fmt.Errorf("%.40q is a spreadsheet's error, or a note that looks like one; mend that cell, or delete the row. Begin a note's line with # and a space", cell)}
+	}
+	doubt := &RowError{line, fmt.Errorf("%.40q could begin a note, or be a row's %s. If it is a note, begin the line with # and a space. If it is a row, put the column %q first",
+		cell, r.columns[r.order[first]][0], r.columns[0][0])}
+	if r.OnDoubt == nil {
+		return nil
+	}
+	return r.OnDoubt(doubt)
 }

@@ -22,8 +22,9 @@ const (
 )
 
 var (
-	errEncoding = errors.New(`it is not UTF-8 text; in a spreadsheet, save the file as "CSV UTF-8"`)
-	errLineEnds = errors.New(`its lines end in carriage returns alone; in a spreadsheet, save the file as "CSV UTF-8"`)
+	errEncoding  = errors.New(`it is not UTF-8 text; in a spreadsheet, save the file as "CSV UTF-8"`)
+	errLineEnds  = errors.New(`its lines end in carriage returns alone; in a spreadsheet, save the file as "CSV UTF-8"`)
+	errOpenQuote = errors.New(`a " there opens a cell that takes in another row; if it is a ditto mark, write the text out`)
 
 	// separator finds the end of a line's first cell. A tab before a comma or a semicolon is only padding.
 	separator = regexp.MustCompile(`[ \t]*[,;]|\t`)
@@ -35,18 +36,24 @@ type Column []string
 // A Reader gives a file's rows, with their cells in the order of its columns.
 //
 // Cells are separated by commas, semicolons or tabs, whichever the first row has. That row may be a header, which
-// puts the columns in any order. Empty rows, empty cells at the end of a row and lines that begin with # are skipped.
+// puts the columns in any order. Empty rows, empty cells at the end of a row and notes are skipped. A note is a line that
+// begins with # and then a space or an address.
 type Reader struct {
 	// Required is how many of the first columns a header must name. Change it before the first Read.
 	Required int
+	// OnDoubt is asked about a row that may be meant as a note, such as one that begins with the ref #1042, and Read returns its error.
+	// If it is nil the row is taken, so set it if the file has a column of free text.
+	OnDoubt func(*RowError) error
 
 	csv     *csv.Reader
-	notes   *noteWatcher
+	notes   *noteEraser
 	columns []Column
 	order   []int // the column of each cell of a row, or -1 where the header has none
 	cells   []string
 	begun   bool
+	headed  bool
 	skipped int64 // bytes that csv did not see
+	unended int
 }
 
 // NewReader begins a file. The first two columns are usually the account and the amount, which a header must name.
@@ -62,10 +69,10 @@ func NewReader(text io.Reader, columns ...Column) (*Reader, error) {
 			return nil, fmt.Errorf("line 1: %w", err)
 		}
 	}
-	notes := &noteWatcher{text: buffered}
+	notes := &noteEraser{text: buffered}
 	r := &Reader{Required: 2, csv: csv.NewReader(notes), notes: notes, columns: columns, cells: make([]string, len(columns))}
 	head, marked := bytes.CutPrefix(head, []byte(byteOrderMark))
-	r.csv.Comma, r.csv.Comment, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separatorOf(head), '#', -1, true
+	r.csv.Comma, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separatorOf(head), -1, true
 	r.csv.TrimLeadingSpace = r.csv.Comma != '\t' // it would swallow an empty cell between two tabs
 	if marked {
 		skipped, _ := buffered.Discard(len(byteOrderMark)) // it is in the buffer
@@ -102,13 +109,15 @@ type RowError struct {
 func (e *RowError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 func (e *RowError) Unwrap() error { return e.Err }
 
+// Refuse is the OnDoubt of a caller that has no way to settle one.
+func Refuse(doubt *RowError) error { return doubt }
+
 // Read returns the next row, or io.EOF. Every other fault of the text names its line.
 func (r *Reader) Read() (Row, error) {
 	for {
+		r.notes.inRow = false
 		fields, err := r.csv.Read()
-		if failed := r.notes.failed; failed != nil && r.csv.Comment != 0 {
-			return Row{}, failed
-		} else if err != nil {
+		if err != nil {
 			return Row{}, err
 		}
 		line, _ := r.csv.FieldPos(0)
@@ -119,12 +128,17 @@ func (r *Reader) Read() (Row, error) {
 		case len(fields) == 0:
 		case !r.begun && len(fields) == 1 && strings.EqualFold(fields[0], "sep="): // Excel's way to name the separator
 		case !r.begun && r.isHeader(fields):
-			r.begun = true
+			r.begun, r.headed = true, true
 			if err := r.readHeader(fields); err != nil {
 				return Row{}, fmt.Errorf("line %d: %w", line, err)
 			}
 		default:
-			r.begun = true
+			if r.begun = true; r.notes.unended {
+				r.unended = line
+			}
+			if err := r.checkMark(line, fields); err != nil {
+				return Row{}, err
+			}
 			return r.arrange(line, fields)
 		}
 	}
@@ -132,6 +146,19 @@ func (r *Reader) Read() (Row, error) {
 
 // Offset is how many bytes of the file have been read, to the end of the last row.
 func (r *Reader) Offset() int64 { return r.skipped + r.csv.InputOffset() }
+
+// Unended returns the line of the last row if that has been read and has no line end, and otherwise 0. Such a file may be
+// whole, or a copy that broke off inside the row.
+func (r *Reader) Unended() int { return r.unended }
+
+// SetAside returns the lines of the notes so far that hold an address, and so may once have been rows.
+func (r *Reader) SetAside() []int { return r.notes.erased }
+
+// HasHeader reports whether a header has been read.
+func (r *Reader) HasHeader() bool { return r.headed }
+
+// Separator is what stands between the file's cells.
+func (r *Reader) Separator() rune { return r.csv.Comma }
 
 // After returns the columns that stand to the right of one in this file, from left to right.
 func (r *Reader) After(column int) []int {
@@ -142,6 +169,9 @@ func (r *Reader) After(column int) []int {
 func tidy(fields []string) ([]string, error) {
 	filled := 0
 	for i := range fields {
+		if strings.Contains(fields[i], "\n") && addressLike.MatchString(fields[i]) {
+			return nil, errOpenQuote
+		}
 		fields[i] = strings.TrimSpace(fields[i])
 		if err := checkText(fields[i]); err != nil {
 			return nil, err
@@ -189,9 +219,6 @@ func (r *Reader) readHeader(headings []string) error {
 		if !slices.Contains(r.order, column) {
 			return fmt.Errorf("the header has no column %q", r.columns[column][0])
 		}
-	}
-	if r.order[0] >= r.Required {
-		r.csv.Comment = 0 // rows begin with free text, such as the ref #1042
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ func readAll(text string) (rows []string, err error) {
 	reader, err := NewReader(strings.NewReader(text), Column{"to", "address"}, Column{"amount"}, Column{"memo"}, Column{"ref"})
 	for err == nil {
 		var row Row
+		reader.OnDoubt = Refuse
 		row, err = reader.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, nil
@@ -27,17 +28,16 @@ func readAll(text string) (rows []string, err error) {
 
 func TestAFileAsPeopleSaveItReadsAsACleanOne(t *testing.T) {
 	for form, text := range map[string]string{
-		"clean":                    "A,5,,#1\nB,7,\"a,b;é\"\n",
-		"semicolons":               "A;5;;#1\nB;7;\"a,b;é\"",
-		"tabs":                     "to\tamount\tmemo\tref\r\nA\t5\t\t#1\r\nB\t7\ta,b;é\t\r\n",
-		"a named separator":        "\ufeffsep=;\r\nA;5;;#1\r\nB;7;\"a,b;é\"",
-		"trailing commas":          "to,amount,memo,ref,,\nA,5,,#1,,\nB,7,\"a,b;é\",,,\n",
-		"empty rows":               "\n;;;\n \nto;amount;memo;ref\nA;5;;#1\n\"\";;\n\t\nB;7;\"a,b;é\"\n;;;\n",
-		"an empty first column":    ",Address,Amount,Memo,Ref\n,A,5,,#1\n,B,7,\"a,b;é\"",
-		"padding":                  "\tA\t, 5\u00a0,, #1\nB , 7, \"a,b;é\"",
-		"all in quotes":            "\ufeff\"A\",\"5\",\"\",\"#1\"\n\"B\",\"7\",\"a,b;é\",\"\"",
-		"notes":                    "# \"paid; or not\nA,5,,#1\n#C,9\nB,7,\"a,b;é\"",
-		"a ref that is not a note": "ref,amount,to,memo\n#1,5,A\n,7,B,\"a,b;é\"",
+		"clean":                 "A,5,,#1\nB,7,\"a,b;é\"\n",
+		"semicolons":            "A;5;;#1\nB;7;\"a,b;é\"",
+		"tabs":                  "to\tamount\tmemo\tref\r\nA\t5\t\t#1\r\nB\t7\ta,b;é\t\r\n",
+		"a named separator":     "\ufeffsep=;\r\nA;5;;#1\r\nB;7;\"a,b;é\"",
+		"trailing commas":       "to,amount,memo,ref,,\nA,5,,#1,,\nB,7,\"a,b;é\",,,\n",
+		"empty rows":            "\n;;;\n \nto;amount;memo;ref\nA;5;;#1\n\"\";;\n\t\nB;7;\"a,b;é\"\n;;;\n",
+		"an empty first column": ",Address,Amount,Memo,Ref\n,A,5,,#1\n,B,7,\"a,b;é\"",
+		"padding":               "\tA\t, 5\u00a0,, #1\nB , 7, \"a,b;é\"",
+		"all in quotes":         "\ufeff\"A\",\"5\",\"\",\"#1\"\n\"B\",\"7\",\"a,b;é\",\"\"",
+		"notes":                 "# \"paid; or not\nA,5,,#1\n#" + ledger.Key{3}.Address() + ",9\n#,,\n## Late\nB,7,\"a,b;é\"",
 	} {
 		rows, err := readAll(text)
 		require.NoError(t, err, form)
@@ -64,10 +64,10 @@ func TestAFileThatCannotBeReadIsRefusedWithItsLineAndCause(t *testing.T) {
 }
 
 func TestARowThatBeginsWithASpreadsheetsErrorIsNoNote(t *testing.T) {
-	for _, cell := range []string{"#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV", "#BEZUG!", "#N/D", "#¡REF!", "#Н/Д", "########"} {
+	for _, cell := range []string{"#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV", "#BEZUG!", "#N/D", "#¡REF!", "#Н/Д", "########", "#Error", "#Name?"} {
 		for _, separator := range []string{",", ";", "\t"} {
-			for _, rest := range []string{"~5", "~5\nC~9\n"} {
-				_, err := readAll(strings.ReplaceAll("####\n#TO,AMOUNT\nB~7\n"+cell+rest, "~", separator))
+			for _, rest := range []string{"", " ~5", "~USD 5", "~5", "~5\nC~9\n"} {
+				_, err := readAll(strings.ReplaceAll("#\n# TO,AMOUNT\nB~7\n"+cell+rest, "~", separator))
 				assert.ErrorContains(t, err, `line 4: "`+cell+`" is a spreadsheet's error`)
 			}
 		}
@@ -76,6 +76,35 @@ func TestARowThatBeginsWithASpreadsheetsErrorIsNoNote(t *testing.T) {
 	for _, row := range []string{"#N/A,#N/A", "#NV,#NV", "#REF!,#REF!,rent", "#N/A,", "#N/A,€5", "#NV,rent,5", "#NIET.BESCHIKBAAR,5"} {
 		_, err := readAll("B,7\n" + row)
 		assert.ErrorContains(t, err, "is a spreadsheet's error", row)
+	}
+}
+
+func TestANoteIsANoteWhateverTheFirstColumnIs(t *testing.T) {
+	rows, err := readAll("ref,to,amount,memo\n# r1,A,1\n\n# DO NOT PAY r2,B,2\nr3,C,3,\"flat\n# 4\"\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"C|3|flat\n# 4|r3"}, rows)
+	for _, cell := range []string{"#r1", "#1042", " # r1", `"# held, r1"`} {
+		_, err = readAll("memo,to,amount\nx,B,2\n" + cell + ",A,1\n")
+		require.ErrorContains(t, err, "line 3", cell)
+		require.ErrorContains(t, err, "could begin a note")
+	}
+}
+
+func TestNoRowIsLostInsideACellOrANote(t *testing.T) {
+	for text, want := range map[string]string{"@,1,\"\n@,2,\"\n": "ditto", "memo,to,amount\n\",@,1\n\",@,2\n": "ditto", "@,1\n# late\r@,2\r": "carriage returns"} {
+		_, err := readAll(strings.ReplaceAll(text, "@", ledger.Key{1}.Address()))
+		require.ErrorContains(t, err, want, text)
+	}
+}
+
+func TestALastRowWithNoLineEndIsTold(t *testing.T) {
+	for text, want := range map[string]int{"A,1\nB,12": 2, "A,1\nB,12\n": 0, "A,1\r\n": 0, "A,1\n# end": 0, "A,1\n ": 0} {
+		reader, err := NewReader(strings.NewReader(text), Column{"to"}, Column{"amount"})
+		for err == nil {
+			_, err = reader.Read()
+		}
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, want, reader.Unended(), text)
 	}
 }
 
