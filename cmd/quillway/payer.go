@@ -42,6 +42,8 @@ type payer struct {
 	source
 	folder keyring.Account
 	store  *client.FileStore
+	// These narrow what signedElsewhere looks at.
+	separateRefs, onDevnet bool
 }
 
 // payerFlags name an account, and the keys that sign for it.
@@ -52,6 +54,7 @@ type payerFlags struct {
 }
 
 func (f *payerFlags) bindPayer(cmd *cobra.Command, usual, usage string) {
+	cmd.PreRunE = refuseEmptyFlags
 	cmd.Flags().StringVar(&f.from, "from", usual, usage)
 	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "a `key` that signs for a policy (default: those of your keys that it names)")
 	bindUnit(cmd, &f.unit)
@@ -97,7 +100,7 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 	if err != nil {
 		return nil, err
 	}
-	p := &payer{source: from, folder: ring.Account(c.Genesis().ChainID(), from.address)}
+	p := &payer{source: from, folder: ring.Account(c.Genesis().ChainID(), from.address), onDevnet: c.Genesis().Opening.Dev != nil}
 	p.store, err = client.OpenFileStore(ctx, p.folder.StorePath())
 	if err != nil {
 		return nil, err

@@ -36,10 +36,12 @@ type rowReport struct {
 }
 
 func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, file []byte, terms client.Payment) error {
-	name, rows, err := f.readPayout(p, file)
+	read, err := f.readPayout(p, file)
 	if err != nil {
 		return err
 	}
+	read.tellOfUnpaid(cmd)
+	name, rows := read.Name, read.Rows
 	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, currencyReport: p.shown()}, make([]client.Payment, len(rows))
 	var receivers []ledger.Key // of the rows that are yet to be signed
 	for i, row := range rows {
@@ -110,39 +112,62 @@ func warnOfFrozen(ctx context.Context, cmd *cobra.Command, p *payer, receivers [
 	}
 }
 
-// readPayout reads a payout file. It recognises one that was run before by its contents, or else by its
-// name.
-func (f *sendFlags) readPayout(p *payer, data []byte) (accepted string, rows []payout.Row, err error) {
-	total, err := p.optionalAmount("expect-total", f.expectTotal)
-	if err == nil && total == 0 && f.expectTotal != "" {
-		err = errors.New("--expect-total is the sum of the file's amounts, which is above 0")
-	}
-	if err != nil {
-		return "", nil, err
-	}
-	_, err = p.folder.Payout(f.ref, filepath.Base(f.csv), data, func(name string) (err error) {
-		rows, err = payout.Parse(data, name, p.amounts, total)
-		if err == nil {
-			err = payout.Recognise(rows, name, p.store)
-		}
-		if err == nil {
-			err = payout.RefuseRepeats(rows, name, f.ref != "", p.store.ByRef())
-		}
-		if err == nil {
-			err = payout.RefuseChanges(rows, p.store.ByRef(), p.amounts.Currency)
-		}
+// A payoutFile is a file that may be paid, and its payout's past.
+type payoutFile struct {
+	*payout.File
+	payout.Past
+}
+
+// readPayout reads a file, and compares it with what its payout has signed. With no --ref, it recognises a file that was
+// run before by its contents, or else by its name.
+func (f *sendFlags) readPayout(p *payer, data []byte) (read payoutFile, err error) {
+	_, err = p.folder.Payout(f.ref, filepath.Base(f.csv), data, func(name string) error {
+		roster, err := p.folder.Roster(name)
 		if err != nil {
+			return err
+		}
+		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", Signed: p.store.ByRef(), MayHaveHad: roster.MayHave}
+		if err := f.checkPayout(p, data, &read); err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
 		}
-		if accepted = name; f.dryRun {
+		if f.dryRun {
 			return errDryRun
 		}
-		return nil
+		return p.folder.Enrol(name, roster, read.OwnRefs())
 	})
 	if errors.Is(err, errDryRun) {
 		err = nil
 	}
-	return accepted, rows, err
+	return read, err
+}
+
+func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile) (err error) {
+	read.File, err = payout.Parse(data, read.Name, p.amounts)
+	if err == nil && !f.onlyMatches {
+		err = read.Settle(f.expectTotal)
+	}
+	if err == nil {
+		err = payout.Recognise(read.Rows, read.Name, p.store)
+	}
+	if err == nil {
+		read.Elsewhere, err = p.signedElsewhere(read.Rows...)
+	}
+	if err != nil {
+		return err
+	}
+	return read.Compare(read.Rows, p.amounts.Currency)
+}
+
+// tellOfUnpaid names the lines that look like rows, but that this payout will never pay.
+func (read payoutFile) tellOfUnpaid(cmd *cobra.Command) {
+	for _, line := range read.SetAside {
+		cmd.PrintErrf("line %d is a note, and is not paid.\n", line)
+	}
+	for _, row := range read.Rows {
+		if read.IsAnothers(row) {
+			cmd.PrintErrf("line %d: the ref %q was signed outside this payout, and is not paid again.\n", row.Line, row.Ref)
+		}
+	}
 }
 
 // errDryRun keeps a dry run from noting which payout its file belongs to, since later runs would go by that.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -13,14 +12,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/ledger"
 )
 
 type reconcileFlags struct {
 	networkFlags
 	payerFlags
-	paid, files, payouts []string
-	accept               uint64
+	paid, files, payouts, nonces []string
+	accept                       uint64
 }
 
 func newReconcileCommand() *cobra.Command {
@@ -36,16 +34,20 @@ payments paid an order that you give it. It stops until you have said.
 Wait until the payments of any other machine have settled, and run this to see the
 list. Then run it with --accept. Name each ref that you might order again with
 --paid, and each payout that you might run again with --csv and its --ref. Whatever
-you do not name would be paid again if you ordered it.
+you do not name would be paid again if you ordered it. One month's payout looks like
+another's, so find its payments in the list by their times, and give their --nonces.
 
 Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		Example: `  quillway reconcile --from shop
   quillway reconcile --from shop --accept 41
-  quillway reconcile --from shop --accept 41 --paid 9f2c...=rent --csv payroll.csv --ref 2027-01`,
+  quillway reconcile --from shop --accept 41 --paid 9f2c...=rent --csv payroll.csv --ref 2027-01 --nonces 12-40`,
 		Args: cobra.NoArgs,
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
 			if len(f.payouts) > 0 && len(f.payouts) != len(f.files) {
 				return errors.New("give one --ref for each --csv, in the same order, or none")
+			}
+			if len(f.nonces) > 0 && len(f.nonces) != len(f.files) {
+				return errors.New("give one --nonces for each --csv, in the same order")
 			}
 			p, err := f.openNamed(ctx, c)
 			if err != nil {
@@ -62,6 +64,7 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 	flags.StringArrayVar(&f.paid, "paid", nil, "a missing payment and the ref that it paid, as `ID=REF`; may be repeated")
 	flags.StringArrayVar(&f.files, "csv", nil, "a payout `file` whose rows may be among the missing payments; may be repeated")
 	flags.StringArrayVar(&f.payouts, "ref", nil, "the `name` that each --csv is sent under")
+	flags.StringArrayVar(&f.nonces, "nonces", nil, "the `nonces` of the missing payments that each --csv made, such as 12-40, or 12-40,45, or none")
 	return command
 }
 
@@ -98,9 +101,13 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	if err != nil {
 		report.Unread = oneLine(err.Error())
 	}
-	refs, err := f.refsOf(p, missing, accepts)
+	refs, err := f.refsOf(missing)
 	if err != nil {
 		return err
+	}
+	doubt := f.nameRows(p, missing, refs, accepts)
+	if doubt != nil && accepts {
+		return doubt
 	}
 	var paid []client.Record
 	for i, o := range missing {
@@ -113,7 +120,7 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	if !accepts {
 		report.Accept = new(behind.End - 1)
 		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again", *report.Accept)
-		return errors.Join(show(cmd, f.asJSON, report, "%s", text), exitError{advice, exitUndecided})
+		return errors.Join(show(cmd, f.asJSON, report, "%s", text), doubt, exitError{advice, exitUndecided})
 	}
 	if len(f.files) > 0 && report.Unread != "" {
 		return fmt.Errorf("rows of the payout could be paid twice, since %s; try another operator's gateway", report.Unread)
@@ -128,8 +135,8 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	return errors.Join(show(cmd, f.asJSON, report, "%sAccepted the payments up to nonce %d, and noted %d refs as paid.\n", text, f.accept, len(paid)), err)
 }
 
-// refsOf returns, for each missing payment, the ref that the flags give it, or nothing.
-func (f *reconcileFlags) refsOf(p *payer, missing []client.Outcome, accepts bool) ([]string, error) {
+// refsOf returns, for each missing payment, the ref that --paid gives it, or nothing.
+func (f *reconcileFlags) refsOf(missing []client.Outcome) ([]string, error) {
 	refs := make([]string, len(missing))
 	for _, pair := range f.paid {
 		id, ref, _ := strings.Cut(pair, "=")
@@ -138,40 +145,6 @@ func (f *reconcileFlags) refsOf(p *payer, missing []client.Outcome, accepts bool
 			return nil, fmt.Errorf("--paid %.80q must be the id of a missing payment that has no ref yet, then = and its ref", pair)
 		}
 		refs[i] = ref
-	}
-	type terms struct {
-		to     ledger.Key
-		amount uint64
-		memo   string
-	}
-	unnamed, isMissing := map[terms][]int{}, map[uint64]bool{}
-	for i, o := range missing {
-		if key := (terms{o.Transfer.To(), o.Transfer.Amount(), string(o.Transfer.Memo())}); refs[i] == "" && o.Transfer.Kind() == ledger.Pay {
-			unnamed[key] = append(unnamed[key], i)
-		}
-		isMissing[o.Transfer.Nonce()] = true
-	}
-	for n, file := range f.files {
-		flags := sendFlags{csv: file, dryRun: !accepts}
-		if len(f.payouts) > 0 {
-			flags.ref = f.payouts[n]
-		}
-		data, err := os.ReadFile(file)
-		if err != nil {
-			return nil, err
-		}
-		_, rows, err := flags.readPayout(p, data)
-		if err != nil {
-			return nil, err
-		}
-		for _, row := range rows {
-			// A row that the record has is open to a match only if a missing payment has taken its nonce.
-			signed, _ := p.store.Find(row.Ref)
-			key := terms{row.To, row.Amount, string(row.Memo)}
-			if equal := unnamed[key]; len(equal) > 0 && (signed == nil || isMissing[signed.Nonce()]) {
-				refs[equal[0]], unnamed[key] = row.Ref, equal[1:]
-			}
-		}
 	}
 	return refs, nil
 }

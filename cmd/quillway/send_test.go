@@ -63,18 +63,18 @@ func newClerk(t *testing.T, seed uint64) *clerk {
 // read does what send does before it signs. It returns the rows that would be signed.
 func (c *clerk) read(file, ref, text string) (name string, unsigned []client.Record, err error) {
 	flags := sendFlags{csv: filepath.Join(c.dir, file), ref: ref}
-	name, rows, err := flags.readPayout(c.payer, []byte(text))
+	read, err := flags.readPayout(c.payer, []byte(text+"\n"))
 	if err != nil {
 		return "", nil, err
 	}
-	for _, row := range rows {
+	for _, row := range read.Rows {
 		if earlier, _ := c.payer.store.Find(row.Ref); earlier == nil {
 			c.nonce++
 			transfer := ledger.Payment{To: row.To, Amount: row.Amount, Nonce: c.nonce}.Sign(ledger.Hash{1}, ledger.DevKey(1))
 			unsigned = append(unsigned, client.Record{Ref: row.Ref, Transfer: transfer})
 		}
 	}
-	return name, unsigned, nil
+	return read.Name, unsigned, nil
 }
 
 // run signs at most so many rows, as a run does that is then refused or killed.
@@ -168,8 +168,9 @@ func TestAPayoutAsksForARefOnlyWhereItMightPayAgain(t *testing.T) {
 	}{
 		{"own.csv", "", "ANN,5,r1\nBOB,5,r2", 2},
 		{"renamed.csv", "", "ANN,5,r1\nBOB,5,r2", 0},
-		{"own.csv", "", "ANN,5,r3\nBOB,5,r2", 1}, // rows with refs of their own need no payout
-		{"own.csv", "", "ANN,5,\nBOB,5,", -1},    // the refs have been taken out
+		{"own.csv", "", "ANN,5,r3\nBOB,5,r2", -1}, // r3 may be what has become of r1
+		{"own.csv", "", "ANN,5,r1\nANN,5,r3", 1},  // rows with refs of their own need no payout
+		{"own.csv", "", "ANN,5,\nBOB,5,", -1},     // the refs have been taken out
 		{"pay.csv", "", "ANN,7,", 1},
 		{"pay.csv", "", "ANN,7,\nANN,7,r4", 1},
 		{"pay.csv", "pay.csv", "ANN,7,r5\nANN,7,r4", -1}, // a paid row has been given a ref
@@ -229,10 +230,10 @@ func TestAPayrollThatASpreadsheetHasSavedIsNotPaidAgain(t *testing.T) {
 func TestADryRunDoesNotNameItsFilesPayout(t *testing.T) {
 	c, row := newClerk(t, 0), ledger.Key{1}.Address()+",5"
 	flags := sendFlags{csv: filepath.Join(c.dir, "pay.csv"), ref: "trial", dryRun: true}
-	name, rows, err := flags.readPayout(c.payer, []byte(row))
+	read, err := flags.readPayout(c.payer, []byte(row+"\n"))
 	require.NoError(t, err)
-	require.Equal(t, []any{"trial", 1}, []any{name, len(rows)})
-	name, _, err = c.read("pay.csv", "", row)
+	require.Equal(t, []any{"trial", 1}, []any{read.Name, len(read.Rows)})
+	name, _, err := c.read("pay.csv", "", row)
 	require.NoError(t, err)
 	require.Equal(t, "pay.csv", name)
 }

@@ -1,16 +1,17 @@
 // Package payout reads a CSV file of payments, and names each row so that a wallet pays it once
 // however often the file is run, sorted or added to.
 //
-// It only parses: signing and sending are the wallet's.
+// It only reads and compares: signing and sending are the wallet's.
 package payout
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"regexp"
+	"slices"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/sheet"
@@ -21,7 +22,30 @@ import (
 type Row struct {
 	Line int
 	client.Payment
-	numbered bool // the file gives it no ref
+	numbered bool   // the file gives it no ref
+	written  string // its amount
+	// followsMemo says that only a comma parts its ref from its memo, and mayEndMemo that the file gives a reason to think them one.
+	followsMemo, mayEndMemo bool
+}
+
+// A File is a payout as it was read. Nothing of it may be signed until Settle has passed.
+type File struct {
+	Rows     []Row
+	SetAside []int // the lines of notes that hold an address
+	amounts  Amounts
+	total    uint64
+	// doubt is the first row that could be read in another way, with another total, and point the first that is such as 1.200.
+	doubt, point *sheet.RowError
+}
+
+// OwnRefs returns the refs of the file's ref column.
+func (f *File) OwnRefs() (refs []string) {
+	for _, row := range f.Rows {
+		if !row.numbered {
+			refs = append(refs, row.Ref)
+		}
+	}
+	return refs
 }
 
 // The columns, in the order of a file that has no header.
@@ -64,16 +88,14 @@ func CurrencyOf(data []byte) (number uint8) {
 // Parse reads a whole payout, or nothing. A row's ref is its ref column if it has one. Otherwise it
 // is the payout's name, the receiver, and how many such rows name that receiver before it: not the
 // line, which moves, nor the amount, whose correction would then be paid as well.
-//
-// Unless expectedTotal is 0, the amounts must add up to it. That also settles whether 4,120 is one cell or two.
-func Parse(data []byte, name string, amounts Amounts, expectedTotal uint64) ([]Row, error) {
-	rows, ambiguity, err := readRows(data, amounts)
-	if err != nil {
+func Parse(data []byte, name string, amounts Amounts) (*File, error) {
+	f := &File{amounts: amounts}
+	if err := f.read(data); err != nil {
 		return nil, err
 	}
-	earlier, lines, total := map[ledger.Key]int{}, map[string]int{}, uint64(0)
-	for i := range rows {
-		row := &rows[i]
+	earlier, lines := map[ledger.Key]int{}, map[string]int{}
+	for i := range f.Rows {
+		row := &f.Rows[i]
 		if row.Ref == "" {
 			earlier[row.To]++
 			row.Ref, row.numbered = numberedRef(name, row.To, earlier[row.To]), true
@@ -82,78 +104,87 @@ func Parse(data []byte, name string, amounts Amounts, expectedTotal uint64) ([]R
 			return nil, fmt.Errorf("line %d: line %d has the same ref, %.80q", row.Line, line, row.Ref)
 		}
 		lines[row.Ref] = row.Line
-		if total += row.Amount; total > math.MaxInt64 {
+		if f.total += row.Amount; f.total > math.MaxInt64 {
 			return nil, fmt.Errorf("line %d: the amounts add up to more than any account can hold", row.Line)
 		}
 	}
-	switch {
-	case len(rows) == 0:
+	if len(f.Rows) == 0 {
 		return nil, errors.New("it has no payments; each line is to,amount or to,amount,memo")
-	case total == expectedTotal:
-	case ambiguity != nil:
-		return nil, ambiguity
-	case expectedTotal != 0:
-		return nil, fmt.Errorf("its %d rows add up to %s, and --expect-total is %s; nothing was sent",
-			len(rows), amounts.Currency.Format(total), amounts.Currency.Format(expectedTotal))
 	}
-	return rows, nil
+	return f, nil
 }
 
-// readRows also returns the first row whose amount may have been cut short at a comma.
-func readRows(data []byte, amounts Amounts) (rows []Row, ambiguity *sheet.RowError, err error) {
+// Settle fails unless the amounts add up to the total that the user expects, or, if that is empty, unless the file can be
+// read in only one way. A total that fits settles each doubt, such as whether 4,120 is one cell or two.
+func (f *File) Settle(expected string) error {
+	var total uint64
+	if expected != "" {
+		var err error
+		if total, err = f.amounts.Parse(expected); err != nil {
+			return fmt.Errorf("--expect-total: %w", err)
+		}
+	}
+	switch doubt := cmp.Or(f.doubt, f.point); {
+	case f.point != nil && isBarelyPointed(expected) && !slices.ContainsFunc(f.Rows, func(row Row) bool { return !pointed.MatchString(row.written) }):
+		return f.point // 1.200 and 2.300 make 3.500 in either reading
+	case total == f.total:
+	case expected != "":
+		wrong := fmt.Errorf("its %d rows add up to %s, and --expect-total is %s; nothing was sent", len(f.Rows), f.amounts.Currency.Format(f.total), f.amounts.Currency.Format(total))
+		if doubt != nil {
+			return fmt.Errorf("%w. See %w", wrong, doubt)
+		}
+		return wrong
+	case doubt != nil:
+		return fmt.Errorf("%w, or give the total from your own books with --expect-total", doubt)
+	}
+	return nil
+}
+
+func (f *File) noteDoubt(doubt *sheet.RowError) { f.doubt = cmp.Or(f.doubt, doubt) }
+
+func (f *File) read(data []byte) error {
 	reader, err := sheet.NewReader(bytes.NewReader(data), columns...)
 	if err != nil {
-		return nil, nil, err
+		return err
+	}
+	reader.OnDoubt = func(doubt *sheet.RowError) error {
+		f.noteDoubt(doubt)
+		return nil
 	}
 	for {
 		start := reader.Offset()
 		row, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return rows, ambiguity, nil
+			break
 		} else if err != nil {
-			return nil, nil, err
+			return err
 		}
-		payment, err := parseRow(row.Cells, amounts)
-		if err != nil {
-			return nil, nil, &sheet.RowError{Line: row.Line, Err: err}
-		}
-		rows = append(rows, Row{Line: row.Line, Payment: payment})
-		if ambiguity == nil {
-			if err := checkComma(row.Cells, reader.After(amountColumn), data[start:reader.Offset()]); err != nil {
-				ambiguity = &sheet.RowError{Line: row.Line, Err: err}
-			}
+		if err := f.add(row, reader.After(amountColumn), data[start:reader.Offset()]); err != nil {
+			return &sheet.RowError{Line: row.Line, Err: err}
 		}
 	}
+	if line := reader.Unended(); line != 0 {
+		f.noteDoubt(&sheet.RowError{Line: line, Err: errors.New("it has no line end, so the file may be cut short. If it is whole, end that line")})
+	}
+	f.SetAside, f.point = reader.SetAside(), doubtOfPoint(f.Rows, reader.Separator(), f.amounts)
+	return checkRefsAfterMemos(f.Rows, reader.HasHeader())
 }
 
-// These match an amount and the cells after it, where together they read as one number: 4,120 or 1,20,000; and 12,50 or 1.200,50.
-var (
-	thousands = regexp.MustCompile(`^(\d{1,3}(?:,\d\d)?,\d{3})(\.\d*)?` + endOfAmount)
-	decimals  = regexp.MustCompile(`^((?:\d+|\d{1,3}\.\d{3}),\d\d)` + endOfAmount)
-)
-
-// endOfAmount allows for one word, which may be a currency such as €, US$, euros or 円, and for the dash that says that there are no cents.
-const endOfAmount = `\s*(\pL*[\p{Sc}.]?|/?-)(,|$)`
-
-// checkComma fails if a comma that was read as the end of the amount may be a part of it. The row's own text decides,
-// since quotes or another separator leave no doubt.
-func checkComma(cells []string, after []int, text []byte) error {
-	if len(after) == 0 {
-		return nil
+func (f *File) add(row sheet.Row, afterAmount []int, text []byte) error {
+	payment, err := parseRow(row.Cells, f.amounts)
+	if err != nil {
+		return err
 	}
-	joined := []byte(cells[amountColumn])
-	for _, column := range after {
-		joined = append(append(joined, ','), cells[column]...)
+	if err := checkComma(row.Cells, afterAmount, text, int(f.amounts.Currency.Decimals)); err != nil {
+		f.noteDoubt(&sheet.RowError{Line: row.Line, Err: err})
 	}
-	match := thousands.FindSubmatch(joined)
-	if match == nil && after[0] == memoColumn { // refs that count the rows have two digits in most files
-		match = decimals.FindSubmatch(joined)
+	added := Row{Line: row.Line, Payment: payment, written: row.Cells[amountColumn]}
+	if memo := row.Cells[memoColumn]; memo != "" && payment.Ref != "" && hasBareComma(text, memo, payment.Ref) {
+		// Prose has a space after its comma, where the row's other commas have none.
+		added.followsMemo, added.mayEndMemo = true, bytes.Contains(text, []byte(memo+", ")) && !bytes.Contains(text, []byte(", "+added.written))
 	}
-	if match == nil || !bytes.Contains(bytes.Join(bytes.Fields(text), nil), match[1]) {
-		return nil
-	}
-	return fmt.Errorf("write the amount with no comma: %s could be one amount, or %s with the %s %s. If it is the second, put %[4]q in quotes, or give the file's total with --expect-total",
-		match[1], cells[amountColumn], columns[after[0]][0], cells[after[0]])
+	f.Rows = append(f.Rows, added)
+	return nil
 }
 
 func parseRow(cells []string, amounts Amounts) (p client.Payment, err error) {

@@ -13,7 +13,15 @@ import (
 var addresses = strings.NewReplacer("ANN", ledger.Key{1}.Address(), "ann", ledger.Key{1}.String(), "BOB", ledger.Key{2}.Address())
 
 func parse(text, name string) ([]Row, error) {
-	return Parse([]byte(addresses.Replace(text)), name, Amounts{}, 0)
+	return settled([]byte(addresses.Replace(text)+"\n"), name, Amounts{}, "")
+}
+
+func settled(data []byte, name string, amounts Amounts, total string) ([]Row, error) {
+	file, err := Parse(data, name, amounts)
+	if err != nil {
+		return nil, err
+	}
+	return file.Rows, file.Settle(total)
 }
 
 func refs(t *testing.T, text, name string) (refs []string) {
@@ -60,9 +68,9 @@ func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.
 	} {
 		_, err := parse(text, "pay")
 		require.ErrorContains(t, err, "could be one amount, or 4 with the", text)
-		_, err = Parse([]byte(addresses.Replace(text)), "pay", Amounts{}, 4120)
+		_, err = settled([]byte(addresses.Replace(text)), "pay", Amounts{}, "4120")
 		require.ErrorContains(t, err, "could be one amount", "a total that does not fit settles nothing: %s", text)
-		rows, err := Parse([]byte(addresses.Replace(text)), "pay", Amounts{}, 4)
+		rows, err := settled([]byte(addresses.Replace(text)), "pay", Amounts{}, "4")
 		require.NoError(t, err, text)
 		require.EqualValues(t, 4, rows[0].Amount)
 	}
@@ -75,9 +83,9 @@ func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.
 }
 
 func TestAPayoutMustAddUpToTheTotalThatIsExpected(t *testing.T) {
-	_, err := Parse([]byte(addresses.Replace("ANN,4\nBOB,5")), "pay", Amounts{}, 10)
+	_, err := settled([]byte(addresses.Replace("ANN,4\nBOB,5")), "pay", Amounts{}, "10")
 	require.ErrorContains(t, err, "its 2 rows add up to 9, and --expect-total is 10")
-	_, err = Parse([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12")), "pay", Amounts{}, 10)
+	_, err = settled([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12")), "pay", Amounts{}, "10")
 	require.ErrorContains(t, err, "line 2: the amounts add up to more")
 }
 
@@ -103,7 +111,7 @@ func TestAPayoutIsInOneCurrencyAndItsAmountsCannotBeMisread(t *testing.T) {
 		pesos + ",12,50":    "could be one amount",
 	} {
 		require.EqualValues(t, ledger.DevMXN, CurrencyOf([]byte(text)))
-		_, err := Parse([]byte(text), "pay", amounts, 0)
+		_, err := settled([]byte(text), "pay", amounts, "")
 		require.ErrorContains(t, err, want)
 	}
 }

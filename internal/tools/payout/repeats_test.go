@@ -17,7 +17,18 @@ var fiveToAnn = ledger.Payment{To: ledger.Key{1}, Amount: 5}.Sign(ledger.Hash{1}
 func afterPaying(t *testing.T, ref, text string) error {
 	rows, err := parse("to;amount;ref;memo\n"+text, "pay")
 	require.NoError(t, err)
-	return RefuseChanges(rows, map[string]ledger.Transfer{ref: fiveToAnn}, ledger.Currency{})
+	return newPayout(true, map[string]ledger.Transfer{ref: fiveToAnn}).Compare(rows, ledger.Currency{})
+}
+
+func newPayout(isGiven bool, signed map[string]ledger.Transfer) Past {
+	return Past{Name: "pay", IsGiven: isGiven, Signed: signed, MayHaveHad: func(string) bool { return false }}
+}
+
+func mayBeSame(a, b string) bool {
+	var one spellings
+	one.add(a, 0)
+	_, found := one.find(b)
+	return found
 }
 
 func TestARefThatASpreadsheetMayHaveChangedStopsThePayout(t *testing.T) {
@@ -39,6 +50,7 @@ func TestARefThatASpreadsheetMayHaveChangedStopsThePayout(t *testing.T) {
 		"10:30":               {"10:30:00 AM"},
 		"2027-01-08 10:30:15": {"1/8/2027 10:30"},
 		"true":                {"TRUE", "WAHR", "VRAI"},
+		"inv - 3":             {"Inv - 3", "inv – 3", "#inv-3"},
 		"FALSE":               {"FALSO"},
 		"005582":              {"5 582 €", "5.582,00 €", "R$ 5.582,00", "5 582,00 kr"},
 		"nómina-1":            {"n?mina-1", "nÃ³mina-1", "no\u0301mina-1"},
@@ -60,7 +72,7 @@ func TestARefThatStandsForManyIsNeverSigned(t *testing.T) {
 func TestRefsThatOnlyLookAlikeAreSeparatePayments(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"004471", "004472"}, {"inv-01", "inv-1"}, {"2027-01", "2027-02"}, {"2027-01-02", "2027-02-01"}, {"Jan-27", "Feb-27"}, {"2027-01/2", "2027-02/1"},
-		{"4111111111111118", "4111111111111119"}, {"100000000000", "100000000001"}, {"46388", "46389"}, {"4471-01", "4571-01"}, {"一月", "二月"}, {"aB", "Ab"},
+		{"4111111111111118", "4111111111111119"}, {"100000000000", "100000000001"}, {"46388", "46389"}, {"4471-01", "4571-01"}, {"一月", "二月"},
 		{"inv-27", "pay-27"}, {"inv-27", "pay 27"}, {"2027-01", "inv-2027-01"}, {"2027-01", "inv-1"}, {"2027年1月", "2027年2月"},
 	} {
 		assert.NoError(t, afterPaying(t, pair[0], "ANN;5;"+pair[1]), pair)
@@ -81,7 +93,7 @@ func TestARowThatLosesItsRefAndItsMemosZerosIsNotPaidAgain(t *testing.T) {
 	rows, err := parse("ANN,5,4471", "pay")
 	require.NoError(t, err)
 	paid := ledger.Payment{To: ledger.Key{1}, Amount: 5, Memo: []byte("004471")}.Sign(ledger.Hash{1}, ledger.DevKey(1))
-	require.ErrorContains(t, RefuseRepeats(rows, "pay", false, map[string]ledger.Transfer{"r": paid}), "may repeat")
+	require.ErrorContains(t, newPayout(false, map[string]ledger.Transfer{"r": paid}).Compare(rows, ledger.Currency{}), "may repeat")
 }
 
 func FuzzSpelling(f *testing.F) {
@@ -101,7 +113,6 @@ func BenchmarkCheckingAPayoutAgainstAnEarlierOne(b *testing.B) {
 		signed[fmt.Sprintf("%08d", i)] = fiveToAnn
 	}
 	for b.Loop() {
-		require.NoError(b, RefuseRepeats(rows, "pay", false, signed))
-		require.NoError(b, RefuseChanges(rows, signed, ledger.Currency{}))
+		require.NoError(b, newPayout(true, signed).Compare(rows, ledger.Currency{}))
 	}
 }

@@ -246,11 +246,3 @@ func (all *spellings) find(cell string) (id int, found bool) {
 	}
 	return 0, false
 }
-
-// mayBeSame reports whether two cells may be one, before and after a spreadsheet saved it.
-func mayBeSame(a, b string) bool {
-	var one spellings
-	one.add(a, 0)
-	_, found := one.find(b)
-	return found
-}

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/payout"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// nameRows gives the missing payments the refs of the rows that they paid, in each --csv.
+func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []string, accepts bool) error {
+	isMissing := map[uint64]bool{}
+	for _, o := range missing {
+		isMissing[o.Transfer.Nonce()] = true
+	}
+	p.separateRefs = true // no row is signed here
+	for n, file := range f.files {
+		flags := sendFlags{csv: file, ref: nthOrEmpty(f.payouts, n), dryRun: !accepts, onlyMatches: true}
+		data, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		read, err := flags.readPayout(p, data)
+		if err != nil {
+			return err
+		}
+		// A row that the record has is open to a match only if a missing payment has taken its nonce.
+		open := slices.DeleteFunc(read.Rows, func(row payout.Row) bool {
+			signed, _ := p.store.Find(row.Ref)
+			return signed != nil && !isMissing[signed.Nonce()]
+		})
+		if err := matchRows(open, nthOrEmpty(f.nonces, n), missing, refs); err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
+	}
+	return nil
+}
+
+func nthOrEmpty(values []string, n int) string {
+	if n < len(values) {
+		return values[n]
+	}
+	return ""
+}
+
+// parseNonces reads a value of --nonces. If that is empty, any nonce is possible.
+func parseNonces(text string) (has func(nonce uint64) bool, err error) {
+	if text == "" || text == "none" {
+		return func(uint64) bool { return text == "" }, nil
+	}
+	var spans [][2]uint64
+	for part := range strings.SplitSeq(text, ",") {
+		ends := strings.SplitN(part, "-", 2)
+		first, firstErr := strconv.ParseUint(ends[0], 10, 64)
+		last, lastErr := strconv.ParseUint(ends[len(ends)-1], 10, 64)
+		if firstErr != nil || lastErr != nil || last < first {
+			return nil, fmt.Errorf("--nonces %.40q must be such as 12-40, or 12-40,45, or none", text)
+		}
+		spans = append(spans, [2]uint64{first, last})
+	}
+	return func(nonce uint64) bool {
+		return slices.ContainsFunc(spans, func(span [2]uint64) bool { return span[0] <= nonce && nonce <= span[1] })
+	}, nil
+}
+
+// matchRows fills in refs, which has one for each missing payment. Refs are not on the chain, so last month's salary looks
+// just like this month's, and only the user can say which nonces a payout has used. Among those, every payment to one
+// of its receivers must be exactly one row.
+func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs []string) error {
+	isPayouts, err := parseNonces(nonces)
+	if err != nil {
+		return err
+	}
+	type terms struct {
+		to     ledger.Key
+		amount uint64
+		memo   string
+	}
+	named, unmatched, lineOf := map[string]bool{}, map[terms][]string{}, map[ledger.Key]int{}
+	for _, ref := range refs {
+		named[ref] = true
+	}
+	for _, row := range rows {
+		if key := (terms{row.To, row.Amount, string(row.Memo)}); !named[row.Ref] {
+			unmatched[key], lineOf[row.To] = append(unmatched[key], row.Ref), row.Line
+		}
+	}
+	isAny := false
+	for i, o := range missing {
+		t := o.Transfer
+		isAny = isAny || isPayouts(t.Nonce())
+		line, key := lineOf[t.To()], terms{t.To(), t.Amount(), string(t.Memo())}
+		switch equal := unmatched[key]; {
+		case line == 0 || refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()):
+		case nonces == "":
+			return fmt.Errorf("line %d: its receiver was paid at nonce %d, on %s, but that may have been another payout, such as last month's. Find this payout's payments "+
+				"in the list by their times, and give --nonces FIRST-LAST, or --nonces none", line, t.Nonce(), formatTime(o.Time))
+		case len(equal) == 0:
+			return fmt.Errorf("line %d: its receiver was paid at nonce %d, with the memo %q, and no row is left with just that amount and memo. If a row has changed, "+
+				"put it back as it was paid. If that payment is not this payout's, leave it out of --nonces", line, t.Nonce(), t.Memo())
+		default:
+			refs[i], unmatched[key] = equal[0], equal[1:]
+		}
+	}
+	if !isAny && nonces != "" && nonces != "none" {
+		return fmt.Errorf("--nonces %.40s has none of the missing payments; if the payout made none, give --nonces none", nonces)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package keyring
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+)
+
+// A Roster lists the refs that have stood in the ref column of a payout's files. The store does not say which payout signed those.
+type Roster struct {
+	Refs []string `json:"refs"` // sorted
+	// Partial says that the payout was run before it had a roster, so it may have had any ref.
+	Partial bool   `json:"partial"`
+	CRC     uint32 `json:"crc"`
+}
+
+// MayHave reports whether a ref may have stood in one of the payout's files.
+func (r Roster) MayHave(ref string) bool {
+	_, found := slices.BinarySearch(r.Refs, ref)
+	return found || r.Partial
+}
+
+func (r Roster) sum() uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%x %t", r.Refs, r.Partial)) }
+
+func (a Account) rosterPath(payout string) string {
+	return filepath.Join(string(a)+".payouts", filepath.Base(a.refPath([]byte(payout))))
+}
+
+// Roster returns a payout's. Call it before Payout has noted a new name.
+func (a Account) Roster(payout string) (r Roster, err error) {
+	stored, err := os.ReadFile(a.rosterPath(payout))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		r.Partial, err = a.hasRun(payout)
+	case err == nil && (json.Unmarshal(stored, &r) != nil || r.CRC != r.sum()):
+		r = Roster{Partial: true} // which only widens the doubt
+	}
+	return r, err
+}
+
+// hasRun reports whether any file is noted as a payout's.
+func (a Account) hasRun(payout string) (bool, error) {
+	marks, err := os.ReadDir(string(a) + ".refs")
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for _, mark := range marks {
+		if names, err := payoutsIn(filepath.Join(string(a)+".refs", mark.Name())); err != nil || slices.Contains(names, payout) {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// Enrol durably adds refs to a payout's roster. It must come before any of them is signed.
+func (a Account) Enrol(payout string, r Roster, refs []string) error {
+	r.Refs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Refs, refs))))
+	r.CRC = r.sum()
+	return writeJSON(a.rosterPath(payout), r)
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if err := durable.MakeDir(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	return durable.WriteFile(vfs.Default, path, text)
+}

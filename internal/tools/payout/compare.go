@@ -1,0 +1,171 @@
+package payout
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A Past is what a wallet knows of a payout, and of the payments around it, before a file is run.
+type Past struct {
+	Name    string
+	IsGiven bool // the user gave the name; otherwise it is a guess from the file
+	// Signed is all that the account has signed, by ref.
+	Signed map[string]ledger.Transfer
+	// Elsewhere is what the wallet has signed from its other accounts, and on other networks.
+	Elsewhere map[string]ledger.Transfer
+	// MayHaveHad reports whether a ref that the user chose may have stood in an earlier file of this payout.
+	MayHaveHad func(ref string) bool
+}
+
+// An absentee is a signed payment whose ref is in no row of the file. It may still be there, under another ref.
+type absentee struct {
+	ledger.Transfer
+	ref      string
+	payout   string // if numbered
+	numbered bool
+}
+
+// Compare fails, and names the line, unless each row is either just as it was signed, or surely a payment that never was.
+// It never takes two refs for one, since 004471 and 4471 may be two invoices. The user must say which is meant.
+func (p Past) Compare(rows []Row, currency ledger.Currency) error {
+	inFile, unsigned := map[string]bool{}, map[ledger.Key][]Row{}
+	for _, row := range rows {
+		if inFile[row.Ref] = true; p.Signed[row.Ref] == nil {
+			unsigned[row.To] = append(unsigned[row.To], row)
+		}
+	}
+	absent := map[ledger.Key][]absentee{}
+	var lost *absentee // a row with no ref of its own that has left this payout
+	for i, signed := range []map[string]ledger.Transfer{p.Signed, p.Elsewhere} {
+		for ref, t := range signed {
+			if inFile[ref] || unsigned[t.To()] == nil && !strings.HasPrefix(ref, p.Name+"/") {
+				continue
+			}
+			a := absentee{Transfer: t, ref: ref}
+			if a.payout, a.numbered = payoutOf(ref, t.To()); a.numbered && a.payout == p.Name && i == 0 {
+				lost = &a
+			}
+			absent[t.To()] = append(absent[t.To()], a)
+		}
+	}
+	for _, row := range rows {
+		if others := absent[row.To]; others != nil && unsigned[row.To] != nil {
+			if err := p.refuseRepeat(unsigned[row.To], others, rows); err != nil {
+				return err
+			}
+			delete(absent, row.To)
+		}
+	}
+	if i := slices.IndexFunc(rows, func(row Row) bool { return row.numbered }); i >= 0 && lost != nil && !p.IsGiven {
+		return fmt.Errorf("line %d could belong to the payout %q, or to a new one: that payout signed %s to %s, and this file has no such row. "+
+			"Say with --ref which payout this file is; a new name pays every row again", rows[i].Line, p.Name, currency.Format(lost.Amount()), lost.To().Address())
+	}
+	for _, row := range rows {
+		if err := p.checkRow(row, currency); err != nil {
+			return fmt.Errorf("line %d: %w", row.Line, err)
+		}
+	}
+	return nil
+}
+
+func (p Past) checkRow(row Row, currency ledger.Currency) error {
+	switch t := p.Signed[row.Ref]; {
+	case t == nil && ruined.MatchString(row.Ref):
+		return fmt.Errorf("the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Ref, restoreRefs)
+	case t == nil:
+	case t.To() != row.To || t.Amount() != row.Amount || !bytes.Equal(t.Memo(), row.Memo):
+		return fmt.Errorf("%w: it was signed as %s to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
+			"under a new --ref. With this file, a new --ref would pay every row again", client.ErrRefReused, currency.Format(t.Amount()), t.To().Address(), t.Memo())
+	case row.mayEndMemo && p.IsAnothers(row):
+		return fmt.Errorf("another payout has signed the ref %.80q, which could also be the end of this row's memo. If it is, put the whole memo in quotes, and the row will be paid. "+
+			"If it is a ref, delete the row, or put the ref in quotes", row.Ref)
+	}
+	return nil
+}
+
+// IsAnothers reports whether another payout has signed a row's ref, so that this one will not pay it.
+func (p Past) IsAnothers(row Row) bool {
+	return !row.numbered && p.Signed[row.Ref] != nil && !p.MayHaveHad(row.Ref)
+}
+
+// refuseRepeat fails if one of a receiver's unsigned rows may be one of that receiver's absent payments. Within a payout it is enough
+// that the amounts are equal, however the refs are spelt. A name that is only a guess does not say where the payout ends,
+// so then every payment counts. A name that the user gave says that other payouts' payments are others, unless the refs are alike.
+func (p Past) refuseRepeat(unsigned []Row, absent []absentee, all []Row) error {
+	byAmount, byWords := map[uint64]*Row{}, map[string]*Row{}
+	var withNoRef *Row
+	var respelt spellings
+	for i := range slices.Backward(unsigned) {
+		row := &unsigned[i]
+		if byAmount[row.Amount] = row; row.numbered {
+			withNoRef = row
+		} else {
+			byWords[wordsOf(row.Ref)] = row
+			respelt.add(row.Ref, i)
+		}
+	}
+	slices.SortFunc(absent, func(a, b absentee) int { return cmp.Compare(b.Nonce(), a.Nonce()) })
+	for _, a := range absent {
+		if a.numbered || len(byWords) == 0 {
+			continue
+		}
+		row := byWords[wordsOf(a.ref)]
+		if i, found := respelt.find(a.ref); found {
+			row = &unsigned[i]
+		}
+		if row != nil {
+			return fmt.Errorf("line %d: the ref %q may be %q as a spreadsheet changes it, and that was already signed for the same receiver. %s. "+
+				"If this is another payment, give it a ref that begins with a word such as invoice", row.Line, row.Ref, a.ref, restoreRefs)
+		}
+	}
+	for _, a := range absent {
+		isOwn := a.numbered && a.payout == p.Name || !a.numbered && p.MayHaveHad(a.ref)
+		row := byAmount[a.Amount()]
+		switch {
+		case !isOwn && p.IsGiven:
+			continue
+		case isOwn && a.numbered:
+			row = cmp.Or(row, &unsigned[0])
+		case isOwn || a.numbered:
+			row = cmp.Or(row, withNoRef)
+		}
+		if row != nil {
+			return p.repeatError(*row, a, all)
+		}
+	}
+	return nil
+}
+
+var word = regexp.MustCompile(`[\pL\pM]+|\pN+`)
+
+// wordsOf is a ref without its case, spaces and punctuation.
+func wordsOf(ref string) string {
+	return strings.Join(word.FindAllString(strings.ToLower(norm.NFKC.String(ref)), -1), " ")
+}
+
+func (p Past) repeatError(row Row, earlier absentee, all []Row) error {
+	advice := "say with --ref which payout this file is; a new name pays every row again that has no ref of its own"
+	if p.IsGiven {
+		advice = "pay it from a file of its own, with a new --ref"
+	} else if slices.ContainsFunc(all, func(row Row) bool { return row.numbered && p.Signed[row.Ref] != nil }) {
+		advice = fmt.Sprintf("this file has begun as the payout %q, so to go on with it, give that as --ref; any other would pay its rows again", p.Name)
+	}
+	switch {
+	case !earlier.numbered:
+		return fmt.Errorf("line %d may repeat the payment with the ref %q. If so, give the row that ref, since any --ref would pay it again. If not, %s", row.Line, earlier.ref, advice)
+	case !row.numbered:
+		return fmt.Errorf("line %d may repeat a payment of the payout %q, which had no ref. If so, put that row back as it was; if not, pay it from a file of its own, with a new --ref", row.Line, earlier.payout)
+	}
+	return fmt.Errorf("line %d may repeat a payment of the payout %q: %s", row.Line, earlier.payout, advice)
+}
+
+const restoreRefs = "Nothing was sent. Put the refs back as they were, and have the spreadsheet keep that column as text"
