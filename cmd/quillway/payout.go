@@ -60,6 +60,11 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	if len(receivers) > 0 && p.amounts.Currency.Code != "" && !f.evenIfFrozen {
 		warnOfFrozen(ctx, cmd, p, receivers)
 	}
+	if f.dryRun && len(receivers) > 0 {
+		if err := p.CheckStore(ctx); err != nil { // or rows that are paid would count as yet to pay
+			return err
+		}
+	}
 	if f.dryRun {
 		return show(cmd, f.asJSON, &report, "%sThis was a dry run: nothing was signed or sent.\n", report.plan())
 	}

@@ -25,10 +25,12 @@ func restoredHome(s *shell) {
 	s.write("payroll.csv", row+row+row)
 	require.Contains(s, s.quillway(1, rent), "quillway reconcile --from dev:86")
 	s.quillway(1, payroll)
+	require.Contains(s, s.quillway(1, payroll+" --dry-run"), "quillway reconcile")
+	require.Contains(s, s.quillway(exitUndecided, "reconcile --from dev:86 --csv payroll.csv --ref march"), "may have been another payout")
 	var report reconcileReport
 	s.json(exitUndecided, "reconcile --from dev:86", &report)
 	require.Equal(s, []any{3, uint64(3)}, []any{len(report.Missing), *report.Accept})
-	naming := fmt.Sprintf("reconcile --from dev:86 --paid %s=rent --csv payroll.csv --ref march", report.Missing[0].ID)
+	naming := fmt.Sprintf("reconcile --from dev:86 --paid %s=rent --csv payroll.csv --ref march --nonces 2-99", report.Missing[0].ID)
 	require.Contains(s, s.quillway(exitUndecided, naming), "add --accept 3")
 	s.quillway(1, naming+" --accept 4")
 	s.quillway(1, naming+" --accept 3 --paid 00=tea")
