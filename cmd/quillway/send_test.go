@@ -70,7 +70,7 @@ func (c *clerk) read(file, ref, text string) (name string, unsigned []client.Rec
 	for _, row := range read.Rows {
 		if earlier, _ := c.payer.store.Find(row.Ref); earlier == nil {
 			c.nonce++
-			transfer := ledger.Payment{To: row.To, Amount: row.Amount, Nonce: c.nonce}.Sign(ledger.Hash{1}, ledger.DevKey(1))
+			transfer := ledger.Payment{To: row.To, Amount: row.Amount, Memo: row.Memo, Nonce: c.nonce}.Sign(ledger.Hash{1}, ledger.DevKey(1))
 			unsigned = append(unsigned, client.Record{Ref: row.Ref, Transfer: transfer})
 		}
 	}

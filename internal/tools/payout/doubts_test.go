@@ -24,5 +24,6 @@ func TestAnAmountInDoubtIsPaidOnlyWithItsTotal(t *testing.T) {
 	}
 	require.ErrorContains(t, check("ANN;1.200\nBOB;2.300\n", "3.500"), "line 1", "the total fits either reading")
 	dinars.Unit = ""
-	require.NoError(t, check("ANN,1.200,2027-01\nBOB,KWD 12,004471\nBOB,12 KWD,50\n", ""))
+	require.NoError(t, check("ANN,1.200,2027-01\n", ""))
+	require.NoError(t, check("BOB,KWD 12,004471\nBOB,12 KWD,50\n", ""))
 }
