@@ -65,7 +65,7 @@ func amountsReadBack(s *shell) {
 	require.NoError(s, err)
 	require.Equal(s, []string{"received", "25.00 MXN"}, rows[2][2:4])
 	s.write("again.csv", shop+","+rows[2][3]+"\n")
-	s.quillway(0, "send --csv again.csv --from dev:31")
+	s.quillway(0, "send --csv again.csv --from dev:31 --ref again")
 	require.EqualValues(s, 5000, s.account("shop@MXN").Balance)
 }
 
