@@ -168,7 +168,8 @@ func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
 	before := reaches(t, f, w.show(fork))
 
 	restarted := w.open(fs.CrashClone(vfs.CrashCloneCfg{}))
-	require.True(t, restarted.Current())
+	require.False(t, restarted.Current(), "however recent, the copy may have gone back with the disk")
+	require.WithinDuration(t, time.Now(), restarted.ReadAt(), time.Hour)
 	for height := uint64(originHeight); height <= before.Tip().Height; height++ {
 		require.Equal(t, before.At(height), restarted.Fork().At(height))
 	}

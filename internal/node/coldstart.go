@@ -94,7 +94,7 @@ func (n *Node) heedOperators(ctx context.Context) error {
 
 // ErrNotWaiting is StopWaiting's answer if the signer has no such wait to end.
 var ErrNotWaiting = errors.New("this signer is not waiting for missing members, so nothing was changed. " +
-	"Either it votes already, or it has yet to hear from 70% of the weight and catch up: `quillway doctor` says which")
+	"Either it votes already, or it has yet to read the base chain, hear from 70% of the weight and catch up: `quillway doctor` says which")
 
 // StopWaiting has a running signer finish its cold start without the members that are missing, and names them.
 func StopWaiting(ctx context.Context, disk vfs.FS, votesDir string) (missing string, err error) {

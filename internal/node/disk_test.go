@@ -440,9 +440,6 @@ func TestASignerThatKeepsTheBaseChainInMemoryStillHelpsToUnlistADeadGateway(t *t
 }
 
 func TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway(t *testing.T) {
-	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
-		return
-	}
 	unlistsAfterTheBaseChainGrows(t, 1000, true)
 }
 
