@@ -345,3 +345,21 @@ func FuzzTheAuditReadsTransfersAsTheNodesDo(f *testing.F) {
 		}
 	})
 }
+
+// With no least fee and no reserve, an account that has never been paid can send. That puts it in the list.
+func TestTheReplayOpensASenderThatHasNeverBeenPaid(t *testing.T) {
+	w, opening, freezer := new(bank), ledger.DevOpening{Keyed: 3, Balance: balance}, ledger.DevKey(9000)
+	free := ledger.Currencies{{Code: "USD", Supply: 3 * balance, Freezer: ledger.KeyOf(freezer)}}
+	report := w.play(t, listing(free), opening, func(height uint64) ([]ledger.Transfer, *ledger.Settings) {
+		if height != 2 {
+			return nil, nil
+		}
+		return []ledger.Transfer{
+			ledger.Payment{Kind: ledger.Freeze, To: dev(1)}.Sign(w.chainID, freezer),
+			ledger.Payment{To: dev(77), Amount: 1}.Sign(w.chainID, ledger.DevKey(0)),
+			ledger.Payment{Kind: ledger.Freeze, To: dev(2), Nonce: 1}.Sign(w.chainID, freezer),
+		}, nil
+	})
+	require.Empty(t, report.Violations)
+	require.Equal(t, []uint64{5, 2}, []uint64{report.Totals[0].Accounts, report.Totals[0].Frozen})
+}

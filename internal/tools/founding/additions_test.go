@@ -29,7 +29,7 @@ func TestGatewaysWithBucketsBecomeTheKeepersIfThereAreTwo(t *testing.T) {
 		{Descriptors{Nodes: three, Keepers: []string{"north", "east"}}, []string{"east", "north"}},
 	} {
 		genesis := settings()
-		require.NoError(t, Found(t.Context(), genesis, c.descriptors, rows(t, "A,5"), t.TempDir()))
+		require.NoError(t, Found(t.Context(), genesis, c.descriptors, rows(t, "A,5\n"), t.TempDir()))
 		require.EqualValues(t, ledger.NewestRuleVersion, genesis.Settings.RuleVersion)
 		var names []string
 		for _, m := range genesis.Settings.Keepers() {
@@ -44,15 +44,15 @@ func TestAGenesisNamesTheSimulatorsKeyUnlessItIsOfTheFirstRules(t *testing.T) {
 	require.NoError(t, err)
 	without := Descriptors{Nodes: smallest(t), NeedsSimulator: true}
 	with := Descriptors{Nodes: append(smallest(t), made.Descriptor), NeedsSimulator: true}
-	require.ErrorContains(t, Found(t.Context(), settings(), without, rows(t, "A,5"), t.TempDir()), "give the base.json")
+	require.ErrorContains(t, Found(t.Context(), settings(), without, rows(t, "A,5\n"), t.TempDir()), "give the base.json")
 
 	genesis := settings()
-	require.NoError(t, Found(t.Context(), genesis, with, rows(t, "A,5"), t.TempDir()))
+	require.NoError(t, Found(t.Context(), genesis, with, rows(t, "A,5\n"), t.TempDir()))
 	require.Equal(t, made.Key, genesis.Settings.Additions().Simulator)
 
 	genesis = settings()
 	genesis.Settings.RuleVersion = ledger.FirstRuleVersion
-	require.NoError(t, Found(t.Context(), genesis, with, rows(t, "A,5"), t.TempDir()))
+	require.NoError(t, Found(t.Context(), genesis, with, rows(t, "A,5\n"), t.TempDir()))
 	require.Empty(t, genesis.Settings.More)
 }
 

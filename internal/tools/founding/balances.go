@@ -36,12 +36,13 @@ type Progress func(stage Stage, share float64)
 type Balances struct {
 	CSV      string
 	Unit     sheet.Unit
+	Totals   []string // what the founder expects each currency's rows to add up to; may be empty
 	Progress Progress // may be nil
 }
 
 // convert reads the CSV, and replaces the balances file at out if accept agrees to the opening, and to the
 // currencies with the supplies that the rows add up to.
-func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out string, accept func(ledger.Opening, ledger.Currencies) error) error {
+func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out string, accept func(*table, ledger.Opening, ledger.Currencies) error) error {
 	var expectedRows uint64
 	if info, err := os.Stat(b.CSV); err == nil {
 		expectedRows = uint64(info.Size()) / shortestRowBytes
@@ -71,7 +72,7 @@ func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out st
 		for number := range currencies {
 			currencies[number].Supply = builder.Supply(uint8(number))
 		}
-		return accept(opening, currencies)
+		return accept(t, opening, currencies)
 	})
 }
 

@@ -66,6 +66,7 @@ func smallest(t *testing.T) []string {
 func TestAGenesisOpensWithExactlyTheRowsOfTheFile(t *testing.T) {
 	dir, descriptors := t.TempDir(), smallest(t)
 	balances := rows(t, "\ufeffAddress,Amount\r\nA,5\r\n\r\n# a note\r\nB, 7\r\nC,0")
+	balances.Totals = []string{"12"}
 	require.NoError(t, Found(t.Context(), settings(), Descriptors{Nodes: descriptors}, balances, dir))
 	genesis, err := service.LoadGenesis(filepath.Join(dir, GenesisFile))
 	require.NoError(t, err)
@@ -142,7 +143,7 @@ func TestABadDescriptorIsNamedByItsFile(t *testing.T) {
 		"1 to 1024 signers, not 0":               {good[1]},
 		"(heavy): it holds more than 30% of the": {good[0], other("b"), other("c"), descriptorOf(t, heavy), good[1]},
 	} {
-		require.ErrorContains(t, Found(t.Context(), settings(), Descriptors{Nodes: descriptors}, rows(t, "A,1"), t.TempDir()), complaint)
+		require.ErrorContains(t, Found(t.Context(), settings(), Descriptors{Nodes: descriptors}, rows(t, "A,1\n"), t.TempDir()), complaint)
 	}
 }
 
@@ -150,13 +151,13 @@ func TestTheFounderChoosesWhoStandsAndWhichGatewaysAreListed(t *testing.T) {
 	first, gateway := smallest(t), descriptorOf(t, newNode(t, service.Gateway, "g"))
 	chosen := descriptorOf(t, newNode(t, service.Producer, "q"))
 	genesis := settings()
-	require.NoError(t, Found(t.Context(), genesis, Descriptors{Nodes: append(first[:2:2], "east="+gateway), Standing: []string{"bolt=" + chosen}}, rows(t, "A,1"), t.TempDir()))
+	require.NoError(t, Found(t.Context(), genesis, Descriptors{Nodes: append(first[:2:2], "east="+gateway), Standing: []string{"bolt=" + chosen}}, rows(t, "A,1\n"), t.TempDir()))
 	require.Len(t, genesis.Ranking, 2)
 	require.Equal(t, ledger.Members{{Name: "bolt", Key: genesis.Ranking[1].Key, Address: "q:7100"}}, genesis.Settings.Standing)
 	require.Len(t, genesis.Settings.Gateways, 1)
 	require.Equal(t, []string{"east", "g:7100"}, []string{genesis.Settings.Gateways[0].Name, genesis.Settings.Gateways[0].Address})
 
-	err := Found(t.Context(), settings(), Descriptors{Nodes: first, Standing: first[:1]}, rows(t, "A,1"), t.TempDir())
+	err := Found(t.Context(), settings(), Descriptors{Nodes: first, Standing: first[:1]}, rows(t, "A,1\n"), t.TempDir())
 	require.ErrorContains(t, err, "not the producer.json")
 	_, err = ReadMembers(service.Gateway, []string{filepath.Join(filepath.Dir(gateway), ConfigFile)})
 	require.ErrorContains(t, err, "not the gateway.toml")

@@ -20,7 +20,7 @@ func TestEachSupplyOfAGenesisIsTheSumOfItsRows(t *testing.T) {
 		return Found(t.Context(), genesis, Descriptors{Nodes: nodes, Currencies: succession.CurrencyEdits{Texts: currencies}}, balances, dir)
 	}
 	const dollars, pesos = "USD,decimals=2,min-fee=0.01,reserve=0", "MXN,decimals=3,min-fee=0,reserve=1MXN"
-	balances := rows(t, fmt.Sprintf("A,5.00\n%s,7 MXN\nB,0.25", ledger.DevPesos(0).Address().Address()))
+	balances := rows(t, fmt.Sprintf("A,5.00\n%s,7 MXN\nB,0.25\n", ledger.DevPesos(0).Address().Address()))
 	require.ErrorContains(t, found(settings(), dir, balances, dollars), "line 2: the address is in currency 1")
 	require.ErrorContains(t, found(settings(), dir, rows(t, "A,500"), dollars), "could be read in two ways")
 	require.ErrorContains(t, found(settings(), dir, balances, dollars, pesos+",supply=9MXN"), "leave out supply=")
@@ -41,6 +41,6 @@ func TestEachSupplyOfAGenesisIsTheSumOfItsRows(t *testing.T) {
 
 	first := settings()
 	first.Settings.RuleVersion = ledger.FirstRuleVersion
-	require.NoError(t, found(first, t.TempDir(), rows(t, "A,5\n"+ledger.DevPesos(0).Address().Address()+",7")))
+	require.NoError(t, found(first, t.TempDir(), rows(t, "A,5\n"+ledger.DevPesos(0).Address().Address()+",7\n")))
 	require.EqualValues(t, 12, first.Opening.Supply, "the first rules know no mark")
 }

@@ -93,6 +93,7 @@ type table struct {
 	amount amountReader
 	rows   uint64
 	runs   []run
+	doubt  error // why the file may lack money, though every row is sound
 }
 
 // A run is rows on consecutive lines, named by its first. Most files are one run.
@@ -129,12 +130,24 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 			}
 		}
 		if progress(b.offset); errors.Is(b.end, io.EOF) {
+			t.doubt = doubtOf(reader)
 			return errors.Join(faults...)
 		} else if b.end != nil {
 			return errors.Join(append(faults, b.end)...)
 		}
 	}
 	return errors.Join(append(faults, ctx.Err(), errRestUnread)...)
+}
+
+// doubtOf judges a file that has been read to its end.
+func doubtOf(reader *sheet.Reader) error {
+	if line := reader.Unended(); line != 0 {
+		return &sheet.RowError{Line: line, Err: errors.New("it has no line end, so the file may be cut short. If it is whole, end that line")}
+	}
+	if notes := reader.SetAside(); len(notes) > 0 {
+		return &sheet.RowError{Line: notes[0], Err: fmt.Errorf("this note has an address, so it may be a row whose money would be left out (notes like it: %d). Make each a row or delete it", len(notes))}
+	}
+	return nil
 }
 
 func (t *table) add(r *row, key ledger.Key) error {
