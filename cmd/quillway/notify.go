@@ -82,9 +82,9 @@ payee has the kind take or exchange in its entry.`,
 	_ = cmp.Or(command.MarkFlagRequired("url"), command.MarkFlagRequired("secret"), command.MarkFlagRequired("state")) // all exist
 	command.AddCommand(
 		newNotifyChange("add", "Added", notify.List.AddTo, "Watch more accounts, or change their refs and urls",
-			"Add an account before you hand it out: no block that is made after this command has\nreturned is passed without it."),
+			"Add an account before you hand it out: no block that is made after this command has\nreturned is passed without it. A new ref is for those blocks only: earlier ones keep the\nref that they had, and go to the last url that was given with it."),
 		newNotifyChange("remove", "Removed", notify.List.RemoveFrom, "Stop watching accounts",
-			"Webhooks that an account is still owed wait until it is added again."),
+			"An account is owed webhooks for all blocks up to a minute after this command, even those\nthat the notifier has yet to read. What it is still owed waits until it is added again."),
 	)
 	return command
 }

@@ -9,7 +9,7 @@ import (
 
 // accounts are those that are watched. Their rows hold no pointers, so the collector need not read millions.
 //
-// One goroutine changes them, and may read them freely. Others call only urlOf.
+// One goroutine changes them, and may read them freely. Others call only lookUp, urlIn and urlOf.
 type accounts struct {
 	usualURL string
 
@@ -18,6 +18,9 @@ type accounts struct {
 	refs    []byte
 	urls    []string
 	numbers map[string]uint32 // of urls
+
+	// changedAt has the end, in milliseconds, of the last period of each account that has a past.
+	changedAt map[ledger.Key]int64
 }
 
 type row struct{ refAt, refBytes, url uint32 }
@@ -26,12 +29,14 @@ type row struct{ refAt, refBytes, url uint32 }
 type listing struct{ ref, url string }
 
 func newAccounts(usualURL string) *accounts {
-	return &accounts{usualURL: usualURL, rows: map[ledger.Key]row{}, numbers: map[string]uint32{}}
+	return &accounts{usualURL: usualURL, rows: map[ledger.Key]row{}, numbers: map[string]uint32{}, changedAt: map[ledger.Key]int64{}}
 }
 
-func (a *accounts) has(account ledger.Key) bool {
-	_, ok := a.rows[account]
-	return ok
+// mayHave reports whether an account is listed, or may have been when a block that is still to be read was made.
+func (a *accounts) mayHave(account ledger.Key) bool {
+	_, listed := a.rows[account]
+	_, changed := a.changedAt[account]
+	return listed || changed
 }
 
 func (a *accounts) listingOf(account ledger.Key) (listing, bool) {
@@ -41,6 +46,14 @@ func (a *accounts) listingOf(account ledger.Key) (listing, bool) {
 	}
 	return listing{string(a.refs[r.refAt:][:r.refBytes]), a.urls[r.url]}, true
 }
+
+func (a *accounts) lookUp(account ledger.Key) (listing, bool) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.listingOf(account)
+}
+
+func (a *accounts) urlIn(l listing) string { return cmp.Or(l.url, a.usualURL) }
 
 // urlOf returns "" for an account that has been removed.
 func (a *accounts) urlOf(account ledger.Key) string {

@@ -216,7 +216,11 @@ func (c *courier) deliver(ctx context.Context, account ledger.Key, first, end ui
 		if err != nil {
 			return 0, err
 		}
-		if url := c.accounts.urlOf(account); url == "" || !c.sender.send(ctx, url, account, message) {
+		url, err := c.urlFor(account, refIn(message))
+		if err != nil {
+			return 0, err
+		}
+		if url == "" || !c.sender.send(ctx, url, account, message) {
 			break
 		}
 		if err := c.queue.remove(account, number); err != nil {

@@ -71,13 +71,13 @@ func (in inbox) waiting() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, changeSuffix) }), err
 }
 
-// parse reads a change's name.
+// parse reads a change's name. A date that is yet to come is of a clock that has since been set back.
 func (in inbox) parse(name string) (number uint64, putAt time.Time, _ error) {
 	var millis int64
 	if _, err := fmt.Sscanf(name, "%d-%d-", &number, &millis); err != nil {
 		return 0, putAt, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
 	}
-	return number, time.UnixMilli(millis), nil
+	return number, time.UnixMilli(min(millis, time.Now().UnixMilli())), nil
 }
 
 // oldest returns when the first change that waits was put, or else the present.
@@ -115,12 +115,16 @@ func (in inbox) put(change *pebble.Batch) error {
 }
 
 // empty applies each change, and then removes it for good. So a crash can repeat only the last, which does no harm.
-func (in inbox) empty(apply func(change []byte) error) (changes int, _ error) {
+func (in inbox) empty(apply func(change []byte, putAt time.Time) error) (changes int, _ error) {
 	names, err := in.waiting()
 	for _, name := range names {
+		_, putAt, err := in.parse(name)
+		if err != nil {
+			return 0, err
+		}
 		change, err := in.read(name)
 		if err == nil {
-			err = apply(change)
+			err = apply(change, putAt)
 		}
 		if err == nil {
 			err = errors.Join(in.disk.Remove(in.path(name)), in.sync(in.path("")))

@@ -32,8 +32,8 @@ type Config struct {
 	URL     string // for the accounts that name none
 	Secrets []Secret
 	Dir     string // of the accounts, the cursor and the queue
-	// From is the block to go on from, if it differs from the last that was given. Without one, a new folder
-	// begins just before its first accounts were added.
+	// From is the block to go on from, if it differs from the last that was given. It cannot be beyond the next to be made.
+	// Without one, a new folder begins just before its first accounts were added.
 	From        uint64
 	Wait        client.Status
 	Types       []client.ActivityType // nil for all
@@ -98,25 +98,11 @@ func (n *notifier) follow(ctx context.Context) error {
 			}
 			if time.Since(reportedAt) >= reportEvery {
 				reportedAt = time.Now()
+				n.accounts.forgetChanges(block.Time())
 				n.Log.Info("progress", "block", block.Height, "behind", time.Since(block.Time()).Round(time.Second), "waiting", n.courier.waiting.Load())
 			}
 		}
 	}
-}
-
-// begin moves the cursor only for a From that is new, so a service may keep the flag through its restarts.
-// It must come before the inbox is emptied, which has the date of the first accounts.
-func (n *notifier) begin(ctx context.Context) (err error) {
-	state := n.queue.state
-	switch {
-	case n.From != 0 && n.From != state.From:
-		state.From, state.Next = n.From, client.BlockCursor{Height: n.From}
-	case state.Next.Height == 0:
-		if state.Next, err = n.firstPlace(ctx); err != nil {
-			return err
-		}
-	}
-	return n.queue.add(nil, state)
 }
 
 // take empties the inbox after the block has come, so it watches every account that was added before the block was made.
@@ -124,7 +110,11 @@ func (n *notifier) take(block *client.Block) error {
 	if err := n.takeChanges(); err != nil {
 		return err
 	}
-	webhooks, state := compose(block, n.accounts, n.Config), n.queue.state
+	webhooks, err := n.compose(block)
+	if err != nil {
+		return err
+	}
+	state := n.queue.state
 	state.Next = block.Next()
 	n.courier.number(webhooks)
 	if err := n.queue.add(webhooks, state); err != nil {
@@ -137,7 +127,7 @@ func (n *notifier) take(block *client.Block) error {
 func (n *notifier) inbox() inbox { return inbox{cmp.Or(n.disk, vfs.Default), n.Dir} }
 
 func (n *notifier) takeChanges() error {
-	changes, err := n.inbox().empty(func(change []byte) error { return n.queue.apply(change, n.accounts) })
+	changes, err := n.inbox().empty(func(change []byte, putAt time.Time) error { return n.queue.apply(change, putAt, n.accounts) })
 	if changes > 0 {
 		n.Log.Info("the accounts have changed", "accounts", len(n.accounts.rows))
 	}

@@ -144,7 +144,7 @@ func refusing(refs ...string) func(http.ResponseWriter, *http.Request, payload) 
 
 func (f *firm) start() (stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
-	f.Client = must(client.New(client.Config{Gateways: []string{f.gateway.URL}, Genesis: f.Genesis, HTTP: f.HTTP(), Patience: 2 * time.Second}))
+	f.Client = f.newClient()
 	config := f.Config
 	var running sync.WaitGroup
 	running.Go(func() { assert.ErrorIs(f, Run(ctx, config), context.Canceled) })
@@ -389,7 +389,7 @@ func TestARemovedAccountKeepsWhatItWasOwedAndGetsNoMore(t *testing.T) {
 	f.pay(both, 1)
 	f.gets("ana", 1)
 	f.unlist(dev(2))
-	f.pay(both, 2)
+	f.payAt(2*clockSlack, 2)
 	f.gets("ana", 1, 2)
 	f.play(nil)
 	f.list("%s,bo", dev(2))
@@ -413,13 +413,13 @@ func TestADamagedChangeStopsTheNotifierAndADraftDoesNot(t *testing.T) {
 	in := inbox{vfs.NewMem(), "/state"}
 	require.NoError(t, in.put(listOf("%s,ana", dev(1)).additions()))
 	require.NoError(t, must(in.disk.Create(in.path("00000000000000000002-draft"), "")).Close())
-	require.Equal(t, 1, must(in.empty(func([]byte) error { return nil })))
+	require.Equal(t, 1, must(in.empty(func([]byte, time.Time) error { return nil })))
 
 	require.NoError(t, in.put(listOf("%s,bo", dev(2)).additions()))
 	file := must(in.disk.OpenReadWrite(in.path(must(in.waiting())[0]), ""))
 	must(file.WriteAt([]byte("rot"), 20))
 	require.NoError(t, file.Close())
-	_, err := in.empty(func([]byte) error { return nil })
+	_, err := in.empty(func([]byte, time.Time) error { return nil })
 	require.ErrorContains(t, err, "is damaged")
 }
 

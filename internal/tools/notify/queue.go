@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,12 +22,13 @@ const (
 	memTableBytes = 128 << 20
 	webhookPrefix = 'w'
 	accountPrefix = 'a'
+	pastPrefix    = 'p'
 )
 
 var stateKey = []byte("state")
 
-// A queue is the folder: a Pebble database with the state, each listing under 'a' | account, and each webhook under
-// 'w' | account | number:u64.
+// A queue is the folder: a Pebble database with the state, each listing under 'a' | account, each earlier period under
+// 'p' | account | number:u64, and each webhook under 'w' | account | number:u64.
 type queue struct {
 	db    *pebble.DB
 	state state // only the follower uses it
@@ -135,48 +137,72 @@ func decodeListing(value []byte) (l listing) {
 	return l
 }
 
-// load reads every listing.
+func (q *queue) under(prefix byte) (*pebble.Iterator, error) {
+	return q.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+}
+
+// load reads every listing, and when each account last changed.
 func (q *queue) load(into *accounts) error {
-	it, err := q.db.NewIter(&pebble.IterOptions{LowerBound: []byte{accountPrefix}, UpperBound: []byte{accountPrefix + 1}})
+	return errors.Join(
+		q.each(accountPrefix, func(key, value []byte) { into.set(ledger.Key(key), decodeListing(value)) }),
+		q.each(pastPrefix, func(key, value []byte) { into.changedAt[ledger.Key(key)] = decodePeriod(value).until.UnixMilli() }),
+	)
+}
+
+// apply makes a change from the inbox, in memory and on disk, and saves the periods that it ends.
+func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
+	it, err := q.under(pastPrefix)
 	if err != nil {
 		return err
 	}
-	for it.First(); it.Valid(); it.Next() {
-		into.set(ledger.Key(it.Key()[1:]), decodeListing(it.Value()))
-	}
-	return it.Close()
-}
-
-// apply makes a change from the inbox, in memory and on disk.
-func (q *queue) apply(change []byte, to *accounts) error {
+	defer func() { err = errors.Join(err, it.Close()) }()
+	var listings pebble.Batch
 	batch := q.db.NewBatch()
 	defer batch.Close()
-	if err := batch.SetRepr(change); err != nil {
+	if err := errors.Join(listings.SetRepr(change), batch.Apply(&listings, nil)); err != nil {
 		return err
 	}
-	for reader := batch.Reader(); ; {
-		switch kind, key, value, ok, err := reader.Next(); {
+	for reader := listings.Reader(); ; {
+		kind, key, value, ok, err := reader.Next()
+		if err != nil {
+			return err
+		} else if !ok {
+			return batch.Commit(pebble.Sync)
+		}
+		account, l, listed, ended := ledger.Key(key[1:]), decodeListing(value), kind == pebble.InternalKeyKindSet, period{until: date}
+		if ended.listing, ended.listed = to.listingOf(account); ended.listing == l && ended.listed == listed {
+			continue
+		}
+		past, err := readPast(it, account)
+		// An account's first listing has no start, so that a replay can tell of its history.
+		if err == nil && (ended.listed || past != nil) {
+			to.changedAt[account] = date.UnixMilli()
+			err = batch.Set(binary.BigEndian.AppendUint64(pastKey(account), uint64(len(past))), ended.encode(), nil)
+		}
+		switch {
 		case err != nil:
 			return err
-		case !ok:
-			return q.db.Apply(batch, pebble.Sync)
-		case kind == pebble.InternalKeyKindSet:
-			to.set(ledger.Key(key[1:]), decodeListing(value))
+		case listed:
+			to.set(account, l)
 		default:
-			to.remove(ledger.Key(key[1:]))
+			to.remove(account)
 		}
 	}
 }
 
 // scan visits every webhook, each account's in order.
 func (q *queue) scan(visit func(account ledger.Key, number uint64)) error {
-	it, err := q.db.NewIter(&pebble.IterOptions{LowerBound: []byte{webhookPrefix}})
+	return q.each(webhookPrefix, func(key, _ []byte) { visit(ledger.Key(key), binary.BigEndian.Uint64(key[len(ledger.Key{}):])) })
+}
+
+// each visits the keys under a prefix, without that prefix.
+func (q *queue) each(prefix byte, visit func(key, value []byte)) error {
+	it, err := q.under(prefix)
 	if err != nil {
 		return err
 	}
 	for it.First(); it.Valid(); it.Next() {
-		key := it.Key()[1:]
-		visit(ledger.Key(key), binary.BigEndian.Uint64(key[len(ledger.Key{}):]))
+		visit(it.Key()[1:], it.Value())
 	}
 	return it.Close()
 }

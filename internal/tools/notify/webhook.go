@@ -88,12 +88,20 @@ type entry struct {
 	Kind   string `json:"kind,omitempty"` // only for a pocket's kinds, since a take and an exchange have the type of a payment
 }
 
-// compose returns a block's webhooks, each account's in order.
-func compose(block *client.Block, accounts *accounts, config Config) []webhook {
+// refIn reads a message's ref. No string can hold the field's name, since its quotes would be escaped.
+func refIn(message []byte) (ref string) {
+	if _, rest, ok := bytes.Cut(message, []byte(`,"ref":`)); ok {
+		_, _ = json.Parse(rest, &ref, 0) // compose wrote a string there
+	}
+	return ref
+}
+
+// compose returns a block's webhooks, each account's in order, by the list of the block's own time.
+func (n *notifier) compose(block *client.Block) ([]webhook, error) {
 	var runs [][]client.Activity
 	last := map[ledger.Key]int{}
-	for a := range block.Activity(accounts.has) {
-		if config.Types != nil && !slices.Contains(config.Types, a.Type) {
+	for a := range block.Activity(n.accounts.mayHave) {
+		if n.Types != nil && !slices.Contains(n.Types, a.Type) {
 			continue
 		}
 		if i, ok := last[a.Account]; ok && runs[i][0].Type == a.Type && len(runs[i]) < maxEntries {
@@ -106,23 +114,28 @@ func compose(block *client.Block, accounts *accounts, config Config) []webhook {
 	slices.SortFunc(runs, func(a, b []client.Activity) int {
 		return cmp.Or(bytes.Compare(a[0].Account[:], b[0].Account[:]), cmp.Compare(a[0].Index, b[0].Index))
 	})
-	chainID, hash, currencies := config.Client.Genesis().ChainID(), block.Hash(), block.Settings.Currencies()
+	chainID, hash, currencies := n.Client.Genesis().ChainID(), block.Hash(), block.Settings.Currencies()
 	p := payload{Timestamp: block.Time().UTC().Format(ledger.TimeLayout)}
-	p.Data.Height, p.Data.Status = block.Height, string(config.Wait)
-	webhooks := make([]webhook, len(runs))
+	p.Data.Height, p.Data.Status = block.Height, string(n.Wait)
+	webhooks := make([]webhook, 0, len(runs))
 	var message []byte
-	for i, run := range runs {
+	for _, run := range runs {
 		account := run[0].Account
-		l, _ := accounts.listingOf(account)
+		l, listed, err := n.listingAt(account, block.Time())
+		if err != nil {
+			return nil, err
+		} else if !listed {
+			continue
+		}
 		p.Type, p.Data.Account, p.Data.Ref = run[0].Type, account.Address(), l.ref
 		p.Data.Currency, p.Data.Entries = currencies.Of(run[0].Currency).Code, p.Data.Entries[:0]
 		for _, a := range run {
 			p.Data.Entries = append(p.Data.Entries, entryOf(a, p.Data.Account, chainID))
 		}
 		message, _ = json.Append(appendID(message[:0], hash, run), &p, 0) // it has only strings and numbers
-		webhooks[i] = webhook{account: account, message: slices.Clone(message)}
+		webhooks = append(webhooks, webhook{account: account, message: slices.Clone(message)})
 	}
-	return webhooks
+	return webhooks, nil
 }
 
 func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {

@@ -1,0 +1,114 @@
+package notify
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A period is what held for an account until a change. The folder keeps them all, since the notifier may read a block long after
+// it was made: at a restart, while it waits for a status, or in a replay.
+type period struct {
+	listing
+	listed bool
+	until  time.Time
+}
+
+func pastKey(account ledger.Key) []byte { return append([]byte{pastPrefix}, account[:]...) }
+
+func (p period) encode() []byte {
+	value := binary.BigEndian.AppendUint64(nil, uint64(p.until.UnixMilli()))
+	if p.listed {
+		value = append(value, p.listing.encode()...)
+	}
+	return value
+}
+
+func decodePeriod(value []byte) period {
+	return period{decodeListing(value[8:]), len(value) > 8, time.UnixMilli(int64(binary.BigEndian.Uint64(value)))}
+}
+
+// readPast returns an account's periods, oldest first.
+func readPast(it *pebble.Iterator, account ledger.Key) (past []period, _ error) {
+	for it.SeekGE(pastKey(account)); it.Valid() && ledger.Key(it.Key()[1:]) == account; it.Next() {
+		past = append(past, decodePeriod(it.Value()))
+	}
+	return past, it.Error()
+}
+
+func (q *queue) pastOf(account ledger.Key) ([]period, error) {
+	it, err := q.under(pastPrefix)
+	if err != nil {
+		return nil, err
+	}
+	past, err := readPast(it, account)
+	return past, errors.Join(err, it.Close())
+}
+
+// periodAt picks the period of a block's date. The last of the periods is the present one.
+//
+// Changes are dated by this machine's clock and blocks by the chain's, so a listing reaches clockSlack into a time with none.
+// An account that comes back with the same ref has had no other holder, so a replay can make up for its removal.
+func periodAt(periods []period, date time.Time) period {
+	i := len(periods) - 1
+	for i > 0 && date.Before(periods[i-1].until) {
+		i--
+	}
+	if periods[i].listed || i == 0 {
+		return periods[i]
+	}
+	switch before := periods[i-1]; {
+	case date.Before(before.until.Add(clockSlack)):
+		return before
+	case i+1 < len(periods) && (periods[i+1].ref == before.ref || date.After(periods[i].until.Add(-clockSlack))):
+		return periods[i+1]
+	}
+	return periods[i]
+}
+
+// listingAt returns what the list said of an account on a date. It reads the disk only if that may differ from today's.
+func (n *notifier) listingAt(account ledger.Key, date time.Time) (_ listing, listed bool, _ error) {
+	l, listed := n.accounts.listingOf(account)
+	if changedAt, ok := n.accounts.changedAt[account]; !ok || isSettled(changedAt, date) {
+		return l, listed, nil
+	}
+	past, err := n.queue.pastOf(account)
+	p := periodAt(append(past, period{listing: l, listed: listed}), date)
+	return p.listing, p.listed, err
+}
+
+func isSettled(changedAtMillis int64, date time.Time) bool {
+	return date.Sub(time.UnixMilli(changedAtMillis)) >= clockSlack
+}
+
+// forgetChanges frees the memory of changes that matter to no block from a date on.
+func (a *accounts) forgetChanges(date time.Time) {
+	maps.DeleteFunc(a.changedAt, func(_ ledger.Key, changedAt int64) bool { return isSettled(changedAt, date) })
+}
+
+// urlFor returns the last url that an account was given together with a ref, or "" while the account is removed. So a mended url
+// gets what waits, and the next holder of an address gets nothing of the last one's.
+func (c *courier) urlFor(account ledger.Key, ref string) (string, error) {
+	l, listed := c.accounts.lookUp(account)
+	if !listed {
+		return "", nil
+	}
+	if l.ref != ref {
+		past, err := c.queue.pastOf(account)
+		if err != nil {
+			return "", err
+		}
+		for _, p := range slices.Backward(past) {
+			if p.listed && p.ref == ref {
+				return c.accounts.urlIn(p.listing), nil
+			}
+		}
+	}
+	return c.accounts.urlIn(l), nil
+}
