@@ -28,7 +28,7 @@ func ReadList(text io.Reader) (List, error) {
 		return List{}, err
 	}
 	list := List{newAccounts("")}
-	for reader.Required = 1; ; {
+	for reader.Required, reader.OnDoubt = 1, sheet.Refuse; ; {
 		row, err := reader.Read()
 		switch {
 		case errors.Is(err, io.EOF) && list.Len() == 0:

@@ -366,6 +366,13 @@ func TestAListThatIsCutInsideItsLastRowIsRefused(t *testing.T) {
 	require.Equal(t, 2, must(ReadList(strings.NewReader(dev(1).Address()+"\n"+dev(2).Address()))).Len())
 }
 
+func TestARowThatMayBeCommentedOutIsNotTakenForAnAccount(t *testing.T) {
+	_, err := ReadList(strings.NewReader(fmt.Sprintf("ref,address\nana,%s\n#bo,%s\n", dev(1), dev(2))))
+	require.ErrorContains(t, err, `line 3: "#bo" could begin a note`)
+	require.Equal(t, 1, listOf("ref,address\nana,%s\n# bo,%s", dev(1), dev(2)).Len())
+	require.Equal(t, 2, listOf("%s,#1041\n%s,#1042", dev(1), dev(2)).Len())
+}
+
 func TestHalfAFileDropsNoAccountEvenAtAStart(t *testing.T) {
 	f := newFirm(t)
 	stop := f.start()
