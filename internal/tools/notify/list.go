@@ -2,10 +2,12 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/tallyport/quillway/internal/tools/sheet"
@@ -28,22 +30,43 @@ func ReadList(text io.Reader) (List, error) {
 		return List{}, err
 	}
 	list := List{newAccounts("")}
-	for reader.Required, reader.OnDoubt = 1, sheet.Refuse; ; {
+	var marks marks
+	for reader.Required, reader.OnDoubt = 1, marks.doubt; ; {
 		row, err := reader.Read()
 		switch {
 		case errors.Is(err, io.EOF) && list.Len() == 0:
 			return List{}, errors.New("it has no accounts; each line is address, address,ref or address,ref,url")
 		case errors.Is(err, io.EOF) && end.mayBeCut():
 			return List{}, errors.New("its last row has no line end, so its ref or url may be cut short; if it is whole, end that line")
+		case errors.Is(err, io.EOF) && marks.first != nil && marks.someRefHasNone:
+			return List{}, marks.first
 		case errors.Is(err, io.EOF):
 			return list, nil
 		case err != nil:
 			return List{}, err
 		}
+		marks.see(row.Cells[1])
 		if err := list.take(row.Cells[0], listing{row.Cells[1], row.Cells[2]}); err != nil {
 			return List{}, &sheet.RowError{Line: row.Line, Err: err}
 		}
 	}
+}
+
+var numberedRef = regexp.MustCompile(`^#\d`)
+
+// marks tell rows that are commented out from those that begin with a ref such as #1042. They are refs only if all the list's are such.
+type marks struct {
+	first          *sheet.RowError
+	someRefHasNone bool
+}
+
+func (m *marks) doubt(row *sheet.RowError) error {
+	m.first = cmp.Or(m.first, row)
+	return nil
+}
+
+func (m *marks) see(ref string) {
+	m.someRefHasNone = m.someRefHasNone || ref != "" && !numberedRef.MatchString(ref)
 }
 
 // An ending is that of all the text that was written to it.
