@@ -12,8 +12,8 @@ import (
 // An old proof is still true, and nothing in it says that later blocks exist. So a proof of the present is also held to the
 // blocks that the client knows of, and to the client's clock.
 
-// anyAge is for the steps of a payment and of Incoming. A wrong clock must not stop them, and an old proof costs them only
-// time: see Wallet.maySign.
+// anyAge is for a wallet's own account, and for Incoming, which a wrong clock must not stop. Wallet.maySign and
+// Wallet.checkPricesProven say what may be signed from an old proof.
 const anyAge time.Duration = math.MaxInt64
 
 var (

@@ -64,7 +64,7 @@ func (r *rig) set(kind ledger.TransferKind, owner ledger.DevOwner) client.Outcom
 // seizure is signed by the seizer, and not sent.
 func (r *rig) seizure(from ledger.DevOwner, amount uint64) ledger.Transfer {
 	order := must(r.connect(r.honest).NewOrder(r.minute(), client.Draft{
-		Policy: seizer.Policy, From: from.Address(), Payment: client.Payment{Kind: ledger.Seize, To: court.Address(), Amount: amount},
+		Policy: seizer.Policy, From: from.Address(), Payment: client.Payment{Kind: ledger.Seize, To: court.Address(), Amount: amount, EvenIfFrozen: true},
 	}))
 	for _, signer := range seizer.Signers[1:] {
 		require.NoError(r, order.Sign(signer))
@@ -170,7 +170,7 @@ func TestAFrozenAccountIsWarnedOfAndPaidButCannotSend(t *testing.T) {
 		for range 2 {
 			require.ErrorIs(r, payer.Prepare(r.minute(), court.Address(), ana.Address()), client.ErrReceiverFrozen)
 		}
-		r.pays(payer, client.Payment{To: ana.Address(), Amount: 5})
+		r.pays(payer, client.Payment{To: ana.Address(), Amount: 5, EvenIfFrozen: true})
 
 		r.set(ledger.Unfreeze, ana)
 		r.pays(frozen, client.Payment{To: bo.Address(), Amount: 5}) // though it remembers the freeze
@@ -337,7 +337,7 @@ func TestInAClosedCurrencyOnlyThoseWhoAreAdmittedCanSend(t *testing.T) {
 		r.change(pesos, func(c *ledger.Currency) { c.Closed = true })
 		payer, newcomer, back := r.walletOf(bo), r.walletOf(court), client.Payment{To: bo.Address(), Amount: 5}
 		require.ErrorIs(r, payer.Prepare(r.minute(), court.Address()), client.ErrReceiverFrozen)
-		r.pays(payer, client.Payment{To: court.Address(), Amount: 100})
+		r.pays(payer, client.Payment{To: court.Address(), Amount: 100, EvenIfFrozen: true})
 		_, err := newcomer.Send(r.minute(), back, client.Options{})
 		require.ErrorIs(r, err, client.ErrFrozen)
 

@@ -53,6 +53,13 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if err := w.refresh(ctx, time.Now()); err != nil {
 		return nil, w.asRefusal(err)
 	}
+	if !w.pricesProven { // the amount and the nonce rest on the same proof, and a draft is never urgent
+		if _, err := c.Account(ctx, w.key); err != nil {
+			return nil, err
+		} else if err := w.refresh(ctx, time.Now()); err != nil {
+			return nil, err
+		}
+	}
 	if err := w.review(); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,33 @@ func (w *Wallet) LimitFee(most uint64) {
 	w.feeLimit = &most
 }
 
+// doubtPricesAfter has the next payment prove the prices again, if a receipt shows that the settings have changed.
+func (w *Wallet) doubtPricesAfter(outcomes []Outcome) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, o := range outcomes {
+		if w.pricesProven && o.Receipt != nil && o.Height > w.account.Height {
+			w.pricesProven = o.Receipt.Proof.Header.NextSettings == w.account.Proof.Header.NextSettings
+		}
+	}
+}
+
+// checkPricesProven refuses to pay a fee that only an old proof asks for, since it may have been lowered. A caller who
+// has named a fee or a limit has agreed to that much.
+func (w *Wallet) checkPricesProven(payments []Payment, signed []ledger.Transfer) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.feeLimit != nil || w.pricesProven {
+		return nil
+	}
+	for i, p := range payments {
+		if p.isFirstHold = true; signed[i] == nil && p.Fee == 0 && w.leastFee(p) > 0 {
+			return fmt.Errorf("the least fee may have been lowered, so name a fee or a limit on fees: %w", errOnlyOldProofs)
+		}
+	}
+	return nil
+}
+
 // feeFor returns what to pay for a payment, given any fee that it asks for. The caller holds w.mu.
 func (w *Wallet) feeFor(p Payment) (uint64, error) {
 	fee, limit := max(p.Fee, w.leastFee(p)), cmp.Or(p.Fee, w.leastFee(p))
@@ -34,7 +61,7 @@ func (w *Wallet) feeFor(p Payment) (uint64, error) {
 // limit or the funds allow none. The caller holds w.mu.
 func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
 	fee := w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.Nonce()]})
-	allowed := w.unpriced[t.Nonce()]
+	allowed := w.unpriced[t.Nonce()] && w.pricesProven
 	if w.feeLimit != nil {
 		allowed = fee <= *w.feeLimit
 	}

@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,47 +21,88 @@ const (
 	maxOpenReceivers = 1024
 )
 
-// ErrReceiverFrozen is the warning that Wallet.Prepare gives for a receiver that is frozen, or not admitted to a closed currency.
+// ErrReceiverFrozen says that a receiver is frozen, or not admitted to a closed currency. See Payment.EvenIfFrozen.
 var ErrReceiverFrozen = errors.New("the receiver is frozen or not admitted, and could not spend the money")
+
+// A FrozenReceiversError is an ErrReceiverFrozen that names every such payment of a call.
+type FrozenReceiversError struct {
+	Payments []int // their indexes, in order
+
+	first ledger.Key
+}
+
+func (e *FrozenReceiversError) Error() string {
+	text := fmt.Sprintf("payment %d: %s: %v", e.Payments[0]+1, e.first.Address(), ErrReceiverFrozen)
+	if len(e.Payments) > 1 {
+		text += fmt.Sprintf(", and nor could the receivers of %d more", len(e.Payments)-1)
+	}
+	return text
+}
+
+func (e *FrozenReceiversError) Unwrap() error { return ErrReceiverFrozen }
 
 // openingAmount is the least that the first transfer to an account must bring.
 func openingAmount(currency ledger.Currency) uint64 { return max(currency.Reserve, 1) }
 
-// checkReceivers refuses a payment that would open an account below the reserve, since it would hold up every later
-// nonce. It returns the payments, with the amounts that freezes need in order to open their accounts.
+// spender returns the account that a freeze must not have stopped, if there is one.
+func (p Payment) spender(from ledger.Key) (account ledger.Key, matters bool) {
+	if account = p.To; p.holds() {
+		account = p.Pocket.Payee
+	}
+	return account, !p.EvenIfFrozen && !p.setsFreeze() && account != from
+}
+
+// checkReceivers refuses a payment to a frozen account, and one that would open an account below the reserve, since that would
+// hold up every later nonce. It returns the payments, with the amounts that freezes need in order to open their accounts.
 func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed []ledger.Transfer) ([]Payment, error) {
 	w.mu.Lock()
-	currency, proven := w.currency, w.mayFreeze()
+	currency, mayFreeze := w.currency, w.mayFreeze()
 	w.mu.Unlock()
-	if slices.ContainsFunc(payments, Payment.setsFreeze) {
+	var small []int // the first payments to their receivers that would not open them
+	opening, seen, wanted := openingAmount(currency), map[ledger.Key]bool{}, map[ledger.Key]receiverQuestion{}
+	for i, p := range payments {
+		if signed[i] != nil {
+			continue
+		}
+		if spender, matters := p.spender(w.key); matters && mayFreeze {
+			wanted[spender] = isFrozen
+		}
+		if !seen[p.To] && p.Amount < opening && !p.holds() && !w.knowsOpen(p.To) {
+			small, wanted[p.To] = append(small, i), max(wanted[p.To], isOpen)
+		}
+		seen[p.To] = true
+	}
+	found, err := w.readReceivers(ctx, wanted, currency)
+	if err != nil {
+		return nil, err
+	}
+	var frozen FrozenReceiversError
+	for i, p := range payments {
+		if signed[i] != nil {
+			continue
+		}
+		if spender, matters := p.spender(w.key); matters && found[spender].frozen {
+			frozen.Payments, frozen.first = append(frozen.Payments, i), cmp.Or(frozen.first, spender)
+		}
+	}
+	if frozen.Payments != nil {
+		return nil, &frozen
+	}
+	if len(small) > 0 {
 		payments = slices.Clone(payments)
 	}
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxReadsAtOnce)
-	opening, seen := openingAmount(currency), map[ledger.Key]bool{}
-	for i, p := range payments {
-		first := !seen[p.To]
-		seen[p.To] = true
-		if !first || signed[i] != nil || p.Amount >= opening || p.holds() {
-			continue
+	for _, i := range small {
+		switch p := payments[i]; {
+		case found[p.To].open:
+		case p.To.IsPocket():
+			return nil, fmt.Errorf("payment %d: no gateway that answered knows the pocket %s, and only a hold can open it", i+1, p.To.Address())
+		case p.setsFreeze():
+			payments[i].Amount = opening
+		default:
+			return nil, fmt.Errorf("payment %d: %w: no gateway that answered knows %s, and a first payment must be at least %s", i+1, ErrBelowReserve, p.To.Address(), currency.Format(opening))
 		}
-		if _, open := w.recallReceiver(p.To); open {
-			continue
-		}
-		reads.Go(func() error {
-			switch _, err := w.readReceiver(ctx, p.To, proven); {
-			case !errors.Is(err, ErrUnknownAccount):
-				return err
-			case p.To.IsPocket():
-				return fmt.Errorf("payment %d: no gateway that answered knows the pocket %s, and only a hold can open it", i+1, p.To.Address())
-			case p.setsFreeze():
-				payments[i].Amount = opening
-				return nil
-			}
-			return fmt.Errorf("payment %d: %w: no gateway that answered knows %s, and a first payment must be at least %s", i+1, ErrBelowReserve, p.To.Address(), currency.Format(opening))
-		})
 	}
-	return payments, reads.Wait()
+	return payments, nil
 }
 
 // prepareReceivers learns which receivers are open, if the currency has a reserve, and which are frozen, if it has a freezer.
@@ -69,54 +110,88 @@ func (w *Wallet) prepareReceivers(ctx context.Context, receivers []ledger.Key) e
 	w.mu.Lock()
 	currency, mayFreeze := w.currency, w.mayFreeze()
 	w.mu.Unlock()
-	var warnings []error
+	wanted := map[ledger.Key]receiverQuestion{}
 	for _, to := range receivers {
 		if err := (Payment{To: to, Amount: 1}).check(w.key); err != nil {
 			return err
 		}
-		freeAt, open := w.recallReceiver(to)
-		if (open || currency.Reserve == 0) && (!mayFreeze || time.Since(freeAt) < trustFor/2) {
-			continue
-		}
-		frozen, err := w.readReceiver(ctx, to, mayFreeze)
-		if errors.Is(err, ErrUnknownAccount) { // Send knows whether the amount opens it
-			frozen = currency.BornFrozen(to)
-		} else if err != nil {
-			return err
-		}
-		if frozen {
-			warnings = append(warnings, fmt.Errorf("%s: %w", to.Address(), ErrReceiverFrozen))
+		if mayFreeze {
+			wanted[to] = isFrozen
+		} else if currency.Reserve > 0 && !w.knowsOpen(to) {
+			wanted[to] = isOpen
 		}
 	}
-	return errors.Join(warnings...)
+	found, err := w.readReceivers(ctx, wanted, currency)
+	if err != nil {
+		return err
+	}
+	var frozen FrozenReceiversError
+	for i, to := range receivers {
+		if found[to].frozen {
+			frozen.Payments, frozen.first = append(frozen.Payments, i), cmp.Or(frozen.first, to)
+		}
+	}
+	if frozen.Payments != nil {
+		return &frozen
+	}
+	return nil
 }
 
-// readReceiver remembers an account if it is open. Unless it must be proven, a gateway's word will do, since a lie costs a
-// payer only time. But a freezer has no time to lose, and a warning must be true.
-func (w *Wallet) readReceiver(ctx context.Context, to ledger.Key, proven bool) (frozen bool, err error) {
-	var freeAt time.Time
-	if proven {
-		var read accountRead
-		read, err = w.client.account(ctx, to, request{goal: decision.ProveAbsent, tokenless: true, oldProofWillDo: true}, anyAge)
-		if err == nil && read.Balance == 0 && read.Nonce == 0 { // it has a record, but must be opened like any other
-			return false, ErrUnknownAccount
+// A receiverQuestion is the most that must be learnt of an account.
+type receiverQuestion int
+
+const (
+	isOpen receiverQuestion = iota
+	isFrozen
+)
+
+// A receiverState is what a payer must know of an account. In a closed currency, one that is not open yet is frozen.
+type receiverState struct{ open, frozen bool }
+
+// readReceivers remembers the accounts that are open, since none is ever closed. Whether one is frozen is asked every time.
+func (w *Wallet) readReceivers(ctx context.Context, wanted map[ledger.Key]receiverQuestion, currency ledger.Currency) (map[ledger.Key]receiverState, error) {
+	found := make(map[ledger.Key]receiverState, len(wanted))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxReadsAtOnce)
+	for to, question := range wanted {
+		reads.Go(func() error {
+			r, err := w.client.readReceiver(ctx, to, question, currency)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if found[to] = r; r.open {
+				if len(w.receivers) == maxOpenReceivers {
+					clear(w.receivers)
+				}
+				w.receivers[to] = true
+			}
+			return err
+		})
+	}
+	return found, reads.Wait()
+}
+
+// readReceiver takes a gateway's word where nobody can freeze, since a lie then costs a payer only time. But money that is paid
+// to a frozen account can be seized, so that question takes as recent a proof as Account does. A freeze must not wait for one.
+func (c *Client) readReceiver(ctx context.Context, to ledger.Key, question receiverQuestion, currency ledger.Currency) (receiverState, error) {
+	if currency.Freezer == (ledger.Key{}) {
+		err := c.askIfOpen(ctx, to)
+		if errors.Is(err, ErrUnknownAccount) {
+			return receiverState{}, nil
 		}
-		if frozen = read.Frozen; !frozen {
-			freeAt = time.Now()
-		}
-	} else {
-		err = w.client.askIfOpen(ctx, to)
+		return receiverState{open: err == nil}, err
 	}
-	if err != nil {
-		return false, err
+	maxAge := anyAge
+	if question == isFrozen {
+		maxAge = c.oldestProof()
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.receivers) == maxOpenReceivers {
-		clear(w.receivers)
+	read, err := c.account(ctx, to, request{goal: decision.ProveAbsent, tokenless: true, oldProofWillDo: question == isOpen}, maxAge)
+	if errors.Is(err, ErrUnknownAccount) {
+		return receiverState{frozen: currency.BornFrozen(to)}, nil
+	} else if err != nil {
+		return receiverState{}, fmt.Errorf("cannot tell whether %s is frozen: %w", to.Address(), err)
 	}
-	w.receivers[to] = freeAt
-	return frozen, nil
+	open := read.Balance != 0 || read.Nonce != 0 // an empty record must be opened like any other
+	return receiverState{open: open, frozen: read.Frozen || !open && currency.BornFrozen(to)}, nil
 }
 
 // askIfOpen returns nil if any gateway says that an account has ever been paid.
@@ -138,10 +213,8 @@ func (c *Client) askIfOpen(ctx context.Context, key ledger.Key) error {
 	return err
 }
 
-// recallReceiver returns when an account was last proven not to be frozen, and whether it was ever found open.
-func (w *Wallet) recallReceiver(account ledger.Key) (freeAt time.Time, open bool) {
+func (w *Wallet) knowsOpen(account ledger.Key) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	freeAt, open = w.receivers[account]
-	return freeAt, open
+	return w.receivers[account]
 }

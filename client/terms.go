@@ -56,6 +56,8 @@ type Payment struct {
 	// HoldFor is how long a hold keeps the pocket open to its takers: from a second to 30 days. A hold always expires, and
 	// its least fee is Currency.HoldFee.
 	HoldFor time.Duration
+	// EvenIfFrozen pays a receiver, or holds for a payee, that is frozen or not admitted. Without it that is ErrReceiverFrozen.
+	EvenIfFrozen bool
 
 	isFirstHold bool // its pocket is not known to have had one
 }
@@ -73,6 +75,8 @@ func (p Payment) wasSignedAs(t ledger.Transfer) bool {
 // check refuses a payment that no block could hold. A wallet that stored one would never get past its nonce.
 func (p Payment) check(from ledger.Key) error {
 	switch {
+	case p.To == ledger.Key{} && p.Pocket == nil && !p.Kind.OfPocket():
+		return errors.New("the payment names no receiver")
 	case p.Amount == 0 && p.kind() == ledger.Pay:
 		return errors.New("the amount must be above 0")
 	case len(p.Memo) > ledger.MaxMemoBytes:

@@ -24,6 +24,8 @@ type Leg struct {
 	Pocket *ledger.Pocket
 	Amount uint64
 	Memo   []byte
+	// EvenIfFrozen is as in a Payment.
+	EvenIfFrozen bool
 }
 
 // NewTrade is NewOrder for an exchange between two open pockets that have the same takers. It is valid for so many
@@ -37,7 +39,7 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 		if leg.Amount == 0 {
 			return nil, fmt.Errorf("leg %d: the amount must be above 0", i+1)
 		}
-		take, err := c.NewOrder(ctx, Draft{Payment: Payment{Kind: ledger.Take, Pocket: leg.Pocket, Amount: leg.Amount, Memo: leg.Memo}})
+		take, err := c.NewOrder(ctx, Draft{Payment: Payment{Kind: ledger.Take, Pocket: leg.Pocket, Amount: leg.Amount, Memo: leg.Memo, EvenIfFrozen: leg.EvenIfFrozen}})
 		if err != nil {
 			return nil, fmt.Errorf("leg %d: %w", i+1, err)
 		}

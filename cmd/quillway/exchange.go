@@ -32,7 +32,7 @@ pockets' next nonces, so of the orders that are open at once only one can be con
 			var legs [2]client.Leg
 			for i := range legs {
 				terms, from, err := f.pocketSource(ctx, c, args[2*i])
-				if legs[i] = (client.Leg{Pocket: terms, Memo: []byte(f.memo)}); err == nil {
+				if legs[i] = (client.Leg{Pocket: terms, Memo: []byte(f.memo), EvenIfFrozen: f.evenIfFrozen}); err == nil {
 					legs[i].Amount, err = from.amounts.Parse(args[2*i+1])
 				}
 				if err != nil {

@@ -111,6 +111,13 @@ func closedCurrency(s *shell) {
 	s.quillway(0, "send ana@PHP 100PHP --from freezer --even-if-frozen")
 	require.Contains(s, s.quillway(1, "send ana@PHP 1.00 --from ana"), "frozen")
 	require.Contains(s, s.quillway(1, "send ana@PHP 1.00 --from freezer"), "--even-if-frozen")
+	s.write("gifts.csv", s.address("issuer@PHP")+",1.00\n"+s.address("ana@PHP")+",2.00\n")
+	paid := s.account("freezer@PHP").Nonce
+	for _, flags := range []string{" --dry-run", ""} {
+		require.Contains(s, s.quillway(1, "send --csv gifts.csv --from freezer"+flags), "line 2: "+s.address("ana@PHP"))
+	}
+	require.Equal(s, paid, s.account("freezer@PHP").Nonce)
+	require.Contains(s, s.quillway(0, "send --csv gifts.csv --from freezer --even-if-frozen"), "2 of 2 done")
 
 	s.write("customers.csv", "Address\r\n"+s.address("ana@PHP")+"\r\n"+s.address("bo@PHP")+"\r\n")
 	require.Contains(s, s.quillway(0, "admit --csv customers.csv"), "2 of 2 done")
@@ -134,8 +141,8 @@ func closedCurrency(s *shell) {
 
 	var books struct{ Currencies []circulationReport }
 	s.json(0, "currencies", &books)
-	require.Equal(s, []uint64{849_950, 400, 49_650}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
-	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 496.50 PHP in circulation")
+	require.Equal(s, []uint64{850_050, 500, 49_450}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
+	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 494.50 PHP in circulation")
 }
 
 // admissionReleasesNoThief follows a freeze of bo, who has never sent anything. It costs one fee.

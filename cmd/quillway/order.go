@@ -51,9 +51,6 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 }
 
 func (f *sendFlags) saveOrder(ctx context.Context, cmd *cobra.Command, c *client.Client, order orderFile) error {
-	if err := refuseFrozenReceivers(ctx, c, order.preview(), f.evenIfFrozen); err != nil {
-		return err
-	}
 	if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", f.order)
 	} else if err != nil {
@@ -72,7 +69,7 @@ func refuseFrozenReceivers(ctx context.Context, c *client.Client, transfers []le
 			to = t.Pocket().Payee
 		}
 		if receiver, err := c.Account(ctx, to); receiver.Frozen {
-			return fmt.Errorf("%s: %w; %s", to.Address(), client.ErrReceiverFrozen, frozenAdvice)
+			return fmt.Errorf("%s: %w", to.Address(), client.ErrReceiverFrozen)
 		} else if err != nil && !errors.Is(err, client.ErrUnknownAccount) {
 			return err
 		}

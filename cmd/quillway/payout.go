@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/payout"
@@ -43,25 +41,22 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	read.tellOfUnpaid(cmd)
 	name, rows := read.Name, read.Rows
 	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, currencyReport: p.shown()}, make([]client.Payment, len(rows))
-	var receivers []ledger.Key // of the rows that are yet to be signed
+	var unsigned []payout.Row
 	for i, row := range rows {
 		payments[i] = row.Payment
-		payments[i].Fee, payments[i].ValidUntil = terms.Fee, terms.ValidUntil
+		payments[i].Fee, payments[i].ValidUntil, payments[i].EvenIfFrozen = terms.Fee, terms.ValidUntil, terms.EvenIfFrozen
 		report.Total += row.Amount
 		if earlier, _ := p.store.Find(row.Ref); earlier != nil {
 			report.SignedEarlier++
 		} else {
-			report.TotalToSign, receivers = report.TotalToSign+row.Amount, append(receivers, row.To)
+			report.TotalToSign, unsigned = report.TotalToSign+row.Amount, append(unsigned, row)
 		}
 	}
-	if len(receivers) > 0 && p.unproven != nil {
+	if len(unsigned) > 0 && p.unproven != nil {
 		return p.unproven
 	}
-	if len(receivers) > 0 && p.amounts.Currency.Code != "" && !f.evenIfFrozen {
-		warnOfFrozen(ctx, cmd, p, receivers)
-	}
-	if f.dryRun && len(receivers) > 0 {
-		if err := p.CheckStore(ctx); err != nil { // or rows that are paid would count as yet to pay
+	if f.dryRun && len(unsigned) > 0 {
+		if err := f.rehearse(ctx, p, unsigned); err != nil {
 			return err
 		}
 	}
@@ -73,7 +68,7 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		cmd.PrintErrf("  %d of %d done\n", decided, total)
 	}})
 	if err != nil {
-		return err
+		return withFrozenLines(err, rows)
 	}
 	if err := show(cmd, f.asJSON, &report, "%s", report.tally(rows, outcomes)); err != nil {
 		return exitError{err, exitUndecided}
@@ -84,37 +79,30 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 // readsAtOnce bounds the accounts that a command asks about together.
 const readsAtOnce = 512
 
-// warnOfFrozen names a payout's frozen receivers. It never stops the payout, and holds it up only briefly, since one
-// frozen payee must not keep the others waiting.
-func warnOfFrozen(ctx context.Context, cmd *cobra.Command, p *payer, receivers []ledger.Key) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	if p.Prepare(ctx) != nil {
-		return // the payout itself will say why
+// rehearse makes the checks of the chain that a payout would make before it signs these rows.
+func (f *sendFlags) rehearse(ctx context.Context, p *payer, rows []payout.Row) error {
+	err := p.CheckStore(ctx) // or rows that are paid would count as yet to pay
+	if err != nil || f.evenIfFrozen || p.amounts.Currency.Freezer == (ledger.Key{}) {
+		return err
 	}
-	errs := make([]error, len(receivers))
-	var reads errgroup.Group
-	reads.SetLimit(readsAtOnce)
-	for i, to := range receivers {
-		reads.Go(func() error {
-			if errs[i] = ctx.Err(); errs[i] == nil {
-				errs[i] = p.Prepare(ctx, to)
-			}
-			return nil
-		})
+	receivers := make([]ledger.Key, len(rows))
+	for i, row := range rows {
+		receivers[i] = row.To
 	}
-	_ = reads.Wait() // no task returns an error
-	var unchecked int
-	for _, err := range errs {
-		if errors.Is(err, client.ErrReceiverFrozen) {
-			cmd.PrintErrf("WARNING: %v. Its row will be paid all the same.\n", err)
-		} else if err != nil {
-			unchecked++
-		}
+	return withFrozenLines(p.Prepare(ctx, receivers...), rows)
+}
+
+// withFrozenLines names the rows whose receivers are frozen, if that is why they were refused.
+func withFrozenLines(err error, rows []payout.Row) error {
+	frozen, ok := errors.AsType[*client.FrozenReceiversError](err)
+	if !ok {
+		return err
 	}
-	if unchecked > 0 {
-		cmd.PrintErrf("WARNING: %d receivers could not be checked for a freeze in time.\n", unchecked)
+	var lines strings.Builder
+	for _, i := range frozen.Payments {
+		fmt.Fprintf(&lines, "\n  line %d: %s", rows[i].Line, rows[i].To.Address())
 	}
+	return fmt.Errorf("%w:%s\nThis run has signed nothing", client.ErrReceiverFrozen, &lines)
 }
 
 // A payoutFile is a file that may be paid, and its payout's past.

@@ -72,7 +72,7 @@ func TestWalletsKeepTrueBooksThroughTheSwitchToAClosedCurrencyAndASeizure(t *tes
 	t.Log("She is paid, and can send once she is admitted.")
 	mint, desk, phone := r.walletOf(issuer, nil), r.walletOf(freezer, nil), r.walletOf(ana, store)
 	require.ErrorIs(t, mint.Prepare(r.ctx, ana.Address()), client.ErrReceiverFrozen)
-	r.pays(mint, client.Payment{To: freezer.Address(), Amount: 100}, client.Payment{To: ana.Address(), Amount: 900})
+	r.pays(mint, client.Payment{To: freezer.Address(), Amount: 100}, client.Payment{To: ana.Address(), Amount: 900, EvenIfFrozen: true})
 	redeem := client.Payment{To: issuer.Address(), Amount: 30}
 	_, err = phone.Send(r.ctx, redeem, client.Options{})
 	require.ErrorIs(t, err, client.ErrFrozen)
@@ -96,7 +96,7 @@ func TestWalletsKeepTrueBooksThroughTheSwitchToAClosedCurrencyAndASeizure(t *tes
 	require.Equal(t, []string{"received +900", "admit +0", "sent -30", "freeze +0", "seized -200", "unfreeze +0", "sent -30"}, r.books(ana.Address()))
 	require.Equal(t, []string{"supply +5000", "sent -100", "sent -900", "received +30", "supply +30", "seizure +200", "received +30"}, r.books(issuer.Address()))
 	require.Equal(t, []uint64{900}, r.deposits(ana.Address(), 1))
-	require.Equal(t, []uint64{30, 200, 30}, r.deposits(issuer.Address(), 3))
+	require.Equal(t, []uint64{30, 30}, r.deposits(issuer.Address(), 2), "the seizure between them is no deposit")
 }
 
 func TestALargePayoutOfTheLongestTransfersIsPaidAndCredited(t *testing.T) {

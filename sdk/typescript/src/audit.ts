@@ -438,9 +438,9 @@ function kindOf({ kind, isRefund }: Transfer, pays: boolean, isPaid: boolean): M
   return !pays ? "received" : isPaid ? "self" : "sent";
 }
 
-/** Whether it is a transfer of some money from another account. A refund is the account's own money. */
+/** Whether it is a deposit. Nothing else that brings money is a customer's payment. */
 export const isCredit = ({ movement, nonce }: Entry) =>
-  nonce === undefined && movement.in > 0n && movement.id !== undefined && movement.kind !== "refund";
+  nonce === undefined && movement.in > 0n && ["received", "take", "exchange"].includes(movement.kind);
 
 /** Works forward from a cursor. Returns the movements that took place, with their balances, and the cursor after them. */
 function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Error {

@@ -56,6 +56,7 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   const from = terms.from ? parseAddress(terms.from) : policy!.account(currencyOf(to));
   checkReceiver(kind, from, parseAddress(to), terms.amount === "all" ? 1n : terms.amount);
   const address = toAddress(from);
+  await prover.account(address, false, signal); // the amount, the fee and the nonce must rest on a recent proof
   const { account, settings } = await prover.accountAndSettings(address, genesis.settings, "absent", signal);
   const currency = currencyIn(settings, currencyOf(from));
   checkControl(kind, { address, policy, frozen: account.frozen, settings, currency });
@@ -72,7 +73,7 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   demand(!validUntil || validUntil > account.height, `the chain is already at block ${account.height}`);
   const free = account.balance - reserve - fee;
   const asked = { ...terms, amount: terms.amount !== "all" ? terms.amount : free > 0n ? free : 1n };
-  const [payment] = await new Receivers(prover).check([asked], () => true, currency, signal);
+  const [payment] = await new Receivers(prover, address).check([asked], () => true, currency, signal);
   if (payment!.amount > free) {
     const [balance, kept] = [account.balance, reserve + fee].map((amount) => currency.format(amount));
     throw new InsufficientFundsError(`${address} has ${balance}, of which the fee and the reserve take ${kept}`);
@@ -86,7 +87,7 @@ const TRADE_BLOCKS = 15;
 const TRADE_LAG_BLOCKS = 5;
 
 /** One side of an exchange: what a pocket pays its payee. The pocket pays the least fee too. */
-export interface Leg extends Pick<Terms, "amount" | "memo"> {
+export interface Leg extends Pick<Terms, "amount" | "memo" | "evenIfFrozen"> {
   pocket: Pocket;
 }
 
@@ -102,7 +103,9 @@ function blocksOf({ blocks = TRADE_BLOCKS }: TradeOptions): number {
 
 export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: TradeOptions, signal: AbortSignal) {
   const takes = await Promise.all(
-    legs.map(({ pocket, amount, memo }) => draftOrder(prover, { kind: "take", pocket, amount, memo }, signal)),
+    legs.map(({ pocket, amount, memo, evenIfFrozen }) =>
+      draftOrder(prover, { kind: "take", pocket, amount, memo, evenIfFrozen }, signal),
+    ),
   );
   // It counts from a proven height and not by the clock, so that an old proof can only shorten it.
   const validUntil = prover.gateways.proven + blocksOf(options);

@@ -34,6 +34,7 @@ export {
   InsufficientFundsError,
   NotAllowedError,
   PocketStateError,
+  ReceiverFrozenError,
 } from "./terms.js";
 export { Trade, type TradeFile } from "./trade.js";
 export { type Body, newTag, type Terms, Transfer, type TransferKind } from "./transfer.js";

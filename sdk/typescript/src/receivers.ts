@@ -5,73 +5,92 @@ import type { Currency } from "./currency.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { isNetworkAccount, isPocket } from "./policy.js";
 import type { Prover } from "./prover.js";
-import { BelowReserveError, openingAmount, setsFreeze } from "./terms.js";
+import { BelowReserveError, openingAmount, ReceiverFrozenError, setsFreeze } from "./terms.js";
 import type { Terms } from "./transfer.js";
 
 /** Bounds the accounts that are remembered to be open. */
 const MAX_OPEN_RECEIVERS = 1024;
 /** Each read may wait for a round trip to the signers, which reads that overlap share. */
 export const READS_AT_ONCE = 64;
-/** How long a proof that an account is not frozen spares another. */
-const FREE_FOR_MS = 30_000;
+
+/** In a closed currency, an account that is not open yet is frozen. */
+interface Receiver {
+  open: boolean;
+  frozen: boolean;
+}
 
 export class Receivers {
   readonly #prover: Prover;
-  /** Those that are open, and when each was last proven not frozen. */
-  readonly #freeAt = new Map<string, number>();
+  readonly #payer: string;
+  /** No account is ever closed. Whether one is frozen is asked every time. */
+  readonly #open = new Set<string>();
 
-  constructor(prover: Prover) {
+  constructor(prover: Prover, payer: string) {
     this.#prover = prover;
+    this.#payer = payer;
   }
 
   /**
-   * Refuses a payment that would open an account below the reserve, since it would hold up every later nonce. It returns
-   * the payments, with the amounts that freezes need in order to open their accounts.
+   * Refuses a payment to a frozen account, and one that would open an account below the reserve, since that would hold up
+   * every later nonce. It returns the payments, with the amounts that freezes need in order to open their accounts.
    */
   async check<T extends Terms>(payments: T[], isNew: (i: number) => boolean, currency: Currency, signal: AbortSignal) {
     const [seen, opening, checked] = [new Set<string>(), openingAmount(currency), [...payments]];
-    const doubtful = [...payments.entries()].filter(
+    const small = [...payments.entries()].filter(
       ([i, p]) =>
         isNew(i) &&
         p.kind !== "hold" &&
         !seen.has(p.to) &&
         seen.add(p.to) &&
-        p.amount < (setsFreeze(p) ? opening : currency.reserve),
+        p.amount < (setsFreeze(p) ? opening : currency.reserve) &&
+        !this.#open.has(p.to),
     );
-    const check = async ([i, p]: [number, T]) => {
-      if (this.#freeAt.has(p.to) || (await this.#read(p.to, currency, signal))) return;
-      demand(!isPocket(p.to), `no gateway that answered knows the pocket ${p.to}, and only a hold can open it`);
-      if (setsFreeze(p)) return void (checked[i] = { ...p, amount: opening });
-      throw new BelowReserveError(
-        `no gateway that answered knows ${p.to}, and a first payment must be at least ${currency.format(opening)}`,
+    const spenders = payments
+      .filter((p, i) => currency.freezer && isNew(i) && !p.evenIfFrozen && !setsFreeze(p))
+      .map((p) => (p.kind === "hold" && p.pocket ? p.pocket.payee : p.to))
+      .filter((spender) => spender !== this.#payer);
+    const [wanted, found] = [[...new Set([...spenders, ...small.map(([, p]) => p.to)])], new Map<string, Receiver>()];
+    const mustBeFree = new Set(spenders);
+    for (let i = 0; i < wanted.length; i += READS_AT_ONCE)
+      await Promise.all(
+        wanted
+          .slice(i, i + READS_AT_ONCE)
+          .map(async (to) => found.set(to, await this.#read(to, mustBeFree.has(to), currency, signal))),
       );
-    };
-    for (let i = 0; i < doubtful.length; i += READS_AT_ONCE)
-      await Promise.all(doubtful.slice(i, i + READS_AT_ONCE).map(check));
+    const frozen = spenders.find((spender) => found.get(spender)!.frozen);
+    if (frozen) throw new ReceiverFrozenError(`${frozen} is frozen or not admitted, and could not spend the money`);
+    for (const [i, p] of small) {
+      if (found.get(p.to)!.open) continue;
+      demand(!isPocket(p.to), `no gateway that answered knows the pocket ${p.to}, and only a hold can open it`);
+      if (!setsFreeze(p))
+        throw new BelowReserveError(
+          `no gateway that answered knows ${p.to}, and a first payment must be at least ${currency.format(opening)}`,
+        );
+      checked[i] = { ...p, amount: opening };
+    }
     return checked;
   }
 
   /** Learns whether an account is open, if the currency has a reserve. Returns whether it could not spend a payment. */
   async prepare(to: string, currency: Currency, signal: AbortSignal): Promise<boolean> {
-    const freeAt = this.#freeAt.get(to);
-    const knowsFree = !currency.freezer || Math.abs(Date.now() - (freeAt ?? -Infinity)) < FREE_FOR_MS;
-    if (knowsFree && (freeAt !== undefined || currency.reserve === 0n)) return false;
-    return (await this.#read(to, currency, signal))?.frozen ?? isBornFrozen(parseAddress(to), currency);
+    if (!currency.freezer && (currency.reserve === 0n || this.#open.has(to))) return false;
+    return (await this.#read(to, true, currency, signal)).frozen;
   }
 
   /**
-   * Returns nothing for an account that is not open. Where nobody can freeze, a gateway's word will do, since a lie costs a
-   * payer only time. But a freezer has no time to lose, and a warning must be true.
+   * Where nobody can freeze, a gateway's word will do, since a lie costs a payer only time. But money that is paid to a
+   * frozen account can be seized, so only a recent proof shows it free. A freeze must not wait for one.
    */
-  async #read(to: string, currency: Currency, signal: AbortSignal): Promise<{ frozen: boolean } | undefined> {
-    const proven = currency.freezer ? await this.#prover.accountIfKnown(to, signal, true) : undefined;
-    const isOpen = currency.freezer
-      ? proven && (proven.balance > 0n || proven.nonce > 0)
+  async #read(to: string, mustBeFree: boolean, currency: Currency, signal: AbortSignal): Promise<Receiver> {
+    const prove = () =>
+      mustBeFree ? this.#prover.recentAccountIfKnown(to, signal) : this.#prover.accountIfKnown(to, signal, true);
+    const proven = currency.freezer ? await prove() : undefined;
+    const open = currency.freezer
+      ? proven !== undefined && (proven.balance > 0n || proven.nonce > 0)
       : await this.#prover.isOpen(to, signal);
-    if (!isOpen) return;
-    if (this.#freeAt.size === MAX_OPEN_RECEIVERS) this.#freeAt.clear();
-    this.#freeAt.set(to, proven?.frozen === false ? Date.now() : -Infinity);
-    return { frozen: proven?.frozen ?? false };
+    if (this.#open.size === MAX_OPEN_RECEIVERS) this.#open.clear();
+    if (open) this.#open.add(to);
+    return { open, frozen: proven?.frozen === true || (!open && isBornFrozen(parseAddress(to), currency)) };
   }
 }
 

@@ -28,6 +28,11 @@ export class FrozenError extends Error {
   override name = "FrozenError";
 }
 
+/** A receiver, or a hold's payee, is frozen or not admitted, and could not spend the money. See `evenIfFrozen`. */
+export class ReceiverFrozenError extends Error {
+  override name = "ReceiverFrozenError";
+}
+
 /** Only the freezer may freeze and unfreeze, and only the seizer may seize, and then only from a frozen account. */
 export class NotAllowedError extends Error {
   override name = "NotAllowedError";

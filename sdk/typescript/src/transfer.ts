@@ -73,6 +73,8 @@ export interface Terms {
   pocket?: Pocket;
   /** How long a hold keeps its pocket open to the takers: from a second to 30 days. */
   holdSeconds?: number;
+  /** Pays a receiver, or holds for a payee, that is frozen or not admitted. It is not signed. */
+  evenIfFrozen?: boolean;
 }
 
 /** All that is signed, but for the sender. */

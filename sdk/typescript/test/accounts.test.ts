@@ -122,7 +122,7 @@ test("a proof with an old date has the other gateways asked, and the newest is t
   assert.equal((await settle(client.account(payer.address))).height, 4);
 });
 
-test("a proof that is over half a minute old is given only on request, and still lets a wallet pay", async (t) => {
+test("a proof that is over half a minute old is given only on request, and lets a wallet pay only an agreed fee", async (t) => {
   const { client, pass, settle } = start(t, { liar: having(0), down });
   await pass(23_000);
   assert.deepEqual((await settle(client.account(payer.address, { allowStale: true }))).stale, {
@@ -131,7 +131,9 @@ test("a proof that is over half a minute old is given only on request, and still
   });
   await assert.rejects(settle(client.account(payer.address, { timeoutMs: 5000 })), /out of date/);
   await assert.rejects(settle(client.settings({ timeoutMs: 5000 })), /out of date/);
-  assert.equal((await settle(client.wallet(payer).send(order, { timeoutMs: 5000 }))).transfer.nonce, 12);
+  await assert.rejects(settle(client.wallet(payer).send(order, { timeoutMs: 5000 })), /may have been lowered/);
+  const limited = Object.assign(client.wallet(payer), { maxFee: 1000n });
+  assert.equal((await settle(limited.send(order, { timeoutMs: 5000 }))).transfer.nonce, 12);
 });
 
 test("an unvouched answer is given only on request, and if there is no better", async (t) => {

@@ -18,6 +18,7 @@ import {
   Policy,
   PrivateKey,
   reached,
+  ReceiverFrozenError,
   RefReusedError,
   StoreBehindError,
   toHex,
@@ -186,7 +187,11 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
 
     assert.deepEqual(await accomplice.prepare({ to: stolen.address }), { receiverFrozen: true });
     assert.deepEqual(await accomplice.prepare({ to: pesos.issuer! }), { receiverFrozen: false });
-    await paid(accomplice.send({ to: stolen.address, amount: 5n }));
+    const gift = { to: stolen.address, amount: 5n };
+    await assert.rejects(accomplice.send(gift), ReceiverFrozenError);
+    await assert.rejects(accomplice.sendAll([{ to: safe.address, amount: 500n }, gift]), ReceiverFrozenError);
+    await assert.rejects(asIssuer(gift), ReceiverFrozenError);
+    await paid(accomplice.send({ ...gift, evenIfFrozen: true }));
     await assert.rejects(asIssuer(seizure), NotAllowedError);
     const { transfer } = await signedBy(seizerKeys, seizure);
     const taken = 90_005n - pesos.reserve - pesos.minFee;
@@ -203,7 +208,7 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     assert.deepEqual((await books(safe.address)).lines, [`seizure ${taken}`, "received 7"]);
 
     assert.deepEqual(await deposits(stolen.address, 2), [90_000n, 5n]);
-    assert.deepEqual(await deposits(safe.address, 2), [taken, 7n]);
+    assert.deepEqual(await deposits(safe.address, 1), [7n], "a seizure is no deposit");
     await assert.rejects(thief.checkStore(), (error) => error instanceof StoreBehindError && error.first === 1);
   });
 
@@ -356,7 +361,9 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     );
     while (!(await client.settings()).currencies[gold]);
     assert.deepEqual(await mint.prepare({ to: newcomer.address }), { receiverFrozen: true });
-    for (const { address } of [desk, newcomer]) await paid(mint.send({ to: address, amount: 100n }));
+    await paid(mint.send({ to: desk.address, amount: 100n }));
+    await assert.rejects(mint.send({ to: newcomer.address, amount: 100n }), ReceiverFrozenError);
+    await paid(mint.send({ to: newcomer.address, amount: 100n, evenIfFrozen: true }));
     const back = { to: mint.address, amount: 1n };
     await assert.rejects(newcomer.send(back), FrozenError);
     const unused = policyOf(1, newKeys(1)).address(gold);
@@ -372,8 +379,12 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
   it("counts a payment's life from where the chain should be, if the block that it is shown is old", async (t) => {
     const [wallet, lateBlocks] = [inPesos(PrivateKey.dev(8), devnet.connect()), 10_000];
     t.mock.timers.enable({ apis: ["Date"], now: Date.now() + lateBlocks * genesis.file.block_interval_ms });
-    const { transfer, height } = await paid(wallet.send({ to: pesos.issuer!, amount: 1n }));
+    const { transfer, height } = await paid(
+      wallet.send({ to: pesos.issuer!, amount: 1n, fee: pesos.minFee, evenIfFrozen: true }),
+    );
     assert.ok(transfer.validUntil > height! + lateBlocks);
+    const unchecked = wallet.send({ to: pesos.issuer!, amount: 1n, fee: pesos.minFee }, { timeoutMs: 5000 });
+    await assert.rejects(unchecked, "an old proof cannot show that the receiver is free");
   });
 
   it("can do what the guide's examples say", () =>

@@ -1,0 +1,59 @@
+package python_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestThePythonClientRefusesOldProofsAndFrozenReceivers(t *testing.T) {
+	python, network, genesis := python(t), clienttest.New(nil), filepath.Join(t.TempDir(), "genesis.json")
+	text, err := json.Marshal(network.Genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(genesis, text, 0o600))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if key, err := ledger.ParseAddress(path.Base(r.URL.Path)); err == nil { // this network reads only hex
+			r.URL.Path = path.Join(path.Dir(r.URL.Path), key.String())
+		}
+		network.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	// pay returns what the client says, once the blocks are so much older.
+	pay := func(to ledger.Key, later time.Duration, flags ...string) string {
+		const program = "import quillway, sys, time; now = time.time; time.time = lambda: now() + float(sys.argv[1][:-1]); quillway.main(sys.argv[2:])"
+		args := append([]string{"-c", program, later.String(), genesis, front.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), to.Address(), "250"}, flags...)
+		output, _ := exec.CommandContext(t.Context(), python, args...).CombinedOutput()
+		return string(output)
+	}
+	freezer, frozen, free, newcomer := ledger.DevFreezer(0), ledger.KeyOf(ledger.DevKey(2)), ledger.KeyOf(ledger.DevKey(3)), ledger.Key{7}
+	network.Seal(ledger.Payment{To: freezer.Address(), Amount: 100}.Sign(network.Genesis.ChainID(), ledger.DevKey(0)))
+	network.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
+		list[0].Issuer, list[0].Freezer, list[0].Closed = ledger.DevIssuer(0).Address(), freezer.Address(), true
+		return list
+	})
+	freeze, err := freezer.Sign(network.Genesis.ChainID(), ledger.Payment{Kind: ledger.Freeze, To: frozen})
+	require.NoError(t, err)
+	network.Seal(freeze)
+
+	require.Contains(t, pay(frozen, 0), "--even-if-frozen")
+	require.Contains(t, pay(newcomer, 0), "--even-if-frozen")
+	require.Contains(t, pay(free, 59*time.Second), "out of date")
+	require.Contains(t, pay(ledger.Key{}, 0), "nobody's")
+	_, nonce := network.Account(ledger.KeyOf(ledger.DevKey(1)))
+	require.Zero(t, nonce)
+
+	require.Contains(t, pay(free, 0), "confirmed")
+	require.Contains(t, pay(frozen, 0, "--even-if-frozen"), "confirmed")
+}
