@@ -45,12 +45,13 @@ func reorg(r *Run) {
 	})
 }
 
-// steadyWithAnchor is Steady, at a base tip where a reorg would drop an anchor.
+// steadyWithAnchor is Steady, at a base tip where a reorg would drop an anchor and orphan a tenure. A hand-off names no base
+// block, so there is none to orphan while the winners are passed over.
 func (r *Run) steadyWithAnchor() (halt fault.Report) {
 	halt = r.Steady()
-	r.Await("an anchor that the reorg will drop", func() bool {
+	r.Await("an anchor and a tenure that the reorg will take", func() bool {
 		status := r.Status()
-		if !slices.ContainsFunc(r.baseBlocks(), func(b api.BaseBlock) bool {
+		if !r.winnerHasBlock() || !slices.ContainsFunc(r.baseBlocks(), func(b api.BaseBlock) bool {
 			return !b.Orphaned && b.Height+reorgDepth > status.Base.Height && len(b.Anchors) > 0
 		}) {
 			r.Heal(halt)
@@ -72,13 +73,7 @@ func (r *Run) orphanTenures(which string) {
 	r.Heal(halt)
 	r.Prove(f.Counts["base_blocks_orphaned"] == reorgDepth && f.Counts["anchors_dropped"] > 0, "the reorg did only %v", f.Counts)
 
-	var orphans []api.Tenure
-	r.Await("the orphaned tenures to be adopted", func() bool {
-		orphans = slices.DeleteFunc(r.orphaned(), func(t api.Tenure) bool {
-			return slices.ContainsFunc(known, func(k api.Tenure) bool { return k.Turn == t.Turn })
-		})
-		return len(orphans) > 0 && !slices.ContainsFunc(orphans, func(t api.Tenure) bool { return !t.Adopted })
-	})
+	orphans := r.awaitAdoption(known)
 	r.Time(which+"_adopted", time.Since(time.UnixMilli(f.BeganMs)), 0)
 	last := orphans[0].LastHeight
 	r.Await(fmt.Sprintf("block %d to be anchored again", last), func() bool { return r.Status().AnchoredHeight >= last })
@@ -93,6 +88,17 @@ func (r *Run) orphanTenures(which string) {
 	}
 	r.Figure(which+"_blocks_adopted", blocks, "", 0)
 	r.Figure(which+"_transfers_adopted", transfers, "", 0)
+}
+
+// awaitAdoption waits until there are orphaned tenures beyond those known, and all of them are adopted.
+func (r *Run) awaitAdoption(known []api.Tenure) (orphans []api.Tenure) {
+	r.Await("the orphaned tenures to be adopted", func() bool {
+		orphans = slices.DeleteFunc(r.orphaned(), func(t api.Tenure) bool {
+			return slices.ContainsFunc(known, func(k api.Tenure) bool { return k.Turn == t.Turn })
+		})
+		return len(orphans) > 0 && !slices.ContainsFunc(orphans, func(t api.Tenure) bool { return !t.Adopted })
+	})
+	return orphans
 }
 
 // orphaned returns the latest tenures whose base blocks have lost, newest first.

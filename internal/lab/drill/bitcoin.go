@@ -3,10 +3,8 @@ package drill
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/node/service"
 )
 
@@ -27,7 +25,7 @@ func brokenBitcoinReorg(r *Run) {
 	r.AwaitBaseBlocks(reorgDepth)
 	r.Scene("a reorg with a broken RPC", Unnoticed, func() {
 		halt := r.steadyWithAnchor()
-		before := r.Status()
+		before, known := r.Status(), r.orphaned()
 		broken := r.Inject("break_rpc depth=%d", reorgDepth)
 		r.Prove(broken.Counts["base_blocks_orphaned"] == reorgDepth && broken.Counts["anchors_dropped"] > 0, "the reorg did only %v", broken.Counts)
 
@@ -42,9 +40,7 @@ func brokenBitcoinReorg(r *Run) {
 		r.Await("the new fork", func() bool { return r.Status().Base.Height > before.Base.Height })
 		r.Time("new_fork_read", time.Since(mended), 0)
 		r.Heal(halt)
-		r.Await("the orphaned tenure to be adopted", func() bool {
-			return slices.ContainsFunc(r.Tenures(), func(t api.Tenure) bool { return t.Turn == before.Turn && t.Adopted })
-		})
+		r.awaitAdoption(known)
 		r.Await(fmt.Sprintf("block %d to be anchored again", before.Height), func() bool { return r.Status().AnchoredHeight >= before.Height })
 		r.Time("anchored_again", time.Since(mended), 0)
 		r.Require(r.Block(before.Height).Hash == before.Hash, "block %d changed in the reorg", before.Height)

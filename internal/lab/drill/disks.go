@@ -58,12 +58,17 @@ func powerLoss(r *Run) {
 		r.Heal(kill)
 		r.AwaitBaseBlocks(1)
 	})
-	// The kill is timed by the clock, so on a busy machine it may take more rounds to hit the step.
+	// The kill is timed by the clock, which a busy machine does not keep. If every step was missed, more rounds go by a signer's vote.
 	const maxRounds = 5 * signingSteps
 	hits := 0
 	for round := 0; round < signingSteps || hits == 0 && round < maxRounds; round++ {
 		r.Scene(fmt.Sprintf("every node, round %d", round+1), Outage, func() {
-			kill := r.killInSigning("role=all", round%signingSteps)
+			var kill fault.Report
+			if round < signingSteps {
+				kill = r.killInSigning("role=all", round)
+			} else {
+				kill = r.killAfterALock("role=all")
+			}
 			shown := r.Status().Height
 			r.Resume(kill, afterRestart)
 			if int64(r.Block(shown+1).TimeMs) < kill.BeganMs {
@@ -83,10 +88,28 @@ const signingSteps = 3
 func (r *Run) killInSigning(victims string, step int) fault.Report {
 	interval := r.Net.Genesis.BlockInterval()
 	delay := min(150*time.Millisecond, interval/4)
+	return r.killSlowed(victims, delay, func() {
+		nextSeal := time.UnixMilli(int64(r.Status().TimeMs)).Add(interval)
+		r.SleepUntil(nextSeal.Add(time.Duration(step)*delay + delay/2))
+	})
+}
+
+// killAfterALock cuts the power as soon as a signer is seen to have locked another block.
+func (r *Run) killAfterALock(victims string) fault.Report {
+	const series, delay = `quillway_block_stage_seconds_count{stage="locked"}`, 300 * time.Millisecond
+	return r.killSlowed(victims, delay, func() {
+		signer, deadline := r.node(r.named("signer")[0]).URL, time.Now().Add(waitTimeout)
+		for before := r.counter(signer, series); r.counter(signer, series) == before; {
+			r.Prove(time.Now().Before(deadline), "the slowed signers locked no block")
+			r.SleepUntil(time.Now().Add(delay / 30))
+		}
+	})
+}
+
+func (r *Run) killSlowed(victims string, delay time.Duration, aim func()) fault.Report {
 	slow := r.Inject("slow count=%d delay_ms=%d", r.Network.Signers, max(delay.Milliseconds(), 1))
 	r.AwaitBlocks(2)
-	nextSeal := time.UnixMilli(int64(r.Status().TimeMs)).Add(interval)
-	r.SleepUntil(nextSeal.Add(time.Duration(step)*delay + delay/2))
+	aim()
 	kill := r.Inject("kill %s", victims)
 	r.Heal(slow)
 	r.Prove(kill.Counts["killed"] == uint64(len(kill.Victims)), "only %d of %v were killed", kill.Counts["killed"], kill.Victims)
