@@ -131,6 +131,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Checking the redesigns](checking-the-redesigns.md) | Every run of the outside check since 82e19f7, with the cause of each failure. |
 | [Replaced tests](replaced-tests.md) | Each test of 82e19f7 that is gone, beside the nearest one today. |
 | [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here. |
+| [The last balances](last-balances.md) | From the newest stopped disk, after a roll call of tips; freezes and fees are carried over. |
 | [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
 
 | Doubting it | Chosen |

@@ -64,7 +64,8 @@ func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (led
 }
 
 // CheckOpening checks that a network could open with this state: the balances of each currency add up to its supply,
-// and no account has a past. Nothing else keeps a balance from overflowing, or an issuer's books true.
+// and no account has a past but for a freeze that it brings from an earlier network.
+// Nothing else keeps a balance from overflowing, or an issuer's books true.
 func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 	if genesis.Settings.RuleVersion == ledger.FirstRuleVersion {
 		return nil // every address holds currency 0, until a switch sweeps the marked ones
@@ -76,8 +77,9 @@ func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 	for position := range s.count {
 		r := s.pages.at(position)
 		account, currency := r.account(), r.key().Currency()
-		if account != (Account{Balance: account.Balance}) || int(currency) >= len(currencies) || r.key().IsPocket() {
-			return fmt.Errorf("%s cannot open as a pocket, or with a nonce, a freeze, or a currency that is not listed", r.key().Address())
+		fresh := Account{Balance: account.Balance, Frozen: account.Frozen, Unadmitted: account.Frozen && account.Unadmitted}
+		if account != fresh || int(currency) >= len(currencies) || r.key().IsPocket() {
+			return fmt.Errorf("%s cannot open as a pocket, or with a nonce or a currency that is not listed", r.key().Address())
 		} else if account.Balance > math.MaxInt64-sums[currency] {
 			return ErrSupply
 		}
@@ -125,7 +127,12 @@ func (b *Builder) Expect(keys []ledger.Key) {
 
 // Add adds a row, or refuses it with a *DuplicateError, ErrSupply or ErrFull.
 func (b *Builder) Add(key ledger.Key, balance uint64) error {
-	s := b.state
+	return b.Open(key, Account{Balance: balance})
+}
+
+// Open is Add for an account that may be frozen.
+func (b *Builder) Open(key ledger.Key, account Account) error {
+	s, balance := b.state, account.Balance
 	if position, ok := s.index.find(&s.pages, key); ok {
 		return &DuplicateError{Row: uint64(position)}
 	}
@@ -144,7 +151,7 @@ func (b *Builder) Add(key ledger.Key, balance uint64) error {
 	}
 	r := s.pages.at(s.count)
 	*r.key() = key
-	r.setAccount(Account{Balance: balance})
+	r.setAccount(account)
 	s.count++
 	*supply += balance
 	s.indexNewAccounts()

@@ -280,9 +280,9 @@ func TestANetworkThatIsNoDevnetIsReplayedFromItsOpeningBalances(t *testing.T) {
 		p.genesis = func(g *ledger.Genesis) { g.Opening.Dev = nil }
 		config := newWorld(t, p).config()
 		if doctor != nil {
-			config.Balances = func(_ context.Context, open func(ledger.Key, uint64) error) (err error) {
+			config.Balances = func(_ context.Context, open func(ledger.Key, ledger.Account) error) (err error) {
 				for _, a := range doctor(opened().pages[0][:accounts]) {
-					err = errors.Join(err, open(a.key, a.balance))
+					err = errors.Join(err, open(a.key, ledger.Account{Balance: a.balance}))
 				}
 				return err
 			}
@@ -296,7 +296,7 @@ func TestANetworkThatIsNoDevnetIsReplayedFromItsOpeningBalances(t *testing.T) {
 	var last strings.Builder
 	require.NoError(t, report.WriteBalances(&last))
 	require.Contains(t, last.String(), fmt.Sprintf("\n%s,%d\n", dev(1).Address(), balance+10*worldHeight))
-	require.NotContains(t, last.String(), ledger.NetworkAccount.Address())
+	require.Contains(t, last.String(), fmt.Sprintf("\n%s,%d\n", ledger.NetworkAccount.Address(), 2*leastFee*worldHeight))
 
 	report, err = audit(inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance, 0) }), agreed)
 	require.NoError(t, err)

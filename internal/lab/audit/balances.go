@@ -1,12 +1,10 @@
 package audit
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"io"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -15,7 +13,7 @@ import (
 func (a *auditor) openAccounts(ctx context.Context) error {
 	switch opening := a.Genesis.Opening; {
 	case a.Balances != nil:
-		s := &state{seed: maphash.MakeSeed()}
+		s := &state{seed: maphash.MakeSeed(), openedAs: map[uint32]uint64{}}
 		if err := a.Balances(ctx, s.open); err != nil {
 			return err
 		}
@@ -35,46 +33,78 @@ func (a *auditor) openAccounts(ctx context.Context) error {
 }
 
 // open adds the next of the genesis's accounts.
-func (s *state) open(key ledger.Key, balance uint64) error {
+func (s *state) open(key ledger.Key, opened ledger.Account) error {
 	if s.count%pageAccounts == 0 {
 		s.pages = append(s.pages, make([]account, pageAccounts))
 	}
-	*s.at(s.count), s.openedWith = account{key, holding{balance: balance}}, append(s.openedWith, balance)
+	if opened.Frozen {
+		s.openedAs[s.count] = frozenBit
+	}
+	if opened.Unadmitted {
+		s.openedAs[s.count] |= unadmittedBit
+	}
+	*s.at(s.count), s.openedWith = account{key, holding{opened.Balance, s.openedAs[s.count]}}, append(s.openedWith, opened.Balance)
 	s.count++
 	return nil
 }
 
-// WriteBalances writes the balances after the last block, as a CSV from which a new network can be founded. It leaves
-// out what nobody can spend. A genesis has no freezes, so frozen accounts are comments, for the founders to decide on.
-// It has no pockets either, so their money is their homes'.
+// Len and At give the list of accounts to whoever has the Books.
+func (s *state) Len() uint64 { return uint64(s.count) }
+
+func (s *state) At(position uint64) (ledger.Key, ledger.Account) {
+	a := s.at(uint32(position))
+	return a.key, ledger.Account{Balance: a.balance, Nonce: a.nonce(), Frozen: a.frozen(), Unadmitted: a.flaggedNonce&unadmittedBit != 0, Deadline: a.deadline()}
+}
+
+// Books are the replayed accounts after the last block, with the settings that it leaves in force.
+type Books struct {
+	Genesis  *ledger.Genesis
+	Settings *ledger.Settings
+	Height   uint64
+	Accounts *state
+}
+
+func (a *auditor) books() Books {
+	return Books{Genesis: a.Genesis, Settings: a.chain.settings, Height: a.chain.height(), Accounts: a.chain.state}
+}
+
+// mayBeBehind says why a block above the chain that was read may have been confirmed, or returns nil.
+func (a *auditor) mayBeBehind() error {
+	c, heard := a.chain, map[string]bool{}
+	for _, g := range c.answering {
+		heard[g.url] = true
+		if g.status.Halted {
+			return fmt.Errorf("%s is halted, and shows only what is final", g.url)
+		}
+		for _, alarm := range g.status.Alarms {
+			if g.status.Height == c.height() && (alarm.Kind == "heads_missing" || alarm.Kind == "blocks_missing") {
+				return fmt.Errorf("%s knows of a later block, and has the alarm %s", g.url, alarm.Kind)
+			}
+		}
+	}
+	switch {
+	case len(c.silent) > 0:
+		return fmt.Errorf("%s does not answer, and may have later blocks", c.silent[0])
+	case len(heard) < len(c.settings.Gateways):
+		return fmt.Errorf("the network lists %d gateways, any of which may have later blocks, and --gateways names %d", len(c.settings.Gateways), len(heard))
+	case a.laterAnchor > 0:
+		return fmt.Errorf("the base chain holds an anchor of block %d, and the gateways' chains end at %d", a.laterAnchor, c.height())
+	}
+	return nil
+}
+
+// LastBooks returns the books from which a new network can be founded, unless a later block may have been confirmed.
 // Evidence of a fork is no obstacle once the operators have settled it, since the
 // liars may then refuse to be removed, and a new network is all that remains.
-func (r *Report) WriteBalances(out io.Writer) error {
-	if !r.Replayed {
-		return errors.New("the last balances are known only from a replay; give the opening ones with --balances")
+func (r *Report) LastBooks() (Books, error) {
+	const fromDisks = "`quillway last-balances` gets them from the nodes' disks"
+	switch {
+	case !r.Replayed:
+		return Books{}, errors.New("the audit knows balances only from a replay; give the opening ones with --balances. Without those, " + fromDisks)
+	case !r.isSound:
+		return Books{}, errors.New("the audit must finish, and find no violation but the evidence of a fork that no gateway is halted over. If it cannot finish, " + fromDisks)
+	case r.behind != nil:
+		return Books{}, fmt.Errorf("%w. If that cannot be mended, %s", r.behind, fromDisks)
 	}
-	if !r.isSound {
-		return errors.New("the last balances are not written: the audit must finish, and find no violation but the evidence of a fork that no gateway is halted over")
-	}
-	w := bufio.NewWriter(out) // it keeps the first error
-	_, _ = fmt.Fprintf(w, "# After block %d.\naddress,amount\n", r.Height)
-	refunds := r.state.refunds()
-	for position := range r.state.count {
-		a := *r.state.at(position)
-		a.balance += refunds[position]
-		currency, listed := r.Totals[0].Currency, int(currencyOf(a.key)) < len(r.Totals)
-		if listed {
-			currency = r.Totals[currencyOf(a.key)].Currency
-		}
-		switch {
-		case a.key == networkAccount(currencyOf(a.key)):
-		case !listed: // nobody can spend what the first rules let be paid there
-		case isPocket(a.key) && !a.frozen():
-		case a.frozen():
-			_, _ = fmt.Fprintf(w, "# Frozen: %s,%s\n", a.key.Address(), currency.Format(a.balance))
-		default:
-			_, _ = fmt.Fprintf(w, "%s,%s\n", a.key.Address(), currency.Format(a.balance))
-		}
-	}
-	return w.Flush()
+	return r.books, nil
 }

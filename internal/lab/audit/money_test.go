@@ -204,7 +204,7 @@ func TestEachCurrencyIsAddedUpThroughFreezesSeizuresAndASwitch(t *testing.T) {
 	report.isSound = true
 	require.NoError(t, report.WriteBalances(&file))
 	require.Contains(t, file.String(), "\n"+court.Address().Address()+",6.00 MXN\n")
-	require.Contains(t, file.String(), "\n# Frozen: "+newcomer.Address().Address()+",0.50 MXN\n")
+	require.Contains(t, file.String(), "\n"+newcomer.Address().Address()+",0.50 MXN,unadmitted\n")
 
 	w.checkBalance(source{}, thief.Address(), history.Answer{Height: 1, Balance: balance, Frozen: true})
 	w.checkCirculation(source{}, api.Currencies{Height: 1})

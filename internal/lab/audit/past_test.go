@@ -31,7 +31,7 @@ func TestAnAuditFindsTheSameWithItsPastOnDisk(t *testing.T) {
 			config.kept = 1
 			onDisk, err := Run(t.Context(), config)
 			require.NoError(t, err)
-			require.Positive(t, onDisk.state.versions.older.size())
+			require.Positive(t, onDisk.books.Accounts.versions.older.size())
 			require.Equal(t, inMemory.Failed, onDisk.Failed)
 			require.Equal(t, inMemory.Transfers, onDisk.Transfers)
 			require.Equal(t, inMemory.Checked[CheckStream], onDisk.Checked[CheckStream])

@@ -181,14 +181,3 @@ func (e *execution) repace(height uint64, next time.Duration) {
 }
 
 func blocksIn(span, interval time.Duration) uint64 { return uint64((span-1)/interval) + 1 }
-
-// refunds returns, by the position of each home, what its pockets hold that are not frozen.
-func (s *state) refunds() map[uint32]uint64 {
-	refunds := map[uint32]uint64{}
-	for position := range s.count {
-		if a := s.at(position); a.deadline() > 0 && !a.frozen() && a.balance > 0 {
-			refunds[s.homeOf(a.key)] += a.balance
-		}
-	}
-	return refunds
-}

@@ -74,8 +74,9 @@ type Report struct {
 
 	// Replayed is whether the balances were worked out, which takes the opening ones.
 	Replayed bool `json:"replayed"`
-	state    *state
-	isSound  bool // nothing casts doubt on that state
+	books    Books
+	isSound  bool  // nothing casts doubt on those
+	behind   error // why a later block may have been confirmed
 }
 
 // Err is nil if no promise was broken.
@@ -197,7 +198,7 @@ func (a *auditor) report() *Report {
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
 		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Kinds: map[ledger.TransferKind]uint64{},
 		Height: a.chain.height(), Transfers: a.chain.places.size(), LastConfirmedHeight: a.said.lastConfirmed.Load(),
-		Replayed: a.chain.state != nil, state: a.chain.state, isSound: a.isSettled && violations(a.failed) == a.provenLies,
+		Replayed: a.chain.state != nil, books: a.books(), behind: a.mayBeBehind(), isSound: a.isSettled && violations(a.failed) == a.provenLies,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
 	}
 	for kind, count := range a.kinds {

@@ -50,7 +50,8 @@ type world struct {
 	records  []*history.Record
 	lab      LabRecord
 	evidence []api.Evidence
-	halted   bool // of every gateway
+	halted   bool        // of every gateway
+	alarms   []api.Alarm // likewise
 	balances func(*api.Account)
 }
 
@@ -286,7 +287,7 @@ func (w *world) gateway(blocks []api.Block) string {
 	}
 	handle("/v1/status", func(*http.Request) any {
 		tip := blocks[len(blocks)-1]
-		return api.Status{ChainID: w.chainID.String(), Height: tip.Height, Hash: tip.Hash, FinalHeight: 4, Halted: w.halted}
+		return api.Status{ChainID: w.chainID.String(), Height: tip.Height, Hash: tip.Hash, FinalHeight: 4, Halted: w.halted, Alarms: w.alarms}
 	})
 	handle("/v1/blocks/{height}", func(r *http.Request) any {
 		height, _ := strconv.Atoi(r.PathValue("height"))

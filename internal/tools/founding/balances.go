@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -32,7 +33,7 @@ const (
 // Progress is told what share of a stage is done.
 type Progress func(stage Stage, share float64)
 
-// Balances names a CSV of opening balances, in rows of address and amount, in any form that package sheet reads.
+// Balances names a CSV of opening balances, in rows of address, amount and perhaps state, in any form that package sheet reads.
 type Balances struct {
 	CSV      string
 	Unit     sheet.Unit
@@ -53,8 +54,8 @@ func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out st
 	}
 	defer builder.Close()
 	builder.OneCurrency = settings.RuleVersion == ledger.FirstRuleVersion
-	return writeWhole(out, func(w io.Writer) error {
-		t := &table{open: builder.Add, expect: builder.Expect}
+	return WriteWhole(out, func(w io.Writer) error {
+		t := &table{open: builder.Open, expect: builder.Expect}
 		if err := b.readInto(ctx, settings, t); err != nil {
 			return err
 		}
@@ -77,12 +78,12 @@ func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out st
 }
 
 // Read calls open with each row. Its error names the lines that could not be read, or that open refused.
-func (b Balances) Read(ctx context.Context, settings *ledger.Settings, open func(ledger.Key, uint64) error) error {
+func (b Balances) Read(ctx context.Context, settings *ledger.Settings, open func(ledger.Key, ledger.Account) error) error {
 	return b.readInto(ctx, settings, &table{open: open})
 }
 
 func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *table) error {
-	t.amount = b.amountsUnder(settings)
+	t.account = b.accountsUnder(settings)
 	file, err := os.Open(b.CSV)
 	if err != nil {
 		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)
@@ -98,19 +99,27 @@ func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *ta
 	return nil
 }
 
-// amountsUnder reads each amount in the currency of its address.
-func (b Balances) amountsUnder(settings *ledger.Settings) amountReader {
+// accountsUnder reads each amount in the currency of its address.
+func (b Balances) accountsUnder(settings *ledger.Settings) accountReader {
 	currencies := settings.Currencies()
-	return func(key ledger.Key, cell string) (uint64, error) {
+	return func(key ledger.Key, amount, state string) (ledger.Account, error) {
+		account, err := closing.ParseState(state)
 		number := key.Currency()
-		if settings.RuleVersion == ledger.FirstRuleVersion {
+		switch {
+		case err != nil:
+			return account, err
+		case settings.RuleVersion == ledger.FirstRuleVersion:
 			number = 0
-		} else if key.IsPocket() {
-			return 0, errors.New("the address is a pocket's, which only a hold can fill; give the money to its home")
-		} else if int(number) >= len(currencies) {
-			return 0, fmt.Errorf("the address is in currency %d, which the genesis does not list; give a --currency for each", number)
+		case key.IsPocket():
+			return account, errors.New("the address is a pocket's, which only a hold can fill; give the money to its home")
+		case int(number) >= len(currencies):
+			return account, fmt.Errorf("the address is in currency %d, which the genesis does not list; give a --currency for each", number)
 		}
-		return sheet.Amount(cell, currencies[number], b.Unit)
+		if freezer := currencies[number].Freezer; account.Frozen && (freezer == ledger.Key{} || freezer == key) {
+			return account, errors.New("nobody could release this frozen account; name another account as its currency's freezer=, or delete the row's third cell to release it now")
+		}
+		account.Balance, err = sheet.Amount(amount, currencies[number], b.Unit)
+		return account, err
 	}
 }
 
@@ -125,8 +134,8 @@ type writerFunc func([]byte) (int, error)
 
 func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
 
-// writeWhole makes a public file that appears complete, or not at all.
-func writeWhole(path string, write func(io.Writer) error) error {
+// WriteWhole makes a public file that appears complete, or not at all.
+func WriteWhole(path string, write func(io.Writer) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".unfinished-*")
 	if err != nil {
 		return err

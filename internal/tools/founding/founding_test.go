@@ -211,7 +211,7 @@ func FuzzBalances(f *testing.F) {
 		builder, err := accounts.NewBuilder(0)
 		require.NoError(t, err)
 		defer builder.Close()
-		_ = (&table{open: builder.Add, amount: Balances{}.amountsUnder(new(ledger.Settings))}).read(t.Context(), strings.NewReader(text), func(int64) {})
+		_ = (&table{open: builder.Open, account: Balances{}.accountsUnder(new(ledger.Settings))}).read(t.Context(), strings.NewReader(text), func(int64) {})
 	})
 }
 

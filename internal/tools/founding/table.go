@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"sort"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -29,21 +31,21 @@ type batch struct {
 	parsed chan struct{}
 }
 
-// An amountReader reads the cell beside an address.
-type amountReader func(ledger.Key, string) (uint64, error)
+// An accountReader reads the cells beside an address.
+type accountReader func(key ledger.Key, amount, state string) (ledger.Account, error)
 
 type row struct {
-	line             int
-	address, balance string
-	amount           uint64
-	fault            error
+	line                    int
+	address, balance, state string
+	account                 ledger.Account
+	fault                   error
 }
 
 func readBatch(reader *sheet.Reader) *batch {
 	b := &batch{rows: make([]row, 0, batchRows), parsed: make(chan struct{})}
 	for len(b.rows) < batchRows && b.end == nil {
 		if read, err := reader.Read(); err == nil {
-			b.rows = append(b.rows, row{line: read.Line, address: read.Cells[0], balance: read.Cells[1]})
+			b.rows = append(b.rows, row{line: read.Line, address: read.Cells[0], balance: read.Cells[1], state: read.Cells[2]})
 		} else if ofOneRow, ok := errors.AsType[*sheet.RowError](err); ok {
 			b.rows = append(b.rows, row{line: ofOneRow.Line, fault: ofOneRow.Err})
 		} else {
@@ -54,7 +56,7 @@ func readBatch(reader *sheet.Reader) *batch {
 	return b
 }
 
-func (b *batch) parse(amount amountReader) {
+func (b *batch) parse(account accountReader) {
 	defer close(b.parsed)
 	b.keys = make([]ledger.Key, len(b.rows))
 	for i := range b.rows {
@@ -63,18 +65,18 @@ func (b *batch) parse(amount amountReader) {
 			b.keys[i], r.fault = sheet.Address(r.address)
 		}
 		if r.fault == nil {
-			r.amount, r.fault = amount(b.keys[i], r.balance)
+			r.account, r.fault = account(b.keys[i], r.balance, r.state)
 		}
 	}
 }
 
 // batchesOf yields a file's batches in order, until one has an end, or ctx does.
-func batchesOf(ctx context.Context, reader *sheet.Reader, amount amountReader) <-chan *batch {
+func batchesOf(ctx context.Context, reader *sheet.Reader, account accountReader) <-chan *batch {
 	batches := make(chan *batch, 4*runtime.GOMAXPROCS(0))
 	go func() {
 		for ended := false; !ended; {
 			b := readBatch(reader)
-			go b.parse(amount)
+			go b.parse(account)
 			select {
 			case batches <- b:
 				ended = b.end != nil
@@ -88,12 +90,13 @@ func batchesOf(ctx context.Context, reader *sheet.Reader, amount amountReader) <
 
 // A table passes rows to open, and remembers which line each came from.
 type table struct {
-	open   func(ledger.Key, uint64) error
-	expect func([]ledger.Key) // hears of keys a little before open does; may be nil
-	amount amountReader
-	rows   uint64
-	runs   []run
-	doubt  error // why the file may lack money, though every row is sound
+	open    func(ledger.Key, ledger.Account) error
+	expect  func([]ledger.Key) // hears of keys a little before open does; may be nil
+	account accountReader
+	rows    uint64
+	runs    []run
+	totals  []string // at the top of a file of last balances
+	doubt   error    // why the file may lack money, though every row is sound
 }
 
 // A run is rows on consecutive lines, named by its first. Most files are one run.
@@ -103,14 +106,20 @@ var errRestUnread = errors.New("the rest was not read")
 
 // read returns an error that names the lines which could not be read, or which open refused.
 func (t *table) read(ctx context.Context, text io.Reader, progress func(offset int64)) error {
-	reader, err := sheet.NewReader(text, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"})
+	buffered := bufio.NewReaderSize(text, closing.HeadBytes)
+	head, err := buffered.Peek(closing.HeadBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	t.totals = closing.Totals(head)
+	reader, err := sheet.NewReader(buffered, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"}, sheet.Column{"state"})
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var faults []error
-	for batches := batchesOf(ctx, reader, t.amount); ctx.Err() == nil; {
+	for batches := batchesOf(ctx, reader, t.account); ctx.Err() == nil; {
 		var b *batch
 		select {
 		case b = <-batches:
@@ -154,7 +163,7 @@ func (t *table) add(r *row, key ledger.Key) error {
 	if r.fault != nil {
 		return r.fault
 	}
-	if err := t.open(key, r.amount); err != nil {
+	if err := t.open(key, r.account); err != nil {
 		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {
 			return fmt.Errorf("%w, on line %d; keep one of the two", err, t.lineOf(duplicate.Row))
 		}

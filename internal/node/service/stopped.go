@@ -1,0 +1,157 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/internal/votes/guard"
+	"github.com/tallyport/quillway/internal/votes/register"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Stopped is the disk of a node that is not running. It is opened as a start would open it, but talks to no peer.
+type Stopped struct {
+	Role  Role
+	Key   ledger.Key // zero if the key file is lost
+	Chain *chain.Chain
+	// Signed is the last block that a signer has signed. It is zero for other roles, and if the votes are lost.
+	Signed finality.Block
+
+	service *service
+	base    *base.Follower
+	closers []io.Closer
+}
+
+// OpenStopped locks a node's folders until Close.
+func OpenStopped(config *Config, release Release, log *slog.Logger) (*Stopped, error) {
+	genesis, err := LoadGenesis(config.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	n := &Stopped{Role: config.Role, service: &service{config: config, env: Env{Release: release, FS: vfs.Default}, genesis: genesis, log: log}}
+	for _, open := range []func() error{n.openChain, n.openBase, n.readKey, n.readVotes} {
+		if err := open(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	return n, nil
+}
+
+func (n *Stopped) path(name string) string { return filepath.Join(n.service.config.Data, name) }
+
+func (n *Stopped) openChain() error {
+	s := n.service
+	if _, err := os.Stat(n.path("chain")); err != nil {
+		return fmt.Errorf("this node has no chain: %w", err)
+	}
+	lock, err := s.openData()
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock)
+	n.Chain, err = chain.Open(chain.Config{
+		FS: s.env.FS, Dir: n.path("chain"), Genesis: s.genesis, NewestRules: s.env.Release.NewestRules,
+		Balances: s.config.Balances, MemoryBytes: memoryBytes(), KeepBodies: true, Log: s.log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the chain: %w", err)
+	}
+	n.closers = append(n.closers, n.Chain)
+	return nil
+}
+
+func (n *Stopped) openBase() error {
+	s := n.service
+	reading := s.config.Base
+	reading.Key = "" // it posts nothing, and so needs no coins
+	source, err := reading.open(ledger.Key{}, s.config.Data)
+	if err != nil {
+		return err
+	}
+	s.demandSignatures(source, n.Chain)
+	n.base, err = base.Open(base.Config{FS: s.env.FS, Dir: n.path("base"), Genesis: s.genesis, Source: source})
+	if err != nil {
+		return fmt.Errorf("opening the copy of the base chain: %w", err)
+	}
+	n.closers = append(n.closers, n.base)
+	return nil
+}
+
+func (n *Stopped) readKey() error {
+	keys, err := LoadKeys(n.Role, n.service.config.Key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		n.Key = keys.Key()
+	}
+	return err
+}
+
+func (n *Stopped) readVotes() error {
+	if n.Role != Signer {
+		return nil
+	}
+	lock, err := LockFolder(vfs.Default, n.service.config.Votes)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock)
+	if n.Signed.Height, n.Signed.Hash, err = guard.Last(vfs.Default, n.service.config.Votes); errors.Is(err, register.ErrLost) {
+		return nil
+	}
+	return err
+}
+
+// ReadBase brings the node's copy of the base chain up to date.
+func (n *Stopped) ReadBase(ctx context.Context) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(func() error { return n.base.Run(running) })
+	for !n.base.Current() && n.base.Failing() == nil && wait.For(running, 10*time.Millisecond) {
+	}
+	stop()
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil || n.base.Current() {
+		return err
+	}
+	return n.base.Failing()
+}
+
+// JudgeAnchors judges the node's copy of the base chain by its own chain, and by any heads that follow its tip. It also
+// reports whether the View covers all of that copy, which it does not if an anchor names a block that the chain lacks.
+func (n *Stopped) JudgeAnchors(following []ledger.Head) (view *finality.View, whole bool, err error) {
+	s := n.service
+	tracker, err := finality.New(finality.Config{
+		Genesis: s.genesis, Self: n.Key, Chain: n.Chain, Base: n.base, TraceBlocks: s.config.TraceBlocks, FS: s.env.FS, Dir: n.path(node.FinalityDir),
+	})
+	if err != nil {
+		return nil, false, fmt.Errorf("reading the anchors: %w", err)
+	}
+	err = tracker.Show(following)
+	view = tracker.View()
+	return view, view.Fork.Tip().Hash == n.base.Fork().Tip().Hash, errors.Join(err, tracker.Close())
+}
+
+// Close unlocks the folders.
+func (n *Stopped) Close() (err error) {
+	for _, closer := range slices.Backward(n.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}

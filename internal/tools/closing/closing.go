@@ -1,0 +1,119 @@
+// Package closing owns the file of a chain's last balances, from which a new network is founded.
+//
+// Every unit of every currency is in some row, and a frozen account stays frozen. Notes at the top give each currency's
+// total, so that a copy which has lost rows can be refused. The package knows neither nodes nor gateways, since the
+// accounts may come from a node's disk or from the audit's replay.
+package closing
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Accounts is the list of accounts after some block.
+type Accounts interface {
+	Len() uint64
+	At(position uint64) (ledger.Key, ledger.Account)
+}
+
+// Books are a chain's accounts after its last block, with the settings that the block leaves in force.
+type Books struct {
+	Genesis  *ledger.Genesis
+	Settings *ledger.Settings
+	Height   uint64
+	Accounts Accounts
+}
+
+type row struct {
+	key    ledger.Key
+	amount uint64
+	state  string
+}
+
+// Write writes the file. It writes nothing unless each currency's rows add up to its supply.
+func (b Books) Write(out io.Writer) error {
+	currencies := b.Settings.CurrenciesOn(b.Genesis.Opening)
+	rows, totals := b.rows(len(currencies)), make([]total, len(currencies))
+	for r := range rows {
+		totals[r.key.Currency()].add(r)
+	}
+	for number, c := range currencies {
+		if totals[number].all != c.Supply {
+			return fmt.Errorf("the accounts after block %d add up to %s, but the supply is %s", b.Height, c.Format(totals[number].all), c.Format(c.Supply))
+		}
+	}
+	w := bufio.NewWriter(out) // it keeps the first error
+	_, _ = fmt.Fprintf(w, "# After block %d.\n", b.Height)
+	for number, c := range currencies {
+		_, _ = w.WriteString(totals[number].notes(number, c))
+	}
+	_, _ = w.WriteString(header)
+	for r := range rows {
+		if r.state != "" {
+			r.state = "," + r.state
+		}
+		_, _ = fmt.Fprintf(w, "%s,%s%s\n", r.key.Address(), currencies[r.key.Currency()].Format(r.amount), r.state)
+	}
+	return w.Flush()
+}
+
+// rows yields the accounts that a genesis with so many currencies can open. It cannot open a pocket, so a pocket's money
+// joins its home's. But that would release a frozen pocket, which gets a row of its own for the founders to decide on.
+func (b Books) rows(currencies int) iter.Seq[row] {
+	gains, homes := b.moves()
+	return func(yield func(row) bool) {
+		feesListed := false
+		for position := range b.Accounts.Len() {
+			key, account := b.Accounts.At(position)
+			r := row{key, account.Balance + gains[key], stateOf(account)}
+			feesListed = feesListed || key == ledger.NetworkAccount
+			switch {
+			case b.isStray(key):
+				continue
+			case key.IsPocket() && account.Frozen && account.Balance > 0:
+				r.state = frozenPocket + homes[key].Address()
+			case key.IsPocket(), int(key.Currency()) >= currencies:
+				continue
+			}
+			if !yield(r) {
+				return
+			}
+		}
+		if strays := gains[ledger.NetworkAccount]; strays > 0 && !feesListed {
+			yield(row{key: ledger.NetworkAccount, amount: strays})
+		}
+	}
+}
+
+// isStray reports whether the first rules let money be paid to an address from which nobody can spend it. That money
+// joins the fees, as at a switch to later rules.
+func (b Books) isStray(key ledger.Key) bool {
+	return b.Settings.RuleVersion == ledger.FirstRuleVersion && key.IsSwept()
+}
+
+// moves returns what each account gains from those that get no row, and the home of each pocket that holds money.
+func (b Books) moves() (gains map[ledger.Key]uint64, homes map[ledger.Key]ledger.Key) {
+	gains, homes = map[ledger.Key]uint64{}, map[ledger.Key]ledger.Key{}
+	pockets := map[ledger.Key]uint64{} // their positions, by their home records
+	for position := range b.Accounts.Len() {
+		if key, account := b.Accounts.At(position); b.isStray(key) {
+			gains[ledger.NetworkAccount] += account.Balance
+		} else if key.IsPocket() && account.Balance > 0 {
+			pockets[ledger.HomeRecordOf(key)] = position
+		}
+	}
+	for position := range b.Accounts.Len() {
+		key, record := b.Accounts.At(position)
+		if at, found := pockets[key]; found {
+			pocket, held := b.Accounts.At(at)
+			if homes[pocket], _ = b.Accounts.At(record.Nonce - 1); !held.Frozen {
+				gains[homes[pocket]] += held.Balance
+			}
+		}
+	}
+	return gains, homes
+}

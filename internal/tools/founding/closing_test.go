@@ -1,0 +1,121 @@
+package founding
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/tools/closing"
+	"github.com/tallyport/quillway/internal/tools/succession"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+type entry struct {
+	key ledger.Key
+	ledger.Account
+}
+
+type entries []entry
+
+func (e entries) Len() uint64                              { return uint64(len(e)) }
+func (e entries) At(i uint64) (ledger.Key, ledger.Account) { return e[i].key, e[i].Account }
+
+func (e entries) lastBalances(t *testing.T, settings *ledger.Settings, supply uint64) string {
+	var file strings.Builder
+	books := closing.Books{Genesis: &ledger.Genesis{Opening: ledger.Opening{Supply: supply}}, Settings: settings, Accounts: e[1:]}
+	if settings.RuleVersion == ledger.FirstRuleVersion { // later ones have pockets, which go by positions
+		require.ErrorContains(t, books.Write(&file), "but the supply is")
+	}
+	books.Accounts = e
+	require.NoError(t, books.Write(&file))
+	return file.String()
+}
+
+// refound returns the accounts of a network that is founded from a file.
+func refound(t *testing.T, file string, currencies []string, totals ...string) (opened entries, _ error) {
+	dir, genesis := t.TempDir(), settings()
+	byAddress := func(text string, _ uint8) (ledger.Key, error) { return ledger.ParseAddress(text) }
+	nodes := Descriptors{Nodes: smallest(t), Currencies: succession.CurrencyEdits{Texts: currencies, Account: byAddress}}
+	if err := Found(t.Context(), genesis, nodes, Balances{CSV: write(t, file), Totals: totals}, dir); err != nil {
+		return nil, err
+	}
+	state, err := accounts.Load(strings.NewReader(read(t, dir, BalancesFile)), 0, genesis.Opening.Root)
+	require.NoError(t, err)
+	defer state.Close()
+	require.NoError(t, state.CheckOpening(genesis))
+	for position := range state.Len() {
+		key, account := state.At(position)
+		opened = append(opened, entry{key, account})
+	}
+	return opened, nil
+}
+
+func TestANewNetworkHasEveryUnitOfTheLastBalancesAndEveryFreeze(t *testing.T) {
+	thief, newcomer, shop := ledger.IdleAccount(0), ledger.IdleAccount(1), ledger.DevPesos(0).Address()
+	pocket := func(currency, number uint8) ledger.Key { return ledgertest.NewPurse(currency, number).Address() }
+	thiefs, shops, held := pocket(ledger.DevUSD, 0), pocket(ledger.DevMXN, 0), pocket(ledger.DevMXN, 1)
+	old := &ledger.Settings{RuleVersion: ledger.NewestRuleVersion}
+	old.SetCurrencies(ledger.Currencies{{Code: "USD", Decimals: 2, Supply: 5731}, {Code: "MXN", Decimals: 2, Supply: 948}})
+	file := entries{
+		{thief, ledger.Account{Balance: 5000, Nonce: 3, Frozen: true}},
+		{shop, ledger.Account{Balance: 900, Nonce: 2}},
+		{newcomer, ledger.Account{Balance: 700, Frozen: true, Unadmitted: true}},
+		{thiefs, ledger.Account{Balance: 30, Deadline: 9}},
+		{ledger.HomeRecordOf(thiefs), ledger.Account{Nonce: 1}},
+		{shops, ledger.Account{Balance: 40, Deadline: 9}},
+		{ledger.HomeRecordOf(shops), ledger.Account{Nonce: 2}},
+		{held, ledger.Account{Balance: 8, Deadline: 9, Frozen: true}},
+		{ledger.HomeRecordOf(held), ledger.Account{Nonce: 2}},
+		{ledger.NetworkAccount, ledger.Account{Balance: 1}},
+	}.lastBalances(t, old, 0)
+	const dollars, pesos = "USD,decimals=2,min-fee=0,reserve=0", "MXN,decimals=2,min-fee=0,reserve=0"
+	terms := []string{dollars + ",freezer=" + ledger.IdleAccount(2).Address(), pesos}
+	refused := func(why, file string, currencies ...string) {
+		t.Helper()
+		_, err := refound(t, file, currencies)
+		require.ErrorContains(t, err, why)
+	}
+
+	t.Log("The founders must say who is to hold a frozen pocket's money.")
+	pocketRow := fmt.Sprintf("%s,0.08 MXN,frozen pocket of %s\n", held.Address(), shop.Address())
+	require.Contains(t, file, pocketRow)
+	require.Contains(t, closing.Notes([]byte(file)), "Frozen pockets hold 0.08 MXN")
+	refused("this pocket was frozen", file, terms...)
+	file = strings.Replace(file, pocketRow, "", 1)
+	refused("add up to 9.40 MXN, but the total at the top of the file is 9.48 MXN", file, terms...)
+	refused("add up to 9.40 MXN", regexp.MustCompile(`(?m)^#.*$`).ReplaceAllString(file, "$0,,\r"), terms...) // as a spreadsheet saves it
+	_, err := refound(t, file, terms, "57.31", "9.40")
+	require.NoError(t, err)
+
+	file = strings.Replace(file, ",9.40 MXN", ",9.48 MXN", 1)
+	opened, err := refound(t, file, terms)
+	require.NoError(t, err)
+	require.Equal(t, entries{
+		{thief, ledger.Account{Balance: 5030, Frozen: true}},
+		{shop, ledger.Account{Balance: 948}},
+		{newcomer, ledger.Account{Balance: 700, Frozen: true, Unadmitted: true}},
+		{ledger.NetworkAccount, ledger.Account{Balance: 1}},
+	}, opened)
+
+	refused("add up to 57.30 USD", file[:strings.Index(file, ledger.NetworkAccount.Address())], terms...)
+	refused("with 2 currencies", strings.Replace(file, shop.Address()+",9.48 MXN\n", "", 1), terms[0])
+	refused("nobody could release", file, dollars, pesos)
+	refused("nobody could release", file, dollars+",freezer="+thief.Address(), pesos)
+}
+
+func TestWhatTheFirstRulesLetBePaidToNobodyJoinsTheFees(t *testing.T) {
+	owner := entry{ledger.IdleAccount(0), ledger.Account{Balance: 90}}
+	file := entries{
+		owner,
+		{ledger.DevPesos(0).Address(), ledger.Account{Balance: 7}},
+		{ledgertest.NewPurse(ledger.DevUSD, 0).Address(), ledger.Account{Balance: 3}},
+	}.lastBalances(t, ledgertest.Settings(), 100)
+	opened, err := refound(t, file, nil)
+	require.NoError(t, err)
+	require.Equal(t, entries{owner, {ledger.NetworkAccount, ledger.Account{Balance: 10}}}, opened)
+}

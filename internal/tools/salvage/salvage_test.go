@@ -1,0 +1,237 @@
+package salvage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/votes/guard"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+const ana, bo, producer, gateway = "signer-0-0", "signer-0-1", "producer", "gateway"
+
+// A ruin is what is left of a chain of ten blocks, each of which pays 1 to the same account.
+type ruin struct {
+	*chaintest.Story
+	t      *testing.T
+	base   *simchain.Chain
+	server *httptest.Server
+}
+
+func newRuin(t *testing.T) *ruin {
+	story := chaintest.New(t, simchain.NewGenesis(time.Minute), 3, 1, 1).Amend(func(s *ledger.Settings) {
+		s.Gateways = ledger.Members{{Name: gateway, Key: ledger.KeyOf(ledgertest.Key(gateway))}}
+	}).Grow(10)
+	base, err := simchain.Open(simchain.Config{Genesis: story.Genesis})
+	require.NoError(t, err)
+	r := &ruin{story, t, base, httptest.NewServer(base.Handler())}
+	t.Cleanup(r.server.Close)
+	r.post(r.Anchor(1))
+	return r
+}
+
+func (r *ruin) post(anchor ledger.Anchor) {
+	require.NoError(r.t, r.base.Source("").Post(r.t.Context(), anchor.Op(), 1))
+	require.NoError(r.t, r.base.Mine(r.t.Context()))
+}
+
+// A survivor is the folder of a stopped member.
+type survivor struct {
+	*ruin
+	name   string
+	config *service.Config
+}
+
+func (r *ruin) survivor(name string, height uint64) survivor {
+	dir, role := r.t.TempDir(), service.Role(strings.Split(name, "-")[0])
+	s := survivor{r, name, &service.Config{
+		Role: role, Genesis: filepath.Join(dir, "genesis.json"), Data: filepath.Join(dir, "data"), Votes: filepath.Join(dir, "votes"),
+		Key: filepath.Join(dir, "lost.key"), Base: service.BaseConfig{URL: r.server.URL},
+	}}
+	genesis, err := json.Marshal(r.Genesis)
+	require.NoError(r.t, errors.Join(err, os.WriteFile(s.config.Genesis, genesis, 0o600)))
+	return s.with(func(c *chain.Chain) { r.Tell(c, height) })
+}
+
+func (s survivor) with(change func(*chain.Chain)) survivor {
+	c, err := chain.Open(chain.Config{FS: vfs.Default, Dir: filepath.Join(s.config.Data, "chain"), Genesis: s.Genesis})
+	require.NoError(s.t, err)
+	change(c)
+	require.NoError(s.t, c.Close())
+	return s
+}
+
+func (s survivor) holding(height uint64) survivor {
+	return s.with(func(c *chain.Chain) { require.NoError(s.t, c.Hold(s.Blocks[height], nil)) })
+}
+
+func (s survivor) havingSigned(height uint64) survivor {
+	require.NoError(s.t, errors.Join(os.MkdirAll(s.config.Votes, 0o700), guard.Create(vfs.Default, s.config.Votes)))
+	g, err := guard.Open(vfs.Default, s.config.Votes, s.Genesis.ChainID(), s.Signers[0].Secrets[0])
+	require.NoError(s.t, err)
+	_, err = g.Sign(height, s.Hash(height))
+	require.NoError(s.t, errors.Join(err, g.Close()))
+	return s
+}
+
+func (s survivor) open() *service.Stopped {
+	node, err := service.OpenStopped(s.config, service.ThisRelease("test"), slog.New(slog.DiscardHandler))
+	require.NoError(s.t, err)
+	node.Key = ledger.KeyOf(ledgertest.Key(s.name))
+	return node
+}
+
+func tips(survivors ...survivor) (tips []Tip) {
+	for _, s := range survivors {
+		node := s.open()
+		tip, err := TipOf(node)
+		require.NoError(s.t, errors.Join(err, node.Close()))
+		tip, err = ParseTip(tip.Bytes())
+		require.NoError(s.t, err)
+		tips = append(tips, tip)
+	}
+	return tips
+}
+
+func (s survivor) write(survey Survey) (string, error) {
+	node, file := s.open(), new(strings.Builder)
+	_, err := Write(s.t.Context(), node, survey, file)
+	require.NoError(s.t, node.Close())
+	return file.String(), err
+}
+
+func (s survivor) writes(height int, survey Survey) {
+	s.t.Helper()
+	file, err := s.write(survey)
+	require.NoError(s.t, err)
+	require.Contains(s.t, file, fmt.Sprintf("# After block %d.\n", height))
+	require.Contains(s.t, file, fmt.Sprintf("\n%s,%d\n", ledger.Key{1}.Address(), height))
+}
+
+func (s survivor) refuses(why string, survey Survey) {
+	s.t.Helper()
+	file, err := s.write(survey)
+	require.ErrorContains(s.t, err, why)
+	require.Empty(s.t, file)
+}
+
+func TestOnlyTheNewestDiskGivesTheLastBalances(t *testing.T) {
+	r := newRuin(t)
+	behind, newest := r.survivor(ana, 7), r.survivor(gateway, 10)
+	survey := Survey{Tips: tips(behind, newest), Lost: []string{bo, producer}}
+	newest.writes(10, survey)
+	behind.refuses(`it ends at block 7, and that of gateway "gateway"`, survey)
+	survey.GiveUpAfter = 7
+	behind.refuses("Run this command there", survey)
+}
+
+func TestEveryMemberIsHeardOrNamedAsLost(t *testing.T) {
+	r := newRuin(t)
+	s := r.survivor(ana, 7)
+	s.refuses(`signer "signer-0-1"`, Survey{Lost: []string{producer, gateway}})
+	s.refuses(`gateway "gateway"`, Survey{Lost: []string{bo, producer}})
+	s.refuses(`producer "producer"`, Survey{Lost: []string{bo, gateway}})
+	s.refuses(`gateway "gateway"`, Survey{Lost: []string{bo, producer}, Tips: tips(r.survivor(gateway, 0))})
+	s.refuses("names 0 members", Survey{Lost: []string{bo, producer, gateway, "typo"}})
+	s.writes(7, Survey{Lost: []string{bo, ledger.KeyOf(ledgertest.Key(producer)).Short(), gateway}})
+}
+
+func TestAnAnchorOfALaterBlockShowsThatEveryDiskIsBehind(t *testing.T) {
+	r := newRuin(t)
+	s, survey := r.survivor(gateway, 7), Survey{Lost: []string{ana, bo, producer}}
+	r.post(r.Anchor(7))
+	forged := r.Anchor(8)
+	forged.Height = 99
+	r.post(forged)
+	s.writes(7, survey)
+
+	r.post(r.Anchor(9))
+	s.refuses("reached block 9", survey)
+	survey.GiveUpAfter = 6
+	s.refuses("this disk ends at block 7", survey)
+	survey.GiveUpAfter = 7
+	s.writes(7, survey)
+
+	t.Log("Once the base chain is gone, one node's copy of it speaks for all.")
+	r.server.Close()
+	other := r.survivor(ana, 7)
+	survey = Survey{Lost: []string{bo, producer, gateway}}
+	other.refuses("--without-base", survey)
+	survey.WithoutBase = true
+	other.writes(7, survey)
+	survey.Tips = tips(s)
+	other.refuses("reached block 9", survey)
+}
+
+func TestADiskThatHasLostBlocksOrGoneBackIsRefused(t *testing.T) {
+	r := newRuin(t)
+	survey := Survey{Tips: tips(r.survivor(gateway, 5)), Lost: []string{bo, producer}}
+	r.survivor(ana, 5).havingSigned(9).refuses("reached block 8", survey)
+
+	damaged := r.survivor(ana, 10)
+	bodies := filepath.Join(damaged.config.Data, "chain", "bodies", "000000000000.log")
+	info, err := os.Stat(bodies)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(bodies, info.Size()-1))
+	damaged.refuses("ends at block 9, but heads, anchors or votes show that the chain reached block 10", survey)
+}
+
+func TestABlockThatOnlyALostGatewayMayHaveConfirmedIsCounted(t *testing.T) {
+	r := newRuin(t)
+	signer, other := r.survivor(ana, 7).holding(8).havingSigned(8), r.survivor(producer, 7)
+	survey := Survey{Tips: tips(signer, other), Lost: []string{bo, gateway}}
+	signer.writes(8, survey)
+	other.refuses("Run this command there", survey)
+
+	t.Log("If the gateway survived without it, no wallet was told of it, unless an anchor shows its certificate.")
+	survey = Survey{Tips: tips(other, r.survivor(gateway, 7)), Lost: []string{bo}}
+	signer.writes(7, survey)
+	r.post(r.Anchor(8))
+	signer.writes(8, survey)
+	r.post(r.Anchor(10))
+	signer.refuses("reached block 10", survey)
+}
+
+func TestAForkMustBeSettledFirst(t *testing.T) {
+	r := newRuin(t)
+	rival := *r
+	rival.Story = r.Branch(4).Grow(8)
+	s, lost := r.survivor(ana, 10), []string{bo, producer, gateway}
+	s.refuses("has another block 8", Survey{Tips: tips(rival.survivor(gateway, 8)), Lost: lost})
+	s.refuses("is from the network", Survey{Tips: []Tip{{ChainID: ledger.Hash{1}}}, Lost: lost})
+	r.survivor(ana, 4).holding(5).havingSigned(5).refuses("has signed another block 5",
+		Survey{Tips: tips(rival.survivor(bo, 4).holding(5).havingSigned(5)), Lost: lost})
+	r.post(rival.Anchor(8))
+	s.refuses("cannot match with its chain", Survey{Lost: lost})
+}
+
+func TestAccountsUnderNoCertificateAreRefused(t *testing.T) {
+	r := newRuin(t)
+	r.survivor(ana, 7).holding(8).with(func(c *chain.Chain) {
+		require.NoError(t, c.Commit(r.Hash(8), r.Signed[7].Certificate))
+	}).refuses("the certificate of block 8", Survey{Lost: []string{bo, producer, gateway}})
+}
+
+func TestAPartOfATipIsNoTip(t *testing.T) {
+	whole := string(Tip{Hash: ledger.Hash{1}}.Bytes())
+	for _, text := range []string{"", "{}", whole[:len(whole)-2], whole + whole} {
+		_, err := ParseTip([]byte(text))
+		require.Error(t, err, text)
+	}
+}
