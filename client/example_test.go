@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tallyport/quillway/client"
@@ -24,7 +26,14 @@ func onAPaperNetwork() *client.Client {
 func Example() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	wallet := onAPaperNetwork().NewWallet(ledger.DevKey(1), nil) // give it a Store, so that it survives a restart
+	folder, _ := os.MkdirTemp("", "wallet") // a real wallet keeps its store for good
+	defer os.RemoveAll(folder)
+	store, err := client.OpenFileStore(ctx, filepath.Join(folder, "payments.jsonl"))
+	if err != nil {
+		panic(err)
+	}
+	defer store.Close()
+	wallet := onAPaperNetwork().NewWallet(ledger.DevKey(1), store)
 	order := client.Payment{Ref: "order-1042", To: ledger.KeyOf(ledger.DevKey(2)), Amount: 250}
 
 	for range 2 { // ordering a ref again only finds out what became of it

@@ -54,7 +54,9 @@ func (r *rig) change(number uint8, edit func(*ledger.Currency)) {
 }
 
 func (r *rig) walletOf(owner ledger.DevOwner, gateways ...*clienttest.Gateway) *client.Wallet {
-	return r.connect(append(gateways, r.honest)[:max(len(gateways), 1)]...).NewPolicyWallet(owner.Policy, owner.Currency, nil, owner.Signers...)
+	wallet := r.connect(append(gateways, r.honest)[:max(len(gateways), 1)]...).NewPolicyWallet(owner.Policy, owner.Currency, nil, owner.Signers...)
+	wallet.ShareKey() // so that it takes refs
+	return wallet
 }
 
 func (r *rig) set(kind ledger.TransferKind, owner ledger.DevOwner) client.Outcome {

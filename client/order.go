@@ -77,7 +77,7 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 		err = w.checkHolds(ctx, payments, unsigned)
 	}
 	if err == nil {
-		err = w.checkTerms(payments, unsigned)
+		err = w.checkTerms(payments, unsigned, 0)
 	}
 	if err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 
 // NewWallet returns the wallet of a key: an ed25519.PrivateKey, or any signer of ed25519, such as a
 // hardware module's. The wallet calls it from one goroutine at a time. With a nil store it remembers
-// only until the process ends, and never stops with a *StoreBehindError.
+// only until the process ends, so it refuses a Ref with ErrNoStore, and never stops with a *StoreBehindError.
 func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 	key, err := ledger.AccountOf(signer)
 	w := c.newWallet(key, ledger.Policy{}, store)

@@ -42,7 +42,12 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others 
 		}
 		return group.Wait()
 	}
-	transfers, err := c.blockTransfers(ctx, header)
+	return c.confirmByBlock(ctx, receipt, slices.Concat(rest, others))
+}
+
+// confirmByBlock confirms those of some transfers that are in a receipt's block.
+func (c *Client) confirmByBlock(ctx context.Context, receipt *Receipt, outcomes []*Outcome) error {
+	transfers, err := c.blockTransfers(ctx, &receipt.Proof.Header)
 	if err != nil {
 		return err
 	}
@@ -50,7 +55,7 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others 
 	for _, t := range transfers {
 		included[t.ID(c.config.Genesis.ChainID())] = true
 	}
-	for _, o := range slices.Concat(rest, others) {
+	for _, o := range outcomes {
 		if included[o.ID] {
 			o.confirm(receipt)
 		}

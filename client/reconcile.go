@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -39,11 +41,11 @@ func (e *StoreBehindError) Error() string {
 // ShareKey lets the wallet go on paying when the account has made transfers that its store lacks. Several wallets can
 // then use one key, at the price of a rejection whenever two take the same nonce. It is off by default, because such a
 // wallet cannot notice that its store was lost or restored, and then pays refs again. Call it only if something else
-// keeps you from ordering a paid ref. See journal/restored-stores.md.
+// keeps you from ordering a paid ref. It also lets a wallet with no store take refs. See journal/restored-stores.md.
 func (w *Wallet) ShareKey() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.tally.off = true
+	w.tally.off, w.forgets = true, false
 }
 
 // CheckStore proves the account, and returns a *StoreBehindError if the store lacks any of its transfers. Send checks
@@ -58,9 +60,31 @@ func (w *Wallet) CheckStore(ctx context.Context) error {
 	return w.checkStore(ctx)
 }
 
+// A listing is what Missing has read of some nonces.
+type listing struct {
+	first, end uint64
+	roundsEnd  uint64 // the lost rounds have no nonce from this on
+}
+
+func newListing(behind *StoreBehindError, missing []Outcome) *listing {
+	l := &listing{first: behind.First, end: behind.End}
+	for _, o := range missing {
+		l.roundsEnd = max(l.roundsEnd, roundEnd(o.Transfer))
+	}
+	return l
+}
+
 // Missing returns the confirmed transfers that the store lacks, each proven, oldest first. If it cannot read them all,
 // as when some lie in a hole, it returns an error with those that it could read.
-func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) (missing []Outcome, _ error) {
+func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) ([]Outcome, error) {
+	missing, err := w.readMissing(ctx, behind)
+	if err == nil || errors.Is(err, ErrOmission) {
+		w.listed.Store(newListing(behind, missing))
+	}
+	return missing, err
+}
+
+func (w *Wallet) readMissing(ctx context.Context, behind *StoreBehindError) (missing []Outcome, _ error) {
 	stored, err := w.storedSince(behind.First)
 	if err != nil {
 		return nil, err
@@ -71,8 +95,13 @@ func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) (missing
 	}
 	unread := behind.End - behind.First
 	blocks, unfinished := w.client.findUsers(ctx, w.Key(), nonces)
+	var proving errgroup.Group
+	proving.SetLimit(maxProofsAtOnce)
 	for _, users := range blocks {
-		unfinished = cmp.Or(unfinished, w.client.proveConfirmed(ctx, users))
+		proving.Go(func() error { return w.client.proveConfirmed(ctx, users) })
+	}
+	unfinished = cmp.Or(unfinished, proving.Wait())
+	for _, users := range blocks {
 		for _, user := range slices.DeleteFunc(users, func(o *Outcome) bool { return !o.Paid() }) {
 			unread--
 			if user.Transfer.Kind() != ledger.Seize && !hasTransfer(stored[user.Transfer.Nonce()], user.Transfer) {
@@ -90,26 +119,29 @@ func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) (missing
 // Reconcile lets the wallet pay again after a StoreBehindError. In paid, name the ref of each missing transfer that you
 // might order again: Send then follows that transfer, and pays nothing. By calling it you declare that the other missing
 // transfers paid for nothing that this wallet will be asked to pay. So a new store that gets only new orders needs none.
+//
+// It first cancels whatever is still open, at a fee for each nonce: the store's own transfers, and those that were sent together
+// with the missing ones. One of those may be confirmed instead. The store is then behind again, so call CheckStore afterwards.
 func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid []Record) error {
-	if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) {
+	err := w.CheckStore(ctx)
+	if err != nil && !isStoreBehind(err) {
 		return err
 	}
-	records, err := w.recordsFor(ctx, behind, paid)
+	isBehind := err != nil
+	earlier, err := w.checkNamed(behind, paid)
+	if err == nil && isBehind {
+		err = w.closeRounds(ctx, behind)
+	}
+	if err != nil {
+		return err
+	}
+	records, err := w.recordsFor(ctx, paid, earlier)
 	if err != nil {
 		return err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if behind.End == 0 || behind.End > w.account.Nonce {
-		return fmt.Errorf("the account has used %d nonces, so the store cannot be reconciled up to %d", w.account.Nonce, behind.End)
-	}
-	// A store holds only transfers, so the decision is saved as one that can never be confirmed. It comes last: a save
-	// that is cut short leaves the store behind.
-	mark, err := w.signPayment(ledger.Payment{To: w.Key(), Amount: 1, Nonce: behind.End - 1, ValidUntil: 1, Memo: []byte(reconciledMemo)})
-	if err == nil {
-		err = w.store.Save(append(records, Record{Transfer: mark}))
-	}
-	if err != nil {
+	if err := w.saveWithMark(records, behind.End); err != nil {
 		return err
 	}
 	maps.DeleteFunc(w.tally.own, func(nonce uint64, _ bool) bool { return nonce < behind.End })
@@ -117,6 +149,53 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 	w.tally.advance()
 	w.saveCheckpoint()
 	return nil
+}
+
+// saveWithMark settles all nonces below end. A store holds only transfers, so that is saved as one that can never be confirmed.
+// It comes last: a save that is cut short leaves the store behind. The caller holds w.mu.
+func (w *Wallet) saveWithMark(records []Record, end uint64) error {
+	mark, err := w.signPayment(ledger.Payment{To: w.Key(), Amount: 1, Nonce: end - 1, ValidUntil: 1, Memo: []byte(reconciledMemo)})
+	if err != nil {
+		return err
+	}
+	return w.store.Save(append(records, Record{Transfer: mark}))
+}
+
+// closeRounds uses up every nonce at which a ref could still be paid a second time: those of the rounds that the missing
+// transfers head, and those that the wallet signed before it knew that its store was behind.
+func (w *Wallet) closeRounds(ctx context.Context, behind *StoreBehindError) error {
+	w.mu.Lock()
+	unsettled := StoreBehindError{First: min(w.tally.checked, behind.End), End: behind.End}
+	w.mu.Unlock()
+	read := w.listed.Load() // a caller of Missing has been told of any that cannot be read
+	if read == nil || read.first > unsettled.First || read.end < unsettled.End {
+		missing, err := w.readMissing(ctx, &unsettled)
+		if isBeyondReach := holeAt(err, Cursor{}) != nil || unsettled.End-unsettled.First > maxMissing; err != nil && (!isBeyondReach || ctx.Err() != nil) {
+			return err
+		}
+		read = newListing(&unsettled, missing)
+	}
+	fillers, err := w.fillRounds(read.roundsEnd)
+	if err != nil || len(fillers) == 0 {
+		return err
+	}
+	if pending := w.sendFillers(ctx, fillers); len(pending) > 0 {
+		return fmt.Errorf("%d nonces at which a lost payment may wait are not used up yet (%s); reconcile again", len(pending), pending[0].Reason)
+	}
+	return w.refresh(ctx, time.Now())
+}
+
+func (w *Wallet) fillRounds(end uint64) ([]ledger.Transfer, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.review(); err != nil {
+		return nil, err
+	}
+	end = max(end, w.end)
+	if count, fee := end-w.account.Nonce, w.currency.MinFee; fee > 0 && count > w.spare()/fee {
+		return nil, fmt.Errorf("%w: lost payments may wait at %d nonces, and using up each costs %s", ErrInsufficientFunds, count, w.currency.Format(fee))
+	}
+	return w.fillUpTo(end, nil)
 }
 
 func isStoreBehind(err error) bool {
@@ -128,8 +207,8 @@ func isReconciledMark(t ledger.Transfer) bool {
 	return t.To() == t.From() && t.ValidUntil() == 1 && string(t.Memo()) == reconciledMemo
 }
 
-// recordsFor checks what the caller of Reconcile says, and returns the records that the store needs for it.
-func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid []Record) (records []Record, _ error) {
+// checkNamed checks what the caller of Reconcile says, and returns the transfer that the store has for each ref, or nil.
+func (w *Wallet) checkNamed(behind *StoreBehindError, paid []Record) ([]ledger.Transfer, error) {
 	orders, named := make([]Payment, len(paid)), map[uint64]bool{}
 	for i, r := range paid {
 		t := r.Transfer
@@ -147,9 +226,19 @@ func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid 
 	}
 	earlier := make([]ledger.Transfer, len(paid))
 	w.mu.Lock()
+	defer w.mu.Unlock()
+	if behind.End == 0 || behind.End > w.account.Nonce {
+		return nil, fmt.Errorf("the account has used %d nonces, so the store cannot be reconciled up to %d", w.account.Nonce, behind.End)
+	}
 	_, err := w.recall(orders, earlier)
-	w.mu.Unlock()
-	if err != nil {
+	return earlier, err
+}
+
+// recordsFor returns the records that the store needs for what was paid. A ref has an earlier transfer if it was signed
+// again before the wallet could know that its store was behind.
+func (w *Wallet) recordsFor(ctx context.Context, paid []Record, earlier []ledger.Transfer) (records []Record, _ error) {
+	_, signed := w.client.newOutcomes(slices.DeleteFunc(slices.Clone(earlier), func(t ledger.Transfer) bool { return t == nil }))
+	if err := w.lookUp(ctx, signed); err != nil {
 		return nil, err
 	}
 	for i, r := range paid {
@@ -157,10 +246,8 @@ func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid 
 			records = append(records, r)
 			continue
 		}
-		// The ref was signed again before the wallet could know that its store was behind.
-		switch outcome, err := w.client.check(ctx, earlier[i], true); {
-		case err != nil:
-			return nil, err
+		outcome := signed[0]
+		switch signed = signed[1:]; {
 		case outcome.Status == Rejected:
 			records = append(records, Record{w.insteadOf(earlier[i]), r.Transfer})
 		case !slices.Equal(outcome.Transfer.Unsigned(), r.Transfer.Unsigned()):

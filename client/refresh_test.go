@@ -148,6 +148,17 @@ func TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce(t *testing.T) 
 	})
 }
 
+func TestABatchThatWaitedWithNoRefsIsSentOnlyOnceItIsStoredWhole(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.honest.Play(unvouched(r.Network))
+		d, end := r.device(), time.Now().Add(5*time.Second)
+		time.AfterFunc(time.Until(end), func() { r.honest.Play(nil) })
+		must(d.start(r.honest).SendAll(r.minute(), payout(2), client.Options{}))
+		require.Len(r, must(d.store.Since(0)), 2)
+		require.False(r, posts(r.honest)[0].At.Before(end))
+	})
+}
+
 // The store passes its check on an old proof. While the order then waits to hear of its receiver, another call gets a new proof.
 func TestAProofThatComesAfterTheStoresCheckLetsNoRefBePaidTwice(t *testing.T) {
 	onPaper(t, func(r *rig) {

@@ -75,9 +75,11 @@ func (r *rig) within(d time.Duration) context.Context {
 // minute is the deadline of most calls. It costs no real time.
 func (r *rig) minute() context.Context { return r.within(time.Minute) }
 
-// wallet is a new one for the first account, with no store.
+// wallet is a new one for the first account, with no store. It takes refs all the same.
 func (r *rig) wallet(gateways ...*clienttest.Gateway) *client.Wallet {
-	return r.connect(gateways...).NewWallet(ledger.DevKey(0), nil)
+	wallet := r.connect(gateways...).NewWallet(ledger.DevKey(0), nil)
+	wallet.ShareKey()
+	return wallet
 }
 
 func (r *rig) store() *client.FileStore {

@@ -34,7 +34,7 @@ func (m *module) Sign(random io.Reader, message []byte, options crypto.SignerOpt
 func TestASignerThatFailsCostsNoNonceOrRef(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		signer := &module{Signer: ledger.DevKey(0), unplugged: true}
-		wallet, payment := r.connect(r.honest).NewWallet(signer, nil), client.Payment{Ref: "rent", To: shop, Amount: 5}
+		wallet, payment := r.connect(r.honest).NewWallet(signer, r.store()), client.Payment{Ref: "rent", To: shop, Amount: 5}
 		_, err := wallet.Send(r.minute(), payment, client.Options{})
 		require.ErrorContains(r, err, "unplugged")
 		signer.unplugged, signer.faulty = false, true

@@ -33,17 +33,25 @@ func savedFile(t testing.TB) (string, []byte) {
 	return path, data
 }
 
-func TestAStoreCutShortByACrashKeepsItsWholeLines(t *testing.T) {
-	path, data := savedFile(t)
-	require.NoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
-	for _, want := range [][]ledger.Transfer{{record("a", 0).Transfer}, {record("a", 0).Transfer, record("c", 2).Transfer}} {
+func TestAStoreCutShortByACrashKeepsItsWholeSaves(t *testing.T) {
+	path, first := savedFile(t)
+	saveAgain := func() {
 		store, err := OpenFileStore(t.Context(), path)
 		require.NoError(t, err)
 		held, err := store.Since(0)
 		require.NoError(t, err)
-		require.Equal(t, want, held)
-		require.NoError(t, store.Save([]Record{record("c", 2)}))
+		require.Equal(t, []ledger.Transfer{record("a", 0).Transfer, record("b", 1).Transfer}, held)
+		require.NoError(t, store.Save([]Record{record("c", 2), record("d", 3), record("e", 4)}))
+		require.ErrorContains(t, store.Save([]Record{record("f", 5), record("c", 6)}), `already has a transfer for the ref "c"`)
 		require.NoError(t, store.Close())
+	}
+	saveAgain()
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	line := bytes.IndexByte(data, '\n') + 1
+	for _, size := range []int{len(first) + 1, len(first) + line - 3, len(first) + line, len(first) + 2*line, len(data) - 1} {
+		require.NoError(t, os.WriteFile(path, data[:size], 0o600))
+		saveAgain()
 	}
 }
 

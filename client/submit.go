@@ -30,7 +30,9 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 	if err := checkLegs(transfers); err != nil {
 		return nil, err
 	}
-	return c.pursue(ctx, time.Now(), transfers, options, func(context.Context, []*Outcome) {}), nil
+	return c.pursue(ctx, transfers, options.Wait, func(all []*Outcome) {
+		c.decideAll(ctx, time.Now(), all, options, func(context.Context, []*Outcome) {})
+	}), nil
 }
 
 // Check says what has become of a transfer, without sending it or waiting for it.
@@ -110,28 +112,35 @@ func (c *Client) newOutcome(t ledger.Transfer) Outcome {
 	return Outcome{Transfer: t, ID: t.ID(c.config.Genesis.ChainID()), Status: Pending}
 }
 
-// pursue sends the transfers until each is proven confirmed or rejected, and then waits for the confirmed
-// to reach options.Wait. After a pass that decided nothing it calls stuck, which may point outcomes at
-// replacements. The transfers were ordered at since: calls that an outage kept from signing must not count as equally old.
-func (c *Client) pursue(ctx context.Context, since time.Time, transfers []ledger.Transfer, options Options, stuck func(context.Context, []*Outcome)) []Outcome {
+// newOutcomes returns a pending outcome for each transfer, and pointers to them.
+func (c *Client) newOutcomes(transfers []ledger.Transfer) ([]Outcome, []*Outcome) {
 	outcomes, all := make([]Outcome, len(transfers)), make([]*Outcome, len(transfers))
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
 	}
+	return outcomes, all
+}
+
+// pursue has send decide the transfers, which it gets in the order for sending, and then waits for the confirmed to reach a status.
+func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal Status, send func([]*Outcome)) []Outcome {
+	outcomes, all := c.newOutcomes(transfers)
 	proven := max(c.prove(0), c.provenFinal().Height)
-	if len(transfers) > 0 {
-		c.decideAll(ctx, since, all, options, stuck)
-	}
+	slices.SortStableFunc(all, sendingOrder)
+	send(all)
 	// A new payment never waits for these two: its block is above all that had been proven when the call began.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven })
 	c.recheck(ctx, repeated)
 	c.keepFinal(ctx, repeated...)
-	c.settle(ctx, all, options.Wait)
+	c.settle(ctx, all, goal)
 	return outcomes
 }
 
+// decideAll sends transfers until each is proven confirmed or rejected. After a pass that decided nothing it calls stuck, which may
+// point outcomes at replacements. The transfers were ordered at since: calls that an outage kept from signing must not count as equally old.
 func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
-	slices.SortStableFunc(all, sendingOrder)
+	if len(all) == 0 {
+		return
+	}
 	route, release := c.routeFor(transfersOf(all))
 	defer release()
 	p := posting{since: since, terms: terms{wait: true}}

@@ -6,14 +6,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// maxCheckedByReceipt is the most transfers that are looked up one by one. For more, the account's history is quicker.
-const maxCheckedByReceipt = 8
+// checkpointEvery is how often a wallet whose calls overlap saves its checkpoint. After a crash it looks up the transfers since.
+const checkpointEvery = 2 * time.Second
+
+// noncesPerMark is how far a store that keeps no checkpoint is matched before it gets a record that says so.
+const noncesPerMark = 100
 
 // maxSeizures is the most missing nonces that are searched for seizures. A store that lacks more is behind.
 const maxSeizures = 1000
@@ -30,6 +35,8 @@ type tally struct {
 	checked    uint64          // every nonce below this is accounted for
 	own        map[uint64]bool // the higher ones that are
 	scanned    uint64          // every nonce below this is accounted for, or has a call waiting for it
+	saved      uint64          // the store has this as its checkpoint
+	savedAt    time.Time
 }
 
 var errOnlyOldProofs = errors.New("the account's proof is out of date, so the chain has stopped, the gateway lies, or this machine's clock is ahead; " +
@@ -82,13 +89,14 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 		return fmt.Errorf("the store has not been compared with the account: %w", ctx.Err())
 	}
 	w.mu.Lock()
+	w.resumeTally()
 	off, begun, end := w.tally.off || w.account.Proof == nil, w.tally.begun, w.account.Nonce
 	w.mu.Unlock()
 	if off {
 		return nil
 	}
 	if !begun {
-		if err := w.beginTally(ctx, end); err != nil {
+		if err := w.beginTally(end); err != nil {
 			return err
 		}
 	}
@@ -101,6 +109,7 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 		return err
 	}
 	own, inHole, err := w.accountedFor(ctx, stored, first, end, doubtful)
+	w.accountForAll(own) // even if time ran out, so that the next check begins further on
 	if err != nil {
 		return err
 	}
@@ -113,18 +122,22 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 		return err
 	}
 	own = slices.Sorted(slices.Values(append(own, seized...)))
-	w.mu.Lock()
-	for _, nonce := range own {
-		w.tally.accountFor(nonce)
-	}
-	w.saveCheckpoint()
-	w.mu.Unlock()
+	w.accountForAll(seized)
 	for nonce := first; nonce < end; nonce++ {
 		if isMissing(nonce) {
 			return &StoreBehindError{First: nonce, End: end, InHole: inHole}
 		}
 	}
 	return nil
+}
+
+func (w *Wallet) accountForAll(nonces []uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, nonce := range nonces {
+		w.tally.accountFor(nonce)
+	}
+	w.saveCheckpoint()
 }
 
 // seizedAmong returns the missing nonces that seizures are proven to have used. No store has those, and they paid no ref.
@@ -180,35 +193,48 @@ func (w *Wallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64)
 	return t.scanned, func(nonce uint64) bool { return !sure[nonce] }
 }
 
-// beginTally starts from the store's checkpoint. With none, it searches back from the account's last nonce for one that
-// the store accounts for, and takes those before it on trust: the wallet that signed it had checked them.
-func (w *Wallet) beginTally(ctx context.Context, end uint64) error {
-	var start uint64
-	var found bool
-	if store, ok := w.store.(CheckpointStore); ok {
-		w.mu.Lock()
-		start, found = store.Checkpoint()
-		w.mu.Unlock()
+// resumeTally starts from the checkpoint of a store that keeps one, or from the first nonce if that is lost. The caller holds w.mu.
+func (w *Wallet) resumeTally() {
+	if store, ok := w.store.(CheckpointStore); ok && !w.tally.begun && !w.tally.off {
+		start, found := store.Checkpoint()
+		if !found {
+			start = 0
+			store.SetCheckpoint(0) // in place of any that counts for nothing
+		}
+		w.startTally(start)
 	}
-	for top, back := end, uint64(1); !found && top > 0; back *= 2 {
-		first := end - min(end, back)
+}
+
+// beginTally starts from the last mark in any other store. No nonce is taken on trust: a wallet that shared its key, or was of an
+// earlier release, signed without checking those below.
+func (w *Wallet) beginTally(end uint64) error {
+	var start uint64
+	for first, back := end, uint64(2*noncesPerMark); start == 0 && first > 0; back *= 2 {
+		first = end - min(end, back)
 		stored, err := w.storedSince(first)
 		if err != nil {
 			return err
 		}
-		own, _, err := w.accountedFor(ctx, stored, first, top, func(uint64) bool { return true })
-		if err != nil {
-			return err
-		}
-		if top, found = first, len(own) > 0; found {
-			start = own[len(own)-1] + 1
-		}
+		start = afterLastMark(stored)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.tally.begun, w.tally.checked, w.tally.own = true, start, map[uint64]bool{}
-	w.saveCheckpoint()
+	w.startTally(start)
 	return nil
+}
+
+func (w *Wallet) startTally(start uint64) {
+	w.tally.begun, w.tally.checked, w.tally.saved, w.tally.own, w.reviewed = true, start, start, map[uint64]bool{}, false
+}
+
+// afterLastMark returns the nonce below which marks have settled all.
+func afterLastMark(stored map[uint64][]ledger.Transfer) (end uint64) {
+	for nonce, transfers := range stored {
+		if slices.ContainsFunc(transfers, isReconciledMark) {
+			end = max(end, nonce+1)
+		}
+	}
+	return end
 }
 
 // storedSince returns the store's transfers from a nonce on, by nonce.
@@ -233,58 +259,47 @@ func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
 // accountedFor returns, in order, those of some used nonces that the stored transfers account for, and whether a hole
 // hid any. A nonce in a hole is not accounted for: any gateway can claim a hole, and another transfer may have used the nonce.
 func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Transfer, first, end uint64, wanted func(uint64) bool) (own []uint64, inHole bool, _ error) {
-	for nonce, transfers := range stored {
-		for ; first <= nonce && first < end && slices.ContainsFunc(transfers, isReconciledMark); first++ {
-			own = append(own, first)
+	for settled := min(afterLastMark(stored), end); first < settled; first++ {
+		own = append(own, first)
+	}
+	var newest, others []*Outcome
+	for _, nonce := range slices.Sorted(maps.Keys(stored)) {
+		if transfers := stored[nonce]; first <= nonce && nonce < end && wanted(nonce) {
+			newest = append(newest, new(w.client.newOutcome(transfers[len(transfers)-1])))
 		}
 	}
-	var outcomes []*Outcome
-	for nonce, transfers := range stored {
-		for _, t := range transfers {
-			if first <= nonce && nonce < end && wanted(nonce) {
-				outcomes = append(outcomes, new(w.client.newOutcome(t)))
-			}
-		}
+	err := w.client.confirmByReceipts(ctx, newest)
+	for _, o := range pendingOf(newest) {
+		transfers := stored[o.Transfer.Nonce()]
+		_, earlier := w.client.newOutcomes(transfers[:len(transfers)-1])
+		others = append(others, earlier...)
 	}
-	err := w.lookUp(ctx, outcomes)
-	inHole = holeAt(err, Cursor{}) != nil
-	if err != nil && !inHole {
-		return nil, false, fmt.Errorf("the store could not be compared with the account: %w", err)
+	if err == nil {
+		err = w.client.confirmByReceipts(ctx, others)
 	}
-	for _, o := range outcomes {
-		if o.Paid() {
-			own = append(own, o.Transfer.Nonce())
-		}
+	outcomes := slices.Concat(newest, others)
+	if paid := paidNonces(outcomes); err == nil {
+		err = w.lookUp(ctx, slices.DeleteFunc(slices.Clone(outcomes), func(o *Outcome) bool { return paid[o.Transfer.Nonce()] }))
 	}
-	slices.Sort(own)
+	own = append(own, slices.Sorted(maps.Keys(paidNonces(outcomes)))...)
+	if inHole = holeAt(err, Cursor{}) != nil; err != nil && !inHole {
+		return own, false, fmt.Errorf("the store could not be compared with the account: %w", err)
+	}
 	return own, inHole, nil
 }
 
-// lookUp decides what it can of transfers whose nonces are used. It waits for gateways that are unavailable, but not at a hole.
-func (w *Wallet) lookUp(ctx context.Context, outcomes []*Outcome) (err error) {
-	for misses := 0; ctx.Err() == nil; misses++ {
-		err = nil
-		if outcomes = pendingOf(outcomes); len(outcomes) > maxCheckedByReceipt {
-			err = w.client.proveRejected(ctx, w.Key(), outcomes)
-		} else {
-			for _, o := range outcomes {
-				var failure error
-				if *o, failure = w.client.checkOnce(ctx, o.Transfer, true); failure != nil && (err == nil || holeAt(err, Cursor{}) != nil) {
-					err = failure
-				}
-			}
+func paidNonces(outcomes []*Outcome) map[uint64]bool {
+	paid := map[uint64]bool{}
+	for _, o := range outcomes {
+		if o.Paid() {
+			paid[o.Transfer.Nonce()] = true
 		}
-		if !isUnavailable(err) || holeAt(err, Cursor{}) != nil {
-			return err
-		}
-		w.client.pause(ctx, misses)
 	}
-	return unanswered(ctx, err)
+	return paid
 }
 
 // tallyOutcomes takes the outcomes of a call that no longer waits for them. The caller holds w.mu.
-func (w *Wallet) tallyOutcomes(outcomes []Outcome) {
-	before := w.tally.checked
+func (w *Wallet) tallyOutcomes(outcomes []*Outcome) {
 	for _, o := range outcomes {
 		if nonce := o.Transfer.Nonce(); o.Paid() {
 			w.tally.accountFor(nonce)
@@ -292,33 +307,46 @@ func (w *Wallet) tallyOutcomes(outcomes []Outcome) {
 			w.tally.scanned = min(w.tally.scanned, nonce)
 		}
 	}
-	// A busy wallet saves only now and then. After a crash it looks up the transfers since.
-	if checked := w.tally.checked; checked > before && (len(w.pursued) == 0 || checked/api.MaxBatch > before/api.MaxBatch) {
+	if len(w.pursued) == 0 || time.Since(w.tally.savedAt) >= checkpointEvery {
 		w.saveCheckpoint()
 	}
-}
-
-// saveCheckpoint is called with w.mu held.
-func (w *Wallet) saveCheckpoint() {
-	if store, ok := w.store.(CheckpointStore); ok {
-		store.SetCheckpoint(w.tally.checked)
+	select {
+	case w.tallied <- struct{}{}:
+	default:
 	}
 }
 
-// withholdRejections leaves a payment pending if it lost its nonce while the store is behind. Rejected would mean that it
+// saveCheckpoint is called with w.mu held. A checkpoint that is not saved costs only time.
+func (w *Wallet) saveCheckpoint() {
+	t := &w.tally
+	switch store, keepsOne := w.store.(CheckpointStore); {
+	case keepsOne && t.checked > t.saved:
+		store.SetCheckpoint(t.checked)
+	case !keepsOne && t.checked >= t.saved+noncesPerMark:
+		_ = w.saveWithMark(nil, t.checked)
+	default:
+		return
+	}
+	t.saved, t.savedAt = t.checked, time.Now()
+}
+
+// withholdRejections leaves a rejected payment pending while the store is behind. Rejected would mean that it
 // is safe to pay again, and one of the missing transfers may have paid this very order.
 func (w *Wallet) withholdRejections(ctx context.Context, outcomes []Outcome) {
-	lostNonce := func(o Outcome) bool { return o.Status == Rejected && o.Reason == api.CodeNonceUsed }
 	w.mu.Lock()
 	off := w.tally.off
 	w.mu.Unlock()
-	if off || !slices.ContainsFunc(outcomes, lostNonce) {
+	if off || !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Status == Rejected }) {
 		return
 	}
 	err := w.CheckStore(ctx)
 	for i, o := range outcomes {
-		if err != nil && lostNonce(o) {
+		switch {
+		case err == nil || o.Status != Rejected:
+		case o.Reason == api.CodeNonceUsed:
 			outcomes[i].Status, outcomes[i].Reason = Pending, "another transfer has used its nonce, and "+err.Error()
+		case isStoreBehind(err):
+			outcomes[i].Status, outcomes[i].Reason = Pending, "it has expired, but "+err.Error()
 		}
 	}
 }

@@ -90,10 +90,9 @@ func (p Payment) check(from ledger.Key) error {
 }
 
 // checkTerms refuses new payments that could not be confirmed now. One that the balance does not cover would hold up
-// every later nonce, and go through whenever funds came. The caller holds w.mu.
-func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) error {
+// every later nonce, and go through whenever funds came. It keeps back the fees of the fillers that must go first. The caller holds w.mu.
+func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer, fillers uint64) error {
 	var cost uint64
-	gaps := w.gaps()
 	for i, p := range payments {
 		if transfers[i] != nil {
 			continue
@@ -107,10 +106,10 @@ func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) err
 		}
 		cost += min(p.Amount, math.MaxUint64-cost)
 		cost += min(fee, math.MaxUint64-cost)
-		gaps -= min(gaps, 1)
 	}
-	if gaps > 0 && cost > 0 { // each gap that is left takes a filler, whose fee the payments behind it would otherwise lack
-		cost += min(w.currency.MinFee, (math.MaxUint64-cost)/gaps) * gaps
+	if fillers > 0 {
+		cost = max(cost, 1) // a filler's 1 comes back, but must be there
+		cost += min(w.currency.MinFee, (math.MaxUint64-cost)/fillers) * fillers
 	}
 	if format := w.currency.Format; cost > w.funds {
 		return fmt.Errorf("%w: %s has %s to spend beyond the reserve of %s, and this needs %s",

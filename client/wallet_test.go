@@ -68,6 +68,10 @@ func TestARefIsPaidOnceAndNamesOnePayment(t *testing.T) {
 		store, rent := r.store(), order("rent", 5)
 		for _, kept := range []client.Store{store, nil} {
 			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), kept)
+			if kept == nil {
+				r.refuses(wallet, client.ErrNoStore.Error(), five, rent)
+				wallet.ShareKey()
+			}
 			require.Equal(r, r.pays(wallet, rent).ID, r.pays(wallet, rent).ID)
 			for _, other := range []client.Payment{order("rent", 6), {Ref: "rent", To: dev(1), Amount: 5}, {Ref: "rent", To: shop, Amount: 5, Memo: []byte("x")}} {
 				r.refuses(wallet, client.ErrRefReused.Error(), other)
@@ -167,7 +171,7 @@ func TestAWalletKeepsTheFeesOfTheGapsThatItMustFill(t *testing.T) {
 		r.SetPrices(2, 0)
 		expired := func(nonce uint64) ledger.Payment { return ledger.Payment{Amount: 7, Nonce: nonce, ValidUntil: 1} }
 		wallet, _ := r.left(expired(0), expired(1), ledger.Payment{Amount: 5, Fee: 2, Nonce: 2})
-		most := uint64(clienttest.Opening) - 5 - 3*2 // its own fee, the filler's, and the last payment's
+		most := uint64(clienttest.Opening) - 5 - 4*2 // its own fee, the two fillers', and the last payment's
 		_, err := wallet.Send(r.minute(), order("all", most+1), client.Options{})
 		require.ErrorIs(r, err, client.ErrInsufficientFunds)
 		r.pays(wallet, order("all", most))

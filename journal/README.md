@@ -111,6 +111,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Wallets that share an address](wallets-that-share-an-address.md) | A queue for handshakes, parked memory that gives way, and a proxy that decides nothing. |
 | [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
 | [No cursor passes what is unproven](proven-stretches.md) | `Incoming` adds up before it gives, and stops at a hole until its caller accepts the gap. |
+| [Rounds](rounds.md) | Several payments with refs leave only after a transfer that says how many there are. |
 | [Restored stores](restored-stores.md) | A wallet signs only while its store accounts for every nonce that the account has used. |
 | [Final for good](final-for-good.md) | A saved receipt outlasts its signers by the dates of its base blocks, and a client saves its final header. |
 | [Currencies, shared keys and freezes](money.md) | A sweep at the switch, an issuer that cannot be seized, and digits that are refused until their unit is given. |

@@ -141,8 +141,8 @@ func closedCurrency(s *shell) {
 
 	var books struct{ Currencies []circulationReport }
 	s.json(0, "currencies", &books)
-	require.Equal(s, []uint64{850_050, 500, 49_450}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
-	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 494.50 PHP in circulation")
+	require.Equal(s, []uint64{850_050, 550, 49_400}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
+	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 494.00 PHP in circulation")
 }
 
 // admissionReleasesNoThief follows a freeze of bo, who has never sent anything. It costs one fee.

@@ -29,17 +29,17 @@ func restoredHome(s *shell) {
 	require.Contains(s, s.quillway(exitUndecided, "reconcile --from dev:86 --csv payroll.csv --ref march"), "may have been another payout")
 	var report reconcileReport
 	s.json(exitUndecided, "reconcile --from dev:86", &report)
-	require.Equal(s, []any{3, uint64(3)}, []any{len(report.Missing), *report.Accept})
+	require.Equal(s, []any{3 + head, uint64(4)}, []any{len(report.Missing), *report.Accept})
 	naming := fmt.Sprintf("reconcile --from dev:86 --paid %s=rent --csv payroll.csv --ref march --nonces 2-99", report.Missing[0].ID)
-	require.Contains(s, s.quillway(exitUndecided, naming), "add --accept 3")
-	s.quillway(1, naming+" --accept 4")
-	s.quillway(1, naming+" --accept 3 --paid 00=tea")
+	require.Contains(s, s.quillway(exitUndecided, naming), "add --accept 4")
+	s.quillway(1, naming+" --accept 5")
+	s.quillway(1, naming+" --accept 4 --paid 00=tea")
 	s.quillway(1, rent)
 
-	s.quillway(0, naming+" --accept 3")
+	s.quillway(0, naming+" --accept 4")
 	s.quillway(0, rent)
 	s.quillway(0, payroll)
-	s.spent("dev:86", 281, 5)
+	s.spent("dev:86", 281, 5+head)
 
 	s.env = append(s.env, "HOME="+home)
 	s.quillway(1, "send dev:87 1 --from dev:86")

@@ -54,6 +54,7 @@ func TestTheWallet(t *testing.T) {
 		"pays once when the same send is run again":  interruptedSend,
 		"pays no ref twice from a restored home":     restoredHome,
 		"cancels once however often it dies":         killedCancel,
+		"pays no other row when it cancels one":      cancelledPayout,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
 		"takes no payout for an earlier one":         reusedPayoutFile,
 		"takes no refused run for a payout":          refusedPayout,
@@ -115,6 +116,9 @@ func (s *shell) json(status int, line string, into any) {
 func (s *shell) write(name, content string) {
 	require.NoError(s, os.WriteFile(filepath.Join(s.dir, name), []byte(content), 0o600))
 }
+
+// head counts the transfer to itself with which a wallet begins several payments that have refs.
+const head = 1
 
 // spent checks what an account has paid. Its wallet's next payment is confirmed only after all
 // that it signed before, so one is made first, to itself.
@@ -182,7 +186,7 @@ func killedPayout(s *shell) {
 	s.write("pay.csv", fmt.Sprintf("%s,6\n", ledger.Key{7}))
 	require.Contains(s, s.quillway(1, send+"pay.csv"), "--ref")
 	s.quillway(0, send+"pay.csv --ref bonus")
-	s.spent("dev:10", 2*rows+5+6, rows+2)
+	s.spent("dev:10", 2*rows+5+6, rows+2+head)
 }
 
 func reusedPayoutFile(s *shell) {
@@ -216,7 +220,7 @@ func refusedPayout(s *shell) {
 	s.write("pay.csv", longer)
 	require.Contains(s, s.quillway(1, send+"pay.csv"), `the payout "pay.csv"`)
 	s.quillway(0, send+"pay.csv --ref pay.csv")
-	s.spent("dev:36", 125, 3)
+	s.spent("dev:36", 125, 3+head)
 }
 
 func sortedPayout(s *shell) {
@@ -227,15 +231,16 @@ func sortedPayout(s *shell) {
 	s.quillway(0, send)
 	s.write("pay.csv", fmt.Sprintf("%s,3\n%[1]s,6\n%[1]s,7\n", ledger.Key{1}))
 	require.Contains(s, s.quillway(1, send), "put that row back")
-	s.spent("dev:31", 15, 3)
+	s.spent("dev:31", 15, 3+head)
 }
 
-// The disk fills while a payout is being written down. Its whole lines go with the next payment.
+// The disk fills while a payout is being written down. None of its rows goes with the next payment.
 func fullDisk(s *shell) {
 	s.write("pay.csv", strings.Repeat(ledger.Key{1}.Address()+",100\n", 50))
 	s.expect(exitUndecided, s.command(s.Context(), "sh", "-c", "ulimit -f 8; quillway send --from dev:32 --csv pay.csv"))
+	s.spent("dev:32", 0, 0)
 	s.quillway(0, "send --from dev:32 --csv pay.csv")
-	s.spent("dev:32", 50*100, 50)
+	s.spent("dev:32", 50*100, 1+50+head)
 }
 
 // inFront returns the flags for a gateway that gives its own answers on some paths, and passes the rest on.
@@ -317,6 +322,20 @@ func killedCancel(s *shell) {
 	s.quillway(0, cancel)
 	s.quillway(exitRejected, send)
 	s.spent("dev:47", 0, 1)
+}
+
+func cancelledPayout(s *shell) {
+	const send, cancel = "send --from dev:48 --csv pay.csv --json", "cancel --from dev:48 "
+	s.write("pay.csv", fmt.Sprintf("%s,100\n%s,200\n%s,300\n", ledger.Key{1}, ledger.Key{2}, ledger.Key{3}))
+	var sent struct{ Rows []struct{ ID string } }
+	_, stdout := s.cutShort(os.Interrupt, false, send)
+	require.NoError(s, json.Unmarshal(stdout, &sent))
+	require.Contains(s, s.quillway(1, cancel+sent.Rows[1].ID), sent.Rows[0].ID)
+	s.quillway(0, cancel+sent.Rows[0].ID)
+	require.Contains(s, s.quillway(0, cancel+"--all"), "2 of 2 pending")
+	require.Contains(s, s.quillway(0, cancel+"--all"), "0 of 0 pending")
+	s.quillway(exitRejected, send)
+	s.spent("dev:48", 0, 3+head)
 }
 
 func neverOrPossible(s *shell) {

@@ -120,6 +120,9 @@ func (s *service) checkPaidOnce(orders int) {
 		require.NoError(s, err)
 		for _, t := range block.Transfers {
 			ref := string(t.Memo())
+			if t.To() == t.From() && strings.HasPrefix(ref, "round to ") {
+				continue
+			}
 			require.False(s, paid[ref], "order %s was paid twice", ref)
 			require.Equal(s, "confirmed "+t.ID(s.network.Genesis.ChainID()).String(), s.answer(ref))
 			paid[ref], sum = true, sum-t.Amount()

@@ -60,7 +60,7 @@ func TestAClient(t *testing.T) {
 var plainly = client.Options{}
 
 func concurrentPayments(r *rig, me uint64) {
-	wallet, outcomes := r.honest.NewWallet(ledger.DevKey(me), nil), make([]client.Outcome, 40)
+	wallet, outcomes := r.honest.NewWallet(ledger.DevKey(me), r.newStore()), make([]client.Outcome, 40)
 	var senders errgroup.Group
 	for i := range outcomes {
 		senders.Go(func() (err error) {
@@ -69,15 +69,23 @@ func concurrentPayments(r *rig, me uint64) {
 		})
 	}
 	require.NoError(r, senders.Wait())
+	var last uint64
 	for i, o := range outcomes {
 		require.True(r, o.Paid(), o.Reason)
 		require.Equal(r, outcomes[i^1].ID, o.Receipt.ID)
+		last = max(last, o.Transfer.Nonce())
 	}
-	r.holds(dev(me), r.opening()-20, 20)
+	r.holds(dev(me), r.opening()-20, last+1)
+}
+
+func (r *rig) newStore() *client.FileStore {
+	store := must(client.OpenFileStore(r.ctx, filepath.Join(r.TempDir(), "store")))
+	r.Cleanup(func() { require.NoError(r, store.Close()) })
+	return store
 }
 
 func aRefIsPaidOnce(r *rig, me uint64) {
-	wallet, payment := r.honest.NewWallet(ledger.DevKey(me), nil), client.Payment{Ref: "rent", To: r.stranger(), Amount: 5}
+	wallet, payment := r.honest.NewWallet(ledger.DevKey(me), r.newStore()), client.Payment{Ref: "rent", To: r.stranger(), Amount: 5}
 	first := must(wallet.Send(r.ctx, payment, plainly))
 	require.Equal(r, first.ID, must(wallet.Send(r.ctx, payment, plainly)).ID)
 	payment.Amount++
@@ -144,8 +152,7 @@ func (s *shakyStore) Save(records []client.Record) (err error) {
 }
 
 func failingStore(r *rig, me uint64) {
-	store := must(client.OpenFileStore(r.ctx, filepath.Join(r.TempDir(), "store")))
-	defer store.Close()
+	store := r.newStore()
 	for _, keeps := range []bool{false, true} {
 		wallet := r.honest.NewWallet(ledger.DevKey(me), &shakyStore{Store: store, keeps: keeps})
 		payment := client.Payment{Ref: fmt.Sprint(keeps), To: r.stranger(), Amount: 10}
@@ -170,8 +177,7 @@ func expiry(r *rig, me uint64) {
 	// What an earlier process left behind: a transfer that has expired, and one queued behind it.
 	expired := r.sign(me, ledger.Payment{To: r.stranger(), Amount: 100, ValidUntil: 1})
 	queued := r.sign(me, ledger.Payment{To: r.stranger(), Amount: 5, Nonce: 1})
-	store := must(client.OpenFileStore(r.ctx, filepath.Join(r.TempDir(), "store")))
-	defer store.Close()
+	store := r.newStore()
 	require.NoError(r, store.Save([]client.Record{{Ref: "a", Transfer: expired}, {Ref: "b", Transfer: queued}}))
 
 	outcome := r.submit(r.honest, expired)

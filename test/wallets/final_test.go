@@ -61,7 +61,7 @@ func TestAFewPaymentsThatAreSentAgainKeepTheirReceipts(t *testing.T) {
 	}
 	t.Parallel()
 	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
-	wallet := r.honest.NewWallet(ledger.DevKey(0), nil)
+	wallet := r.honest.NewWallet(ledger.DevKey(0), r.newStore())
 	payments := []client.Payment{{To: dev(1), Amount: 1, Ref: "a"}, {To: dev(1), Amount: 2, Ref: "b"}, {To: dev(1), Amount: 3, Ref: "c"}}
 	must(wallet.SendAll(r.ctx, payments, client.Options{Wait: client.Final}))
 	for _, o := range must(wallet.SendAll(r.ctx, payments, plainly)) {

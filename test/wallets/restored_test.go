@@ -24,11 +24,7 @@ func withEmptyStore(t *testing.T) (context.Context, *clienttest.Network, *client
 	return ctx, network, c.NewWallet(ledger.DevKey(0), store)
 }
 
-// No wallet that sends several transfers at once can pass this: no proof shows a transfer that is only signed.
 func TestARestoredStorePaysNoRefTwiceThoughItsLostTransfersAreStillPending(t *testing.T) {
-	if knownbug.Expect(t, "the rent was paid twice") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, network, wallet := withEmptyStore(t)
 		lost := ledger.Payment{To: dev(1), Amount: 250}.Sign(network.Genesis.ChainID(), ledger.DevKey(0))
@@ -40,7 +36,8 @@ func TestARestoredStorePaysNoRefTwiceThoughItsLostTransfersAreStillPending(t *te
 	})
 }
 
-// The lost transfer waits behind a free nonce, and the new order fills that gap.
+// The lost transfer waits behind a free nonce, and the new order fills that gap. Only a wallet of 72e50e95 or earlier, or one
+// that shares its key, sends such a transfer.
 func TestARestoredStorePaysNoSingleOrderTwiceThoughALostTransferWaitsBehindIt(t *testing.T) {
 	if knownbug.Expect(t, "the rent was paid twice") {
 		return

@@ -47,4 +47,12 @@ export {
   Verifier,
   verifyReceipt,
 } from "./verifier.js";
-export { type Hold, MayBeStoredError, type Payment, RefReusedError, Wallet } from "./wallet.js";
+export {
+  EarlierOpenError,
+  type Hold,
+  MayBeStoredError,
+  NoStoreError,
+  type Payment,
+  RefReusedError,
+  Wallet,
+} from "./wallet.js";

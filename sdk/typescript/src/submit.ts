@@ -16,20 +16,20 @@ import type { Paid } from "./verifier.js";
 const MAX_KEPT_RECEIPTS = 100;
 
 /**
- * Decides each transfer, and then waits for those confirmed to settle. It calls `stuck` after each pass
- * that decided nothing. It never throws: what it could not prove stays pending.
+ * Has `send` decide the transfers, which it gets in the order for sending, and then waits for those confirmed to settle.
+ * It never throws: what it could not prove stays pending.
  */
 export async function pursue(
   prover: Prover,
   transfers: Transfer[],
   options: SendOptions,
   signal: AbortSignal,
-  stuck?: (pending: Outcome[]) => Promise<void>,
-  since = performance.now(), // when they were ordered: calls that an outage kept from signing are not equally old
+  send = (all: Outcome[]) => decideAll(prover, all, options, signal),
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
   const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
-  if (transfers.length > 0) await prover.routes.using(transfers, decideAll).catch(explain(outcomes));
+  // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
+  await send(pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce)));
   // A new payment never waits for these two: its block is above all that had been proven when the call began.
   const highest = Math.max(proven, await finalHeight);
   const repeated = outcomes.filter((o) => reached(o.status) && o.height! <= highest);
@@ -37,10 +37,22 @@ export async function pursue(
   await prover.final.keep(repeated, signal);
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
   return outcomes;
+}
 
-  async function decideAll(route: Route): Promise<void> {
-    // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
-    let pending = pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce));
+/** Sends transfers until each is decided. It calls `stuck` after each pass that decided nothing, and never throws. */
+export async function decideAll(
+  prover: Prover,
+  outcomes: Outcome[],
+  options: SendOptions,
+  signal: AbortSignal,
+  stuck?: (pending: Outcome[]) => Promise<void>,
+  since = performance.now(), // when they were ordered: calls that an outage kept from signing are not equally old
+): Promise<void> {
+  const transfers = outcomes.map((o) => o.transfer);
+  if (transfers.length > 0) await prover.routes.using(transfers, decideOn).catch(explain(outcomes));
+
+  async function decideOn(route: Route): Promise<void> {
+    let pending = pendingOf(outcomes);
     for (let misses = 0, stayed = false; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];

@@ -1,18 +1,19 @@
 // Matching the nonces that an account has used with the transfers in its wallet's store.
 
-import { MAX_BATCH } from "./api.js";
 import { equal, utf8 } from "./codec.js";
-import { unlessAborted } from "./deadline.js";
 import { isRefusal, isUnavailable, unanswered } from "./errors.js";
-import { holeAt } from "./incoming.js";
 import { parseAddress } from "./keys.js";
+import { confirmByReceipts, lookUp } from "./lookup.js";
 import { addTo, type Outcome, pendingOf, reached } from "./outcome.js";
 import type { Prover } from "./prover.js";
+import { Shifts } from "./shifts.js";
 import type { Store } from "./store.js";
 import type { Transfer } from "./transfer.js";
 
-/** The most transfers that are looked up one by one. For more, the account's history is quicker. */
-const MAX_CHECKED_BY_RECEIPT = 8;
+/** How often a wallet whose calls overlap saves its checkpoint. After a crash it looks up the transfers since. */
+const CHECKPOINT_EVERY_MS = 2000;
+/** How far a store that keeps no checkpoint is matched before it gets a record that says so. */
+const NONCES_PER_MARK = 100;
 /** The most missing nonces that are searched for seizures. A store that lacks more is behind. */
 const MAX_SEIZURES = 1000;
 
@@ -21,7 +22,13 @@ export const RECONCILED = { amount: 1n, validUntil: 1, memo: utf8("reconciled") 
 
 const isReconciledMark = (t: Transfer) =>
   t.validUntil === RECONCILED.validUntil && equal(t.toKey, t.fromKey) && equal(t.memo, RECONCILED.memo);
-const isHole = (error: unknown) => holeAt(error, { height: 0, index: 0 }) !== undefined;
+
+/** The nonce below which marks have settled all. */
+function afterLastMark(stored: Map<number, Transfer[]>): number {
+  let end = 0;
+  for (const [nonce, transfers] of stored) if (transfers.some(isReconciledMark)) end = Math.max(end, nonce + 1);
+  return end;
+}
 
 /**
  * The account has made transfers which the wallet's store does not have: the store is an old copy or a new one, or
@@ -54,6 +61,8 @@ export interface Tallied {
   /** Whether a call is waiting for the transfer with this nonce, and so will report its outcome. */
   isPursued(nonce: number): boolean;
   mayBeSeized(): boolean;
+  /** Signs the record that settles all nonces below `end`. */
+  signMark(end: number): Promise<Transfer>;
 }
 
 /**
@@ -71,7 +80,10 @@ export class Tally {
   #scanned = 0;
   /** The nonce in the first proof that was vouched for and had a recent date, and so hid no transfer from before a restore. */
   #inherited?: number;
-  #checking?: Promise<unknown>;
+  /** The store has this as its checkpoint. */
+  #saved = 0;
+  #savedAt = -Infinity;
+  readonly #checks = new Shifts();
 
   constructor(prover: Prover, wallet: Tallied) {
     this.#prover = prover;
@@ -83,24 +95,39 @@ export class Tally {
    * transfers whose outcome the wallet has not seen.
    */
   async check(end: number, signal: AbortSignal): Promise<void> {
-    while (this.#checking && !signal.aborted) await unlessAborted(this.#checking, signal);
-    if (this.#checking) throw unanswered("the store has not been compared with the account");
-    const checking = this.#check(end, signal).finally(() => (this.#checking = undefined));
-    this.#checking = checking.catch(() => undefined);
-    return checking;
+    const isDone = () => this.firstDoubtful(end) >= end;
+    if (isDone() || (await this.#checks.workOrWait(() => this.#check(end, signal), isDone, signal))) return;
+    if (signal.aborted) throw unanswered("the store has not been compared with the account");
+  }
+
+  /** Every nonce below this is accounted for. */
+  get checked(): number {
+    return this.#checked ?? 0;
+  }
+
+  isAccountedFor(nonce: number): boolean {
+    return nonce < this.checked || this.#own.has(nonce);
+  }
+
+  #isDoubtful = (nonce: number) => !this.isAccountedFor(nonce) && !this.#isAwaited(nonce);
+
+  /** The first nonce that is neither accounted for nor waited for, if that is below `end`. It is -1 before the first check. */
+  firstDoubtful(end: number): number {
+    if (this.#checked === undefined) return -1;
+    this.#scanned = Math.max(this.#scanned, this.#checked);
+    while (this.#scanned < end && !this.#isDoubtful(this.#scanned)) this.#scanned++;
+    return this.#scanned;
   }
 
   async #check(end: number, signal: AbortSignal): Promise<void> {
-    if (this.#checked === undefined) await this.settle(await this.#start(end, signal));
-    const isDoubtful = (nonce: number) => nonce >= this.#checked! && !this.#own.has(nonce) && !this.#isAwaited(nonce);
-    this.#scanned = Math.max(this.#scanned, this.#checked!);
-    while (this.#scanned < end && !isDoubtful(this.#scanned)) this.#scanned++;
-    const first = this.#scanned;
+    await this.resume();
+    if (this.#checked === undefined) this.#startAt(await this.#lastMark(end));
+    const [first, isDoubtful] = [this.firstDoubtful(end), this.#isDoubtful];
     if (first >= end) return;
     const stored = await this.storedSince(first);
     const awaited = new Set([...stored.keys()].filter((nonce) => !isDoubtful(nonce))); // their calls may end meanwhile
-    const { own, inHole } = await this.#accountedFor(stored, first, end, awaited, signal);
-    for (const nonce of own) this.#accountFor(nonce);
+    // Even if time runs out, the next check begins further on.
+    const inHole = await this.#match(stored, first, end, awaited, signal).finally(() => this.#saveCheckpoint());
     const missing = new Set<number>();
     for (let nonce = first; nonce < end && missing.size <= MAX_SEIZURES; nonce++)
       if (isDoubtful(nonce) && !awaited.has(nonce)) missing.add(nonce);
@@ -124,20 +151,29 @@ export class Tally {
     return seizures.filter(({ status }) => reached(status)).map(({ transfer }) => transfer.nonce);
   }
 
+  /** Starts from the checkpoint of a store that keeps one, or from the first nonce if that is lost. */
+  async resume(): Promise<void> {
+    if (this.#checked !== undefined) return;
+    await this.#wallet.useStore(async (store) => {
+      if (store.checkpoint && this.#checked === undefined) this.#startAt((await store.checkpoint()) ?? 0);
+    });
+  }
+
+  #startAt(nonce: number): void {
+    this.#checked ??= this.#saved = nonce;
+  }
+
   /**
-   * Returns the store's checkpoint. With none, it searches back from the account's last nonce for one that the store
-   * accounts for, and takes those before it on trust: the wallet that signed it had checked them.
+   * Where to start in any other store. No nonce is taken on trust: a wallet that shared its key, or was of an earlier
+   * release, signed without checking those below.
    */
-  async #start(end: number, signal: AbortSignal): Promise<number> {
-    const saved = await this.#wallet.useStore(async (store) => store.checkpoint?.());
-    if (saved !== undefined) return saved;
-    for (let [top, back] = [end, 1]; top > 0; back *= 2) {
-      const first = Math.max(end - back, 0);
-      const { own } = await this.#accountedFor(await this.storedSince(first), first, top, new Set(), signal);
-      if (own.length > 0) return own.at(-1)! + 1;
-      top = first;
+  async #lastMark(end: number): Promise<number> {
+    let start = 0;
+    for (let [first, back] = [end, 2 * NONCES_PER_MARK]; start === 0 && first > 0; back *= 2) {
+      first = Math.max(end - back, 0);
+      start = afterLastMark(await this.storedSince(first));
     }
-    return 0;
+    return start;
   }
 
   /**
@@ -165,7 +201,7 @@ export class Tally {
 
   /** Whether every nonce below this one is accounted for. */
   reaches(nonce: number): boolean {
-    return nonce <= (this.#checked ?? 0);
+    return nonce <= this.checked;
   }
 
   /** Takes every nonce below `end` as accounted for. */
@@ -178,15 +214,12 @@ export class Tally {
 
   /** Takes the outcomes of a call that no longer waits for them. */
   async note(outcomes: Outcome[], isIdle: boolean): Promise<void> {
-    const before = this.#checked;
-    if (before === undefined) return;
+    if (this.#checked === undefined) return;
     for (const { status, transfer } of outcomes) {
       if (reached(status)) this.#accountFor(transfer.nonce);
       else this.#scanned = Math.min(this.#scanned, transfer.nonce);
     }
-    // A busy wallet saves only now and then. After a crash it looks up the transfers since.
-    const isDue = isIdle || Math.floor(this.#checked! / MAX_BATCH) > Math.floor(before / MAX_BATCH);
-    if (this.#checked! > before && isDue) await this.#saveCheckpoint();
+    if (isIdle || performance.now() - this.#savedAt >= CHECKPOINT_EVERY_MS) await this.#saveCheckpoint();
   }
 
   #accountFor(nonce: number): void {
@@ -199,8 +232,16 @@ export class Tally {
   }
 
   async #saveCheckpoint(): Promise<void> {
-    // An old checkpoint only costs time.
-    await this.#wallet.useStore(async (store) => store.setCheckpoint?.(this.#checked!)).catch(() => undefined);
+    const save = async (store: Store) => {
+      const end = this.checked;
+      if (end < this.#saved + (store.checkpoint ? 1 : NONCES_PER_MARK)) return;
+      this.#saved = end;
+      if (store.checkpoint) await store.setCheckpoint?.(end);
+      else await store.save([{ transfer: await this.#wallet.signMark(end) }]);
+    };
+    if (this.checked <= this.#saved) return;
+    this.#savedAt = performance.now();
+    await this.#wallet.useStore(save).catch(() => undefined); // an old checkpoint only costs time
   }
 
   /** The store's transfers from a nonce on, by nonce. */
@@ -212,46 +253,30 @@ export class Tally {
   }
 
   /**
-   * Returns, in order, those of some used nonces that the stored transfers account for, and whether a hole hid any. A
+   * Accounts for those of some used nonces that the stored transfers have used, and returns whether a hole hid any. A
    * nonce in a hole is not accounted for: any gateway can claim a hole, and another transfer may have used the nonce.
    */
-  async #accountedFor(
+  async #match(
     stored: Map<number, Transfer[]>,
     first: number,
     end: number,
     skipped: Set<number>,
     signal: AbortSignal,
-  ): Promise<{ own: number[]; inHole: boolean }> {
-    const own: number[] = [];
-    for (const [nonce, transfers] of stored)
-      if (transfers.some(isReconciledMark)) while (first <= nonce && first < end) own.push(first++);
-    const outcomes = [...stored.values()]
-      .flat()
-      .filter(({ nonce }) => first <= nonce && nonce < end && !skipped.has(nonce))
-      .map((transfer) => this.#prover.newOutcome(transfer));
-    const inHole = await this.#lookUp(outcomes, signal);
-    for (const { status, transfer } of outcomes) if (reached(status)) own.push(transfer.nonce);
-    return { own: own.sort((a, b) => a - b), inHole };
-  }
-
-  /** Decides what it can of transfers whose nonces are used, and returns whether it met a hole. */
-  async #lookUp(outcomes: Outcome[], signal: AbortSignal): Promise<boolean> {
-    let inHole = false;
-    const unlessHole = (error: unknown) => (isHole(error) ? void (inHole = true) : Promise.reject(error));
-    for (let misses = 0; ; misses++) {
-      try {
-        const pending = pendingOf(outcomes);
-        if (pending.length > MAX_CHECKED_BY_RECEIPT)
-          await this.#prover.proveRejected(this.#wallet.address, pending, signal).catch(unlessHole);
-        else
-          for (const o of pending)
-            Object.assign(o, await this.#prover.checkOnce(o.transfer, true, signal).catch(unlessHole));
-        return inHole;
-      } catch (error) {
-        if (!isUnavailable(error)) throw error;
-        await this.#prover.gateways.pause(misses, signal);
-        if (signal.aborted) throw unanswered(error);
-      }
-    }
+  ): Promise<boolean> {
+    for (const settled = Math.min(afterLastMark(stored), end); first < settled;) this.#accountFor(first++);
+    const prover = this.#prover;
+    const nonces = [...stored.keys()].filter((nonce) => first <= nonce && nonce < end && !skipped.has(nonce));
+    const tallying = <T>(outcomes: Outcome[], prove: (p: Prover, o: Outcome[], s: AbortSignal) => Promise<T>) =>
+      prove(prover, outcomes, signal).finally(() => {
+        for (const { status, transfer } of outcomes) if (reached(status)) this.#accountFor(transfer.nonce);
+      });
+    const newest = nonces.sort((a, b) => a - b).map((nonce) => prover.newOutcome(stored.get(nonce)!.at(-1)!));
+    await tallying(newest, confirmByReceipts);
+    const others = pendingOf(newest)
+      .flatMap(({ transfer }) => stored.get(transfer.nonce)!.slice(0, -1))
+      .map((transfer) => prover.newOutcome(transfer));
+    await tallying(others, confirmByReceipts);
+    const rest = newest.concat(others).filter(({ transfer }) => !this.isAccountedFor(transfer.nonce));
+    return (await tallying(rest, lookUp)) !== undefined;
   }
 }

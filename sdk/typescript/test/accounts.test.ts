@@ -16,6 +16,7 @@ import {
 import { encodeLineage } from "../src/lineage.js";
 import { readBalanceProof, readReceipt } from "../src/proofs.js";
 import { Tally } from "../src/tally.js";
+import { LastingStore } from "./devnet.js";
 import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, simulate } from "./simulated.js";
 
 const [payer, order] = [PrivateKey.dev(3), { to: PrivateKey.dev(9).address, amount: 1000n }];
@@ -166,7 +167,7 @@ test("a wallet that knows its nonce hands over its payments while reads are refu
 for (const sharesKey of [false, true]) {
   test(`on an old proof, a new wallet signs ${sharesKey ? "any nonce if it shares its key" : "only the proof's nonce"}`, async (t) => {
     const { client, heard, settle } = start(t, { gateway: unvouched(0) });
-    const wallet = Object.assign(client.wallet(payer), { sharesKey });
+    const wallet = Object.assign(client.wallet(payer, new LastingStore()), { sharesKey });
     t.mock.method(Tally.prototype, "check", function (this: Tally, end: number) {
       return this.settle(end); // as if the store had the first 12 transfers
     });

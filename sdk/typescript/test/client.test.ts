@@ -24,7 +24,7 @@ import {
 } from "../src/index.js";
 import { fileSignerCache, FileStore } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
-import { here, OPENING, outwait, PATIENCE_MS, startDevnet, typesOf, fetchJSON } from "./devnet.js";
+import { here, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet, typesOf, fetchJSON } from "./devnet.js";
 import { examplesIn, page, runExamples } from "./guide.js";
 
 const devnet = await startDevnet();
@@ -127,13 +127,15 @@ describe("a client", () => {
   });
 
   promise("gives overlapping payments a nonce each, and pays a ref once", async (me, to) => {
-    const wallet = honest.wallet(me);
+    const wallet = honest.wallet(me, new LastingStore());
     const outcomes = await Promise.all(
       Array.from({ length: 10 }, (_, i) => wallet.send({ ref: `${i >> 1}`, to, amount: 1n })),
     );
     outcomes.forEach((outcome, i) => assert.equal(outcome.receipt?.id, outcomes[i ^ 1]?.id));
     await assert.rejects(wallet.send({ ref: "0", to, amount: 2n }), RefReusedError);
-    await holds(me.address, OPENING - 5n, 5);
+    const nonces = new Set(outcomes.map(({ transfer }) => transfer.nonce));
+    assert.equal(nonces.size, 5);
+    await holds(me.address, OPENING - 5n, Math.max(...nonces) + 1);
   });
 
   promise("never takes an equal, earlier payment for this one", async (me, to) => {
@@ -142,7 +144,7 @@ describe("a client", () => {
       let lies = 1;
       const trick: Trick = (path) =>
         path.endsWith(toHex(me.publicKey)) && lies-- > 0 ? Response.json(old) : undefined;
-      return tricked(trick, Infinity, gateways.slice(0, 1)).client.wallet(me);
+      return Object.assign(tricked(trick, Infinity, gateways.slice(0, 1)).client.wallet(me), { sharesKey: true });
     };
     const first = await misled().send({ ref: "rent", to, amount: 500n });
     assert.ok(reached(first.status));
@@ -235,7 +237,7 @@ describe("a client", () => {
   });
 
   promise("proves expiry and fills the gap", async (me, to) => {
-    const [expired, store] = [devnet.sign(me, { to, amount: 100n, nonce: 0, validUntil: 1 }), new MemoryStore()];
+    const [expired, store] = [devnet.sign(me, { to, amount: 100n, nonce: 0, validUntil: 1 }), new LastingStore()];
     await store.save([
       { transfer: expired },
       { ref: "queued", transfer: devnet.sign(me, { to, amount: 5n, nonce: 1 }) },
@@ -334,7 +336,7 @@ describe("a client", () => {
     let denials = 0;
     const base = { holds: async (block: string, signal?: AbortSignal) => denials-- <= 0 && node.holds(block, signal) };
     const client = new Client({ gateways: [gateways[0]!], genesis, base, patienceMs: 30_000 });
-    const [wallet, payment] = [client.wallet(me), { to, amount: 5n, ref: "a" }];
+    const [wallet, payment] = [client.wallet(me, new LastingStore()), { to, amount: 5n, ref: "a" }];
     const { transfer, status } = await wallet.send(payment, { wait: "final", timeoutMs: PATIENCE_MS });
     assert.deepEqual([status, (await wallet.send(payment)).status], ["final", "final"]);
     denials = 10;
@@ -385,7 +387,10 @@ describe("a client", () => {
 
   promise("keeps the receipts of a few payments that it sends again", async (me, to) => {
     const base = baseNode(devnet.base);
-    const wallet = new Client({ gateways: [gateways[0]!], genesis, base, patienceMs: 30_000 }).wallet(me);
+    const wallet = new Client({ gateways: [gateways[0]!], genesis, base, patienceMs: 30_000 }).wallet(
+      me,
+      new LastingStore(),
+    );
     const payments = ["a", "b", "c"].map((ref) => ({ to, amount: 5n, ref }));
     await wallet.sendAll(payments, { wait: "final", timeoutMs: PATIENCE_MS });
     for (const outcome of await wallet.sendAll(payments)) assert.equal(outcome.receipt?.status, "final");
@@ -508,7 +513,10 @@ describe("a client", () => {
 
   promise("costs no nonce or ref when its signer fails", async (me, to) => {
     let sign = (message: Uint8Array) => me.sign(message.subarray(1));
-    const wallet = honest.wallet({ publicKey: me.publicKey, sign: async (message) => sign(message) });
+    const wallet = honest.wallet(
+      { publicKey: me.publicKey, sign: async (message) => sign(message) },
+      new LastingStore(),
+    );
     await assert.rejects(wallet.send({ ref: "a", to, amount: 5n }), /does not match/);
     sign = (message) => me.sign(message);
     await holds(me.address, OPENING - 5n, 1, await wallet.send({ ref: "a", to, amount: 5n }));

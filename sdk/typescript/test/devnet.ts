@@ -14,7 +14,7 @@ import { promisify } from "node:util";
 
 import openapiTS, { astToString } from "openapi-typescript";
 
-import { baseNode, Client, Genesis, PrivateKey, type Terms, Transfer } from "../src/index.js";
+import { baseNode, Client, Genesis, MemoryStore, PrivateKey, type Terms, Transfer } from "../src/index.js";
 
 /** The path of a file, from the package's folder. */
 export const here = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
@@ -23,6 +23,9 @@ export const run = promisify(execFile);
 /** Long enough for a busy machine; tests wait for conditions, not for this. */
 export const PATIENCE_MS = 180_000;
 export const OPENING = 100_000_000_000n;
+
+/** Unlike a plain MemoryStore, it passes for one that outlives the process: its wallet takes refs, and checks it. */
+export class LastingStore extends MemoryStore {}
 
 const SHAPE = "--signers 4 --producers 2 --accounts 100 --block-interval 250ms --base-interval 1s".split(" ");
 

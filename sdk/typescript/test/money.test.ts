@@ -25,7 +25,7 @@ import {
   type Wallet,
 } from "../src/index.js";
 import { leading } from "../src/portion.js";
-import { change, here, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
+import { change, here, LastingStore, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
 import { examplesIn, runExamples } from "./guide.js";
 
 const devnet = await startDevnet("--money");
@@ -43,11 +43,9 @@ const issuer = policyOf(2, issuerKeys);
 const seizerKeys = [206, 207, 208].map((i) => PrivateKey.dev(i));
 const freezerKeys = [204, 205].map((i) => PrivateKey.dev(i));
 const freezer = client.wallet({ currency: pesos, policy: policyOf(1, freezerKeys), signers: [freezerKeys[0]!] });
+freezer.sharesKey = true; // so that it takes refs
 
 const set = (kind: "freeze" | "unfreeze", to: string, more = {}) => freezer.send({ kind, to, amount: 0n, ...more });
-
-/** Unlike a plain MemoryStore, it has its wallet compare it with the account. */
-class LastingStore extends MemoryStore {}
 
 const inPesos = (key: PrivateKey, through = client, store = new MemoryStore()) =>
   through.wallet({ currency: pesos, signers: [key] }, store);
@@ -249,7 +247,12 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     for await (const { transfer, id } of client.incoming(desk.address)) {
       assert.equal(new TextDecoder().decode(transfer.memo), "quote 41");
       await paid(
-        inPesos(desk).send({ ref: id, to: mother.address, amount: 17n * transfer.amount, memo: transfer.memo }),
+        inPesos(desk, client, new LastingStore()).send({
+          ref: id,
+          to: mother.address,
+          amount: 17n * transfer.amount,
+          memo: transfer.memo,
+        }),
       );
       break;
     }

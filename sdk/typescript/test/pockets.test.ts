@@ -18,7 +18,7 @@ import {
   type StoreBehindError,
   Trade,
 } from "../src/index.js";
-import { change, here, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+import { change, here, LastingStore, PATIENCE_MS, run, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--money");
 const client: Client = devnet.connect();
@@ -136,8 +136,8 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
   it("are filled once for a ref, though the store is lost", async () => {
     const { dollars } = parties(24);
     const hold = { ...dollars.terms(500n), ref: "one" };
-    const { id, transfer } = await dollars.wallet.send(hold, patiently);
-    const wallet = dollars.open(new (class extends MemoryStore {})());
+    const { id, transfer } = await dollars.open(new LastingStore()).send(hold, patiently);
+    const wallet = dollars.open(new LastingStore());
     const behind: StoreBehindError = await wallet.checkStore().catch((error) => error);
     await wallet.reconcile(behind, [{ ref: "one", transfer }]);
     assert.equal((await wallet.send(hold)).id, id);
@@ -150,12 +150,15 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
     await used.hold(1n);
     const stores: MemoryStore[] = [];
     for (const side of [fresh, used]) {
-      const store = new MemoryStore();
-      const crash = Object.assign(new MemoryStore(), {
+      const store = new LastingStore();
+      const crash = Object.assign(new LastingStore(), {
         save: (records: Parameters<MemoryStore["save"]>[0]) =>
           store.save(records).then(() => Promise.reject("a crash")),
       });
-      await assert.rejects(side.open(crash).send({ ...side.terms(500n), ref: "one" }), /a crash/);
+      await assert.rejects(
+        Object.assign(side.open(crash), { sharesKey: true }).send({ ...side.terms(500n), ref: "one" }),
+        /a crash/,
+      );
       stores.push(store);
     }
     await change(devnet, "settings", "--currency", "MXN,min-fee=0.30");
@@ -163,7 +166,7 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
       [fresh, 4060n],
       [used, 60n],
     ] as const) {
-      const wallet = Object.assign(side.open(stores.shift()), { maxFee: 5000n });
+      const wallet = Object.assign(side.open(stores.shift()), { maxFee: 5000n, sharesKey: true });
       const { transfer, height } = await wallet.send({ ...side.terms(500n), ref: "one" }, patiently);
       assert.deepEqual([transfer.fee, height! > 0], [fee, true]);
     }

@@ -7,12 +7,11 @@ import {
   Client,
   FeeAboveLimitError,
   InsufficientFundsError,
-  MemoryStore,
   PrivateKey,
   reached,
   type Wallet,
 } from "../src/index.js";
-import { change, type Devnet, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { change, type Devnet, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 /** Returns once every gateway has the new prices. */
 async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {
@@ -26,7 +25,7 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
   const devnet = await startDevnet();
   t.after(() => devnet.stop());
   const [honest, to, stranger] = [devnet.connect(), PrivateKey.dev(9).address, PrivateKey.generate().address];
-  const stores = [0, 1, 2, 3].map(() => new MemoryStore());
+  const stores = [0, 1, 2, 3].map(() => new LastingStore());
 
   /** Has a new wallet take up an account's one order. After so many posts its connection is lost. */
   function send(account: number, maxFee?: bigint, posts = Infinity) {
@@ -123,10 +122,10 @@ test("a wallet keeps the fees of the gaps that it must fill", { timeout: PATIENC
   const devnet = await startDevnet();
   t.after(() => devnet.stop());
   await setPrices(devnet, 2n, 0n);
-  const [me, to, store] = [PrivateKey.dev(0), PrivateKey.dev(9).address, new MemoryStore()];
+  const [me, to, store] = [PrivateKey.dev(0), PrivateKey.dev(9).address, new LastingStore()];
   await store.save([{ ref: "queued", transfer: devnet.sign(me, { to, amount: 5n, fee: 2n, nonce: 2 }) }]);
   const wallet = devnet.connect().wallet(me, store);
-  const most = OPENING - 5n - 3n * 2n; // its own fee, the filler's, and the last payment's
+  const most = OPENING - 5n - 4n * 2n; // its own fee, the two fillers', and the last payment's
   await assert.rejects(wallet.send({ to, amount: most + 1n }), InsufficientFundsError);
   assert.ok(reached((await wallet.send({ to, amount: most })).status));
   assert.ok(reached((await wallet.send({ ref: "queued", to, amount: 5n })).status));

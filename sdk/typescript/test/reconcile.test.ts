@@ -1,14 +1,24 @@
 // A store that lacks some of its account's transfers pays no ref twice.
 
 import assert from "node:assert/strict";
-import { copyFileSync, rmSync } from "node:fs";
+import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
 import { sleep } from "../src/deadline.js";
-import { Client, PrivateKey, reached, StoreBehindError, type Wallet } from "../src/index.js";
+import {
+  Client,
+  EarlierOpenError,
+  NoStoreError,
+  type Payment,
+  PrivateKey,
+  reached,
+  StoreBehindError,
+  Transfer,
+  type Wallet,
+} from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { PATIENCE_MS, startDevnet } from "./devnet.js";
+import { LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--producers", "1");
 const slow = { timeout: PATIENCE_MS };
@@ -65,8 +75,8 @@ describe("a store that is behind its account", { concurrency: true }, () => {
       assert.ok(reached((await wallet.send(milk)).status));
       const behind = await stops(wallet.send(rent));
       const { missing, unread } = await wallet.missing(behind);
-      assert.deepEqual([missing.length, unread, missing[0]!.id], [2, 0, paid!.id]);
-      const { transfer } = missing[0]!;
+      assert.deepEqual([missing.length, unread, missing[1]!.id], [3, 0, paid!.id]); // the first is the round's head
+      const { transfer } = missing[1]!;
       await assert.rejects(wallet.reconcile(behind, [{ ref: "milk", transfer }]), /another payment/);
       await wallet.reconcile(behind, [{ ref: "rent", transfer }]);
     });
@@ -83,7 +93,7 @@ describe("a store that is behind its account", { concurrency: true }, () => {
       await wallet.prepare();
       const paid = await running("early", 2, (other) => other.send(rent));
       const [lost, next] = await wallet.sendAll([rent, newOrder("tea")]);
-      assert.deepEqual([lost!.status, reached(next!.status)], ["pending", true]);
+      assert.deepEqual([lost!.status, next!.status], ["pending", "pending"]);
       assert.match(lost!.reason!, /reconcile/);
       return paid;
     });
@@ -147,5 +157,94 @@ describe("a store that is behind its account", { concurrency: true }, () => {
       await running("whole", 4, (wallet) => wallet.checkStore(), watching);
       assert.equal(lookedUp, isLost);
     }
+  });
+});
+
+/** Orders payments through a gateway that keeps the first post that it does not let pass, and returns what it kept. */
+async function strand(name: string, account: number, orders: Payment[], passes = (_: Transfer) => false) {
+  const [kept, lost] = [[] as Transfer[], new AbortController()];
+  const keeping: typeof fetch = (url, init) => {
+    const sent: Transfer[] = init?.body
+      ? JSON.parse(init.body as string).transfers.map((hex: string) => Transfer.parse(hex))
+      : [];
+    if (sent.every(passes)) return fetch(url, init);
+    kept.push(...sent);
+    lost.abort();
+    return Promise.reject(new Error("lost"));
+  };
+  const outcomes = await running(name, account, (wallet) => wallet.sendAll(orders, { signal: lost.signal }), keeping);
+  return { kept, signed: outcomes.map(({ transfer }) => transfer) };
+}
+
+const balanceOf = async ({ to }: Payment) =>
+  (await new Client({ gateways: devnet.gateways, genesis: devnet.genesis, token }).account(to)).balance;
+
+describe("a wallet with several payments open", { concurrency: true }, () => {
+  for (const [account, headPasses] of [
+    [10, false],
+    [11, true],
+  ] as const)
+    it(
+      `pays no ref twice from a new store, ${headPasses ? "after" : "before"} the lost round's head`,
+      slow,
+      async () => {
+        const [tea, milk, rent] = [newOrder("tea"), newOrder("milk"), newOrder("rent")];
+        const { kept } = await strand(
+          `lost ${account}`,
+          account,
+          [tea, milk, rent],
+          (t) => headPasses && t.to === t.from,
+        );
+        await running(`found ${account}`, account, async (wallet) => {
+          if (headPasses) await wallet.reconcile(await stops(wallet.send(rent)));
+          assert.ok(reached((await wallet.send(rent)).status));
+        });
+        for (const { status } of await devnet.connect().submit(kept)) assert.equal(status, "rejected");
+        assert.equal(await balanceOf(rent), 250n);
+      },
+    );
+
+  it("pays no other when it cancels one", slow, async () => {
+    const { signed } = await strand("wrong", 12, ["a", "b", "c"].map(newOrder));
+    await running("wrong", 12, async (wallet) => {
+      await assert.rejects(wallet.cancel(signed[1]!), EarlierOpenError);
+      assert.equal((await wallet.cancel(signed[0]!)).status, "rejected");
+      for (const { status } of await wallet.cancelAll(signed)) assert.equal(status, "rejected");
+      assert.ok(reached((await wallet.send(newOrder("d"))).status));
+    });
+  });
+
+  it("calls no cancelled order rejected that a missing transfer may have paid", slow, async () => {
+    const rent = newOrder("rent");
+    const { signed } = await strand("second", 13, [rent]);
+    await running("winner", 13, (wallet) => wallet.send(rent));
+    assert.equal((await running("second", 13, (wallet) => wallet.cancel(signed[0]!))).status, "pending");
+  });
+
+  it("pays none of a list whose save was cut short", slow, async () => {
+    await strand("torn", 14, ["a", "b", "c"].map(newOrder));
+    writeFileSync(pathOf("torn"), readFileSync(pathOf("torn"), "utf8").replace(/.*\n$/, ""));
+    assert.equal((await running("torn", 14, (wallet) => wallet.send(newOrder("d")))).transfer.nonce, 0);
+  });
+});
+
+describe("a wallet", () => {
+  it("refuses a ref if it has no store", slow, () =>
+    assert.rejects(devnet.connect().wallet(PrivateKey.dev(15)).send(newOrder("rent")), NoStoreError),
+  );
+
+  it("does not trust a store that has the last transfer with the earlier ones", slow, async () => {
+    const rent = newOrder("rent");
+    await running("earlier", 16, (wallet) => wallet.send(rent));
+    await running("careless", 16, (wallet) => Object.assign(wallet, { sharesKey: true }).send(newOrder("tea")));
+    await running("careless", 16, (wallet) => stops(wallet.send(rent)));
+  });
+
+  it("takes 2,000 overlapping orders", slow, async () => {
+    const [order, wallet] = [newOrder(""), devnet.connect().wallet(PrivateKey.dev(17), new LastingStore())];
+    const sending = Array.from({ length: 2000 }, (_, i) =>
+      wallet.send({ ...order, ref: `${i}` }, { timeoutMs: PATIENCE_MS }),
+    );
+    assert.ok((await Promise.all(sending)).every(({ status }) => reached(status)));
   });
 });
