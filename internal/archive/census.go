@@ -3,14 +3,16 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 )
 
 // censusInterval has a gateway look for each segment of a year's history every two days.
 const censusInterval = 10 * time.Second
 
-// A census looks for the manifest of every segment that lies under a merged index. A start reads only the merged
-// manifest, so a bucket that was copied in part would seem whole until the scrub came by, months later. The first
+// A census looks for the objects of every segment, and reads next to nothing of them. A start reads only a few
+// manifests, so a bucket that was copied in part would seem whole until the scrub came by, months later. The first
 // round goes as fast as the bucket answers, and later ones slowly.
 type census struct {
 	*Archive
@@ -23,36 +25,70 @@ func (s *census) step(ctx context.Context) (worked bool, err error) {
 	if !c.known || c.checked < c.segments() || s.counted.Load() && time.Since(s.looked) < s.perSegment(censusInterval) {
 		return false, nil
 	}
-	count := min(readsAtOnce, max(c.mergedEnd(), s.next)-s.next)
-	_, errs := inParallel(int(count), func(i int) (struct{}, error) { return struct{}{}, s.suspectIfGone(ctx, s.next+uint64(i)) })
+	count := min(readsAtOnce, max(c.checked, s.next)-s.next)
+	_, errs := inParallel(int(count), func(i int) (struct{}, error) { return struct{}{}, s.count(ctx, s.next+uint64(i)) })
 	if err := cmp.Or(errs...); err != nil {
 		return false, err
 	}
 	s.next, s.looked = s.next+count, time.Now()
-	if s.next >= c.mergedEnd() {
+	if s.next >= c.checked {
 		s.next = 0
 		s.counted.Store(true)
 	}
 	return true, nil
 }
 
-// mergedEnd returns the segment after the last merged index, or 0.
-func (c *catalog) mergedEnd() (end uint64) {
-	for _, run := range c.runs {
-		if run.count > 1 {
-			end = run.end()
-		}
+// count gives a segment to the repairer if its manifest is damaged, or if an object that it should have is not there.
+func (s *census) count(ctx context.Context, segment uint64) error {
+	it := segmentItem(segment)
+	found := s.damage.get(it)
+	if found.suspected {
+		return nil
 	}
-	return end
+	m, err := s.readSegment(ctx, segment, found.missing)
+	if errors.Is(err, ErrDamaged) {
+		s.noteGone(segment)
+	} else if err == nil {
+		err = s.suspect(s.findObjects(ctx, m), it)
+	}
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
 }
 
-// IsChecking reports whether some merged index has yet to be audited, or some segment under one to be looked for since
-// the start. Until then, the lack of an alarm does not show that the bucket is whole.
-func (a *Archive) IsChecking() bool {
-	for _, run := range a.catalog.Load().runs {
-		if run.count > 1 && (!run.sound || !a.counted.Load()) {
-			return true
+// findObjects reads a byte of each. Of an object of blocks that is the last, since a copy may have been cut short.
+func (s *census) findObjects(ctx context.Context, m *manifest) error {
+	ends := map[string]int64{}
+	for _, b := range m.blocks {
+		end := int64(b.offset)
+		for _, n := range b.pageBytes {
+			end += int64(n)
+		}
+		if end > int64(b.offset) {
+			ends[m.object("blocks", b.object)] = end
 		}
 	}
-	return false
+	for _, part := range m.parts {
+		ends[m.index().Object(part)] = int64(part.DirectoryBytes) + 1
+	}
+	for name, end := range ends {
+		if _, err := s.getExactly(ctx, name, end-1, 1); err != nil {
+			return err
+		}
+	}
+	// The merger sees to the files for SQL of a segment that is not merged yet.
+	if run := s.catalog.Load().runAt(m.first); run != nil && run.count > 1 && m.missing == 0 && s.keepsTable() {
+		return s.findTable(ctx, m)
+	}
+	return nil
+}
+
+// IsChecking reports whether some segment has yet to be looked for since the start, some doubt to be settled, or some merged
+// index to be audited. Until then, the lack of an alarm does not show that the bucket is whole.
+func (a *Archive) IsChecking() bool {
+	unaudited := func(run *manifest) bool { return run.count > 1 && !run.sound }
+	a.failingMu.Lock() // see confirm
+	defer a.failingMu.Unlock()
+	return !a.counted.Load() || !a.recalled.Load() || slices.ContainsFunc(a.catalog.Load().runs, unaudited) || a.failedReads.hasDoubt() || a.damage.hasDoubt()
 }

@@ -14,6 +14,7 @@ package archive
 //	indexes/FIRST-LAST/checked-KEY    that gateway's signed note that the index is sound (endorse.go), or one byte once withdrawn
 //	switches/HEIGHT                   Merkle roots over the blocks of its segment before a change of signers, largest first; proofs use them if that segment is lost
 //	transfers/date=DAY/FIRST.parquet
+//	damaged-KEY                       that gateway's signed list of what it has yet to make again (findings.go); its data has a copy
 //	name                              32 random bytes
 //	listed                            one byte, by which a listed gateway claims a bucket, which may have no manifest yet
 //	probe                             random bytes, written only to learn whether a server that fails to read an object works otherwise

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -20,7 +21,7 @@ const fileRows = 1 << 18
 // cachedRows are written at a time, which is few enough to stay in the processor's cache.
 const cachedRows = 1024
 
-// A row is a transfer as SQL engines see it. Gateways never read these: they are a copy, without signatures.
+// A row is a transfer as SQL engines see it. No answer rests on these: they are a copy, without signatures.
 type row struct {
 	Height      uint64   `parquet:"height,delta"`
 	Position    uint32   `parquet:"position,delta"`
@@ -45,6 +46,7 @@ type row struct {
 type parquetWriter struct {
 	*uploader
 	off    bool
+	checks bool // it compares each file with the bucket's, in place of writing it
 	writer *parquet.GenericWriter[row]
 	codec  zstd.Codec
 	file   bytes.Buffer
@@ -55,10 +57,16 @@ type parquetWriter struct {
 	count int
 }
 
-// newParquetWriter puts one file at a time, since a segment's last file is taken as the sign that all are there.
 func (a *Archive) newParquetWriter() *parquetWriter {
 	return &parquetWriter{uploader: a.newUploader(1), off: a.config.NoParquet}
 }
+
+// newTableChecker returns a writer that fails with ErrDamaged unless the bucket has its files already.
+func (a *Archive) newTableChecker() *parquetWriter {
+	return &parquetWriter{uploader: a.newUploader(1), off: !a.keepsTable(), checks: true}
+}
+
+func (a *Archive) keepsTable() bool { return !a.config.NoParquet && a.mayWrite() }
 
 func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.Hash) error {
 	if w.off || len(b.Transfers) == 0 {
@@ -101,51 +109,98 @@ func (w *parquetWriter) flush(ctx context.Context) error {
 	file := bytes.Clone(w.file.Bytes())
 	w.file.Reset()
 	w.writer = nil
+	if w.checks {
+		return w.archive.checkTableFile(ctx, tableFile(w.date, w.first), file)
+	}
 	return w.put(ctx, tableFile(w.date, w.first), file)
+}
+
+// checkTableFile compares bytes, so that nothing from the bucket is ever parsed as Parquet. Another release writes the same
+// rows in other bytes, and under another footer. Such a file cannot be checked, so it is replaced, with no alarm.
+func (a *Archive) checkTableFile(ctx context.Context, name string, want []byte) error {
+	const slackBytes = 64 << 10
+	found, err := a.get(ctx, name, 0, 2*int64(len(want))+slackBytes)
+	if err != nil || bytes.Equal(found, want) {
+		return err
+	}
+	if footer := footerOf(found); footer == nil || bytes.Equal(footer, footerOf(want)) {
+		return damaged(name)
+	}
+	a.log.Info("a file for SQL is not as this release writes it, and is being written again", "object", name)
+	return a.put(ctx, name, want)
+}
+
+// footerOf returns the part of a Parquet file that describes the rest, or nil if it does not end as one does.
+func footerOf(file []byte) []byte {
+	const lengthBytes = 4
+	rest, whole := bytes.CutSuffix(file, []byte("PAR1"))
+	end := len(rest) - lengthBytes
+	if !whole || end < 0 {
+		return nil
+	}
+	length := int(binary.LittleEndian.Uint32(rest[end:]))
+	if length > end {
+		return nil
+	}
+	return rest[end-length : end]
 }
 
 func tableFile(date string, first uint64) string {
 	return fmt.Sprintf("transfers/date=%s/%012d.parquet", date, first)
 }
 
-// lastTableFile names the file that a parquetWriter writes last for a segment, or is empty if it writes none.
-func lastTableFile(m *manifest) (name string) {
+// tableFiles names the files that a parquetWriter writes for a segment.
+func tableFiles(m *manifest) (names []string) {
 	var day string
 	var rows int
 	for _, b := range m.blocks {
 		if date := b.Time().UTC().Format(time.DateOnly); b.Count > 0 && (date != day || rows >= fileRows) {
-			name, day, rows = tableFile(date, b.Height), date, 0
+			names, day, rows = append(names, tableFile(date, b.Height)), date, 0
 		}
 		rows += int(b.Count)
 	}
-	return name
+	return names
+}
+
+// findTable fails with ErrDamaged if one of a whole segment's files is missing or empty.
+func (a *Archive) findTable(ctx context.Context, m *manifest) error {
+	for _, name := range tableFiles(m) {
+		if _, err := a.getExactly(ctx, name, 0, 1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // completeTable writes a whole segment's files unless they are there. An operator may have copied only its folder.
 func (a *Archive) completeTable(ctx context.Context, segment uint64) error {
 	m, err := a.readSegment(ctx, segment, 0)
-	if err != nil || lastTableFile(m) == "" {
+	if err != nil {
 		return err
 	}
-	if _, err := a.get(ctx, lastTableFile(m), 0, 1); !errors.Is(err, ErrDamaged) {
+	if err := a.findTable(ctx, m); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	return a.writeTable(ctx, m)
+	return a.fillTable(ctx, a.newParquetWriter(), m)
 }
 
-// writeTable writes the files of a whole segment that is in the bucket.
-func (a *Archive) writeTable(ctx context.Context, m *manifest) (err error) {
-	if a.config.NoParquet || !a.mayWrite() {
+// fillTable gives a writer the blocks of a whole segment that is in the bucket.
+func (a *Archive) fillTable(ctx context.Context, table *parquetWriter, m *manifest) (err error) {
+	if !a.keepsTable() {
 		return nil
 	}
-	table := a.newParquetWriter()
+	return a.readInto(ctx, table, m)
+}
+
+// readInto reads every block that a manifest names from the bucket, and gives it to a writer unless that is off.
+func (a *Archive) readInto(ctx context.Context, table *parquetWriter, m *manifest) (err error) {
 	defer func() { err = cmp.Or(err, table.finish()) }()
 	for i := range m.blocks {
 		block, err := m.blocks[i].read(ctx, a)
-		if err != nil {
-			return err
+		if err == nil && !table.off {
+			err = table.add(ctx, block, a.idsOf(block))
 		}
-		if err := table.add(ctx, block, a.idsOf(block)); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -62,21 +62,26 @@ func (a *Archive) suspectNeighbours(ctx context.Context, segment uint64) error {
 	return err
 }
 
-// suspectIfGone gives a segment with no manifest to the repairer. Nothing is then vouched for until it has been read back again.
+// suspectIfGone gives a segment with no manifest to the repairer.
 func (a *Archive) suspectIfGone(ctx context.Context, segment uint64) error {
 	it := segmentItem(segment)
 	found := a.damage.get(it)
 	if found.suspected {
 		return nil
 	}
-	if _, err := a.get(ctx, it.manifestName(found.missing), 0, 1); !errors.Is(err, ErrDamaged) {
+	if _, err := a.getExactly(ctx, it.manifestName(found.missing), 0, 1); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	a.manifests.Remove(segment)
-	a.damage.update(it, func(f *finding) { f.suspected, f.confirmed = true, true })
-	a.reportDamage()
+	a.noteGone(segment)
+	return nil
+}
+
+// noteGone raises the alarm for a segment's manifest. Nothing is then vouched for until it has been read back again.
+func (a *Archive) noteGone(segment uint64) {
+	it := segmentItem(segment)
+	_ = a.suspect(ErrDamaged, it)
+	a.confirm(it)
 	a.custody.mu.Lock()
 	defer a.custody.mu.Unlock()
 	clear(a.custody.readBack)
-	return nil
 }

@@ -33,6 +33,7 @@ type scrubber struct {
 	readBack  time.Time
 	scrubbed  time.Time
 	scrubNext uint64
+	begun     bool
 }
 
 func (s *scrubber) step(ctx context.Context) (worked bool, err error) {
@@ -57,7 +58,8 @@ func (s *scrubber) readBucket(ctx context.Context) (worked bool, err error) {
 	if time.Since(s.readBack) >= SegmentBlocks/readBackSpeed*s.config.Chain.Tip().BlockInterval() {
 		if segment, ok := s.wanted(c.checked); ok {
 			s.readBack = time.Now()
-			return true, s.suspect(s.verify(ctx, segmentItem(segment)), segmentItem(segment))
+			_, err := s.verifySegment(ctx, segment, s.damage.get(segmentItem(segment)).missing)
+			return true, s.suspect(err, segmentItem(segment))
 		}
 	}
 	if c.checked > 0 && time.Since(s.scrubbed) >= s.perSegment(scrubInterval) {
@@ -124,8 +126,10 @@ func (s *scrubber) checkLacking(m *manifest) (unread error) {
 }
 
 func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
-	if s.scrubNext == 0 || s.scrubNext > c.checked { // start at random, so that a gateway which often restarts covers all
-		s.scrubNext = 1 + rand.Uint64N(c.checked)
+	if !s.begun { // start at random, so that a gateway which often restarts covers all
+		s.scrubNext, s.begun = 1+rand.Uint64N(c.checked), true
+	} else if s.scrubNext == 0 || s.scrubNext > c.checked {
+		s.scrubNext = c.checked
 	}
 	s.scrubNext--
 	ctx = s.paced(ctx, s.scrubNext, 0)
@@ -154,7 +158,9 @@ func (a *Archive) verify(ctx context.Context, it item) (err error) {
 	switch run := a.catalog.Load().runAt(it.first); {
 	case run == nil || it.count > 1 && (run.span != it.span || it.part >= len(run.parts)):
 	case it.count == 1:
-		_, err = a.verifySegment(ctx, it.first, a.damage.get(it).missing)
+		table, missing := a.newTableChecker(), a.damage.get(it).missing
+		table.off = table.off || missing != 0 || !run.sound // a copied segment gets its files once it has been audited
+		_, err = a.verifyWithTable(ctx, it.first, missing, table)
 	case it.part == noPart:
 		_, err = a.readManifest(ctx, it.span, 0)
 	default:
@@ -165,15 +171,20 @@ func (a *Archive) verify(ctx context.Context, it item) (err error) {
 
 // verifySegment reads all that one of a segment's manifests names.
 func (a *Archive) verifySegment(ctx context.Context, segment uint64, missing blockSet) (*manifest, error) {
+	table := a.newTableChecker()
+	table.off = true
+	return a.verifyWithTable(ctx, segment, missing, table)
+}
+
+// verifyWithTable also gives the blocks to a checker of the segment's files for SQL.
+func (a *Archive) verifyWithTable(ctx context.Context, segment uint64, missing blockSet, table *parquetWriter) (*manifest, error) {
 	noteReadBack := a.beginReading(segment)
 	m, err := a.readSegment(ctx, segment, missing)
 	if err != nil {
 		return nil, err
 	}
-	for i := range m.blocks {
-		if _, err := m.blocks[i].readPages(ctx, a, 0, len(m.blocks[i].pageBytes)); err != nil {
-			return nil, err
-		}
+	if err := a.readInto(ctx, table, m); err != nil {
+		return nil, err
 	}
 	for part := range m.parts {
 		if err := a.verifyPart(ctx, m, part); err != nil {

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"sync"
 	"time"
 
@@ -20,6 +22,8 @@ import (
 //
 // A server may also hang on one object, or cut its reply short. So does a slow one, so that object gets far longer, and is
 // lost only if the server then gives the same range of a new object back in the usual time.
+//
+// Any other failure, such as "slow down", never makes an object lost. If it lasts as long, the bucket counts as failing.
 const (
 	probeObject = "probe"
 	// An object is read every examineInterval, and is lost once the server has failed for unreadablePatience.
@@ -38,6 +42,7 @@ type failedRead struct {
 	due            time.Time
 	since          time.Time // when the server first failed to read this, while it could read the probe
 	lost           bool
+	lasting        error // it has long failed in a way that says nothing of the object
 }
 
 // failedReads has one read for each object that has neither been examined and found sound, nor written since.
@@ -101,33 +106,72 @@ func (f *failedReads) lose(read *failedRead) {
 	read.lost = true
 }
 
+// hasDoubt reports whether an object has failed twice in a bucket that works, and has yet to be judged.
+func (f *failedReads) hasDoubt() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, read := range f.byName {
+		if !read.since.IsZero() && !read.lost {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *failedReads) noteLasting(read *failedRead, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	read.lasting = err
+}
+
+func (f *failedReads) anyLasting() (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, read := range f.byName {
+		err = cmp.Or(err, read.lasting)
+	}
+	return err
+}
+
 // examine tries one failed read again. It never claims to have worked, so that it adds little to the load on a bucket
 // in trouble, and never fails, since the task whose read it was has the alarm.
 func (a *Archive) examine(ctx context.Context) (worked bool, _ error) {
+	a.noteFailure("read all of", a.failedReads.anyLasting())
 	name, read := a.failedReads.next()
 	if read == nil {
 		return false, nil
 	}
 	_, err := a.bucket.GetPatiently(ctx, name, read.offset, read.length)
 	stalled, patience := a.isStall(err), unreadablePatience
-	if stalled {
+	if !errors.Is(err, bucket.ErrUnreadable) {
 		patience = stalledPatience
 	}
 	switch {
-	case !stalled && !errors.Is(err, bucket.ErrUnreadable) || !a.bucketWorks(ctx):
+	case err == nil || errors.Is(err, bucket.ErrMissing) || !stalled && errors.Is(err, context.DeadlineExceeded) || !a.bucketWorks(ctx):
 		a.failedReads.forget(name)
 	case !a.failedReads.failedAgain(read, patience):
+	case !stalled && !errors.Is(err, bucket.ErrUnreadable):
+		a.failedReads.noteLasting(read, fmt.Errorf("%s: %w", name, err))
 	case stalled && !a.servesRange(ctx, read.offset, read.length):
 		a.failedReads.forget(name)
 	default:
 		a.failedReads.lose(read)
 		a.log.Warn("the bucket's server cannot read an object, which now counts as damaged", "object", name)
-		var height uint64
-		if _, err := fmt.Sscanf(name, "segments/%d/", &height); err == nil { // the scrub may not come by again for months
-			_ = a.suspect(damaged(name), segmentItem(height/SegmentBlocks))
+		if segment, ok := segmentOf(name); ok { // the scrub may not come by again for months
+			_ = a.suspect(damaged(name), segmentItem(segment))
 		}
 	}
 	return false, nil
+}
+
+// segmentOf returns the segment to which an object belongs, if to any one.
+func segmentOf(name string) (segment uint64, ok bool) {
+	var height uint64
+	_, err := fmt.Sscanf(name, "segments/%d/", &height)
+	if err != nil {
+		_, err = fmt.Sscanf(path.Base(name), "%d.parquet", &height)
+	}
+	return height / SegmentBlocks, err == nil
 }
 
 // isStall reports whether a server has left a read unfinished. A folder's reads do not count: each that hangs keeps a thread,

@@ -157,6 +157,22 @@ func TestASlowOrFailingBucketIsNotDamaged(t *testing.T) {
 	}
 }
 
+func TestAnObjectThatIsNeverGivenForWhateverReasonRaisesAnAlarm(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x, in, name := serverWithBadBlocks(t, errors.New("slow down"))
+		x.examineFor(time.Minute)
+		require.True(t, x.failedReads.hasDoubt())
+		require.Empty(t, x.config.Alarms.List())
+		x.examineFor(stalledPatience)
+		require.Len(t, x.config.Alarms.List(), 1)
+		require.Contains(t, x.config.Alarms.List()[0].Detail, name)
+		in.bad.Delete(name)
+		x.examineFor(time.Minute)
+		require.Empty(t, x.config.Alarms.List())
+		require.False(t, x.failedReads.hasDoubt())
+	})
+}
+
 func TestAnObjectThatCanBeReadAgainIsNoLongerLost(t *testing.T) {
 	far(t, func(t *testing.T) {
 		x, in, name := serverWithBadBlocks(t, bucket.ErrUnreadable)

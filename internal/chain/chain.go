@@ -37,6 +37,8 @@ const (
 	bodiesPerSegment = 32
 )
 
+const bodiesDir = "bodies"
+
 var (
 	// ErrInvalid means that a block, head or piece can never be part of this chain.
 	ErrInvalid = errors.New("invalid")
@@ -74,7 +76,7 @@ type Config struct {
 	// HoldForGateways is for a signer with KeepBodies. Its chain remembers how far it was Released, through
 	// snapshots and restarts, and keeps some Room on its disk.
 	HoldForGateways bool
-	// MayHoldLater is for any signer. Its chain notes what HoldForGateways would need to know at a later start.
+	// MayHoldLater is for any signer. Its chain may be one that KeepsAllHeads.
 	MayHoldLater bool
 	// Self is the node's key, and KeptHeads how many it keeps below its first body, or 0 for the default. See oldheads.go.
 	Self      ledger.Key
@@ -113,10 +115,10 @@ type Chain struct {
 
 	hasBalances atomic.Bool // the balances file loaded, and can be served
 	deferred    atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
-	scrubFrom   uint64      // the tip at Open
 
 	dropMu       wait.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
 	droppedBelow uint64
+	savedDropped atomic.Uint64 // see released.go
 	grace        grace
 
 	wantedFirstHead   atomic.Uint64
@@ -132,6 +134,7 @@ type Chain struct {
 	held       heldBlocks
 	snapshots  *snapshots
 	damage     damage
+	unscrubbed unscrubbed
 	signers    signerCache
 	writeTimer writeTimer
 }
@@ -160,10 +163,10 @@ func Open(config Config) (*Chain, error) {
 	if c.heads, err = store.Open(fs, fs.PathJoin(config.Dir, "heads"), headsPerSegment); err != nil {
 		return nil, err
 	}
-	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, "bodies"), bodiesPerSegment); err != nil {
+	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, bodiesDir), bodiesPerSegment); err != nil {
 		return nil, errors.Join(err, c.heads.Close())
 	}
-	err = c.markFirstBody()
+	err = c.loadDropped()
 	if err == nil {
 		err = c.recover()
 	}
@@ -173,7 +176,6 @@ func Open(config Config) (*Chain, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	c.scrubFrom = c.Tip().Height
 	c.metrics = newMetrics(config.Metrics, c)
 	return c, nil
 }
@@ -184,7 +186,7 @@ func (c *Chain) Run(ctx context.Context) error {
 	group, inner := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.keepSnapshots(inner) })
 	group.Go(func() error { return c.resume(inner) })
-	group.Go(func() error { return c.scrub(inner) })
+	group.Go(func() error { return c.keepScrubbing(inner) })
 	group.Go(func() error { return c.reread(inner) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

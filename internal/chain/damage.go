@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -22,9 +20,6 @@ import (
 const (
 	// maxDamage bounds the list of damage, switch blocks aside. What does not fit is found again later.
 	maxDamage = 4096
-
-	scrubBytesPerSecond = 8 << 20
-	scrubBytesPerHead   = 8 << 10 // what reading a head costs, as if it were so many bytes
 
 	minRereadPeriod, maxRereadPeriod = time.Second, time.Minute
 )
@@ -159,32 +154,6 @@ func (c *Chain) recognise(head *ledger.Head) (ledger.Hash, error) {
 		err = invalid(head.Height, errors.New("it is not the block that was committed"))
 	}
 	return hash, err
-}
-
-// scrub reads back, slowly and once for each start, every block that is kept,
-// so that damage is found while peers still have a copy.
-func (c *Chain) scrub(ctx context.Context) error {
-	pace := rate.NewLimiter(scrubBytesPerSecond, ledger.MaxBlockBytes+scrubBytesPerHead)
-	for height := c.scrubFrom; height >= c.FirstHead(); height-- {
-		cost := scrubBytesPerHead
-		if _, err := c.readHead(height); errors.Is(err, store.ErrMissing) {
-			_ = c.noteDamage(Damage{Height: height, Head: true})
-		}
-		if height >= c.FirstBody() {
-			if b, err := c.Block(height); err == nil { // which notes any damage
-				cost += ledger.TransferBytes(b.Transfers)
-			}
-		}
-		if err := pace.WaitN(ctx, cost); err != nil {
-			return ctx.Err() // the limiter also refuses a wait that would outlast ctx
-		}
-		for c.damage.count() >= maxDamage/2 {
-			if !wait.For(ctx, time.Second) {
-				return nil
-			}
-		}
-	}
-	return nil
 }
 
 func (d *damage) count() int {

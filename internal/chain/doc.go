@@ -14,6 +14,8 @@ package chain
 //     yourself only once the node has fetched its blocks again.
 //   - `heads.converted`, `bodies.converted`. Nothing. It says that the folder has no file of an earlier version left.
 //     Without it, a start refuses a file that it cannot read.
+//   - `released.H`. Nothing. It says that a signer has dropped the bodies below height `H`, which the keepers have. It fetches
+//     any other that it lacks. Without this file it counts none as dropped, until its peers say how far they are archived.
 //   - `snapshots/H.accounts`. The balances and nonces at height `H`. There are at most two, counting one that is being
 //     written, and a third while one that could not be read is above the tip.
 //   - `snapshots/H.keys`. Its accounts' keys, end to end, and perhaps later ones. Usually both snapshots' are one file,

@@ -286,7 +286,8 @@ func (c *Chain) findFirstBody(start *checkpoint) error {
 	if err != nil {
 		return err
 	}
-	c.firstBody.Store(max(start.firstBody, min(onDisk, start.tip.Height+1)))
+	first := max(start.firstBody, min(onDisk, start.tip.Height+1))
+	c.unscrubbed.add(Span{1, start.tip.Height}, func() { c.firstBody.Store(first) }) // the replay reads the later blocks
 	return nil
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyport/quillway/internal/offers"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -49,15 +50,18 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 	})
 }
 
-// The name of its first file says so, and counts once its retention is lowered.
+// That counts once its retention is lowered, whatever its first file of blocks is by then.
 func TestASignerThatKeepsEverythingNotesThatNothingWasReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signer := newCluster(t, 4).signers[0]
 		signer.config.KeepBodies = true
-		signer.start()
 		disk := signer.config.FS
-		_, err := disk.Stat(disk.PathJoin(signer.config.Dir, "chain", "bodies", "000000000000.log"))
-		require.NoError(t, err)
+		bodies := disk.PathJoin(signer.config.Dir, "chain", "bodies")
+		require.NoError(t, disk.MkdirAll(bodies, 0o700))
+		require.NoError(t, durable.WriteFile(disk, disk.PathJoin(bodies, "000000000128.log"), nil))
+		signer.start()
+		require.Zero(t, signer.Chain().DroppedBelow())
+		require.True(t, signer.Chain().KeepsAllHeads())
 	})
 }
 

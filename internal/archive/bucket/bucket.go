@@ -10,7 +10,7 @@ import (
 // ErrMissing means that the bucket says it has no such object.
 var ErrMissing = errors.New("the bucket has no such object")
 
-// ErrUnreadable means that a server says it has failed to read an object. It may say so of every object, or only once.
+// ErrUnreadable means that a server or a disk fails to read an object, or refuses to. It may say so of every object, or only once.
 var ErrUnreadable = errors.New("the bucket's server cannot read it")
 
 // A Bucket is safe for concurrent use. Names are paths with slashes.

@@ -1,9 +1,11 @@
 package bucket_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
@@ -59,4 +61,10 @@ func TestAFolderThatHasGoneIsNoticedByAGatewayWithNewData(t *testing.T) {
 	require.NoError(t, folder.Put(t.Context(), "segments/2", []byte{2}), "its operator has given the old one up")
 	require.NoError(t, disk.Remove(folder.Dir+"/quillway-history"))
 	require.NoError(t, folder.Put(t.Context(), "segments/3", []byte{3}), "a bucket from before there were marks")
+}
+
+func TestAFileThatMayNotBeOpenedIsUnreadable(t *testing.T) {
+	refusing := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EACCES }))
+	_, err := bucket.Folder{FS: refusing, Dir: "history"}.Get(t.Context(), "segments/1", 0, 1)
+	require.ErrorIs(t, err, bucket.ErrUnreadable)
 }

@@ -119,7 +119,7 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 		return nil, fmt.Errorf("%s: %w", name, ErrMissing)
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, nil
-	case refusal.StatusCode == http.StatusInternalServerError:
+	case isVerdict(refusal.StatusCode):
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	case err != nil:
 		return nil, err
@@ -133,6 +133,13 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 	data := bytes.NewBuffer(make([]byte, 0, max(0, min(info.Size, length))+bytes.MinRead))
 	_, err = data.ReadFrom(io.LimitReader(body, length))
 	return data.Bytes(), err
+}
+
+// isVerdict reports whether a status says that the server cannot or will not give an object, as when that has moved to cold
+// storage or has another owner. The others say only that the server is busy or away.
+func isVerdict(status int) bool {
+	isBusy := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+	return http.StatusBadRequest <= status && status <= http.StatusInternalServerError && !isBusy
 }
 
 // Sync implements Bucket. A server shows only what it has saved.

@@ -111,14 +111,17 @@ func TestAServerThatIgnoresARangeGivesTheSameBytes(t *testing.T) {
 	}
 }
 
-func TestOnlyAServersOwnFailureMakesAnObjectUnreadable(t *testing.T) {
-	for _, status := range []int{http.StatusInternalServerError, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusForbidden} {
+func TestOnlyAServersOwnFailureOrRefusalMakesAnObjectUnreadable(t *testing.T) {
+	for status, unreadable := range map[int]bool{
+		http.StatusInternalServerError: true, http.StatusForbidden: true, http.StatusBadRequest: true,
+		http.StatusServiceUnavailable: false, http.StatusGatewayTimeout: false, http.StatusTooManyRequests: false, http.StatusRequestTimeout: false,
+	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
 		t.Cleanup(server.Close)
 		s, err := bucket.OpenS3("s3://history?region=here&endpoint=" + server.URL)
 		require.NoError(t, err)
 		_, err = s.Get(t.Context(), "object", 0, 4)
 		require.Error(t, err)
-		require.Equal(t, status == http.StatusInternalServerError, errors.Is(err, bucket.ErrUnreadable), status)
+		require.Equal(t, unreadable, errors.Is(err, bucket.ErrUnreadable), status)
 	}
 }

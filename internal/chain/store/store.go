@@ -241,13 +241,13 @@ func (l *Log) Top() (uint64, error) {
 	return 0, err
 }
 
-// First returns the lowest height that the segments on disk could hold.
-func (l *Log) First() (uint64, error) {
-	numbers, err := l.segments()
-	if len(numbers) == 0 {
+// First returns the lowest height that the segments in a folder could hold. The log need not be open.
+func First(fsys vfs.FS, dir string) (uint64, error) {
+	heights, err := (&Log{fs: fsys, dir: dir, heightsPerSegment: 1}).segments()
+	if len(heights) == 0 {
 		return 0, err
 	}
-	return numbers[0] * l.heightsPerSegment, nil
+	return heights[0], nil
 }
 
 // FirstUsed is First for the segments that are not empty. With none, it reports false.
@@ -262,16 +262,6 @@ func (l *Log) FirstUsed() (height uint64, found bool, err error) {
 func (l *Log) isEmpty(number uint64) bool {
 	info, err := l.fs.Stat(l.path(number))
 	return err == nil && info.Size() == 0
-}
-
-// Touch creates the segment for a height, empty, unless it exists.
-func (l *Log) Touch(height uint64) error {
-	return l.write(func() error {
-		if _, err := l.fs.Stat(l.path(height / l.heightsPerSegment)); err == nil {
-			return nil
-		}
-		return l.writeTo(height / l.heightsPerSegment)
-	})
 }
 
 // Beyond returns the first heights of all but the newest segments that fit in so many bytes, rising.

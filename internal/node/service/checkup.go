@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyport/quillway/internal/blame"
+	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
@@ -51,7 +52,8 @@ type Checkup struct {
 
 	Disk node.DiskOutlook `json:"disk,omitzero"`
 	// CheckingBucket says that a gateway has yet to find out whether its bucket is whole.
-	CheckingBucket bool `json:"checking_bucket,omitempty"`
+	CheckingBucket bool              `json:"checking_bucket,omitempty"`
+	Blocks         catchup.Soundness `json:"blocks,omitzero"`
 
 	Signers   []rollcall.Member `json:"signers"`
 	Producers []rollcall.Member `json:"producers"`
@@ -106,7 +108,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Unready:    own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx),
-		Disk: disk, CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
+		Disk: disk, CheckingBucket: checking, Blocks: n.Soundness(), Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -29,12 +30,20 @@ type Migration func(disk vfs.FS, config *Config) error
 
 // ThisRelease describes this program.
 func ThisRelease(version string) Release {
-	return Release{Version: version, NewestRules: ledger.NewestRuleVersion, Migrations: []Migration{allowMaskedLogs}}
+	return Release{Version: version, NewestRules: ledger.NewestRuleVersion, Migrations: []Migration{allowMaskedLogs, recordReleased}}
 }
 
 // allowMaskedLogs changes only the label. Each log converts itself when it is opened, and by then earlier releases must
 // be shut out: they would take masked records for damage, and carry on without those blocks.
 func allowMaskedLogs(vfs.FS, *Config) error { return nil }
+
+// recordReleased gives a signer its record of the blocks that it has dropped.
+func recordReleased(disk vfs.FS, config *Config) error {
+	if config.Role != Signer {
+		return nil
+	}
+	return chain.RecordReleased(disk, disk.PathJoin(config.Data, "chain"))
+}
 
 // format is that of the data folders that the release reads and writes.
 func (r Release) format() int { return 1 + len(r.Migrations) }

@@ -281,6 +281,16 @@ func TestReleasesFromBeforeMaskedLogsRefuseAFolderThatThisOneHasOpened(t *testin
 	}
 }
 
+func TestASignerOfFormat2StillKnowsWhichBlocksItDropped(t *testing.T) {
+	genesis, migrations, disk := ledgertest.NewSigners(0, 1).Genesis(), ThisRelease("test").Migrations, vfs.NewMem()
+	require.NoError(t, openFolder(disk, Signer, genesis, migrations[:1]...))
+	require.NoError(t, disk.MkdirAll("/srv/data/chain/bodies", 0o700))
+	require.NoError(t, durable.WriteFile(disk, "/srv/data/chain/bodies/000000000096.log", nil))
+	require.NoError(t, openFolder(disk, Signer, genesis, migrations...))
+	_, err := disk.Stat("/srv/data/chain/released.000000000096")
+	require.NoError(t, err)
+}
+
 // An old copy of the folder that is put back over the present one brings its label with it.
 func TestAFolderWithTwoLabelsIsLeftWithOnlyTheNewer(t *testing.T) {
 	genesis, migrations := ledgertest.NewSigners(0, 1).Genesis(), ThisRelease("test").Migrations

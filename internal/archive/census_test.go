@@ -1,0 +1,113 @@
+package archive
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+)
+
+func (b *testBucket) contents(t *testing.T, name string) []byte {
+	data, err := b.Bucket.Get(t.Context(), name, 0, 1<<30)
+	require.NoError(t, err)
+	return data
+}
+
+// A harm returns what is left of an object, or nil if it is gone.
+type harm func([]byte) []byte
+
+func gone([]byte) []byte      { return nil }
+func blank([]byte) []byte     { return []byte{} }
+func halved(b []byte) []byte  { return b[:len(b)/2] }
+func flipped(b []byte) []byte { b[20] ^= 1; return b }
+
+// harm returns what the object was before.
+func (b *testBucket) harm(t *testing.T, name string, change harm) (sound []byte) {
+	sound = b.contents(t, name)
+	if left := change(bytes.Clone(sound)); left != nil {
+		require.NoError(t, b.Bucket.Put(t.Context(), name, left))
+	} else {
+		folder, _ := b.Bucket.(bucket.Folder)
+		require.NoError(t, folder.FS.Remove(folder.Dir+"/"+name))
+	}
+	return sound
+}
+
+// alarmLog has the site's alarms written down, since one may end before a test looks.
+func (x *site) alarmLog() *bytes.Buffer {
+	log := new(bytes.Buffer)
+	x.config.Alarms = alarm.NewBoard(slog.New(slog.NewTextHandler(log, nil)), nil)
+	return log
+}
+
+func TestAStartNoticesEachObjectThatACopyOfTheBucketLeftOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix string
+		harm   harm
+	}{
+		"blocks":                     {span{1, 1}.folder() + "/blocks", gone},
+		"blocks that are not merged": {span{4, 1}.folder() + "/blocks", gone},
+		"the end of some blocks":     {span{1, 1}.folder() + "/blocks", halved},
+		"an index":                   {span{1, 1}.folder() + "/index", gone},
+		"all of a manifest":          {span{1, 1}.folder() + "/manifest", blank},
+		"the end of a manifest":      {span{1, 1}.folder() + "/manifest", halved},
+		"a file for SQL":             {"transfers/", gone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			far(t, func(t *testing.T) {
+				s, in := tell(6, 1), newBucket()
+				x := s.open(t, in, "a").settle().emptied()
+				object, log := in.named(c.prefix)[0], x.alarmLog()
+				sound := in.harm(t, object, c.harm)
+				for x.run(s).checked(); x.config.Alarms.Raised(alarm.ArchiveDamaged); {
+					time.Sleep(time.Millisecond)
+				}
+				require.Equal(t, sound, in.contents(t, object), "once the doctor passes")
+				require.Contains(t, log.String(), alarm.ArchiveDamaged)
+			})
+		})
+	}
+}
+
+func TestOneRoundOfTheScrubMendsEachObjectAndRaisesTheAlarmForDamage(t *testing.T) {
+	olderRelease := func([]byte) []byte {
+		var file bytes.Buffer
+		require.NoError(t, parquet.Write(&file, []struct{ Height uint64 }{{1}}))
+		return file.Bytes()
+	}
+	for name, c := range map[string]struct {
+		prefix string
+		harm   harm
+		alarms bool
+	}{
+		"nothing":                          {"transfers/", bytes.Clone, false},
+		"the newest blocks":                {span{5, 1}.folder() + "/blocks", flipped, true},
+		"a part of a merged index":         {span{0, 4}.folder() + "/index", flipped, true},
+		"a file for SQL that is gone":      {"transfers/", gone, true},
+		"a file for SQL that is cut short": {"transfers/", halved, true},
+		"a file for SQL that is changed":   {"transfers/", flipped, true},
+		"an older release's file for SQL":  {"transfers/", olderRelease, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			far(t, func(t *testing.T) {
+				s, in := tell(6, 1), newBucket()
+				x := s.open(t, in, "a").settle().emptied().settle()
+				object, log := in.named(c.prefix)[0], x.alarmLog()
+				sound := in.harm(t, object, c.harm)
+				for range 6 {
+					_ = x.scrubber.scrub(t.Context(), x.catalog.Load()) // the repairer has what it finds
+				}
+				x.repair(s)
+				require.Equal(t, sound, in.contents(t, object))
+				require.Equal(t, c.alarms, log.Len() > 0, "%s", log)
+				require.Empty(t, x.config.Alarms.List())
+			})
+		})
+	}
+}

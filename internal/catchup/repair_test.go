@@ -1,0 +1,125 @@
+package catchup
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const firstBodies = "chain/bodies/000000000000.log"
+
+// spoilFirstBlock flips a bit of the first block in a file of bodies, and leaves its record's header whole.
+func spoilFirstBlock(t *testing.T, disk vfs.FS, path string) {
+	file, err := disk.Open(path)
+	require.NoError(t, err)
+	data, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	data[100] ^= 1
+	require.NoError(t, durable.WriteFile(disk, path, data))
+}
+
+// mendsFrom checks that the node gets every block from a peer, and only then calls its copies sound.
+func (n *node) mendsFrom(giver *node) {
+	t := n.world.t
+	run(t, n.fillGaps, n.repair)
+	time.Sleep(time.Minute)
+	require.True(t, n.lacksHistory() || n.Soundness().Damaged > 0, "it does not know that it lacks a block")
+	n.linkSigner(1, giver.respond)
+	time.Sleep(2 * time.Minute)
+	for height := uint64(1); height <= n.chain.Tip().Height; height++ {
+		_, err := n.chain.Block(height)
+		require.NoError(t, err)
+	}
+	require.False(t, n.lacksHistory())
+	require.Zero(t, n.Soundness())
+}
+
+func TestASignerDoesNotTakeALostFileOfBlocksForArchived(t *testing.T) {
+	holding(t, 1, 130, func(t *testing.T, w *world) {
+		running := vfs.NewCrashableMem()
+		older := w.signer(running).commits(130).releases()
+		disk := running.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, disk.Remove(firstBodies))
+		n := w.signer(disk)
+		require.LessOrEqual(t, n.releases().custody(0).archived, uint64(1), "it tells other signers that they need not fetch them")
+		n.mendsFrom(older)
+	})
+}
+
+func TestASignerWithNoRecordOfWhatItDroppedCountsNothingAsArchivedUnlessItIsMigrated(t *testing.T) {
+	holding(t, 1, 130, func(t *testing.T, w *world) {
+		running := vfs.NewCrashableMem()
+		n := w.signer(running).commits(130)
+		n.link(keeping(1, 63))
+		n.releases()
+		unrecorded := func() vfs.FS {
+			disk := running.CrashClone(vfs.CrashCloneCfg{})
+			require.NoError(t, disk.Remove("chain/released.000000000064"))
+			return disk
+		}
+		n = w.signer(unrecorded())
+		require.Equal(t, chain.Span{First: 1, Last: 63}, n.Gap())
+		n.link(keeping(1, 63))
+		require.Zero(t, n.releases().Gap().Len())
+
+		disk := unrecorded()
+		require.NoError(t, chain.RecordReleased(disk, "chain"))
+		require.EqualValues(t, 64, w.signer(disk).custody(0).archived)
+		require.NoError(t, chain.RecordReleased(vfs.NewMem(), "chain"), "a folder that never had a chain")
+	})
+}
+
+func TestBlocksThatANewDiskFetchedAreReadBackAtEachStart(t *testing.T) {
+	holding(t, 1, 99, func(t *testing.T, w *world) {
+		const skipped = 100 // a switch block, so the next has a mandate
+		w.honest.Renew().Grow(200)
+		running, older := vfs.NewCrashableMem(), w.signer(vfs.NewMem()).commits(130)
+		n := w.signer(running)
+		peaks, err := older.chain.ProveHistory(skipped, skipped+1)
+		require.NoError(t, err)
+		slices.Reverse(peaks)
+		require.NoError(t, n.chain.SkipTo([]*ledger.Signed{w.honest.Signed[1], w.honest.Signed[skipped]}, peaks))
+		n.skipsTo(128, older).mendsFrom(older)
+		n.commits(200)
+
+		disk := running.CrashClone(vfs.CrashCloneCfg{})
+		spoilFirstBlock(t, disk, firstBodies)
+		n = w.signer(disk)
+		require.EqualValues(t, skipped, n.chain.FirstHead())
+		n.mendsFrom(older)
+	})
+}
+
+func TestADamagedBlockThatASnapshotPassedIsNotCountedAsFetched(t *testing.T) {
+	holding(t, 1, 130, func(t *testing.T, w *world) {
+		running, older := vfs.NewCrashableMem(), w.signer(vfs.NewMem()).commits(130)
+		w.signer(running).commits(40)
+		disk := running.CrashClone(vfs.CrashCloneCfg{})
+		spoilFirstBlock(t, disk, "chain/bodies/000000000032.log")
+		w.signer(disk).skipsTo(128, older).mendsFrom(older)
+	})
+}
+
+func TestCopiesAreNotSoundUntilTheyHaveBeenReadBack(t *testing.T) {
+	holding(t, 1, 130, func(t *testing.T, w *world) {
+		running := vfs.NewCrashableMem()
+		w.signer(running).commits(130)
+		c, err := chain.Open(chain.Config{FS: running.CrashClone(vfs.CrashCloneCfg{}), Dir: "chain", Genesis: w.honest.Genesis, KeepBodies: true})
+		require.NoError(t, err)
+		require.Zero(t, w.node(c, false).Soundness(), "at a node that keeps no history")
+		n := w.node(c, true)
+		require.Equal(t, Soundness{Unchecked: 128}, n.Soundness())
+		run(t, c.Run)
+		time.Sleep(time.Second)
+		require.Zero(t, n.Soundness())
+	})
+}
