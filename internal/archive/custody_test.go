@@ -241,6 +241,20 @@ func TestAManifestThatIsRefusedRaisesAnAlarmAndHidesNoLoss(t *testing.T) {
 	}
 }
 
+// In a large bucket the census may not come by for days.
+func TestAManifestThatIsRefusedRaisesAnAlarmWithoutTheCensus(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := newBucket()
+		x := tell(2, 1).open(t, in, "a").settle()
+		in.onRead = func(string, []byte) ([]byte, error) { return nil, errors.New("403 Forbidden") }
+		x.namer.watch(t.Context())
+		require.Empty(t, x.config.Alarms.List())
+		time.Sleep(failureGrace)
+		x.namer.watch(t.Context())
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
+	})
+}
+
 // A slowBucket takes over half of a name's life for each read.
 type slowBucket struct{ *testBucket }
 

@@ -62,6 +62,15 @@ func TestAnUnreadableObjectIsDamage(t *testing.T) {
 			require.Empty(t, x.lost())
 		})
 	})
+	t.Run("at the first read", func(t *testing.T) {
+		far(t, func(t *testing.T) {
+			in, disk := bucketOnSectorDisk()
+			x := tell(1, 33).open(t, in, "a").settle()
+			disk.bad.Store(in.named(span{0, 1}.folder() + "/blocks")[0], true)
+			_, err := x.verifySegment(t.Context(), 0, 0)
+			require.ErrorIs(t, err, ErrDamaged)
+		})
+	})
 	t.Run("blocks that the disk still has", func(t *testing.T) {
 		far(t, func(t *testing.T) {
 			s := tell(8, 33)
