@@ -86,11 +86,20 @@ func (c *Client) checkBase(ctx context.Context, receipt *Receipt, wait Status, p
 	if c.config.Base == nil {
 		return nil
 	}
+	// If the base node denies the headers of a final receipt, it is behind or they are made up. So the deepest on offer is taken.
+	compared := func() error {
+		if covered && !paying && receipt.Depth < ledger.FinalDepth {
+			return oldAnswerError{receipt.Depth}
+		}
+		return nil
+	}
 	if wait.Reached(Anchored) || !covered && !paying && c.mayHaveShownAnchored(receipt.Height) {
-		return receipt.CheckBase(ctx, c.config.Base)
+		return cmp.Or(receipt.CheckBase(ctx, c.config.Base), compared())
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)
 	defer cancel()
-	_ = receipt.CheckBase(ctx, c.config.Base)
-	return nil
+	if receipt.CheckBase(ctx, c.config.Base) != nil {
+		return nil //nolint:nilerr // the receipt stands as confirmed
+	}
+	return compared()
 }

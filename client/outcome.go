@@ -48,10 +48,19 @@ type Outcome struct {
 	// proven a block at a time; Client.Receipt fetches it. If a final payment is sent again while the base
 	// node is down, this receipt may lack its anchor; that of Client.Receipt has it.
 	Receipt *Receipt
+
+	saidAnchored bool // by a gateway, during a call
 }
 
 // Paid reports whether the transfer is confirmed, anchored or final.
 func (o Outcome) Paid() bool { return o.Status.Reached(Confirmed) }
+
+// raise is confirm, if the receipt shows more than is known.
+func (o *Outcome) raise(r *Receipt) {
+	if !o.Status.Reached(Status(r.Status())) {
+		o.confirm(r)
+	}
+}
 
 // confirm marks the transfer as paid, given its own receipt or that of another transfer proven to be in
 // the same block.

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -60,16 +59,22 @@ func (c *Client) PocketTerms(ctx context.Context, address ledger.Key) (terms *le
 	if !address.IsPocket() {
 		return nil, fmt.Errorf("%s is not a pocket", address.Address())
 	}
-	_, err = call(ctx, c, request{path: HistoryQuery{}.path(address), goal: decision.Search}, func(page *api.History) error {
-		for _, entry := range page.Transfers {
-			if t, err := fromHex(entry.Raw, ledger.ParseTransfer); err == nil && t.Pocket() != nil && t.PocketAddress() == address {
-				terms = t.Pocket()
-				return nil
+	for range c.config.Gateways { // each leads a search of its own, since a liar's cursor can skip anything
+		skipped, failure := c.searchHistory(ctx, address, false, func(entries []api.Transfer) bool {
+			for _, entry := range entries {
+				if t, err := fromHex(entry.Raw, ledger.ParseTransfer); err == nil && t.Pocket() != nil && t.PocketAddress() == address {
+					terms = t.Pocket()
+				}
 			}
+			return terms != nil
+		})
+		if terms != nil || ctx.Err() != nil {
+			return terms, cmp.Or(failure, ctx.Err())
 		}
-		return api.NewProblem(api.CodeNotFound, "it knows of no hold in the pocket "+address.Address())
-	})
-	return terms, err
+		err = cmp.Or(err, failure, skipped)
+		c.preferred.Add(1)
+	}
+	return nil, cmp.Or(err, error(api.NewProblem(api.CodeNotFound, "no gateway that answered knows of a hold in the pocket "+address.Address())))
 }
 
 // Pockets returns those in which an account has money, in the order of their first holds. It reads the account's whole

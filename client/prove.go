@@ -20,8 +20,6 @@ const (
 	// as one receipt does.
 	transfersPerReceipt = 100
 	maxReceiptsAtOnce   = 4
-	// maxSearchPages bounds the search for the transfer that used a nonce: a million entries.
-	maxSearchPages = 1000
 )
 
 // proveConfirmed confirms transfers that are said to share a block. The first one's receipt proves
@@ -113,22 +111,14 @@ func (o *Outcome) yieldTo(user *Outcome) {
 // findUsers returns the transfers that are said to have used some of a sender's nonces, by the
 // height of their block. None is proven yet. With an error it returns those that it had found.
 func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[uint64][]*Outcome) (map[uint64][]*Outcome, error) {
-	blocks, query := map[uint64][]*Outcome{}, HistoryQuery{Limit: 1000}
+	blocks := map[uint64][]*Outcome{}
 	lowest, reached := uint64(math.MaxUint64), uint64(math.MaxUint64)
 	for nonce := range nonces {
 		lowest = min(lowest, nonce)
 	}
-	var skipped error // a hole that it has gone past
 	missing := len(nonces)
-	for page := 0; page < maxSearchPages && reached > lowest; page++ {
-		history, err := call[api.History](ctx, c, request{path: query.path(sender), tokenless: true, goal: decision.Search}, nil)
-		if hole := holeAt(err, Cursor{}); hole != nil && hole.FirstHeight > 1 && (query.ToHeight == 0 || hole.FirstHeight <= query.ToHeight) {
-			skipped, query.ToHeight, query.Cursor = err, hole.FirstHeight-1, ""
-			continue
-		} else if err != nil {
-			return blocks, err
-		}
-		for _, entry := range history.Transfers {
+	skipped, err := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
+		for _, entry := range entries {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
 			if err != nil || t.From() != sender || t.Nonce() >= reached {
 				continue
@@ -139,10 +129,10 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 				missing--
 			}
 		}
-		query.Cursor = history.Next
-		if query.Cursor == "" {
-			break
-		}
+		return reached <= lowest
+	})
+	if err != nil && !errors.Is(err, errSearchTooLong) { // after that the outcomes stay pending
+		return blocks, err
 	}
 	if missing == 0 {
 		return blocks, nil

@@ -124,13 +124,18 @@ func (c *Client) newOutcomes(transfers []ledger.Transfer) ([]Outcome, []*Outcome
 // pursue has send decide the transfers, which it gets in the order for sending, and then waits for the confirmed to reach a status.
 func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal Status, send func([]*Outcome)) []Outcome {
 	outcomes, all := c.newOutcomes(transfers)
-	proven := max(c.prove(0), c.provenFinal().Height)
+	began, proven := time.Now().Truncate(time.Millisecond), max(c.prove(0), c.provenFinal().Height)
 	slices.SortStableFunc(all, sendingOrder)
 	send(all)
-	// A new payment never waits for these two: its block is above all that had been proven when the call began.
-	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven })
+	// A new payment never waits for these two: its block is above all that had been proven when the call began, is dated
+	// since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
+	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.Time.Before(began) && !o.saidAnchored })
+	for _, o := range all {
+		o.saidAnchored = false // callers may compare outcomes
+	}
 	c.recheck(ctx, repeated)
 	c.keepFinal(ctx, repeated...)
+	joinLegs(all)
 	c.settle(ctx, all, goal)
 	return outcomes
 }
@@ -210,6 +215,7 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 	blocks, senders := map[uint64][]*Outcome{}, map[ledger.Key][]*Outcome{}
 	for i, result := range a.results {
 		o := batch[i]
+		o.saidAnchored = Status(result.Status).Reached(Anchored)
 		switch status := Status(result.Status); {
 		case a.receipts[o.ID] != nil:
 			o.confirm(a.receipts[o.ID])
@@ -289,20 +295,28 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 			blocks[g] = append(blocks[g], o)
 		}
 	}
+	read := map[ledger.Hash]*Receipt{}
 	for _, block := range blocks {
 		brief, cancel := context.WithTimeout(ctx, c.config.Patience)
 		receipt, err := c.receipt(brief, block[0].ID, "", request{})
 		cancel()
 		if err != nil {
-			return
+			break
 		}
 		for _, o := range block {
-			if !o.Status.Reached(Status(receipt.Status())) {
-				o.confirm(receipt)
-			}
+			o.raise(receipt)
+		}
+		if best := read[receipt.BlockHash]; best == nil || !Status(best.Status()).Reached(Status(receipt.Status())) {
+			read[receipt.BlockHash] = receipt
 		}
 		if receipt.underFinal { // the base node is of no help, and may be slow to show it
-			return
+			delete(read, receipt.BlockHash) // keepFinal raises the rest, and leaves them their receipts
+			break
+		}
+	}
+	for _, o := range outcomes { // a block's transfers have one status, even if only one receipt could be read
+		if receipt := read[o.BlockHash]; receipt != nil {
+			o.raise(receipt)
 		}
 	}
 }

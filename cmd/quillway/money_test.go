@@ -19,6 +19,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func TestMoney(t *testing.T) {
@@ -28,6 +29,14 @@ func TestMoney(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(newShell(t, network)) })
 	}
 	// They run in turn, since they share the freezer, and the last changes the settings.
+	play("counts no denied issuer as 0", func(s *shell) {
+		liar := s.inFront(map[string]any{"/v1/accounts/" + ledger.DevIssuer(ledger.DevMXN).Address().String(): api.Account{Height: 1 << 40}})
+		var books struct{ Currencies []circulationReport }
+		s.json(exitUndecided, "currencies"+liar, &books)
+		require.NotNil(s, books.Currencies[0].Circulating)
+		require.Nil(s, books.Currencies[ledger.DevMXN].Circulating)
+		require.Nil(s, books.Currencies[ledger.DevMXN].Unissued)
+	})
 	play("does what the guide says", func(s *shell) {
 		script := s.examples("sh", "money.md")
 		s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
@@ -141,7 +150,7 @@ func closedCurrency(s *shell) {
 
 	var books struct{ Currencies []circulationReport }
 	s.json(0, "currencies", &books)
-	require.Equal(s, []uint64{850_050, 550, 49_400}, []uint64{books.Currencies[2].Unissued, books.Currencies[2].Fees, books.Currencies[2].Circulating})
+	require.Equal(s, []uint64{850_050, 550, 49_400}, []uint64{*books.Currencies[2].Unissued, *books.Currencies[2].Fees, *books.Currencies[2].Circulating})
 	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 494.00 PHP in circulation")
 }
 

@@ -1,6 +1,5 @@
 // Money that is in pockets: what a hold must know of its pocket, and seeing that money home.
 
-import type * as api from "./api.js";
 import { demand, equal } from "./codec.js";
 import { sleep, timeoutOf } from "./deadline.js";
 import { notFound, UnknownAccountError } from "./errors.js";
@@ -11,6 +10,7 @@ import type { Pocket } from "./pocket.js";
 import { isPocket } from "./policy.js";
 import { accountPath, type Prover } from "./prover.js";
 import { READS_AT_ONCE } from "./receivers.js";
+import { searchHistory } from "./search.js";
 import { statementOf } from "./statement.js";
 import { pursue } from "./submit.js";
 import { FrozenError, PocketStateError, type Priced } from "./terms.js";
@@ -61,16 +61,28 @@ async function readWithDueTime(prover: Prover, address: string, signal: AbortSig
   return { pocket, dueInMs };
 }
 
-export function pocketTerms(prover: Prover, address: string, signal: AbortSignal): Promise<Pocket> {
+export async function pocketTerms({ gateways }: Prover, address: string, signal: AbortSignal): Promise<Pocket> {
   demand(isPocket(address), `${address} is not a pocket`);
-  const request = { path: `${accountPath(address)}/transfers`, goal: "search" } as const;
-  return prover.gateways.call(request, signal, ({ transfers }: api.History) => {
-    for (const entry of transfers) {
-      const { pocket } = Transfer.parse(entry.transfer);
-      if (pocket && equal(parseAddress(pocket.address), parseAddress(address))) return pocket;
+  let [terms, failure] = [undefined as Pocket | undefined, undefined as unknown];
+  const isIts = (pocket?: Pocket) => pocket && equal(parseAddress(pocket.address), parseAddress(address));
+  // Each gateway leads a search of its own, since a liar's cursor can skip anything.
+  for (let tries = 0; tries < gateways.urls.length; tries++) {
+    try {
+      const account = { path: accountPath(address), tokenless: false };
+      const { skipped, gaveUp } = await searchHistory(gateways, account, signal, (entries) => {
+        terms = entries.map(([, { pocket }]) => pocket).find(isIts);
+        return terms !== undefined;
+      });
+      if (terms) return terms;
+      failure ??= skipped;
+      demand(!gaveUp, "the account's history is too long to search");
+    } catch (error) {
+      if (signal.aborted) throw error;
+      failure ??= error;
     }
-    throw notFound(`it knows of no hold in the pocket ${address}`);
-  });
+    gateways.preferred++;
+  }
+  throw failure ?? notFound(`no gateway that answered knows of a hold in the pocket ${address}`);
 }
 
 export async function pocketsOf(prover: Prover, home: string, signal: AbortSignal): Promise<PocketAccount[]> {

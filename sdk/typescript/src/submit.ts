@@ -10,10 +10,13 @@ import type { Prover } from "./prover.js";
 import { type Answer, isOverloaded } from "./queue.js";
 import type { Route, Stop } from "./route.js";
 import type { Transfer } from "./transfer.js";
-import type { Paid } from "./verifier.js";
+import type { Paid, Receipt } from "./verifier.js";
 
 /** A larger payout keeps no receipts, which would take a kilobyte each. */
 const MAX_KEPT_RECEIPTS = 100;
+
+/** The outcomes that a gateway has called anchored or final. */
+const saidAnchored = new WeakSet<Outcome>();
 
 /**
  * Has `send` decide the transfers, which it gets in the order for sending, and then waits for those confirmed to settle.
@@ -27,14 +30,18 @@ export async function pursue(
   send = (all: Outcome[]) => decideAll(prover, all, options, signal),
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
-  const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
+  const [{ proven }, finalHeight, beganMs] = [prover.gateways, prover.final.height(), Date.now()];
   // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
   await send(pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce)));
-  // A new payment never waits for these two: its block is above all that had been proven when the call began.
+  // A new payment never waits for these two: its block is above all that had been proven when the call began, is dated
+  // since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
   const highest = Math.max(proven, await finalHeight);
-  const repeated = outcomes.filter((o) => reached(o.status) && o.height! <= highest);
+  const repeated = outcomes.filter(
+    (o) => reached(o.status) && (o.height! <= highest || o.timeMs! < beganMs || saidAnchored.has(o)),
+  );
   await recheck(prover, repeated, await finalHeight, signal);
   await prover.final.keep(repeated, signal);
+  joinLegs(outcomes);
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
   return outcomes;
 }
@@ -118,6 +125,7 @@ async function decide(
   const [blocks, senders] = [new Map<number | undefined, Outcome[]>(), new Map<string, Outcome[]>()];
   for (const [i, { status, height, code, reason, detail, waiting_for }] of results.entries()) {
     const outcome = batch[i]!;
+    if (reached(status, "anchored")) saidAnchored.add(outcome);
     const receipt = receipts.get(outcome.id);
     if (receipt) {
       confirm(outcome, receipt);
@@ -167,11 +175,16 @@ async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number,
   for (const o of outcomes)
     if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, finalHeight))
       addTo(blocks, o.receipt ? o.id : o.height, o); // an outcome that has a receipt needs a new one of its own
+  const read = new Map<string | undefined, Receipt>();
+  const raise = (o: Outcome, receipt?: Receipt) => receipt && !reached(o.status, receipt.status) && confirm(o, receipt);
   for (const block of blocks.values()) {
     const brief = { signal, timeoutMs: prover.gateways.patienceMs };
     const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch(() => undefined);
-    if (!receipt) return;
-    for (const outcome of block) if (!reached(outcome.status, receipt.status)) confirm(outcome, receipt);
-    if (receipt.status === "final" && receipt.depth < FINAL_DEPTH) return; // the base node is of no help
+    if (!receipt) break;
+    for (const outcome of block) raise(outcome, receipt);
+    if (receipt.status === "final" && receipt.depth < FINAL_DEPTH) break; // the base node is of no help
+    if (!reached(read.get(receipt.blockHash)?.status, receipt.status)) read.set(receipt.blockHash, receipt);
   }
+  // A block's transfers have one status, even if only one receipt could be read.
+  for (const outcome of outcomes) raise(outcome, read.get(outcome.blockHash));
 }

@@ -385,6 +385,39 @@ describe("a client", () => {
     }
   });
 
+  promise("keeps repeated payments final by a saved token, though only one receipt comes", async (me, to) => {
+    const config = { gateways: [gateways[0]!], genesis, base: baseNode(devnet.base), patienceMs: 5000 };
+    const [client, transfers] = [new Client(config), [1, 0].map((nonce) => devnet.sign(me, { to, amount: 5n, nonce }))];
+    await client.submit([transfers[0]!], { timeoutMs: 500 }); // so that both get into one block
+    const [first, second] = await client.submit(transfers, { wait: "final", timeoutMs: PATIENCE_MS });
+    let receipts = first!.height === second!.height ? 1 : 2;
+    const dying: typeof fetch = (url, init) =>
+      /\/(receipt|path)\b/.test(String(url)) && receipts-- <= 0 ? Promise.reject(new Error("dead")) : fetch(url, init);
+    const restarted = new Client({ ...config, token: client.token, fetch: dying });
+    const again = await restarted.submit(transfers, { timeoutMs: 30_000 });
+    assert.deepEqual(
+      again.map(({ status }) => status),
+      ["final", "final"],
+    );
+  });
+
+  promise("asks another gateway for a final receipt whose base headers are denied", async (me, to) => {
+    const node = baseNode(devnet.base);
+    let denials = 0;
+    const base = { holds: async (block: string, signal?: AbortSignal) => denials-- <= 0 && node.holds(block, signal) };
+    const twice: typeof fetch = (url, init) => fetch(String(url).replace("http://twin.invalid", gateways[0]!), init);
+    const client = new Client({
+      gateways: [gateways[0]!, "http://twin.invalid"],
+      genesis,
+      base,
+      fetch: twice,
+      patienceMs: 30_000,
+    });
+    const { id } = await client.wallet(me).send({ to, amount: 5n }, { wait: "final", timeoutMs: PATIENCE_MS });
+    denials = 6;
+    assert.equal((await client.receipt(id, { wait: "final" })).depth, 6);
+  });
+
   promise("keeps the receipts of a few payments that it sends again", async (me, to) => {
     const base = baseNode(devnet.base);
     const wallet = new Client({ gateways: [gateways[0]!], genesis, base, patienceMs: 30_000 }).wallet(

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
 import {
-  type Client,
+  Client,
   MemoryStore,
   type OrderTerms,
   type Paid,
@@ -98,6 +98,21 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
       }
     const lines = (await client.statement(home)).movements.map((m) => `${m.kind} ${m.in - m.out}`);
     assert.deepEqual(lines, ["hold -500", "refund 500", "hold -1000", "refund 660", "received 7"]);
+  });
+
+  it("have their terms found below a hole", async () => {
+    const { dollars } = parties(60);
+    const height = (await dollars.hold(500n)).height!;
+    const holed: typeof fetch = async (url, init) => {
+      const { pathname, searchParams: query } = new URL(String(url));
+      if (!pathname.endsWith("/transfers") || query.has("to_height")) return fetch(url, init);
+      const hole = { first_height: height + 1, last_height: height + 1, lost: true };
+      return query.get("cursor")
+        ? Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 })
+        : Response.json({ transfers: [], next_cursor: "hole" });
+    };
+    const reader = new Client({ gateways: devnet.gateways, genesis: devnet.genesis, fetch: holed });
+    assert.equal((await reader.pocketTerms(dollars.pocket.address, patiently)).address, dollars.pocket.address);
   });
 
   it("exchange whole or not at all, with a party on the command line", async () => {
