@@ -37,6 +37,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 		place := len(round.Replies)
 		attempts[place] = k.try(ctx, c.config.Gateways[(first+uint64(place))%uint64(count)])
 		if attempts[place].err != nil && ctx.Err() != nil {
+			c.noteDeadline(ctx, first, uint64(place))
 			break // that gateway has not had its chance
 		}
 		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), time.Since(began) >= c.config.Patience
@@ -63,6 +64,14 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 		}
 	}
 	return nil, unanswered(ctx, k.last)
+}
+
+// noteDeadline has the next call begin after the gateway at which this one ran out of time, so many places after its first.
+// Otherwise calls that are shorter than a Patience would never get past a gateway that hangs.
+func (c *Client) noteDeadline(ctx context.Context, first, place uint64) {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		c.preferred.CompareAndSwap(first, first+place+1)
+	}
 }
 
 // A caller is what one call remembers from round to round.

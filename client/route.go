@@ -108,13 +108,28 @@ func (r *route) noteMiss(at *stop) {
 	}
 }
 
+// noteCutShort is told of a post that its caller gave up. The sender's other calls stay until the gateway has had its time,
+// or while another has lately agreed that the chain has stopped.
+func (r *route) noteCutShort(ctx context.Context, at *stop) {
+	r.mu.Lock()
+	served, isNew, isStalled := r.lately(r.servedAt), r.lately(at.began), time.Since(at.stall.confirmedAt) < longestStay*r.client.config.Patience
+	r.mu.Unlock()
+	if !served && isNew {
+		r.client.noteDeadline(ctx, at.gateway, 0)
+	} else if !served && !isStalled {
+		r.move(at)
+	}
+}
+
+// longestStay counts in Config.Patience.
+const longestStay = 15
+
 // hasOutstayed reports whether a call has spent too long at one stop. A gateway that confirms one transfer in each wait
 // seems to be serving the sender, and could otherwise hold a payout until it expired.
 func (r *route) hasOutstayed(at *stop, p posting) bool {
-	const patiences = 15
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return min(time.Since(at.began), time.Since(at.stall.confirmedAt), time.Since(p.since)) >= patiences*r.client.config.Patience
+	return min(time.Since(at.began), time.Since(at.stall.confirmedAt), time.Since(p.since)) >= longestStay*r.client.config.Patience
 }
 
 // bearsOverload reports whether to wait for a gateway that has no room. A lone transfer has nothing to keep together,
@@ -167,6 +182,7 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 			last = c.report(ctx, q.gateway, err)
 		}
 		if err != nil && ctx.Err() != nil {
+			r.noteCutShort(ctx, at)
 			break
 		}
 		reply := classify(err)

@@ -63,6 +63,9 @@ export class Routes {
   }
 }
 
+/** In patiences. */
+const LONGEST_STAY = 15;
+
 /**
  * Keeps all of one sender's open transfers at one gateway. In full blocks a gateway is owed only a sender's next
  * nonces, so a sender that is spread over gateways gets about one run of them in each block.
@@ -97,8 +100,8 @@ export class Route {
    * serving the sender, and could otherwise hold a payout until it expired.
    */
   #hasOutstayed({ since }: Posting): boolean {
-    const [patiences, { began, stall }] = [15, this.#stop];
-    return performance.now() - Math.max(began, stall.confirmedAt, since) >= patiences * this.#gateways.patienceMs;
+    const { began, stall } = this.#stop;
+    return performance.now() - Math.max(began, stall.confirmedAt, since) >= LONGEST_STAY * this.#gateways.patienceMs;
   }
 
   /** Whether to wait for a gateway that has no room. A lone transfer has nothing to keep together, so it goes at once. */
@@ -158,6 +161,14 @@ export class Route {
     return false;
   }
 
+  /** Takes note of a post that its caller gave up. The sender's other calls stay until the gateway has had its time. */
+  #noteCutShort(at: Stop, signal: AbortSignal): void {
+    const isStalled = performance.now() - at.stall.confirmedAt < LONGEST_STAY * this.#gateways.patienceMs;
+    if (this.#isServed()) return;
+    if (this.#lately(at.began)) this.#gateways.noteDeadline(signal, at.gateway);
+    else if (!isStalled) this.#move(at);
+  }
+
   /** Takes the sender on from a stop, unless another of its calls has done so. */
   #move(from: Stop): void {
     if (this.#stop !== from || this.#queues.length === 1) return;
@@ -186,7 +197,10 @@ export class Route {
         round.replies.push(asksToWait(error) && this.#bearsOverload() ? { kind: "early" } : classify(error));
         const { action } = next("pay", round);
         if (action === "fail") throw error;
-        if (signal.aborted) break;
+        if (signal.aborted) {
+          this.#noteCutShort(at, signal);
+          break;
+        }
         if (error !== MOVED) this.#gateways.report(at.gateway, (last = error));
         if (action === "again") round.replies.pop();
         else this.#move(at);
