@@ -117,6 +117,9 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 		lowest = min(lowest, nonce)
 	}
 	missing := len(nonces)
+	if missing == 0 {
+		return blocks, nil
+	}
 	skipped, err := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
 		for _, entry := range entries {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
