@@ -125,6 +125,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
 | [Running as a service](services.md) | Whole blocks, and a queue of webhooks on disk; orders in PostgreSQL, and one payer at a time. |
+| [Replicas check the database](replicas-check-the-database.md) | Each statement checks all that it relies on; refs are bytes. |
 | [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
 | [Trying to steal money](stealing-money.md) | What a thief, rogue roles and a lying gateway could do under rule version 2: seven faults, none on the chain. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |

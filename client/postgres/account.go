@@ -6,8 +6,10 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,17 +20,22 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Schema makes the tables and functions. Open runs it if they are missing, or you can add it to your own migrations.
-//
-//go:embed schema.sql
-var Schema string
+var (
+	//go:embed upgrade.sql
+	upgradeSQL string
+	//go:embed schema.sql
+	schemaSQL string
+)
+
+// Schema makes the tables and functions, or upgrades those of an earlier release. Open runs it when there is need, or you can
+// add it to your own migrations, in one transaction. It is safe to run again.
+var Schema = upgradeSQL + schemaSQL
 
 const (
-	// callTimeout ends a call to a server that has vanished.
-	callTimeout = 15 * time.Second
-	pollEvery   = 25 * time.Millisecond
-	retryEvery  = 250 * time.Millisecond
-	maxBatch    = 4096
+	schemaVersion = 2
+	pollEvery     = 25 * time.Millisecond
+	retryEvery    = 250 * time.Millisecond
+	maxBatch      = 4096
 )
 
 // An Account is one account's part of a database. It is safe for concurrent use.
@@ -39,55 +46,48 @@ type Account struct {
 	pool    *pgxpool.Pool
 	client  *client.Client
 	address ledger.Key
-	id      int32
+	key     []byte // the chain's id and the address, by which every statement names the account
 
 	mu       sync.Mutex
 	waiters  map[*waiter]bool
+	entered  uint64 // counts waiters
 	watching bool
 }
 
-// Open returns an account. The pool stays the caller's, to use and to close.
+// Open returns an account. It refuses one that another schema of the database has too. The pool stays the caller's, to use and to close.
 func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address ledger.Key) (*Account, error) {
-	a, chainID := &Account{pool: pool, client: c, address: address, waiters: map[*waiter]bool{}}, c.Genesis().ChainID()
-	err := a.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+	const (
 		// The lock is for replicas that start together.
-		_, err := tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(hashtext('quillway_open'))")
+		lock = "SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL statement_timeout = 0; SELECT pg_advisory_xact_lock(hashtext('quillway_open'))"
+		find = `SELECT EXISTS (SELECT FROM pg_proc JOIN pg_namespace AS n ON n.oid = pronamespace
+			WHERE proname = 'quillway_version' AND nspname = ANY (current_schemas(false)))`
+	)
+	chainID := c.Genesis().ChainID()
+	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	limit := time.AfterFunc(transactionTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer limit.Stop()
+	err := a.transact(ctx, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, lock)
 		var found bool
 		if err == nil {
-			err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_tables WHERE tablename = 'quillway_accounts' AND schemaname = ANY (current_schemas(false)))").Scan(&found)
+			err = statement{sql: find, into: []any{&found}}.run(ctx, tx.Conn())
 		}
 		if err == nil && !found {
+			limit.Stop() // an upgrade takes as long as the tables need
 			_, err = tx.Exec(ctx, Schema)
+			limit.Reset(transactionTimeout)
 		}
 		if err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, "SELECT quillway_open($1, $2)", chainID[:], address[:]).Scan(&a.id)
+		return statement{sql: "SELECT quillway_open_account($1, $2)", args: []any{a.key, schemaVersion}}.run(ctx, tx.Conn())
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return a, nil
-}
-
-// transact names its level, since at a higher one it would not see what was committed while it waited for a lock.
-func (a *Account) transact(ctx context.Context, work func(context.Context, pgx.Tx) error) error {
-	ctx, cancel := context.WithTimeout(ctx, 4*callTimeout)
-	defer cancel()
-	return pgx.BeginTxFunc(ctx, a.pool, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error { return work(ctx, tx) })
-}
-
-// query runs one statement, whose first parameter is the account. It scans each row into some variables, and then calls each.
-func (a *Account) query(ctx context.Context, sql string, args, into []any, each func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	rows, _ := a.pool.Query(ctx, sql, append([]any{a.id}, args...)...) // the rows have the error
-	_, err := pgx.ForEachRow(rows, into, each)
-	return err
-}
-
-func (a *Account) exec(ctx context.Context, sql string, args ...any) error {
-	return a.query(ctx, sql, args, []any{nil}, func() error { return nil })
 }
 
 func (a *Account) report(err error) {

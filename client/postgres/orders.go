@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,11 @@ const maxRefBytes = 256
 
 // An Order is a payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones.
 type Order struct {
-	Ref    string // your own name for it, such as an order number
-	To     ledger.Key
-	Amount uint64
-	Memo   []byte
+	Ref          string // your own name for it, such as an order number
+	To           ledger.Key
+	Amount       uint64
+	Memo         []byte
+	evenIfFrozen bool
 }
 
 // A Result is what the replica that paid an order has proven.
@@ -90,6 +92,7 @@ func (a *Account) SendAll(ctx context.Context, orders []Order) ([]Result, error)
 // A waiter is one order of one call.
 type waiter struct {
 	Order
+	number uint64 // orders are placed, and so paid, as they were given
 	result chan Result
 	placed bool // it has been seen in the database; only watch uses it
 }
@@ -98,7 +101,8 @@ func (a *Account) enter(waiters []*waiter) (leave func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, w := range waiters {
-		a.waiters[w] = true
+		a.entered++
+		w.number, a.waiters[w] = a.entered, true
 	}
 	if !a.watching {
 		a.watching = true
@@ -123,9 +127,10 @@ func (a *Account) watch() {
 		if waiters == nil {
 			return
 		}
+		slices.SortFunc(waiters, func(v, w *waiter) int { return cmp.Compare(v.number, w.number) })
 		// The orders that are placed are read again only when some have been decided, or now and then in case of a restore.
 		before := decided
-		err := a.query(context.Background(), "SELECT decided FROM quillway_accounts WHERE id = $1", nil, []any{&decided}, func() error { return nil })
+		err := a.query(context.Background(), "SELECT quillway_decided($1)", nil, []any{&decided}, nil)
 		if decided == before && time.Since(readAt) < callTimeout {
 			waiters = slices.DeleteFunc(waiters, func(w *waiter) bool { return w.placed })
 		} else {
@@ -149,24 +154,20 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 	var all, refs []string
 	var receivers, memos [][]byte
 	var amounts []uint64
+	var evenIfFrozen []bool
 	for _, w := range waiters {
 		if all = append(all, w.Ref); !w.placed {
 			refs, receivers, amounts, memos = append(refs, w.Ref), append(receivers, w.To[:]), append(amounts, w.Amount), append(memos, w.Memo)
+			evenIfFrozen = append(evenIfFrozen, w.evenIfFrozen)
 		}
 	}
 	if refs != nil {
-		if err := a.exec(ctx, "SELECT quillway_place($1, $2, $3, $4, $5)", refs, receivers, amounts, memos); err != nil {
+		if err := a.exec(ctx, "SELECT quillway_place($1, $2, $3, $4, $5, $6)", asBytes(refs), receivers, amounts, memos, evenIfFrozen); err != nil {
 			return err
 		}
 	}
 	found := make(map[string]placedOrder, len(all))
-	var anyRejected bool
-	err := a.readOrders(ctx, "quillway_find_orders($1, $2)", []any{all}, func(o placedOrder) {
-		found[o.Ref], anyRejected = o, anyRejected || o.Status == client.Rejected
-	})
-	if err == nil && anyRejected {
-		err = a.awaitStandby(ctx)
-	}
+	err := a.readOrders(ctx, "quillway_find_orders($1, $2)", []any{asBytes(all)}, func(o placedOrder) { found[o.Ref] = o })
 	if err != nil {
 		return err
 	}
@@ -197,13 +198,14 @@ type placedOrder struct {
 
 func (a *Account) readOrders(ctx context.Context, from string, args []any, each func(placedOrder)) error {
 	var o placedOrder
-	var receiver []byte
+	var ref, receiver, reason []byte
 	var id string
-	into := []any{&o.Ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.Status, &o.Reason, &id, &o.Height}
-	return a.query(ctx, "SELECT ref, position, receiver, amount, memo, status, reason, transfer_id, height FROM "+from, args, into, func() (err error) {
+	into := []any{&ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.evenIfFrozen, &o.Status, &reason, &id, &o.Height}
+	return a.query(ctx, "SELECT ref, position, receiver, amount, memo, even_if_frozen, status, reason, transfer_id, height FROM "+from, args, into, func() (err error) {
 		if o.ID = (ledger.Hash{}); id != "" {
 			err = o.ID.UnmarshalText([]byte(id))
 		}
+		o.Ref, o.Reason = string(ref), string(reason)
 		copy(o.To[:], receiver)
 		each(o)
 		return err

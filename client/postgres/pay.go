@@ -24,6 +24,7 @@ const (
 var (
 	errStalled     = errors.New("no order has been decided for 30 s")
 	errOtherWallet = errors.New("the wallet is of another account")
+	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
 	refusals       = []error{client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrNotAllowed, client.ErrRefReused}
 )
 
@@ -31,17 +32,21 @@ var (
 // and if that one dies or freezes, another takes over within 4 s. It calls newWallet each time that it takes over.
 //
 // It returns when the context ends, or when a person must act: on a *client.StoreBehindError, ledger.ErrConflict or
-// ledger.ErrUnknownRules.
+// ledger.ErrUnknownRules, or if a restore has taken this release's tables away.
 func (a *Account) Pay(ctx context.Context, newWallet func(client.Store) *client.Wallet) error {
 	for {
 		err := a.withLease(ctx, func(s *store) error { return (&payer{store: s, wallet: newWallet(s)}).run() })
 		_, isBehind := errors.AsType[*client.StoreBehindError](err)
-		if ctx.Err() != nil || isBehind || errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrUnknownRules) || errors.Is(err, errOtherWallet) {
+		if ctx.Err() != nil || isBehind || isAny(err, needAPerson) {
 			return cmp.Or(ctx.Err(), err)
 		}
 		a.report(err)
 		sleep(ctx, 2*retryEvery) // longer than the others, so that one of them is next
 	}
+}
+
+func isAny(err error, kinds []error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }
 
 // A payer is one term of Pay. Whatever goes wrong ends the term, and the next starts afresh from the database.
@@ -58,7 +63,7 @@ func (p *payer) run() error {
 	}
 	var paying sync.WaitGroup
 	defer paying.Wait()
-	var after int64
+	var last placedOrder
 	for movedAt, more := time.Now(), true; more || sleep(p.ctx, pollEvery); {
 		open := p.open.Load()
 		if p.moved.Swap(false) || open == 0 {
@@ -68,9 +73,10 @@ func (p *payer) run() error {
 		}
 		var payments []client.Payment
 		var refs []string
-		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3)", []any{after, min(maxBatch, maxOpenOrders-open)}, func(o placedOrder) {
+		args := p.inTerm(last.position, []byte(last.Ref), min(maxBatch, maxOpenOrders-open))
+		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {
 			payments = append(payments, client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: o.Memo})
-			refs, after = append(refs, o.Ref), o.position
+			refs, last = append(refs, o.Ref), o
 		})
 		if more = err == nil && len(payments) == maxBatch; err != nil {
 			p.end(err)
@@ -93,7 +99,7 @@ func (p *payer) run() error {
 // pay halves a batch that the wallet refuses, until it has found the orders that are at fault.
 func (p *payer) pay(payments []client.Payment) {
 	outcomes, err := p.wallet.SendAll(p.ctx, payments, client.Options{})
-	switch isRefused := slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }); {
+	switch isRefused := isAny(err, refusals); {
 	case isRefused && len(payments) > 1:
 		var halves sync.WaitGroup
 		halves.Go(func() { p.pay(payments[:len(payments)/2]) })
@@ -122,7 +128,8 @@ func (p *payer) decide(payments []client.Payment, outcomes []client.Outcome) {
 			undecided = fmt.Errorf("the order %q is still pending: %s", refs[i], o.Reason)
 		}
 	}
-	if p.write(0, "SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9)", refs, statuses, reasons, ids, heights) == nil && undecided != nil {
+	const sql = "SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)"
+	if p.write(0, 1, sql, asBytes(refs), statuses, asBytes(reasons), ids, heights) == nil && undecided != nil {
 		p.end(cmp.Or(p.wallet.CheckStore(p.ctx), undecided))
 	}
 	p.moved.Store(true)

@@ -2,19 +2,23 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tallyport/quillway/client"
 )
 
-// maxCredits share one commit.
-const maxCredits = 256
-
-var errWentBack = errors.New("the cursor has gone back, as after a restore from a backup; receive again to credit what was lost")
+const (
+	// Up to maxCredits share one commit, which comes sooner if they take commitAfter.
+	maxCredits  = 256
+	commitAfter = time.Second
+	// checkCursorEvery is how soon a Receive with nothing to do notices that credits were lost.
+	checkCursorEvery = 5 * time.Second
+	checkCursor      = "SELECT quillway_check_cursor($1, $2, $3, $4)"
+)
 
 // Receive credits each payment to the account exactly once, in the chain's order, however many replicas run it under one
 // name. It calls credit in the transaction that moves the name's cursor. That transaction may yet fail, so credit must
@@ -22,11 +26,7 @@ var errWentBack = errors.New("the cursor has gone back, as after a restore from 
 //
 // Receive runs until the context ends or something fails, with the errors of Client.Incoming too. Then call it again.
 func (a *Account) Receive(ctx context.Context, name string, wait client.Status, credit func(context.Context, pgx.Tx, *client.Receipt) error) error {
-	var known client.Cursor
-	err := a.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-		known, err = a.lockCursor(ctx, tx, name)
-		return err
-	})
+	known, err := a.withCursor(ctx, name, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) { return at, nil })
 	if err != nil {
 		return err
 	}
@@ -50,74 +50,105 @@ func (a *Account) Receive(ctx context.Context, name string, wait client.Status, 
 			}
 		}
 	})
-	for first := range receipts {
-		batch := []*client.Receipt{first}
+	var batch []*client.Receipt
+	for err == nil {
+		if len(batch) == 0 {
+			select {
+			case first, ok := <-receipts:
+				if !ok {
+					return ended
+				}
+				batch = append(batch, first)
+			case <-time.After(checkCursorEvery):
+				err = a.exec(ctx, checkCursor, []byte(name), known.Height, known.Index)
+				continue
+			}
+		}
 		for len(receipts) > 0 && len(batch) < maxCredits {
 			batch = append(batch, <-receipts)
 		}
-		if known, err = a.creditAll(ctx, name, known, batch, credit); err != nil {
-			return err
+		if batch = after(known, batch); len(batch) > 0 { // or another replica has credited them
+			known, err = a.creditSome(ctx, name, known, batch, credit)
+			batch = after(known, batch)
 		}
 	}
-	return ended
+	return err
 }
 
-// creditAll takes the receipts that follow a place which the cursor is known to have reached, and returns the next such place.
-func (a *Account) creditAll(ctx context.Context, name string, known client.Cursor, batch []*client.Receipt,
+// after drops the receipts that a cursor has passed.
+func after(at client.Cursor, batch []*client.Receipt) []*client.Receipt {
+	return slices.DeleteFunc(slices.Clone(batch), func(r *client.Receipt) bool { return !isBefore(at, r.Next()) })
+}
+
+// creditSome takes the receipts that follow a place which the cursor is known to have reached, and returns the next such place.
+func (a *Account) creditSome(ctx context.Context, name string, known client.Cursor, batch []*client.Receipt,
 	credit func(context.Context, pgx.Tx, *client.Receipt) error,
-) (at client.Cursor, _ error) {
-	if !isBefore(known, batch[len(batch)-1].Next()) {
-		return known, nil // another replica has credited them
-	}
-	err := a.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-		if at, err = a.lockCursor(ctx, tx, name); err != nil {
-			return err
-		} else if isBefore(at, known) { // to move it now would pass over the payments whose credits were lost
-			return errWentBack
+) (client.Cursor, error) {
+	return a.withCursor(ctx, name, func(ctx context.Context, tx pgx.Tx, at client.Cursor) (client.Cursor, error) {
+		check := statement{sql: checkCursor, args: []any{a.key, []byte(name), known.Height, known.Index}}
+		if err := check.run(ctx, tx.Conn()); err != nil {
+			return at, err
 		}
-		batch = slices.DeleteFunc(batch, func(r *client.Receipt) bool { return !isBefore(at, r.Next()) })
-		for _, receipt := range batch {
+		began := time.Now()
+		for _, receipt := range after(at, batch) {
 			if err := credit(ctx, tx, receipt); err != nil {
-				return err
+				return at, err
 			}
-			at = receipt.Next()
+			if at = receipt.Next(); time.Since(began) > commitAfter {
+				break
+			}
 		}
-		if len(batch) == 0 {
-			return nil
-		}
-		return a.moveCursor(ctx, tx, name, at)
+		return at, nil
 	})
-	return at, err
 }
 
 // Skip moves a cursor, unless that is beyond the place, and credits nothing on the way. Give it client.Account.Next to start
 // from today's balance, or client.HoleError.Next to accept a gap. Then call Receive again.
 func (a *Account) Skip(ctx context.Context, name string, to client.Cursor) error {
-	return a.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		if at, err := a.lockCursor(ctx, tx, name); err != nil || isBefore(to, at) {
+	_, err := a.withCursor(ctx, name, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) {
+		if isBefore(to, at) {
+			return at, nil
+		}
+		return to, nil
+	})
+	return err
+}
+
+// withCursor locks a cursor while work runs, and moves it to the place that work returns.
+func (a *Account) withCursor(ctx context.Context, name string, work func(context.Context, pgx.Tx, client.Cursor) (client.Cursor, error)) (client.Cursor, error) {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	var to client.Cursor
+	err := a.transact(ctx, func(tx pgx.Tx) error {
+		at, err := a.lockCursor(ctx, tx, name)
+		if err != nil {
+			return err
+		}
+		if to, err = work(ctx, tx, at); err != nil || to == at {
 			return err
 		}
 		return a.moveCursor(ctx, tx, name, to)
 	})
+	return to, err
 }
 
 func (a *Account) lockCursor(ctx context.Context, tx pgx.Tx, name string) (c client.Cursor, _ error) {
 	const sql = `SELECT height, index, balance IS NOT NULL, coalesce(balance, 0), coalesce(nonce, 0),
 		coalesce(gap_height, 0), coalesce(gap_balance, 0), coalesce(gap_nonce, 0) FROM quillway_lock_cursor($1, $2)`
-	err := tx.QueryRow(ctx, sql, a.id, name).Scan(&c.Height, &c.Index, &c.Known, &c.Balance, &c.Nonce, &c.Gap.Height, &c.Gap.Balance, &c.Gap.Nonce)
+	into := []any{&c.Height, &c.Index, &c.Known, &c.Balance, &c.Nonce, &c.Gap.Height, &c.Gap.Balance, &c.Gap.Nonce}
+	err := statement{sql: sql, args: []any{a.key, []byte(name)}, into: into}.run(ctx, tx.Conn())
 	return c, err
 }
 
 func (a *Account) moveCursor(ctx context.Context, tx pgx.Tx, name string, c client.Cursor) error {
-	args := []any{a.id, name, c.Height, c.Index, nil, nil, nil, nil, nil}
+	args := []any{a.key, []byte(name), c.Height, c.Index, nil, nil, nil, nil, nil}
 	if c.Known {
 		copy(args[4:], []any{c.Balance, c.Nonce})
 	}
 	if c.Gap.Height > 0 {
 		copy(args[6:], []any{c.Gap.Height, c.Gap.Balance, c.Gap.Nonce})
 	}
-	_, err := tx.Exec(ctx, "SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9)", args...)
-	return err
+	return statement{sql: "SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9)", args: args}.run(ctx, tx.Conn())
 }
 
 func isBefore(a, b client.Cursor) bool {

@@ -1,10 +1,14 @@
--- What the replicas of a service share. The Go package and the TypeScript package both run this file.
+-- What the replicas of a service share. The Go package and the TypeScript package both run this file, after upgrade.sql.
 --
 -- Any replica places orders. One at a time holds the account's lease, and pays them with an ordinary wallet. Every write of
 -- that replica names its term, so none can be committed once another has the lease. But for a cursor's, each lock lasts for
 -- one statement with a short result, so a replica that freezes keeps none.
+--
+-- Two statements of one replica may reach different servers, through a pooler, a failover or a restore. So each statement
+-- checks what it relies on. It names its account by key, which is the chain's id and then the address, since a restore can give
+-- an account's id to another. Refs, names and reasons are UTF-8 in bytea, which no encoding of a database or connection alters.
 
-CREATE TABLE quillway_accounts (
+CREATE TABLE IF NOT EXISTS quillway_accounts (
   id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   chain bytea NOT NULL,
   address bytea NOT NULL,
@@ -16,36 +20,41 @@ CREATE TABLE quillway_accounts (
   UNIQUE (chain, address)
 );
 
-CREATE TABLE quillway_orders (
+CREATE TABLE IF NOT EXISTS quillway_orders (
   account integer,
-  ref text,
+  ref bytea,
   position bigint GENERATED ALWAYS AS IDENTITY, -- an account's rise in the order of their commits
   receiver bytea NOT NULL,
   amount bigint NOT NULL,
   memo bytea NOT NULL,
   status text NOT NULL DEFAULT 'pending', -- and then confirmed or rejected, for good
-  reason text NOT NULL DEFAULT '',
+  reason bytea NOT NULL DEFAULT '',
   transfer_id text NOT NULL DEFAULT '',
   height bigint NOT NULL DEFAULT 0,
+  even_if_frozen boolean NOT NULL DEFAULT false,
+  alias bytea, -- a second ref, where upgrade.sql could not tell which was meant
   PRIMARY KEY (account, ref)
 );
-CREATE INDEX ON quillway_orders (account, position) WHERE status = 'pending';
+CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
+CREATE INDEX IF NOT EXISTS quillway_orders_account_alias_idx ON quillway_orders (account, alias) WHERE alias IS NOT NULL;
 
 -- The wallet's store: all that the account has signed.
-CREATE TABLE quillway_transfers (
+CREATE TABLE IF NOT EXISTS quillway_transfers (
   account integer,
   nonce bigint,
   position bigint,
-  ref text,
+  ref bytea,
   transfer bytea NOT NULL,
+  alias bytea,
   PRIMARY KEY (account, nonce, position),
   UNIQUE (account, ref)
 );
+CREATE INDEX IF NOT EXISTS quillway_transfers_account_alias_idx ON quillway_transfers (account, alias) WHERE alias IS NOT NULL;
 
 -- Every payment to the account before a cursor has been credited. The balances and nonces are null where they are not known.
-CREATE TABLE quillway_cursors (
+CREATE TABLE IF NOT EXISTS quillway_cursors (
   account integer,
-  name text,
+  name bytea,
   height bigint NOT NULL DEFAULT 0,
   index bigint NOT NULL DEFAULT 0,
   balance bigint,
@@ -56,101 +65,238 @@ CREATE TABLE quillway_cursors (
   PRIMARY KEY (account, name)
 );
 
--- Has this transaction survive a crash, whatever the server's default is. A warning is the only sign of a cancelled wait for the standby.
-CREATE FUNCTION quillway_durable() RETURNS void LANGUAGE sql AS $$
+-- Has this transaction survive a crash or a failover, whatever the server's default is. A warning is the only sign of a cancelled
+-- wait for the standby, so both packages take one for a failure.
+CREATE OR REPLACE FUNCTION quillway_durable() RETURNS void LANGUAGE sql AS $$
   SELECT set_config('client_min_messages', 'warning', true);
-  SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'
+  SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'
 $$;
 
-CREATE FUNCTION quillway_open(the_chain bytea, the_address bytea) RETURNS integer LANGUAGE sql AS $$
-  SELECT quillway_durable();
-  INSERT INTO quillway_accounts (chain, address) VALUES (the_chain, the_address) ON CONFLICT DO NOTHING;
-  SELECT id FROM quillway_accounts WHERE (chain, address) = (the_chain, the_address);
-$$;
+-- Gives null for an account that the database lacks. It fails on a standby, whose answers may be stale.
+CREATE OR REPLACE FUNCTION quillway_account(the_key bytea) RETURNS integer LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF current_setting('transaction_read_only')::boolean THEN
+    RAISE read_only_sql_transaction USING MESSAGE = 'this server is read-only, and replicas need the primary';
+  ELSIF length(the_key) <= 32 THEN
+    RAISE 'Quillway''s tables are of a later release than this replica; upgrade it';
+  END IF;
+  RETURN (SELECT id FROM quillway_accounts WHERE chain = substr(the_key, 1, 32) AND address = substr(the_key, 33));
+END $$;
 
--- Gives a row if the lease was free.
-CREATE FUNCTION quillway_claim(the_account integer, the_term text) RETURNS TABLE (saved bigint, checkpoint bigint) LANGUAGE sql AS $$
-  SELECT quillway_durable();
-  UPDATE quillway_accounts SET term = the_term, leased_until = now() + interval '3 s'
-    WHERE id = the_account AND leased_until < now() RETURNING saved, checkpoint;
-$$;
-
--- Renews the lease. It fails if the term is over, or if the database has lost transfers, as after a restore.
-CREATE FUNCTION quillway_hold(the_account integer, the_term text, was_saved bigint, the_checkpoint bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- Adds the account if it is new, or a restore has lost it. Each ON CONFLICT in this file names its columns, so that it fails
+-- while a dump is being restored: the indexes come after the last row.
+CREATE OR REPLACE FUNCTION quillway_add_account(the_key bytea) RETURNS integer LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM quillway_durable();
-  UPDATE quillway_accounts SET leased_until = now() + interval '3 s', checkpoint = the_checkpoint
-    WHERE id = the_account AND term = the_term AND saved = was_saved;
+  INSERT INTO quillway_accounts (chain, address) SELECT substr(the_key, 1, 32), substr(the_key, 33) WHERE quillway_account(the_key) IS NULL
+    ON CONFLICT (chain, address) DO NOTHING;
+  RETURN quillway_account(the_key);
+END $$;
+
+-- A commit that the standby lacks can be read once its wait is cancelled, or the server has restarted. Locking a row is a write,
+-- so this transaction will end only when the standby has all that it has read.
+CREATE OR REPLACE FUNCTION quillway_await_standby(the_account integer) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable() FROM quillway_accounts WHERE id = the_account AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE
+$$;
+
+-- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits.
+CREATE OR REPLACE FUNCTION quillway_open_account(the_key bytea, the_version integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  other regnamespace;
+  is_there boolean;
+BEGIN
+  IF the_version <> quillway_version() THEN
+    RAISE 'Quillway''s tables have version %, and this replica knows version %; upgrade it', quillway_version(), the_version;
+  END IF;
+  FOR other IN SELECT relnamespace FROM pg_class WHERE relname = 'quillway_accounts' AND relkind = 'r' AND oid <> 'quillway_accounts'::regclass LOOP
+    BEGIN
+      EXECUTE format('SELECT EXISTS (SELECT FROM %s.quillway_accounts WHERE chain = $1 AND address = $2)', other)
+        INTO is_there USING substr(the_key, 1, 32), substr(the_key, 33);
+    EXCEPTION WHEN insufficient_privilege THEN
+      RAISE 'the schema % may have this account too; give all its replicas one search_path, or let this role read %.quillway_accounts', other, other;
+    END;
+    IF is_there THEN
+      RAISE 'the schema % has this account too, so it would be paid and credited twice; keep it in one schema, and give all its replicas that search_path', other;
+    END IF;
+  END LOOP;
+  PERFORM quillway_add_account(the_key);
+END $$;
+
+-- Gives a row if the lease was free. One that ends too far ahead was given before the clock went back. Terms keep any claim safe.
+CREATE OR REPLACE FUNCTION quillway_claim_lease(the_key bytea, the_term text) RETURNS SETOF quillway_accounts LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_add_account(the_key);
+BEGIN
+  RETURN QUERY UPDATE quillway_accounts SET term = the_term, leased_until = clock_timestamp() + interval '3 s'
+    WHERE id = the_account AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING *;
+END $$;
+
+-- Gives the account. It fails if the term is over, or if this server lacks something that the term has written.
+CREATE OR REPLACE FUNCTION quillway_in_term(the_key bytea, the_term text, was_saved bigint, was_decided bigint) RETURNS integer LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM FROM quillway_accounts WHERE id = the_account AND term = the_term AND saved >= was_saved AND decided >= was_decided;
   IF NOT FOUND THEN
     RAISE 'this replica no longer has the account''s lease';
   END IF;
+  RETURN the_account;
 END $$;
 
-CREATE FUNCTION quillway_release(the_account integer, the_term text) RETURNS void LANGUAGE sql AS $$
-  UPDATE quillway_accounts SET term = NULL, leased_until = '-infinity' WHERE id = the_account AND term = the_term
-$$;
+-- Renews the lease, and gives the account. A term writes one statement at a time, so here its counts must be exact.
+CREATE OR REPLACE FUNCTION quillway_hold(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_checkpoint bigint)
+  RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM quillway_durable();
+  UPDATE quillway_accounts SET leased_until = clock_timestamp() + interval '3 s', checkpoint = the_checkpoint
+    WHERE id = the_account AND term = the_term AND saved = was_saved AND decided = was_decided;
+  IF NOT FOUND THEN
+    RAISE 'this replica no longer has the account''s lease';
+  END IF;
+  RETURN the_account;
+END $$;
 
-CREATE FUNCTION quillway_save(the_account integer, the_term text, was_saved bigint, the_checkpoint bigint,
-  nonces bigint[], refs text[], transfers bytea[]) RETURNS void LANGUAGE sql AS $$
-  SELECT quillway_hold(the_account, the_term, was_saved, the_checkpoint);
-  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer
-    FROM unnest(nonces, refs, transfers) WITH ORDINALITY AS records (nonce, ref, transfer, place);
-  UPDATE quillway_accounts SET saved = was_saved + cardinality(transfers) WHERE id = the_account;
+CREATE OR REPLACE FUNCTION quillway_release(the_key bytea, the_term text) RETURNS void LANGUAGE sql AS $$
+  UPDATE quillway_accounts SET term = NULL, leased_until = '-infinity' WHERE id = (SELECT quillway_account(the_key)) AND term = the_term
 $$;
 
 -- The loops, the limits and the settings below keep the planner to one probe of an index for each ref. A new table's statistics
 -- would have it read the whole table, for a minute in which that may grow by 300,000 rows.
 
-CREATE FUNCTION quillway_decide(the_account integer, the_term text, was_saved bigint, the_checkpoint bigint,
-  refs text[], statuses text[], reasons text[], ids text[], heights bigint[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+CREATE OR REPLACE FUNCTION quillway_order(the_account integer, the_ref bytea) RETURNS SETOF quillway_orders LANGUAGE sql STABLE AS $$
+  SELECT * FROM quillway_orders WHERE account = the_account AND ref = the_ref
+  UNION ALL SELECT * FROM quillway_orders WHERE account = the_account AND alias = the_ref LIMIT 1
+$$;
+
+CREATE OR REPLACE FUNCTION quillway_save(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_checkpoint bigint,
+  nonces bigint[], refs bytea[], transfers bytea[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
+  the_account integer := quillway_hold(the_key, the_term, was_saved, was_decided, the_checkpoint);
+BEGIN
+  IF EXISTS (SELECT FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) WHERE status = 'rejected') THEN
+    RAISE 'an order that was rejected cannot be paid; use a new ref';
+  END IF;
+  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer
+    FROM unnest(nonces, refs, transfers) WITH ORDINALITY AS records (nonce, ref, transfer, place);
+  UPDATE quillway_accounts SET saved = was_saved + cardinality(transfers) WHERE id = the_account;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_decide(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_checkpoint bigint,
+  refs bytea[], statuses text[], reasons bytea[], ids text[], heights bigint[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_hold(the_key, the_term, was_saved, was_decided, the_checkpoint);
   result record;
 BEGIN
-  PERFORM quillway_hold(the_account, the_term, was_saved, the_checkpoint);
   FOR result IN SELECT * FROM unnest(refs, statuses, reasons, ids, heights) AS results (ref, status, reason, id, height) LOOP
+    -- To ask for 'pending' would let the planner read the index of all pending orders.
     UPDATE quillway_orders SET status = result.status, reason = result.reason, transfer_id = result.id, height = result.height
-      WHERE account = the_account AND ref = result.ref;
+      WHERE account = the_account AND ref = result.ref AND status NOT IN ('confirmed', 'rejected');
+    IF NOT FOUND THEN
+      RAISE 'the order "%" is not pending on this server', encode(result.ref, 'escape');
+    END IF;
   END LOOP;
   UPDATE quillway_accounts SET decided = decided + 1 WHERE id = the_account;
 END $$;
 
--- A ref keeps its first order.
-CREATE FUNCTION quillway_place(the_account integer, refs text[], receivers bytea[], amounts bigint[], memos bytea[]) RETURNS void LANGUAGE sql AS $$
-  SELECT quillway_durable(), pg_advisory_xact_lock(hashtext('quillway_place'), the_account);
-  INSERT INTO quillway_orders (account, ref, receiver, amount, memo)
-    SELECT the_account, * FROM unnest(refs, receivers, amounts, memos) ON CONFLICT DO NOTHING;
-$$;
-
--- A commit that the standby lacks can be read once its wait is cancelled, or the server has restarted. A failover would then open a
--- rejected order again. So reading one locks its row, which is a write, and that waits for the standby.
-CREATE FUNCTION quillway_find_orders(the_account integer, refs text[]) RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+-- A ref keeps its first order. A caller who is refused for that relies on the first, so the standby must have it.
+CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers bytea[], amounts bigint[], memos bytea[], evens_if_frozen boolean[])
+  RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
-  placed quillway_orders;
+  the_account integer := quillway_add_account(the_key);
 BEGIN
-  FOR placed IN SELECT one.* FROM unnest(refs) AS wanted, LATERAL (SELECT * FROM quillway_orders WHERE account = the_account AND ref = wanted LIMIT 1) AS one LOOP
-    IF placed.status = 'rejected' THEN
-      PERFORM quillway_durable() FROM quillway_orders WHERE account = the_account AND ref = placed.ref FOR KEY SHARE;
-    END IF;
-    RETURN NEXT placed;
-  END LOOP;
+  PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account), quillway_await_standby(the_account);
+  INSERT INTO quillway_orders (account, ref, receiver, amount, memo, even_if_frozen)
+    SELECT the_account, * FROM unnest(refs, receivers, amounts, memos, evens_if_frozen) AS given (ref)
+    WHERE NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND alias = given.ref OFFSET 0)
+    ON CONFLICT (account, ref) DO NOTHING;
 END $$;
 
-CREATE FUNCTION quillway_find_transfers(the_account integer, refs text[]) RETURNS TABLE (ref text, transfer bytea) LANGUAGE sql STABLE SET enable_seqscan = off AS $$
-  SELECT found.* FROM unnest(refs) AS wanted, LATERAL (SELECT ref, transfer FROM quillway_transfers WHERE account = the_account AND ref = wanted LIMIT 1) AS found
-$$;
+CREATE OR REPLACE FUNCTION quillway_decided(the_key bytea) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  RETURN coalesce((SELECT decided FROM quillway_accounts WHERE id = the_account), 0);
+END $$;
 
-CREATE FUNCTION quillway_pending(the_account integer, after bigint, most integer) RETURNS SETOF quillway_orders LANGUAGE sql STABLE SET enable_seqscan = off AS $$
-  SELECT * FROM quillway_orders WHERE account = the_account AND status = 'pending' AND position > after ORDER BY position LIMIT most
-$$;
+-- A rejection is given only once the standby has it, or a failover would open the order again.
+CREATE OR REPLACE FUNCTION quillway_find_orders(the_key bytea, refs bytea[]) RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+  placed quillway_orders;
+  any_rejected boolean := false;
+BEGIN
+  FOR placed IN SELECT account, wanted, position, receiver, amount, memo, status, reason, transfer_id, height, even_if_frozen, alias
+    FROM unnest(refs) AS wanted, quillway_order(the_account, wanted)
+  LOOP
+    any_rejected := any_rejected OR placed.status = 'rejected';
+    RETURN NEXT placed;
+  END LOOP;
+  PERFORM quillway_await_standby(the_account) WHERE any_rejected;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_find_transfers(the_key bytea, the_term text, was_saved bigint, was_decided bigint, refs bytea[])
+  RETURNS TABLE (ref bytea, transfer bytea) LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  RETURN QUERY SELECT wanted, one.transfer FROM unnest(refs) AS wanted, LATERAL (
+    SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND t.ref = wanted
+    UNION ALL SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND alias = wanted LIMIT 1) AS one;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_transfers_since(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_nonce bigint)
+  RETURNS TABLE (transfer bytea) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  RETURN QUERY SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND nonce >= the_nonce ORDER BY position;
+END $$;
+
+-- Gives the orders after the last that the term has read. It fails if that one is lost, since new orders may then come before it.
+CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
+  RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  IF after > 0 AND NOT EXISTS (SELECT FROM quillway_order(the_account, after_ref) WHERE position = after) THEN
+    RAISE 'the database has lost orders that this replica had read';
+  END IF;
+  RETURN QUERY SELECT * FROM quillway_orders WHERE account = the_account AND status = 'pending' AND position > after ORDER BY position LIMIT most;
+  IF FOUND THEN
+    PERFORM quillway_await_standby(the_account);
+  END IF;
+END $$;
 
 -- Locks a cursor until the transaction ends, which the server sees to if its replica stalls for 5 s.
-CREATE FUNCTION quillway_lock_cursor(the_account integer, the_name text) RETURNS quillway_cursors LANGUAGE sql AS $$
-  SELECT quillway_durable(), set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true);
-  INSERT INTO quillway_cursors (account, name) VALUES (the_account, the_name) ON CONFLICT DO NOTHING;
-  SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
+CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_add_account(the_key);
+BEGIN
+  PERFORM set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true);
+  INSERT INTO quillway_cursors (account, name) VALUES (the_account, the_name) ON CONFLICT (account, name) DO NOTHING;
+  RETURN QUERY SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
+END $$;
+
+-- Fails if a cursor is before a place that it had reached. To go on would pass over the payments whose credits were lost.
+CREATE OR REPLACE FUNCTION quillway_check_cursor(the_key bytea, the_name bytea, the_height bigint, the_index bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) >= (the_height, the_index);
+  IF NOT FOUND THEN
+    RAISE 'the cursor has gone back, as after a restore from a backup; receive again to credit what was lost';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable();
+  UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9)
+    WHERE account = (SELECT quillway_account($1)) AND name = $2
 $$;
 
-CREATE FUNCTION quillway_move_cursor(integer, text, bigint, bigint, bigint, bigint, bigint, bigint, bigint) RETURNS void LANGUAGE sql AS $$
-  UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9)
-    WHERE account = $1 AND name = $2
-$$;
+-- It comes last, since the packages take it to mean that all the rest is there.
+CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 2';
+
+SELECT set_config('search_path', path, true) FROM current_setting('quillway.search_path', true) AS path WHERE path <> '';

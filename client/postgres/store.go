@@ -3,16 +3,24 @@ package postgres
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// renewEvery is a sixth of the lease in the schema.
-const renewEvery = 500 * time.Millisecond
+const (
+	// renewEvery is a sixth of the lease in the schema.
+	renewEvery        = 500 * time.Millisecond
+	undefinedFunction = "42883"
+)
+
+var errOtherSchema = errors.New("the database no longer has this release's tables, as after a restore from an older backup; open the account again")
 
 // WithStore waits for the account's lease, and gives work the wallet's store. Pay does this itself; call it to cancel a
 // transfer or to reconcile, while no replica runs Pay. The context ends if the lease is lost, and the store then fails.
@@ -28,9 +36,10 @@ type store struct {
 	end     context.CancelCauseFunc
 	term    string
 
-	writing    sync.Mutex
-	saved      int64
-	checkpoint atomic.Pointer[uint64]
+	writing sync.Mutex
+	// Every statement names these counts, so that a server which lacks one of the term's writes refuses it.
+	saved, decided atomic.Int64
+	checkpoint     atomic.Pointer[uint64]
 
 	mu sync.Mutex
 	// known has the refs that are being paid, and their transfers or nil. Nobody else writes in this term, so it stays true.
@@ -59,15 +68,20 @@ func (a *Account) withLease(ctx context.Context, work func(*store) error) error 
 func (s *store) claim() error {
 	for {
 		var claimed bool
+		var saved, decided int64
 		var checkpoint *uint64
-		err := s.account.query(s.ctx, "SELECT * FROM quillway_claim($1, $2)", []any{s.term}, []any{&s.saved, &checkpoint}, func() error {
+		const sql = "SELECT saved, decided, checkpoint FROM quillway_claim_lease($1, $2)"
+		err := s.account.query(s.ctx, sql, []any{s.term}, []any{&saved, &decided, &checkpoint}, func() error {
 			claimed = true
+			s.saved.Store(saved)
+			s.decided.Store(decided)
+			s.checkpoint.Store(checkpoint)
 			return nil
 		})
-		if s.checkpoint.Store(checkpoint); err != nil {
+		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFunction {
+			return errOtherSchema
+		} else if err != nil || claimed {
 			return err
-		} else if claimed {
-			return s.account.awaitStandby(s.ctx) // this term will send what earlier ones saved
 		}
 		sleep(s.ctx, retryEvery)
 	}
@@ -76,26 +90,29 @@ func (s *store) claim() error {
 // keep gives the lease up as soon as the term ends, even if the wallet's signer hangs.
 func (s *store) keep() {
 	for sleep(s.ctx, renewEvery) {
-		_ = s.write(0, "SELECT quillway_hold($1, $2, $3, $4)") // a failure ends the term
+		_ = s.write(0, 0, "SELECT quillway_hold($1, $2, $3, $4, $5)") // a failure ends the term
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), time.Second)
 	defer cancel()
 	_ = s.account.exec(ctx, "SELECT quillway_release($1, $2)", s.term) // or else it runs out
 }
 
-// write runs a function that begins with quillway_hold, and that saves so many transfers.
-func (s *store) write(transfers int, sql string, args ...any) error {
+// inTerm puts the parameters of quillway_in_term before others.
+func (s *store) inTerm(args ...any) []any {
+	return append([]any{s.term, s.saved.Load(), s.decided.Load()}, args...)
+}
+
+// write runs a function that begins with quillway_hold, and that adds so much to the counts.
+func (s *store) write(saved, decided int, sql string, args ...any) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	err := s.account.exec(s.ctx, sql, append([]any{s.term, s.saved, s.checkpoint.Load()}, args...)...)
-	if err == nil && transfers > 0 {
-		err = s.account.awaitStandby(s.ctx)
-	}
+	err := s.account.exec(s.ctx, sql, append(s.inTerm(s.checkpoint.Load()), args...)...)
 	if err != nil {
 		s.end(err)
 		return context.Cause(s.ctx)
 	}
-	s.saved += int64(transfers)
+	s.saved.Add(int64(saved))
+	s.decided.Add(int64(decided))
 	return nil
 }
 
@@ -104,7 +121,7 @@ func (s *store) Save(records []client.Record) error {
 	for i, r := range records {
 		nonces[i], refs[i], transfers[i] = r.Transfer.Nonce(), r.Ref, r.Transfer
 	}
-	if err := s.write(len(records), "SELECT quillway_save($1, $2, $3, $4, $5, $6, $7)", nonces, refs, transfers); err != nil {
+	if err := s.write(len(records), 0, "SELECT quillway_save($1, $2, $3, $4, $5, $6, $7, $8)", nonces, asBytes(refs), transfers); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -129,11 +146,10 @@ func (s *store) Find(ref string) (ledger.Transfer, error) {
 }
 
 func (s *store) findAll(refs []string) (map[string]ledger.Transfer, error) {
-	var ref string
-	var data []byte
+	var ref, data []byte
 	found := map[string]ledger.Transfer{}
-	return found, s.account.query(s.ctx, "SELECT * FROM quillway_find_transfers($1, $2)", []any{refs}, []any{&ref, &data}, func() (err error) {
-		found[ref], err = ledger.ParseTransfer(data)
+	return found, s.account.query(s.ctx, "SELECT * FROM quillway_find_transfers($1, $2, $3, $4, $5)", s.inTerm(asBytes(refs)), []any{&ref, &data}, func() (err error) {
+		found[string(ref)], err = ledger.ParseTransfer(data)
 		return err
 	})
 }
@@ -170,8 +186,7 @@ func (s *store) remember(refs []string) (forget func(), _ error) {
 
 func (s *store) Since(nonce uint64) (transfers []ledger.Transfer, _ error) {
 	var data []byte
-	const sql = "SELECT transfer FROM quillway_transfers WHERE account = $1 AND nonce >= $2 ORDER BY position"
-	err := s.account.query(s.ctx, sql, []any{nonce}, []any{&data}, func() error {
+	err := s.account.query(s.ctx, "SELECT * FROM quillway_transfers_since($1, $2, $3, $4, $5)", s.inTerm(nonce), []any{&data}, func() error {
 		t, err := ledger.ParseTransfer(data)
 		transfers = append(transfers, t)
 		return err

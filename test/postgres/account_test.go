@@ -108,6 +108,17 @@ func TestAnOrderThatIsRefusedStopsNoOtherAndIsNeverPaid(t *testing.T) {
 	require.ErrorContains(t, p.open(shop).Pay(p.ctx, p.wallet), "another account")
 }
 
+func TestOrdersArePlacedAsTheyAreGiven(t *testing.T) {
+	p := onPaper(t)
+	a, orders := p.open(payer), make([]postgres.Order, 100)
+	for i := range orders {
+		orders[i] = order(fmt.Sprint(i), uint64(i+1))
+	}
+	p.background(func(ctx context.Context) error { _, err := a.SendAll(ctx, orders); return err })
+	p.await("SELECT count(*) = 100 FROM quillway_orders")
+	require.Equal(t, "true", must(p.text("SELECT array_agg(amount ORDER BY position) = array_agg(amount ORDER BY amount) FROM quillway_orders")))
+}
+
 func TestAStoreTakesNothingOnceItsLeaseHasPassedOnOrItsRowsAreLost(t *testing.T) {
 	p := onPaper(t)
 	a := p.open(payer)
@@ -122,7 +133,7 @@ func TestAStoreTakesNothingOnceItsLeaseHasPassedOnOrItsRowsAreLost(t *testing.T)
 		})
 		require.Error(t, err, mishap)
 	}
-	require.Equal(t, "0,1", must(p.text("SELECT string_agg(ref, ',' ORDER BY ref) FROM quillway_transfers")))
+	require.Equal(t, "0,1", must(p.text("SELECT string_agg(encode(ref, 'escape'), ',' ORDER BY ref) FROM quillway_transfers")))
 }
 
 func TestWhatAStoreHasSavedSurvivesAKillOfTheServerAndIsPaidOnce(t *testing.T) {

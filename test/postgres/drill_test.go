@@ -143,7 +143,7 @@ func (s *service) checkPaidOnce(orders int) {
 
 // leaseHolder waits for a replica that has lately written as the payer.
 func (s *service) leaseHolder() (i int) {
-	const sql = `SELECT application_name FROM pg_stat_activity WHERE query ~ '^SELECT quillway_(hold|save|decide)|FROM quillway_pending'
+	const sql = `SELECT application_name FROM pg_stat_activity WHERE query ~ '^SELECT quillway_(hold|save|decide)\(|FROM quillway_pending'
 		AND application_name <> '' ORDER BY query_start DESC LIMIT 1`
 	require.Eventually(s, func() bool {
 		name, _ := s.text(sql)
@@ -164,7 +164,7 @@ func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *te
 				for paid := ""; paid != "true"; time.Sleep(20 * time.Millisecond) {
 					s.order(orders, time.Now(), orders, orders+3)
 					orders++
-					paid, _ = s.text(fmt.Sprintf("SELECT count(*) >= 10 FROM quillway_orders WHERE status = 'confirmed' AND ref::int >= %d", first))
+					paid, _ = s.text(fmt.Sprintf("SELECT count(*) >= 10 FROM quillway_orders WHERE status = 'confirmed' AND encode(ref, 'escape')::int >= %d", first))
 					require.True(t, time.Now().Before(deadline), "no replica pays")
 				}
 			}

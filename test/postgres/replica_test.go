@@ -38,26 +38,31 @@ func creditMemo(ctx context.Context, tx pgx.Tx, receipt *client.Receipt) error {
 }
 
 // runGoReplica is one replica of a service. For each line "REF AMOUNT" it pays the shop, with the ref as the memo, and prints
-// "REF STATUS ID". It also credits the shop's deposits. sdk/postgres/test/replica.ts is its twin.
+// "REF STATUS ID". It credits the shop's deposits under the name $RECEIVES, if there is one. With $KEYLESS it leaves paying to
+// others. sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
 	c := must(client.New(client.Config{Gateways: strings.Split(os.Getenv("GATEWAYS"), ","), Genesis: genesis}))
 	pool := must(pgxpool.New(ctx, os.Getenv("DATABASE_URL")+"&pool_max_conns=6"))
 	open := func(address ledger.Key) *postgres.Account {
 		for ; ; time.Sleep(100 * time.Millisecond) {
-			if account, err := postgres.Open(ctx, pool, c, address); err == nil {
+			account, err := postgres.Open(ctx, pool, c, address)
+			if err == nil {
 				account.OnError = func(err error) { log.Print(err) }
 				return account
 			}
+			log.Print(err)
 		}
 	}
 	paying, receiving, to := open(dev(payer)), open(dev(shop)), dev(shop)
 	go func() {
-		log.Fatal(paying.Pay(ctx, func(store client.Store) *client.Wallet { return c.NewWallet(ledger.DevKey(payer), store) }))
+		if os.Getenv("KEYLESS") == "" {
+			log.Fatal(paying.Pay(ctx, func(store client.Store) *client.Wallet { return c.NewWallet(ledger.DevKey(payer), store) }))
+		}
 	}()
 	go func() {
 		for ; os.Getenv("RECEIVES") != ""; time.Sleep(100 * time.Millisecond) {
-			log.Print(receiving.Receive(ctx, "shop", client.Confirmed, creditMemo))
+			log.Print(receiving.Receive(ctx, os.Getenv("RECEIVES"), client.Confirmed, creditMemo))
 		}
 	}()
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

@@ -3,7 +3,6 @@ package postgres_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -53,23 +52,38 @@ type database struct {
 	testing.TB
 	*labpostgres.Server
 	pool *pgxpool.Pool
+	url  string // for replicas' processes
+}
+
+func freePort(t testing.TB) string {
+	claim := must(ports.Find(1))
+	t.Cleanup(func() { require.NoError(t, claim.Close()) })
+	_, port, _ := net.SplitHostPort(claim.Address(0))
+	return port
+}
+
+// connect replaces the test's own pool.
+func (d *database) connect(url string) {
+	if d.pool != nil {
+		d.pool.Close()
+	}
+	d.pool = must(pgxpool.New(context.Background(), url+"&pool_max_conns=12"))
 }
 
 // newDatabase sets the two defaults that are most dangerous to a store. Its table credits takes a ref any number of times.
 func newDatabase(t testing.TB) *database {
 	_, err := labpostgres.Program("postgres")
 	needs(t, err)
-	claim := must(ports.Find(1))
-	_, port, _ := net.SplitHostPort(claim.Address(0))
 	dir := devnettest.Folder(t)
-	server, err := labpostgres.Start(t.Context(), dir, port,
+	server, err := labpostgres.Start(t.Context(), dir, freePort(t),
 		"synchronous_commit=off", "wal_writer_delay=10s", "default_transaction_isolation=repeatable read")
 	require.NoError(t, err)
-	d := &database{t, server, must(pgxpool.New(context.Background(), server.URL("postgres")+"&pool_max_conns=12"))}
+	d := &database{TB: t, Server: server, url: server.URL("postgres")}
+	d.connect(d.url)
 	t.Cleanup(func() {
 		d.pool.Close()
 		server.Stop()
-		require.NoError(t, errors.Join(claim.Close(), os.RemoveAll(dir+"/data"))) // a test that fails keeps only the log
+		require.NoError(t, os.RemoveAll(dir+"/data")) // a test that fails keeps only the log
 	})
 	d.exec("SET LOCAL synchronous_commit = on; CREATE TABLE credits (number serial, ref text)")
 	return d

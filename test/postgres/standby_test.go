@@ -47,6 +47,10 @@ func (p *paper) loseStandby() {
 // rejectWithoutStandby rejects every order on the primary alone.
 func (p *paper) rejectWithoutStandby() {
 	p.loseStandby()
+	p.rejectOnPrimary()
+}
+
+func (p *paper) rejectOnPrimary() {
 	p.exec(`SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET status = 'rejected';
 		UPDATE quillway_accounts SET decided = decided + 1; SET LOCAL synchronous_commit = local`)
 }
@@ -89,8 +93,8 @@ func TestCancelledWaitsForTheStandbyTellOfNoRejection(t *testing.T) {
 			p, genesis, gateway := onPaper(t), filepath.Join(t.TempDir(), "genesis.json"), httptest.NewServer(http.NotFoundHandler())
 			t.Cleanup(gateway.Close)
 			require.NoError(t, os.WriteFile(genesis, must(json.Marshal(p.Genesis)), 0o600))
-			p.exec("ALTER DATABASE postgres SET client_min_messages = error; UPDATE quillway_accounts SET leased_until = 'infinity'")
-			env := []string{"DATABASE_URL=" + p.URL("postgres"), "GATEWAYS=" + gateway.URL, "GENESIS=" + genesis, fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop)}
+			p.exec("ALTER DATABASE postgres SET client_min_messages = error")
+			env := []string{"KEYLESS=1", "DATABASE_URL=" + p.URL("postgres"), "GATEWAYS=" + gateway.URL, "GENESIS=" + genesis, fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop)}
 			answers := make(chan string, 1)
 			startReplica(t, programOf(t, language), env, io.Discard, func(_, status, _ string) { answers <- status }).orders <- "a 1\n"
 			p.await("SELECT count(*) = 1 FROM quillway_orders")

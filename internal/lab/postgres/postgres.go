@@ -58,7 +58,8 @@ func Start(ctx context.Context, dir, port string, settings ...string) (_ *Server
 		return nil, err
 	}
 	if _, err := os.Stat(filepath.Join(s.dir, "data")); errors.Is(err, fs.ErrNotExist) {
-		if err := s.initialise(ctx); err != nil {
+		err := s.initialise(ctx, rand.Text(), "initdb", "-D", "data", "-U", "quillway", "--auth=scram-sha-256", "--pwfile=password", "-E", "UTF8", "--no-locale", "--no-sync")
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -77,21 +78,35 @@ func (s *Server) URL(database string) string {
 
 func (s *Server) command(ctx context.Context, name string, args ...string) (*exec.Cmd, error) {
 	program, err := Program(name)
+	return unprivileged(ctx, s.dir, program, args...), err
+}
+
+func unprivileged(ctx context.Context, dir, program string, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, program, args...)
-	command.Dir = s.dir
+	command.Dir = dir
 	if os.Geteuid() == 0 {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 	}
-	return command, err
+	return command
 }
 
-func (s *Server) initialise(ctx context.Context) error {
-	command, err := s.command(ctx, "initdb", "-D", "data", "-U", "quillway", "--auth=scram-sha-256", "--pwfile=password", "-E", "UTF8", "--no-locale", "--no-sync")
+// StartStandby copies the server into a new folder, and runs a standby there that follows it.
+func (s *Server) StartStandby(ctx context.Context, dir, port string) (*Server, error) {
+	err := (&Server{dir: dir}).initialise(ctx, s.password, "pg_basebackup", "-D", "data", "-d", s.URL("postgres"), "-R", "-c", "fast", "--no-sync")
+	if err != nil {
+		return nil, err
+	}
+	return Start(ctx, dir, port, s.settings...)
+}
+
+// initialise makes the folder, and runs a program that fills it.
+func (s *Server) initialise(ctx context.Context, secret, program string, args ...string) error {
+	command, err := s.command(ctx, program, args...)
 	if err != nil {
 		return err
 	}
 	password := filepath.Join(s.dir, "password")
-	err = errors.Join(os.MkdirAll(s.dir, 0o700), os.WriteFile(password, []byte(rand.Text()), 0o600))
+	err = errors.Join(os.MkdirAll(s.dir, 0o700), os.WriteFile(password, []byte(secret), 0o600))
 	if os.Geteuid() == 0 {
 		err = errors.Join(err, os.Chown(s.dir, nobody, nobody), os.Chown(password, nobody, nobody))
 	}
@@ -99,7 +114,7 @@ func (s *Server) initialise(ctx context.Context) error {
 		return err
 	}
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("initdb: %w: %s", err, output)
+		return fmt.Errorf("%s: %w: %s", program, err, output)
 	}
 	return nil
 }

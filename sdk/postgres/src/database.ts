@@ -3,10 +3,13 @@
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
 
-import pg, { type Pool, type PoolClient, type QueryConfig } from "pg";
+import pg, { type Pool, type PoolClient } from "pg";
 
 /** Ends a call to a server that has vanished. */
 export const CALL_TIMEOUT_MS = 15_000;
+const TRANSACTION_TIMEOUT_MS = 60_000;
+const CANCEL_TIMEOUT_MS = 1000;
+const SCHEMA_VERSION = 2;
 export const POLL_MS = 25;
 export const RETRY_MS = 250;
 export const MAX_BATCH = 4096;
@@ -19,43 +22,82 @@ const ignore = () => undefined;
 const { BYTEA } = pg.types.builtins;
 /** All but bytes come as text, whatever parsers the service has set. One that made numbers of amounts would round them. */
 const types = { getTypeParser: (type: number) => (type === BYTEA ? pg.types.getTypeParser(BYTEA) : String) };
-const limited = (text: string, values?: unknown[]) =>
-  ({ text, values, types, query_timeout: CALL_TIMEOUT_MS }) as QueryConfig;
 
-async function borrow<T>(pool: Pool, work: (connection: PoolClient) => Promise<T>): Promise<T> {
+/** What node-postgres has for cancelling, and its types leave out. */
+type Backend = PoolClient & { host: string; port: number; processID: number; secretKey: number };
+type Canceller = pg.Connection & {
+  connect(portOrPath: number | string, host?: string): void;
+  cancel(processID: number, secretKey: number): void;
+};
+
+/** Ends a connection's statement. A server that waits for a lock or its standby does not notice a closed connection. */
+async function cancel({ host, port, processID, secretKey }: Backend): Promise<void> {
+  const canceller = new pg.Connection() as Canceller;
+  const ended = new Promise((resolve) => canceller.on("end", resolve).on("error", resolve));
+  canceller.on("connect", () => canceller.cancel(processID, secretKey));
+  if (host.startsWith("/")) canceller.connect(`${host}/.s.PGSQL.${port}`);
+  else canceller.connect(port, host);
+  await Promise.race([ended, setTimeout(CANCEL_TIMEOUT_MS, undefined, { ref: false })]);
+  canceller.stream.destroy();
+}
+
+/** Work on a connection. It may give itself a new time limit, or none. */
+type Work<T> = (connection: PoolClient, limit: (ms?: number) => void) => Promise<T>;
+
+/** Closes a connection on which anything has failed. That rolls back, and lets go of a server that is no longer the primary. */
+async function borrow<T>(pool: Pool, work: Work<T>): Promise<T> {
   const connection = await pool.connect();
   connection.on("error", ignore); // the next query fails too
-  let failed = true;
+  let [failed, late] = [true, false];
+  let timer: NodeJS.Timeout | undefined;
   try {
-    const result = await work(connection);
+    const result = await new Promise<T>((resolve, reject) => {
+      const expire = () => {
+        late = true;
+        reject(new Error("a call to the database took too long"));
+      };
+      const limit = (ms?: number) => {
+        clearTimeout(timer);
+        if (ms && !late) timer = globalThis.setTimeout(expire, ms);
+      };
+      limit(CALL_TIMEOUT_MS);
+      work(connection, limit).then(resolve, reject);
+    });
     failed = false;
     return result;
   } finally {
+    clearTimeout(timer);
+    if (late) await cancel(connection as Backend).catch(ignore);
     if (!failed) connection.off("error", ignore);
-    connection.release(failed); // closing the connection rolls back
+    connection.release(failed);
   }
 }
 
 const WARNING_CLASS = "01";
 
-/** Takes a warning for a failure. If a commit's wait for the standby is cancelled, the server only warns. */
-async function queryStrictly(connection: PoolClient, query: QueryConfig) {
+/**
+ * Takes a warning for a failure: if a commit's wait for the standby is cancelled, the server only warns. No later statement
+ * can make up for that, since it may reach another server.
+ */
+async function queryStrictly(connection: PoolClient, text: string, values?: unknown[]) {
   let warning: Error | undefined;
   const hear = ({ code, message }: { code?: string; message?: string }) => {
     if (code?.startsWith(WARNING_CLASS)) warning = new Error(`the database warned: ${message}`);
   };
   connection.on("notice", hear);
-  const result = await connection.query(query).finally(() => connection.off("notice", hear));
+  const result = await connection.query({ text, values, types }).finally(() => connection.off("notice", hear));
   if (warning) throw warning;
   return result;
 }
 
 /** It names its level, since at a higher one it would not see what was committed while it waited for a lock. */
-function transact<T>(pool: Pool, work: (tx: PoolClient) => Promise<T>): Promise<T> {
-  return borrow(pool, async (tx) => {
-    await tx.query(limited("BEGIN ISOLATION LEVEL READ COMMITTED"));
-    const result = await work(tx);
-    const { command } = await tx.query(limited("COMMIT"));
+function transact<T>(pool: Pool, work: Work<T>): Promise<T> {
+  return borrow(pool, async (tx, limit) => {
+    await tx.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    limit(TRANSACTION_TIMEOUT_MS);
+    const result = await work(tx, limit);
+    limit(CALL_TIMEOUT_MS);
+    const { command } = await queryStrictly(tx, "COMMIT");
     if (command !== "COMMIT") throw new Error("a statement of the transaction failed, so it was rolled back");
     return result;
   });
@@ -63,33 +105,38 @@ function transact<T>(pool: Pool, work: (tx: PoolClient) => Promise<T>): Promise<
 
 export class Database {
   readonly #pool: Pool;
-  readonly #id: number;
+  /** The chain's id and the address, by which every statement names the account. */
+  readonly #key: Buffer;
 
-  private constructor(pool: Pool, id: number) {
-    [this.#pool, this.#id] = [pool, id];
+  private constructor(pool: Pool, key: Buffer) {
+    [this.#pool, this.#key] = [pool, key];
   }
 
   static async open(pool: Pool, chain: Uint8Array, address: Uint8Array): Promise<Database> {
     // With no listener, a restart of the server would end the process.
     if (!pool.listeners("error").includes(ignore)) pool.on("error", ignore);
     const schema = await readFile(new URL("schema.sql", import.meta.url), "utf8");
-    return transact(pool, async (tx) => {
+    const key = Buffer.concat([chain, address]);
+    await transact(pool, async (tx, limit) => {
       // The lock is for replicas that start together.
-      await tx.query(
-        "SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(hashtext('quillway_open'))",
-      );
-      const found = await tx.query(
-        "SELECT FROM pg_tables WHERE tablename = 'quillway_accounts' AND schemaname = ANY (current_schemas(false))",
-      );
-      if (found.rowCount === 0) await tx.query(schema);
-      return new Database(pool, (await tx.query("SELECT quillway_open($1, $2) AS id", [chain, address])).rows[0].id);
+      await tx.query(`SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL statement_timeout = 0;
+        SELECT pg_advisory_xact_lock(hashtext('quillway_open'))`);
+      const found = await tx.query(`SELECT FROM pg_proc JOIN pg_namespace AS n ON n.oid = pronamespace
+        WHERE proname = 'quillway_version' AND nspname = ANY (current_schemas(false))`);
+      if (found.rowCount === 0) {
+        limit(); // an upgrade takes as long as the tables need
+        await tx.query(schema);
+        limit(CALL_TIMEOUT_MS);
+      }
+      await tx.query("SELECT quillway_open_account($1, $2)", [key, SCHEMA_VERSION]);
     });
+    return new Database(pool, key);
   }
 
   /** Runs one statement, whose first parameter is the account. */
   async query<Row = unknown>(sql: string, values: unknown[] = [], tx?: PoolClient): Promise<Row[]> {
-    const query = limited(sql, [this.#id, ...values]);
-    return (await (tx?.query(query) ?? borrow(this.#pool, (connection) => queryStrictly(connection, query)))).rows;
+    const run = (connection: PoolClient) => queryStrictly(connection, sql, [this.#key, ...values]);
+    return (await (tx ? run(tx) : borrow(this.#pool, run))).rows;
   }
 
   transact<T>(work: (tx: PoolClient) => Promise<T>): Promise<T> {

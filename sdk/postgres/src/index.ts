@@ -22,14 +22,14 @@ import { Database, RETRY_MS, sleep } from "./database.js";
 import { type Order, Orders, type Result } from "./orders.js";
 import { payOrders } from "./pay.js";
 import { type Credit, receive, skip } from "./receive.js";
-import { Lease } from "./store.js";
+import { Lease, OtherSchemaError } from "./store.js";
 
 export type { Order, Result } from "./orders.js";
 export type { Credit, Deposit } from "./receive.js";
 
 class OtherWalletError extends InvalidError {}
 
-const NEED_A_PERSON = [StoreBehindError, ConflictError, UnknownRulesError, OtherWalletError];
+const NEED_A_PERSON = [StoreBehindError, ConflictError, UnknownRulesError, OtherWalletError, OtherSchemaError];
 
 /** One account's part of a database. */
 export class Account {
@@ -45,7 +45,10 @@ export class Account {
     this.#orders = new Orders(database, address, (error) => this.onError?.(error));
   }
 
-  /** Makes the tables if they are missing. The pool stays the caller's, to use and to end. Give it a `connectionTimeoutMillis`. */
+  /**
+   * Makes the tables, or upgrades those of an earlier release. It refuses an account that another schema of the database has
+   * too. The pool stays the caller's, to use and to end. Give it a `connectionTimeoutMillis`.
+   */
   static async open(pool: Pool, client: Client, address: string): Promise<Account> {
     const key = parseAddress(address);
     return new Account(await Database.open(pool, fromHex(client.genesis.chainId), key), client, toAddress(key));
@@ -71,14 +74,14 @@ export class Account {
    * and if that one dies or freezes, another takes over within 4 s. It calls `newWallet` each time that it takes over.
    *
    * It resolves when the signal aborts. It throws when a person must act: a `StoreBehindError`, a `ConflictError` or an
-   * `UnknownRulesError`.
+   * `UnknownRulesError`, or if a restore has taken this release's tables away.
    */
   async pay(newWallet: (store: Store) => Wallet, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     do {
       await Lease.hold(this.#database, signal, (lease) => {
         const wallet = newWallet(lease);
         if (wallet.address !== this.address) throw new OtherWalletError("the wallet is of another account");
-        return payOrders(this.#database, lease, wallet, this.#client.genesis.chainId);
+        return payOrders(lease, wallet, this.#client.genesis.chainId);
       }).catch((error) => {
         if (NEED_A_PERSON.some((kind) => error instanceof kind)) throw error;
         if (!signal?.aborted) this.onError?.(error);

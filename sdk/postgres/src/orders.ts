@@ -41,26 +41,28 @@ export interface Result {
 
 /** A row of quillway_orders. */
 export interface OrderRow {
-  ref: string;
+  ref: Buffer;
   position: string;
   receiver: Buffer;
   amount: string;
   memo: Buffer;
   status: Result["status"];
-  reason: string;
+  reason: Buffer;
   transfer_id: string;
   height: string;
+  even_if_frozen: "t" | "f";
 }
 
 /** One order of one call. */
 interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> {
+  evenIfFrozen?: boolean;
   /** It has been seen in the database. */
   placed?: boolean;
   answer(result: Result): void;
 }
 
 function checked({ ref, to, amount, memo }: Order, currency: number) {
-  const row = { ref, receiver: Buffer.from(parseAddress(to)), amount: String(amount), memo: Buffer.from(memo ?? "") };
+  const row = { receiver: Buffer.from(parseAddress(to)), amount: String(amount), memo: Buffer.from(memo ?? "") };
   if (typeof ref !== "string" || !ref || Buffer.byteLength(ref) > 256 || /[\0\p{Surrogate}]/u.test(ref))
     throw new InvalidError("an order needs a ref, which is text of at most 256 bytes");
   if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n)
@@ -68,7 +70,7 @@ function checked({ ref, to, amount, memo }: Order, currency: number) {
   if (row.memo.length > 64) throw new InvalidError("a memo has at most 64 bytes");
   if (currencyOf(row.receiver) !== currency) throw new InvalidError(`${to} holds another currency than the sender`);
   if (isPocket(row.receiver)) throw new InvalidError(`${to} is a pocket, which takes no payment`);
-  return row;
+  return { ...row, ref: Buffer.from(ref), evenIfFrozen: false };
 }
 
 function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
@@ -77,7 +79,7 @@ function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
     return { status: "rejected", reason, error: new RefReusedError(reason) };
   }
   if (row.status === "confirmed") return { status: row.status, id: row.transfer_id, height: Number(row.height) };
-  return { status: row.status, reason: row.reason };
+  return { status: row.status, reason: row.reason.toString() };
 }
 
 export class Orders {
@@ -121,7 +123,7 @@ export class Orders {
     for (; this.#waiters.size > 0; await sleep(POLL_MS)) {
       try {
         // The orders that are placed are read again only when some have been decided, or now and then in case of a restore.
-        const sql = "SELECT decided FROM quillway_accounts WHERE id = $1";
+        const sql = "SELECT quillway_decided($1) AS decided";
         const now = (await this.#database.query<{ decided: string }>(sql))[0]?.decided;
         const readsAll = now !== decided || performance.now() - readAt > CALL_TIMEOUT_MS;
         if (readsAll) [decided, readAt] = [now, performance.now()];
@@ -139,13 +141,15 @@ export class Orders {
   /** Places the orders that need it, and answers those that are decided. */
   async #serve(waiters: Waiter[]): Promise<void> {
     const fresh = waiters.filter(({ placed }) => !placed);
-    const columns = (["ref", "receiver", "amount", "memo"] as const).map((name) => fresh.map((w) => w[name]));
-    if (fresh.length > 0) await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5)", columns);
+    const columns = (["ref", "receiver", "amount", "memo", "evenIfFrozen"] as const).map((name) =>
+      fresh.map((w) => w[name]),
+    );
+    if (fresh.length > 0) await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5, $6)", columns);
     const refs = waiters.map(({ ref }) => ref);
     const rows = await this.#database.query<OrderRow>("SELECT * FROM quillway_find_orders($1, $2)", [refs]);
-    const found = new Map(rows.map((row) => [row.ref, row]));
+    const found = new Map(rows.map((row) => [row.ref.toString(), row]));
     for (const waiter of waiters) {
-      const row = found.get(waiter.ref);
+      const row = found.get(waiter.ref.toString());
       const result = row && resultOf(row, waiter);
       waiter.placed = row !== undefined;
       if (result && result.status !== "pending" && this.#waiters.delete(waiter)) waiter.answer(result);

@@ -14,7 +14,7 @@ import {
   type Wallet,
 } from "@tallyport/quillway";
 
-import { type Database, MAX_BATCH, POLL_MS, sleep } from "./database.js";
+import { MAX_BATCH, POLL_MS, sleep } from "./database.js";
 import type { OrderRow } from "./orders.js";
 import type { Lease } from "./store.js";
 
@@ -34,18 +34,20 @@ const REFUSALS = [
 type Decision = Pick<Outcome, "status" | "reason" | "height"> & { id?: string };
 
 /** It ends only by throwing. */
-export async function payOrders(database: Database, lease: Lease, wallet: Wallet, chainId: string): Promise<never> {
+export async function payOrders(lease: Lease, wallet: Wallet, chainId: string): Promise<never> {
   const { signal } = lease;
-  let [after, open, movedAt] = ["0", 0, performance.now()];
+  let [open, movedAt] = [0, performance.now()];
+  let last: OrderRow | undefined;
 
   async function decide(payments: Payment[], decisions: Decision[]): Promise<void> {
-    await lease.write("SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9)", [
-      payments.map(({ ref }) => ref),
+    const columns = [
+      payments.map(({ ref }) => Buffer.from(ref!)),
       decisions.map(({ status }) => (reached(status) ? "confirmed" : status)),
-      decisions.map(({ status, reason }) => (status === "rejected" && reason) || ""),
+      decisions.map(({ status, reason }) => Buffer.from((status === "rejected" && reason) || "")),
       decisions.map(({ status, id }) => (reached(status) ? id : "")),
       decisions.map(({ height }) => height ?? 0),
-    ]);
+    ];
+    await lease.write("SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)", columns, { decided: 1 });
     [open, movedAt] = [open - payments.length, performance.now()];
     const undecided = decisions.find(({ status }) => status === "pending");
     if (!undecided) return;
@@ -68,16 +70,17 @@ export async function payOrders(database: Database, lease: Lease, wallet: Wallet
     if (open === 0) movedAt = performance.now();
     if (performance.now() - movedAt > STALL_MS) throw new Error("no order has been decided for 30 s");
     const most = Math.min(MAX_BATCH, MAX_OPEN_ORDERS - open);
-    const rows = await database.query<OrderRow>("SELECT * FROM quillway_pending($1, $2, $3)", [after, most]);
-    [after, open, more] = [rows.at(-1)?.position ?? after, open + rows.length, rows.length === MAX_BATCH];
+    const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
+    const rows = await lease.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
+    [last, open, more] = [rows.at(-1) ?? last, open + rows.length, rows.length === MAX_BATCH];
     if (rows.length === 0) continue;
     const payments = rows.map((r) => ({
-      ref: r.ref,
+      ref: r.ref.toString(),
       to: toAddress(r.receiver),
       amount: BigInt(r.amount),
       memo: r.memo,
     }));
-    const refs = rows.map(({ ref }) => ref);
+    const refs = payments.map(({ ref }) => ref);
     lease.remembering(refs, chainId, () => pay(payments)).catch((error) => lease.end(error));
   }
   throw signal.reason;

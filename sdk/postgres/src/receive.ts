@@ -3,10 +3,13 @@
 import type { Cursor, Receipt } from "@tallyport/quillway";
 import type { PoolClient } from "pg";
 
-import type { Database } from "./database.js";
+import { type Database, sleep } from "./database.js";
 
-/** So many credits share one commit. */
+/** So many credits share one commit, which comes sooner if they take `COMMIT_AFTER_MS`. */
 const MAX_CREDITS = 256;
+const COMMIT_AFTER_MS = 1000;
+/** How soon a `receive` with nothing to do notices that credits were lost. */
+const CHECK_CURSOR_MS = 5000;
 
 export type Deposit = Receipt & { next: Cursor };
 export type Credit = (tx: PoolClient, deposit: Deposit) => Promise<unknown>;
@@ -21,14 +24,23 @@ function withCursor(
 ): Promise<Cursor> {
   return database.transact(async (tx) => {
     const sql = "SELECT * FROM quillway_lock_cursor($1, $2)";
-    const row = (await database.query<Record<string, string | null>>(sql, [name], tx))[0]!;
+    const row = (await database.query<Record<string, string | null>>(sql, [Buffer.from(name)], tx))[0]!;
     const at: Cursor = { height: Number(row.height), index: Number(row.index) };
     if (row.balance) [at.balance, at.nonce] = [row.balance, Number(row.nonce)];
     if (row.gap_balance)
       at.gap = { height: Number(row.gap_height), balance: row.gap_balance, nonce: Number(row.gap_nonce) };
     const to = await work(at, tx);
     if (!to) return at;
-    const values = [name, to.height, to.index, to.balance, to.nonce, to.gap?.height, to.gap?.balance, to.gap?.nonce];
+    const values = [
+      Buffer.from(name),
+      to.height,
+      to.index,
+      to.balance,
+      to.nonce,
+      to.gap?.height,
+      to.gap?.balance,
+      to.gap?.nonce,
+    ];
     await database.query("SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9)", values, tx);
     return to;
   });
@@ -38,14 +50,23 @@ export async function skip(database: Database, name: string, to: Cursor): Promis
   await withCursor(database, name, async (at) => (isBefore(to, at) ? undefined : to));
 }
 
+/** Waits for a promise, and runs a check every so often meanwhile. It fails if the check does. */
+async function checking<T>(promise: Promise<T>, check: () => Promise<unknown>): Promise<T> {
+  const settled = new AbortController();
+  const settle = () => settled.abort();
+  promise.then(settle, settle);
+  while (await sleep(CHECK_CURSOR_MS, settled.signal)) await check();
+  return promise;
+}
+
 /** Yields all that a source has ready, in batches. */
-async function* batches<T>(source: AsyncIterator<T>): AsyncGenerator<T[]> {
+async function* batches<T>(source: AsyncIterator<T>, whileIdle: () => Promise<unknown>): AsyncGenerator<T[]> {
   const ask = () => {
     const next = source.next();
     next.catch(() => undefined); // it is thrown when it is awaited, after the batch before it
     return next;
   };
-  for (let next = ask(), item; !(item = await next).done;) {
+  for (let next = ask(), item; !(item = await checking(next, whileIdle)).done;) {
     const [batch, later] = [[item.value], new Promise<undefined>((resolve) => setImmediate(resolve, undefined))];
     for (next = ask(); batch.length < MAX_CREDITS; next = ask()) {
       const ready = await Promise.race([next.catch(() => undefined), later]);
@@ -63,17 +84,22 @@ export async function receive(
   credit: Credit,
 ): Promise<void> {
   let known = await withCursor(database, name, async () => undefined);
-  for await (const batch of batches(incoming(known))) {
-    if (!isBefore(known, batch.at(-1)!.next)) continue; // another replica has credited them
-    known = await withCursor(database, name, async (at, tx) => {
-      // To move it now would pass over the payments whose credits were lost.
-      if (isBefore(at, known))
-        throw new Error(
-          "the cursor has gone back, as after a restore from a backup; receive again to credit what was lost",
-        );
-      const due = batch.filter(({ next }) => isBefore(at, next));
-      for (const deposit of due) await credit(tx, deposit);
-      return due.at(-1)?.next;
-    });
+  const check = (tx?: PoolClient) =>
+    database.query("SELECT quillway_check_cursor($1, $2, $3, $4)", [Buffer.from(name), known.height, known.index], tx);
+  for await (const batch of batches(incoming(known), check)) {
+    // Another replica may have credited some of them, or all.
+    while (isBefore(known, batch.at(-1)!.next)) {
+      known = await withCursor(database, name, async (at, tx) => {
+        await check(tx);
+        const began = performance.now();
+        let to: Cursor | undefined;
+        for (const deposit of batch.filter(({ next }) => isBefore(at, next))) {
+          await credit(tx, deposit);
+          to = deposit.next;
+          if (performance.now() - began > COMMIT_AFTER_MS) break;
+        }
+        return to;
+      });
+    }
   }
 }

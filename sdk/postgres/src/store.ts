@@ -8,6 +8,13 @@ import { type Database, RETRY_MS, sleep } from "./database.js";
 /** A sixth of the lease in the schema. */
 const RENEW_MS = 500;
 
+const UNDEFINED_FUNCTION = "42883";
+
+export class OtherSchemaError extends Error {
+  override message =
+    "the database no longer has this release's tables, as after a restore from an older backup; open the account again";
+}
+
 const parse = (bytes: Buffer) => Transfer.parse(Uint8Array.from(bytes));
 
 /**
@@ -19,7 +26,9 @@ export class Lease implements Store {
   readonly #term = randomUUID();
   readonly #ending = new AbortController();
   readonly signal = this.#ending.signal;
+  /** Every statement names these counts, so that a server which lacks one of the term's writes refuses it. */
   #saved = 0;
+  #decided = 0;
   #checkpoint?: number;
   #lastWrite: Promise<unknown> = Promise.resolve();
   /** The refs that are being paid, and their transfers if any. Nobody else writes in this term, so it stays true. */
@@ -55,10 +64,15 @@ export class Lease implements Store {
   async #claim(signal?: AbortSignal): Promise<void> {
     for (; ; await sleep(RETRY_MS, signal)) {
       signal?.throwIfAborted();
-      type Row = { saved: string; checkpoint: string | null };
-      const [row] = await this.#database.query<Row>("SELECT * FROM quillway_claim($1, $2)", [this.#term]);
+      type Row = { saved: string; decided: string; checkpoint: string | null };
+      const [row] = await this.#database
+        .query<Row>("SELECT * FROM quillway_claim_lease($1, $2)", [this.#term])
+        .catch((error) => {
+          throw error.code === UNDEFINED_FUNCTION ? new OtherSchemaError() : error;
+        });
       if (!row) continue;
-      [this.#saved, this.#checkpoint] = [Number(row.saved), row.checkpoint ? Number(row.checkpoint) : undefined];
+      [this.#saved, this.#decided] = [Number(row.saved), Number(row.decided)];
+      this.#checkpoint = row.checkpoint ? Number(row.checkpoint) : undefined;
       return;
     }
   }
@@ -66,25 +80,32 @@ export class Lease implements Store {
   /** Gives the lease up as soon as the term ends, even if the wallet's signer hangs. */
   async #keep(): Promise<void> {
     const ignore = () => undefined; // a failed write ends the term, and a lease that is not released runs out
-    while (await sleep(RENEW_MS, this.signal)) await this.write("SELECT quillway_hold($1, $2, $3, $4)").catch(ignore);
+    while (await sleep(RENEW_MS, this.signal))
+      await this.write("SELECT quillway_hold($1, $2, $3, $4, $5)").catch(ignore);
     await this.#database.query("SELECT quillway_release($1, $2)", [this.#term]).catch(ignore);
   }
 
-  /** Runs a function that begins with quillway_hold, and that saves so many transfers. */
-  write(sql: string, values: unknown[] = [], transfers = 0): Promise<void> {
+  /** Runs a function whose first parameters are those of quillway_in_term. */
+  read<Row>(sql: string, values: unknown[]): Promise<Row[]> {
+    return this.#database.query<Row>(sql, [this.#term, this.#saved, this.#decided, ...values]);
+  }
+
+  /** Runs a function that begins with quillway_hold, and that adds so much to the counts. */
+  write(sql: string, values: unknown[] = [], { saved = 0, decided = 0 } = {}): Promise<void> {
     const write = this.#lastWrite.then(async () => {
       this.signal.throwIfAborted();
-      await this.#database.query(sql, [this.#term, this.#saved, this.#checkpoint, ...values]);
-      this.#saved += transfers;
+      await this.read(sql, [this.#checkpoint, ...values]);
+      this.#saved += saved;
+      this.#decided += decided;
     });
     this.#lastWrite = write.catch((error) => this.end(error));
     return write;
   }
 
   async save(records: Signed[]): Promise<void> {
-    const [nonces, refs] = [records.map((r) => r.transfer.nonce), records.map((r) => r.ref ?? "")];
+    const [nonces, refs] = [records.map((r) => r.transfer.nonce), records.map((r) => Buffer.from(r.ref ?? ""))];
     const values = [nonces, refs, records.map((r) => Buffer.from(r.transfer.bytes))];
-    await this.write("SELECT quillway_save($1, $2, $3, $4, $5, $6, $7)", values, records.length);
+    await this.write("SELECT quillway_save($1, $2, $3, $4, $5, $6, $7, $8)", values, { saved: records.length });
     for (const { ref, transfer } of records) if (ref && this.#known.has(ref)) this.#known.set(ref, transfer);
   }
 
@@ -93,9 +114,9 @@ export class Lease implements Store {
   }
 
   async #findAll(refs: string[]): Promise<Map<string, Transfer>> {
-    const sql = "SELECT * FROM quillway_find_transfers($1, $2)";
-    const rows = await this.#database.query<{ ref: string; transfer: Buffer }>(sql, [refs]);
-    return new Map(rows.map(({ ref, transfer }) => [ref, parse(transfer)]));
+    const sql = "SELECT * FROM quillway_find_transfers($1, $2, $3, $4, $5)";
+    const rows = await this.read<{ ref: Buffer; transfer: Buffer }>(sql, [refs.map((ref) => Buffer.from(ref))]);
+    return new Map(rows.map(({ ref, transfer }) => [ref.toString(), parse(transfer)]));
   }
 
   /**
@@ -111,8 +132,8 @@ export class Lease implements Store {
   }
 
   async since(nonce: number): Promise<Transfer[]> {
-    const sql = "SELECT transfer FROM quillway_transfers WHERE account = $1 AND nonce >= $2 ORDER BY position";
-    return (await this.#database.query<{ transfer: Buffer }>(sql, [nonce])).map(({ transfer }) => parse(transfer));
+    const sql = "SELECT * FROM quillway_transfers_since($1, $2, $3, $4, $5)";
+    return (await this.read<{ transfer: Buffer }>(sql, [nonce])).map(({ transfer }) => parse(transfer));
   }
 
   async checkpoint(): Promise<number | undefined> {

@@ -9,7 +9,7 @@ import pg from "pg";
 
 import { Account, type Credit } from "../src/index.js";
 
-const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES } = process.env;
+const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES, KEYLESS } = process.env;
 const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
 const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
 const pool = new pg.Pool({ connectionString: DATABASE_URL, max: 6, connectionTimeoutMillis: 15_000 });
@@ -24,12 +24,12 @@ async function open(address: string): Promise<Account> {
 }
 
 const [payer, receiver] = [await open(key.address), await open(shop)];
-void payer.pay((store) => client.wallet(key, store)); // if it throws, the process ends
+if (!KEYLESS) void payer.pay((store) => client.wallet(key, store)); // if it throws, the process ends
 
 const credit: Credit = (tx, { transfer }) =>
   tx.query("INSERT INTO credits (ref) VALUES ($1)", [new TextDecoder().decode(transfer.memo)]);
 void (async () => {
-  for (; RECEIVES; await sleep(100)) await receiver.receive("shop", credit).catch(log);
+  for (; RECEIVES; await sleep(100)) await receiver.receive(RECEIVES, credit).catch(log);
 })();
 
 for await (const line of createInterface({ input: process.stdin })) {

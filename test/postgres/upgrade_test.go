@@ -1,0 +1,211 @@
+package postgres_test
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/client/postgres"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// version1 is the schema of the release 72e50e95, unchanged.
+//
+//go:embed testdata/version1.sql
+var version1 string
+
+// An elder fills the tables of version 1 through that version's own functions. The payer has the id 1, and the shop 2.
+type elder struct {
+	*paper
+	saved uint64
+}
+
+func newElder(p *paper, encoding string) *elder {
+	p.moveTo(encoding)
+	p.exec(version1)
+	e, chain := &elder{paper: p}, p.Genesis.ChainID()
+	for _, address := range []ledger.Key{dev(payer), dev(shop)} {
+		e.call(`quillway_open('\x%x', '\x%x')`, chain[:], address[:])
+	}
+	e.call("quillway_claim(1, 'old')")
+	return e
+}
+
+func (e *elder) call(format string, args ...any) {
+	e.Helper()
+	e.exec("SELECT " + fmt.Sprintf(format, args...))
+}
+
+// textOf is what the server made of a text from a replica of version 1.
+func textOf(language, text string) string {
+	return fmt.Sprintf(`convert_from('\x%x', %s)`, text, map[string]string{"Go": "getdatabaseencoding()", "TypeScript": "'UTF8'"}[language])
+}
+
+// order takes an order of 1 as far as a stage: placed, signed, sent, confirmed or rejected.
+func (e *elder) order(language, ref, stage string) ledger.Hash {
+	to, text, transfer := dev(shop), textOf(language, ref), e.sign(e.saved, ref)
+	id := transfer.ID(e.Genesis.ChainID())
+	e.call(`quillway_place(1, ARRAY[%s], ARRAY['\x%x'::bytea], '{1}', ARRAY['\x%x'::bytea])`, text, to[:], ref)
+	const decide = "quillway_decide(1, 'old', %d, %[1]d, ARRAY[%s], '{%s}', ARRAY['%s'], ARRAY['%v'], '{%d}')"
+	switch stage {
+	case "rejected":
+		e.call(decide, e.saved, text, stage, "too dear", "", 0)
+	case "signed", "sent", "confirmed":
+		e.call(`quillway_save(1, 'old', %d, NULL, '{%[1]d}', ARRAY[%s], ARRAY['\x%x'::bytea])`, e.saved, text, []byte(transfer))
+		if e.saved++; stage == "sent" {
+			e.Seal(transfer)
+		} else if stage == "confirmed" {
+			e.call(decide, e.saved, text, stage, "", id, e.Seal(transfer))
+		}
+	}
+	return id
+}
+
+// creditAll moves a cursor past every deposit so far.
+func (e *elder) creditAll(language, name string) {
+	at := must(e.client.Account(e.ctx, dev(shop))).Next()
+	e.call("quillway_lock_cursor(2, %s)", textOf(language, name))
+	e.call("quillway_move_cursor(2, %s, %d, %d, %d, %d, NULL, NULL, NULL)", textOf(language, name), at.Height, at.Index, at.Balance, at.Nonce)
+}
+
+const catalogue = `SELECT string_agg(line, E'\n' ORDER BY line) FROM (
+	SELECT concat_ws(' ', table_name, ordinal_position, column_name, data_type, is_nullable, is_identity, column_default)
+		FROM information_schema.columns WHERE table_name ~ '^quillway'
+	UNION ALL SELECT indexdef FROM pg_indexes WHERE tablename ~ '^quillway'
+	UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname ~ '^quillway') AS lines (line)`
+
+func TestTheTablesOfVersion1AreUpgradedWhole(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		fresh := must(p.text(catalogue))
+		e := newElder(p, "UTF8")
+		paid := e.order(language, `café\x41`, "confirmed")
+		e.creditAll(language, "dépôts")
+		e.order(language, "dear", "rejected")
+		e.order(language, "a", "sent")
+		signed := e.order(language, "b", "signed")
+		e.order(language, "c", "placed")
+
+		w := p.startTwin(language, "RECEIVES=dépôts")
+		p.credited("abc")
+		for _, ref := range []string{`café\x41`, "a", "b", "c", "d"} {
+			w.sends(ref, 1, "confirmed")
+		}
+		w.sends("dear", 1, "rejected")
+		w.sends("a", 2, "error")
+		p.credited("abcd")
+		require.EqualValues(p, 5, p.received())
+		send := func(ref string) postgres.Result {
+			return must(p.open(payer).Send(p.ctx, postgres.Order{Ref: ref, To: dev(shop), Amount: 1, Memo: []byte(ref)}))
+		}
+		require.Equal(p, []any{paid, signed, "too dear"}, []any{send(`café\x41`).ID, send("b").ID, send("dear").Reason})
+		require.Equal(p, fresh, must(p.text(catalogue)))
+
+		p.exec(postgres.Schema)
+		require.Equal(p, fresh, must(p.text(catalogue)), "after a second run")
+		w.sends("e", 1, "confirmed")
+		p.credited("abcde")
+	})
+}
+
+func TestAnUpgradeKeepsARefPaidWhicheverLanguageSpeltIt(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		e := newElder(p, "WIN1252")
+		e.order("Go", "thé", "confirmed")
+		e.creditAll("Go", "dépôts")
+		e.order("TypeScript", "crème", "confirmed")
+		e.order("TypeScript", "Ã©", "confirmed") // Go's "é" would be the same row
+		e.order("Go", "café", "placed")
+		e.order("TypeScript", "café", "confirmed")
+		e.order("TypeScript", "pâté", "placed")
+		e.order("Go", "pâté", "confirmed")
+		e.order("Go", "déjà", "confirmed")
+		e.order("TypeScript", "déjà", "sent")
+		e.creditAll("TypeScript", "dépôts")
+
+		w := p.startTwin(language, "RECEIVES=dépôts")
+		for _, ref := range []string{"thé", "crème", "Ã©", "café", "pâté", "déjà", "a"} {
+			w.sends(ref, 1, "confirmed")
+		}
+		p.credited("a")
+		p.await("SELECT count(*) = 0 FROM quillway_orders WHERE status = 'pending'")
+		require.Equal(p, e.saved+1, p.received())
+	})
+}
+
+func TestReplicasOfVersion1ChangeNothingAfterTheUpgrade(t *testing.T) {
+	p := onPaper(t)
+	newElder(p, "UTF8").order("Go", "a", "placed")
+	p.open(payer)
+	for _, call := range []string{
+		"quillway_open('a', 'b')", "quillway_claim('1', 'old')", "quillway_hold('1', 'old', '0', NULL)", "quillway_release('1', 'old')",
+		"quillway_save('1', 'old', '0', NULL, '{0}', '{a}', '{a}')", "quillway_decide('1', 'old', '0', NULL, '{a}', '{rejected}', '{a}', '{a}', '{0}')",
+		"quillway_place('1', '{b}', '{b}', '{1}', '{b}')", "quillway_find_orders('1', '{a}')", "quillway_find_transfers('1', '{a}')",
+		"quillway_pending('1', '0', '1')", "quillway_lock_cursor('1', 'shop')", "quillway_move_cursor('1', 'shop', '9', '0', NULL, NULL, NULL, NULL, NULL)",
+	} {
+		_, err := p.pool.Exec(p.ctx, "SELECT "+call)
+		require.Regexp(t, "does not exist|of a later release", err, call)
+	}
+}
+
+// Version 1's quillway_save locks the transfers before the accounts.
+func TestAnUpgradeOutlastsADeadlockWithAReplicaOfVersion1(t *testing.T) {
+	p := onPaper(t)
+	newElder(p, "UTF8")
+	old := must(p.pool.Begin(p.ctx))
+	defer func() { _ = old.Rollback(p.ctx) }() // it has been committed, unless the test fails
+	must(old.Exec(p.ctx, "SET LOCAL deadlock_timeout = '1h'; LOCK quillway_transfers IN ROW EXCLUSIVE MODE"))
+	reader := must(p.pool.Begin(p.ctx))
+	defer func() { _ = reader.Rollback(p.ctx) }()
+	must(reader.Exec(p.ctx, "SELECT FROM quillway_orders"))
+
+	opened, _ := p.background(func(ctx context.Context) error {
+		_, err := postgres.Open(ctx, p.pool, p.client, dev(payer))
+		return err
+	})
+	p.await("SELECT count(*) = 1 FROM pg_locks WHERE NOT granted")
+	saved, _ := p.background(func(ctx context.Context) error {
+		_, err := old.Exec(ctx, "LOCK quillway_accounts IN ROW EXCLUSIVE MODE; COMMIT")
+		return err
+	})
+	p.await("SELECT count(*) = 2 FROM pg_locks WHERE NOT granted")
+	require.NoError(t, reader.Commit(p.ctx))
+	require.NoError(t, <-saved)
+	require.NoError(t, <-opened)
+}
+
+func TestAnUpgradeTrustsNoCheckpointThatPassedOverANonce(t *testing.T) {
+	p := onPaper(t)
+	e := newElder(p, "UTF8")
+	e.order("Go", "lost", "confirmed")
+	e.order("Go", "kept", "confirmed")
+	p.exec("DELETE FROM quillway_orders WHERE ref = 'lost'; DELETE FROM quillway_transfers WHERE ref = 'lost'")
+	a := p.open(payer)
+	answered, _ := p.background(func(ctx context.Context) error { _, err := a.Send(ctx, order("lost", 1)); return err })
+	ended, _ := p.pay(a)
+	select {
+	case err := <-ended:
+		require.ErrorAs(t, err, new(*client.StoreBehindError))
+	case <-answered:
+		t.Error("the order was decided")
+	}
+	balance, _ := p.Account(dev(payer))
+	require.EqualValues(t, clienttest.Opening-2, balance)
+}
+
+// To check millions of transfers again would stop an account for a long time.
+func TestAnUpgradeKeepsACheckpointAsFarAsItsNoncesAreAccountedFor(t *testing.T) {
+	p := onPaper(t)
+	newElder(p, "UTF8")
+	mark := ledger.Payment{To: dev(payer), Amount: 1, Nonce: 4, ValidUntil: 1, Memo: []byte("reconciled")}.Sign(p.Genesis.ChainID(), ledger.DevKey(payer))
+	p.exec(fmt.Sprintf(`UPDATE quillway_accounts SET checkpoint = 9;
+		INSERT INTO quillway_transfers VALUES (1, 4, 0, NULL, '\x%x');
+		INSERT INTO quillway_transfers SELECT 1, n, n, n, '' FROM generate_series(5, 11) AS n;
+		INSERT INTO quillway_transfers SELECT 2, n, n, n, '' FROM generate_series(0, 11) AS n WHERE n <> 6`, []byte(mark)))
+	p.open(payer)
+	require.Equal(t, "{9,6}", must(p.text("SELECT array_agg(checkpoint ORDER BY id) FROM quillway_accounts")))
+}
