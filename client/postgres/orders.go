@@ -21,11 +21,12 @@ const maxRefBytes = 256
 
 // An Order is a payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones.
 type Order struct {
-	Ref          string // your own name for it, such as an order number
-	To           ledger.Key
-	Amount       uint64
-	Memo         []byte
-	evenIfFrozen bool
+	Ref    string // your own name for it, such as an order number
+	To     ledger.Key
+	Amount uint64
+	Memo   []byte
+	// EvenIfFrozen pays a receiver that is frozen or not admitted. Without it the order is rejected. A ref keeps its first choice.
+	EvenIfFrozen bool
 }
 
 // A Result is what the replica that paid an order has proven.
@@ -158,7 +159,7 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 	for _, w := range waiters {
 		if all = append(all, w.Ref); !w.placed {
 			refs, receivers, amounts, memos = append(refs, w.Ref), append(receivers, w.To[:]), append(amounts, w.Amount), append(memos, w.Memo)
-			evenIfFrozen = append(evenIfFrozen, w.evenIfFrozen)
+			evenIfFrozen = append(evenIfFrozen, w.EvenIfFrozen)
 		}
 	}
 	if refs != nil {
@@ -200,7 +201,7 @@ func (a *Account) readOrders(ctx context.Context, from string, args []any, each 
 	var o placedOrder
 	var ref, receiver, reason []byte
 	var id string
-	into := []any{&ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.evenIfFrozen, &o.Status, &reason, &id, &o.Height}
+	into := []any{&ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.EvenIfFrozen, &o.Status, &reason, &id, &o.Height}
 	return a.query(ctx, "SELECT ref, position, receiver, amount, memo, even_if_frozen, status, reason, transfer_id, height FROM "+from, args, into, func() (err error) {
 		if o.ID = (ledger.Hash{}); id != "" {
 			err = o.ID.UnmarshalText([]byte(id))

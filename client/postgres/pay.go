@@ -25,7 +25,10 @@ var (
 	errStalled     = errors.New("no order has been decided for 30 s")
 	errOtherWallet = errors.New("the wallet is of another account")
 	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
-	refusals       = []error{client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrNotAllowed, client.ErrRefReused}
+	refusals       = []error{
+		client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrReceiverFrozen,
+		client.ErrNotAllowed, client.ErrRefReused,
+	}
 )
 
 // Pay pays the account's orders, whichever replica placed them. Run it in every replica that has the key. One pays at a time,
@@ -35,7 +38,11 @@ var (
 // ledger.ErrUnknownRules, or if a restore has taken this release's tables away.
 func (a *Account) Pay(ctx context.Context, newWallet func(client.Store) *client.Wallet) error {
 	for {
-		err := a.withLease(ctx, func(s *store) error { return (&payer{store: s, wallet: newWallet(s)}).run() })
+		err := a.withLease(ctx, func(s *store) error {
+			p := &payer{store: s, window: window{unsigned: map[string]bool{}}}
+			s.onSaved, p.wallet = p.window.pass, newWallet(s)
+			return p.run()
+		})
 		_, isBehind := errors.AsType[*client.StoreBehindError](err)
 		if ctx.Err() != nil || isBehind || isAny(err, needAPerson) {
 			return cmp.Or(ctx.Err(), err)
@@ -53,52 +60,77 @@ func isAny(err error, kinds []error) bool {
 type payer struct {
 	*store
 	wallet *client.Wallet
+	window window
+	paying sync.WaitGroup
 	open   atomic.Int64 // orders that it has read, and not decided
-	moved  atomic.Bool  // some have been decided since run last looked
+	moved  atomic.Bool  // some have been decided since endIfStalled last looked
 }
 
 func (p *payer) run() error {
 	if p.wallet.Key() != p.account.address {
 		return errOtherWallet
 	}
-	var paying sync.WaitGroup
-	defer paying.Wait()
+	defer p.paying.Wait()
+	p.paying.Go(p.endIfStalled)
 	var last placedOrder
-	for movedAt, more := time.Now(), true; more || sleep(p.ctx, pollEvery); {
-		open := p.open.Load()
-		if p.moved.Swap(false) || open == 0 {
-			movedAt = time.Now()
-		} else if time.Since(movedAt) > stallAfter {
-			p.end(errStalled)
-		}
+	for more := true; more || sleep(p.ctx, pollEvery); {
 		var payments []client.Payment
-		var refs []string
-		args := p.inTerm(last.position, []byte(last.Ref), min(maxBatch, maxOpenOrders-open))
+		args := p.inTerm(last.position, []byte(last.Ref), min(maxBatch, maxOpenOrders-p.open.Load()))
 		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {
-			payments = append(payments, client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: o.Memo})
-			refs, last = append(refs, o.Ref), o
+			payments, last = append(payments, client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: o.Memo, EvenIfFrozen: o.EvenIfFrozen}), o
 		})
+		if err == nil && payments != nil {
+			err = p.start(payments)
+		}
 		if more = err == nil && len(payments) == maxBatch; err != nil {
 			p.end(err)
-		} else if payments != nil {
-			p.open.Add(int64(len(payments)))
-			paying.Go(func() {
-				forget, err := p.remember(refs)
-				if err != nil {
-					p.end(err)
-					return
-				}
-				defer forget()
-				p.pay(payments)
-			})
 		}
 	}
 	return context.Cause(p.ctx)
 }
 
+func (p *payer) endIfStalled() {
+	for movedAt := time.Now(); sleep(p.ctx, retryEvery); {
+		if p.moved.Swap(false) || p.open.Load() == 0 {
+			movedAt = time.Now()
+		} else if time.Since(movedAt) > stallAfter {
+			p.end(errStalled)
+		}
+	}
+}
+
+// start returns once the wallet has been given all the payments: at once those that an earlier term has signed, and the rest
+// as the window admits them.
+func (p *payer) start(payments []client.Payment) error {
+	p.open.Add(int64(len(payments)))
+	signed, fresh, forget, err := p.remember(payments)
+	if err != nil {
+		return err
+	}
+	var parts sync.WaitGroup
+	if signed != nil {
+		parts.Go(func() { p.pay(signed) })
+	}
+	for len(fresh) > 0 {
+		part := fresh[:p.window.admit(fresh)]
+		if fresh = fresh[len(part):]; len(part) > 0 {
+			parts.Go(func() { p.pay(part) })
+		} else if !sleep(p.ctx, pollEvery) {
+			break
+		}
+	}
+	p.paying.Go(func() { parts.Wait(); forget() })
+	return nil
+}
+
 // pay halves a batch that the wallet refuses, until it has found the orders that are at fault.
 func (p *payer) pay(payments []client.Payment) {
 	outcomes, err := p.wallet.SendAll(p.ctx, payments, client.Options{})
+	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
+		if err = p.awaitOpeners(payments[0].Ref); err == nil {
+			outcomes, err = p.wallet.SendAll(p.ctx, payments, client.Options{})
+		}
+	}
 	switch isRefused := isAny(err, refusals); {
 	case isRefused && len(payments) > 1:
 		var halves sync.WaitGroup
@@ -114,11 +146,22 @@ func (p *payer) pay(payments []client.Payment) {
 	}
 }
 
+// awaitOpeners waits for the earlier orders that may open an order's receiver.
+func (p *payer) awaitOpeners(ref string) error {
+	for ; ; sleep(p.ctx, retryEvery) {
+		var waits bool
+		if err := p.account.query(p.ctx, "SELECT quillway_awaits_opener($1, $2)", []any{[]byte(ref)}, []any{&waits}, nil); err != nil || !waits {
+			return err
+		}
+	}
+}
+
 func (p *payer) decide(payments []client.Payment, outcomes []client.Outcome) {
 	count, undecided := len(outcomes), error(nil)
 	refs, statuses, reasons, ids, heights := make([]string, count), make([]string, count), make([]string, count), make([]string, count), make([]uint64, count)
 	for i, o := range outcomes {
 		refs[i], statuses[i] = payments[i].Ref, string(o.Status)
+		p.window.pass(refs[i])
 		switch {
 		case o.Paid():
 			statuses[i], ids[i], heights[i] = string(client.Confirmed), o.ID.String(), o.Height

@@ -269,6 +269,17 @@ BEGIN
   END IF;
 END $$;
 
+-- Says whether an order that is too small to open its receiver comes after a larger one that is still pending.
+CREATE OR REPLACE FUNCTION quillway_awaits_opener(the_key bytea, the_ref bytea) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+  small quillway_orders;
+BEGIN
+  SELECT * INTO small FROM quillway_order(the_account, the_ref);
+  RETURN EXISTS (SELECT FROM quillway_orders
+    WHERE account = the_account AND status = 'pending' AND position < small.position AND receiver = small.receiver AND amount > small.amount);
+END $$;
+
 -- Locks a cursor until the transaction ends, which the server sees to if its replica stalls for 5 s.
 CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
 DECLARE

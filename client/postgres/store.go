@@ -35,6 +35,7 @@ type store struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	term    string
+	onSaved func(ref string)
 
 	writing sync.Mutex
 	// Every statement names these counts, so that a server which lacks one of the term's writes refuses it.
@@ -49,7 +50,7 @@ type store struct {
 var _ client.CheckpointStore = (*store)(nil)
 
 func (a *Account) withLease(ctx context.Context, work func(*store) error) error {
-	s := &store{account: a, term: rand.Text(), known: map[string]ledger.Transfer{}}
+	s := &store{account: a, term: rand.Text(), onSaved: func(string) {}, known: map[string]ledger.Transfer{}}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	defer s.end(nil)
 	if err := s.claim(); err != nil {
@@ -129,6 +130,7 @@ func (s *store) Save(records []client.Record) error {
 	for _, r := range records {
 		if _, ok := s.known[r.Ref]; ok {
 			s.known[r.Ref] = r.Transfer
+			s.onSaved(r.Ref)
 		}
 	}
 	return nil
@@ -155,11 +157,22 @@ func (s *store) findAll(refs []string) (map[string]ledger.Transfer, error) {
 }
 
 // remember reads many refs at once, since a wallet asks for one at a time. For a ref that has a transfer, the wallet also asks
-// for the one under which Reconcile would have saved another. It returns a function that forgets them all.
-func (s *store) remember(refs []string) (forget func(), _ error) {
+// for the one under which Reconcile would have saved another. It parts the payments by whether they have a transfer.
+func (s *store) remember(payments []client.Payment) (signed, fresh []client.Payment, forget func(), _ error) {
+	var refs []string
+	for _, p := range payments {
+		refs = append(refs, p.Ref)
+	}
 	found, err := s.findAll(refs)
 	if err != nil {
-		return nil, err
+		return nil, nil, nil, err
+	}
+	for _, p := range payments {
+		if found[p.Ref] != nil {
+			signed = append(signed, p)
+		} else {
+			fresh = append(fresh, p)
+		}
 	}
 	var others []string
 	for _, t := range found {
@@ -167,7 +180,7 @@ func (s *store) remember(refs []string) (forget func(), _ error) {
 	}
 	if refs = append(refs, others...); others != nil {
 		if found, err = s.findAll(refs); err != nil {
-			return nil, err
+			return nil, nil, nil, err
 		}
 	}
 	s.mu.Lock()
@@ -175,7 +188,7 @@ func (s *store) remember(refs []string) (forget func(), _ error) {
 	for _, ref := range refs {
 		s.known[ref] = found[ref]
 	}
-	return func() {
+	return signed, fresh, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, ref := range refs {

@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"bufio"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -37,9 +38,19 @@ func creditMemo(ctx context.Context, tx pgx.Tx, receipt *client.Receipt) error {
 	return err
 }
 
+type slowKey struct {
+	crypto.Signer
+	delay time.Duration
+}
+
+func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(k.delay)
+	return k.Signer.Sign(random, message, options)
+}
+
 // runGoReplica is one replica of a service. For each line "REF AMOUNT" it pays the shop, with the ref as the memo, and prints
 // "REF STATUS ID". It credits the shop's deposits under the name $RECEIVES, if there is one. With $KEYLESS it leaves paying to
-// others. sdk/postgres/test/replica.ts is its twin.
+// others. Each signature takes $SIGN_MS. The ref $EVEN_IF_FROZEN is so ordered. sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
 	c := must(client.New(client.Config{Gateways: strings.Split(os.Getenv("GATEWAYS"), ","), Genesis: genesis}))
@@ -54,10 +65,14 @@ func runGoReplica() {
 			log.Print(err)
 		}
 	}
+	var key crypto.Signer = ledger.DevKey(payer)
+	if delay, err := time.ParseDuration(os.Getenv("SIGN_MS") + "ms"); err == nil {
+		key = slowKey{key, delay}
+	}
 	paying, receiving, to := open(dev(payer)), open(dev(shop)), dev(shop)
 	go func() {
 		if os.Getenv("KEYLESS") == "" {
-			log.Fatal(paying.Pay(ctx, func(store client.Store) *client.Wallet { return c.NewWallet(ledger.DevKey(payer), store) }))
+			log.Fatal(paying.Pay(ctx, func(store client.Store) *client.Wallet { return c.NewWallet(key, store) }))
 		}
 	}()
 	go func() {
@@ -68,7 +83,9 @@ func runGoReplica() {
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		ref, amount, _ := strings.Cut(lines.Text(), " ")
 		go func() {
-			result, err := paying.Send(ctx, postgres.Order{Ref: ref, To: to, Amount: must(strconv.ParseUint(amount, 10, 64)), Memo: []byte(ref)})
+			result, err := paying.Send(ctx, postgres.Order{
+				Ref: ref, To: to, Amount: must(strconv.ParseUint(amount, 10, 64)), Memo: []byte(ref), EvenIfFrozen: ref == os.Getenv("EVEN_IF_FROZEN"),
+			})
 			if err != nil {
 				result.Status = "error"
 			}

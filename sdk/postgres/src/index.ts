@@ -81,7 +81,7 @@ export class Account {
       await Lease.hold(this.#database, signal, (lease) => {
         const wallet = newWallet(lease);
         if (wallet.address !== this.address) throw new OtherWalletError("the wallet is of another account");
-        return payOrders(lease, wallet, this.#client.genesis.chainId);
+        return payOrders(this.#database, lease, wallet, this.#client.genesis.chainId);
       }).catch((error) => {
         if (NEED_A_PERSON.some((kind) => error instanceof kind)) throw error;
         if (!signal?.aborted) this.onError?.(error);

@@ -22,6 +22,8 @@ export interface Order {
   to: string;
   amount: bigint;
   memo?: Uint8Array | string;
+  /** Pays a receiver that is frozen or not admitted. Without it the order is rejected. A ref keeps its first choice. */
+  evenIfFrozen?: boolean;
 }
 
 /** What the replica that paid an order has proven. */
@@ -55,13 +57,13 @@ export interface OrderRow {
 
 /** One order of one call. */
 interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> {
-  evenIfFrozen?: boolean;
+  evenIfFrozen: boolean;
   /** It has been seen in the database. */
   placed?: boolean;
   answer(result: Result): void;
 }
 
-function checked({ ref, to, amount, memo }: Order, currency: number) {
+function checked({ ref, to, amount, memo, evenIfFrozen }: Order, currency: number) {
   const row = { receiver: Buffer.from(parseAddress(to)), amount: String(amount), memo: Buffer.from(memo ?? "") };
   if (typeof ref !== "string" || !ref || Buffer.byteLength(ref) > 256 || /[\0\p{Surrogate}]/u.test(ref))
     throw new InvalidError("an order needs a ref, which is text of at most 256 bytes");
@@ -70,7 +72,7 @@ function checked({ ref, to, amount, memo }: Order, currency: number) {
   if (row.memo.length > 64) throw new InvalidError("a memo has at most 64 bytes");
   if (currencyOf(row.receiver) !== currency) throw new InvalidError(`${to} holds another currency than the sender`);
   if (isPocket(row.receiver)) throw new InvalidError(`${to} is a pocket, which takes no payment`);
-  return { ...row, ref: Buffer.from(ref), evenIfFrozen: false };
+  return { ...row, ref: Buffer.from(ref), evenIfFrozen: evenIfFrozen === true };
 }
 
 function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {

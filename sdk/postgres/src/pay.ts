@@ -9,14 +9,16 @@ import {
   type Outcome,
   type Payment,
   reached,
+  ReceiverFrozenError,
   RefReusedError,
   toAddress,
   type Wallet,
 } from "@tallyport/quillway";
 
-import { MAX_BATCH, POLL_MS, sleep } from "./database.js";
+import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
 import type { OrderRow } from "./orders.js";
 import type { Lease } from "./store.js";
+import { Window } from "./window.js";
 
 /** Bounds a payer's memory. The rest wait in the database. */
 const MAX_OPEN_ORDERS = 1 << 14;
@@ -27,6 +29,7 @@ const REFUSALS = [
   FeeAboveLimitError,
   BelowReserveError,
   FrozenError,
+  ReceiverFrozenError,
   NotAllowedError,
   RefReusedError,
 ];
@@ -34,12 +37,15 @@ const REFUSALS = [
 type Decision = Pick<Outcome, "status" | "reason" | "height"> & { id?: string };
 
 /** It ends only by throwing. */
-export async function payOrders(lease: Lease, wallet: Wallet, chainId: string): Promise<never> {
+export async function payOrders(database: Database, lease: Lease, wallet: Wallet, chainId: string): Promise<never> {
   const { signal } = lease;
   let [open, movedAt] = [0, performance.now()];
   let last: OrderRow | undefined;
+  const window = new Window();
+  lease.onSaved = (ref) => window.pass(ref);
 
   async function decide(payments: Payment[], decisions: Decision[]): Promise<void> {
+    for (const { ref } of payments) window.pass(ref);
     const columns = [
       payments.map(({ ref }) => Buffer.from(ref!)),
       decisions.map(({ status }) => (reached(status) ? "confirmed" : status)),
@@ -55,9 +61,20 @@ export async function payOrders(lease: Lease, wallet: Wallet, chainId: string): 
     throw new Error(`an order is still pending: ${undecided.reason}`);
   }
 
+  /** An order that is too small to open its receiver is tried again, after the earlier ones that may open it. */
+  const send = (payments: Payment[]): Promise<Outcome[]> =>
+    wallet.sendAll(payments, { signal }).catch(async (error) => {
+      if (payments.length > 1 || !(error instanceof BelowReserveError)) throw error;
+      const waits = () =>
+        database.query("SELECT WHERE quillway_awaits_opener($1, $2)", [Buffer.from(payments[0]!.ref!)]);
+      while ((await waits()).length > 0 && (await sleep(RETRY_MS, signal)));
+      signal.throwIfAborted();
+      return wallet.sendAll(payments, { signal });
+    });
+
   /** Halves a batch that the wallet refuses, until it has found the orders that are at fault. */
   const pay = (payments: Payment[]): Promise<void> =>
-    wallet.sendAll(payments, { signal }).then(
+    send(payments).then(
       (outcomes) => decide(payments, outcomes),
       async (error: Error) => {
         if (!REFUSALS.some((kind) => error instanceof kind)) throw error;
@@ -66,9 +83,33 @@ export async function payOrders(lease: Lease, wallet: Wallet, chainId: string): 
       },
     );
 
-  for (let more = true; more || (await sleep(POLL_MS, signal));) {
-    if (open === 0) movedAt = performance.now();
-    if (performance.now() - movedAt > STALL_MS) throw new Error("no order has been decided for 30 s");
+  /**
+   * Resolves once the wallet has been given all the payments: at once those that an earlier term has signed, and the rest as
+   * the window admits them.
+   */
+  async function start(payments: (Payment & { ref: string })[]): Promise<void> {
+    const refs = payments.map(({ ref }) => ref);
+    const { signed, forget } = await lease.remember(refs, chainId);
+    const parts: Promise<void>[] = [];
+    const give = (part: Payment[]) => {
+      if (part.length > 0) parts.push(pay(part).catch((error) => lease.end(error)));
+    };
+    give(payments.filter(({ ref }) => signed.has(ref)));
+    const fresh = payments.filter(({ ref }) => !signed.has(ref));
+    do give(fresh.splice(0, window.admit(fresh)));
+    while (fresh.length > 0 && (await sleep(POLL_MS, signal)));
+    void Promise.all(parts).then(forget);
+  }
+
+  async function endIfStalled(): Promise<void> {
+    while (await sleep(RETRY_MS, signal)) {
+      if (open === 0) movedAt = performance.now();
+      if (performance.now() - movedAt > STALL_MS) lease.end(new Error("no order has been decided for 30 s"));
+    }
+  }
+
+  void endIfStalled();
+  for (let more = true; !signal.aborted && (more || (await sleep(POLL_MS, signal)));) {
     const most = Math.min(MAX_BATCH, MAX_OPEN_ORDERS - open);
     const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
     const rows = await lease.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
@@ -79,9 +120,9 @@ export async function payOrders(lease: Lease, wallet: Wallet, chainId: string): 
       to: toAddress(r.receiver),
       amount: BigInt(r.amount),
       memo: r.memo,
+      evenIfFrozen: r.even_if_frozen === "t",
     }));
-    const refs = payments.map(({ ref }) => ref);
-    lease.remembering(refs, chainId, () => pay(payments)).catch((error) => lease.end(error));
+    await start(payments);
   }
   throw signal.reason;
 }

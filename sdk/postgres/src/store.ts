@@ -25,6 +25,7 @@ export class Lease implements Store {
   readonly #database: Database;
   readonly #term = randomUUID();
   readonly #ending = new AbortController();
+  onSaved?: (ref?: string) => void;
   readonly signal = this.#ending.signal;
   /** Every statement names these counts, so that a server which lacks one of the term's writes refuses it. */
   #saved = 0;
@@ -106,7 +107,10 @@ export class Lease implements Store {
     const [nonces, refs] = [records.map((r) => r.transfer.nonce), records.map((r) => Buffer.from(r.ref ?? ""))];
     const values = [nonces, refs, records.map((r) => Buffer.from(r.transfer.bytes))];
     await this.write("SELECT quillway_save($1, $2, $3, $4, $5, $6, $7, $8)", values, { saved: records.length });
-    for (const { ref, transfer } of records) if (ref && this.#known.has(ref)) this.#known.set(ref, transfer);
+    for (const { ref, transfer } of records) {
+      if (ref && this.#known.has(ref)) this.#known.set(ref, transfer);
+      this.onSaved?.(ref);
+    }
   }
 
   async find(ref: string): Promise<Transfer | undefined> {
@@ -120,15 +124,15 @@ export class Lease implements Store {
   }
 
   /**
-   * Reads many refs at once for some work, since a wallet asks for one at a time. For a ref that has a transfer, the wallet
-   * also asks for the one under which `reconcile` would have saved another.
+   * Reads many refs at once, since a wallet asks for one at a time. For a ref that has a transfer, the wallet
+   * also asks for the one under which `reconcile` would have saved another. It resolves with the refs that have a transfer.
    */
-  async remembering(refs: string[], chainId: string, work: () => Promise<void>): Promise<void> {
+  async remember(refs: string[], chainId: string): Promise<{ signed: Set<string>; forget(): void }> {
     let found = await this.#findAll(refs);
     refs = refs.concat([...found.values()].map((transfer) => `instead of ${transfer.id(chainId)}`));
     if (found.size > 0) found = await this.#findAll(refs);
     for (const ref of refs) this.#known.set(ref, found.get(ref));
-    await work().finally(() => refs.forEach((ref) => this.#known.delete(ref)));
+    return { signed: new Set(found.keys()), forget: () => refs.forEach((ref) => this.#known.delete(ref)) };
   }
 
   async since(nonce: number): Promise<Transfer[]> {

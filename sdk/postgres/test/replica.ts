@@ -9,7 +9,7 @@ import pg from "pg";
 
 import { Account, type Credit } from "../src/index.js";
 
-const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES, KEYLESS } = process.env;
+const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES, KEYLESS, SIGN_MS, EVEN_IF_FROZEN } = process.env;
 const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
 const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
 const pool = new pg.Pool({ connectionString: DATABASE_URL, max: 6, connectionTimeoutMillis: 15_000 });
@@ -24,7 +24,8 @@ async function open(address: string): Promise<Account> {
 }
 
 const [payer, receiver] = [await open(key.address), await open(shop)];
-if (!KEYLESS) void payer.pay((store) => client.wallet(key, store)); // if it throws, the process ends
+const slowKey = { publicKey: key.publicKey, sign: (message: Uint8Array) => sleep(Number(SIGN_MS), key.sign(message)) };
+if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS ? slowKey : key, store)); // if it throws, the process ends
 
 const credit: Credit = (tx, { transfer }) =>
   tx.query("INSERT INTO credits (ref) VALUES ($1)", [new TextDecoder().decode(transfer.memo)]);
@@ -34,9 +35,14 @@ void (async () => {
 
 for await (const line of createInterface({ input: process.stdin })) {
   const [ref, amount] = line.split(" ") as [string, string];
-  payer.send({ ref, to: shop, amount: BigInt(amount), memo: ref }, { timeoutMs: Infinity }).then(
-    ({ status, id }) => process.stdout.write(`${ref} ${status} ${id ?? "-"}\n`),
-    (error: Error) => process.stdout.write(`${ref} error ${error.name}\n`),
-  );
+  payer
+    .send(
+      { ref, to: shop, amount: BigInt(amount), memo: ref, evenIfFrozen: ref === EVEN_IF_FROZEN },
+      { timeoutMs: Infinity },
+    )
+    .then(
+      ({ status, id }) => process.stdout.write(`${ref} ${status} ${id ?? "-"}\n`),
+      (error: Error) => process.stdout.write(`${ref} error ${error.name}\n`),
+    );
 }
 process.exit();
