@@ -27,6 +27,19 @@ func namingHole(hole api.Hole, text string) clienttest.Trick {
 	}
 }
 
+func TestAStatementOfAPeriodThatHasNotBegunIsNotComplete(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.trade()
+		c, period := r.connect(r.honest), client.Period{Since: time.Now().Add(time.Hour)}
+		early := must(c.Statement(r.minute(), shop, period))
+		require.Equal(r, []bool{false, false}, []bool{early.Complete, early.Next.Known})
+		require.Contains(r, early.Unproven(), "more may come before it")
+		time.Sleep(time.Hour)
+		r.Seal()
+		require.True(r, must(c.Statement(r.minute(), shop, period)).Complete)
+	})
+}
+
 // A gateway that has lost the heads too cannot say at which block a time falls, nor prove a block's date.
 func TestAStatementThatNeedsABlockInAHoleNamesTheHole(t *testing.T) {
 	onPaper(t, func(r *rig) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -83,6 +84,8 @@ type freezeList struct {
 	rows     []payout.Row
 	payments []client.Payment
 	payer    *payer
+	outcomes []client.Outcome
+	refusal  error
 }
 
 // setFreezes opens every currency's wallet before it sends anything. It gives no refs: to freeze twice costs only a fee,
@@ -165,12 +168,28 @@ type freezeReport struct {
 	Rows   []rowReport         `json:"rows,omitempty"`
 }
 
+// confirmFreezes sends every currency's list at once, so that none waits for another, and frees each store as soon as it can.
+func confirmFreezes(ctx context.Context, lists []freezeList, wait client.Status) {
+	var sending sync.WaitGroup
+	for i := range lists {
+		list := &lists[i]
+		sending.Go(func() {
+			defer list.payer.store.Close()
+			list.outcomes, list.refusal = list.payer.confirm(ctx, list.payments, nil, client.Options{Wait: wait})
+		})
+	}
+	sending.Wait()
+}
+
 // sendFreezes goes on to the other currencies if one is refused, since each account that is stopped counts.
 func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *client.Client, kind ledger.TransferKind, lists []freezeList, count int) error {
 	const maxShown = 10
 	report, text := freezeReport{Kind: kind, Count: count, DryRun: f.dryRun}, ""
 	var all []client.Outcome
 	var refused error
+	if !f.dryRun {
+		confirmFreezes(ctx, lists, f.wait)
+	}
 	needless := count // those whom admit has left out, since they can send
 	for _, list := range lists {
 		needless -= len(list.rows)
@@ -179,7 +198,8 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 			text += fmt.Sprintf("It would %s %d accounts in %s.\n", kind, len(list.rows), currency.Code)
 			continue
 		}
-		outcomes, err := list.payer.SendAll(ctx, list.payments, client.Options{Wait: f.wait})
+		outcomes, err := list.outcomes, list.refusal
+		await(ctx, c, outcomes, f.wait)
 		if err != nil && f.csv == "" {
 			return err
 		} else if err != nil {

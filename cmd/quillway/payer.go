@@ -40,10 +40,31 @@ func (s source) optionalAmount(flag, text string) (uint64, error) {
 type payer struct {
 	*client.Wallet
 	source
-	folder keyring.Account
-	store  *client.FileStore
+	client  *client.Client
+	folder  keyring.Account
+	store   *client.FileStore
+	guarded guardedStore
 	// These narrow what signedElsewhere looks at.
-	separateRefs, onDevnet bool
+	separateRefs, separateNetwork bool
+}
+
+// confirm sends payments, and returns once each is confirmed or rejected, or the context ends. The rest of options.Wait is left to await,
+// since it can take hours and needs no store. No other of the wallet's accounts may have signed the refs of the rows.
+func (p *payer) confirm(ctx context.Context, payments []client.Payment, rows []payout.Row, options client.Options) (outcomes []client.Outcome, err error) {
+	if err := p.client.Await(ctx, nil, options.Wait); err != nil {
+		return nil, err // that status could never be proven
+	}
+	options.Wait = client.Confirmed
+	err = p.exclusively(ctx, rows, func() error {
+		outcomes, err = p.SendAll(ctx, payments, options)
+		return err
+	})
+	return outcomes, err
+}
+
+// await follows confirm. Close the store first, so that other commands can use the account meanwhile.
+func await(ctx context.Context, c *client.Client, outcomes []client.Outcome, wait client.Status) {
+	_ = c.Await(ctx, outcomes, wait) // the outcomes then stay below that status, and the command says so
 }
 
 // payerFlags name an account, and the keys that sign for it.
@@ -100,15 +121,16 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 	if err != nil {
 		return nil, err
 	}
-	p := &payer{source: from, folder: ring.Account(c.Genesis().ChainID(), from.address), onDevnet: c.Genesis().Opening.Dev != nil}
+	p := &payer{source: from, client: c, folder: ring.Account(c.Genesis().ChainID(), from.address)}
 	p.store, err = client.OpenFileStore(ctx, p.folder.StorePath())
 	if err != nil {
 		return nil, err
 	}
+	p.guarded.FileStore = p.store
 	if from.policy.IsZero() {
-		p.Wallet = c.NewWallet(signers[0], p.store)
+		p.Wallet = c.NewWallet(signers[0], &p.guarded)
 	} else {
-		p.Wallet = c.NewPolicyWallet(from.policy, from.address.Currency(), p.store, signers...)
+		p.Wallet = c.NewPolicyWallet(from.policy, from.address.Currency(), &p.guarded, signers...)
 	}
 	if f.maxFee != "" {
 		p.LimitFee(maxFee)

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,7 @@ type payoutReport struct {
 	Total         uint64      `json:"total,string"`
 	TotalToSign   uint64      `json:"total_to_sign,string"` // of the rows that no earlier run signed
 	DryRun        bool        `json:"dry_run,omitempty"`
+	Notes         []int       `json:"notes,omitempty"` // the lines of those that hold an address
 	Rows          []rowReport `json:"rows,omitempty"`
 	currencyReport
 }
@@ -40,7 +43,7 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	}
 	read.tellOfUnpaid(cmd)
 	name, rows := read.Name, read.Rows
-	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, currencyReport: p.shown()}, make([]client.Payment, len(rows))
+	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, Notes: read.SetAside, currencyReport: p.shown()}, make([]client.Payment, len(rows))
 	var unsigned []payout.Row
 	for i, row := range rows {
 		payments[i] = row.Payment
@@ -56,20 +59,27 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		return p.unproven
 	}
 	if f.dryRun && len(unsigned) > 0 {
-		if err := f.rehearse(ctx, p, unsigned); err != nil {
+		err := p.proveAccount(ctx)
+		if unknown, ok := errors.AsType[*client.UnknownAccountError](err); ok && len(unknown.Unanswered) == 0 {
+			cmd.PrintErrf("No gateway knows %s, so it needs its funds first.\n", p.Key().Address())
+		} else if err != nil {
+			return cmp.Or(cmd.Context().Err(), report.showFileAlone(cmd, f.asJSON, err))
+		} else if err := f.rehearse(ctx, p, unsigned); err != nil {
 			return err
 		}
 	}
 	if f.dryRun {
-		return show(cmd, f.asJSON, &report, "%sThis was a dry run: nothing was signed or sent.\n", report.plan())
+		return show(cmd, f.asJSON, &report, "%s", report.plan()+nothingSent)
 	}
 	cmd.PrintErr(report.plan())
-	outcomes, err := p.SendAll(ctx, payments, client.Options{Wait: f.wait, Progress: func(decided, total int) {
+	outcomes, err := p.confirm(ctx, payments, rows, client.Options{Wait: f.wait, Progress: func(decided, total int) {
 		cmd.PrintErrf("  %d of %d done\n", decided, total)
 	}})
 	if err != nil {
 		return withFrozenLines(err, rows)
 	}
+	_ = p.store.Close() // each save was synced
+	await(ctx, p.client, outcomes, f.wait)
 	if err := show(cmd, f.asJSON, &report, "%s", report.tally(rows, outcomes)); err != nil {
 		return exitError{err, exitUndecided}
 	}
@@ -78,6 +88,14 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 
 // readsAtOnce bounds the accounts that a command asks about together.
 const readsAtOnce = 512
+
+// proveAccount gives up soon, since a dry run can check its file with no network.
+func (p *payer) proveAccount(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	_, err := p.client.Account(ctx, p.Key())
+	return err
+}
 
 // rehearse makes the checks of the chain that a payout would make before it signs these rows.
 func (f *sendFlags) rehearse(ctx context.Context, p *payer, rows []payout.Row) error {
@@ -119,12 +137,21 @@ func (f *sendFlags) readPayout(p *payer, data []byte) (read payoutFile, err erro
 		if err != nil {
 			return err
 		}
-		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", Signed: p.store.ByRef(), MayHaveHad: roster.MayHave}
+		unended, err := p.folder.Unended()
+		if err != nil {
+			return err
+		}
+		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", Signed: p.store.ByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
 		if err := f.checkPayout(p, data, &read); err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
 		}
 		if f.dryRun {
 			return errDryRun
+		}
+		if ref := read.UnendedRef(); ref != "" && read.Signed[ref] == nil {
+			if err := p.folder.NoteUnended(unended, ref); err != nil {
+				return err
+			}
 		}
 		return p.folder.Enrol(name, roster, read.OwnRefs())
 	})
@@ -140,9 +167,9 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile) (err er
 		err = read.Settle(f.expectTotal)
 	}
 	if err == nil {
-		err = payout.Recognise(read.Rows, read.Name, p.store)
+		read.Recognise(read.Rows)
 	}
-	if err == nil {
+	if err == nil && !f.onlyMatches {
 		read.Elsewhere, err = p.signedElsewhere(read.Rows...)
 	}
 	if err != nil {
@@ -171,6 +198,23 @@ func (r *payoutReport) plan() string {
 	return fmt.Sprintf("Payout %q has %d rows, with a total of %s. An earlier run signed %d of them, which leaves %s to pay, plus fees.\n",
 		r.Name, r.Count, r.format(r.Total), r.SignedEarlier, r.format(r.TotalToSign))
 }
+
+// showFileAlone ends a dry run that could not read the account. It does not say what is left to pay, since the store may lack paid rows.
+func (r *payoutReport) showFileAlone(cmd *cobra.Command, asJSON bool, why error) error {
+	file := struct {
+		Name      string `json:"name"`
+		Count     int    `json:"count"`
+		Total     uint64 `json:"total,string"`
+		DryRun    bool   `json:"dry_run"`
+		Notes     []int  `json:"notes,omitempty"`
+		Unchecked string `json:"unchecked"`
+		currencyReport
+	}{r.Name, r.Count, r.Total, true, r.Notes, oneLine(why.Error()), r.currencyReport}
+	return show(cmd, asJSON, file, "Payout %q has %d rows, with a total of %s. How much of that is paid already is NOT known: %s.\n%s",
+		r.Name, r.Count, r.format(r.Total), file.Unchecked, nothingSent)
+}
+
+const nothingSent = "This was a dry run: nothing was signed or sent.\n"
 
 // tally fills in the report, and returns it in words.
 func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) string {

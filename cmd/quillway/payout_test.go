@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,7 +38,11 @@ func TestAPaidRowIsNotPaidAgainHoweverItsRefChanges(t *testing.T) {
 		if byEarlierRelease {
 			require.NoError(t, os.RemoveAll(string(c.payer.folder)+".payouts"))
 		}
-		c.pays(1, "friday", header+"# inv-1,ANN,5\n# DO NOT PAY inv-8,BOB,9\ninv-9,BOB,7")
+		const withNotes = header + "# inv-1,ANN,5\n# DO NOT PAY inv-8,BOB,9\ninv-9,BOB,7"
+		c.stops(`line 2: "# " could begin a note`, "friday", withNotes)
+		c.total = "7"
+		c.pays(1, "friday", withNotes)
+		c.total = ""
 		for _, ref := range []string{"", "Inv-1", "inv – 1", "#inv-1", "quite another"} {
 			c.stops("line 2", "friday", header+ref+",ANN,5")
 		}
@@ -47,13 +52,16 @@ func TestAPaidRowIsNotPaidAgainHoweverItsRefChanges(t *testing.T) {
 }
 
 func TestTheEndOfAMemoIsNotTakenForAPaidRef(t *testing.T) {
-	newClerk(t, 0).stops("line 1", "january", "ANN,5,Rent, flat 4\nBOB,3,Cleaning")
-	for _, text := range []string{"ANN,5,Rent,flat 4", "to,amount,memo,ref\nANN,5,Rent, flat 4"} {
-		c := newClerk(t, 0)
-		c.pays(1, "january", text)
-		c.pays(0, "january", text)
-		c.stops("the end of this row's memo", "february", text)
-		c.pays(1, "february", `ANN,5,"Rent, flat 4"`)
+	for _, separator := range []string{",", ";", "\t"} {
+		saved := strings.NewReplacer(",", separator).Replace
+		newClerk(t, 0).stops("line 1", "january", saved("ANN,5,Rent, flat 4\nBOB,3,Cleaning"))
+		for _, text := range []string{saved("ANN,5,Rent,flat 4"), saved("to,amount,memo,ref\nANN,5,Rent, flat 4")} {
+			c := newClerk(t, 0)
+			c.pays(1, "january", text)
+			c.pays(0, "january", text)
+			c.stops("the end of this row's memo", "february", text)
+			c.pays(1, "february", saved(`ANN,5,"Rent, flat 4"`))
+		}
 	}
 }
 
@@ -62,6 +70,42 @@ func TestANewExportUnderTheOldNameMustBeNamed(t *testing.T) {
 	c.pays(2, "", "ANN,5\nBOB,7")
 	c.stops("line 1 could belong to the payout", "", "ANN,5")
 	c.pays(1, "tuesday", "ANN,5")
+}
+
+func TestANewExportMustBeNamedThoughTheRowsThatLeftHadRefs(t *testing.T) {
+	const monday, tuesday = "to,amount,ref\nANN,5,\nBOB,7,inv-1", "to,amount,ref\nANN,5,\nBOB,8,inv-2"
+	c := newClerk(t, 0)
+	c.pays(2, "", monday)
+	c.pays(1, "", monday+"\nBOB,9,inv-3")
+	c.stops("line 2 could belong to the payout", "", tuesday)
+	c.pays(2, "tuesday", tuesday)
+}
+
+func TestARowThatWasCutInsideItsRefIsNotPaidAgain(t *testing.T) {
+	const header = "to,amount,ref\n"
+	c := newClerk(t, 0)
+	c.total, c.isUnended = "8", true
+	for _, cut := range []string{"ANN,5,inv-1\nBOB,3", "ANN,5,inv-1\nBOB,3,", "BOB,8,"} {
+		c.stops("it has no ref and no line end", "monday", header+cut)
+	}
+	c.pays(2, "wages", "ANN,4\nBOB,4")
+	c.pays(2, "monday", header+"ANN,5,inv-1\nBOB,3,inv-10")
+	c.pays(0, "again", header+"ANN,5,inv-1\nBOB,3,inv-10")
+	c.stops(`line 3: another payout has signed the ref "inv-1"`, "tuesday", header+"BOB,3,inv-2\nANN,5,inv-1")
+	c.total, c.isUnended = "", false
+	c.stops(`line 3 may repeat the payment with the ref "inv-10"`, "tuesday", header+"ANN,5,inv-1\nBOB,3,inv-1042")
+	c.pays(2, "tuesday", header+"ANN,5,inv-11\nBOB,4,inv-100")
+	c.pays(1, "friday", header+"BOB,3,inv-10\nBOB,3,inv-1042")
+}
+
+func TestASortedPayoutGoesOnThoughOnlyAReceiversSecondRowIsPaid(t *testing.T) {
+	c := newClerk(t, 0)
+	_, records, err := c.read("pay.csv", "march", payees.Replace("ANN,50,bonus\nANN,700,salary"))
+	require.NoError(t, err)
+	require.NoError(t, c.payer.store.Save(records[1:])) // as reconcile does
+	c.stops("line 1", "march", "ANN,750,salary")
+	c.pays(1, "march", "ANN,700,salary\nANN,50,bonus")
+	c.pays(0, "march", "ANN,50,bonus\nANN,700,salary")
 }
 
 func TestARefIsNotPaidAgainFromAnotherAccountOrOnAnotherNetwork(t *testing.T) {
@@ -77,9 +121,24 @@ func TestARefIsNotPaidAgainFromAnotherAccountOrOnAnotherNetwork(t *testing.T) {
 		c.stops("line 1: this wallet has signed", "friday", "BOB,7")
 		c.stops("line 1 may repeat", "", "BOB,7")
 		c.pays(2, "monday", "ANN,5,,inv-2\nBOB,7")
-		c.payer.separateRefs = true
+		isOtherNetwork := place[0] == 2
+		c.payer.separateRefs, c.payer.separateNetwork = isOtherNetwork, !isOtherNetwork
+		c.stops("line 1: this wallet has signed", "tuesday", "BOB,6,,inv-1")
+		c.payer.separateRefs, c.payer.separateNetwork = !isOtherNetwork, isOtherNetwork
 		c.pays(1, "tuesday", "BOB,6,,inv-1")
 	}
+}
+
+func TestOnlyAStoresDamageStopsANewRef(t *testing.T) {
+	c := newClerk(t, 0)
+	damage := func(name string) {
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(c.payer.folder.StorePath()), payees.Replace(name)), []byte("\x00\x05\n"), 0o600))
+	}
+	damage("._BOB.jsonl")
+	damage("BOB copy.jsonl")
+	c.pays(1, "friday", "ANN,5")
+	damage("BOB.jsonl")
+	c.stops("is damaged", "monday", "ANN,5")
 }
 
 func TestReconcileMatchesNoRowByAGuess(t *testing.T) {
@@ -101,15 +160,52 @@ func TestReconcileMatchesNoRowByAGuess(t *testing.T) {
 	}
 }
 
+func TestReconcileLeavesNoPaymentOfAPayoutWithoutItsRow(t *testing.T) {
+	own := ledger.KeyOf(ledger.DevKey(1))
+	var missing []client.Outcome
+	for i, to := range []ledger.Key{own, {1}, {2}} {
+		missing = append(missing, client.Outcome{Transfer: ledger.Payment{To: to, Amount: 5, Nonce: uint64(7 + i)}.Sign(ledger.Hash{1}, ledger.DevKey(1))})
+	}
+	const payroll = "ANN,5\nBOB,5"
+	c := newClerk(t, 0)
+	c.pays(2, "january", payroll)
+	for _, run := range []struct{ text, ref, nonces, paidToBob, refusal string }{
+		{payroll, "", "7-9", "", "give the --ref"},
+		{payroll, "january", "7-9", "", "nonce 8 paid"},
+		{"ANN,5", "february", "7-9", "", "nonce 9 paid"},
+		{"ANN,5", "january", "", "", "nonce 8 paid"},
+		{"ANN,5,,inv-1", "february", "none", "inv-1", "check --paid"},
+		{"ANN,5", "february", "7-9", "rent", ""},
+		{payroll, "february", "7-9", "", ""},
+	} {
+		f := reconcileFlags{files: []string{"pay.csv"}, contents: [][]byte{[]byte(payees.Replace(run.text))}, payouts: []string{run.ref}, nonces: []string{run.nonces}}
+		refs := []string{"", "", run.paidToBob}
+		if err := f.nameRows(c.payer, missing, refs); run.refusal != "" {
+			require.ErrorContains(t, err, run.refusal, run)
+		} else {
+			require.NoError(t, err, run)
+			require.NotContains(t, refs[1:], "")
+		}
+	}
+}
+
+func TestAValueThatOnlyLooksLikeAFlagIsTaken(t *testing.T) {
+	for _, words := range [][]string{{"--ref=--dry-run", "--json"}, {"--dry-run", "--json"}, {"--memo", "-- thanks"}, {"--memo", "-5"}, {"--csv", "-"}, {"--", "--ref", "--json"}} {
+		require.NoError(t, refuseSwallowedFlags(newSendCommand().Flags(), words), words)
+	}
+}
+
 func TestASlipOnTheCommandLineDropsNoGuard(t *testing.T) {
 	t.Setenv("QUILLWAY_HOME", t.TempDir())
 	t.Chdir(t.TempDir())
 	for line, want := range map[string]string{
 		"send ana 5 --order=": "--order is empty", "send ana 5 --ref=": "--ref is empty", "send --csv a.csv --expect-total=": "--expect-total is empty",
 		"freeze ana --order=": "--order is empty", "keys new nómina": "not a key's name", "keys new payroll.mx": "not a key's name",
+		"send --dir none --csv a.csv --ref --dry-run": "--ref has no value", "send ana 5 --dir none --memo --order=a.json": "--memo has no value",
+		"send ana 5 --dir none --ref -h": "--ref has no value", "send ana 5 --dir none --ref --dryrun": "--ref has no value",
+		"notify add a.csv --state --create": "--state has no value", "order sign a.json -o --json": "-o has no value",
 	} {
-		root := newRootCommand()
-		root.SetArgs(strings.Fields(line))
-		require.ErrorContains(t, root.ExecuteContext(t.Context()), want, line)
+		_, err := execute(t.Context(), strings.Fields(line))
+		require.ErrorContains(t, err, want, line)
 	}
 }

@@ -51,7 +51,7 @@ After a crash or a timeout, run the same command again, as with "quillway send".
 		Example: "  quillway pocket hold qw1... 1705.20 --from maria --takers counter --for 168h --ref remit-4471",
 		Args:    cobra.ExactArgs(2),
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-			return adviseReconciling(f.hold(ctx, cmd, c, args), f.from)
+			return f.hold(ctx, cmd, c, args)
 		}),
 	}
 	f.bindPayer(command, defaultKey, fromUsage)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/payout"
 )
 
 type reconcileFlags struct {
@@ -19,6 +21,7 @@ type reconcileFlags struct {
 	payerFlags
 	paid, files, payouts, nonces []string
 	accept                       uint64
+	contents                     [][]byte // of the files
 }
 
 func newReconcileCommand() *cobra.Command {
@@ -36,6 +39,7 @@ list. Then run it with --accept. Name each ref that you might order again with
 --paid, and each payout that you might run again with --csv and its --ref. Whatever
 you do not name would be paid again if you ordered it. One month's payout looks like
 another's, so find its payments in the list by their times, and give their --nonces.
+Each of those payments must then be a row of the file.
 
 Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		Example: `  quillway reconcile --from shop
@@ -49,7 +53,7 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 			if len(f.nonces) > 0 && len(f.nonces) != len(f.files) {
 				return errors.New("give one --nonces for each --csv, in the same order")
 			}
-			p, err := f.openNamed(ctx, c)
+			p, err := f.open(ctx, c)
 			if err != nil {
 				return err
 			}
@@ -66,6 +70,23 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 	flags.StringArrayVar(&f.payouts, "ref", nil, "the `name` that each --csv is sent under")
 	flags.StringArrayVar(&f.nonces, "nonces", nil, "the `nonces` of the missing payments that each --csv made, such as 12-40, or 12-40,45, or none")
 	return command
+}
+
+// open reads the files, and opens the account that would pay them.
+func (f *reconcileFlags) open(ctx context.Context, c *client.Client) (*payer, error) {
+	var currency uint8
+	for _, file := range f.files {
+		data, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		f.contents, currency = append(f.contents, data), payout.CurrencyOf(data)
+	}
+	from, err := f.source(f.from, currency, currenciesOf(ctx, c))
+	if err != nil {
+		return nil, err
+	}
+	return f.openPayer(ctx, c, from)
 }
 
 type reconcileReport struct {
@@ -105,7 +126,7 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	if err != nil {
 		return err
 	}
-	doubt := f.nameRows(p, missing, refs, accepts)
+	doubt := f.nameRows(p, missing, refs)
 	if doubt != nil && accepts {
 		return doubt
 	}
@@ -124,6 +145,9 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	}
 	if len(f.files) > 0 && report.Unread != "" {
 		return fmt.Errorf("rows of the payout could be paid twice, since %s; try another operator's gateway", report.Unread)
+	}
+	if err := f.notePayouts(p); err != nil {
+		return err
 	}
 	if err := p.Reconcile(ctx, behind, paid); err != nil {
 		return err
@@ -165,7 +189,11 @@ func describeMissing(missing []client.Outcome, refs []string, unread string, cur
 }
 
 // adviseReconciling says how to go on if a command has stopped because the key's record is behind its account.
-func adviseReconciling(err error, key string) error {
+func (s source) adviseReconciling(err error) error {
+	key := s.name
+	if s.amounts.Number != 0 {
+		key += "@" + s.amounts.Currency.Code
+	}
 	if _, isBehind := errors.AsType[*client.StoreBehindError](err); isBehind {
 		return fmt.Errorf("%w. Nothing was paid. `quillway reconcile --from %s` lists those payments, and says how to go on", err, key)
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,21 +12,19 @@ import (
 )
 
 // nameRows gives the missing payments the refs of the rows that they paid, in each --csv.
-func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []string, accepts bool) error {
+func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []string) error {
 	isMissing := map[uint64]bool{}
 	for _, o := range missing {
 		isMissing[o.Transfer.Nonce()] = true
 	}
-	p.separateRefs = true // no row is signed here
 	for n, file := range f.files {
-		flags := sendFlags{csv: file, ref: nthOrEmpty(f.payouts, n), dryRun: !accepts, onlyMatches: true}
-		data, err := os.ReadFile(file)
+		read, err := f.readPayout(p, n, true)
 		if err != nil {
 			return err
 		}
-		read, err := flags.readPayout(p, data)
-		if err != nil {
-			return err
+		// The notes from which a name is guessed are as old as the record.
+		if !read.IsGiven && len(read.OwnRefs()) < len(read.Rows) {
+			return fmt.Errorf("%s has rows with no ref, so give the --ref that it was sent under. If it had none, that is the name that the file had at its first run", file)
 		}
 		// A row that the record has is open to a match only if a missing payment has taken its nonce.
 		open := slices.DeleteFunc(read.Rows, func(row payout.Row) bool {
@@ -39,6 +36,21 @@ func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []str
 		}
 	}
 	return nil
+}
+
+// notePayouts records which payout each --csv is, as send would have. It must come before any of their refs is saved.
+func (f *reconcileFlags) notePayouts(p *payer) error {
+	for n := range f.files {
+		if _, err := f.readPayout(p, n, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *reconcileFlags) readPayout(p *payer, n int, dryRun bool) (payoutFile, error) {
+	flags := sendFlags{csv: f.files[n], ref: nthOrEmpty(f.payouts, n), dryRun: dryRun, onlyMatches: true}
+	return flags.readPayout(p, f.contents[n])
 }
 
 func nthOrEmpty(values []string, n int) string {
@@ -69,8 +81,8 @@ func parseNonces(text string) (has func(nonce uint64) bool, err error) {
 }
 
 // matchRows fills in refs, which has one for each missing payment. Refs are not on the chain, so last month's salary looks
-// just like this month's, and only the user can say which nonces a payout has used. Among those, every payment to one
-// of its receivers must be exactly one row.
+// just like this month's, and only the user can say which nonces a payout has used. Among those, every payment to
+// somebody else must be exactly one row.
 func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs []string) error {
 	isPayouts, err := parseNonces(nonces)
 	if err != nil {
@@ -81,13 +93,16 @@ func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs 
 		amount uint64
 		memo   string
 	}
-	named, unmatched, lineOf := map[string]bool{}, map[terms][]string{}, map[ledger.Key]int{}
-	for _, ref := range refs {
-		named[ref] = true
+	named, unmatched, lineOf := map[string]terms{}, map[terms][]string{}, map[ledger.Key]int{}
+	for i, o := range missing {
+		named[refs[i]] = terms{o.Transfer.To(), o.Transfer.Amount(), string(o.Transfer.Memo())}
 	}
 	for _, row := range rows {
-		if key := (terms{row.To, row.Amount, string(row.Memo)}); !named[row.Ref] {
+		key := terms{row.To, row.Amount, string(row.Memo)}
+		if paid, isNamed := named[row.Ref]; !isNamed {
 			unmatched[key], lineOf[row.To] = append(unmatched[key], row.Ref), row.Line
+		} else if paid != key {
+			return fmt.Errorf("line %d: its ref %q is named for a payment with another receiver, amount or memo; check --paid", row.Line, row.Ref)
 		}
 	}
 	isAny := false
@@ -96,7 +111,11 @@ func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs 
 		isAny = isAny || isPayouts(t.Nonce())
 		line, key := lineOf[t.To()], terms{t.To(), t.Amount(), string(t.Memo())}
 		switch equal := unmatched[key]; {
-		case line == 0 || refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()):
+		case refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()):
+		case t.To() == t.From() && len(equal) == 0: // the wallet's own, to use up a nonce
+		case line == 0:
+			return fmt.Errorf("nonce %d paid %s, and no row of this payout is left for that receiver. The file may be an old copy, or its --ref another payout's. "+
+				"If that payment is not this payout's, give --nonces that leave it out", t.Nonce(), t.To().Address())
 		case nonces == "":
 			return fmt.Errorf("line %d: its receiver was paid at nonce %d, on %s, but that may have been another payout, such as last month's. Find this payout's payments "+
 				"in the list by their times, and give --nonces FIRST-LAST, or --nonces none", line, t.Nonce(), formatTime(o.Time))

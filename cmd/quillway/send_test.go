@@ -20,11 +20,13 @@ import (
 type clerk struct {
 	*testing.T
 	*rand.Rand
-	payer *payer
-	dir   string
-	files map[string]worksheet
-	nonce uint64
-	diary []string
+	payer     *payer
+	dir       string
+	files     map[string]worksheet
+	nonce     uint64
+	diary     []string
+	total     string // for --expect-total
+	isUnended bool   // the files get no last line end
 }
 
 // A worksheet is a file, and the payout that the clerk means by it. Copies share the payout and the rows.
@@ -62,8 +64,11 @@ func newClerk(t *testing.T, seed uint64) *clerk {
 
 // read does what send does before it signs. It returns the rows that would be signed.
 func (c *clerk) read(file, ref, text string) (name string, unsigned []client.Record, err error) {
-	flags := sendFlags{csv: filepath.Join(c.dir, file), ref: ref}
-	read, err := flags.readPayout(c.payer, []byte(text+"\n"))
+	flags := sendFlags{csv: filepath.Join(c.dir, file), ref: ref, expectTotal: c.total}
+	if !c.isUnended {
+		text += "\n"
+	}
+	read, err := flags.readPayout(c.payer, []byte(text))
 	if err != nil {
 		return "", nil, err
 	}

@@ -52,10 +52,14 @@ standard error.`,
 			if err != nil {
 				return err
 			}
+			awaitFirstBlock(ctx, c, account.address, period.Since)
 			s, err := c.StatementFrom(ctx, account.address, period, known)
 			switch {
 			case err != nil:
 				return err
+			case !s.Begun():
+				return fmt.Errorf("the period has not begun, so it has no opening balance yet: --since is %s, and the newest block is of %s",
+					formatTime(s.Since), formatTime(s.Latest.Proof.Header.Time()))
 			case f.asJSON:
 				return show(cmd, true, reportStatement(s), "")
 			case asCSV:
@@ -72,6 +76,15 @@ standard error.`,
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
 	return command
+}
+
+// awaitFirstBlock gives a period that has only just begun some seconds to get a block.
+func awaitFirstBlock(ctx context.Context, c *client.Client, account ledger.Key, since time.Time) {
+	for ; time.Since(since) >= 0 && time.Since(since) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		if latest, err := c.Account(ctx, account); err != nil || !latest.Proof.Header.Time().Before(since) {
+			return
+		}
+	}
 }
 
 type statementReport struct {

@@ -48,7 +48,11 @@ or its view is stale, or it has fallen behind the base chain.`,
 			if outcome.Status == client.Pending {
 				return exitError{errors.New("it may yet be confirmed, so do not pay it another way"), exitUndecided}
 			}
-			return verdict(client.Confirmed, outcome)
+			if outcome.Status == client.Rejected {
+				return exitError{errors.New("this transfer can never be confirmed, but another may have paid the same order, as at a higher fee or before a restore; " +
+					"pay anew only if the wallet that signed it says so"), exitRejected}
+			}
+			return nil
 		}),
 	}
 	f.bind(command, 30*time.Second)

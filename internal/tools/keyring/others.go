@@ -1,9 +1,16 @@
 package keyring
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 // Address is the account's, as people see it.
@@ -14,11 +21,12 @@ func (a Account) Chain() string { return filepath.Base(filepath.Dir(string(a))) 
 
 func (a Account) chains() string { return filepath.Dir(filepath.Dir(string(a))) }
 
-// Others lists the wallet's other accounts that have a store, on every chain.
+// Others lists the wallet's other accounts that have a store, on every chain. It passes over names that the wallet never gives,
+// such as those that a file manager leaves.
 func (a Account) Others() (others []Account, err error) {
 	chains, err := os.ReadDir(a.chains())
 	for _, chain := range chains {
-		if chain.Type().IsRegular() {
+		if new(ledger.Hash).UnmarshalText([]byte(chain.Name())) != nil {
 			continue
 		}
 		files, err := os.ReadDir(filepath.Join(a.chains(), chain.Name()))
@@ -27,10 +35,20 @@ func (a Account) Others() (others []Account, err error) {
 		}
 		for _, file := range files {
 			path, isStore := strings.CutSuffix(filepath.Join(a.chains(), chain.Name(), file.Name()), ".jsonl")
-			if isStore && Account(path) != a {
+			if _, notAddress := ledger.ParseAddress(Account(path).Address()); isStore && notAddress == nil && Account(path) != a {
 				others = append(others, Account(path))
 			}
 		}
 	}
 	return others, err
+}
+
+// Alone runs do while no other of the wallet's accounts is in a call of Alone, in any process.
+func (a Account) Alone(ctx context.Context, do func() error) error {
+	lock := flock.New(filepath.Join(a.chains(), "refs.lock"))
+	if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		return fmt.Errorf("waiting for %s, which another of this wallet's accounts may hold: %w", lock.Path(), err)
+	}
+	defer lock.Close()
+	return do()
 }

@@ -36,16 +36,35 @@ func (a Account) rosterPath(payout string) string {
 }
 
 // Roster returns a payout's. Call it before Payout has noted a new name.
-func (a Account) Roster(payout string) (r Roster, err error) {
-	stored, err := os.ReadFile(a.rosterPath(payout))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+func (a Account) Roster(payout string) (Roster, error) {
+	r, err := readRoster(a.rosterPath(payout))
+	if errors.Is(err, fs.ErrNotExist) {
 		r.Partial, err = a.hasRun(payout)
-	case err == nil && (json.Unmarshal(stored, &r) != nil || r.CRC != r.sum()):
+	}
+	return r, err
+}
+
+func readRoster(path string) (r Roster, err error) {
+	stored, err := os.ReadFile(path)
+	if err == nil && (json.Unmarshal(stored, &r) != nil || r.CRC != r.sum()) {
 		r = Roster{Partial: true} // which only widens the doubt
 	}
 	return r, err
 }
+
+func (a Account) unendedPath() string { return filepath.Join(string(a)+".payouts", "unended") }
+
+// Unended returns the refs in which any payout's file has ended with no line end. Each may be the start of a longer one.
+func (a Account) Unended() (Roster, error) {
+	r, err := readRoster(a.unendedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	}
+	return r, err
+}
+
+// NoteUnended durably adds a ref to what Unended returned. It must come before the ref is signed.
+func (a Account) NoteUnended(r Roster, ref string) error { return r.saveWith(a.unendedPath(), ref) }
 
 // hasRun reports whether any file is noted as a payout's.
 func (a Account) hasRun(payout string) (bool, error) {
@@ -63,9 +82,13 @@ func (a Account) hasRun(payout string) (bool, error) {
 
 // Enrol durably adds refs to a payout's roster. It must come before any of them is signed.
 func (a Account) Enrol(payout string, r Roster, refs []string) error {
+	return r.saveWith(a.rosterPath(payout), refs...)
+}
+
+func (r Roster) saveWith(path string, refs ...string) error {
 	r.Refs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Refs, refs))))
 	r.CRC = r.sum()
-	return writeJSON(a.rosterPath(payout), r)
+	return writeJSON(path, r)
 }
 
 func writeJSON(path string, value any) error {

@@ -371,7 +371,9 @@ func TestARowThatMayBeCommentedOutIsNotTakenForAnAccount(t *testing.T) {
 		_, err := ReadList(strings.NewReader(fmt.Sprintf("ref,address\n%s,%s\n%s,%s\n", marked, dev(1), other, dev(2))))
 		require.ErrorContains(t, err, fmt.Sprintf("line 2: %q could begin a note", marked))
 	}
-	require.Equal(t, 1, listOf("ref,address\nana,%s\n# bo,%s", dev(1), dev(2)).Len())
+	_, err := ReadList(strings.NewReader(fmt.Sprintf("ref,address\nana,%s\n# bo,%s\n", dev(1), dev(2))))
+	require.ErrorContains(t, err, `line 3: "# " could begin a note`)
+	require.Equal(t, 1, listOf("address,ref\n%s,ana\n# %s,bo", dev(1), dev(2)).Len())
 	require.Equal(t, 2, listOf("ref,address\n#1041,%s\n#1042,%s", dev(1), dev(2)).Len())
 }
 

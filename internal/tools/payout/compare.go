@@ -24,6 +24,8 @@ type Past struct {
 	Elsewhere map[string]ledger.Transfer
 	// MayHaveHad reports whether a ref that the user chose may have stood in an earlier file of this payout.
 	MayHaveHad func(ref string) bool
+	// MayBeCut reports whether an earlier file of any payout ended in a ref, with no line end.
+	MayBeCut func(ref string) bool
 }
 
 // An absentee is a signed payment whose ref is in no row of the file. It may still be there, under another ref.
@@ -32,6 +34,11 @@ type absentee struct {
 	ref      string
 	payout   string // if numbered
 	numbered bool
+}
+
+func absenteeOf(ref string, t ledger.Transfer) absentee {
+	payout, numbered := payoutOf(ref, t.To())
+	return absentee{t, ref, payout, numbered}
 }
 
 // Compare fails, and names the line, unless each row is either just as it was signed, or surely a payment that never was.
@@ -44,30 +51,24 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 		}
 	}
 	absent := map[ledger.Key][]absentee{}
-	var lost *absentee // a row with no ref of its own that has left this payout
-	for i, signed := range []map[string]ledger.Transfer{p.Signed, p.Elsewhere} {
+	for _, signed := range []map[string]ledger.Transfer{p.Signed, p.Elsewhere} {
 		for ref, t := range signed {
-			if inFile[ref] || unsigned[t.To()] == nil && !strings.HasPrefix(ref, p.Name+"/") {
+			if inFile[ref] || unsigned[t.To()] == nil {
 				continue
 			}
-			a := absentee{Transfer: t, ref: ref}
-			if a.payout, a.numbered = payoutOf(ref, t.To()); a.numbered && a.payout == p.Name && i == 0 {
-				lost = &a
-			}
-			absent[t.To()] = append(absent[t.To()], a)
+			absent[t.To()] = append(absent[t.To()], absenteeOf(ref, t))
 		}
 	}
 	for _, row := range rows {
 		if others := absent[row.To]; others != nil && unsigned[row.To] != nil {
-			if err := p.refuseRepeat(unsigned[row.To], others, rows); err != nil {
+			if err := cmp.Or(p.refuseWholeRef(unsigned[row.To], others), p.refuseRepeat(unsigned[row.To], others, rows)); err != nil {
 				return err
 			}
 			delete(absent, row.To)
 		}
 	}
-	if i := slices.IndexFunc(rows, func(row Row) bool { return row.numbered }); i >= 0 && lost != nil && !p.IsGiven {
-		return fmt.Errorf("line %d could belong to the payout %q, or to a new one: that payout signed %s to %s, and this file has no such row. "+
-			"Say with --ref which payout this file is; a new name pays every row again", rows[i].Line, p.Name, currency.Format(lost.Amount()), lost.To().Address())
+	if err := p.refuseGuess(rows, inFile, currency); err != nil {
+		return err
 	}
 	for _, row := range rows {
 		if err := p.checkRow(row, currency); err != nil {
@@ -77,17 +78,43 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 	return nil
 }
 
+// refuseGuess fails if the payout's name is a guess, and the file lacks a row that the payout has signed. It may then be a new
+// export under an old name, whose rows with no ref would pass for paid.
+func (p Past) refuseGuess(rows []Row, inFile map[string]bool, currency ledger.Currency) error {
+	i := slices.IndexFunc(rows, func(row Row) bool { return row.numbered })
+	if i < 0 || p.IsGiven {
+		return nil
+	}
+	for ref, t := range p.Signed {
+		if !inFile[ref] && p.isOwn(absenteeOf(ref, t)) {
+			return fmt.Errorf("line %d could belong to the payout %q, or to a new one: that payout may have signed %s to %s, and this file has no such row. "+
+				"Say with --ref which payout this file is; a new name pays every row again", rows[i].Line, p.Name, currency.Format(t.Amount()), t.To().Address())
+		}
+	}
+	return nil
+}
+
+func (p Past) isOwn(a absentee) bool {
+	return a.numbered && a.payout == p.Name || !a.numbered && p.MayHaveHad(a.ref)
+}
+
 func (p Past) checkRow(row Row, currency ledger.Currency) error {
 	switch t := p.Signed[row.Ref]; {
 	case t == nil && ruined.MatchString(row.Ref):
 		return fmt.Errorf("the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Ref, restoreRefs)
 	case t == nil:
 	case t.To() != row.To || t.Amount() != row.Amount || !bytes.Equal(t.Memo(), row.Memo):
-		return fmt.Errorf("%w: it was signed as %s to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
-			"under a new --ref. With this file, a new --ref would pay every row again", client.ErrRefReused, currency.Format(t.Amount()), t.To().Address(), t.Memo())
+		which := "it"
+		if row.numbered { // its ref says only whom it pays
+			which = "a row for its receiver, on this line or another,"
+		}
+		return fmt.Errorf("%w: %s was signed as %s to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
+			"under a new --ref. With this file, a new --ref would pay every row again", client.ErrRefReused, which, currency.Format(t.Amount()), t.To().Address(), t.Memo())
 	case row.mayEndMemo && p.IsAnothers(row):
 		return fmt.Errorf("another payout has signed the ref %.80q, which could also be the end of this row's memo. If it is, put the whole memo in quotes, and the row will be paid. "+
 			"If it is a ref, delete the row, or put the ref in quotes", row.Ref)
+	case row.mayBeCut && p.IsAnothers(row) && !p.MayBeCut(row.Ref):
+		return fmt.Errorf("another payout has signed the ref %.80q, but with no line end this may be a longer ref that is cut short. If the file is whole, end that line", row.Ref)
 	}
 	return nil
 }
@@ -95,6 +122,22 @@ func (p Past) checkRow(row Row, currency ledger.Currency) error {
 // IsAnothers reports whether another payout has signed a row's ref, so that this one will not pay it.
 func (p Past) IsAnothers(row Row) bool {
 	return !row.numbered && p.Signed[row.Ref] != nil && !p.MayHaveHad(row.Ref)
+}
+
+// refuseWholeRef fails if one of a receiver's unsigned rows may have been paid from a file that broke off inside the row's ref.
+func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
+	for _, a := range absent {
+		if a.numbered || !p.MayBeCut(a.ref) {
+			continue
+		}
+		for _, row := range unsigned {
+			if !row.numbered && row.Amount == a.Amount() && strings.HasPrefix(row.Ref, a.ref) {
+				return fmt.Errorf("line %d may repeat the payment with the ref %q, whose file ended there, and so may have been cut short. If so, give the row that ref. "+
+					"If not, add that payment's own row to this file, where it will not be paid again", row.Line, a.ref)
+			}
+		}
+	}
+	return nil
 }
 
 // refuseRepeat fails if one of a receiver's unsigned rows may be one of that receiver's absent payments. Within a payout it is enough
@@ -128,7 +171,7 @@ func (p Past) refuseRepeat(unsigned []Row, absent []absentee, all []Row) error {
 		}
 	}
 	for _, a := range absent {
-		isOwn := a.numbered && a.payout == p.Name || !a.numbered && p.MayHaveHad(a.ref)
+		isOwn := p.isOwn(a)
 		row := byAmount[a.Amount()]
 		switch {
 		case !isOwn && p.IsGiven:

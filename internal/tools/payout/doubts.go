@@ -27,7 +27,7 @@ func checkComma(cells []string, after []int, text []byte, decimals int) error {
 	}
 	amount, next := cells[amountColumn], cells[after[0]]
 	before, behind := beforeComma.FindStringSubmatch(strings.Join(strings.Fields(amount), " ")), afterComma.FindStringSubmatch(next)
-	if before == nil || behind == nil || !hasBareComma(text, before[1], behind[1]) {
+	if before == nil || behind == nil || !areBarelyParted(text, before[1], ',', behind[1]) {
 		return nil
 	}
 	digits := len(behind[1])
@@ -42,10 +42,10 @@ func checkComma(cells []string, after []int, text []byte, decimals int) error {
 	return fmt.Errorf("write the amount with no comma: %s,%s could be one amount, or %[1]s with the %[3]s %[2]s. If it is the second, put %[2]q in quotes", amount, next, columns[after[0]][0])
 }
 
-// hasBareComma reports whether only a comma, and no quote, stands between two cells in a row's text.
-func hasBareComma(text []byte, left, right string) bool {
+// areBarelyParted reports whether only a separator, and no quote, stands between two cells in a row's text.
+func areBarelyParted(text []byte, left string, separator rune, right string) bool {
 	tight := func(text []byte) []byte { return bytes.Join(bytes.Fields(text), nil) }
-	return bytes.Contains(tight(text), tight([]byte(left+","+right)))
+	return bytes.Contains(tight(text), tight([]byte(left+string(separator)+right)))
 }
 
 // isBarelyPointed reports whether an amount is such as 1.200, with no code.
@@ -70,13 +70,27 @@ func doubtOfPoint(rows []Row, separator rune, amounts Amounts) *sheet.RowError {
 
 // checkRefsAfterMemos finds the refs that may be the end of a memo, as flat 4 is in "Rent, flat 4". It fails if nothing in the file
 // speaks for a column of refs. Otherwise the ref does no harm until another payout has it too, and Compare then stops.
-func checkRefsAfterMemos(rows []Row, hasHeader bool) error {
+func checkRefsAfterMemos(rows []Row, hasHeader bool, separator rune) error {
 	allHaveRefs := !slices.ContainsFunc(rows, func(row Row) bool { return row.Ref == "" })
 	for i, row := range rows {
 		if row.followsMemo && !hasHeader && !allHaveRefs {
-			return fmt.Errorf("line %d: %.80q could be a ref, or the end of the memo. Put a memo that has a comma in quotes, or else begin the file with the header to,amount,memo,ref", row.Line, row.Ref)
+			return fmt.Errorf("line %d: %.80q could be a ref, or the end of the memo. Put a memo that has a %q in quotes, or else begin the file with the header %s",
+				row.Line, row.Ref, separator, strings.ReplaceAll("to,amount,memo,ref", ",", string(separator)))
 		}
 		rows[i].mayEndMemo = row.followsMemo && (row.mayEndMemo || !hasHeader || !allHaveRefs)
 	}
+	return nil
+}
+
+// checkUnended judges a last row that has no line end, given its text and whether no cell follows the place of its ref.
+// A total vouches for its amount, and not for its ref. If the ref may be gone, nothing would tie a later copy of the row to
+// this payment, so that fails. One that may be cut short does tie them.
+func checkUnended(rows []Row, text []byte, endsByRef, hasHeader bool) error {
+	last, others := &rows[len(rows)-1], rows[:len(rows)-1]
+	hasRefs := hasHeader && len(others) == 0 || slices.ContainsFunc(others, func(row Row) bool { return row.Ref != "" })
+	if endsByRef && last.Ref == "" && hasRefs {
+		return fmt.Errorf("line %d: it has no ref and no line end, so the file may be cut short. If it is whole, end that line", last.Line)
+	}
+	last.mayBeCut = endsByRef && last.Ref != "" && bytes.HasSuffix(bytes.TrimRight(text, " "), []byte(last.Ref))
 	return nil
 }

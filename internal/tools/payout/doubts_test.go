@@ -18,6 +18,7 @@ func TestAnAmountInDoubtIsPaidOnlyWithItsTotal(t *testing.T) {
 	for text, total := range map[string]string{
 		"ANN,KWD 1,200.00\n": "1", "ANN,12,5\n": "12", "ANN,12.500,750 KWD\n": "12.500 KWD", "to,amount,ref\nANN,12,50\n": "12",
 		"ANN,12": "12", "ANN;950\nBOB;1.200\n": "951.200", "ref,to,amount\n#1042,ANN,3\n": "3",
+		"ref,to,amount\n# 1042,ANN,3\n1043,BOB,4\n": "4",
 	} {
 		require.ErrorContains(t, check(text, ""), "line ", text)
 		require.NoError(t, check(text, total), text)

@@ -24,8 +24,9 @@ type Row struct {
 	client.Payment
 	numbered bool   // the file gives it no ref
 	written  string // its amount
-	// followsMemo says that only a comma parts its ref from its memo, and mayEndMemo that the file gives a reason to think them one.
+	// followsMemo says that only a separator parts its ref from its memo, and mayEndMemo that the file gives a reason to think them one.
 	followsMemo, mayEndMemo bool
+	mayBeCut                bool // the file ends in its ref, with no line end
 }
 
 // A File is a payout as it was read. Nothing of it may be signed until Settle has passed.
@@ -46,6 +47,14 @@ func (f *File) OwnRefs() (refs []string) {
 		}
 	}
 	return refs
+}
+
+// UnendedRef returns the ref in which the file ends with no line end, or nothing.
+func (f *File) UnendedRef() string {
+	if last := f.Rows[len(f.Rows)-1]; last.mayBeCut {
+		return last.Ref
+	}
+	return ""
 }
 
 // The columns, in the order of a file that has no header.
@@ -147,6 +156,7 @@ func (f *File) read(data []byte) error {
 	if err != nil {
 		return err
 	}
+	reader.OnSkip = f.noteDoubt
 	reader.OnDoubt = func(doubt *sheet.RowError) error {
 		f.noteDoubt(doubt)
 		return nil
@@ -159,29 +169,38 @@ func (f *File) read(data []byte) error {
 		} else if err != nil {
 			return err
 		}
-		if err := f.add(row, reader.After(amountColumn), data[start:reader.Offset()]); err != nil {
+		text := data[start:reader.Offset()]
+		if err := f.add(row, reader, text); err != nil {
 			return &sheet.RowError{Line: row.Line, Err: err}
+		}
+		if reader.Unended() == row.Line {
+			endsByRef := !slices.ContainsFunc(reader.After(refColumn), func(column int) bool { return row.Cells[column] != "" })
+			if err := checkUnended(f.Rows, text, endsByRef, reader.HasHeader()); err != nil {
+				return err
+			}
 		}
 	}
 	if line := reader.Unended(); line != 0 {
 		f.noteDoubt(&sheet.RowError{Line: line, Err: errors.New("it has no line end, so the file may be cut short. If it is whole, end that line")})
 	}
 	f.SetAside, f.point = reader.SetAside(), doubtOfPoint(f.Rows, reader.Separator(), f.amounts)
-	return checkRefsAfterMemos(f.Rows, reader.HasHeader())
+	return checkRefsAfterMemos(f.Rows, reader.HasHeader(), reader.Separator())
 }
 
-func (f *File) add(row sheet.Row, afterAmount []int, text []byte) error {
+func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) error {
 	payment, err := parseRow(row.Cells, f.amounts)
 	if err != nil {
 		return err
 	}
-	if err := checkComma(row.Cells, afterAmount, text, int(f.amounts.Currency.Decimals)); err != nil {
+	if err := checkComma(row.Cells, reader.After(amountColumn), text, int(f.amounts.Currency.Decimals)); err != nil {
 		f.noteDoubt(&sheet.RowError{Line: row.Line, Err: err})
 	}
 	added := Row{Line: row.Line, Payment: payment, written: row.Cells[amountColumn]}
-	if memo := row.Cells[memoColumn]; memo != "" && payment.Ref != "" && hasBareComma(text, memo, payment.Ref) {
+	separator := reader.Separator()
+	if memo := row.Cells[memoColumn]; memo != "" && payment.Ref != "" && areBarelyParted(text, memo, separator, payment.Ref) {
 		// Prose has a space after its comma, where the row's other commas have none.
-		added.followsMemo, added.mayEndMemo = true, bytes.Contains(text, []byte(memo+", ")) && !bytes.Contains(text, []byte(", "+added.written))
+		spaced := string(separator) + " "
+		added.followsMemo, added.mayEndMemo = true, bytes.Contains(text, []byte(memo+spaced)) && !bytes.Contains(text, []byte(spaced+added.written))
 	}
 	f.Rows = append(f.Rows, added)
 	return nil

@@ -122,7 +122,10 @@ func TestAListOfAccountsIsReadWholeOrNotAtAll(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, []any{2, "case 2"}, []any{len(rows), string(rows[1].Memo)}, text)
 	}
-	for text, want := range map[string]string{"address": "no accounts", "ANN\nBOBq": "line 2", "ANN,BOB": "two addresses", "qw1typo,memo\nANN": "line 1"} {
+	for text, want := range map[string]string{
+		"address": "no accounts", "ANN\nBOBq": "line 2", "ANN,BOB": "two addresses", "qw1typo,memo\nANN": "line 1",
+		"memo,address\ncourt order 12,ANN\n# 4471,BOB\n": "line 3",
+	} {
 		_, err := ParseAccounts([]byte(addresses.Replace(text)))
 		require.ErrorContains(t, err, want)
 	}

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,7 +22,8 @@ func afterPaying(t *testing.T, ref, text string) error {
 }
 
 func newPayout(isGiven bool, signed map[string]ledger.Transfer) Past {
-	return Past{Name: "pay", IsGiven: isGiven, Signed: signed, MayHaveHad: func(string) bool { return false }}
+	none := func(string) bool { return false }
+	return Past{Name: "pay", IsGiven: isGiven, Signed: signed, MayHaveHad: none, MayBeCut: none}
 }
 
 func mayBeSame(a, b string) bool {
@@ -81,6 +83,12 @@ func TestRefsThatOnlyLookAlikeAreSeparatePayments(t *testing.T) {
 	require.NoError(t, afterPaying(t, "004471", "ANN;5;004471\nANN;5;4471"), "the paid row is still there")
 }
 
+func TestRefsThatDifferOnlyInCaseAreNeverTakenForOne(t *testing.T) {
+	require.ErrorContains(t, afterPaying(t, "aB", "ANN;5;Ab"), `line 2: the ref "Ab" may be "aB"`, "autocorrect changes case")
+	require.NoError(t, afterPaying(t, "aB", "ANN;5;aB\nANN;6;Ab"), "the paid row is still there")
+	require.NoError(t, afterPaying(t, "aB", "BOB;5;Ab"))
+}
+
 func TestARowThatHasChangedSinceItWasSignedIsNamed(t *testing.T) {
 	for _, row := range []string{"BOB;5;r", "ANN;6;r", "ANN;5;r;memo"} {
 		err := afterPaying(t, "r", row)
@@ -112,7 +120,13 @@ func BenchmarkCheckingAPayoutAgainstAnEarlierOne(b *testing.B) {
 		rows[i].Payment = client.Payment{To: ledger.Key{1}, Amount: 5, Ref: fmt.Sprintf("%08d", len(rows)+i)}
 		signed[fmt.Sprintf("%08d", i)] = fiveToAnn
 	}
+	raised := slices.Clone(rows)
+	for i := range raised {
+		raised[i].Amount++
+	}
 	for b.Loop() {
 		require.NoError(b, newPayout(true, signed).Compare(rows, ledger.Currency{}))
+		require.ErrorContains(b, newPayout(false, signed).Compare(rows, ledger.Currency{}), "may repeat")
+		require.NoError(b, newPayout(false, signed).Compare(raised, ledger.Currency{}))
 	}
 }

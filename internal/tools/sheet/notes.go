@@ -18,6 +18,9 @@ var addressLike = regexp.MustCompile(fmt.Sprintf(`[[:alnum:]]{%d}`, shortestTypo
 // begins with # may be a row, since a spreadsheet writes #N/A, #NV or #### for an address that it cannot show.
 var note = regexp.MustCompile(`^#(?:[\s,;]*$|\p{Zs}|#+ +[^\s,;]|#*"?` + addressLike.String() + `)`)
 
+// laterAddress matches a cell that begins with an address, and is not its line's first.
+var laterAddress = regexp.MustCompile(`[,;\t][\s\p{Zs}"]*` + addressLike.String())
+
 // A noteEraser passes text on a line at a time, with spaces in the place of each note, so that lines and offsets stay true.
 type noteEraser struct {
 	text    *bufio.Reader
@@ -27,6 +30,9 @@ type noteEraser struct {
 	inRow   bool // a row has begun, so a further line is inside its quotes
 	inNote  bool
 	erased  []int // the lines of the notes that hold an address
+	// textIsFirst says that the header puts a column of free text first, so that a row could begin with # and a space.
+	textIsFirst bool
+	mayBeRow    int // the line of the first note that could be such a row, until the reader has judged it
 }
 
 func (e *noteEraser) Read(to []byte) (int, error) {
@@ -60,8 +66,31 @@ func (e *noteEraser) beginLine() {
 	}
 	if e.inNote && addressLike.Match(e.rest) {
 		e.erased = append(e.erased, e.line)
+		if e.textIsFirst && e.mayBeRow == 0 && laterAddress.Match(e.rest) {
+			e.mayBeRow = e.line
+		}
 	}
 	e.inRow = e.inRow || len(bytes.TrimSpace(e.rest)) > 0
+}
+
+// checkNotes judges the notes that were passed since the last row. Under memo,address the line "# 4471,ADDRESS" may be the row
+// of case number 4471, or a row that somebody has set aside.
+func (r *Reader) checkNotes() error {
+	line := r.notes.mayBeRow
+	if r.notes.mayBeRow = 0; line == 0 {
+		return nil
+	}
+	doubt := r.rowOrNote(line, "# ", 0)
+	if r.OnSkip == nil {
+		return fmt.Errorf("line %d: %w", line, doubt.Err) // no RowError, since the row after the note is not given
+	}
+	r.OnSkip(doubt)
+	return nil
+}
+
+func (r *Reader) rowOrNote(line int, beginning string, place int) *RowError {
+	return &RowError{line, fmt.Errorf("%.40q could begin a note, or a row's %s. If it is a row, put the column %q first. If it is a note, delete the line",
+		beginning, r.columns[r.order[place]][0], r.columns[0][0])}
 }
 
 // checkMark judges a row whose first cell begins with #, though its line is no sure note.
@@ -74,10 +103,8 @@ func (r *Reader) checkMark(line int, fields []string) error {
 	case first >= len(r.order) || r.order[first] < r.Required || len(fields) == first+1:
 		return &RowError{line, fmt.Errorf("%.40q is a spreadsheet's error, or a note that looks like one; mend that cell, or delete the row. Begin a note's line with # and a space", cell)}
 	}
-	doubt := &RowError{line, fmt.Errorf("%.40q could begin a note, or be a row's %s. If it is a note, begin the line with # and a space. If it is a row, put the column %q first",
-		cell, r.columns[r.order[first]][0], r.columns[0][0])}
 	if r.OnDoubt == nil {
 		return nil
 	}
-	return r.OnDoubt(doubt)
+	return r.OnDoubt(r.rowOrNote(line, cell, first))
 }

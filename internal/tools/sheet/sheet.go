@@ -6,6 +6,7 @@ package sheet
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type Reader struct {
 	// OnDoubt is asked about a row that may be meant as a note, such as one that begins with the ref #1042, and Read returns its error.
 	// If it is nil the row is taken, so set it if the file has a column of free text.
 	OnDoubt func(*RowError) error
+	// OnSkip is told of a note that may be meant as a row, such as one that begins with the ref # 1042. If it is nil, Read fails there.
+	OnSkip func(*RowError)
 
 	csv     *csv.Reader
 	notes   *noteEraser
@@ -117,7 +120,7 @@ func (r *Reader) Read() (Row, error) {
 	for {
 		r.notes.inRow = false
 		fields, err := r.csv.Read()
-		if err != nil {
+		if err = cmp.Or(r.checkNotes(), err); err != nil {
 			return Row{}, err
 		}
 		line, _ := r.csv.FieldPos(0)
@@ -160,7 +163,7 @@ func (r *Reader) HasHeader() bool { return r.headed }
 // Separator is what stands between the file's cells.
 func (r *Reader) Separator() rune { return r.csv.Comma }
 
-// After returns the columns that stand to the right of one in this file, from left to right.
+// After returns the columns that stand to the right of one in this file, from left to right. If the file lacks it, those are all.
 func (r *Reader) After(column int) []int {
 	return slices.DeleteFunc(slices.Clone(r.order[slices.Index(r.order, column)+1:]), func(c int) bool { return c < 0 })
 }
@@ -220,6 +223,7 @@ func (r *Reader) readHeader(headings []string) error {
 			return fmt.Errorf("the header has no column %q", r.columns[column][0])
 		}
 	}
+	r.notes.textIsFirst = r.order[0] >= r.Required
 	return nil
 }
 

@@ -12,11 +12,13 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func readAll(text string) (rows []string, err error) {
+func readAll(text string) ([]string, error) { return readWith(text, Refuse) }
+
+func readWith(text string, onDoubt func(*RowError) error) (rows []string, err error) {
 	reader, err := NewReader(strings.NewReader(text), Column{"to", "address"}, Column{"amount"}, Column{"memo"}, Column{"ref"})
 	for err == nil {
 		var row Row
-		reader.OnDoubt = Refuse
+		reader.OnDoubt = onDoubt
 		row, err = reader.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, nil
@@ -88,6 +90,39 @@ func TestANoteIsANoteWhateverTheFirstColumnIs(t *testing.T) {
 		require.ErrorContains(t, err, "line 3", cell)
 		require.ErrorContains(t, err, "could begin a note")
 	}
+}
+
+func TestANoteThatCouldBeARowIsNeverSkippedInSilence(t *testing.T) {
+	addressed := strings.NewReplacer("@", ledger.Key{1}.Address()).Replace
+	for _, text := range []string{"ref,to,amount\nx,B,2\n# 4471,@,1\n", "memo;amount;to\n\n# 4471;1; \"@\"\nx;2;B\n", "ref\tto\tamount\n# late\n# 4471\t@\t1"} {
+		_, err := readAll(addressed(text))
+		require.ErrorContains(t, err, `line 3: "# " could begin a note`, text)
+	}
+	for _, text := range []string{"to,amount\n# held,@,1\nB,2\n", "# from,@\nref,to,amount\n# all paid from @\n,B,2\n"} {
+		rows, err := readAll(addressed(text))
+		require.NoError(t, err, text)
+		require.Equal(t, []string{"B|2||"}, rows)
+	}
+}
+
+func TestAMarkWithNoSpaceAfterItBeginsNoNote(t *testing.T) {
+	for _, line := range []string{"#C,9", "####", "#TO,AMOUNT"} {
+		_, err := readAll(line + "\nB,7\n")
+		require.Regexp(t, `^line 1: .*"#`, err, line)
+		_, err = readAll("A,5\n" + line + "\nB,7\n")
+		require.Regexp(t, `^line 2: .* Begin a note's line with # and a space`, err, line)
+	}
+}
+
+func TestARefThatIsNotANoteIsReadOnceTheCallerTakesOnTheDoubt(t *testing.T) {
+	var doubted []int
+	rows, err := readWith("ref,amount,to,memo\n#1,5,A\n,7,B,\"a,b;é\"", func(doubt *RowError) error {
+		doubted = append(doubted, doubt.Line)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"A|5||#1", "B|7|a,b;é|"}, rows)
+	require.Equal(t, []int{2}, doubted)
 }
 
 func TestNoRowIsLostInsideACellOrANote(t *testing.T) {

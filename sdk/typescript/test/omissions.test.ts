@@ -354,7 +354,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     const to = PrivateKey.dev(59).address;
     await pay(to, 1n);
     const from = (await honest.account(to)).next;
-    const options = { from, since: Date.now() + 3_600_000, timeoutMs: PATIENCE_MS };
+    const options = { from, since: (await pay(to, 2n))[0]!.timeMs, timeoutMs: PATIENCE_MS };
     assert.ok((await refusedWhileBusy("/v1/blocks/").statement(to, options)).complete);
     await refusedWhileBusy("/v1/settings").settings();
   });

@@ -28,6 +28,7 @@ test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, asy
   const period = { since: new Date(second.timeMs!), until: fourth.timeMs };
   assert.deepEqual(await books(shop.address, period), [1000n, 2, 1495n, true]);
   assert.deepEqual(await books(shop.address, { since: fourth.timeMs }), [1495n, 1, 1393n, true]);
+  assert.deepEqual(await books(shop.address, { since: fourth.timeMs! + 86_400_000 }), [1393n, 0, 1393n, false]);
   assert.deepEqual(await books(payer.address), [OPENING, 3, OPENING - 1474n, true]);
   assert.equal((await client.history(shop.address, period)).transfers.length, 2);
 

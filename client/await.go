@@ -1,0 +1,17 @@
+package client
+
+import "context"
+
+// Await waits until each paid outcome has reached a status, or the context ends, and updates the outcomes. It sends nothing
+// and needs no wallet, so a store can be closed first. An error means that this client could never prove that status.
+func (c *Client) Await(ctx context.Context, outcomes []Outcome, wait Status) error {
+	if err := c.checkGoal(wait); err != nil {
+		return err
+	}
+	all := make([]*Outcome, len(outcomes))
+	for i := range outcomes {
+		all[i] = &outcomes[i]
+	}
+	c.settle(ctx, all, wait)
+	return nil
+}

@@ -1,0 +1,44 @@
+package keyring
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+)
+
+// An Ending says how the last run of an order with an invented ref ended, if it gave up waiting. A run that is killed leaves none.
+type Ending struct {
+	Ref    string    `json:"ref"`
+	Wait   string    `json:"wait"`
+	At     time.Time `json:"at"`
+	IsPaid bool      `json:"paid"` // the run said so
+	Refs   int       `json:"refs"` // how many the account had signed
+}
+
+func (a Account) endingPath(order []byte) string { return a.refPath(order) + ".ending" }
+
+// Ending returns an order's, or nil. A damaged one has only its Ref.
+func (a Account) Ending(order []byte) (*Ending, error) {
+	stored, err := os.ReadFile(a.endingPath(order))
+	var ref []byte
+	if err == nil {
+		ref, err = os.ReadFile(a.refPath(order))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var ending *Ending
+	if err == nil && (json.Unmarshal(stored, &ending) != nil || ending == nil) {
+		ending = &Ending{Ref: string(ref)}
+	} else if err == nil && ending.Ref != string(ref) {
+		ending = nil // of an earlier payment
+	}
+	return ending, nil
+}
+
+// NoteEnding durably replaces an order's Ending.
+func (a Account) NoteEnding(order []byte, ending Ending) error {
+	return writeJSON(a.endingPath(order), ending)
+}
