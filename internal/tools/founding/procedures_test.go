@@ -75,6 +75,9 @@ func TestANetworkFoundedByHandLosesNothingWhenEveryDiskIsReplacedAsTheGuideSays(
 	for i, m := range slices.Concat(n.gateways, n.signers, n.producers) {
 		m.signal(syscall.SIGKILL)
 		m.run(`mv "$DIR" lost; mkdir "$DIR"; cp -p lost/node.key lost/config.toml lost/genesis.json "$DIR"; rm -rf lost history`)
+		if slices.Contains(n.gateways, m) { // its bucket is lost too, so the guide has it made again
+			m.run(`mkdir history; touch history/quillway-history`)
+		}
 		m.start()
 		m.hears(true)
 		require.Regexp(t, fmt.Sprintf(`\b%d\b`, 507+250*i), n.pay(n.gateways[i%2]))
