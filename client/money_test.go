@@ -215,12 +215,25 @@ func TestAGatewayCannotStallAWalletByCallingAnUnusedAddressOpen(t *testing.T) {
 	})
 }
 
+// failNextOwnRead has a wallet sign its next payment from the account that it remembers.
+func (r *rig) failNextOwnRead() {
+	r.honest.Play(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		isOwn := request.URL.Query().Has("known_settings")
+		if isOwn {
+			r.honest.Play(nil)
+			w.WriteHeader(http.StatusBadGateway)
+		}
+		return isOwn
+	})
+}
+
 func TestAPaymentThatAFreezeStopsIsPendingUntilItsDefaultExpiry(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		wallet, payment := r.walletOf(ana), client.Payment{Ref: "rent", To: bo.Address(), Amount: 5}
 		require.NoError(r, wallet.Prepare(r.minute()))
 		r.set(ledger.Freeze, ana)
 		time.Sleep(20 * time.Second)
+		r.failNextOwnRead()
 		stopped := r.send(wallet, payment)
 		require.Equal(r, client.Pending, stopped.Status)
 		require.Contains(r, stopped.Reason, "frozen")
@@ -291,6 +304,7 @@ func TestASeizureNeedsTheSeizerAndAFreezeAndLeavesTheReserve(t *testing.T) {
 
 		require.True(r, r.submit(c, r.seizure(ana, 100)).Paid())
 		r.set(ledger.Unfreeze, ana)
+		r.failNextOwnRead()
 		require.Equal(r, client.Rejected, r.send(owner, client.Payment{To: bo.Address(), Amount: 5}).Status, "it remembers the nonce that was seized")
 		r.pays(owner, client.Payment{To: bo.Address(), Amount: 5})
 
@@ -318,6 +332,7 @@ func TestASeizureDoesNotPutItsOwnersStoreBehindAndHidesNoLostPayment(t *testing.
 		require.Equal(r, []any{1, paid.ID}, []any{len(missing), missing[0].ID})
 
 		order.Ref = "after"
+		r.failNextOwnRead()
 		require.Equal(r, client.Rejected, r.send(owner, order).Status, "it remembers the nonce that was seized")
 		order.Ref = "again"
 		r.pays(open(store), order)

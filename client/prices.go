@@ -57,16 +57,24 @@ func (w *Wallet) feeFor(p Payment) (uint64, error) {
 	return fee, nil
 }
 
+// raisedFee returns the least that an open transfer must now pay, and whether the wallet may sign that. The caller holds w.mu.
+func (w *Wallet) raisedFee(t ledger.Transfer) (fee uint64, allowed bool) {
+	fee = w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.Nonce()]})
+	if w.feeLimit != nil {
+		return fee, fee <= *w.feeLimit
+	}
+	return fee, w.unpriced[t.Nonce()] && w.pricesProven
+}
+
 // replacement returns the same payment at the least fee, or nil if the transfer needs none or the
 // limit or the funds allow none. The caller holds w.mu.
 func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
-	fee := w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.Nonce()]})
-	allowed := w.unpriced[t.Nonce()] && w.pricesProven
-	if w.feeLimit != nil {
-		allowed = fee <= *w.feeLimit
-	}
+	fee, allowed := w.raisedFee(t)
 	if t.Fee() >= fee || !allowed || fee-t.Fee() > funds {
 		return nil, nil
+	}
+	if err := w.checkOwn(t); err != nil {
+		return nil, err
 	}
 	payment := t.Payment()
 	payment.Fee = fee

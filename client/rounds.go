@@ -104,10 +104,7 @@ func (w *Wallet) deliver(ctx context.Context, since time.Time, all []*Outcome, p
 			for _, o := range pendingOf(rest) {
 				o.Reason = "it waits for an earlier nonce: " + err.Error()
 			}
-			w.mu.Lock()
-			w.abandonedEnd = w.end
-			w.mu.Unlock()
-			return
+			break
 		}
 		if w.leftOver.Swap(false) {
 			w.unblock(ctx)
@@ -118,6 +115,9 @@ func (w *Wallet) deliver(ctx context.Context, since time.Time, all []*Outcome, p
 		}
 		w.decide(ctx, since, rest[:count], options, w.whenStuck)
 		rest = pendingOf(rest[count:])
+	}
+	if len(pendingOf(all)) > 0 {
+		w.abandon()
 	}
 }
 

@@ -33,7 +33,7 @@ var (
 )
 
 // mayPass are the refusals that a newer proof of the account could lift.
-var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, errOnlyOldProofs}
+var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, ErrBlocked, errOnlyOldProofs}
 
 // A Payment is an order to a Wallet.
 type Payment struct {
@@ -123,6 +123,8 @@ func (w *Wallet) checkControl(p Payment) error {
 	switch seizes := p.Kind == ledger.Seize; {
 	case !w.policy.IsZero() && w.settings.RuleVersion == ledger.FirstRuleVersion:
 		return fmt.Errorf("%w: nobody can sign under a policy until the network has switched to rule version 2", ErrNotAllowed)
+	case p.holds() && w.settings.RuleVersion == ledger.FirstRuleVersion:
+		return fmt.Errorf("%w: nobody can hold until the network has switched to rule version 2", ErrNotAllowed)
 	case p.setsFreeze() && w.key != w.currency.Freezer:
 		return fmt.Errorf("%w: %s is not the freezer of its currency", ErrNotAllowed, w.key.Address())
 	case seizes && w.policy.Address(w.key.Currency()) != w.currency.SeizesAs():

@@ -29,6 +29,7 @@ export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store 
 export { StoreBehindError } from "./tally.js";
 export {
   BelowReserveError,
+  BlockedError,
   FeeAboveLimitError,
   FrozenError,
   InsufficientFundsError,
@@ -49,6 +50,7 @@ export {
 } from "./verifier.js";
 export {
   EarlierOpenError,
+  ForeignStoreError,
   type Hold,
   MayBeStoredError,
   NoStoreError,

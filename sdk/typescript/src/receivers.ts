@@ -3,10 +3,10 @@
 import { demand } from "./codec.js";
 import type { Currency } from "./currency.js";
 import { parseAddress, toAddress } from "./keys.js";
-import { isNetworkAccount, isPocket } from "./policy.js";
+import { currencyOf, isNetworkAccount, isPocket } from "./policy.js";
 import type { Prover } from "./prover.js";
 import { BelowReserveError, openingAmount, ReceiverFrozenError, setsFreeze } from "./terms.js";
-import type { Terms } from "./transfer.js";
+import type { Terms, Transfer } from "./transfer.js";
 
 /** Bounds the accounts that are remembered to be open. */
 const MAX_OPEN_RECEIVERS = 1024;
@@ -69,6 +69,24 @@ export class Receivers {
       checked[i] = { ...p, amount: opening };
     }
     return checked;
+  }
+
+  /** The nonces of those of a sender's transfers, given in order, that their receivers cannot take. */
+  async unpayableAmong(byNonce: Transfer[], currency: Currency, hasCurrencies: boolean, signal: AbortSignal) {
+    const [unpayable, small, opened] = [[] as number[], [] as Transfer[], new Set<string>()];
+    for (const t of byNonce) {
+      if (hasCurrencies && t.kind === "pay" && (currencyOf(t.toKey) !== currencyOf(t.fromKey) || isPocket(t.to)))
+        unpayable.push(t.nonce);
+      else if (t.amount >= currency.reserve || t.kind === "hold") opened.add(t.to);
+      else if (!opened.has(t.to)) small.push(t);
+    }
+    while (small.length > 0)
+      await Promise.all(
+        small.splice(-READS_AT_ONCE).map(async ({ to, nonce }) => {
+          if (!(await this.#read(to, false, currency, signal)).open) unpayable.push(nonce);
+        }),
+      );
+    return unpayable;
   }
 
   /** Learns whether an account is open, if the currency has a reserve. Returns whether it could not spend a payment. */

@@ -72,6 +72,8 @@ export interface Standing {
 export function checkControl(kind: TransferKind = "pay", { address, policy, frozen, settings, currency }: Standing) {
   if (policy && settings.ruleVersion === 1)
     throw new NotAllowedError("nobody can sign under a policy until the network has switched to rule version 2");
+  if (kind === "hold" && settings.ruleVersion === 1)
+    throw new NotAllowedError("nobody can hold until the network has switched to rule version 2");
   if (kind === "seize") {
     if (!policy || policy.address(currency) !== currency.seizer)
       throw new NotAllowedError("only the currency's seizer may seize, or its issuer if it has none");
@@ -96,4 +98,9 @@ export function heightIn(
 ): number {
   const ageMs = Math.min(Math.max(Date.now() - header.timeMs, 0), DAY_MS);
   return header.height + Math.floor((ageMs + ms) / (settings.pace?.intervalMs || genesis.file.block_interval_ms));
+}
+
+/** The payment would wait behind one whose fee has become too low, and may not be raised. */
+export class BlockedError extends Error {
+  override name = "BlockedError";
 }

@@ -174,12 +174,19 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     await assert.rejects(inPesos(key).send({ kind: "freeze", to: accomplice.address, amount: 0n }), NotAllowedError);
 
     // The thief's wallet last saw the account before the freeze.
-    const thief = inPesos(key, devnet.connect(), store);
+    let isBlind = false;
+    const blinding: typeof fetch = (url, init) =>
+      isBlind && String(url).includes("known_settings") ? Promise.reject(new Error("lost")) : fetch(url, init);
+    const thief = inPesos(key, new Client({ gateways, genesis, patienceMs: 1000, fetch: blinding }), store);
+    await stolen.prepare();
     await thief.prepare();
     await paid(set("freeze", stolen.address, { memo: "case 17" }));
     for (const gateway of gateways) while (!(await devnet.connect(gateway).account(stolen.address)).frozen);
     const loot = { ref: "loot", to: accomplice.address, amount: 80_000n };
-    const stopped = await thief.send(loot, { timeoutMs: 1500 });
+    const refused = new AbortController();
+    isBlind = true;
+    const stopped = await thief.send(loot, { signal: refused.signal, onProgress: () => refused.abort() });
+    isBlind = false;
     assert.equal(stopped.status, "pending", "a freeze can be lifted, so it rejects nothing");
     await assert.rejects(stolen.send({ to: accomplice.address, amount: 1n }), FrozenError);
 

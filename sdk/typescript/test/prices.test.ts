@@ -4,11 +4,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   BelowReserveError,
+  BlockedError,
   Client,
   FeeAboveLimitError,
+  ForeignStoreError,
   InsufficientFundsError,
   PrivateKey,
   reached,
+  Transfer,
   type Wallet,
 } from "../src/index.js";
 import { change, type Devnet, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
@@ -144,4 +147,52 @@ test("small payments to accounts that a payout opens hold up no other", { timeou
     outcomes.map(({ transfer }) => transfer.nonce),
     [0, 2, 1, 3],
   );
+});
+
+test("no transfer holds up later ones in silence", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--producers", "1", "--reserve", "100", "--min-fee", "2");
+  t.after(() => devnet.stop());
+  const order = { to: PrivateKey.dev(9).address, amount: 5n };
+  async function holding(account: number, sign: (me: PrivateKey) => Transfer) {
+    const [me, store] = [PrivateKey.dev(account), new LastingStore()];
+    await store.save([{ ref: "old", transfer: sign(me) }]);
+    return devnet.connect().wallet(me, store);
+  }
+
+  await t.test("one below the reserve is cancelled", async () => {
+    const small = { to: PrivateKey.generate().address, amount: 99n };
+    const wallet = await holding(0, (me) => devnet.sign(me, { ...small, fee: 2n, nonce: 0 }));
+    assert.ok(reached((await wallet.send(order)).status));
+    assert.equal((await wallet.send({ ...small, ref: "old" })).status, "rejected");
+  });
+
+  await t.test("one whose fee is too low has them refused, until it may be raised", async () => {
+    const wallet = await holding(1, (me) => devnet.sign(me, { ...order, fee: 1n, nonce: 0 }));
+    await assert.rejects(wallet.send(order), BlockedError);
+    assert.ok(reached((await Object.assign(wallet, { maxFee: 2n }).send(order)).status));
+  });
+
+  await t.test("one of another account or network has its store refused", async () => {
+    for (const sign of [
+      () => devnet.sign(PrivateKey.dev(3), { ...order, nonce: 0 }),
+      (me: PrivateKey) => Transfer.sign("01".repeat(32), me, { ...order, nonce: 0 }),
+    ])
+      await assert.rejects(Object.assign(await holding(2, sign), { maxFee: 9n }).send(order), ForeignStoreError);
+  });
+
+  await t.test("one that was lost is sent before the next", async () => {
+    const [lost, nonces] = [new AbortController(), [] as number[]];
+    const losing: typeof fetch = (url, init) => {
+      if (!init?.body || nonces.push(Transfer.parse(JSON.parse(init.body as string).transfers[0]).nonce) > 1)
+        return fetch(url, init);
+      lost.abort();
+      return Promise.reject(new Error("lost"));
+    };
+    const wallet = new Client({ gateways: devnet.gateways, genesis: devnet.genesis, fetch: losing }).wallet(
+      PrivateKey.dev(4),
+    );
+    assert.equal((await wallet.send(order, { signal: lost.signal })).status, "pending");
+    assert.ok(reached((await wallet.send(order)).status));
+    assert.deepEqual(nonces.slice(0, 2), [0, 0]);
+  });
 });
