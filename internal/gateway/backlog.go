@@ -46,12 +46,12 @@ func (req *request) heldSince(lookups []*lookup) int64 {
 	return 0
 }
 
-// groupAfter returns the group in which to wait for a state's successor, or nil if that has come already.
+// groupAfter returns the group in which to wait for a state's successor, or nil if that has come already, or never will.
 func (g *Gateway) groupAfter(s *state, second int64) *ageGroup {
 	b := &g.backlog
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if s != g.now() {
+	if s != g.now() || g.hasStopped() {
 		return nil
 	}
 	if b.open == nil {
@@ -63,7 +63,7 @@ func (g *Gateway) groupAfter(s *state, second int64) *ageGroup {
 	return b.open[second]
 }
 
-// wake must follow each new state. It does not wait.
+// wake must follow each new state, and the gateway's stop. It does not wait.
 func (b *backlog) wake() {
 	b.mu.Lock()
 	defer b.mu.Unlock()

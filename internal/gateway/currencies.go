@@ -33,6 +33,9 @@ func describeCurrencies(currencies ledger.Currencies) []api.Currency {
 // currencies reads each supply and the balances that count against it after one block. Were they of two blocks, a
 // rise of the supply could show as money in circulation.
 func (req *request) currencies(*SeenParam) (api.Currencies, error) {
+	if err := req.awaitPresent(); err != nil {
+		return api.Currencies{}, err
+	}
 	for {
 		s, err := req.blocks()
 		if err != nil {

@@ -22,6 +22,7 @@ var (
 	errBehind     = api.NewProblem(api.CodeBehind, "this gateway has not yet seen all that you have; try again, or ask another")
 	errCatchingUp = api.NewProblem(api.CodeCatchingUp, "this gateway is catching up with the chain; try again, or ask another")
 	errHalted     = api.NewProblem(api.CodeHalted, "an alarm has halted this gateway, so it serves only what is final; /v1/status, asked with no token, says why")
+	errStopping   = api.NewProblem(api.CodeUnavailable, "this gateway is stopping; try again, or ask another")
 	errOverloaded = api.NewProblem(api.CodeOverloaded, "this gateway is doing all it can; try again, or ask another")
 )
 
@@ -66,6 +67,8 @@ type request struct {
 	givesUp  time.Time // zero until it first has to wait
 	askedAt  time.Time // zero unless it has waited for the signers in a cohort
 	sentOn   bool      // its wait ended early because the gateway was cut off
+
+	interrupted *api.Problem // why its wait ended before its timeout, if it did
 
 	allowStale bool       // its client takes an answer that too few signers vouch for
 	stale      *api.Stale // is set if it gets one

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -56,9 +57,9 @@ func blockOf(l *lookup) standing.Heights {
 }
 
 // isRefusedByState reports whether a transfer was refused for a reason that a block which the gateway lacks may have removed.
+// That is any refusal which may pass, and which finds fault with the transfer and not with the gateway.
 func (l *lookup) isRefusedByState() bool {
-	codes := []string{api.CodeInsufficientFunds, api.CodeNonceTooFar, api.CodeFeeTooLow, api.CodeBelowReserve}
-	return l.refusal != nil && slices.Contains(codes, l.refusal.Code)
+	return l.refusal != nil && l.refusal.Retry && (l.refusal.Status == http.StatusConflict || l.refusal.Status == http.StatusUnprocessableEntity)
 }
 
 // reconsider gives such a reason only once the signers have vouched for the gateway, since it speaks of the present. If there

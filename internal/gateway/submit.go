@@ -280,7 +280,9 @@ func (s *submission) wait(lookups []*lookup) front.Result {
 	s.reconsider(lookups, s.height)
 	return s.await(s.goal, lookups, func() (any, error) {
 		s.awaitSettledTransfers(lookups)
-		s.countWallet(lookups[0])
+		if len(lookups) > 0 {
+			s.countWallet(lookups[0])
+		}
 		return s.answer(lookups)
 	})
 }

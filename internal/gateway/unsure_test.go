@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"bufio"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// everyRead fills in each GET of the API's description, by its operation, with what the block that the site lacks has changed.
+func (s lapsed) everyRead() map[string]string {
+	type operation struct {
+		OperationID string
+		Parameters  []struct {
+			Name, In string
+			Required bool
+		}
+	}
+	fill, reads := strings.NewReplacer("{address}", key(1).String(), "{id}", s.id(s.unknown), "{height}", "2"), map[string]string{}
+	for path, methods := range as[struct {
+		Paths map[string]map[string]operation
+	}](s.get("/openapi.json")).Paths {
+		if op, isRead := methods["get"]; isRead {
+			var query []string
+			for _, p := range op.Parameters {
+				if p.In == "query" && p.Required {
+					query = append(query, p.Name+"=3")
+				} else if p.Name == "from_height" {
+					query = append(query, "from_height=2")
+				}
+			}
+			reads[op.OperationID] = fill.Replace(path) + "?" + strings.Join(query, "&")
+		}
+	}
+	return reads
+}
+
+func TestNoRouteAnswersForABlockThatTheGatewayMayLack(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"behind", "cut off", "restarted"} {
+		s := newLapsed(t, state == "cut off")
+		reads := s.everyRead()
+		// No block changes the first two, and the others tell only what this gateway has seen.
+		for _, id := range []string{"getGenesis", "getOpening", "listEvidence", "listHandOffs"} {
+			require.Contains(t, reads, id)
+			delete(reads, id)
+		}
+		if state == "restarted" {
+			s.behind.Store(true)
+			s.changed <- struct{}{}
+			s.eventually(func() bool { return !s.now().caughtUp })
+		}
+		for _, path := range reads {
+			for _, seen := range []string{"", s.seen} {
+				got := s.get(path, seen)
+				assert.True(t, got.Retry, "a gateway that is %s answers %s with %s", state, path, got.body)
+			}
+		}
+	}
+}
+
+func TestAWaitThatEndsEarlyNeverSaysNotFound(t *testing.T) {
+	t.Parallel()
+	for why, end := range map[string]func(*site){
+		"it stops":                       func(s *site) { s.stop() },
+		"it is cut off, but vouched for": func(s *site) { s.stranded.Store(true); s.isolate(true) },
+		"it has to catch up again":       func(s *site) { s.behind.Store(true); s.changed <- struct{}{} },
+	} {
+		s := newWorld(t).open()
+		elsewhere, held := s.pay(0, 1, 0), s.pay(2, 1, 0)
+		require.Empty(t, s.send(held, "").Code)
+		replies := []func() answer{
+			later(func() answer { return s.about(elsewhere, longWait) }),
+			later(func() answer { return s.about(elsewhere, "/receipt"+longWait) }),
+			later(func() answer { return s.about(held, "/receipt"+longWait) }),
+		}
+		s.awaitWaiters(3)
+		end(s)
+		for _, reply := range replies {
+			got := reply()
+			assert.True(t, got.Retry, "%s: %s", why, got.body)
+		}
+	}
+}
+
+func TestAWaitThatACutWasEndingGoesOnIfItsBlockComesMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	paid := s.pay(0, 1, 0)
+	s.isolate(true)
+	l, answers := &lookup{id: paid.ID(s.chainID)}, 0
+	req := s.newRequest(&front.Request{})
+	result := req.await(goal{status: api.Final, deadline: time.Now().Add(time.Hour)}, []*lookup{l}, func() (any, error) {
+		answers++
+		s.seal(paid)
+		s.eventually(func() bool { return s.now().tip.Height == 1 })
+		l.entry = s.store.FindInMemory(l.id, chain.Span{First: 1, Last: 1})
+		return api.Result{Status: api.Confirmed}, nil
+	})
+	require.Equal(t, 1, answers)
+	require.NotNil(t, result.Pending.Resume, "a wait for final ended at confirmed, with no reason")
+}
+
+func TestAStopAnswersTheWaitsOfABacklog(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	transfer := s.pay(0, 1, 0)
+	require.Empty(t, s.send(transfer, "").Code)
+	sent := time.Now()
+	s.eventually(func() bool { return s.backlog.lasts.Load() && time.Since(sent) > 3*time.Second })
+	reply := later(func() answer { return s.send(transfer, "?wait=confirmed&timeout=70s") })
+	s.awaitWaiters(1)
+	go s.stop()
+	s.awaitWaiters(0)
+	require.Equal(t, api.Pending, as[api.Result](reply()).Status)
+	require.Nil(t, s.groupAfter(s.now(), 1), "a later wait would never be woken")
+}
+
+// saysNoNewsAfter reports whether a stream outlasts a fault. A block marks the fault's place in the stream.
+func (s *site) saysNoNewsAfter(query string, fault func(*site)) bool {
+	response, err := s.client.Get(s.url + "/v1/events" + query)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	require.Equal(s.t, "text/event-stream", response.Header.Get("Content-Type"))
+	fault(s)
+	s.seal()
+	mark, passed := s.blocks.Tip().Hash.String(), false
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if passed = passed || strings.Contains(lines.Text(), mark); passed && lines.Text() == ": no news" {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAStreamEndsIfThereMayBeNewsThatItsGatewayLacks(t *testing.T) {
+	t.Parallel()
+	moreIsFinal := func(s *site) { s.final.Store(1) }
+	for name, c := range map[string]struct {
+		query string
+		fault func(*site)
+		stays bool
+	}{
+		"all is well":               {"", func(*site) {}, true},
+		"cut off":                   {"", func(s *site) { s.isolate(true) }, false},
+		"not vouched for":           {"", func(s *site) { s.unsure.Store(true) }, false},
+		"its base node is lost":     {"", func(s *site) { s.baseLate.Store(true); moreIsFinal(s) }, false},
+		"a base block is late":      {"", moreIsFinal, true},
+		"old news will do":          {"?allow_stale=true", func(s *site) { s.isolate(true) }, true},
+		"no gateway has any news":   {"", func(s *site) { s.level.Store(true); s.unsure.Store(true) }, true},
+		"only payments are cut off": {"", func(s *site) { s.stranded.Store(true); s.isolate(true) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.keepAlive = 20 * time.Millisecond })
+			s.seal()
+			require.Equal(t, c.stays, s.settle().saysNoNewsAfter(c.query, c.fault))
+		})
+	}
+}
+
+func TestAGatewayThatMayLackBlocksGivesNoRefusalThatABlockCouldRemove(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, func(g *ledger.Genesis) {
+		g.Settings.RuleVersion = ledger.NewestRuleVersion
+		g.Settings.SetCurrencies(ledger.Currencies{{Code: "USD", MinFee: 1, Supply: 100 * openingBalance, Freezer: key(9)}})
+	})
+	s, payment := w.open(), w.pay(0, 1, 0)
+	w.seal(w.pay(9, 0, 0, func(p *ledger.Payment) { p.Kind = ledger.Freeze }))
+	require.Equal(t, api.CodeFrozen, s.settle().send(payment, "").Code)
+	s.cutOff()
+	s.unsure.Store(true)
+	w.seal(w.pay(9, 0, 1, func(p *ledger.Payment) { p.Kind = ledger.Unfreeze }))
+	w.seal(payment)
+	require.Equal(t, api.CodeBehind, s.send(payment, "").Code)
+
+	for _, code := range outboxCodes {
+		byState := code != api.CodeOverloaded && code != api.CodeMalformed
+		require.Equal(t, byState, (&lookup{refusal: api.NewProblem(code, "")}).isRefusedByState(), code)
+	}
+}
+
+func TestAnEmptyBatchHasNoResults(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	for _, query := range []string{"", longWait, longWait + "&proof=true"} {
+		require.JSONEq(t, `{"results":[]}`, string(s.post("/v1/transfers/batch"+query, map[string][]string{"transfers": {}}).body))
+	}
+}
