@@ -53,6 +53,11 @@ func TestTheReleasedPackagePays(t *testing.T) {
 	require.Contains(t, string(output), "quillway v1.2.3-rc1 ")
 	require.Contains(t, string(output), "\n250\n")
 	require.Contains(t, string(output), `"violations":[]`)
+
+	t.Run("on an old processor", func(t *testing.T) {
+		run(t, "the release was", emulator(t), "-cpu", "qemu64", filepath.Join(out, "root/usr/bin/quillway"), // this signs with a new vote key
+			"init", "signer", "--dir", filepath.Join(out, "signer"), "--name", "old", "--address", "127.0.0.1:7100", "--base-url", "http://127.0.0.1:7000")
+	})
 }
 
 // Git is told that the module's URL means a repository made of this tree, and the other modules come from this
