@@ -148,6 +148,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
 | [Whole nodes in simulated time](simulated-time.md) | The drills again, on a clock that a busy machine cannot move; an adversary that needs no list of frames; and tests in layers. |
 | [The faults that the tests lacked](faults-that-were-lacking.md) | Pauses, old and hung disks, failed syncs and wrong clocks, drawn from seeds so that they meet. |
+| [Drills that failed by chance](drills-that-failed-by-chance.md) | Faults are aimed by what has happened; and the failures that are still unexplained. |
+| [The last full-size runs](the-last-full-size-runs.md) | What is left of their record. |
 | [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
 
 ## The bugs

@@ -66,4 +66,6 @@ base.url = %q`, admin.Listener.Addr(), admin.URL)
 	out, err = ask(func(*service.Checkup) {})
 	require.NoError(t, err)
 	require.Contains(t, out, "cannot tell whether that is the config's node")
+	_, err = ask(func(c *service.Checkup) { c.Data = t.TempDir() })
+	require.ErrorContains(t, err, "its data is in")
 }

@@ -24,7 +24,7 @@ or a backup. If so, going on can replace a confirmed block.`,
 		Example: "  quillway signer stop-waiting --config signer.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := loadRoleConfig(cmd, service.Signer)
+			config, err := loadOwnConfig(cmd, service.Signer)
 			if err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ package forger
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -115,8 +116,9 @@ func (h *History) forge(height uint64, change *ledger.Switch) error {
 		if err != nil {
 			return err
 		}
+		date := max(tip.TimeMillis+h.genesis.BlockIntervalMillis, uint64(time.Now().UnixMilli())) // or its age would give it away
 		block.Header = ledger.Header{
-			Height: tip.Height + 1, Parent: tip.Hash, Turn: tip.Turn, Producer: tip.Producer, TimeMillis: tip.TimeMillis + h.genesis.BlockIntervalMillis,
+			Height: tip.Height + 1, Parent: tip.Hash, Turn: tip.Turn, Producer: tip.Producer, TimeMillis: date,
 			Count: 1, TransferRoot: ledger.TransferRoot(block.Transfers), StateRoot: root, History: history,
 			Epoch: tip.NextEpoch(), NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 		}

@@ -25,6 +25,8 @@ type Checkup struct {
 	Role    Role        `json:"role"`
 	Key     ledger.Key  `json:"key"`
 	ChainID ledger.Hash `json:"chain_id"`
+	// Data is the path of its data folder. It tells two nodes apart for a doctor who cannot read their keys.
+	Data string `json:"data,omitempty"`
 	standing.Condition
 	Release       rollcall.Release `json:"release"`
 	RuleVersion   uint32           `json:"rule_version"`      // in force
@@ -99,7 +101,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		disk, shortages = n.DiskOutlook(), s.shortageList()
 	}
 	return Checkup{
-		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: own.Condition,
+		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Data: s.config.Data, Condition: own.Condition,
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion, BlockInterval: n.Chain().Tip().BlockInterval(),
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),

@@ -54,6 +54,11 @@ func Replace(path string, contents []byte, recipients ...age.Recipient) error {
 	if err := Create(temporary, contents, recipients...); err != nil {
 		return err
 	}
+	if user, group, ok := Owner(path); ok && user != os.Geteuid() { // root must not take a key from its service
+		if err := os.Chown(temporary, user, group); err != nil {
+			return errors.Join(err, os.Remove(temporary))
+		}
+	}
 	if err := os.Rename(temporary, path); err != nil {
 		return err
 	}

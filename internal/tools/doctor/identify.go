@@ -2,7 +2,10 @@ package doctor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"github.com/tallyport/quillway/internal/node/service"
 )
@@ -19,9 +22,21 @@ func (r *Report) Identify(c *service.Checkup, config *service.Config) error {
 		return fmt.Errorf("it is on chain %s, not %s", c.ChainID.Short(), genesis.ChainID().Short())
 	case keyErr == nil && c.Key != key:
 		return fmt.Errorf("its key is %s, not %s", c.Key.Short(), key.Short())
+	case keyErr != nil && isAnotherFolder(c.Data, config.Data):
+		return fmt.Errorf("its data is in %s, not %s", printable(c.Data), config.Data)
 	}
 	if err := cmp.Or(genesisErr, keyErr); err != nil {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("The node that answered has the key %s. The doctor cannot tell whether that is the config's node: %v", c.Key.Short(), err))
 	}
 	return nil
+}
+
+// isAnotherFolder allows for links, and for a node in a container, whose path means nothing here.
+func isAnotherFolder(reported, configured string) bool {
+	its, err := os.Stat(reported)
+	if err != nil {
+		return errors.Is(err, fs.ErrPermission) && reported != configured
+	}
+	ours, err := os.Stat(configured)
+	return err != nil || !os.SameFile(its, ours)
 }

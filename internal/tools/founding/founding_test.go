@@ -268,6 +268,17 @@ func TestAGatewaysOperatorMustChooseWhereHistoryLives(t *testing.T) {
 	}
 }
 
+func TestAMistypedBucketIsNotTakenForAFolder(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, slip := range []string{"s3:/acme/main", "s3:acme/main", "gs://acme"} {
+		n := newNode(t, service.Gateway, "g")
+		n.History = slip
+		_, err := Init(n)
+		require.ErrorContains(t, err, "s3://BUCKET/PREFIX", slip)
+		require.NoFileExists(t, filepath.Join(n.Dir, ConfigFile))
+	}
+}
+
 func TestInitMakesTheFolderForHistoryOrSaysHowTo(t *testing.T) {
 	n := newNode(t, service.Gateway, "g")
 	n.History = filepath.Join(t.TempDir(), "mount", "history")

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,6 +103,9 @@ type Made struct {
 func Init(n Node) (made Made, err error) {
 	inFolder := n.History != "" && n.History != NoHistory && n.History != HistoryInData && !bucket.IsS3(n.History)
 	if inFolder {
+		if first, _, _ := strings.Cut(n.History, "/"); strings.Contains(first, ":") && filepath.VolumeName(n.History) == "" {
+			return made, fmt.Errorf("--history %s is neither s3://BUCKET/PREFIX nor plainly a folder; begin a folder of that name with ./", n.History)
+		}
 		n.History, err = filepath.Abs(n.History) // in the config it would be relative to the node's folder
 		if err != nil {
 			return made, err
