@@ -470,6 +470,128 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [tests-starved-strangers](bug-tests-starved-strangers.md) | The drill `intruders` gave up waiting for its own strangers. |
 | [tests-stuck-transfer](bug-tests-stuck-transfer.md) | A planted bug was caught only by a coincidence of times. |
 
+## The bugs of 72e50e95
+
+These were found in that release, or in the fixes that followed it. Some have the ids of earlier bugs.
+
+| Bug | |
+|---|---|
+| [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
+| [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
+| [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |
+| [clients-3](bug-72e50e95-clients-3.md) | After a rise of the reserve, a wallet was stranded for good. |
+| [clients-4](bug-72e50e95-clients-4.md) | Go's `SendAll` signed a first payment below the reserve. |
+| [clients-5](bug-72e50e95-clients-5.md) | `SendAll` paid a part of its list after a full disk. |
+| [clients-6](bug-72e50e95-clients-6.md) | Overlapping sends froze a TypeScript process. |
+| [clients-7](bug-72e50e95-clients-7.md) | A busy wallet that was killed never paid again. |
+| [clients-8](bug-72e50e95-clients-8.md) | A client with short deadlines never left a hung gateway. |
+| [clients-9](bug-72e50e95-clients-9.md) | With a saved token, a repeated Send took final back. |
+| [clients-10](bug-72e50e95-clients-10.md) | A freeze overtook an earlier unfreeze. |
+| [clients-11](bug-72e50e95-clients-11.md) | A hole made PocketTerms deny every older pocket. |
+| [clients-12](bug-72e50e95-clients-12.md) | The legs of an exchange got different statuses. |
+| [clients-13](bug-72e50e95-clients-13.md) | A wallet with no store paid a ref again after a restart. |
+| [clients-14](bug-72e50e95-clients-14.md) | Incoming gave a seizure and an admission as deposits. |
+| [clients-15](bug-72e50e95-clients-15.md) | Send paid a frozen receiver. |
+| [clients-16](bug-72e50e95-clients-16.md) | With no fee limit, a rise of the fee stranded a wallet. |
+| [clients-18](bug-72e50e95-clients-18.md) | A frozen account's running wallet still signed. |
+| [clients-19](bug-72e50e95-clients-19.md) | A large `SendAll` just after a rise of the fee stopped at 8,192 payments. |
+| [commands-1](bug-72e50e95-commands-1.md) | `reconcile` gave last month's payments to this month's rows. |
+| [commands-2](bug-72e50e95-commands-2.md) | A freeze list of one column skipped `#N/A`. |
+| [commands-3](bug-72e50e95-commands-3.md) | The `reconcile` that `send` named looked at another currency. |
+| [commands-4](bug-72e50e95-commands-4.md) | A ref was paid again from another of the wallet's accounts. |
+| [commands-5](bug-72e50e95-commands-5.md) | `USD 1,200.00` was paid as one dollar. |
+| [commands-6](bug-72e50e95-commands-6.md) | A comma in a memo became a ref. |
+| [commands-7](bug-72e50e95-commands-7.md) | A payout that was named to `reconcile` was paid again. |
+| [commands-8](bug-72e50e95-commands-8.md) | A new export under the old name left a regular customer unpaid. |
+| [commands-9](bug-72e50e95-commands-9.md) | `keys new nómina` put the key outside the wallet. |
+| [commands-10](bug-72e50e95-commands-10.md) | `cancel` of one row paid the other rows. |
+| [commands-11](bug-72e50e95-commands-11.md) | One `freeze` on a new machine hid that the record was empty. |
+| [commands-12](bug-72e50e95-commands-12.md) | A row that was made a note was paid. |
+| [commands-13](bug-72e50e95-commands-13.md) | An empty flag dropped its guard. |
+| [commands-14](bug-72e50e95-commands-14.md) | After a restore, a dry run said that a paid payout was still to pay. |
+| [commands-15](bug-72e50e95-commands-15.md) | A statement of a period that had not begun had a false opening balance. |
+| [commands-16](bug-72e50e95-commands-16.md) | A paid row was paid again after autocorrect. |
+| [commands-17](bug-72e50e95-commands-17.md) | Three more amounts were paid short. |
+| [commands-18](bug-72e50e95-commands-18.md) | A `freeze` that waited kept out every other freeze. |
+| [commands-19](bug-72e50e95-commands-19.md) | With no `--ref`, a second payment was not made. |
+| [commands-20](bug-72e50e95-commands-20.md) | More rows were dropped in silence. |
+| [connectors-1](bug-72e50e95-connectors-1.md) | `notify remove` dropped deposits that were made before it. |
+| [connectors-2](bug-72e50e95-connectors-2.md) | A new ref or url was given to deposits that were made before it. |
+| [connectors-3](bug-72e50e95-connectors-3.md) | A slow key and a backlog stopped the replicas for good. |
+| [connectors-4](bug-72e50e95-connectors-4.md) | TypeScript's `receive` hung for good if one reply was lost. |
+| [connectors-6](bug-72e50e95-connectors-6.md) | After a failover behind a pooler, an order that Go told as rejected was paid. |
+| [connectors-7](bug-72e50e95-connectors-7.md) | After a takeover, a long history stopped the replicas for good. |
+| [connectors-9](bug-72e50e95-connectors-9.md) | Slow credits and a backlog all but stopped Go's `Receive`. |
+| [connectors-10](bug-72e50e95-connectors-10.md) | A rise of the reserve held up all orders for good. |
+| [connectors-11](bug-72e50e95-connectors-11.md) | `Receive` did not notice that its credit was lost. |
+| [connectors-12](bug-72e50e95-connectors-12.md) | A ref that is not ASCII was paid twice in a WIN1252 database. |
+| [connectors-13](bug-72e50e95-connectors-13.md) | With `synchronous_commit = local`, a rejected order was paid after a failover. |
+| [connectors-14](bug-72e50e95-connectors-14.md) | TypeScript replicas used up the server's connections. |
+| [connectors-15](bug-72e50e95-connectors-15.md) | Two roles got two sets of tables, and credited twice. |
+| [connectors-18](bug-72e50e95-connectors-18.md) | After a switchover, Go replicas stayed with the read-only server. |
+| [connectors-20](bug-72e50e95-connectors-20.md) | A paid order stayed `pending` after a failover behind a pooler. |
+| [connectors-21](bug-72e50e95-connectors-21.md) | After a failover behind a pooler, Go sent a transfer that no database had. |
+| [connectors-22](bug-72e50e95-connectors-22.md) | A lost Parquet file was never noticed. |
+| [connectors-23](bug-72e50e95-connectors-23.md) | Copied segments under a merged index got no Parquet files. |
+| [connectors-25](bug-72e50e95-connectors-25.md) | After a restore, one account paid another's orders. |
+| [connectors-26](bug-72e50e95-connectors-26.md) | A database clock that went back stopped all orders. |
+| [connectors-28](bug-72e50e95-connectors-28.md) | Go's `SendAll` shuffled its orders. |
+| [gateway-1](bug-72e50e95-gateway-1.md) | An empty batch panicked the handler. |
+| [gateway-3](bug-72e50e95-gateway-3.md) | A gateway that was cut off told its streams "no news". |
+| [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
+| [gateway-7](bug-72e50e95-gateway-7.md) | A plain restart ended waits by id with `not_found`. |
+| [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
+| [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
+| [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |
+| [leads-4](bug-72e50e95-leads-4.md) | A payout was paid again on a network founded from the last balances. |
+| [leads-5](bug-72e50e95-leads-5.md) | The last balances lacked a confirmed payment if a gateway was away. |
+| [leads-6](bug-72e50e95-leads-6.md) | `notify --from` above the tip hid later deposits. |
+| [money-1](bug-72e50e95-money-1.md) | A gateway that lacked blocks refused confirmed transfers as `frozen`, `not_frozen` or `not_open`. |
+| [money-3](bug-72e50e95-money-3.md) | The program died of SIGILL on a processor without ADX. |
+| [money-4](bug-72e50e95-money-4.md) | One valid freeze made every later audit panic. |
+| [money-5](bug-72e50e95-money-5.md) | Frozen money was left out of a new network, with no warning. |
+| [money-9](bug-72e50e95-money-9.md) | A list with two holds for each new pocket was confirmed two at a time. |
+| [notify-commented-row](bug-72e50e95-notify-commented-row.md) | `notify add` took a row that was commented out. |
+| [operators-2](bug-72e50e95-operators-2.md) | Once the gateways had restarted, a dead chain's balances could not be had. |
+| [operators-3](bug-72e50e95-operators-3.md) | After any hole in history, the last balances could never be written. |
+| [operators-4](bug-72e50e95-operators-4.md) | A network that was founded from the last balances lacked all frozen money. |
+| [operators-8](bug-72e50e95-operators-8.md) | `genesis` took a file that was cut inside its last amount. |
+| [operators-9](bug-72e50e95-operators-9.md) | After the upgrade, a store that was once restored paid a ref again. |
+| [operators-10](bug-72e50e95-operators-10.md) | A payment that was open at the switch to rule version 2 stranded its wallet. |
+| [payers-1](bug-72e50e95-payers-1.md) | `reconcile` passed over a payout's payments that fitted no row. |
+| [payers-2](bug-72e50e95-payers-2.md) | `--ref $UNSET --dry-run` paid. |
+| [payers-3](bug-72e50e95-payers-3.md) | A freeze list dropped the row of case `# 4471`. |
+| [payers-4](bug-72e50e95-payers-4.md) | The end of a memo became a ref, in a file with semicolons. |
+| [payers-5](bug-72e50e95-payers-5.md) | A new export under the old name left a regular customer unpaid. |
+| [payers-6](bug-72e50e95-payers-6.md) | A file that was cut inside its last ref paid an invoice twice. |
+| [payers-7](bug-72e50e95-payers-7.md) | A dry run gave no total for an account with no funds. |
+| [payers-8](bug-72e50e95-payers-8.md) | Two accounts that started at once both paid one ref. |
+| [payers-9](bug-72e50e95-payers-9.md) | A store that was kept on a new network paid its whole past again. |
+| [payers-10](bug-72e50e95-payers-10.md) | A store that was kept for a new key paid the old key's past again. |
+| [payers-11](bug-72e50e95-payers-11.md) | After `reconcile`, a sorted payout was refused, and the advice paid a row twice. |
+| [payers-12](bug-72e50e95-payers-12.md) | `notify add` dropped the customer `# 1042`. |
+| [proofs-3](bug-72e50e95-proofs-3.md) | `currencies` counted a denied issuer as 0. |
+| [proofs-4](bug-72e50e95-proofs-4.md) | An old proof made a wallet pay a fee that had been lowered. |
+| [proofs-5](bug-72e50e95-proofs-5.md) | "All but the fee" came from a balance of any age. |
+| [proofs-6](bug-72e50e95-proofs-6.md) | A receipt with made-up base headers was given as final. |
+| [proofs-7](bug-72e50e95-proofs-7.md) | A stale proof passed for "not frozen". |
+| [record-1](bug-72e50e95-record-1.md) | A gateway that was cut off gave an old `/v1/currencies` as the present. |
+| [record-2](bug-72e50e95-record-2.md) | A short cut ended a wait by id with `not_found`. |
+| [reports-1](bug-72e50e95-reports-1.md) | After two copies ran one payout, `reconcile --accept` always timed out. |
+| [reports-3](bug-72e50e95-reports-3.md) | History put a payment on the wrong side of a period's edge. |
+| [rules-5](bug-72e50e95-rules-5.md) | Signers on recent images replaced a final block. |
+| [rules-6](bug-72e50e95-rules-6.md) | With the base node down, a signer that restarted never came back. |
+| [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
+| [storage-3](bug-72e50e95-storage-3.md) | A restart made a keeper forget damage that it had found. |
+| [storage-7](bug-72e50e95-storage-7.md) | A signer took a lost first file of blocks for archived. |
+| [storage-8](bug-72e50e95-storage-8.md) | A node that once had a new disk never scrubbed the older blocks that it fetched. |
+| [storage-10](bug-72e50e95-storage-10.md) | An object that S3 refused was never reported or made again. |
+| [storage-11](bug-72e50e95-storage-11.md) | A bucket that lost objects was mended in silence. |
+| [upkeep-4](bug-72e50e95-upkeep-4.md) | With an encrypted key, the doctor passed a dead node. |
+| [upkeep-7](bug-72e50e95-upkeep-7.md) | A mistyped bucket became a folder on the gateway's own disk. |
+| [upkeep-8](bug-72e50e95-upkeep-8.md) | Run as root, commands left a signer that could not start. |
+| [upkeep-9](bug-72e50e95-upkeep-9.md) | A genesis that was dated a year ahead passed its check. |
+
 ## The losing designs
 
 These can be checked out and run:
