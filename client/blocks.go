@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,8 +45,8 @@ func (c *Client) Tip(ctx context.Context) (BlockCursor, error) {
 	return BlockCursor{Height: c.prove(0) + 1}, err
 }
 
-// Blocks yields every block from a cursor on, whole and in order, once its transfers have the status wait. It costs the same
-// for any number of accounts: pick yours with Block.Activity. To act on each block exactly once, store Block.Next in the same
+// Blocks yields every block from a cursor on, whole and in order, once its transfers and rises have the status wait. It costs the
+// same for any number of accounts: pick yours with Block.Activity. To act on each block exactly once, store Block.Next in the same
 // transaction, and start from it after a restart.
 //
 // A gateway can delay a block, but cannot invent, alter or leave out a transfer, since the signers' header covers them all.
@@ -108,10 +107,8 @@ func (f *blockFeed) advance(ctx context.Context) error {
 		if time.Since(began) > time.Duration(count)*f.interval {
 			f.client.preferred.Add(1)
 		}
-		for _, block := range blocks[:filled] {
-			if err := f.give(ctx, block); err != nil {
-				return err
-			}
+		if err := f.giveAll(ctx, blocks[:filled]); err != nil {
+			return err
 		}
 		if err != nil {
 			return err
@@ -149,8 +146,20 @@ func (f *blockFeed) fill(ctx context.Context, blocks []*Block) (int, error) {
 	})
 }
 
-// give completes a block, and yields it.
-func (f *blockFeed) give(ctx context.Context, b *Block) (err error) {
+// giveAll waits for the blocks' statuses side by side. One round trip after another could take longer than the blocks took to make.
+func (f *blockFeed) giveAll(ctx context.Context, blocks []*Block) error {
+	settled, stop := startAll(ctx, len(blocks), func(ctx context.Context, i int) error { return f.client.settleTransfers(ctx, blocks[i], f.wait) })
+	defer stop()
+	for i, block := range blocks {
+		if err := f.give(ctx, block, settled[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// give completes a block, and yields it once it has the status.
+func (f *blockFeed) give(ctx context.Context, b *Block, transfersSettled <-chan error) (err error) {
 	c := f.client
 	if f.at.Parent != (ledger.Hash{}) && b.Parent != f.at.Parent {
 		return fmt.Errorf("block %d does not follow block %s: %w", b.Height, f.at.Parent.Short(), ErrOtherChain)
@@ -166,7 +175,10 @@ func (f *blockFeed) give(ctx context.Context, b *Block) (err error) {
 		}
 		b.Rises = f.settings.Rises(b.Settings)
 	}
-	if err := c.settleBlock(ctx, b, f.wait); err != nil {
+	if err = <-transfersSettled; err == nil && b.Count == 0 && len(b.Rises) > 0 {
+		err = c.settleHeader(ctx, &b.Header, f.wait)
+	}
+	if err != nil {
 		return err
 	}
 	c.prove(b.Height)
@@ -208,33 +220,22 @@ func asHole(err error, height uint64) error {
 	return err
 }
 
-// settleBlock waits until a block's transfers have a status. They all have the same, so the first one's receipt shows it.
-func (c *Client) settleBlock(ctx context.Context, b *Block, goal Status) error {
-	if len(b.Transfers) == 0 {
-		return nil
+// startAll runs tasks at once. Its function ends them, and waits for them.
+func startAll(ctx context.Context, count int, task func(context.Context, int) error) (results []chan error, stop func()) {
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	for i := range count {
+		result := make(chan error, 1)
+		results = append(results, result)
+		running.Go(func() { result <- task(ctx, i) })
 	}
-	first := c.newOutcome(b.Transfers[0])
-	first.Status, first.Height, first.BlockHash = Confirmed, b.Height, b.Hash()
-	switch c.settle(ctx, []*Outcome{&first}, goal); {
-	case !first.Status.Reached(goal):
-		return cmp.Or(c.verifier.Err(), ctx.Err())
-	case first.BlockHash != b.Hash():
-		return fmt.Errorf("block %d is not the one that is %s: %w", b.Height, goal, ErrOtherChain)
-	}
-	return nil
+	return results, func() { cancel(); running.Wait() }
 }
 
 // sideBySide runs tasks at once. It returns how many of the first succeeded, and the error of the next.
 func sideBySide(ctx context.Context, count int, task func(context.Context, int) error) (int, error) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make([]chan error, count)
-	for i := range results {
-		results[i] = make(chan error, 1)
-		running.Go(func() { results[i] <- task(ctx, i) })
-	}
+	results, stop := startAll(ctx, count, task)
+	defer stop()
 	for i, result := range results {
 		if err := <-result; err != nil {
 			return i, err

@@ -250,6 +250,19 @@ func (v *Verifier) receipt(r *Receipt, finalBy time.Time) (*Proven, error) {
 	return p, nil
 }
 
+// Settlement checks the link from a block to the base chain, where no receipt can: the block may have no transfer. The caller must
+// have proven the block, and any later one that is anchored. For the block's status, call CheckBase.
+func (v *Verifier) Settlement(block *Header, s *Settlement) (*Proven, error) {
+	if err := v.checkAnchor(v.Lineage(), s, block); err != nil {
+		return nil, err
+	}
+	baseBlocks, err := s.checkBurial()
+	if err != nil {
+		return nil, err
+	}
+	return &Proven{Height: block.Height, BlockHash: block.Hash(), Time: block.Time(), Epoch: block.Epoch, BaseBlocks: baseBlocks}, nil
+}
+
 // checkAnchor checks that the transaction holds a certified anchor of top, which descends from block.
 func (v *Verifier) checkAnchor(known Lineage, s *Settlement, block *Header) error {
 	hash, top := block.Hash(), topOf(block, s)

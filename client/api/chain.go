@@ -65,6 +65,11 @@ type Block struct {
 	Transfers     []string    `json:"transfers,omitzero" required:"false" nullable:"false" doc:"With transfers=true: raw."`
 }
 
+// BlockSettlement answers GET /v1/blocks/{height}/settlement.
+type BlockSettlement struct {
+	Settlement string `json:"settlement,omitempty" doc:"Raw, as in a receipt: the path to the block's anchor, and the base headers that bury it. Absent until the block is anchored."`
+}
+
 // BlockPath answers GET /v1/blocks/{height}/path.
 type BlockPath struct {
 	Path []string `json:"path" nullable:"false" doc:"The hashes that lead from the block's own to the history root in the later block's header, the lowest first."`

@@ -91,6 +91,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*request).block)
 	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*request).blockTransfers)
 	route(r, "GET /v1/blocks/{height}/path", "getBlockPath", "The proof that a later block descends from this one.", (*request).blockPath)
+	route(r, "GET /v1/blocks/{height}/settlement", "getBlockSettlement", "The proof that a block is anchored or final, even if it has no transfer.", (*request).blockSettlement)
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*request).signers)
 	route(r, "GET /v1/lineage", "getLineage", "The next changes of signers, for a client that has missed more than one proof can carry.", (*request).lineage)
 	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*request).settings)

@@ -141,7 +141,7 @@ func (b *bundler) closeBlock() error {
 	block := ledger.BundledBlock{Transfers: b.open, Header: signed.Header, Certificate: signed.Certificate}
 	block.Hashes, err = b.subtreeRoots(&signed.Header, ledger.OtherSubtrees(int(signed.Count), block.Transfers))
 	if err == nil && b.query.WithAnchors {
-		block.Settlement, err = b.settlement(b.height)
+		block.Settlement, err = b.Settlement(b.height)
 	}
 	if err != nil {
 		return err

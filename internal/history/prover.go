@@ -33,7 +33,7 @@ func (p *Prover) Receipt(e *Entry) (*ledger.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Settlement, err = p.settlement(height)
+	r.Settlement, err = p.Settlement(height)
 	if err != nil {
 		return nil, err
 	}
@@ -81,8 +81,8 @@ func (p *Prover) shownLineage() (*lineage, error) {
 	return &lineage{blocks: l.blocks.Below(p.View.FinalHeight + 1), counts: l.counts}, nil
 }
 
-// settlement returns nil if a block is not anchored.
-func (p *Prover) settlement(height uint64) (*ledger.Settlement, error) {
+// Settlement links a block to its anchor. It returns nil if the block has none.
+func (p *Prover) Settlement(height uint64) (*ledger.Settlement, error) {
 	if height > p.View.AnchoredHeight {
 		return nil, nil
 	}
