@@ -23,12 +23,14 @@ const (
 	HoldReceived    ActivityType = "hold.received" // the account is the pocket; its payee has nothing until a take
 	RefundSent      ActivityType = "refund.sent"
 	RefundReceived  ActivityType = "refund.received" // the account's own money is back from a pocket
+	FreezerActed    ActivityType = "freezer.acted"   // the account froze, unfroze or admitted another, and paid it the amount
+	FeePaid         ActivityType = "fee.paid"        // the account paid itself, as wallets do to use up a nonce; only the fee left it
 )
 
 // ActivityTypes lists them all.
 var ActivityTypes = []ActivityType{
 	PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, AccountAdmitted, SupplyRaised,
-	HoldSent, HoldReceived, RefundSent, RefundReceived,
+	HoldSent, HoldReceived, RefundSent, RefundReceived, FreezerActed, FeePaid,
 }
 
 // An Activity is one thing that a block did to one account.
@@ -41,13 +43,16 @@ type Activity struct {
 	Transfer ledger.Transfer // nil for a rise of supply
 }
 
-// Activity yields what the block did to the accounts that are watched, in order. It leaves out a payment from an account to
-// itself, with which wallets use up a nonce.
+// Activity yields what the block did to the accounts that are watched, in order. It leaves out the fees that a producer
+// earns, and a payment from an account to itself that cost nothing.
 func (b *Block) Activity(watched func(ledger.Key) bool) iter.Seq[Activity] {
 	return func(yield func(Activity) bool) {
 		for i, t := range b.Transfers {
 			ofSender, ofReceiver := typesOf(t)
 			a := Activity{Type: ofSender, Account: t.From(), Currency: t.Currency(), Amount: t.Amount(), Index: uint32(i), Transfer: t}
+			if ofSender == FeePaid {
+				a.Amount = 0
+			}
 			if a.Type != "" && watched(a.Account) && !yield(a) {
 				return
 			}
@@ -67,11 +72,11 @@ func (b *Block) Activity(watched func(ledger.Key) bool) iter.Seq[Activity] {
 func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 	switch kind := t.Kind(); {
 	case kind == ledger.Freeze:
-		return "", AccountFrozen
+		return FreezerActed, AccountFrozen
 	case kind == ledger.Unfreeze:
-		return "", AccountUnfrozen
+		return FreezerActed, AccountUnfrozen
 	case kind == ledger.Admit:
-		return "", AccountAdmitted
+		return FreezerActed, AccountAdmitted
 	case kind == ledger.Seize && t.From() == t.To():
 		return AccountSeized, ""
 	case kind == ledger.Seize:
@@ -80,6 +85,8 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return HoldSent, HoldReceived
 	case t.IsRefund():
 		return RefundSent, RefundReceived
+	case t.From() == t.To() && t.Fee() > 0:
+		return FeePaid, ""
 	case t.From() == t.To():
 		return "", ""
 	case t.PaysSwept(): // the first rule version allowed it, but the receiver can never spend it

@@ -168,9 +168,39 @@ func TestOnlyAPaymentFromAnotherInTheAccountsCurrencyIsADeposit(t *testing.T) {
 		told, _, _ := r.activity(r.connect(r.honest), client.BlockCursor{}, ana.Address(), court.Address(), issuer.Address())
 		require.Equal(r, []string{
 			"2 supply.raised 1000000", "2 payment.sent 1000", "2 payment.sent 1000", "0 payment.received 1000", "2 payment.sent 1000",
-			"0 payment.sent 5", "1 account.frozen 10", "0 account.frozen 0", "0 account.seized 70", "1 seizure.received 70",
+			"0 fee.paid 0", "0 payment.sent 5", "1 account.frozen 10", "0 account.frozen 0", "0 account.seized 70", "1 seizure.received 70",
 			"0 account.unfrozen 0", "2 supply.raised 9",
 		}, told)
+	})
+}
+
+func TestOnlyAPaymentFromAnotherIsADepositEvenWithNoFee(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		own := ledger.KeyOf(ledger.DevKey(0))
+		r.Seal(r.sign(0, ledger.Payment{To: own, Amount: 7}), r.sign(0, ledger.Payment{To: shop, Amount: 1, Nonce: 1}))
+		told, _, _ := r.activity(r.connect(r.honest), client.BlockCursor{}, own)
+		require.Equal(r, []string{"0 payment.sent 1"}, told)
+	})
+}
+
+func TestAllThatLeavesAnAccountIsInItsActivity(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.listPesos()
+		books := map[ledger.Key]uint64{ana.Address(): r.balance(ana), freezer.Address(): r.balance(freezer)}
+		from := client.BlockCursor{Height: r.Seal() + 1}
+		r.pays(r.walletOf(ana), client.Payment{To: ana.Address(), Amount: 1, Fee: 500})
+		r.set(ledger.Freeze, court)
+		r.set(ledger.Unfreeze, court)
+		for block, err := range r.connect(r.honest).Blocks(r.minute(), from, client.Confirmed) {
+			if err != nil {
+				break
+			}
+			for a := range block.Activity(func(k ledger.Key) bool { return books[k] > 0 }) {
+				require.NotEqual(r, client.PaymentReceived, a.Type)
+				books[a.Account] -= a.Amount + a.Transfer.Fee()
+			}
+		}
+		require.Equal(r, map[ledger.Key]uint64{ana.Address(): r.balance(ana), freezer.Address(): r.balance(freezer)}, books)
 	})
 }
 

@@ -33,8 +33,9 @@ First name the accounts, with quillway notify add.
 
 Only payment.received is a deposit. The other types are payment.sent, seizure.received,
 account.seized, account.frozen, account.unfrozen, account.admitted, supply.raised,
-hold.sent, hold.received, refund.sent and refund.received. A payment from a pocket to its
-payee has the kind take or exchange in its entry.`,
+hold.sent, hold.received, refund.sent, refund.received, freezer.acted, and fee.paid for a
+payment to the account itself. A payment from a pocket to its payee has the kind take or
+exchange in its entry. The fees that a producer earns are only in its statement.`,
 		Example: `  echo "whsec_$(openssl rand -base64 32)" > secret
   quillway notify add customers.csv --state notify --create
   quillway notify --url https://shop.example/hooks --secret secret --state notify`,
@@ -43,12 +44,9 @@ payee has the kind take or exchange in its entry.`,
 			if err := notify.CheckURL(config.URL); err != nil {
 				return fmt.Errorf("--url: %w", err)
 			}
-			text, err := os.ReadFile(secretFile)
-			if err != nil {
+			var err error
+			if config.Secrets, err = readWebhookSecrets(secretFile); err != nil {
 				return err
-			}
-			if config.Secrets, err = notify.ParseSecrets(string(text)); err != nil {
-				return fmt.Errorf("%s: %w", secretFile, err)
 			}
 			for _, name := range types {
 				if !slices.Contains(client.ActivityTypes, client.ActivityType(name)) {
@@ -77,7 +75,7 @@ payee has the kind take or exchange in its entry.`,
 	flags.Uint64Var(&config.From, "from", 0, "go on from this `block`; each new value counts once (default: the cursor, or at first a minute before accounts were added)")
 	flags.StringVar(&status, "wait", string(client.Confirmed), "the `status` to wait for: confirmed, anchored or final")
 	flags.StringSliceVar(&types, "types", nil, "send only these `types` (default: all)")
-	flags.IntVar(&config.Concurrency, "concurrency", notify.DefaultConcurrency, "the most new webhooks under way to one endpoint")
+	flags.IntVar(&config.Concurrency, "concurrency", notify.DefaultConcurrency, "the most new webhooks under way to one endpoint, besides any that have taken over 2 s")
 	command.Flag("timeout").Usage, command.Flag("json").Hidden = "how long to try for the genesis", true
 	_ = cmp.Or(command.MarkFlagRequired("url"), command.MarkFlagRequired("secret"), command.MarkFlagRequired("state")) // all exist
 	command.AddCommand(
@@ -85,7 +83,48 @@ payee has the kind take or exchange in its entry.`,
 			"Add an account before you hand it out: no block that is made after this command has\nreturned is passed without it. A new ref is for those blocks only: earlier ones keep the\nref that they had, and go to the last url that was given with it."),
 		newNotifyChange("remove", "Removed", notify.List.RemoveFrom, "Stop watching accounts",
 			"An account is owed webhooks for all blocks up to a minute after this command, even those\nthat the notifier has yet to read. What it is still owed waits until it is added again."),
+		newNotifySecret(),
 	)
+	return command
+}
+
+func readWebhookSecrets(file string) ([]notify.Secret, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := notify.ParseSecrets(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return secrets, nil
+}
+
+func newNotifySecret() *cobra.Command {
+	var file string
+	command := &cobra.Command{
+		Use:   "secret URL",
+		Short: "Print the secret for a url that a row names",
+		Long: `Whoever can check a webhook's signature can also forge one. So only --url gets webhooks that
+are signed with --secret itself, and every other url has a secret that is derived from it.
+Give URL exactly as the rows have it. One secret is printed for each line of --secret.`,
+		Example: "  quillway notify secret https://partner.example/hooks --secret secret",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secrets, err := readWebhookSecrets(file)
+			if err := cmp.Or(notify.CheckURL(args[0]), err); err != nil {
+				return err
+			}
+			for _, secret := range secrets {
+				if _, err := fmt.Fprintln(cmd.OutOrStdout(), secret.For(args[0]).Text()); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&file, "secret", "", "the notifier's `file` of secrets")
+	_ = command.MarkFlagRequired("secret") // it exists
 	return command
 }
 

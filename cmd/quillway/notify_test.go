@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
@@ -53,6 +54,7 @@ func TestNotifyTellsOfEachFinalPaymentThroughAKill(t *testing.T) {
 	const line = "notify --secret secret --state state --from 1 --wait final --url "
 	require.Contains(t, s.quillway(1, line+endpoint.URL), "openssl rand")
 	s.write("secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n")
+	require.Contains(t, s.quillway(0, "notify secret https://partner.example/hooks --secret secret"), "whsec_5zSCkTjHBpq6OAL9klemIDPZFEpUoBN1swTo79GqgI0=")
 	require.Contains(t, s.quillway(1, line+endpoint.URL), "first run: quillway notify add")
 	require.Contains(t, s.quillway(1, "notify add accounts.csv --state stat"), "no notifier's folder")
 	require.Contains(t, s.quillway(0, "notify add accounts.csv --state state --create"), "Added accounts: 1")
@@ -74,4 +76,40 @@ func TestNotifyTellsOfEachFinalPaymentThroughAKill(t *testing.T) {
 		first = next()
 	}
 	require.Equal(t, []string{"/mended payment.received final [{5}]", "/mended payment.received final [{6}]"}, []string{first, next()})
+}
+
+func TestNotifyTellsOfARiseOfSupplyOnlyOnceItIsFinal(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{Money: true, Accounts: 300, Signers: 1, Gateways: 1, BaseInterval: time.Second})
+	s := newShell(t, network)
+	c, err := client.New(client.Config{Gateways: network.Manifest().Gateways, Genesis: network.Genesis})
+	require.NoError(t, err)
+	heights := make(chan uint64, 1000)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var body struct{ Data struct{ Height uint64 } }
+		if json.NewDecoder(request.Body).Decode(&body) == nil {
+			heights <- body.Data.Height
+		}
+	}))
+	defer endpoint.Close()
+	s.write("accounts.csv", network.Genesis.Settings.Currencies().Of(1).Issuer.Address())
+	s.write("secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n")
+	s.quillway(0, "notify add accounts.csv --state state --create")
+	command := s.command(t.Context(), devnettest.Program(t), strings.Fields("notify --secret secret --state state --wait final --url "+endpoint.URL)...)
+	command.Stderr = t.Output()
+	require.NoError(t, child.Start(command))
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+
+	var proposal struct{ Hash string }
+	s.json(0, "settings propose --currency MXN,supply=400000000000.00", &proposal)
+	s.quillway(0, "settings approve proposal.json --config devnet/signer-0/config.toml --out approval --hash "+proposal.Hash)
+	s.quillway(0, "settings submit proposal.json approval")
+	select {
+	case height := <-heights:
+		status, err := c.Status(t.Context())
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, status.FinalHeight, height)
+	case <-time.After(3 * time.Minute):
+		t.Fatal("the rise was not told")
+	}
 }

@@ -21,11 +21,15 @@ const (
 	maxDoublings = 6
 	// maxInARow is how many of an account's webhooks are sent before others get their turn.
 	maxInARow = 64
+	// A request that has taken slowAfter gives up its place among the concurrent ones, so that those which hang hold up few others.
+	// With the timeout of 15 s, at most eight times as many are then under way.
+	slowAfter = 2 * time.Second
 )
 
 // tuning is what tests change.
 type tuning struct {
 	firstRetry time.Duration
+	slowAfter  time.Duration
 	disk       vfs.FS
 }
 
@@ -57,6 +61,7 @@ type courier struct {
 	sender      *sender
 	concurrency int
 	tick        time.Duration
+	slowAfter   time.Duration
 	accounts    *accounts
 	waiting     atomic.Int64 // webhooks
 
@@ -70,7 +75,7 @@ type courier struct {
 func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
 		queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
-		lines: map[ledger.Key]*line{}, lanes: map[laneID]*lane{},
+		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[ledger.Key]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
 	return c
@@ -181,12 +186,14 @@ func (c *courier) work(ctx context.Context, id laneID) error {
 		if l == nil {
 			break
 		}
-		delivered, err := c.deliver(ctx, l.account, first, end)
+		v, err := c.deliver(ctx, id, l.account, first, end)
 		if err != nil {
 			return err
 		}
-		c.finish(l, delivered, first+delivered < end)
-		if delivered == 0 && id.retries {
+		if c.finish(l, v); v.replaced {
+			break
+		}
+		if v.delivered == 0 && id.retries {
 			wait.For(ctx, c.tick/10) // or millions of accounts would keep a core busy with an endpoint that is down
 		}
 	}
@@ -209,39 +216,58 @@ func (c *courier) next(id laneID) (_ *line, first, end uint64) {
 	return l, l.first, min(l.saved, l.first+maxInARow)
 }
 
-// deliver sends an account's webhooks until one is not taken.
-func (c *courier) deliver(ctx context.Context, account ledger.Key, first, end uint64) (delivered uint64, _ error) {
-	for number := first; number < end; number++ {
+// A visit is what came of a worker's turn with a line.
+type visit struct {
+	delivered uint64
+	failed    bool
+	rest      time.Duration // that the endpoint then asked for
+	replaced  bool          // another worker has this one's place, so it must end
+}
+
+// deliver sends an account's webhooks until one is slow, or is not taken.
+func (c *courier) deliver(ctx context.Context, id laneID, account ledger.Key, first, end uint64) (v visit, _ error) {
+	for number := first; number < end && !v.replaced; number++ {
 		message, err := c.queue.message(account, number)
 		if err != nil {
-			return 0, err
+			return v, err
 		}
 		url, err := c.urlFor(account, refIn(message))
-		if err != nil {
-			return 0, err
+		if v.failed = url == ""; v.failed {
+			return v, err
 		}
-		if url == "" || !c.sender.send(ctx, url, account, message) {
+		slow := time.AfterFunc(c.slowAfter, func() { c.replaceWorker(id) })
+		taken, rest := c.sender.send(ctx, url, account, message)
+		if v.failed, v.rest, v.replaced = !taken, rest, !slow.Stop(); v.failed {
 			break
 		}
 		if err := c.queue.remove(account, number); err != nil {
-			return 0, err
+			return v, err
 		}
-		delivered++
+		v.delivered++
 	}
-	return delivered, nil
+	return v, nil
 }
 
-func (c *courier) finish(l *line, delivered uint64, failed bool) {
-	c.waiting.Add(-int64(delivered))
+func (c *courier) replaceWorker(id laneID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l.first += delivered; delivered > 0 {
+	if c.start != nil {
+		c.start(id)
+	}
+}
+
+func (c *courier) finish(l *line, v visit) {
+	c.waiting.Add(-int64(v.delivered))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l.first += v.delivered; v.delivered > 0 {
 		l.failures = 0
 	}
 	switch {
-	case failed:
+	case v.failed:
 		longest := uint8(1) << l.failures
-		l.failures, l.restsFor = min(l.failures+1, maxDoublings), longest-rand.N(longest/4+1)
+		asked := uint8(min((v.rest+c.tick-1)/c.tick+1, 1<<maxDoublings)) // the first tick may come at once
+		l.failures, l.restsFor = min(l.failures+1, maxDoublings), max(asked, longest-rand.N(longest/4+1))
 		c.resting = append(c.resting, l)
 	case l.first < l.saved:
 		c.schedule(l)

@@ -105,7 +105,11 @@ func (f *firm) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	id := request.Header.Get("Webhook-Id")
-	assert.Equal(f, signature(f.Secrets, id, request.Header.Get("Webhook-Timestamp"), body), request.Header.Get("Webhook-Signature"))
+	secrets := f.Secrets
+	if url := f.URL + request.URL.Path; request.URL.Path != "/" {
+		secrets = []Secret{secrets[0].For(url), secrets[1].For(url)}
+	}
+	assert.Equal(f, signature(secrets, id, request.Header.Get("Webhook-Timestamp"), body), request.Header.Get("Webhook-Signature"))
 	assert.Less(f, len(body), 100_000)
 	f.mu.Lock()
 	if earlier, ok := f.bodies[id]; ok {

@@ -56,6 +56,8 @@ func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
 	options := &pebble.Options{
 		FS: disk, FormatMajorVersion: pebble.FormatWALSyncChunks, MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, Logger: quiet{pebble.DefaultLogger},
 	}
+	// Pebble would try a flush again with no pause or end, and Open would wait for it.
+	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) { options.Logger.Fatalf("%s cannot be written: %v", dir, err) }}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(dir, options)
 	if err != nil {

@@ -25,13 +25,14 @@ const (
 // A sender makes the requests.
 type sender struct {
 	http     *http.Client
-	secrets  []Secret
+	usualURL string
+	secrets  []Secret // of the usual url
 	log      *slog.Logger
 	warnings rate.Sometimes
 }
 
 func newSender(config Config, concurrency int) *sender {
-	return &sender{secrets: config.Secrets, log: config.Log, warnings: rate.Sometimes{Interval: warnEvery}, http: &http.Client{
+	return &sender{usualURL: config.URL, secrets: config.Secrets, log: config.Log, warnings: rate.Sometimes{Interval: warnEvery}, http: &http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: dial.Default.DialContext, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxIdleConnsPerHost: 2 * concurrency, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout, MaxResponseHeaderBytes: maxReplyBytes,
@@ -42,37 +43,56 @@ func newSender(config Config, concurrency int) *sender {
 	}}
 }
 
-// send reports whether the endpoint has taken a message.
-func (s *sender) send(ctx context.Context, url string, account ledger.Key, message []byte) bool {
-	err := s.post(ctx, url, string(message[:idBytes]), message[idBytes:])
+func (s *sender) secretsOf(url string) (secrets []Secret) {
+	if url == s.usualURL {
+		return s.secrets
+	}
+	for _, secret := range s.secrets {
+		secrets = append(secrets, secret.For(url))
+	}
+	return secrets
+}
+
+// send reports whether the endpoint has taken a message, and otherwise how long it has asked to be left alone.
+func (s *sender) send(ctx context.Context, url string, account ledger.Key, message []byte) (taken bool, rest time.Duration) {
+	rest, err := s.post(ctx, url, string(message[:idBytes]), message[idBytes:])
 	if err != nil && ctx.Err() == nil {
 		s.warnings.Do(func() {
 			s.log.Warn("a webhook was not taken, and will be sent again", "account", account.Address(), "error", err)
 		})
 	}
-	return err == nil
+	return err == nil, rest
 }
 
-func (s *sender) post(ctx context.Context, url, id string, body []byte) error {
+func (s *sender) post(ctx context.Context, url, id string, body []byte) (rest time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	now := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header = http.Header{
 		"Content-Type": {"application/json"}, "User-Agent": {"quillway-notify"},
-		"Webhook-Id": {id}, "Webhook-Timestamp": {now}, "Webhook-Signature": {signature(s.secrets, id, now, body)},
+		"Webhook-Id": {id}, "Webhook-Timestamp": {now}, "Webhook-Signature": {signature(s.secretsOf(url), id, now, body)},
 	}
 	response, err := s.http.Do(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes) // only so that the connection can be used again
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s answered %d", request.URL.Redacted(), response.StatusCode)
+		return retryAfter(response.Header.Get("Retry-After")), fmt.Errorf("%s answered %d", request.URL.Redacted(), response.StatusCode)
 	}
-	return nil
+	return 0, nil
+}
+
+// retryAfter reads seconds or a date. Anything else asks for no rest.
+func retryAfter(header string) time.Duration {
+	if date, err := http.ParseTime(header); err == nil {
+		return max(time.Until(date), 0)
+	}
+	seconds, _ := strconv.ParseUint(header, 10, 32) // too large a number gives the largest
+	return time.Duration(seconds) * time.Second
 }

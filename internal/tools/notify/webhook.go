@@ -43,6 +43,16 @@ func ParseSecrets(text string) (secrets []Secret, _ error) {
 	return secrets, nil
 }
 
+// For returns the secret of a url that a row names. Whoever can check a signature can also make one, so no two urls share a secret.
+func (s Secret) For(url string) Secret {
+	mac := hmac.New(sha256.New, s)
+	mac.Write([]byte("url " + url)) // no webhook's signed text begins so
+	return mac.Sum(nil)
+}
+
+// Text is the form that ParseSecrets and the specification's libraries read.
+func (s Secret) Text() string { return "whsec_" + base64.StdEncoding.EncodeToString(s) }
+
 // signature returns the header webhook-signature.
 func signature(secrets []Secret, id, timestamp string, body []byte) string {
 	signatures := make([]string, len(secrets))
@@ -85,7 +95,7 @@ type entry struct {
 	Amount uint64 `json:"amount,string"`
 	Fee    uint64 `json:"fee,string"`
 	Memo   string `json:"memo,omitempty"` // in hex
-	Kind   string `json:"kind,omitempty"` // only for a pocket's kinds, since a take and an exchange have the type of a payment
+	Kind   string `json:"kind,omitempty"` // only for a pocket's kinds and a freezer's, which share their types
 }
 
 // refIn reads a message's ref. No string can hold the field's name, since its quotes would be escaped.
@@ -132,7 +142,7 @@ func (n *notifier) compose(block *client.Block) ([]webhook, error) {
 		for _, a := range run {
 			p.Data.Entries = append(p.Data.Entries, entryOf(a, p.Data.Account, chainID))
 		}
-		message, _ = json.Append(appendID(message[:0], hash, run), &p, 0) // it has only strings and numbers
+		message, _ = json.Append(appendID(message[:0], hash, n.Wait, run), &p, 0) // it has only strings and numbers
 		webhooks = append(webhooks, webhook{account: account, message: slices.Clone(message)})
 	}
 	return webhooks, nil
@@ -142,7 +152,7 @@ func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {
 	e := entry{Index: a.Index, To: address, Amount: a.Amount}
 	if t := a.Transfer; t != nil {
 		e.ID, e.Fee, e.Memo = t.ID(chainID).String(), t.Fee(), hex.EncodeToString(t.Memo())
-		if t.Kind().OfPocket() {
+		if t.Kind().OfPocket() || a.Type == client.FreezerActed {
 			e.Kind = t.Kind().String()
 		}
 		if t.From() == a.Account {
@@ -155,8 +165,12 @@ func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {
 }
 
 // appendID draws on the chain alone, so a second notifier, or one that has lost its folder, gives the same entries the same id.
-func appendID(message []byte, block ledger.Hash, run []client.Activity) []byte {
+// Each status has its own, or an endpoint that drops repeats would never hear of the second.
+func appendID(message []byte, block ledger.Hash, status client.Status, run []client.Activity) []byte {
 	name := slices.Concat(block[:], run[0].Account[:], []byte(run[0].Type))
+	if status != client.Confirmed {
+		name = append(name, " "+status...)
+	}
 	sum := sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(name, run[0].Index), uint32(len(run))))
 	return hex.AppendEncode(append(message, "msg_"...), sum[:16])
 }

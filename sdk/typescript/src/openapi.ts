@@ -137,6 +137,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/blocks/{height}/settlement": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The proof that a block is anchored or final, even if it has no transfer. */
+        get: operations["getBlockSettlement"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/blocks/{height}/transfers": {
         parameters: {
             query?: never;
@@ -593,6 +610,12 @@ export interface components {
         BlockPath: {
             /** @description The hashes that lead from the block's own to the history root in the later block's header, the lowest first. */
             path: string[];
+        } & {
+            [key: string]: unknown;
+        };
+        BlockSettlement: {
+            /** @description Raw, as in a receipt: the path to the block's anchor, and the base headers that bury it. Absent until the block is anchored. */
+            settlement?: string;
         } & {
             [key: string]: unknown;
         };
@@ -1747,6 +1770,52 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["BlockPath"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getBlockSettlement: {
+        parameters: {
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description Of the block. */
+                height: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BlockSettlement"];
                 };
             };
             /** @description Error */
