@@ -14,7 +14,7 @@ import (
 // lose history.
 const MinKeepers = 2
 
-// Additions are the settings that rule version 2 adds. They travel in Settings.More.
+// Additions are the settings that rule versions after the first add. They travel in Settings.More.
 //
 // To add one, give it a field here and the next line of fields. Its zero value must mean what held before it was added,
 // since settings that are already in a chain lack it.
@@ -30,6 +30,8 @@ type Additions struct {
 	Pace Pace
 	// Currencies leave out the prices of currency 0. Read them with Settings.Currencies.
 	Currencies Currencies
+	// Joining are the nodes that the next switch may make signers or listed gateways. See NoticeRuleVersion.
+	Joining []Key
 }
 
 // A GatewayRate is the promise to one listed gateway, in transfers a second.
@@ -52,6 +54,7 @@ func (a *Additions) fields() []layout {
 		func(c *codec.Codec) { codec.List(c, &a.Rates, MaxListedGateways) },
 		a.Pace.Code,
 		a.Currencies.Code,
+		func(c *codec.Codec) { codec.List(c, &a.Joining, maxJoining) },
 	}
 }
 
@@ -180,5 +183,5 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return cmp.Or(s.Additions().Pace.validate(), s.Additions().Currencies.validate())
+	return cmp.Or(s.Additions().Pace.validate(), s.Additions().Currencies.validate(), s.validateJoining())
 }

@@ -50,7 +50,7 @@ func (l *loop) noteAwaited(state tenure.State) {
 func (n *Node) nameMembers(keys []ledger.Key) string {
 	tip, names := n.chain.Tip(), make([]string, len(keys))
 	for i, key := range keys {
-		names[i] = key.Short()
+		names[i] = "newcomer " + key.Short()
 		if s, member := tip.Signers.Index(key); member {
 			names[i] = "signer " + cmp.Or(tip.Signers.Signers[s].Name, key.Short())
 		} else if g := slices.IndexFunc(tip.Settings.Gateways, func(g ledger.Member) bool { return g.Key == key }); g >= 0 {

@@ -39,7 +39,7 @@ func stopWaiting(signers ...*host) {
 	for _, h := range signers {
 		missing, err := StopWaiting(h.cluster.t.Context(), h.config.FS, h.config.VotesDir)
 		require.NoError(h.cluster.t, err)
-		require.Regexp(h.cluster.t, `^(signer|gateway) \S`, missing)
+		require.Regexp(h.cluster.t, `^(signer|gateway|newcomer) \S`, missing)
 	}
 }
 

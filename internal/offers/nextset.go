@@ -26,6 +26,9 @@ const (
 // couldSign reports whether those that an offer waits for say, now, that they could go on after the switch. Their word
 // is enough: they have been approved, and could as well stop a moment later.
 func (b *Book) couldSign(ctx context.Context, o *offer) bool {
+	if o.adds && !b.noticeIsFinal() {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, nextSetPatience)
 	defer cancel()
 	for _, members := range o.oneOf {
@@ -38,6 +41,13 @@ func (b *Book) couldSign(ctx context.Context, o *offer) bool {
 		}
 	}
 	return o.next == nil || b.enoughAreReady(ctx, o.next.Signers, o.change, o.next.IsQuorum)
+}
+
+// noticeIsFinal reports whether the switch that named those who are joining is final. It goes by the depth on the present
+// fork: the final height outlives an anchor that the base chain has lost, and a node on an old disk would not know that height.
+func (b *Book) noticeIsFinal() bool {
+	switches := b.Chain.Switches()
+	return len(switches) == 0 || b.Tracker.View().Depth(switches[len(switches)-1]) >= ledger.FinalDepth
 }
 
 // enoughAreReady asks all at once, and stops waiting when the weight of those that are ready is enough.

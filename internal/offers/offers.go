@@ -9,6 +9,8 @@
 //     itself, so no quorum ever ends turns for a switch that producers are right to leave out;
 //   - a signer asks once more before it pledges, since the producer may be hostile.
 //
+// A switch that adds members waits in the same way until its notice is final: see ledger.NoticeRuleVersion.
+//
 // A node checks each saved switch again when it starts, and ignores a damaged file.
 package offers
 
@@ -59,6 +61,7 @@ type offer struct {
 	since  uint64            // the height of the tip when it came
 	next   *ledger.SignerSet // see whoMustRun
 	oneOf  []ledger.Members  // likewise
+	adds   bool              // it adds members, and so waits until its notice is final
 
 	passedAt time.Time                // when an offer of it was last passed on
 	answered atomic.Bool              // at a signer: the next set could sign, when it was last asked
@@ -67,7 +70,7 @@ type offer struct {
 }
 
 // waits reports whether the switch needs vouching.
-func (o *offer) waits() bool { return o.next != nil || len(o.oneOf) > 0 }
+func (o *offer) waits() bool { return o.next != nil || len(o.oneOf) > 0 || o.adds }
 
 // isPossible reports, at a signer, whether a block could carry the switch now.
 func (o *offer) isPossible() bool { return !o.waits() || o.answered.Load() }
@@ -176,6 +179,7 @@ func (b *Book) asks() bool {
 func (b *Book) holdSwitch(tip *ledger.Tip, change *ledger.Switch) *offer {
 	o := &offer{change: change, hash: change.Statement().Hash, since: tip.Height, vouched: map[ledger.Key]time.Time{}}
 	o.next, o.oneOf = whoMustRun(tip, change)
+	o.adds = tip.NeedsNotice(change)
 	defer b.Redial()
 	b.mu.Lock()
 	defer b.mu.Unlock()

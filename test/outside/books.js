@@ -21,7 +21,7 @@ function listedCurrencies(more) {
   const currency = () => ({
     code: r.bytes().toString(), decimals: r.u8(), minFee: r.u64(), reserve: r.u64(), supply: r.u64(), issuer: key(), freezer: key(), seizer: key(), closed: r.u8() === 1,
   })
-  const skip = { 1: () => r.list(r.hash), 2: r.hash, 3: () => r.list(() => r.take(36)), 4: () => r.take(8) }
+  const skip = { 1: () => r.list(r.hash), 2: r.hash, 3: () => r.list(() => r.take(36)), 4: () => r.take(8), 6: () => r.list(r.hash) }
   while (r.rest.length > 0) {
     const tag = r.u8()
     if (tag === 5) return r.list(currency)

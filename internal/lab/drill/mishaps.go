@@ -108,15 +108,17 @@ func (r *Run) change(edits succession.Edits) (await func()) {
 		r.Must(err)
 		r.Must(tally.Add(approval))
 	}
-	change, err := tally.Switch()
+	changes, err := tally.Switches()
 	r.Must(err)
 	interval := r.Net.Genesis.BlockInterval()
 	delay := time.Duration(r.Random.Int64N(int64(8 * interval)))
 	stop := r.inBackground(func(ctx context.Context) {
 		for pause := delay; wait.For(ctx, pause); pause = interval {
-			offering, cancel := context.WithTimeout(ctx, askTimeout)
-			_ = c.OfferSwitch(offering, change) // a fault may have taken the gateway
-			cancel()
+			for _, change := range changes {
+				offering, cancel := context.WithTimeout(ctx, askTimeout)
+				_ = c.OfferSwitch(offering, change) // a fault may have taken the gateway, and only one of them is next
+				cancel()
+			}
 		}
 	})
 	return func() {

@@ -35,13 +35,16 @@ func settingsChange(r *Run) {
 	})
 	r.Scene("its successor carries the change that removes it in turn", HandOff, func() {
 		acting, smaller := r.acting(), r.settings().MaxBlockBytes/2
-		r.submit(r.approved("--remove-standing", acting, "--add-standing", r.node(ousted).DescriptorFile(),
-			"--add-gateway", unlisted+"="+r.node(unlisted).DescriptorFile(), "--max-block-bytes", fmt.Sprint(smaller)))
+		r.submit(r.approved("--remove-standing", acting, "--add-standing", r.node(ousted).DescriptorFile(), "--max-block-bytes", fmt.Sprint(smaller)))
 		now := r.settings()
-		r.Require(!now.Standing.Has(r.keyOf(acting)) && now.Standing.Has(r.keyOf(ousted)) && now.Gateways.Has(r.keyOf(unlisted)) && now.MaxBlockBytes == smaller,
+		r.Require(!now.Standing.Has(r.keyOf(acting)) && now.Standing.Has(r.keyOf(ousted)) && now.MaxBlockBytes == smaller,
 			"the settings are not those that were approved: %+v", now)
 	})
 	r.Heal(halt)
+	r.Scene("the gateway is listed again, once its notice is final", HandOff, func() {
+		r.submit(r.approved("--add-gateway", unlisted+"="+r.node(unlisted).DescriptorFile()))
+		r.Require(r.settings().Gateways.Has(r.keyOf(unlisted)), "%s is not listed", unlisted)
+	})
 	r.changePrices()
 }
 

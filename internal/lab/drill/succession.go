@@ -47,10 +47,12 @@ func signerChange(r *Run) {
 	r.Scene("a third is replaced, through two reorgs", HandOff, func() { first = r.replaceThroughReorgs(thirds[0]) })
 	payer.pay(1)
 	r.Scene("the others leave in two switches, with no base block between", HandOff, func() {
+		joining, leaving := r.reshuffling(thirds[1], thirds[2], sleepers[1])
+		files := r.announced(joining...)
 		halt := r.Inject("halt_base")
-		r.submit(r.approved(r.replacing(thirds[1])...))
+		r.submit(files)
 		payer.pay(2)
-		r.submit(r.approved(r.reshuffling(thirds[2], sleepers[1])...))
+		r.submit(r.approved(leaving...))
 		r.retire(thirds[1], thirds[2])
 		r.Heal(halt)
 	})
@@ -104,7 +106,7 @@ func (r *Run) inThirds() (thirds [3][]string) {
 
 // replaceThroughReorgs switches in the middle of one reorg, and lets another drop the switch block's anchor.
 func (r *Run) replaceThroughReorgs(leaving []string) (height uint64) {
-	files := r.approved(r.replacing(leaving)...)
+	files := r.announced(r.replacing(leaving)...)
 	halt := r.steadyWithAnchor()
 	reorged := r.Inject("reorg depth=%d", reorgDepth)
 	r.Prove(reorged.Counts["anchors_dropped"] > 0, "the reorg did only %v", reorged.Counts)
@@ -144,18 +146,25 @@ func (r *Run) replacing(leaving []string) (flags []string) {
 	return flags
 }
 
-// reshuffling returns the flags for every other kind of change, in a set of another size.
-func (r *Run) reshuffling(leaving []string, absentee string) (flags []string) {
+// reshuffling returns the flags of two switches, with every kind of change, and sets of other sizes. All newcomers join in
+// the first, so that the second needs no notice. Those who take the place of the leaving get their weight only in the second.
+func (r *Run) reshuffling(replaced, leaving []string, absentee string) (first, second []string) {
 	set := r.signers().Signers
-	staying := set[slices.IndexFunc(set, func(s api.Signer) bool { return !slices.Contains(leaving, s.Name) })]
-	for _, name := range leaving {
-		flags = append(flags, "--remove", name)
+	find := func(is func(name string) bool) api.Signer {
+		return set[slices.IndexFunc(set, func(s api.Signer) bool { return is(s.Name) })]
 	}
-	for _, node := range r.addSigners(len(leaving)) {
-		flags = append(flags, "--add", node.DescriptorFile())
+	staying := find(func(name string) bool { return !slices.Contains(slices.Concat(replaced, leaving), name) })
+	first = r.replacing(replaced)
+	join := func(node devnet.Node, weight uint64) {
+		first = append(first, "--add", node.DescriptorFile(), "--weight", node.Name+"=1")
+		second = append(second, "--weight", fmt.Sprintf("%s=%d", node.Name, weight))
 	}
-	return append(flags, "--add", r.node(absentee).DescriptorFile(),
-		"--weight", fmt.Sprintf("%s=%d,%s=%d", absentee, staying.Weight/2, staying.Name, staying.Weight*3/4))
+	for i, node := range r.addSigners(len(leaving)) {
+		join(node, find(func(name string) bool { return name == leaving[i] }).Weight)
+		second = append(second, "--remove", leaving[i])
+	}
+	join(r.node(absentee), staying.Weight/2)
+	return first, append(second, "--weight", fmt.Sprintf("%s=%d", staying.Name, staying.Weight*3/4))
 }
 
 func (r *Run) signers() (set api.Signers) {
@@ -179,6 +188,15 @@ func (r *Run) approved(flags ...string) (files []string) {
 			files, weight = append(files, file), weight+signer.Weight
 		}
 	}
+	return files
+}
+
+// announced is approved for a change that adds members. It also waits until the notice is final, so that the change
+// needs no further base block.
+func (r *Run) announced(flags ...string) (files []string) {
+	files = r.approved(flags...)
+	r.command(append([]string{"signers", "submit", "--dir", r.Net.Dir, "--notice-only"}, files...)...)
+	r.AwaitBaseBlocks(1) // by when every signer has read the one that made it final
 	return files
 }
 

@@ -32,8 +32,10 @@ func (r *Report) coldStart(c *service.Checkup) string {
 
 // awaited names the members for which any signer says that it waits. This node may reach one that the signers do not hear.
 func awaited(c *service.Checkup) (names []string) {
+	named := map[ledger.Key]bool{}
 	consider := func(role string, key ledger.Key, name string) {
-		if weightWhere(c, func(s *standing.Condition) bool { return slices.Contains(s.Awaited, key) }) > 0 {
+		if !named[key] && weightWhere(c, func(s *standing.Condition) bool { return slices.Contains(s.Awaited, key) }) > 0 {
+			named[key] = true
 			names = append(names, role+" "+printable(cmp.Or(name, key.Short())))
 		}
 	}
@@ -42,6 +44,11 @@ func awaited(c *service.Checkup) (names []string) {
 	}
 	for _, g := range c.Gateways {
 		consider("gateway", g.Key, g.Name)
+	}
+	for _, s := range c.Signers {
+		for _, key := range cmp.Or(s.Condition, &standing.Condition{}).Awaited {
+			consider("newcomer", key, "") // a notice has only its key
+		}
 	}
 	return names
 }

@@ -12,6 +12,7 @@ type Approval struct {
 	Signer    ledger.Key           `json:"signer"`
 	Proposal  ledger.Hash          `json:"proposal"`
 	Signature ledger.VoteSignature `json:"signature"`
+	Notice    ledger.VoteSignature `json:"notice,omitzero"` // its vote for the proposal's notice, if there is one
 }
 
 // Bytes returns the approval's file.
@@ -38,6 +39,9 @@ func (p *Proposal) Approver(key ledger.Key) (ledger.Signer, error) {
 // needs no journal; but it cannot be withdrawn while the current epoch lasts.
 func (p *Proposal) Approve(key ledger.Key, secret *ledger.VoteSecret) (Approval, error) {
 	a := Approval{Signer: key, Proposal: p.Hash(), Signature: secret.Vote(p.chainID, p.terms().Statement())}
+	if p.Notice != nil {
+		a.Notice = secret.Vote(p.chainID, p.Notice.Statement())
+	}
 	return a, p.NewTally().Add(a)
 }
 
@@ -46,6 +50,7 @@ type Tally struct {
 	proposal *Proposal
 	signers  ledger.Bitmap
 	votes    []ledger.VoteSignature
+	notices  []ledger.VoteSignature
 }
 
 // NewTally returns an empty tally.
@@ -66,9 +71,13 @@ func (t *Tally) Add(a Approval) error {
 	if p.Current.VerifyVotes(p.chainID, p.terms().Statement(), []int{i}, a.Signature) != nil {
 		return errors.New("its signature is not that signer's, for this proposal and chain")
 	}
+	if p.Notice != nil && p.Current.VerifyVotes(p.chainID, p.Notice.Statement(), []int{i}, a.Notice) != nil {
+		return errors.New("it lacks that signer's signature for the notice of the new members")
+	}
 	if !t.signers.Has(i) {
 		t.signers.Set(i)
 		t.votes = append(t.votes, a.Signature)
+		t.notices = append(t.notices, a.Notice)
 	}
 	return nil
 }
@@ -79,13 +88,24 @@ func (t *Tally) Share() string {
 }
 
 // Switch adds the approvals up, or says whose are missing.
-func (t *Tally) Switch() (*ledger.Switch, error) {
+func (t *Tally) Switch() (*ledger.Switch, error) { return t.approved(*t.proposal.terms(), t.votes) }
+
+// Switches is Switch, after the proposal's notice if it has one. Each can be offered once the one before is in a block.
+func (t *Tally) Switches() ([]*ledger.Switch, error) {
+	change, err := t.Switch()
+	if err != nil || t.proposal.Notice == nil {
+		return []*ledger.Switch{change}, err
+	}
+	notice, err := t.approved(*t.proposal.Notice, t.notices)
+	return []*ledger.Switch{notice, change}, err
+}
+
+func (t *Tally) approved(change ledger.Switch, votes []ledger.VoteSignature) (*ledger.Switch, error) {
 	current := t.proposal.Current
 	if !current.IsQuorum(current.Weight(t.signers)) {
 		return nil, fmt.Errorf("%s of the weight has approved, and 70%% must; still missing are %s", t.Share(), absent(current, t.signers))
 	}
-	sum, err := ledger.SumVotes(t.votes)
-	change := t.proposal.terms()
+	sum, err := ledger.SumVotes(votes)
 	change.Approval = ledger.Certificate{Signers: t.signers, Signature: sum}
-	return change, err
+	return &change, err
 }

@@ -33,6 +33,7 @@ type MemberEdits struct {
 
 func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) (*ledger.Settings, error) {
 	usual := e.usualKeepers(&settings)
+	settings.DropNotice()
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
 	replace(&settings.PromisedRate, e.PromisedRate)
@@ -99,6 +100,9 @@ func (p *Proposal) checkSettings() error {
 	if err != nil {
 		return fmt.Errorf("no network could run on the new settings: %w", err)
 	}
+	if len(p.Settings.Additions().Joining) > 0 {
+		return errors.New("its settings name nodes as joining, which only a notice may; propose the change that adds them")
+	}
 	for _, signer := range p.Next.Signers {
 		if p.Settings.Standing.Has(signer.Key) || p.Settings.Gateways.Has(signer.Key) {
 			return fmt.Errorf("the signer %q has the key of a standing producer or a listed gateway; each node needs its own", signer.Name)
@@ -161,6 +165,10 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 	if key := s.Additions().Simulator; key != (ledger.Key{}) {
 		simulator = key.String()
 	}
+	joining := None
+	if keys := s.Additions().Joining; len(keys) > 0 {
+		joining = strings.Trim(fmt.Sprint(keys), "[]")
+	}
 	return []field{
 		{"rule version", fmt.Sprint(s.RuleVersion)},
 		{"block interval", s.BlockInterval(genesis).String()},
@@ -171,6 +179,7 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
 		{"own rates", ownRates(s)},
 		{"simulator key", simulator},
+		{"joining", joining},
 	}
 }
 

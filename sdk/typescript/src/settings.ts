@@ -3,10 +3,11 @@ import { currenciesOf, Currency, readCurrencies } from "./currency.js";
 import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 /** The last version of the rules that this client knows. */
-export const NEWEST_RULE_VERSION = 2;
+export const NEWEST_RULE_VERSION = 3;
 
 const MAX_STANDING = 4;
 const MAX_LISTED_GATEWAYS = 64;
+const MAX_JOINING = 1024 + MAX_LISTED_GATEWAYS;
 const MAX_MORE_BYTES = 64 << 10;
 
 function readMember(r: Reader) {
@@ -14,7 +15,7 @@ function readMember(r: Reader) {
   return { name: text(64), key: r.hash(), address: text(MAX_ADDRESS_BYTES) };
 }
 
-/** The settings that rule version 2 adds, each with its reader. Its tag is its place in the list, counted from 1. */
+/** The settings that later rule versions add, each with its reader. Its tag is its place in the list, counted from 1. */
 const ADDITIONS = {
   /** The keys of the listed gateways that are not keepers. */
   nonKeepers: (r: Reader) => r.list(MAX_LISTED_GATEWAYS, r.hash),
@@ -25,6 +26,8 @@ const ADDITIONS = {
   /** Where they are not 0, these replace the genesis's block interval and the usual slack. */
   pace: (r: Reader) => ({ intervalMs: r.u32(), slackMs: r.u32() }),
   currencies: readCurrencies,
+  /** From rule version 3: the keys of the nodes that the next switch may make signers or listed gateways. */
+  joining: (r: Reader) => r.list(MAX_JOINING, r.hash),
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
@@ -61,6 +64,7 @@ export function readSettings(r: Reader) {
   // A switch to a later version must still be read, so that the client can stop there and say why.
   const known = fields.ruleVersion >= 2 && fields.ruleVersion <= NEWEST_RULE_VERSION;
   const additions = known ? readAdditions(fields.more) : {};
+  demand(!additions.joining || fields.ruleVersion >= 3, "no setting has the tag 6 under rule version 2");
   const others = new Set(additions.nonKeepers?.map(toHex));
   /** The listed gateways that must all have archived a block before signers drop it. Rule version 1 names none. */
   const keepers = known ? fields.gateways.filter((gateway) => !others.has(toHex(gateway.key))) : [];

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// NoticeRuleVersion is the first under which a switch may add a signer or listed gateway only after a notice: a switch
+// whose settings name that node as joining. Signers then wait until the notice is final, so that nodes on
+// older disks learn of the newcomer from the base chain, and do not go on without what it remembers.
+const NoticeRuleVersion = 3
+
+const maxJoining = MaxSigners + MaxListedGateways
+
+func compareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
+
+// Newcomers returns the keys, in rising order, of a switch's signers and listed gateways that are neither at present.
+func (t *Tip) Newcomers(change *Switch) []Key {
+	keys := change.Settings.Gateways.Keys()
+	if change.Signers != nil {
+		for _, signer := range change.Signers.Signers {
+			keys = append(keys, signer.Key)
+		}
+	}
+	slices.SortFunc(keys, compareKeys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key Key) bool {
+		_, signs := t.Signers.Index(key)
+		return signs || t.Settings.Gateways.Has(key)
+	})
+}
+
+// NeedsNotice reports whether a switch adds members under rules that demand a notice, whether or not one has been given.
+func (t *Tip) NeedsNotice(change *Switch) bool {
+	return t.Settings.RuleVersion >= NoticeRuleVersion && len(t.Newcomers(change)) > 0
+}
+
+// NoticeFor returns the notice, without its approval, that must still come before a switch. It is nil if none must.
+func (t *Tip) NoticeFor(change *Switch) *Switch {
+	settings, additions, newcomers := *t.Settings, t.Settings.Additions(), t.Newcomers(change)
+	unannounced := func(key Key) bool { return !slices.Contains(additions.Joining, key) }
+	if !t.NeedsNotice(change) || !slices.ContainsFunc(newcomers, unannounced) {
+		return nil
+	}
+	additions.Joining = newcomers
+	settings.More = additions.More()
+	return &Switch{Epoch: t.NextEpochNumber() + 1, Settings: &settings}
+}
+
+// DropNotice has the settings name nobody as joining.
+func (s *Settings) DropNotice() {
+	if a := s.Additions(); len(a.Joining) > 0 {
+		a.Joining = nil
+		s.More = a.More()
+	}
+}
+
+func (s *Settings) validateJoining() error {
+	joining := s.Additions().Joining
+	if len(joining) > 0 && s.RuleVersion < NoticeRuleVersion {
+		return fmt.Errorf("only settings of rule version %d or later name who is joining", NoticeRuleVersion)
+	}
+	for i := 1; i < len(joining); i++ {
+		if compareKeys(joining[i-1], joining[i]) >= 0 {
+			return errors.New("the keys of those who are joining must rise")
+		}
+	}
+	return nil
+}
