@@ -93,6 +93,11 @@ func (u *upgrade) play(faults [][]string, oldWalletsMustPay bool) {
 		}
 		u.order(u.next, "after the switch")
 	})
+	u.Log("It switches on to rule version 3, under load.")
+	u.underLoad(func() {
+		u.awaitFinal(u.submit(u.next, u.approved(u.next, "--rule-version", "3")) + 1)
+		u.order(u.next, "under version 3")
+	})
 	for ref := range u.orders {
 		u.order(u.next, ref)
 	}
