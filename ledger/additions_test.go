@@ -40,6 +40,9 @@ func TestEveryAdditionSurvivesItsEncoding(t *testing.T) {
 		if len(a.NonKeepers) == 0 {
 			a.NonKeepers = nil
 		}
+		if len(a.Joining) == 0 {
+			a.Joining = nil
+		}
 		if len(a.Rates) == 0 {
 			a.Rates = nil
 		}

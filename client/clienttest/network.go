@@ -114,12 +114,12 @@ func (n *Network) SetPrices(fee, reserve uint64) {
 	n.SetSettings(func(s *ledger.Settings) { s.MinFee, s.Reserve = fee, reserve })
 }
 
-// SetCurrencies adds a switch block that edits the currencies, under rule version 2. If the first has no code yet, it becomes UNIT.
+// SetCurrencies adds a switch block that edits the currencies, under rule version 2 or later. If the first has no code yet, it becomes UNIT.
 // Each issuer then holds any rise of its supply.
 func (n *Network) SetCurrencies(edit func(ledger.Currencies) ledger.Currencies) {
 	n.SetSettings(func(s *ledger.Settings) {
 		list := s.CurrenciesOn(n.Genesis.Opening)
-		list[0].Code, s.RuleVersion = cmp.Or(list[0].Code, "UNIT"), ledger.NewestRuleVersion
+		list[0].Code, s.RuleVersion = cmp.Or(list[0].Code, "UNIT"), max(s.RuleVersion, 2)
 		s.SetCurrencies(edit(list))
 	})
 }

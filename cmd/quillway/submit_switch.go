@@ -47,8 +47,19 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 				return err
 			}
 			changes, err := tally.Switches()
-			if err == nil && noticeOnly && proposal.Notice == nil {
-				err = errors.New("this proposal needs no notice; leave out --notice-only")
+			if err != nil {
+				return err
+			}
+			if noticeOnly && proposal.Notice == nil {
+				return errors.New("this proposal needs no notice; leave out --notice-only")
+			}
+			began := func(block *ledger.Signed) error {
+				return show(cmd, network.asJSON, map[string]any{"epoch": proposal.Epoch, "hash": proposal.Hash(), "height": block.Height},
+					"Epoch %d began after block %d.\n%s", proposal.Epoch, block.Height, proposal.DescribeRetiredKeys())
+			}
+			block, err := switchBlock(ctx, c, proposal, proposal.Epoch)
+			if block != nil {
+				return began(block)
 			}
 			if err == nil && !force {
 				err = checkReady(ctx, c, proposal)
@@ -56,25 +67,28 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 			if err != nil {
 				return err
 			}
-			if proposal.AwaitsNotice() && !cmd.Flags().Changed("timeout") {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(cmd.Context(), network.timeout+noticeIntervals*c.Genesis().BaseInterval())
-				defer cancel()
+			if proposal.AwaitsNotice() {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The new members can join once their notice is final, which takes about %s. Payments go on.\n",
+					(ledger.FinalDepth+1)*c.Genesis().BaseInterval())
+				if !cmd.Flags().Changed("timeout") {
+					var cancel context.CancelFunc
+					ctx, cancel = context.WithTimeout(cmd.Context(), network.timeout+noticeIntervals*c.Genesis().BaseInterval())
+					defer cancel()
+				}
 			}
 			if noticeOnly {
-				block, err := giveNotice(ctx, c, proposal, changes[0])
-				if err != nil {
+				if block, err = giveNotice(ctx, c, proposal, changes[0]); err != nil {
 					return err
 				}
 				return show(cmd, network.asJSON, map[string]any{"epoch": proposal.Notice.Epoch, "height": block.Height},
 					"The notice in block %d is final. Run this without --notice-only to put the change into effect.\n", block.Height)
 			}
-			block, err := submitAll(ctx, cmd, c, proposal, changes)
-			if err != nil {
-				return err
+			for _, change := range changes {
+				if block, err = submitSwitch(ctx, c, proposal, change); err != nil {
+					return err
+				}
 			}
-			return show(cmd, network.asJSON, map[string]any{"epoch": proposal.Epoch, "hash": proposal.Hash(), "height": block.Height},
-				"Epoch %d began after block %d.\n%s", proposal.Epoch, block.Height, proposal.DescribeRetiredKeys())
+			return began(block)
 		}),
 	}
 	// This submits a change whose readiness the command cannot confirm; no time saved was measured. It is off because the
@@ -89,11 +103,8 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 	return command
 }
 
-// checkReady asks the nodes that a proposal names, unless it has taken effect.
+// checkReady asks the nodes that a proposal names.
 func checkReady(ctx context.Context, c *client.Client, proposal *succession.Proposal) error {
-	if block, err := switchBlock(ctx, c, proposal, proposal.Epoch); block != nil || err != nil {
-		return err
-	}
 	if err := checkSimulator(ctx, c, proposal); err != nil {
 		return fmt.Errorf("nothing was submitted: %w", err)
 	}
@@ -105,24 +116,6 @@ func checkReady(ctx context.Context, c *client.Client, proposal *succession.Prop
 		return fmt.Errorf("nothing was submitted: %w. Start them, upgrade them, or let them catch up", err)
 	}
 	return nil
-}
-
-// submitAll returns the block in which a proposal took effect. It explains a long wait for a notice.
-func submitAll(ctx context.Context, cmd *cobra.Command, c *client.Client, proposal *succession.Proposal, changes []*ledger.Switch) (*ledger.Signed, error) {
-	block, err := switchBlock(ctx, c, proposal, proposal.Epoch)
-	if block != nil || err != nil {
-		return block, err
-	}
-	if proposal.AwaitsNotice() {
-		fmt.Fprintf(cmd.ErrOrStderr(), "The new members join once their notice is final, which takes about %s. Payments go on.\n",
-			(ledger.FinalDepth+1)*c.Genesis().BaseInterval())
-	}
-	for _, change := range changes {
-		if block, err = submitSwitch(ctx, c, proposal, change); err != nil {
-			return nil, err
-		}
-	}
-	return block, nil
 }
 
 // submitSwitch returns the block that carries a proposal's switch, or its notice.

@@ -43,7 +43,7 @@ func TestSlowerBlocksMustStillHoldThePromises(t *testing.T) {
 	check := func(edits SettingsEdits) error {
 		next, err := edits.apply(current, genesis)
 		require.NoError(t, err)
-		return (&Proposal{genesis: genesis, opening: ledger.Opening{Supply: 100}, Current: founders.Set, Next: founders.Set, CurrentSettings: &current, Settings: next}).check()
+		return (&Proposal{genesis: genesis, tip: genesis.Tip(), opening: ledger.Opening{Supply: 100}, Current: founders.Set, Next: founders.Set, CurrentSettings: &current, Settings: next}).check()
 	}
 	slower := PaceEdits{Interval: new(4 * time.Second)}
 	require.ErrorContains(t, check(SettingsEdits{Pace: slower}), "allow larger blocks")

@@ -85,7 +85,7 @@ func TestAnApproverSeesEveryDifference(t *testing.T) {
 	} {
 		next := &ledger.SignerSet{Generation: 1, Signers: append([]ledger.Signer(nil), founders.Set.Signers...)}
 		change(&next.Signers[4])
-		text := (&Proposal{genesis: genesis, Current: founders.Set, Next: next, CurrentSettings: &genesis.Settings, Settings: &genesis.Settings}).Describe()
+		text := (&Proposal{genesis: genesis, tip: genesis.Tip(), Current: founders.Set, Next: next, CurrentSettings: &genesis.Settings, Settings: &genesis.Settings}).Describe()
 		require.Contains(t, text, shown)
 		require.Contains(t, text, "Unchanged signers: 4.")
 		require.NotContains(t, text, "\x1b")
@@ -261,7 +261,7 @@ func TestAnApproverSeesEveryDifferenceInTheSettings(t *testing.T) {
 	requireShown := func(shown string, change func(reflect.Value), field int) {
 		next := current()
 		change(reflect.ValueOf(next).Elem().Field(field))
-		text := (&Proposal{genesis: genesis, Current: founders.Set, Next: founders.Set, CurrentSettings: current(), Settings: next}).Describe()
+		text := (&Proposal{genesis: genesis, tip: genesis.Tip(), Current: founders.Set, Next: founders.Set, CurrentSettings: current(), Settings: next}).Describe()
 		require.Contains(t, text, shown)
 		require.NotContains(t, text, "\x1b")
 	}

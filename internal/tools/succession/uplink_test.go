@@ -18,5 +18,6 @@ func TestAProposalShowsWhatConcentratedWeightAsksOfAnUplink(t *testing.T) {
 	require.Contains(t, DescribeUplink(even, settings, 2*time.Second), "1.9 copies")
 
 	p := &Proposal{Current: even, CurrentSettings: settings, Next: lopsided, Settings: settings, genesis: &ledger.Genesis{BlockIntervalMillis: 2000}}
+	p.tip = &ledger.Tip{Signers: even, Settings: settings}
 	require.Contains(t, p.Describe(), "33.6 copies of each block. Its uplink must carry 315 Mbit/s for the promises,\nand 3361 Mbit/s for the largest")
 }
