@@ -29,6 +29,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Things that hang or crawl](gray-failures.md) | A queue for the log, a group commit for slow disks, and health that means progress. |
+| [Starting on old disks](starting-on-old-disks.md) | Read the base chain afresh, and announce new members in a block that is final. |
 | [A cold start](cold-start.md) | Wait for every signer and listed gateway, with one command as the way out; and what a resumed signer can notice. |
 | [Changing the rules](upgrades.md) | A version in the settings, a roll call first, and old software that stops. |
 | [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |

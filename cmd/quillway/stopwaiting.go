@@ -12,7 +12,7 @@ func newStopWaitingCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "stop-waiting",
 		Short: "Let a running signer finish a cold start without the members that are missing",
-		Long: `When signers with 70% of the weight or more have all restarted, they wait for every
+		Long: `Signers that start while 30% of the weight or less is active wait for every
 signer and listed gateway. Any one of those may be the last to know of a block.
 ` + "`quillway doctor`" + ` names those that are missing.
 

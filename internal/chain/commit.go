@@ -267,13 +267,9 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 // KeepHeads has the chain refuse to replace a saved head up to a height, since wallets may have been told of it.
 func (c *Chain) KeepHeads(height uint64) { c.confirmed.Store(height) }
 
-// LastConfirmed returns the highest block that KeepHeads covers and whose hash is known, or height 0 if it covers none.
-// The tip stands for every block below it.
+// LastConfirmed returns the tip, or a higher block that KeepHeads covers and whose hash is known. It stands for every block below it.
 func (c *Chain) LastConfirmed() (uint64, ledger.Hash) {
 	confirmed, tip := c.confirmed.Load(), c.Tip()
-	if confirmed == 0 {
-		return 0, ledger.Hash{}
-	}
 	for height := confirmed; height > tip.Height; height-- {
 		if hash, err := c.heads.Hash(height); err == nil {
 			return height, hash

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -88,5 +89,19 @@ func TestSignersAndProducersRestartOneByOneWhileTheBaseNodeIsLongDown(t *testing
 			c.until("the node is back", h.caughtUp)
 		}
 		c.confirm(1)
+	})
+}
+
+// To the others this is just like a rollback of all their disks, after which the gateway alone remembers a block.
+func TestAfterAPowerCutBlocksGoOnBesideADeadGateway(t *testing.T) {
+	if knownbug.Expect(t, "the chain stays stopped") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := runningCluster(t, 1, 1, 1, 1)
+		stopAll(append(c.hosts(), c.standby)...)
+		startAll(append([]*host{c.producer, c.standby}, c.signers...)...)
+		time.Sleep(time.Minute)
+		require.True(t, c.signers[0].Flowing(), "the chain stays stopped")
 	})
 }

@@ -289,6 +289,8 @@ func TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost(t *testing.T) {
 		height := c.gateway.Chain().Tip().Height
 		time.Sleep(50 * time.Second)
 		require.Equal(t, height, c.gateway.Chain().Tip().Height, "the signers were not held, or did not wait for the block")
+		requireWaitFor(c.signers[0], c.signers[1:]...) // it looks just like an honest signer on a failing link
+		stopWaiting(c.signers[1:3]...)
 		time.Sleep(20 * time.Second)
 		c.requireBlocksAt(c.gateway)
 	})

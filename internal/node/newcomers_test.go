@@ -28,13 +28,13 @@ func forEachNewcomer(t *testing.T, play func(*admission)) {
 	for name, role := range map[string]Role{"a signer": Signer, "a gateway": Gateway} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { play(newAdmission(t, role)) })
+			synctest.Test(t, func(t *testing.T) { play(newAdmission(t, role, ledger.NoticeRuleVersion)) })
 		})
 	}
 }
 
-func newAdmission(t *testing.T, role Role) *admission {
-	c := runningClusterWith(t, func(g *ledger.Genesis) { g.Settings.RuleVersion = ledger.NoticeRuleVersion; g.Settings.SetKeepers(nil) }, 1, 1)
+func newAdmission(t *testing.T, role Role, ruleVersion uint32) *admission {
+	c := runningClusterWith(t, func(g *ledger.Genesis) { g.Settings.RuleVersion = ruleVersion; g.Settings.SetKeepers(nil) }, 1, 1)
 	h := &host{cluster: c, config: c.gateway.config}
 	h.config.Role, h.config.Key, h.config.FS = role, ledgertest.Key("newcomer"), vfs.NewMem()
 	h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
@@ -52,9 +52,11 @@ func newAdmission(t *testing.T, role Role) *admission {
 	h.start()
 	t.Cleanup(func() { h.stop() })
 	c.until("the newcomer has caught up", h.caughtUp)
-	change := c.keys.Approve(c.genesis.ChainID(), 2, set, &settings)
-	notice := c.keys.Approve(c.genesis.ChainID(), 1, nil, c.genesis.Tip().NoticeFor(change).Settings)
-	return &admission{c, append(c.hosts(), c.standby), h, notice, change}
+	a := &admission{cluster: c, founders: append(c.hosts(), c.standby), newcomer: h, change: c.keys.Approve(c.genesis.ChainID(), 1, set, &settings)}
+	if notice := c.genesis.Tip().NoticeFor(a.change); notice != nil {
+		a.notice, a.change = c.keys.Approve(c.genesis.ChainID(), 1, nil, notice.Settings), c.keys.Approve(c.genesis.ChainID(), 2, set, &settings)
+	}
+	return a
 }
 
 func (a *admission) epoch() uint64 { return a.gateway.Chain().Tip().NextEpochNumber() }
@@ -67,7 +69,7 @@ func (a *admission) giveNotice() {
 
 func (a *admission) admit() {
 	require.NoError(a.t, a.gateway.OfferSwitch(a.change))
-	a.until("the newcomer is a member", func() bool { return a.epoch() == 2 })
+	a.until("the newcomer is a member", func() bool { return a.epoch() == a.change.Epoch })
 }
 
 func TestANewcomerJoinsOnlyOnceItsNoticeIsFinalAndPaymentsGoOnMeanwhile(t *testing.T) {
@@ -135,6 +137,23 @@ func TestAColdStartNamesAMissingNewcomerAndEachRemedyEndsTheWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnderRuleVersionTwoOldDisksWaitForANewMemberToo(t *testing.T) {
+	if knownbug.Expect(t, "and is now signed as") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(t, Gateway, 2)
+		putBack := takeImages(a.founders...)
+		a.admit()
+		requireKept := a.confirmForGood(1)
+		a.until("the newcomer has the payment", func() bool { return a.newcomer.nonce() == 2 })
+		a.newcomer.stop()
+		putBack()
+		startAll(a.founders...)
+		requireKept(a.founders...)
+	})
 }
 
 // Every disk, and the base chain, is just as after a power cut at the moment of the images.

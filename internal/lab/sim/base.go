@@ -33,6 +33,7 @@ type baseChain struct {
 	rival    *baseBlock // ties with the tip, if not nil
 	misled   group      // follow the rival
 	abstain  group      // producers that never bid
+	unserved group      // cannot reach a base node
 	withheld int        // faults that keep blocks from being mined
 }
 
@@ -100,9 +101,10 @@ func (w *world) announceBase() {
 	}
 }
 
-// openBase trusts a recent copy of the base chain at once, and reads any other to the tip first.
+// openBase goes by a recent copy of the base chain at once, and reads any other to the tip first.
 func (n *node) openBase() {
 	if known := n.disk.base; known != nil && known.height+2 >= n.world.base.tip.height {
+		n.read = known == n.world.base.tip && !n.world.base.unserved.has(n.id) // with nothing to fetch, a reading takes no time
 		n.later(0, func() { n.follow(known) })
 	}
 	n.later(n.world.dice.upTo(2*time.Second), n.readBase)
@@ -110,11 +112,15 @@ func (n *node) openBase() {
 
 func (n *node) readBase() {
 	base := &n.world.base
+	if base.unserved.has(n.id) {
+		return
+	}
 	tip := base.tip
 	if base.rival != nil && base.misled.has(n.id) {
 		tip = base.rival
 	}
-	if !n.settled || tip != n.disk.base {
+	if !n.read || tip != n.disk.base {
+		n.read = true
 		n.follow(tip)
 	}
 }
@@ -123,6 +129,6 @@ func (n *node) follow(tip *baseBlock) {
 	n.disk.base, n.settled, n.needed = tip, true, max(n.needed, tip.anchored)
 	n.inbox = append(n.inbox,
 		task{event: tenure.BaseMoved{Turn: tip.turn, Height: tip.height, Ranking: tip.ranking}},
-		task{event: tenure.Anchored{Settled: true, Needed: n.needed, Covered: tip.anchored}})
+		task{event: tenure.Anchored{Settled: true, Unread: !n.read, Needed: n.needed, Covered: tip.anchored}})
 	n.catchUp(tip.anchored)
 }

@@ -90,6 +90,17 @@ func (c *cast) setRules(s *ledger.Settings, epoch uint64) {
 	}
 }
 
+// giveNotice has an epoch's settings name the signers that the next one adds. Only a script waits until that is final.
+func (c *cast) giveNotice(s *ledger.Settings, epoch uint64) {
+	s.DropNotice()
+	if epoch+1 < uint64(len(c.sets)) {
+		tip := ledger.Tip{Signers: c.sets[epoch], Settings: s}
+		if notice := tip.NoticeFor(&ledger.Switch{Signers: c.sets[epoch+1], Settings: s}); notice != nil {
+			*s = *notice.Settings
+		}
+	}
+}
+
 func (c *cast) withRole(role tenure.Role) []*member {
 	return slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m.role != role })
 }

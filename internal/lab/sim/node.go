@@ -61,7 +61,8 @@ type process struct {
 	alarmAt time.Duration // of the earliest tick on the agenda
 
 	links    map[int]int // the members that it takes to be connected, and in which of their lives
-	settled  bool        // it has read the base chain
+	settled  bool        // it has read the base chain, or a recent copy of it
+	read     bool        // and not just the copy
 	needed   uint64      // the highest anchor that it has seen, on any fork
 	fetching bool
 	wanted   map[ledger.Hash]bool

@@ -13,9 +13,24 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+// whoMustComeBack foresees a cold start. The signers named would make a quorum with those that are ready.
+func (r *Report) whoMustComeBack(c *service.Checkup, quorum []string) string {
+	if r.blocks(weightWhere(c, func(s *standing.Condition) bool { return s.Phase == tenure.Active })) {
+		return "Nothing is lost, and blocks go on by themselves when enough signers are back. These would be enough: " + some(quorum) + "."
+	}
+	var all []string
+	for _, m := range r.Missing {
+		all = append(all, printable(m.Name))
+	}
+	return fmt.Sprintf(`Nothing is lost. These would make one: %s.
+  But no more than 30%% of the weight is active. Unless others are only cut off, this will be a cold start.
+  Blocks will then wait for the base chain, every listed gateway, and every signer: %s.
+  If one of those cannot come back, see "A cold start" in the operators' guide for stop-waiting.`, some(quorum), some(all))
+}
+
 // coldStart explains why signers that make a quorum are not yet voting.
 func (r *Report) coldStart(c *service.Checkup) string {
-	const why = "Most signers have just started, and cannot tell whether their disks are old."
+	const why = "Signers have just started, with 30% of the weight or less active, and cannot tell whether their disks are old."
 	missing := awaited(c)
 	if len(missing) == 0 {
 		return why + " They go on by themselves within seconds."

@@ -24,3 +24,19 @@ func TestInAColdStartTheMissingTheCommandAndWhoMustRunItAreNamed(t *testing.T) {
 	c.Signers[3].Condition.Awaited, c.Signers[4].Condition.Awaited = nil, nil
 	require.Contains(t, say(c), "run it at those too: s1, s2.")
 }
+
+func TestAColdStartIsForeseenOnceThirtyPercentOrLessIsActive(t *testing.T) {
+	for active, cold := range map[uint64]bool{30: true, 31: false} {
+		c := stopped(active, 25, 25, 50-active)
+		for i := 1; i < 4; i++ {
+			c.Signers[i].Connected, c.Signers[i].Condition = false, nil
+		}
+		if cold {
+			require.NotContains(t, say(c), "by themselves")
+			require.Contains(t, say(c), "every listed gateway, and every signer: s1, s2, s3.")
+			require.Contains(t, say(c), "stop-waiting")
+		} else {
+			require.Contains(t, say(c), "by themselves when enough signers are back. These would be enough: s1, s2.")
+		}
+	}
+}
