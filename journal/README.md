@@ -541,6 +541,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [gateway-3](bug-72e50e95-gateway-3.md) | A gateway that was cut off told its streams "no news". |
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
 | [gateway-7](bug-72e50e95-gateway-7.md) | A plain restart ended waits by id with `not_found`. |
+| [giving-up-a-lock](bug-72e50e95-giving-up-a-lock.md) | Signers that gave up a lock replaced a confirmed block. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
 | [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |
@@ -559,6 +560,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [operators-8](bug-72e50e95-operators-8.md) | `genesis` took a file that was cut inside its last amount. |
 | [operators-9](bug-72e50e95-operators-9.md) | After the upgrade, a store that was once restored paid a ref again. |
 | [operators-10](bug-72e50e95-operators-10.md) | A payment that was open at the switch to rule version 2 stranded its wallet. |
+| [operators-14](bug-72e50e95-operators-14.md) | The doctor did not foresee a cold start beside a dead signer. |
 | [payers-1](bug-72e50e95-payers-1.md) | `reconcile` passed over a payout's payments that fitted no row. |
 | [payers-2](bug-72e50e95-payers-2.md) | `--ref $UNSET --dry-run` paid. |
 | [payers-3](bug-72e50e95-payers-3.md) | A freeze list dropped the row of case `# 4471`. |
@@ -578,10 +580,16 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [proofs-7](bug-72e50e95-proofs-7.md) | A stale proof passed for "not frozen". |
 | [record-1](bug-72e50e95-record-1.md) | A gateway that was cut off gave an old `/v1/currencies` as the present. |
 | [record-2](bug-72e50e95-record-2.md) | A short cut ended a wait by id with `not_found`. |
+| [record-4](bug-72e50e95-record-4.md) | After a power cut, one dead gateway stops the chain (open). **Open.** |
+| [record-7](bug-72e50e95-record-7.md) | Old disks replaced a payment that a newly listed gateway remembered. |
+| [record-8](bug-72e50e95-record-8.md) | Old disks on every node lose a confirmed payment (open). **Open.** |
 | [reports-1](bug-72e50e95-reports-1.md) | After two copies ran one payout, `reconcile --accept` always timed out. |
 | [reports-3](bug-72e50e95-reports-3.md) | History put a payment on the wrong side of a period's edge. |
+| [rules-2](bug-72e50e95-rules-2.md) | Old disks replaced a block that a new signer and a new gateway remembered. |
 | [rules-5](bug-72e50e95-rules-5.md) | Signers on recent images replaced a final block. |
 | [rules-6](bug-72e50e95-rules-6.md) | With the base node down, a signer that restarted never came back. |
+| [rules-7](bug-72e50e95-rules-7.md) | After a rival chain, a producer could never lead again. |
+| [rules-8](bug-72e50e95-rules-8.md) | After a fork, a signer that was far behind followed the other chain. |
 | [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
 | [storage-3](bug-72e50e95-storage-3.md) | A restart made a keeper forget damage that it had found. |
 | [storage-7](bug-72e50e95-storage-7.md) | A signer took a lost first file of blocks for archived. |
