@@ -68,8 +68,9 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 				return err
 			}
 			if proposal.AwaitsNotice() {
-				fmt.Fprintf(cmd.ErrOrStderr(), "The new members can join once their notice is final, which takes about %s. Payments go on.\n",
-					(ledger.FinalDepth+1)*c.Genesis().BaseInterval())
+				if takes := (ledger.FinalDepth + 1) * c.Genesis().BaseInterval(); takes > time.Minute {
+					fmt.Fprintf(cmd.ErrOrStderr(), "The new members can join once their notice is final, which takes about %s. Payments go on.\n", takes)
+				}
 				if !cmd.Flags().Changed("timeout") {
 					var cancel context.CancelFunc
 					ctx, cancel = context.WithTimeout(cmd.Context(), network.timeout+noticeIntervals*c.Genesis().BaseInterval())

@@ -137,6 +137,11 @@ func TestALiarWithALostLockCannotTurnRestartsIntoAColdStart(t *testing.T) {
 			require.Empty(t, h.Awaited())
 		}
 		time.Sleep(70 * time.Second)
+		for _, h := range c.signers[1:] { // either may remember the block, for all that they can tell
+			require.Equal(t, []ledger.Key{c.signers[0].key(), c.gateway.key()}, h.Awaited())
+		}
+		stopWaiting(c.signers[1:3]...)
+		time.Sleep(20 * time.Second)
 		c.requireBlocksAt(c.signers[1])
 	})
 }

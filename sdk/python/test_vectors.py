@@ -4,7 +4,7 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, Retired, UnknownRules, address, is_transaction, parse_address, policy_address, policy_keys, read_transfer, unhex
+from quillway import Invalid, Network, Retired, UnknownRules, address, is_born_frozen, is_transaction, parse_address, policy_address, policy_keys, read_transfer, unhex
 
 folder = pathlib.Path(__file__).parent / "../../client/testdata"
 vectors, money = (json.loads((folder / name).read_text(encoding="utf-8")) for name in ("vectors.json", "money.json"))
@@ -69,6 +69,10 @@ class Vectors(unittest.TestCase):
         for outputs in (1, 2):
             pair = bytes(4) + b"\1" + bytes(36) + b"\1" + bytes(5) + bytes([outputs]) + bytes(8) + b"\3" + bytes(7)
             self.assertEqual((len(pair), is_transaction(pair)), (64, outputs == 1))
+
+    def test_settings_may_name_who_is_joining(self):
+        more = b"\6\0\0\0\1" + bytes(32)
+        self.assertFalse(is_born_frozen(bytes(40) + len(more).to_bytes(4, "big") + more, bytes(32)))
 
     def test_proofs(self):
         for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches

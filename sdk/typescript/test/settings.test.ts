@@ -29,6 +29,11 @@ test("a gateway may have a rate of its own", () => {
   assert.deepEqual(read(2, `0300000001${key(2)}00001d4c`).ownRates, [{ gateway: fromHex(key(2)), rate: 7500 }]);
 });
 
+test("only settings of rule version 3 name who is joining", () => {
+  assert.deepEqual(keepers(3, `0600000001${key(7)}`), ["g1", "g2", "g3"]);
+  assert.throws(() => read(2, `0600000001${key(7)}`), InvalidError);
+});
+
 test("an unknown setting is refused, unless it belongs to a later rule version", () => {
   assert.throws(() => read(2, "ff00"), InvalidError);
   assert.equal(toHex(read(NEWEST_RULE_VERSION + 1, "ff00").more), "ff00");
