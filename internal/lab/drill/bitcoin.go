@@ -3,8 +3,10 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/node/service"
 )
 
@@ -41,6 +43,11 @@ func brokenBitcoinReorg(r *Run) {
 		r.Time("new_fork_read", time.Since(mended), 0)
 		r.Heal(halt)
 		r.awaitAdoption(known)
+		if before.Turn.Base == before.Base.Hash { // unless a hand-off had just taken over
+			r.Await("the tenure that led to be adopted", func() bool {
+				return slices.ContainsFunc(r.Tenures(), func(t api.Tenure) bool { return t.Turn == before.Turn && t.Adopted })
+			})
+		}
 		r.Await(fmt.Sprintf("block %d to be anchored again", before.Height), func() bool { return r.Status().AnchoredHeight >= before.Height })
 		r.Time("anchored_again", time.Since(mended), 0)
 		r.Require(r.Block(before.Height).Hash == before.Hash, "block %d changed in the reorg", before.Height)
