@@ -75,7 +75,6 @@ type payerFlags struct {
 }
 
 func (f *payerFlags) bindPayer(cmd *cobra.Command, usual, usage string) {
-	cmd.PreRunE = refuseEmptyFlags
 	cmd.Flags().StringVar(&f.from, "from", usual, usage)
 	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "a `key` that signs for a policy (default: those of your keys that it names)")
 	bindUnit(cmd, &f.unit)

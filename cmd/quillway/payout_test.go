@@ -190,8 +190,16 @@ func TestReconcileLeavesNoPaymentOfAPayoutWithoutItsRow(t *testing.T) {
 }
 
 func TestAValueThatOnlyLooksLikeAFlagIsTaken(t *testing.T) {
-	for _, words := range [][]string{{"--ref=--dry-run", "--json"}, {"--dry-run", "--json"}, {"--memo", "-- thanks"}, {"--memo", "-5"}, {"--csv", "-"}, {"--", "--ref", "--json"}} {
-		require.NoError(t, refuseSwallowedFlags(newSendCommand().Flags(), words), words)
+	for _, words := range [][]string{{"--ref=--dry-run", "--json"}, {"--dry-run", "--json"}, {"--memo", "-- thanks"}, {"--memo", "-5"}, {"--memo", ""}, {"--csv", "-"}, {"--", "--ref", "--json"}} {
+		require.NoError(t, refuseMissingValues(newSendCommand().Flags(), words), words)
+	}
+}
+
+func TestNoCommandTakesAnEmptyFlagAsLeftOut(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, line := range []string{"genesis check genesis.json --balances", "audit --dir none --history", "settings show --dir none -o", "status --dir none --signers"} {
+		_, err := execute(t.Context(), append(strings.Fields(line), ""))
+		require.ErrorContains(t, err, " is empty", line)
 	}
 }
 
