@@ -477,6 +477,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 | Bug | |
 |---|---|
+| [ageing-2](bug-72e50e95-ageing-2.md) | With quick blocks, `notify --wait final` fell behind without end. |
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |
@@ -520,8 +521,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [connectors-2](bug-72e50e95-connectors-2.md) | A new ref or url was given to deposits that were made before it. |
 | [connectors-3](bug-72e50e95-connectors-3.md) | A slow key and a backlog stopped the replicas for good. |
 | [connectors-4](bug-72e50e95-connectors-4.md) | TypeScript's `receive` hung for good if one reply was lost. |
+| [connectors-5](bug-72e50e95-connectors-5.md) | `supply.raised` said `final` before its block was. |
 | [connectors-6](bug-72e50e95-connectors-6.md) | After a failover behind a pooler, an order that Go told as rejected was paid. |
 | [connectors-7](bug-72e50e95-connectors-7.md) | After a takeover, a long history stopped the replicas for good. |
+| [connectors-8](bug-72e50e95-connectors-8.md) | Accounts whose requests hung held up all the others. |
 | [connectors-9](bug-72e50e95-connectors-9.md) | Slow credits and a backlog all but stopped Go's `Receive`. |
 | [connectors-10](bug-72e50e95-connectors-10.md) | A rise of the reserve held up all orders for good. |
 | [connectors-11](bug-72e50e95-connectors-11.md) | `Receive` did not notice that its credit was lost. |
@@ -529,19 +532,24 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [connectors-13](bug-72e50e95-connectors-13.md) | With `synchronous_commit = local`, a rejected order was paid after a failover. |
 | [connectors-14](bug-72e50e95-connectors-14.md) | TypeScript replicas used up the server's connections. |
 | [connectors-15](bug-72e50e95-connectors-15.md) | Two roles got two sets of tables, and credited twice. |
+| [connectors-16](bug-72e50e95-connectors-16.md) | One secret signed for every party's url. |
+| [connectors-17](bug-72e50e95-connectors-17.md) | `Retry-After` was not heeded. |
 | [connectors-18](bug-72e50e95-connectors-18.md) | After a switchover, Go replicas stayed with the read-only server. |
+| [connectors-19](bug-72e50e95-connectors-19.md) | `confirmed` and `final` webhooks shared a `webhook-id`. |
 | [connectors-20](bug-72e50e95-connectors-20.md) | A paid order stayed `pending` after a failover behind a pooler. |
 | [connectors-21](bug-72e50e95-connectors-21.md) | After a failover behind a pooler, Go sent a transfer that no database had. |
 | [connectors-22](bug-72e50e95-connectors-22.md) | A lost Parquet file was never noticed. |
 | [connectors-23](bug-72e50e95-connectors-23.md) | Copied segments under a merged index got no Parquet files. |
 | [connectors-25](bug-72e50e95-connectors-25.md) | After a restore, one account paid another's orders. |
 | [connectors-26](bug-72e50e95-connectors-26.md) | A database clock that went back stopped all orders. |
+| [connectors-27](bug-72e50e95-connectors-27.md) | On a full disk, `notify` spun and ignored SIGTERM. |
 | [connectors-28](bug-72e50e95-connectors-28.md) | Go's `SendAll` shuffled its orders. |
 | [gateway-1](bug-72e50e95-gateway-1.md) | An empty batch panicked the handler. |
 | [gateway-3](bug-72e50e95-gateway-3.md) | A gateway that was cut off told its streams "no news". |
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
 | [gateway-7](bug-72e50e95-gateway-7.md) | A plain restart ended waits by id with `not_found`. |
 | [giving-up-a-lock](bug-72e50e95-giving-up-a-lock.md) | Signers that gave up a lock replaced a confirmed block. |
+| [keeping-5](bug-72e50e95-keeping-5.md) | The audit took an unlisted gateway for a listed one that was lost. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
 | [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |
@@ -584,6 +592,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [record-7](bug-72e50e95-record-7.md) | Old disks replaced a payment that a newly listed gateway remembered. |
 | [record-8](bug-72e50e95-record-8.md) | Old disks on every node lose a confirmed payment (open). **Open.** |
 | [reports-1](bug-72e50e95-reports-1.md) | After two copies ran one payout, `reconcile --accept` always timed out. |
+| [reports-2](bug-72e50e95-reports-2.md) | Money left a watched account with no webhook. |
 | [reports-3](bug-72e50e95-reports-3.md) | History put a payment on the wrong side of a period's edge. |
 | [rules-2](bug-72e50e95-rules-2.md) | Old disks replaced a block that a new signer and a new gateway remembered. |
 | [rules-5](bug-72e50e95-rules-5.md) | Signers on recent images replaced a final block. |
@@ -597,6 +606,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [storage-10](bug-72e50e95-storage-10.md) | An object that S3 refused was never reported or made again. |
 | [storage-11](bug-72e50e95-storage-11.md) | A bucket that lost objects was mended in silence. |
 | [upkeep-4](bug-72e50e95-upkeep-4.md) | With an encrypted key, the doctor passed a dead node. |
+| [upkeep-5](bug-72e50e95-upkeep-5.md) | An empty `--balances` was passed over. |
 | [upkeep-7](bug-72e50e95-upkeep-7.md) | A mistyped bucket became a folder on the gateway's own disk. |
 | [upkeep-8](bug-72e50e95-upkeep-8.md) | Run as root, commands left a signer that could not start. |
 | [upkeep-9](bug-72e50e95-upkeep-9.md) | A genesis that was dated a year ahead passed its check. |

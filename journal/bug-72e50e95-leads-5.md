@@ -6,8 +6,8 @@
 
 **Cause.** The audit took the highest block that it could read for the last.
 
-**Fix.** It writes nothing if a named gateway is silent, if fewer are named than are listed, if one is halted or knows of a later block, or if a later block has an anchor. No flag overrules that. `quillway last-balances` is the way on, and has [checks of its own](last-balances.md#is-this-disk-the-newest).
+**Fix.** It writes nothing if a named gateway is silent, if [a listed one is not named](bug-72e50e95-keeping-5.md), if one is halted or knows of a later block, or if a later block has an anchor. No flag overrules that. `quillway last-balances` is the way on, and has [checks of its own](last-balances.md#is-this-disk-the-newest).
 
 **Test.** `TestNoLastBalancesAreWrittenIfALaterBlockMayHaveBeenConfirmed`, and the tests of package `salvage`.
 
-**Cost.** With a dead listed gateway, the audit no longer writes the file. A status names no key, so the audit only counts gateways: two URLs of one gateway would pass for two.
+**Cost.** With a dead listed gateway, the audit no longer writes the file.

@@ -19,6 +19,7 @@ type Status struct {
 	BaseLags          bool    `json:"base_lags,omitempty" doc:"The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another."`
 	MissingSigners    []int   `json:"missing_signers,omitempty" nullable:"false" doc:"The indexes of the signers that have not told this gateway for 4 s that they can vote. Nothing proves it."`
 	Alarms            []Alarm `json:"alarms" nullable:"false" doc:"Empty while all is well."`
+	Gateway           string  `json:"gateway,omitempty" doc:"This gateway's key, by which the settings may list it. Nothing proves it."`
 	Version           string  `json:"version" doc:"Of this gateway's program."`
 	RuleVersion       uint32  `json:"rule_version" doc:"In force for the next block."`
 	NewestRuleVersion uint32  `json:"newest_rule_version" doc:"The last that this gateway's program knows."`

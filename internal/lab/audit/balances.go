@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -72,7 +73,7 @@ func (a *auditor) books() Books {
 func (a *auditor) mayBeBehind() error {
 	c, heard := a.chain, map[string]bool{}
 	for _, g := range c.answering {
-		heard[g.url] = true
+		heard[g.status.Gateway] = true
 		if g.status.Halted {
 			return fmt.Errorf("%s is halted, and shows only what is final", g.url)
 		}
@@ -82,11 +83,13 @@ func (a *auditor) mayBeBehind() error {
 			}
 		}
 	}
+	unheard := slices.IndexFunc(c.settings.Gateways, func(m ledger.Member) bool { return !heard[m.Key.String()] })
 	switch {
 	case len(c.silent) > 0:
 		return fmt.Errorf("%s does not answer, and may have later blocks", c.silent[0])
-	case len(heard) < len(c.settings.Gateways):
-		return fmt.Errorf("the network lists %d gateways, any of which may have later blocks, and --gateways names %d", len(c.settings.Gateways), len(heard))
+	case unheard >= 0:
+		listed := c.settings.Gateways[unheard]
+		return fmt.Errorf("the listed gateway %q (%s) may have later blocks, and none of --gateways gives that key in its status", listed.Name, listed.Key.Short())
 	case a.laterAnchor > 0:
 		return fmt.Errorf("the base chain holds an anchor of block %d, and the gateways' chains end at %d", a.laterAnchor, c.height())
 	}

@@ -52,6 +52,7 @@ type world struct {
 	evidence []api.Evidence
 	halted   bool        // of every gateway
 	alarms   []api.Alarm // likewise
+	gateways uint64      // how many have been started
 	balances func(*api.Account)
 }
 
@@ -271,7 +272,11 @@ func (w *world) find(op, kind string, height uint64) *history.Record {
 	})]
 }
 
+func gatewayKey(number uint64) ledger.Key { return dev(50 + number) }
+
 func (w *world) gateway(blocks []api.Block) string {
+	key := gatewayKey(w.gateways)
+	w.gateways++
 	replayed := opened() // the opening balances are true at height 0
 	mux := http.NewServeMux()
 	handle := func(pattern string, reply func(*http.Request) any) {
@@ -287,7 +292,7 @@ func (w *world) gateway(blocks []api.Block) string {
 	}
 	handle("/v1/status", func(*http.Request) any {
 		tip := blocks[len(blocks)-1]
-		return api.Status{ChainID: w.chainID.String(), Height: tip.Height, Hash: tip.Hash, FinalHeight: 4, Halted: w.halted, Alarms: w.alarms}
+		return api.Status{ChainID: w.chainID.String(), Height: tip.Height, Hash: tip.Hash, FinalHeight: 4, Halted: w.halted, Alarms: w.alarms, Gateway: key.String()}
 	})
 	handle("/v1/blocks/{height}", func(r *http.Request) any {
 		height, _ := strconv.Atoi(r.PathValue("height"))

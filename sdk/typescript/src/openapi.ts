@@ -1135,6 +1135,8 @@ export interface components {
              * @description Blocks up to this one are final. It never falls.
              */
             final_height: number;
+            /** @description This gateway's key, by which the settings may list it. Nothing proves it. */
+            gateway?: string;
             /** @description An alarm has stopped this gateway from showing anything that is not final. */
             halted: boolean;
             /** @description Of that block. */
