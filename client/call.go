@@ -180,7 +180,7 @@ func classify(err error) decision.Reply {
 		return decision.Reply{Kind: decision.Outdated}
 	case errors.Is(err, errNoAccount):
 		return decision.Reply{Kind: decision.Absent}
-	case isRefusal(err):
+	case isRefusal(err), isUnavailable(err) && problem.Hole != nil && problem.Hole.LastHeight == 0: // no gateway fetches the genesis's balances again
 		return decision.Reply{Kind: decision.Refused}
 	case isUnavailable(err) && holeAt(err, Cursor{}) != nil:
 		return decision.Reply{Kind: decision.Hole, Height: problem.Hole.FirstHeight}

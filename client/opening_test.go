@@ -103,6 +103,19 @@ func TestWithNoProofOfAnOpeningBalanceTheAnswerSaysSo(t *testing.T) {
 	})
 }
 
+func TestGatewaysThatLackTheGenesissBalancesAreNotWaitedForWithoutEnd(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 500, 3)
+		problem := api.NewProblem(api.CodeUnavailable, "no balances.bin")
+		problem.Hole = new(api.Hole)
+		lacks := r.saying(map[string]any{"/opening": problem})
+		_, _, err := r.creditAll(r.connect(lacks), shop, client.Cursor{}, "")
+		require.ErrorIs(r, err, client.ErrNoOpening)
+		amounts, _, err := r.creditAll(r.connect(lacks, r.honest), shop, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
+	})
+}
+
 func TestACursorWithAWrongBalanceIsHeldToTheAccountsBeginning(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(shop, 1, 500, 3)

@@ -24,6 +24,8 @@ const (
 	slowestBytesPerSecond = 128 << 10
 	// A second copy of an answer of largeBytes or more uses enough bandwidth to be rationed.
 	largeBytes = 64 << 10
+	// A few copies of an answer of hugeBytes or more fill a narrow link for longer than a round would last.
+	hugeBytes = 4 * largeBytes
 	// maxCopies bounds the calls that are open for one part.
 	maxCopies = 16
 )
@@ -103,6 +105,8 @@ type round struct {
 	// spare is how many more second copies of large parts may be asked for. When this node's own link is what
 	// is slow every part is overdue, and unlimited copies would slow it further.
 	spare float64
+	// progressAt is when the round began, or last had a good answer.
+	progressAt time.Time
 }
 
 type part struct {
@@ -152,13 +156,14 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 	}
 	q.pace.wait += time.Duration(q.bytes) * time.Second / usualBytesPerSecond
 	width := min(len(q.parts), q.pace.window)
-	limit := callLimit + time.Duration(width*q.bytes)*time.Second/slowestBytesPerSecond
+	limit := q.limitFor(width)
 	r := round{Syncer: s, question: &q, later: q.parts, sources: map[ledger.Key]*source{}, ended: make(chan *call), spare: 2 + q.pace.credit*float64(width)}
+	r.progressAt = time.Now()
 
 	defer r.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	const ticksPerWait, waitsPerSpare = 10, 4
+	const ticksPerWait = 10
 	ticker, stalled := time.NewTicker(q.pace.wait/ticksPerWait), time.NewTimer(limit)
 	defer ticker.Stop()
 	for r.dispatch(ctx); len(r.window) > 0; r.dispatch(ctx) {
@@ -169,21 +174,52 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-stalled.C:
-			if !slices.ContainsFunc(r.window, (*part).isTaken) {
+			more := r.timeForCopies()
+			if slices.ContainsFunc(r.window, (*part).isTaken) {
+				more = limit
+			}
+			if more <= 0 {
 				return r.failure()
 			}
-			stalled.Reset(limit)
+			stalled.Reset(more)
 		case <-ticker.C:
-			r.spare += 1.0 / (ticksPerWait * waitsPerSpare)
+			r.spare += float64(q.pace.wait) / float64(ticksPerWait*r.sparePeriod())
 		case c := <-r.ended:
 			if err := r.weigh(c); err != nil {
 				return err
 			} else if c.verdict == nil {
+				r.progressAt = time.Now()
 				stalled.Reset(limit)
 			}
 		}
 	}
 	return nil
+}
+
+// limitFor is how long so many answers may take, if they share the slowest link.
+func (q *question) limitFor(answers int) time.Duration {
+	return callLimit + time.Duration(answers*q.bytes)*time.Second/slowestBytesPerSecond
+}
+
+// timeForCopies is how much longer a round waits for huge answers, because its own second copies have shared the link with
+// the first. To begin again would throw all of them away, and end the same way. If most peers deny having some heads, the
+// silent ones are more likely withholding them. Few may honestly have a snapshot, and its fetch has a limit of its own.
+func (r *round) timeForCopies() time.Duration {
+	if r.bytes < hugeBytes || r.kind != kindPiece && r.denials >= r.open {
+		return 0
+	}
+	return r.limitFor(min(r.open, len(r.window)+maxCopies)) - time.Since(r.progressAt)
+}
+
+// sparePeriod is the time that earns one more second copy. For huge answers it grows while none comes, until even the slowest
+// link carries copies faster than they are asked for.
+func (r *round) sparePeriod() time.Duration {
+	const waitsPerSpare = 4
+	period := waitsPerSpare * r.pace.wait
+	if r.bytes < hugeBytes {
+		return period
+	}
+	return max(period, min(time.Since(r.progressAt), 2*r.limitFor(1)))
 }
 
 func (r *round) failure() error {
@@ -352,7 +388,7 @@ func (r *round) widen(denied *call) {
 		r.spare++
 	}
 	p, most := denied.part, maxCopies
-	if r.bytes >= 4*largeBytes {
+	if r.bytes >= hugeBytes {
 		most /= 4
 	}
 	for _, c := range p.calls {

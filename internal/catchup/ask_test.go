@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -63,4 +64,45 @@ func TestAnAnswerThatCameInTimeCountsHoweverLongItTakesToCheck(t *testing.T) {
 		time.Sleep(callLimit + 200*time.Millisecond)
 		return nil
 	}}))
+}
+
+// A narrowLink is shared by all the answers that are on their way, whether or not anyone still waits for them.
+type narrowLink struct {
+	slowNetwork
+	answerBytes, bytesPerSecond int64
+	sharing                     atomic.Int64
+}
+
+func (n *narrowLink) Call(ctx context.Context, _ ledger.Key, _ []byte, _ int) ([]byte, error) {
+	const ticksPerSecond = 10
+	came := make(chan struct{})
+	n.sharing.Add(1)
+	go func() {
+		defer close(came)
+		defer n.sharing.Add(-1)
+		for left := n.answerBytes; left > 0; left -= n.bytesPerSecond / ticksPerSecond / n.sharing.Load() {
+			time.Sleep(time.Second / ticksPerSecond)
+		}
+	}()
+	select {
+	case <-came:
+		return []byte("piece"), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestAHugeAnswerComesOverANarrowLinkHoweverManyPeersHaveIt(t *testing.T) {
+	w := newWorld(t, 2)
+	n := w.holder(w.honest, 0)
+	for _, bytes := range []int{accounts.PieceBytes, maxHeads * usualHeadBytes, maxHeads * usualLinkBytes} {
+		for _, speed := range []int64{slowestBytesPerSecond, 3 * slowestBytesPerSecond} {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Hour) // for the copies that are still on their way
+				s := New(Config{Genesis: n.genesis, Chain: n.chain, Tracker: n.tracker, Network: &narrowLink{answerBytes: int64(bytes), bytesPerSecond: speed}})
+				err := s.ask(t.Context(), question{request: request{kind: kindRun}, bytes: bytes, take: func(answer) error { return nil }})
+				require.NoError(t, err, "%d bytes at %d a second", bytes, speed)
+			})
+		}
+	}
 }

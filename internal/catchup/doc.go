@@ -80,7 +80,8 @@ package catchup
 //     for a piece, plus the answer's time at 8 MiB a second. Then a peer drawn by weight is asked too. Memory: 16 calls for
 //     each part, and 32 runs or 16 pieces at a time. The node sends: A request.
 //   - Silence from everyone. From: Whoever was asked. Time: A round ends after 3 s, plus its window's time at 128 KiB a
-//     second, unless an answer that is still being checked proves good. Its caller then draws again.
+//     second, unless an answer that is still being checked proves good. Its caller then draws again. With answers of 256 KiB
+//     or more, each second copy that is on its way adds its time too, and those are asked for ever more seldom.
 //   - A certificate for a block that nobody has. From: Whoever has 70% of the keys of the node's tip, retired ones too.
 //     Time: 100 searches at one tip, and then 5 a second. None for a block that the anchors rule out, or while an anchor
 //     that may do so waits for its heads. The node sends: A request for each.

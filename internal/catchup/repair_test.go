@@ -80,14 +80,10 @@ func TestASignerWithNoRecordOfWhatItDroppedCountsNothingAsArchivedUnlessItIsMigr
 
 func TestBlocksThatANewDiskFetchedAreReadBackAtEachStart(t *testing.T) {
 	holding(t, 1, 99, func(t *testing.T, w *world) {
-		const skipped = 100 // a switch block, so the next has a mandate
+		const skipped = 100
 		w.honest.Renew().Grow(200)
 		running, older := vfs.NewCrashableMem(), w.signer(vfs.NewMem()).commits(130)
-		n := w.signer(running)
-		peaks, err := older.chain.ProveHistory(skipped, skipped+1)
-		require.NoError(t, err)
-		slices.Reverse(peaks)
-		require.NoError(t, n.chain.SkipTo([]*ledger.Signed{w.honest.Signed[1], w.honest.Signed[skipped]}, peaks))
+		n := w.signer(running).skipsHeadsTo(skipped)
 		n.skipsTo(128, older).mendsFrom(older)
 		n.commits(200)
 
@@ -122,4 +118,70 @@ func TestCopiesAreNotSoundUntilTheyHaveBeenReadBack(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, n.Soundness())
 	})
+}
+
+func TestNodesThatHaveEachLostADifferentBlockMendEachOther(t *testing.T) {
+	const top = 50
+	// Each has lost one block, and all later ones are above its tip.
+	setBack := func(w *world, height uint64, file string) *node {
+		disk := vfs.NewCrashableMem()
+		w.honest.Tell(w.honest.Open(disk), height)
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		spoilFirstBlock(t, disk, file)
+		n := w.node(w.honest.Open(disk), false)
+		run(w.t, n.chain.Run)
+		return n
+	}
+	for name, height := range map[string]uint64{"both have the anchored head": top, "only the one with the higher tip has": top - 5} {
+		t.Run(name, func(t *testing.T) {
+			holding(t, 1, top, func(t *testing.T, w *world) {
+				w.settle(w.honest.Anchor(top))
+				low, high := setBack(w, height, firstBodies), setBack(w, top, "chain/bodies/000000000032.log")
+				low.link(high.respond)
+				if height == top {
+					low.links[ledger.Key{1}] = lacks(high.respond, kindTrace, top)
+				}
+				high.link(low.respond)
+				low.start()
+				high.start()
+				time.Sleep(time.Minute)
+				require.Equal(t, []uint64{top, top}, []uint64{low.chain.Tip().Height, high.chain.Tip().Height})
+			})
+		})
+	}
+}
+
+func TestASignerThatFetchedItsOldHeadsAgainCanLinkAnyBlockToItsTip(t *testing.T) {
+	const skipped, top = 2100, 2112
+	if testing.Short() {
+		t.Skip("it needs two thousand blocks")
+	}
+	holding(t, 1, skipped-1, func(t *testing.T, w *world) {
+		w.honest.Renew().Grow(top)
+		disk, older := vfs.NewCrashableMem(), w.signer(vfs.NewMem()).commits(top)
+		n := w.signer(disk).skipsHeadsTo(skipped).skipsTo(top, older)
+		n.linkSigner(1, older.respond)
+		for range 2 { // and again after a restart, with no peer
+			run(t, n.keepAllHeads)
+			time.Sleep(time.Minute)
+			for _, height := range []uint64{5, 1023, 1024, 2050} {
+				want, err := older.chain.ProveHistory(height, top)
+				require.NoError(t, err)
+				link := n.server.link(request{kind: kindLink, height: top, number: height})
+				require.NotNil(t, link, "from block %d", height)
+				require.Equal(t, want, link.Path)
+			}
+			n = w.signer(disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+	})
+}
+
+// skipsHeadsTo has the node skip to the story's second switch block, after which comes a mandate.
+func (n *node) skipsHeadsTo(height uint64) *node {
+	t, story := n.world.t, n.world.honest
+	peaks, err := story.Chain().ProveHistory(height, height+1)
+	require.NoError(t, err)
+	slices.Reverse(peaks)
+	require.NoError(t, n.chain.SkipTo([]*ledger.Signed{story.Signed[1], story.Signed[height]}, peaks))
+	return n
 }

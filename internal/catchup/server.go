@@ -144,13 +144,15 @@ func (s *server) signedFrom(height, count uint64, spentBytes *int) (list signedL
 	return list
 }
 
-// trace answers from the chain, a held block, or the heads kept of a rival.
+// trace answers from the chain, a held block, the heads kept of a rival, or those above a tip that damage has set back.
 func (s *server) trace(r request) (list headList) {
 	if held := s.chain.Held(r.hash); held != nil {
 		list = headList{held.Head}
 	} else if hash, err := s.chain.HashAt(r.height); err != nil || hash != r.hash {
-		rival := s.tracker.RivalHeads(r.height, r.hash)
-		return rival[max(0, len(rival)-maxHeads):]
+		if rival := s.tracker.RivalHeads(r.height, r.hash); len(rival) > 0 {
+			return rival[max(0, len(rival)-maxHeads):]
+		}
+		return savedTrace(s.chain, r.height, r.hash, r.number)
 	}
 	var spentBytes int
 	for height := r.height - uint64(len(list)); height >= max(r.number, 1) && len(list) < maxHeads; height-- {

@@ -113,8 +113,9 @@ type Chain struct {
 	firstBody atomic.Uint64
 	released  atomic.Uint64
 
-	hasBalances atomic.Bool // the balances file loaded, and can be served
-	deferred    atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
+	hasBalances    atomic.Bool // the balances file loaded, and can be served
+	warnOfBalances sync.Once
+	deferred       atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
 
 	dropMu       wait.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
 	droppedBelow uint64
@@ -135,6 +136,7 @@ type Chain struct {
 	snapshots  *snapshots
 	damage     damage
 	unscrubbed unscrubbed
+	rebuilt    rebuiltHistory
 	signers    signerCache
 	writeTimer writeTimer
 }
@@ -289,6 +291,9 @@ func (c *Chain) ProveOpening(key ledger.Key) (*ledger.AccountProof, error) {
 	defer file.Close()
 	proof, err := accounts.ProveSaved(file, now.Position, opening.Root)
 	if errors.Is(err, accounts.ErrBadPiece) {
+		c.warnOfBalances.Do(func() {
+			c.log.Warn("the balances file is damaged; put a sound copy in its place", "path", c.config.Balances)
+		})
 		return nil, ErrNotFound
 	}
 	return proof, err

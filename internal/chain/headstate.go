@@ -161,7 +161,7 @@ func (c *Chain) subtree(h history, level int, n uint64) (ledger.Hash, error) {
 	if level >= tileDepth {
 		node := h.upper[tlog.StoredHashIndex(level-tileDepth, int64(n))]
 		if node == (ledger.Hash{}) {
-			return node, ErrPruned
+			return c.rebuilt.node(level, n)
 		}
 		return node, nil
 	}
@@ -169,6 +169,10 @@ func (c *Chain) subtree(h history, level int, n uint64) (ledger.Hash, error) {
 		hash, err := c.HashAt(n)
 		return ledger.LeafHash(hash[:]), err
 	}
+	return c.joinHalves(h, level, n)
+}
+
+func (c *Chain) joinHalves(h history, level int, n uint64) (ledger.Hash, error) {
 	left, err := c.subtree(h, level-1, 2*n)
 	if err != nil {
 		return left, err

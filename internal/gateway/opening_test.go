@@ -8,14 +8,17 @@ import (
 	"github.com/tallyport/quillway/client/api"
 )
 
-// Any other code would have a client ask again for ever.
-func TestAnOpeningBalanceThatCannotBeProvenIsNotFound(t *testing.T) {
+func TestAnOpeningBalanceIsNotFoundOnlyIfTheGenesisLacksTheAccount(t *testing.T) {
 	w := newWorld(t)
 	s := w.open()
 	w.seal(w.pay(0, 500, 0))
-	for account, why := range map[uint64]string{0: "balances.bin", 500: "not in the genesis", 501: "not in the genesis"} {
+	for _, account := range []uint64{500, 501} {
 		reply := s.get("/v1/accounts/" + key(account).String() + "/opening")
 		require.Equal(t, api.CodeNotFound, reply.Code)
-		require.Contains(t, reply.Detail, why)
+		require.Contains(t, reply.Detail, "not in the genesis")
 	}
+	reply := s.get("/v1/accounts/" + key(0).String() + "/opening")
+	require.Equal(t, api.CodeUnavailable, reply.Code)
+	require.Contains(t, reply.Detail, "balances.bin")
+	require.Equal(t, new(api.Hole), reply.Hole, "without it a client would ask again for ever")
 }

@@ -101,7 +101,7 @@ func readSecret(path, ifMissing string) ([]byte, error) {
 
 // LoadKeys reads the keys that CreateKeys made for this role.
 func LoadKeys(role Role, path string) (*Keys, error) {
-	data, err := readSecret(path, fmt.Sprintf("point the setting key at this %s's key file", role))
+	data, err := readSecret(path, fmt.Sprintf("point the setting key at this %s's key file, or bring that back from its backup; only a new node gets its key from `quillway init`", role))
 	if err != nil {
 		return nil, err
 	}

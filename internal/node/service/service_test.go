@@ -142,16 +142,11 @@ func TestANetworkOnBitcoinHasNoBaseRole(t *testing.T) {
 	require.ErrorContains(t, err, "has no base role")
 }
 
-func TestOnlyAGatewayMakesAKeyThatIsMissing(t *testing.T) {
-	s := &service{config: &Config{Role: Signer, Key: filepath.Join(t.TempDir(), "node.key")}}
-	_, err := s.keys()
-	require.ErrorIs(t, err, fs.ErrNotExist)
-	s.config.Role = Gateway
-	made, err := s.keys()
-	require.NoError(t, err)
-	kept, err := s.keys()
-	require.NoError(t, err)
-	require.Equal(t, made, kept)
+func TestNoRoleMakesAKeyThatIsMissing(t *testing.T) {
+	for _, role := range []Role{Signer, Producer, Gateway} {
+		_, err := LoadKeys(role, filepath.Join(t.TempDir(), "node.key"))
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
 }
 
 func TestAProducerNeedNotBid(t *testing.T) {
@@ -337,6 +332,23 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	require.ErrorIs(t, AcceptLostVotes(config), node.ErrVotesIntact)
 	require.NoError(t, os.RemoveAll(config.Votes))
 	require.NoError(t, AcceptLostVotes(config))
+}
+
+// Under a new key it would pass for the listed gateway that it replaces, while the network still waited for that one.
+func TestAGatewayWhoseKeyIsMissingDoesNotStartUnderANewOne(t *testing.T) {
+	config, err := parseConfig([]byte(anyNode+"role = 'gateway'\napi = '127.0.0.1:0'\n"), t.TempDir())
+	require.NoError(t, err)
+	config.Base.URL = "http://127.0.0.1:1"
+	genesis := ledgertest.NewSigners(0, 1).Genesis()
+	genesis.Opening, err = accounts.DevOpening(1, ledger.DevOpening{Keyed: 1, Balance: 1}, nil)
+	require.NoError(t, err)
+	data, err := json.Marshal(genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(config.Genesis, data, 0o644))
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	require.ErrorContains(t, Run(ctx, config, Env{}), "bring that back from its backup")
+	require.NoFileExists(t, config.Key)
 }
 
 func onceCaughtUp(n *node.Node) standing.Reason {

@@ -72,10 +72,13 @@ func DescribeKeepers(s *ledger.Settings) string {
 	}
 }
 
-// newKeepers returns the keepers that the proposal names for the first time.
-func (p *Proposal) newKeepers() ledger.Members {
-	old := p.CurrentSettings.Keepers()
-	return slices.DeleteFunc(p.Settings.Keepers(), func(m ledger.Member) bool { return old.Has(m.Key) })
+// changedKeepers returns the proposal's keepers, unless they are those of today.
+func (p *Proposal) changedKeepers() ledger.Members {
+	old, next := p.CurrentSettings.Keepers(), p.Settings.Keepers()
+	if len(old) == len(next) && !slices.ContainsFunc(next, func(m ledger.Member) bool { return !old.Has(m.Key) }) {
+		return nil
+	}
+	return next
 }
 
 // askBucket returns once a keeper has said where it keeps history, or ctx ends.
@@ -94,13 +97,13 @@ func (r *Roll) noteBucket(key ledger.Key, bucket catchup.Bucket) {
 	r.buckets[key] = bucket
 }
 
-// bucketsErr refuses new keepers whose own word shows that signers could never drop a block. It has nothing against a
-// proposal that names no new one, so that no keeper can stand in the way of unlisting a dead gateway.
+// bucketsErr refuses a change to keepers whose own word shows that signers could never drop a block. To take one away may
+// leave no second bucket. A keeper that lies cannot stand in the way of a change, since --force overrides this.
 func (r *Roll) bucketsErr() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	keepers := r.proposal.Settings.Keepers()
-	for _, m := range r.proposal.newKeepers() {
+	keepers := r.proposal.changedKeepers()
+	for _, m := range keepers {
 		switch bucket, heard := r.buckets[m.Key]; {
 		case heard && !bucket.Apart:
 			return fmt.Errorf("%s would be a keeper, but has no bucket apart from its data; set its archive.bucket, or propose other --keepers", Printable(m.Name))

@@ -79,7 +79,7 @@ func TestKeepersThatAreUnfitAreNotProposed(t *testing.T) {
 	}
 }
 
-func TestOnlyNewKeepersAreRefusedForTheirBuckets(t *testing.T) {
+func TestEveryChangeOfKeepersIsJudgedByTheirBuckets(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, c := range []struct {
@@ -88,9 +88,10 @@ func TestOnlyNewKeepersAreRefusedForTheirBuckets(t *testing.T) {
 		refusal string
 	}{
 		{"", []byte{1, 2}, ""}, {"", []byte{1}, ""}, {"", []byte{1, 1}, "share one bucket"}, {"ac", []byte{1, 0}, "b would be a keeper"},
-		{"abc", []byte{1, 1}, ""}, {"abc", []byte{1, 0}, ""},
+		{"abc", []byte{1, 2}, ""}, {"abc", []byte{1, 1}, "share one bucket"}, {"abc", []byte{1, 0}, "b would be a keeper"},
+		{"ab", []byte{1, 1}, ""}, {"ab", []byte{1, 0}, ""},
 	} {
-		proposal := must(Propose(keeping(2, c.before), nil, Edits{Settings: SettingsEdits{Keepers: []string{"a", "b"}}}))
+		proposal := must(Propose(keeping(2, c.before), nil, Edits{Settings: SettingsEdits{Keepers: []string{"a", "b"}, MinFee: new(uint64(77))}}))
 		roll := must(proposal.CallRoll(ctx, 0))
 		for i, name := range c.buckets {
 			roll.noteBucket(gateways("ab")[i].Key, catchup.Bucket{Apart: name != 0, Name: ledger.Hash{name}})

@@ -186,6 +186,12 @@ describe("an omitted payment", { concurrency: true }, () => {
     const to = PrivateKey.dev(62).address;
     await pay(to, 3n);
     await assert.rejects(credit(through(noOpening), to), NoOpeningError);
+    const hole = { first_height: 0, last_height: 0, lost: false };
+    const noBalances: Trick = (url) =>
+      url.pathname.endsWith("/opening")
+        ? Response.json({ code: "unavailable", detail: "no", retry: true, hole }, { status: 503 })
+        : undefined;
+    await assert.rejects(credit(through(noBalances), to), NoOpeningError);
     const from = { height: 1, index: 0, balance: String(OPENING), nonce: 0 };
     assert.deepEqual(await credit(through(noOpening), to, { from }), [3n]);
     assert.equal((await briskly(noOpening, dead).statement(to, { timeoutMs: PATIENCE_MS })).complete, false);
