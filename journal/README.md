@@ -549,7 +549,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
 | [gateway-7](bug-72e50e95-gateway-7.md) | A plain restart ended waits by id with `not_found`. |
 | [giving-up-a-lock](bug-72e50e95-giving-up-a-lock.md) | Signers that gave up a lock replaced a confirmed block. |
+| [keeping-4](bug-72e50e95-keeping-4.md) | A signer that had fetched all history again still said that it was archived. |
 | [keeping-5](bug-72e50e95-keeping-5.md) | The audit took an unlisted gateway for a listed one that was lost. |
+| [keeping-6](bug-72e50e95-keeping-6.md) | A changed footer of a Parquet file was mended with no alarm. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
 | [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |
@@ -565,6 +567,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [operators-2](bug-72e50e95-operators-2.md) | Once the gateways had restarted, a dead chain's balances could not be had. |
 | [operators-3](bug-72e50e95-operators-3.md) | After any hole in history, the last balances could never be written. |
 | [operators-4](bug-72e50e95-operators-4.md) | A network that was founded from the last balances lacked all frozen money. |
+| [operators-6](bug-72e50e95-operators-6.md) | `submit` passed keepers that all shared one bucket. |
+| [operators-7](bug-72e50e95-operators-7.md) | A listed gateway with no key file made a new key in silence. |
 | [operators-8](bug-72e50e95-operators-8.md) | `genesis` took a file that was cut inside its last amount. |
 | [operators-9](bug-72e50e95-operators-9.md) | After the upgrade, a store that was once restored paid a ref again. |
 | [operators-10](bug-72e50e95-operators-10.md) | A payment that was open at the switch to rule version 2 stranded its wallet. |
@@ -599,12 +603,16 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [rules-6](bug-72e50e95-rules-6.md) | With the base node down, a signer that restarted never came back. |
 | [rules-7](bug-72e50e95-rules-7.md) | After a rival chain, a producer could never lead again. |
 | [rules-8](bug-72e50e95-rules-8.md) | After a fork, a signer that was far behind followed the other chain. |
+| [storage-1](bug-72e50e95-storage-1.md) | A node that was long away never caught up, once the heavy signers had had new disks. |
 | [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
 | [storage-3](bug-72e50e95-storage-3.md) | A restart made a keeper forget damage that it had found. |
+| [storage-6](bug-72e50e95-storage-6.md) | A damaged balances.bin gave `not_found`. |
 | [storage-7](bug-72e50e95-storage-7.md) | A signer took a lost first file of blocks for archived. |
 | [storage-8](bug-72e50e95-storage-8.md) | A node that once had a new disk never scrubbed the older blocks that it fetched. |
 | [storage-10](bug-72e50e95-storage-10.md) | An object that S3 refused was never reported or made again. |
 | [storage-11](bug-72e50e95-storage-11.md) | A bucket that lost objects was mended in silence. |
+| [storage-13](bug-72e50e95-storage-13.md) | An empty node on a narrow link never got a snapshot. |
+| [storage-16](bug-72e50e95-storage-16.md) | Nodes that had each lost a different block waited for each other for ever. |
 | [upkeep-4](bug-72e50e95-upkeep-4.md) | With an encrypted key, the doctor passed a dead node. |
 | [upkeep-5](bug-72e50e95-upkeep-5.md) | An empty `--balances` was passed over. |
 | [upkeep-7](bug-72e50e95-upkeep-7.md) | A mistyped bucket became a folder on the gateway's own disk. |

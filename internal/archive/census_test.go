@@ -92,6 +92,7 @@ func TestOneRoundOfTheScrubMendsEachObjectAndRaisesTheAlarmForDamage(t *testing.
 		"a file for SQL that is gone":      {"transfers/", gone, true},
 		"a file for SQL that is cut short": {"transfers/", halved, true},
 		"a file for SQL that is changed":   {"transfers/", flipped, true},
+		"the footer of a file for SQL":     {"transfers/", func(b []byte) []byte { b[len(b)-20] ^= 1; return b }, true},
 		"an older release's file for SQL":  {"transfers/", olderRelease, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -116,14 +116,14 @@ func (w *parquetWriter) flush(ctx context.Context) error {
 }
 
 // checkTableFile compares bytes, so that nothing from the bucket is ever parsed as Parquet. Another release writes the same
-// rows in other bytes, and under another footer. Such a file cannot be checked, so it is replaced, with no alarm.
+// rows at another length, and under another footer. Such a file cannot be checked, so it is replaced, with no alarm.
 func (a *Archive) checkTableFile(ctx context.Context, name string, want []byte) error {
 	const slackBytes = 64 << 10
 	found, err := a.get(ctx, name, 0, 2*int64(len(want))+slackBytes)
 	if err != nil || bytes.Equal(found, want) {
 		return err
 	}
-	if footer := footerOf(found); footer == nil || bytes.Equal(footer, footerOf(want)) {
+	if footer := footerOf(found); footer == nil || len(found) == len(want) || bytes.Equal(footer, footerOf(want)) {
 		return damaged(name)
 	}
 	a.log.Info("a file for SQL is not as this release writes it, and is being written again", "object", name)

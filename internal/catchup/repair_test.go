@@ -78,6 +78,19 @@ func TestASignerWithNoRecordOfWhatItDroppedCountsNothingAsArchivedUnlessItIsMigr
 	})
 }
 
+func TestASignerThatHasKeptEveryBlockNoLongerSaysThatSomeAreArchived(t *testing.T) {
+	holding(t, 1, 130, func(t *testing.T, w *world) {
+		disk := vfs.NewCrashableMem()
+		n := w.signer(disk).commits(130)
+		n.link(keeping(1, 63))
+		require.EqualValues(t, 64, n.releases().chain.DroppedBelow())
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		_, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: w.honest.Genesis, KeepBodies: true, MayHoldLater: true})
+		require.NoError(t, err)
+		require.Zero(t, w.signer(disk.CrashClone(vfs.CrashCloneCfg{})).custody(0).archived)
+	})
+}
+
 func TestBlocksThatANewDiskFetchedAreReadBackAtEachStart(t *testing.T) {
 	holding(t, 1, 99, func(t *testing.T, w *world) {
 		const skipped = 100

@@ -28,7 +28,12 @@ func (c *Chain) loadDropped() error {
 			c.savedDropped.Store(max(c.DroppedBelow(), below))
 		}
 	}
-	return err
+	if err != nil || !c.config.MayHoldLater || c.config.HoldForGateways || c.DroppedBelow() == 0 {
+		return err
+	}
+	// This signer now keeps every block, perhaps so that the buckets can go. It must never again say that they have some.
+	c.savedDropped.Store(0)
+	return writeReleased(c.config.FS, c.config.Dir, 0)
 }
 
 func (c *Chain) saveDropped(below uint64) error {
@@ -42,7 +47,7 @@ func (c *Chain) saveDropped(below uint64) error {
 	return nil
 }
 
-// writeReleased removes the earlier records last. One that a crash leaves behind is still true.
+// writeReleased removes the earlier records last. If a crash leaves several, the highest counts.
 func writeReleased(disk vfs.FS, dir string, below uint64) error {
 	record := fmt.Sprintf("%s%012d", releasedPrefix, below)
 	if err := durable.WriteFile(disk, disk.PathJoin(dir, record), nil); err != nil {
@@ -54,7 +59,7 @@ func writeReleased(disk vfs.FS, dir string, below uint64) error {
 			err = errors.Join(err, disk.Remove(disk.PathJoin(dir, name)))
 		}
 	}
-	return err
+	return errors.Join(err, durable.SyncDir(disk, dir))
 }
 
 // RecordReleased migrates a stopped signer's chain from format 2, in which its first file of bodies was the record.
