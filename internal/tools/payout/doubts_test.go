@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -27,4 +28,13 @@ func TestAnAmountInDoubtIsPaidOnlyWithItsTotal(t *testing.T) {
 	dinars.Unit = ""
 	require.NoError(t, check("ANN,1.200,2027-01\n", ""))
 	require.NoError(t, check("BOB,KWD 12,004471\nBOB,12 KWD,50\n", ""))
+}
+
+func TestAFileThatIsCutInsideItsLastMemoIsNotPaid(t *testing.T) {
+	if knownbug.Expect(t, "the total settled a cut memo") {
+		return
+	}
+	whole := addresses.Replace("ANN,5,Rent for May\n")
+	_, err := settled([]byte(whole[:len(whole)-5]), "pay", Amounts{}, "5")
+	require.Error(t, err, "the total settled a cut memo")
 }
