@@ -549,6 +549,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
 | [gateway-7](bug-72e50e95-gateway-7.md) | A plain restart ended waits by id with `not_found`. |
 | [giving-up-a-lock](bug-72e50e95-giving-up-a-lock.md) | Signers that gave up a lock replaced a confirmed block. |
+| [keeping-1](bug-72e50e95-keeping-1.md) | An earlier holder's dead url stopped the next holder's webhooks. |
+| [keeping-2](bug-72e50e95-keeping-2.md) | A fast clock gave Bo's deposit to Ana. |
+| [keeping-3](bug-72e50e95-keeping-3.md) | With no ref, a new url still got older deposits. |
 | [keeping-4](bug-72e50e95-keeping-4.md) | A signer that had fetched all history again still said that it was archived. |
 | [keeping-5](bug-72e50e95-keeping-5.md) | The audit took an unlisted gateway for a listed one that was lost. |
 | [keeping-6](bug-72e50e95-keeping-6.md) | A changed footer of a Parquet file was mended with no alarm. |

@@ -137,8 +137,8 @@ func newNotifyChange(verb, done string, change func(notify.List, string) error, 
 		Long: long + `
 
 ACCOUNTS is a CSV file, or - for standard input. A row is an address, then perhaps your own
-ref for it, and then perhaps a url in place of --url. Run this as the notifier's user, whether
-or not the notifier is running.`,
+ref for it, and after a ref perhaps a url in place of --url. Run this as the notifier's user,
+whether or not the notifier is running.`,
 		Example: "  quillway notify " + verb + " customers.csv --state notify",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/wait"
-	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -33,9 +32,9 @@ type tuning struct {
 	disk       vfs.FS
 }
 
-// A line is an account that has webhooks in the queue. Only its first is ever being sent, which keeps them in order.
+// A line is a holder that has webhooks in the queue. Only its first is ever being sent, which keeps them in order.
 type line struct {
-	account ledger.Key
+	holder
 	// The numbers from first up to saved are in the queue, and those from there up to end are being written. While first is
 	// below saved, the line is with a worker, in a lane, or resting.
 	first, saved, end uint64
@@ -66,7 +65,7 @@ type courier struct {
 	waiting     atomic.Int64 // webhooks
 
 	mu      sync.Mutex
-	lines   map[ledger.Key]*line
+	lines   map[holder]*line
 	lanes   map[laneID]*lane
 	resting []*line
 	start   func(laneID) // starts a worker; nil unless run is running
@@ -75,18 +74,18 @@ type courier struct {
 func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
 		queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
-		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[ledger.Key]*line{}, lanes: map[laneID]*lane{},
+		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[holder]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
 	return c
 }
 
 // restore takes a webhook that an earlier run has left. It is called before run.
-func (c *courier) restore(account ledger.Key, number uint64) {
-	l := c.lines[account]
+func (c *courier) restore(h holder, number uint64) {
+	l := c.lines[h]
 	if l == nil {
-		l = &line{account: account, first: number}
-		c.lines[account], c.resting = l, append(c.resting, l)
+		l = &line{holder: h, first: number}
+		c.lines[h], c.resting = l, append(c.resting, l)
 	}
 	l.saved, l.end = number+1, number+1
 	c.waiting.Add(1)
@@ -97,10 +96,10 @@ func (c *courier) number(webhooks []webhook) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, w := range webhooks {
-		l := c.lines[w.account]
+		l := c.lines[w.holder]
 		if l == nil {
-			l = &line{account: w.account}
-			c.lines[w.account] = l
+			l = &line{holder: w.holder}
+			c.lines[w.holder] = l
 		}
 		webhooks[i].number, l.end = l.end, l.end+1
 	}
@@ -112,7 +111,7 @@ func (c *courier) release(webhooks []webhook) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, w := range webhooks {
-		l := c.lines[w.account]
+		l := c.lines[w.holder]
 		if l.saved++; l.saved == l.first+1 {
 			c.schedule(l)
 		}
@@ -186,7 +185,7 @@ func (c *courier) work(ctx context.Context, id laneID) error {
 		if l == nil {
 			break
 		}
-		v, err := c.deliver(ctx, id, l.account, first, end)
+		v, err := c.deliver(ctx, id, l.holder, first, end)
 		if err != nil {
 			return err
 		}
@@ -225,22 +224,22 @@ type visit struct {
 }
 
 // deliver sends an account's webhooks until one is slow, or is not taken.
-func (c *courier) deliver(ctx context.Context, id laneID, account ledger.Key, first, end uint64) (v visit, _ error) {
+func (c *courier) deliver(ctx context.Context, id laneID, h holder, first, end uint64) (v visit, _ error) {
 	for number := first; number < end && !v.replaced; number++ {
-		message, err := c.queue.message(account, number)
+		message, err := c.queue.message(h, number)
 		if err != nil {
 			return v, err
 		}
-		url, err := c.urlFor(account, refIn(message))
+		url, err := c.urlFor(h.account, refIn(message))
 		if v.failed = url == ""; v.failed {
 			return v, err
 		}
 		slow := time.AfterFunc(c.slowAfter, func() { c.replaceWorker(id) })
-		taken, rest := c.sender.send(ctx, url, account, message)
+		taken, rest := c.sender.send(ctx, url, h.account, message)
 		if v.failed, v.rest, v.replaced = !taken, rest, !slow.Stop(); v.failed {
 			break
 		}
-		if err := c.queue.remove(account, number); err != nil {
+		if err := c.queue.remove(h, number); err != nil {
 			return v, err
 		}
 		v.delivered++
@@ -272,6 +271,6 @@ func (c *courier) finish(l *line, v visit) {
 	case l.first < l.saved:
 		c.schedule(l)
 	case l.first == l.end:
-		delete(c.lines, l.account)
+		delete(c.lines, l.holder)
 	}
 }

@@ -13,7 +13,7 @@ func TestEachAccountsWebhooksGoToOneWorkerAtATime(t *testing.T) {
 	c, workers := newCourier(nil, listed, Config{Concurrency: 4}), 0
 	c.start = func(laneID) { workers++ }
 	for range 2 {
-		webhooks := []webhook{{account: dev(1)}, {account: dev(1)}}
+		webhooks := []webhook{{holder: holder{account: dev(1)}}, {holder: holder{account: dev(1)}}}
 		c.number(webhooks)
 		c.release(webhooks)
 	}

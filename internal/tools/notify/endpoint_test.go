@@ -52,7 +52,8 @@ func TestAnAccountRestsAsLongAsItsEndpointAsksUpToTheLongestRest(t *testing.T) {
 	f := newFirm(t)
 	q := must(openQueue(f.Dir, f.Genesis.ChainID(), f.disk))
 	defer func() { require.NoError(t, q.close()) }()
-	require.NoError(t, q.add([]webhook{{account: dev(1), message: []byte("msg_0123456789abcdef0123456789abcdef{}")}}, q.state))
+	ana := holder{account: dev(1)}
+	require.NoError(t, q.add([]webhook{{holder: ana, message: []byte("msg_0123456789abcdef0123456789abcdef{}")}}, q.state))
 	f.firstRetry = time.Second
 	for header, ticks := range map[string]uint8{"": 1, "soon": 1, "30": 31, "99999999999999": 64, time.Now().Add(time.Hour).UTC().Format(http.TimeFormat): 64} {
 		f.play(func(w http.ResponseWriter, _ *http.Request, _ payload) bool {
@@ -61,9 +62,9 @@ func TestAnAccountRestsAsLongAsItsEndpointAsksUpToTheLongestRest(t *testing.T) {
 			return true
 		})
 		c := newCourier(q, listOf("%s,ana,%s", dev(1), f.URL).accounts, f.Config)
-		c.restore(dev(1), 0)
-		c.finish(c.lines[dev(1)], must(c.deliver(t.Context(), laneID{}, dev(1), 0, 1)))
-		require.Equal(t, ticks, c.lines[dev(1)].restsFor, header)
+		c.restore(ana, 0)
+		c.finish(c.lines[ana], must(c.deliver(t.Context(), laneID{}, ana, 0, 1)))
+		require.Equal(t, ticks, c.lines[ana].restsFor, header)
 	}
 }
 

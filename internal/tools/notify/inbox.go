@@ -30,10 +30,23 @@ func HasFolder(dir string) bool {
 
 // AddTo has the notifier of a folder watch the accounts, whether or not it is running. Once AddTo has returned, no block
 // that is made later is passed without them. An account that is there already takes its new ref and url.
-func (list List) AddTo(dir string) error { return inbox{vfs.Default, dir}.put(list.additions()) }
+func (list List) AddTo(dir string) error { return list.addTo(inbox{vfs.Default, dir}) }
+
+func (list List) addTo(in inbox) error {
+	if err := cmp.Or(list.cannotAdd, in.checkClock()); err != nil {
+		return err
+	}
+	return in.put(list.additions())
+}
 
 // RemoveFrom undoes AddTo. Webhooks that the accounts are still owed wait until they are added again.
-func (list List) RemoveFrom(dir string) error { return inbox{vfs.Default, dir}.put(list.removals()) }
+func (list List) RemoveFrom(dir string) error {
+	in := inbox{vfs.Default, dir}
+	if err := in.checkClock(); err != nil {
+		return err
+	}
+	return in.put(list.removals())
+}
 
 func (list List) additions() *pebble.Batch {
 	var change pebble.Batch

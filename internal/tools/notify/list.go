@@ -20,7 +20,12 @@ const (
 )
 
 // A List is a file of accounts, each with perhaps a ref and a url.
-type List struct{ accounts *accounts }
+type List struct {
+	accounts  *accounts
+	cannotAdd error // though they can be removed
+}
+
+var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that tells a mended url from a new holder's")
 
 // ReadList reads the whole of a sheet, or nothing.
 func ReadList(text io.Reader) (List, error) {
@@ -29,7 +34,7 @@ func ReadList(text io.Reader) (List, error) {
 	if err != nil {
 		return List{}, err
 	}
-	list := List{newAccounts("")}
+	list := List{accounts: newAccounts("")}
 	var marks marks
 	for reader.Required, reader.OnDoubt = 1, marks.doubt; ; {
 		row, err := reader.Read()
@@ -46,6 +51,9 @@ func ReadList(text io.Reader) (List, error) {
 			return List{}, err
 		}
 		marks.see(row.Cells[1])
+		if row.Cells[1] == "" && row.Cells[2] != "" && list.cannotAdd == nil {
+			list.cannotAdd = &sheet.RowError{Line: row.Line, Err: errURLWithNoRef}
+		}
 		if err := list.take(row.Cells[0], listing{row.Cells[1], row.Cells[2]}); err != nil {
 			return List{}, &sheet.RowError{Line: row.Line, Err: err}
 		}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,8 @@ type notifier struct {
 	queue    *queue
 	courier  *courier
 	accounts *accounts
+
+	lastBlockMillis atomic.Int64 // the date of the last block that was taken
 }
 
 // Run delivers webhooks until the context ends, or something fails that no waiting could mend.
@@ -77,6 +80,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.courier.run(ctx) })
 	group.Go(func() error { return n.follow(ctx) })
+	group.Go(func() error { return n.watchClock(ctx) })
 	return group.Wait()
 }
 
@@ -98,7 +102,7 @@ func (n *notifier) follow(ctx context.Context) error {
 			}
 			if time.Since(reportedAt) >= reportEvery {
 				reportedAt = time.Now()
-				n.accounts.forgetChanges(block.Time())
+				n.accounts.forgetRemoved(block.Time())
 				n.Log.Info("progress", "block", block.Height, "behind", time.Since(block.Time()).Round(time.Second), "waiting", n.courier.waiting.Load())
 			}
 		}
@@ -121,6 +125,7 @@ func (n *notifier) take(block *client.Block) error {
 		return err
 	}
 	n.courier.release(webhooks)
+	n.lastBlockMillis.Store(block.Time().UnixMilli())
 	return nil
 }
 

@@ -72,24 +72,31 @@ func periodAt(periods []period, date time.Time) period {
 	return periods[i]
 }
 
-// listingAt returns what the list said of an account on a date. It reads the disk only if that may differ from today's.
-func (n *notifier) listingAt(account ledger.Key, date time.Time) (_ listing, listed bool, _ error) {
-	l, listed := n.accounts.listingOf(account)
-	if changedAt, ok := n.accounts.changedAt[account]; !ok || isSettled(changedAt, date) {
-		return l, listed, nil
+// A holder is an account under one ref. Each has a line of its own, so that an earlier one's endpoint, which may be gone, holds up no later one.
+type holder struct {
+	account ledger.Key
+	since   uint32 // the number of the account's first period with that ref
+}
+
+// periodOf returns what the list said of an account on a date. It reads the disk only for an account that has changed.
+func (n *notifier) periodOf(account ledger.Key, date time.Time) (present period, _ holder, _ error) {
+	present.listing, present.listed = n.accounts.listingOf(account)
+	if _, changed := n.accounts.changedAt[account]; !changed {
+		return present, holder{account: account}, nil
 	}
-	past, err := n.queue.pastOf(account)
-	p := periodAt(append(past, period{listing: l, listed: listed}), date)
-	return p.listing, p.listed, err
+	periods, err := n.queue.pastOf(account)
+	periods = append(periods, present)
+	then := periodAt(periods, date)
+	since := slices.IndexFunc(periods, func(p period) bool { return p.listed == then.listed && p.ref == then.ref })
+	return then, holder{account, uint32(since)}, err
 }
 
-func isSettled(changedAtMillis int64, date time.Time) bool {
-	return date.Sub(time.UnixMilli(changedAtMillis)) >= clockSlack
-}
-
-// forgetChanges frees the memory of changes that matter to no block from a date on.
-func (a *accounts) forgetChanges(date time.Time) {
-	maps.DeleteFunc(a.changedAt, func(_ ledger.Key, changedAt int64) bool { return isSettled(changedAt, date) })
+// forgetRemoved frees the memory of the removed accounts that matter to no block from a date on.
+func (a *accounts) forgetRemoved(date time.Time) {
+	maps.DeleteFunc(a.changedAt, func(account ledger.Key, changedAt int64) bool {
+		_, listed := a.rows[account]
+		return !listed && date.Sub(time.UnixMilli(changedAt)) >= clockSlack
+	})
 }
 
 // urlFor returns the last url that an account was given together with a ref, or "" while the account is removed. So a mended url

@@ -74,6 +74,59 @@ func TestAnAddressThatChangesHandsGivesEachHolderItsOwnDepositsEvenInAReplay(t *
 	}
 }
 
+func TestAnEarlierHoldersEndpointHoldsUpNoLaterOneAndLosesNothing(t *testing.T) {
+	f := newFirm(t)
+	f.play(refusing("ana", "cy"))
+	f.payAt(-4*time.Hour, 1)
+	for i, ref := range []string{"cy", "ana", "di"} {
+		changed := time.Duration(i-3) * time.Hour
+		f.list("%s,%s,%s/%[2]s", dev(1), ref, f.URL)
+		f.redate(changed)
+		f.payAt(changed+time.Minute, uint64(2+i))
+	}
+	stop := f.start()
+	f.gets("di", 4)
+	stop()
+	f.pay(both, 5)
+	f.start()
+	f.gets("di", 4, 5)
+	f.play(refusing("ana"))
+	f.gets("cy", 2)
+	f.play(nil)
+	f.gets("ana", 1, 3)
+}
+
+func TestARowWithAURLAndNoRefCanBeRemovedButNotAdded(t *testing.T) {
+	list, dir := listOf("%s\n%s,,https://shop.example/hooks", dev(1), dev(2)), t.TempDir()
+	require.ErrorContains(t, list.AddTo(dir), "line 2: a row with a url needs a ref")
+	require.False(t, HasFolder(dir))
+	require.NoError(t, list.RemoveFrom(dir))
+	require.NoError(t, listOf("%s\n%s,bo,https://shop.example/hooks", dev(1), dev(2)).AddTo(dir))
+}
+
+func TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain(t *testing.T) {
+	f := newFirm(t)
+	in := inbox{f.disk, f.Dir}
+	handOver := func() error { return listOf("%s,cy", dev(1)).addTo(in) }
+	f.Stalled = true
+	f.payAt(-5*time.Minute, 1)
+	stop := f.start()
+	f.gets("ana", 1)
+	stop()
+	stop = f.start() // past the first block, whose date is right
+	f.await(func() bool { return in.checkClock() != nil })
+	stop()
+	require.ErrorContains(t, handOver(), "set the clock")
+
+	f.pay(both, 2)
+	f.start()
+	f.await(func() bool { return in.checkClock() == nil })
+	f.gets("ana", 1, 2)
+	require.NoError(t, handOver())
+	f.payAt(time.Second, 3)
+	f.gets("cy", 3)
+}
+
 func TestAMendedURLGetsWhatWaits(t *testing.T) {
 	f := newFirm(t)
 	f.play(func(w http.ResponseWriter, request *http.Request, _ payload) bool {

@@ -28,7 +28,7 @@ const (
 var stateKey = []byte("state")
 
 // A queue is the folder: a Pebble database with the state, each listing under 'a' | account, each earlier period under
-// 'p' | account | number:u64, and each webhook under 'w' | account | number:u64.
+// 'p' | account | number:u64, and each webhook under 'w' | account | number:u64, and then holder.since:u32 unless that is 0.
 type queue struct {
 	db    *pebble.DB
 	state state // only the follower uses it
@@ -37,8 +37,8 @@ type queue struct {
 }
 
 type place struct {
-	account ledger.Key
-	number  uint64
+	holder
+	number uint64
 }
 
 type state struct {
@@ -80,8 +80,12 @@ func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
 
 func (q *queue) close() error { return q.db.Close() }
 
-func keyOf(account ledger.Key, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 1+len(account)+8), webhookPrefix), account[:]...), number)
+func keyOf(h holder, number uint64) []byte {
+	key := binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 1+len(h.account)+8+4), webhookPrefix), h.account[:]...), number)
+	if h.since == 0 {
+		return key
+	}
+	return binary.BigEndian.AppendUint32(key, h.since)
 }
 
 func (q *queue) get(key []byte) ([]byte, error) {
@@ -93,20 +97,20 @@ func (q *queue) get(key []byte) ([]byte, error) {
 }
 
 // message looks at the newest block first, since an account's numbers begin again whenever its line is empty.
-func (q *queue) message(account ledger.Key, number uint64) ([]byte, error) {
+func (q *queue) message(h holder, number uint64) ([]byte, error) {
 	for _, messages := range q.recent.Load() {
-		if message, ok := messages[place{account, number}]; ok {
+		if message, ok := messages[place{h, number}]; ok {
 			return message, nil
 		}
 	}
-	return q.get(keyOf(account, number))
+	return q.get(keyOf(h, number))
 }
 
 // add saves webhooks and the state together. A crash leaves both or neither.
 func (q *queue) add(webhooks []webhook, next state) error {
 	messages, size := make(map[place][]byte, len(webhooks)), 0
 	for _, w := range webhooks {
-		messages[place{w.account, w.number}], size = w.message, size+len(w.message)+64
+		messages[place{w.holder, w.number}], size = w.message, size+len(w.message)+64
 	}
 	if len(messages) > 0 {
 		q.recent.Store(&[2]map[place][]byte{messages, q.recent.Load()[0]})
@@ -115,7 +119,7 @@ func (q *queue) add(webhooks []webhook, next state) error {
 	defer batch.Close()
 	data, err := json.Marshal(next)
 	for _, w := range webhooks {
-		err = errors.Join(err, batch.Set(keyOf(w.account, w.number), w.message, nil))
+		err = errors.Join(err, batch.Set(keyOf(w.holder, w.number), w.message, nil))
 	}
 	if err := errors.Join(err, batch.Set(stateKey, data, nil)); err != nil {
 		return err
@@ -125,8 +129,8 @@ func (q *queue) add(webhooks []webhook, next state) error {
 }
 
 // remove is synced with the next block. A crash before that brings back the last removals, so an account's line stays unbroken.
-func (q *queue) remove(account ledger.Key, number uint64) error {
-	return q.db.Delete(keyOf(account, number), pebble.NoSync)
+func (q *queue) remove(h holder, number uint64) error {
+	return q.db.Delete(keyOf(h, number), pebble.NoSync)
 }
 
 func accountKey(account ledger.Key) []byte { return append([]byte{accountPrefix}, account[:]...) }
@@ -192,9 +196,15 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 	}
 }
 
-// scan visits every webhook, each account's in order.
-func (q *queue) scan(visit func(account ledger.Key, number uint64)) error {
-	return q.each(webhookPrefix, func(key, _ []byte) { visit(ledger.Key(key), binary.BigEndian.Uint64(key[len(ledger.Key{}):])) })
+// scan visits every webhook, each holder's in order.
+func (q *queue) scan(visit func(h holder, number uint64)) error {
+	return q.each(webhookPrefix, func(key, _ []byte) {
+		h, rest := holder{account: ledger.Key(key)}, key[len(ledger.Key{}):]
+		if len(rest) > 8 {
+			h.since = binary.BigEndian.Uint32(rest[8:])
+		}
+		visit(h, binary.BigEndian.Uint64(rest))
+	})
 }
 
 // each visits the keys under a prefix, without that prefix.

@@ -67,8 +67,8 @@ func signature(secrets []Secret, id, timestamp string, body []byte) string {
 
 // A webhook is one request that is owed.
 type webhook struct {
-	account ledger.Key
-	number  uint64 // its place in the account's line
+	holder
+	number  uint64 // its place in the holder's line
 	message []byte // its id, and then its body
 }
 
@@ -131,19 +131,19 @@ func (n *notifier) compose(block *client.Block) ([]webhook, error) {
 	var message []byte
 	for _, run := range runs {
 		account := run[0].Account
-		l, listed, err := n.listingAt(account, block.Time())
+		then, owed, err := n.periodOf(account, block.Time())
 		if err != nil {
 			return nil, err
-		} else if !listed {
+		} else if !then.listed {
 			continue
 		}
-		p.Type, p.Data.Account, p.Data.Ref = run[0].Type, account.Address(), l.ref
+		p.Type, p.Data.Account, p.Data.Ref = run[0].Type, account.Address(), then.ref
 		p.Data.Currency, p.Data.Entries = currencies.Of(run[0].Currency).Code, p.Data.Entries[:0]
 		for _, a := range run {
 			p.Data.Entries = append(p.Data.Entries, entryOf(a, p.Data.Account, chainID))
 		}
 		message, _ = json.Append(appendID(message[:0], hash, n.Wait, run), &p, 0) // it has only strings and numbers
-		webhooks = append(webhooks, webhook{account: account, message: slices.Clone(message)})
+		webhooks = append(webhooks, webhook{holder: owed, message: slices.Clone(message)})
 	}
 	return webhooks, nil
 }
