@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,5 +43,18 @@ func TestCancelCallsNoOrderRejectedThatAMissingTransferMayHavePaid(t *testing.T)
 		outcome := must(d.start(r.honest).Cancel(r.minute(), again.Transfer))
 		require.Equal(r, client.Pending, outcome.Status)
 		require.Contains(r, outcome.Reason, "reconcile")
+	})
+}
+
+func TestACancellationPaysNoFeeThatOnlyAnOldProofAsksFor(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Skew = -time.Minute
+		r.SetPrices(500, 0)
+		wallet, store := r.left(ledger.Payment{Amount: 7, Fee: 500})
+		_, err := wallet.Cancel(r.minute(), must(store.Find("a")))
+		require.ErrorContains(r, err, "may have been lowered")
+		r.Skew = 0
+		r.SetPrices(1, 0)
+		require.Equal(r, client.Rejected, must(wallet.Cancel(r.minute(), must(store.Find("a")))).Status)
 	})
 }

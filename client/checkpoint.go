@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"strings"
 )
 
 // A CheckpointStore is a Store that also keeps how far a wallet has matched it with the account's transfers. Any
@@ -21,27 +22,48 @@ type CheckpointStore interface {
 // bytes. The checkpoint names the store's last record, and so counts for nothing beside an older copy.
 const checkpointSuffix = ".checkpoint"
 
+// everyNonce goes into a checkpoint's sum. Earlier releases, which took some nonces on trust, left it out.
+const everyNonce = "every nonce "
+
 // checkpointLine always has the same length, so that one replaces another in place.
-func (s *FileStore) checkpointLine(nonce uint64, records int) string {
+func (s *FileStore) checkpointLine(kind string, nonce uint64, records int) string {
 	head := fmt.Sprintf("%020d %020d ", nonce, records)
-	summed := []byte("every nonce " + head) // so one from a release that skipped nonces counts for nothing
+	summed := []byte(kind + head)
 	if records > 0 {
 		summed = append(summed, s.transfers[records-1]...)
 	}
 	return fmt.Sprintf("%s%x\n", head, sha256.Sum256(summed))
 }
 
+func (s *FileStore) parseCheckpoint(kind, line string) (nonce uint64, ok bool) {
+	var records uint
+	_, err := fmt.Sscanf(line, "%d %d", &nonce, &records)
+	if err != nil || records > uint(len(s.transfers)) || line != s.checkpointLine(kind, nonce, int(records)) {
+		return 0, false
+	}
+	return nonce, true
+}
+
 // Checkpoint implements CheckpointStore.
 func (s *FileStore) Checkpoint() (nonce uint64, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	line, _ := os.ReadFile(s.file.Name() + checkpointSuffix) // one that cannot be read is none
-	var records uint
-	_, err := fmt.Sscanf(string(line), "%d %d", &nonce, &records)
-	if err != nil || records > uint(len(s.transfers)) || string(line) != s.checkpointLine(nonce, int(records)) {
-		return 0, false
+	text, _ := os.ReadFile(s.file.Name() + checkpointSuffix) // one that cannot be read is none
+	lines := strings.SplitAfter(string(text), "\n")
+	for _, line := range lines {
+		if _, isLoose := s.parseCheckpoint("", line); isLoose {
+			s.looseLine = line
+		}
 	}
-	return nonce, true
+	return s.parseCheckpoint(everyNonce, lines[0])
+}
+
+// looseCheckpoint returns an earlier release's checkpoint, if Checkpoint has found one, or else 0.
+func (s *FileStore) looseCheckpoint() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	nonce, _ := s.parseCheckpoint("", s.looseLine)
+	return nonce
 }
 
 // SetCheckpoint implements CheckpointStore.
@@ -49,7 +71,7 @@ func (s *FileStore) SetCheckpoint(nonce uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if file, err := os.OpenFile(s.file.Name()+checkpointSuffix, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_, _ = file.WriteString(s.checkpointLine(nonce, len(s.transfers))) // see CheckpointStore
+		_, _ = file.WriteString(s.checkpointLine(everyNonce, nonce, len(s.transfers)) + s.looseLine) // see CheckpointStore
 		_ = file.Close()
 	}
 }

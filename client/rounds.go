@@ -81,6 +81,31 @@ func (w *Wallet) placeFor(fresh []Payment) place {
 	return at
 }
 
+// replaceSeizedHead gives a round a new head, at the cost of its first payment, if a seizure has used the old head's nonce.
+// Otherwise the round would leave with nothing on the chain to say how far it reaches. Next is the account's nonce.
+func (w *Wallet) replaceSeizedHead(seized []uint64, stored map[uint64][]ledger.Transfer, next uint64) error {
+	wasHeads := func(nonce uint64) bool { return stored[nonce] == nil || slices.ContainsFunc(stored[nonce], isHead) }
+	if !slices.Contains(seized, next-1) || !slices.ContainsFunc(seized, wasHeads) {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.review(); err != nil || w.end <= next+1 || next < w.account.Nonce {
+		return err
+	}
+	if !w.takesHead(next) {
+		head, err := w.signFiller(next, w.end)
+		if err == nil {
+			err = w.save([]Record{{Transfer: head}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.tally.newHead, w.reviewed = next, false
+	return nil
+}
+
 // sendable returns the nonce below which payments may leave. The caller holds w.mu.
 func (w *Wallet) sendable() uint64 {
 	if w.tally.off {
@@ -91,7 +116,7 @@ func (w *Wallet) sendable() uint64 {
 		return end
 	}
 	if heads := w.awaitedHeads(); len(heads) > 0 {
-		return max(end, heads[0]+1)
+		return max(w.account.Nonce, heads[0])
 	}
 	return math.MaxUint64
 }
@@ -186,7 +211,7 @@ func (w *Wallet) passHead(ctx context.Context, since time.Time, held ledger.Tran
 	if mustWaitToFill(err) && w.awaitTally(ctx, nonce) == nil && w.refresh(ctx, time.Now()) == nil {
 		return nil
 	}
-	if err != nil || nonce >= held.Nonce() {
+	if err != nil || nonce > held.Nonce() {
 		return err
 	}
 	if head != nil {
@@ -202,13 +227,13 @@ func (w *Wallet) passHead(ctx context.Context, since time.Time, held ledger.Tran
 	return w.awaitTally(ctx, nonce)
 }
 
-// nextHead returns the nonce of the first head that holds a nonce back, or else that nonce. Unless the head's nonce is known
+// nextHead returns the nonce of the first head that holds a nonce back, or else a later nonce. Unless the head's nonce is known
 // to be used it also returns the head, which it signs if need be.
 func (w *Wallet) nextHead(held uint64) (nonce uint64, head ledger.Transfer, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := w.review(); err != nil || held < w.sendable() {
-		return held, nil, err
+		return held + 1, nil, err
 	}
 	nonce = w.awaitedHeads()[0]
 	if nonce < w.account.Nonce || w.tally.own[nonce] {

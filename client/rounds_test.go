@@ -218,3 +218,26 @@ func TestPaymentsAreConfirmedInTheOrderInWhichTheyWereGiven(t *testing.T) {
 		require.EqualValues(r, 6, r.received())
 	})
 }
+
+func TestARoundWhoseHeadsNonceWasSeizedGetsANewHead(t *testing.T) {
+	withPesos(t, func(r *rig) {
+		open := func(g *clienttest.Gateway, store client.Store) *client.Wallet {
+			return r.connect(g).NewPolicyWallet(ana.Policy, pesos, store, ana.Signers...)
+		}
+		lost, keeper, rent := r.store(), r.Gateway(losingPayments), client.Payment{Ref: "rent", To: court.Address(), Amount: 100}
+		orders := []client.Payment{{Ref: "tea", To: bo.Address(), Amount: 1}, {Ref: "milk", To: bo.Address(), Amount: 1}, rent}
+		must(open(r.Gateway(losingPosts), lost).SendAll(r.within(time.Second), orders, client.Options{}))
+		r.set(ledger.Freeze, ana)
+		r.Seal(r.seizure(ana, pesoReserve))
+		r.set(ledger.Unfreeze, ana)
+		require.NoError(r, open(r.honest, lost).CheckStore(r.minute()))
+		must(open(keeper, lost).SendAll(r.within(10*time.Second), orders, client.Options{}))
+		require.Equal(r, "round to 3", string(carried(posts(keeper)[0])[0].Memo()))
+
+		restored := open(r.honest, r.store())
+		require.NoError(r, r.reconcile(restored))
+		r.pays(restored, rent)
+		r.Seal(sentTo(keeper)...)
+		require.EqualValues(r, pesoReserve+100, r.balance(court))
+	})
+}

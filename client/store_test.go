@@ -48,10 +48,35 @@ func TestAStoreCutShortByACrashKeepsItsWholeSaves(t *testing.T) {
 	saveAgain()
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	line := bytes.IndexByte(data, '\n') + 1
-	for _, size := range []int{len(first) + 1, len(first) + line - 3, len(first) + line, len(first) + 2*line, len(data) - 1} {
+	line := bytes.IndexByte(data[len(first):], '\n') + 1
+	for _, size := range []int{len(first) + 1, len(first) + line - 3, len(first) + line + 1, len(first) + 2*line + 20, len(data) - 1} {
 		require.NoError(t, os.WriteFile(path, data[:size], 0o600))
 		saveAgain()
+	}
+}
+
+func TestAStoreWhoseDamagedLastLineWasRemovedKeepsTheRestOfThatSave(t *testing.T) {
+	path, data := savedFile(t)
+	data = data[:bytes.IndexByte(data, '\n')+1]
+	for range 2 { // the second time, a later save is cut short
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		store, err := OpenFileStore(t.Context(), path)
+		require.NoError(t, err)
+		require.Equal(t, map[string]ledger.Transfer{"a": record("a", 0).Transfer}, store.ByRef())
+		require.NoError(t, store.Close())
+		data, err = os.ReadFile(path)
+		require.NoError(t, err)
+		data = append(data, '{')
+	}
+}
+
+func TestASaveThatIsCutAtASectorsEdgeNeverEndsInAWholeLine(t *testing.T) {
+	for offset := range 512 {
+		lines := encodeSave([]Record{record("a", 0), record("b", 1), record("c", 2)}, int64(offset))
+		for size := 512 - offset; size < len(lines); size += 512 {
+			end := lines[bytes.LastIndexByte(lines[:size], '\n')+1 : size]
+			require.True(t, len(end) > 0 && isCutShort(end), "%q", end)
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type tally struct {
 	scanned    uint64          // every nonce below this is accounted for, or has a call waiting for it
 	saved      uint64          // the store has this as its checkpoint
 	savedAt    time.Time
+	// newHead is the nonce of a head that replaces a seized one. A wallet that began there would send the head's rival.
+	newHead uint64
 }
 
 var errOnlyOldProofs = errors.New("the account's proof is out of date, so the chain has stopped, the gateway lies, or this machine's clock is ahead; " +
@@ -118,6 +120,9 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 		return doubtful(nonce) && !isOwn
 	}
 	seized, err := w.seizedAmong(ctx, first, end, isMissing)
+	if err == nil {
+		err = w.replaceSeizedHead(seized, stored, end)
+	}
 	if err != nil {
 		return err
 	}
@@ -281,8 +286,19 @@ func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Tr
 	if paid := paidNonces(outcomes); err == nil {
 		err = w.lookUp(ctx, slices.DeleteFunc(slices.Clone(outcomes), func(o *Outcome) bool { return paid[o.Transfer.Nonce()] }))
 	}
-	own = append(own, slices.Sorted(maps.Keys(paidNonces(outcomes)))...)
-	if inHole = holeAt(err, Cursor{}) != nil; err != nil && !inHole {
+	inHole = holeAt(err, Cursor{}) != nil
+	used := paidNonces(outcomes)
+	// Where the blocks are gone, an earlier release's check is all that there can be.
+	if store, ok := w.store.(interface{ looseCheckpoint() uint64 }); ok && inHole {
+		end := store.looseCheckpoint()
+		for _, o := range pendingOf(outcomes) {
+			if nonce := o.Transfer.Nonce(); end > nonce {
+				used[nonce] = true
+			}
+		}
+	}
+	own = append(own, slices.Sorted(maps.Keys(used))...)
+	if err != nil && !inHole {
 		return own, false, fmt.Errorf("the store could not be compared with the account: %w", err)
 	}
 	return own, inHole, nil
@@ -320,6 +336,8 @@ func (w *Wallet) tallyOutcomes(outcomes []*Outcome) {
 func (w *Wallet) saveCheckpoint() {
 	t := &w.tally
 	switch store, keepsOne := w.store.(CheckpointStore); {
+	case t.checked == t.newHead:
+		return
 	case keepsOne && t.checked > t.saved:
 		store.SetCheckpoint(t.checked)
 	case !keepsOne && t.checked >= t.saved+noncesPerMark:

@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func historyPagesAsked(g *clienttest.Gateway) (count int) {
@@ -31,6 +33,24 @@ func numbered(rows int) (orders []client.Payment) {
 	return orders
 }
 
+// setOldCheckpoint writes what 72e50e95 would after the last of so many records.
+func (d *device) setOldCheckpoint(records int, last ledger.Transfer) {
+	head := fmt.Sprintf("%020d %020d ", last.Nonce()+1, records)
+	require.NoError(d, os.WriteFile(d.path+".checkpoint", fmt.Appendf(nil, "%s%x\n", head, sha256.Sum256(append([]byte(head), last...))), 0o600))
+}
+
+func TestAnEarlierReleasesCheckpointAnswersForStoredTransfersInAHole(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		d := r.device()
+		d.setOldCheckpoint(1, r.pays(d.start(r.honest), five).Transfer)
+		problem := api.NewProblem(api.CodeUnavailable, "block 1 cannot be read")
+		g := r.saying(map[string]any{"/receipt": problem, dev(0).String() + "/transfers": problem})
+		require.ErrorContains(r, d.start(g).CheckStore(r.within(time.Second)), "could not be compared", "that is no hole")
+		problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}
+		r.pays(d.start(g), five)
+	})
+}
+
 func TestAStoreThatHasTheLastTransferIsNotTrustedWithTheEarlierOnes(t *testing.T) {
 	for _, kind := range []string{"no checkpoint", "a checkpoint of 72e50e95", "a database"} {
 		onPaper(t, func(r *rig) {
@@ -41,8 +61,7 @@ func TestAStoreThatHasTheLastTransferIsNotTrustedWithTheEarlierOnes(t *testing.T
 			careless.ShareKey()
 			last := r.pays(careless, five).Transfer
 			if kind == "a checkpoint of 72e50e95" {
-				head := fmt.Sprintf("%020d %020d ", 2, 1)
-				require.NoError(r, os.WriteFile(d.path+".checkpoint", fmt.Appendf(nil, "%s%x\n", head, sha256.Sum256(append([]byte(head), last...))), 0o600))
+				d.setOldCheckpoint(1, last)
 			}
 			require.Zero(r, r.stops(d.start(r.honest), order("rent", 250)).First, kind)
 		})

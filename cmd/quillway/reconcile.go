@@ -41,6 +41,8 @@ you do not name would be paid again if you ordered it. One month's payout looks 
 another's, so find its payments in the list by their times, and give their --nonces.
 Each of those payments must then be a row of the file.
 
+--accept also cancels the payments that are still pending, at a fee for each.
+
 Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		Example: `  quillway reconcile --from shop
   quillway reconcile --from shop --accept 41
@@ -140,7 +142,7 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	text := describeMissing(missing, refs, report.Unread, p.shown())
 	if !accepts {
 		report.Accept = new(behind.End - 1)
-		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again", *report.Accept)
+		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again. That cancels any pending payments", *report.Accept)
 		return errors.Join(show(cmd, f.asJSON, report, "%s", text), doubt, exitError{advice, exitUndecided})
 	}
 	if len(f.files) > 0 && report.Unread != "" {

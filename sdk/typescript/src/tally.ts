@@ -6,8 +6,9 @@ import { parseAddress } from "./keys.js";
 import { confirmByReceipts, lookUp } from "./lookup.js";
 import { addTo, type Outcome, pendingOf, reached } from "./outcome.js";
 import type { Prover } from "./prover.js";
+import { isHead } from "./rounds.js";
 import { Shifts } from "./shifts.js";
-import type { Store } from "./store.js";
+import { MemoryStore, type Store } from "./store.js";
 import type { Transfer } from "./transfer.js";
 
 /** How often a wallet whose calls overlap saves its checkpoint. After a crash it looks up the transfers since. */
@@ -61,6 +62,8 @@ export interface Tallied {
   /** Whether a call is waiting for the transfer with this nonce, and so will report its outcome. */
   isPursued(nonce: number): boolean;
   mayBeSeized(): boolean;
+  /** Gives any round that waits at this nonce a new head, since a seizure has used the old one's. Says whether one waits. */
+  replaceHead(nonce: number): Promise<boolean>;
   /** Signs the record that settles all nonces below `end`. */
   signMark(end: number): Promise<Transfer>;
 }
@@ -83,6 +86,8 @@ export class Tally {
   /** The store has this as its checkpoint. */
   #saved = 0;
   #savedAt = -Infinity;
+  /** The nonce of a head that replaces a seized one. A wallet that began there would send the head's rival. */
+  #newHead?: number;
   readonly #checks = new Shifts();
 
   constructor(prover: Prover, wallet: Tallied) {
@@ -131,8 +136,12 @@ export class Tally {
     const missing = new Set<number>();
     for (let nonce = first; nonce < end && missing.size <= MAX_SEIZURES; nonce++)
       if (isDoubtful(nonce) && !awaited.has(nonce)) missing.add(nonce);
-    if (missing.size <= MAX_SEIZURES && this.#wallet.mayBeSeized())
-      for (const nonce of await this.#seizedAmong(missing, signal)) this.#accountFor(nonce);
+    if (missing.size <= MAX_SEIZURES && this.#wallet.mayBeSeized()) {
+      const seized = await this.#seizedAmong(missing, signal);
+      const tookHead = seized.includes(end - 1) && seized.some((nonce) => stored.get(nonce)?.some(isHead) ?? true);
+      if (tookHead && (await this.#wallet.replaceHead(end))) this.#newHead = end;
+      for (const nonce of seized) this.#accountFor(nonce);
+    }
     await this.#saveCheckpoint();
     for (const nonce of missing) if (isDoubtful(nonce)) throw new StoreBehindError(nonce, end, inHole);
   }
@@ -234,7 +243,7 @@ export class Tally {
   async #saveCheckpoint(): Promise<void> {
     const save = async (store: Store) => {
       const end = this.checked;
-      if (end < this.#saved + (store.checkpoint ? 1 : NONCES_PER_MARK)) return;
+      if (end === this.#newHead || end < this.#saved + (store.checkpoint ? 1 : NONCES_PER_MARK)) return;
       this.#saved = end;
       if (store.checkpoint) await store.setCheckpoint?.(end);
       else await store.save([{ transfer: await this.#wallet.signMark(end) }]);
@@ -277,6 +286,10 @@ export class Tally {
       .map((transfer) => prover.newOutcome(transfer));
     await tallying(others, confirmByReceipts);
     const rest = newest.concat(others).filter(({ transfer }) => !this.isAccountedFor(transfer.nonce));
-    return (await tallying(rest, lookUp)) !== undefined;
+    if ((await tallying(rest, lookUp)) === undefined) return false;
+    // Where the blocks are gone, an earlier release's check is all that there can be.
+    const loose = await this.#wallet.useStore(async (store) => MemoryStore.looseCheckpoint(store));
+    for (const { transfer } of pendingOf(rest)) if (transfer.nonce < loose) this.#accountFor(transfer.nonce);
+    return true;
   }
 }

@@ -217,6 +217,28 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     await assert.rejects(thief.checkStore(), (error) => error instanceof StoreBehindError && error.first === 1);
   });
 
+  it("gives a round a new head if a seizure has used the old one's nonce", async () => {
+    const [key, store, lost] = [PrivateKey.generate(), new LastingStore(), new AbortController()];
+    const { address } = inPesos(key);
+    await asIssuer({ to: address, amount: 90_000n });
+    const losing: typeof fetch = (url, init) => (
+      init?.body && lost.abort(),
+      init?.body ? Promise.reject(new Error("lost")) : fetch(url, init)
+    );
+    const orders = ["a", "b", "c"].map((ref) => ({ ref, to: pesos.issuer!, amount: 1n }));
+    await inPesos(key, new Client({ gateways, genesis, fetch: losing }), store).sendAll(orders, {
+      signal: lost.signal,
+    });
+    await paid(set("freeze", address));
+    await signedBy(seizerKeys, { kind: "seize", from: address, to: pesos.issuer!, amount: 5n });
+    await paid(set("unfreeze", address));
+    const outcomes = await inPesos(key, client, store).sendAll(orders);
+    assert.deepEqual(
+      outcomes.map(({ status }) => reached(status) || status),
+      ["rejected", true, true],
+    );
+  });
+
   it("freezes a sanctioned address that was never used, once for each ref", async () => {
     const { address } = inPesos(PrivateKey.generate());
     const first = await paid(set("freeze", address, { ref: "list 9" }));

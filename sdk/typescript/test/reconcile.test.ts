@@ -1,6 +1,7 @@
 // A store that lacks some of its account's transfers pays no ref twice.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
@@ -221,9 +222,13 @@ describe("a wallet with several payments open", { concurrency: true }, () => {
     assert.equal((await running("second", 13, (wallet) => wallet.cancel(signed[0]!))).status, "pending");
   });
 
-  it("pays none of a list whose save was cut short", slow, async () => {
+  it("drops a save that was cut short, but not one whose last line was removed", slow, async () => {
     await strand("torn", 14, ["a", "b", "c"].map(newOrder));
-    writeFileSync(pathOf("torn"), readFileSync(pathOf("torn"), "utf8").replace(/.*\n$/, ""));
+    const lines = readFileSync(pathOf("torn"), "utf8");
+    writeFileSync(pathOf("mended"), lines.replace(/.*\n$/, ""));
+    const mended = await FileStore.open(pathOf("mended"));
+    assert.ok(await mended.find("c").finally(() => mended.close()));
+    writeFileSync(pathOf("torn"), lines.slice(0, -1));
     assert.equal((await running("torn", 14, (wallet) => wallet.send(newOrder("d")))).transfer.nonce, 0);
   });
 });
@@ -238,6 +243,17 @@ describe("a wallet", () => {
     await running("earlier", 16, (wallet) => wallet.send(rent));
     await running("careless", 16, (wallet) => Object.assign(wallet, { sharesKey: true }).send(newOrder("tea")));
     await running("careless", 16, (wallet) => stops(wallet.send(rent)));
+  });
+
+  it("lets an earlier release's checkpoint answer for a stored transfer in a hole", slow, async () => {
+    const { transfer } = await running("upgraded", 18, (wallet) => wallet.send(newOrder("tea")));
+    const head = `${"1".padStart(20, "0")} `.repeat(2);
+    const sum = createHash("sha256").update(head).update(transfer.bytes).digest("hex");
+    writeFileSync(`${pathOf("upgraded")}.checkpoint`, `${head}${sum}\n`);
+    const problem = { code: "unavailable", retry: true, hole: { first_height: 1, last_height: 1, lost: true } };
+    const holed: typeof fetch = async (url, init) =>
+      /accounts.*transfers|receipt/.test(String(url)) ? Response.json(problem, { status: 503 }) : fetch(url, init);
+    await running("upgraded", 18, (wallet) => wallet.checkStore(), holed);
   });
 
   it("takes 2,000 overlapping orders", slow, async () => {
