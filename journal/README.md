@@ -29,6 +29,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Things that hang or crawl](gray-failures.md) | A queue for the log, a group commit for slow disks, and health that means progress. |
+| [Dating by the signers](dating-by-the-signers.md) | Dates follow the signers' clocks, which are reported only when they disagree. |
 | [Starting on old disks](starting-on-old-disks.md) | Read the base chain afresh, and announce new members in a block that is final. |
 | [A cold start](cold-start.md) | Wait for every signer and listed gateway, with one command as the way out; and what a resumed signer can notice. |
 | [Changing the rules](upgrades.md) | A version in the settings, a roll call first, and old software that stops. |
@@ -544,6 +545,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [connectors-26](bug-72e50e95-connectors-26.md) | A database clock that went back stopped all orders. |
 | [connectors-27](bug-72e50e95-connectors-27.md) | On a full disk, `notify` spun and ignored SIGTERM. |
 | [connectors-28](bug-72e50e95-connectors-28.md) | Go's `SendAll` shuffled its orders. |
+| [core-6](bug-72e50e95-core-6.md) | A sole producer whose clock was set back stopped all wallets. |
 | [gateway-1](bug-72e50e95-gateway-1.md) | An empty batch panicked the handler. |
 | [gateway-3](bug-72e50e95-gateway-3.md) | A gateway that was cut off told its streams "no news". |
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
@@ -601,11 +603,15 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [reports-1](bug-72e50e95-reports-1.md) | After two copies ran one payout, `reconcile --accept` always timed out. |
 | [reports-2](bug-72e50e95-reports-2.md) | Money left a watched account with no webhook. |
 | [reports-3](bug-72e50e95-reports-3.md) | History put a payment on the wrong side of a period's edge. |
+| [rules-1](bug-72e50e95-rules-1.md) | A producer that was once misdated kept its dates behind by a whole later outage. |
 | [rules-2](bug-72e50e95-rules-2.md) | Old disks replaced a block that a new signer and a new gateway remembered. |
+| [rules-3](bug-72e50e95-rules-3.md) | One signer with a slow clock stopped the chain while another was down. |
+| [rules-4](bug-72e50e95-rules-4.md) | A sole producer with a fast clock dated its blocks ever further behind. |
 | [rules-5](bug-72e50e95-rules-5.md) | Signers on recent images replaced a final block. |
 | [rules-6](bug-72e50e95-rules-6.md) | With the base node down, a signer that restarted never came back. |
 | [rules-7](bug-72e50e95-rules-7.md) | After a rival chain, a producer could never lead again. |
 | [rules-8](bug-72e50e95-rules-8.md) | After a fork, a signer that was far behind followed the other chain. |
+| [rules-9](bug-72e50e95-rules-9.md) | A producer could hold its dates back until no wallet could pay, and keep its turn. |
 | [storage-1](bug-72e50e95-storage-1.md) | A node that was long away never caught up, once the heavy signers had had new disks. |
 | [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
 | [storage-3](bug-72e50e95-storage-3.md) | A restart made a keeper forget damage that it had found. |

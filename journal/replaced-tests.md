@@ -100,3 +100,15 @@ The settings now name [the keepers](keepers.md), so signers no longer learn who 
 | `TestANodeWithNoHistoryMeansToHaveTheBlocksThatAreNotFinal` | `TestAGatewayWithNoHistoryProvesFinalWhatWasPaidWhileItWasAway` |
 | `TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem` | `TestASnapshotWritesOnlyNewKeysAndDamagedOnes` |
 | `TestATipIsAnnouncedAfterItsHeadIsSavedAndBeforeItIsShown` | `TestATipIsAnnouncedBeforeItIsShown` |
+
+## Locks and dates
+
+[Giving up a lock](bug-72e50e95-giving-up-a-lock.md) now needs witnesses. So `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` and `TestALiarWithALostLockCannotTurnRestartsIntoAColdStart` demand that the signers name the liar and wait, and that blocks come after `stop-waiting`.
+Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADateFollowsTheClockOrWaitsForIt` expect an old date to be signed. `TestATurnEndsAsSoonAsItsDatesFallWellBehind` holds what they held.
+
+| Gone | Nearest today |
+|---|---|
+| `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsAQuorumOfOthers` | `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsOtherWitnesses` |
+| `TestAProducerDistrustsItsClockForOneTurnAtATime` | `TestAProducerDatesByTheTimeThatOverSixtyPercentHaveReached` |
+| `TestAProducerThatDistrustsItsClockDoesNotMakeUpForOldDates` | `TestAProducerWhoseClockIsAheadDoesNotMakeUpForOldDates` |
+| `TestASealThatIsPutOffMovesItsDateUnlessTheClockIsInDoubt` | `TestASealThatIsPutOffMovesItsDateByTheSignersClocks` |

@@ -21,6 +21,7 @@ package tenure
 //   - complaint. From, to: listed gateway, signers and standing producers. Layout: `0x0a | its height:u64 | waited_ms:u32`.
 //   - abstention. From, to: signer that lost its votes, the asker. Layout: `0x0b | nonce:32 | status | switch:anchor?`, in
 //     place of an answer.
+//   - clock. From, to: signer, signers and producers. Layout: `0x5c | time_ms:u64 | reply:flag`.
 //
 //	status = tip:anchor | mandate? | pledged:proof? | decided:proof? | offer? | refusing:flag | reply:flag
 //	offer  = statement | signature:64          the last proposal that the sender saw
@@ -57,3 +58,5 @@ package tenure
 //     4,096 kept, half of them for signers and standing producers; 1,024 waiting. The node sends: Passed on once; then one
 //     piece to 2 peers in each beat.
 //   - `0x0a` complaint. From: Counts from listed gateways. Time: No check. Memory: One for each listed gateway.
+//   - `0x5c` clock. From: Counts from signers. Time: No check. Memory: One for each signer. The node sends: One clock; a reply
+//     gets no reply.

@@ -56,9 +56,9 @@ func TestADateFollowsTheClockOrWaitsForIt(t *testing.T) {
 		"as far ahead as clocks may differ":     {0, drift, 0, true},
 		"further ahead":                         {0, drift + ms, 0, false},
 		"as far behind as clocks may differ":    {-drift - ms, ms, 0, true},
-		"held back further":                     {-drift - 2*ms, ms, 0, false},
+		"held back further":                     {-drift - 2*ms, ms, 0, true},
 		"behind, and rising by an interval":     {-time.Hour, blockInterval, 0, true},
-		"behind, and rising by less":            {-time.Hour, blockInterval - ms, 0, false},
+		"behind, and rising by less":            {-time.Hour, blockInterval - ms, 0, true},
 		"behind, and the first of its hand-off": {-time.Hour, ms, 1, true},
 	} {
 		s := activeSigner(t, withTipAhead(c.tipAhead))
@@ -148,26 +148,13 @@ func TestAProducerKeepsTheIntervalWhileDatesReturnToRealTime(t *testing.T) {
 	}
 }
 
-// Whoever opens the next turn can say that the last one ended over an invalid block.
-func TestAProducerDistrustsItsClockForOneTurnAtATime(t *testing.T) {
-	s := leadingProducer(t, 0)
-	for attempt, distrusts := range []bool{true, false, true} {
-		m := s.mandate(uint32(attempt + 1))
-		m.Cause, s.effects = ledger.CauseInvalid, nil
-		s.hear(s.signer(1), &tenure.Status{Mandate: m})
-		s.wait(blockInterval)
-		require.Equal(t, distrusts, asked[tenure.Seal](s)[0].KeepDate)
-	}
-}
-
-func TestAProducerThatDistrustsItsClockDoesNotMakeUpForOldDates(t *testing.T) {
+func TestAProducerWhoseClockIsAheadDoesNotMakeUpForOldDates(t *testing.T) {
 	s := newSubject(t, tenure.Producer, withTipAhead(-time.Hour))
 	s.comeBack()
 	s.askForTurn(0, 1, 2, 3)
-	m := s.mandate(1)
-	m.Cause = ledger.CauseInvalid
-	s.hear(s.signer(1), &tenure.Status{Mandate: m})
+	s.hear(s.signer(1), &tenure.Status{Mandate: s.mandate(1)})
 	s.wait(blockInterval / 2)
+	s.hearsClocks(s.justAfterTip().Sub(s.now), 1, 2, 3)
 	s.effects = nil
 	s.advance(s.dated(1, s.justAfterTip()))
 	s.wait(blockInterval - time.Millisecond)

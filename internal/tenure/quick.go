@@ -35,7 +35,7 @@ func (m *Machine) aheadAt() (at time.Time, waiting bool) {
 	}
 	firm := b.pledged != nil && b.pledged.Turn == turn && (m.tip.Turn == turn || m.next.holds(m.next.decided))
 	// A block that an election cuts short must be signed in the winner's turn, before the winner's own.
-	if !firm || m.misdated || !m.approvedAt.IsZero() || m.elects(m.base) {
+	if !firm || !m.approvedAt.IsZero() || m.elects(m.base) {
 		return time.Time{}, false
 	}
 	interval := m.tip.BlockInterval()
@@ -51,9 +51,8 @@ func (m *Machine) proposedTip() *ledger.Tip {
 }
 
 func (m *Machine) sealAhead() {
-	parent := m.proposedTip()
 	m.lead.ahead = proposalAhead{ordered: true}
-	m.emit(Seal{Parent: parent, Mandate: m.mandate, TimeMillis: max(parent.TimeMillis+1, uint64(m.now.UnixMilli())), Ahead: true})
+	m.emit(m.sealOn(m.proposedTip()))
 }
 
 // sealedAhead proposes a block whose parent is not yet the tip. If the tip has moved meanwhile, the usual seal brings the block again.

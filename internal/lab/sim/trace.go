@@ -103,6 +103,8 @@ func describeMessage(message tenure.Message) string {
 		return "answer " + describeStatus(&m.Status)
 	case *tenure.Abstention:
 		return "abstention"
+	case *tenure.Clock:
+		return "clock"
 	case *tenure.Accusation:
 		return "accusation over " + describe(m.Statement)
 	case *tenure.Complaint:

@@ -1,0 +1,88 @@
+package tenure
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Dates follow the signers' clocks, and not the producer's. While clocks agree, nothing is said of them. A signer that is
+// offered a date far from its own clock reports that clock, and the other signers reply with theirs.
+//
+// Invariant: once they have, every honest signer accepts an honest producer's date. Over 60% of the weight has reached that
+// date or has not objected to it. Over 30% of the weight is therefore honest and accepts it, which is enough for the rest.
+
+// A reading is the last that a signer has reported of its clock.
+type reading struct {
+	said    time.Time
+	heardAt time.Time
+}
+
+// reportClock follows a new block's proposal. A date that only waits for real time says nothing of any clock.
+func (m *Machine) reportClock(head *ledger.Head) {
+	ahead := head.Time().Sub(m.now)
+	if !m.votes() || ahead.Abs() <= m.timing.Drift || ahead > 0 && head.TimeMillis == m.tip.TimeMillis+1 {
+		return
+	}
+	toAll := m.now.Sub(m.clockSentAt).Abs() >= m.timing.Drift
+	if toAll {
+		m.clockSentAt = m.now
+	}
+	m.send(m.peersWhere(func(peer ledger.Key) bool {
+		return m.isActing(peer) || m.tip.Settings.Standing.Has(peer) || toAll && m.isSigner(peer)
+	}), &Clock{Millis: uint64(m.now.UnixMilli())})
+}
+
+func (m *Machine) onClock(from ledger.Key, c *Clock) {
+	if !m.isSigner(from) {
+		return
+	}
+	m.clocks[from] = reading{time.UnixMilli(int64(c.Millis)), m.now}
+	if !c.Reply && m.votes() {
+		m.sendTo(from, &Clock{Millis: uint64(m.now.UnixMilli()), Reply: true})
+	}
+}
+
+// clockOffset returns the latest time that over so many tenths of the weight have reached, as an offset from this node's
+// clock. A signer that has reported nothing is taken to agree with that clock.
+//
+// A signer forgets old readings, or one from a clock that was once ahead could help liars for good. A producer keeps them,
+// since signers say no more once its dates suit them.
+func (m *Machine) clockOffset(tenths uint64) time.Duration {
+	if len(m.clocks) == 0 {
+		return 0
+	}
+	type clock struct {
+		offset time.Duration
+		weight uint64
+	}
+	set := m.signers()
+	clocks := make([]clock, len(set.Signers))
+	for i, s := range set.Signers {
+		clocks[i].weight = s.Weight
+		if r, heard := m.clocks[s.Key]; heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
+			clocks[i].offset = r.said.Add(m.now.Sub(r.heardAt)).Sub(m.now)
+		}
+	}
+	slices.SortFunc(clocks, func(a, b clock) int { return cmp.Compare(b.offset, a.offset) })
+	reached, total := uint64(0), set.Total()
+	for _, c := range clocks {
+		if reached += c.weight; 10*reached > tenths*total {
+			return c.offset
+		}
+	}
+	return 0
+}
+
+// datingOffset is what a producer adds to its clock to date a block. It is 0 in other roles.
+func (m *Machine) datingOffset() time.Duration {
+	if m.role != Producer {
+		return 0
+	}
+	return m.clockOffset(6)
+}
+
+// latestHonestTime is a time that this node's clock, or some honest signer's, has reached.
+func (m *Machine) latestHonestTime() time.Time { return m.now.Add(max(0, m.clockOffset(3))) }

@@ -1,0 +1,85 @@
+package tenure_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestATurnEndsAsSoonAsItsDatesFallWellBehind(t *testing.T) {
+	limit := 2*drift + tenure.DefaultTiming.Slack
+	for behind, cause := range map[time.Duration]ledger.Cause{limit: ledger.CauseNone, limit + time.Millisecond: ledger.CauseLate} {
+		o := newObserver(t, withTipAhead(-behind-blockInterval))
+		o.enter(0)
+		o.signsOwn()
+		require.Empty(t, o.cause(), "its producer has yet to hear of the signers' clocks")
+		o.passes(blockInterval)
+		o.signsOwn()
+		require.Equal(t, behind, o.now.Sub(o.config.Tip.Time()))
+		require.Equal(t, cause, o.State().Trouble)
+	}
+}
+
+func (s *subject) hearsClocks(ahead time.Duration, signers ...int) {
+	for _, i := range signers {
+		s.hear(s.signer(i), &tenure.Clock{Millis: uint64(s.now.Add(ahead).UnixMilli())})
+	}
+}
+
+func TestOnlyTheRecentWordOfOverThirtyPercentMakesASignerAcceptALaterDate(t *testing.T) {
+	for name, c := range map[string]struct {
+		signers        []int
+		since, further time.Duration
+		pledged        bool
+	}{
+		"half of the weight": {[]int{1, 2}, time.Minute, drift, true},
+		"a quarter":          {[]int{1}, 0, 0, false},
+		"beyond their word":  {[]int{1, 2}, 0, drift + time.Millisecond, false},
+		"long ago":           {[]int{1, 2}, time.Minute + time.Millisecond, 0, false},
+	} {
+		s := activeSigner(t)
+		s.hearsClocks(time.Hour, c.signers...)
+		s.wait(c.since)
+		head := s.dated(0, s.now.Add(time.Hour+c.further))
+		s.offer(s.proposal(0, head, nil))
+		require.Equal(t, c.pledged, s.voted(ledger.KindPledge, head), name)
+	}
+}
+
+func TestAProducerDatesByTheTimeThatOverSixtyPercentHaveReached(t *testing.T) {
+	for name, c := range map[string]struct {
+		signers      []int
+		ahead, dated time.Duration
+	}{
+		"three quarters are ahead": {[]int{1, 2, 3}, time.Minute, time.Minute},
+		"half are ahead":           {[]int{1, 2}, time.Minute, 0},
+		"half are behind":          {[]int{1, 2}, -time.Minute, -time.Minute},
+		"a quarter is behind":      {[]int{1}, -time.Minute, 0},
+	} {
+		s := newSubject(t, tenure.Producer, withTipAhead(-time.Hour))
+		s.comeBack()
+		s.hearsClocks(c.ahead, c.signers...)
+		s.wait(time.Hour)
+		s.askForTurn(0, 1, 2, 3)
+		s.wait(blockInterval)
+		seal := asked[tenure.Seal](s)[0]
+		require.Equal(t, c.dated, seal.ClockOffset, name)
+		require.WithinDuration(t, s.now.Add(c.dated), time.UnixMilli(int64(seal.TimeMillis)), blockInterval, name)
+	}
+}
+
+func TestASignerReportsItsClockOnlyForADateThatIsFarFromItOrWhenAsked(t *testing.T) {
+	for off, reports := range map[time.Duration]int{drift: 0, -drift: 0, drift + time.Millisecond: 1, -drift - time.Millisecond: 1} {
+		s := activeSigner(t, withTipAhead(-time.Hour))
+		s.offer(s.proposal(0, s.dated(0, s.now.Add(off)), nil))
+		s.hear(s.signer(1), &tenure.Clock{Reply: true})
+		s.hear(stranger, &tenure.Clock{})
+		require.Len(t, sent[*tenure.Clock](s), reports)
+		s.hearsClocks(0, 1)
+		require.Equal(t, &tenure.Clock{Millis: uint64(s.now.UnixMilli()), Reply: true}, sent[*tenure.Clock](s)[reports])
+	}
+}
