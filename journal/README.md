@@ -624,6 +624,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [storage-16](bug-72e50e95-storage-16.md) | Nodes that had each lost a different block waited for each other for ever. |
 | [upkeep-4](bug-72e50e95-upkeep-4.md) | With an encrypted key, the doctor passed a dead node. |
 | [upkeep-5](bug-72e50e95-upkeep-5.md) | An empty `--balances` was passed over. |
+| [upkeep-6](bug-72e50e95-upkeep-6.md) | The keepers could be replaced by gateways that had no history yet. |
 | [upkeep-7](bug-72e50e95-upkeep-7.md) | A mistyped bucket became a folder on the gateway's own disk. |
 | [upkeep-8](bug-72e50e95-upkeep-8.md) | Run as root, commands left a signer that could not start. |
 | [upkeep-9](bug-72e50e95-upkeep-9.md) | A genesis that was dated a year ahead passed its check. |

@@ -66,7 +66,7 @@ func DescribeKeepers(s *ledger.Settings) string {
 	case !s.NamesKeepers():
 		return "Signers drop an old block once every listed gateway that has a bucket has archived it, even if that leaves one copy. Rule version 2 demands two.\n"
 	case len(keepers) == 0:
-		return "There are no keepers, so signers keep every block, and their disks grow without end. Name two gateways with separate buckets, with --keepers.\n"
+		return "There are no keepers, so signers keep every block that they have not dropped yet, and their disks grow without end. Name two gateways with separate buckets, with --keepers.\n"
 	default:
 		return fmt.Sprintf("Signers drop an old block once all %d keepers have archived it, in at least two separate buckets.\n", len(keepers))
 	}
@@ -107,7 +107,7 @@ func (r *Roll) bucketsErr() error {
 		switch bucket, heard := r.buckets[m.Key]; {
 		case heard && !bucket.Apart:
 			return fmt.Errorf("%s would be a keeper, but has no bucket apart from its data; set its archive.bucket, or propose other --keepers", Printable(m.Name))
-		case heard && !slices.ContainsFunc(keepers, func(other ledger.Member) bool { return r.buckets[other.Key] != bucket }):
+		case heard && !slices.ContainsFunc(keepers, func(other ledger.Member) bool { return r.buckets[other.Key].Name != bucket.Name }):
 			return errors.New("the keepers all share one bucket, which is one copy of history; give one of them another, or propose other --keepers")
 		}
 	}
