@@ -615,6 +615,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [storage-1](bug-72e50e95-storage-1.md) | A node that was long away never caught up, once the heavy signers had had new disks. |
 | [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
 | [storage-3](bug-72e50e95-storage-3.md) | A restart made a keeper forget damage that it had found. |
+| [storage-4](bug-72e50e95-storage-4.md) | With no snapshot left, no node replayed from the buckets. |
 | [storage-6](bug-72e50e95-storage-6.md) | A damaged balances.bin gave `not_found`. |
 | [storage-7](bug-72e50e95-storage-7.md) | A signer took a lost first file of blocks for archived. |
 | [storage-8](bug-72e50e95-storage-8.md) | A node that once had a new disk never scrubbed the older blocks that it fetched. |

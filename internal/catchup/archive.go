@@ -20,6 +20,9 @@ type Archive interface {
 	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes chain.Coverage)
 	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
 	Block(ctx context.Context, height uint64) (*ledger.Block, error)
+	// UncheckedHead and UncheckedBlock also answer above Through, with what may not be this chain's.
+	UncheckedHead(ctx context.Context, height uint64) (*ledger.Signed, error)
+	UncheckedBlock(ctx context.Context, height uint64) (*ledger.Block, error)
 }
 
 // archivedHeads are served at a time, which takes one or two reads of a bucket.

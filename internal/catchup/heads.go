@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -36,7 +35,13 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, erro
 			}
 		}
 	}
-	return s.fetchHeads(ctx, tip, s.checkHeads)
+	tips, giver, err := s.fetchHeads(ctx, tip, s.checkHeads)
+	if errors.Is(err, errLacking) {
+		if own := s.ownNextHeads(ctx, tip); len(own) > 0 {
+			return own, ledger.Key{}, nil
+		}
+	}
+	return tips, giver, err
 }
 
 // fetchHeads returns at least one head after a tip, as check has passed them.
@@ -227,25 +232,11 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 		},
 	})
 	if err != nil {
-		if heads = savedTrace(s.chain, want.Height, want.Hash, want.From); len(heads) == 0 {
+		if heads = savedTrace(s.ownHeads(ctx), want.Height, want.Hash, want.From); len(heads) == 0 {
 			return s.tracker.Lacking(want.Hash, lacking)
 		}
 	}
 	return s.tracker.Show(heads)
-}
-
-// savedTrace returns the heads that lead to a block from a height on, as far as the disk has them above the tip. If damage
-// has set every node back, those are the only copies. The hash vouches for them.
-func savedTrace(c *chain.Chain, height uint64, hash ledger.Hash, from uint64) (heads headList) {
-	for bytes := 0; height >= max(from, 1) && len(heads) < maxHeads && bytes < maxHeadsBytes; height-- {
-		saved := c.SavedAboveTip(height)
-		if saved == nil || saved.Hash() != hash {
-			break
-		}
-		heads, hash, bytes = append(heads, saved.Head), saved.Parent, bytes+len(codec.Encode(saved))
-	}
-	slices.Reverse(heads)
-	return heads
 }
 
 // leadsTo reports whether heads are one chain that includes the wanted head.

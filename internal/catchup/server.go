@@ -152,7 +152,7 @@ func (s *server) trace(r request) (list headList) {
 		if rival := s.tracker.RivalHeads(r.height, r.hash); len(rival) > 0 {
 			return rival[max(0, len(rival)-maxHeads):]
 		}
-		return savedTrace(s.chain, r.height, r.hash, r.number)
+		return savedTrace(s.chain.SavedAboveTip, r.height, r.hash, r.number)
 	}
 	var spentBytes int
 	for height := r.height - uint64(len(list)); height >= max(r.number, 1) && len(list) < maxHeads; height-- {

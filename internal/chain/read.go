@@ -56,6 +56,12 @@ func (c *Chain) SavedAboveTip(height uint64) *ledger.Signed {
 	return signed
 }
 
+// SavedBody returns a block that is on disk, whether or not it is committed, or nil.
+func (c *Chain) SavedBody(height uint64, hash ledger.Hash) *ledger.Block {
+	b, _ := c.readBody(height, hash) // one that cannot be read is fetched again
+	return b
+}
+
 func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
 	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
 		signed = new(ledger.Signed)

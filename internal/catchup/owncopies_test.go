@@ -1,0 +1,61 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+func TestWithNoSnapshotLeftAKeeperReplaysItsBucket(t *testing.T) {
+	for name, anchored := range map[string]uint64{"on a young chain": 120, "on one whose heads it has skipped": snapshotLagBlocks + 60} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && anchored > snapshotLagBlocks {
+				t.Skip("it needs four thousand blocks")
+			}
+			holding(t, 1, anchored+archive.SegmentBlocks, func(t *testing.T, w *world) {
+				objects := bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}
+				archiveOf := func(c *chain.Chain) *archive.Archive {
+					return archive.New(archive.Config{
+						Options: archive.Options{Bucket: objects, NoParquet: true}, Genesis: w.honest.Genesis, Chain: c,
+						Key: ledgertest.Key("keeper"), Alarms: alarm.NewBoard(nil, nil),
+					})
+				}
+				w.traceBlocks = 20
+				w.settle(w.honest.Anchor(1))
+				w.settle(w.honest.Anchor(anchored))
+				for range 20 {
+					w.mine()
+				}
+				n, other := w.node(w.honest.Open(vfs.NewMem()), true), w.holder(w.honest, anchored)
+				w.honest.Chain().SetFinal(w.honest.Height())
+				writing, stop := context.WithTimeout(t.Context(), time.Minute)
+				defer stop()
+				require.NoError(t, archiveOf(w.honest.Chain()).Run(writing, n))
+
+				kept := archiveOf(n.chain)
+				n.archive = kept
+				for i := range 4 { // they have kept only the anchors' links
+					n.linkSigner(i, func(ctx context.Context, r request) ([]byte, error) {
+						if r.kind != kindLink {
+							return nil, nil
+						}
+						return other.respond(ctx, r)
+					})
+				}
+				run(t, func(ctx context.Context) error { return kept.Run(ctx, n) })
+				n.start()
+				time.Sleep(time.Minute)
+				require.Equal(t, w.honest.Hash(anchored), n.chain.Tip().Hash, "it is at block %d: %v", n.chain.Tip().Height, n.Stalled())
+			})
+		})
+	}
+}
