@@ -58,6 +58,13 @@ func (w *Wallet) awaitedHeads() []uint64 {
 	return w.heads
 }
 
+// isStillJoined reports whether a free nonce is kept for the head of a round that cannot leave yet. Signing that head would
+// close the round, and each further round costs a block. The caller holds w.mu.
+func (w *Wallet) isStillJoined(nonce uint64) bool {
+	heads := w.awaitedHeads()
+	return len(heads) > 1 && nonce == heads[len(heads)-1] && !w.expired[nonce]
+}
+
 // A place is where the new payments of one call go.
 type place struct {
 	first uint64 // their first nonce

@@ -241,3 +241,23 @@ func TestARoundWhoseHeadsNonceWasSeizedGetsANewHead(t *testing.T) {
 		require.EqualValues(r, pesoReserve+100, r.balance(court))
 	})
 }
+
+func TestOverlappingOrdersShareRoundsAndKeepUpWhateverTheirDeadlines(t *testing.T) {
+	const orders, perBlock = 80, 10
+	for _, deadline := range []time.Duration{time.Second, 4 * time.Second, 8 * time.Second, time.Minute} {
+		onPaper(t, func(r *rig) {
+			r.Interval = 5 * time.Second
+			store := new(listStore)
+			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), store)
+			var calls sync.WaitGroup
+			for _, order := range numbered(orders) {
+				ctx := r.within(deadline + time.Millisecond)
+				calls.Go(func() { must(wallet.Send(ctx, order, client.Options{})) })
+				time.Sleep(r.Interval/perBlock + 3*time.Millisecond)
+			}
+			calls.Wait()
+			require.GreaterOrEqual(r, r.received(), uint64(orders-3*perBlock), deadline)
+			require.LessOrEqual(r, len(must(store.Since(0)))-orders, orders/perBlock+2, "heads, with a deadline of %v", deadline)
+		})
+	}
+}
