@@ -5,4 +5,4 @@
 - **Cause:** The fix of [connectors-2](bug-72e50e95-connectors-2.md) believed the date that `notify add` gave a change.
 - **Fix:** The notifier compares its clock with the newest block's date every second, and `add` and `remove` are refused while they are over 30 s apart. Correcting the date by that difference would let a gateway move a change back in time.
 - **Test:** `TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain`.
-- **Cost:** A wrong clock, or a gateway that passes old blocks off as new, holds up changes of the list. A clock that goes wrong while the notifier is stopped is noticed only at its next start.
+- **Cost:** A wrong clock, or a gateway that passes old blocks off as new, holds up changes of the list. A clock that goes wrong while the notifier is stopped is noticed only at its next start, too late for the changes made meanwhile. To close that, `add` would need a gateway. `TestAClockThatGoesWrongWhileTheNotifierIsStoppedGivesNoDepositTheWrongRef` is expected to fail.

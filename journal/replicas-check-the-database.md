@@ -29,3 +29,13 @@ Setting it to 0 would have an account look up every transfer that it ever made b
 The first draft could also lose a deadlock with an old replica, which locks the tables in another order. It now tries again.
 
 `test/postgres/upgrade_test.go` fills the old tables through the old functions, and checks that the upgraded ones equal new ones.
+In eight more runs, a Go replica of 72e50e95 was paying and crediting in WIN1252 while a new one upgraded the tables. Each of 400 orders was paid once and credited once.
+
+## What it costs
+
+None that `BenchmarkOrders` could show, at 1,000 orders a second for 12 s on four cores of a shared machine. These are the median waits of three runs each, in turn.
+
+| | Before | After |
+|---|---|---|
+| Go | 5.2, 8.2 and 5.2 s | 5.1, 5.2 and 8.3 s |
+| TypeScript | 5.4, 5.5 and 6.5 s | 5.8, 5.5 and 8.7 s |

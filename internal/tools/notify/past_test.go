@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // redate makes the last change one that was put so long from now.
@@ -125,6 +126,19 @@ func TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain(t *testing.T) {
 	require.NoError(t, handOver())
 	f.payAt(time.Second, 3)
 	f.gets("cy", 3)
+}
+
+func TestAClockThatGoesWrongWhileTheNotifierIsStoppedGivesNoDepositTheWrongRef(t *testing.T) {
+	if knownbug.Expect(t, "the earlier holder was told") {
+		return
+	}
+	f := newFirm(t)
+	require.NoError(t, listOf("%s,cy", dev(1)).addTo(inbox{f.disk, f.Dir}))
+	f.payAt(-3*time.Minute, 1) // two minutes later, if the clock is five ahead
+	f.start()
+	var told []uint64
+	f.await(func() bool { told = f.taken["ana"]; return len(f.taken) == 2 })
+	require.Empty(t, told, "the earlier holder was told")
 }
 
 func TestAMendedURLGetsWhatWaits(t *testing.T) {
