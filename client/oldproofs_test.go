@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -64,4 +65,23 @@ func TestNoOrderIsDraftedFromAnOldBalance(t *testing.T) {
 		r.honest.Play(nil)
 		require.EqualValues(r, 1900-pesoReserve-pesoFee, r.seizure(ana, 0).Amount())
 	})
+}
+
+func TestNoGatewayHidesTheNewestChangeFromCurrentSwitches(t *testing.T) {
+	for _, later := range []int{0, 1} {
+		onPaper(t, func(r *rig) {
+			past := r.Fork(r.Seal())
+			r.SetPrices(7, 0)
+			for range later {
+				r.Seal()
+			}
+			require.Len(r, must(r.connect(r.honest).CurrentSwitches(r.minute())), 1)
+			_, err := r.connect(r.saying(map[string]any{"/signers": api.Signers{}})).CurrentSwitches(r.minute())
+			require.ErrorContains(r, err, "show only 0")
+
+			time.Sleep(35 * time.Second)
+			_, err = r.connect(r.showing(past)).CurrentSwitches(r.minute())
+			require.ErrorContains(r, err, "out of date")
+		})
+	}
 }

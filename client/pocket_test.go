@@ -236,6 +236,16 @@ func TestCheckTradeRefusesALongOptionAndALegThatPaysItsOwnHome(t *testing.T) {
 	})
 }
 
+func TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft(t *testing.T) {
+	withPesos(t, func(r *rig) {
+		legs, c := r.legs(), r.connect(r.honest)
+		a, b := legs[0].Payment(), legs[1].Payment()
+		a.ValidUntil, b.ValidUntil = a.ValidUntil+3, b.ValidUntil+3
+		require.NoError(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0))
+		require.LessOrEqual(r, a.ValidUntil-must(c.Account(r.minute(), ana.Address())).Height, uint64(client.TradeBlocks))
+	})
+}
+
 func TestAnOldFullPocketGetsNoSecondTakeConfirmed(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		past := r.Fork(r.pays(r.walletOf(ana), holdIn(forBo, 500, time.Hour)).Height)

@@ -13,8 +13,12 @@ import (
 )
 
 // Settings returns the network's settings, proven by their hash in a header that is as recent as that of Account.
-func (c *Client) Settings(ctx context.Context) (settings *ledger.Settings, err error) {
-	var header *ledger.Header
+func (c *Client) Settings(ctx context.Context) (*ledger.Settings, error) {
+	settings, _, err := c.currentSettings(ctx)
+	return settings, err
+}
+
+func (c *Client) currentSettings(ctx context.Context) (settings *ledger.Settings, header *ledger.Header, err error) {
 	floor := c.prove(0)
 	_, err = callChecking(ctx, c, c.proving(request{path: "/v1/settings?proof=true", goal: decision.Fetch}), func(reply *api.Settings, s stamp) (err error) {
 		header, err = c.checkHeader(reply.Proof)
@@ -29,10 +33,10 @@ func (c *Client) Settings(ctx context.Context) (settings *ledger.Settings, err e
 		return cmp.Or(err, age)
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.prove(header.Height)
-	return settings, nil
+	return settings, header, nil
 }
 
 // currencyOf returns an account's currency.

@@ -15,7 +15,7 @@ const (
 	// TradeBlocks is how long an exchange stays valid if it does not say. It is short, since whoever signs last can wait
 	// until then to see how the rate moves.
 	TradeBlocks = 15
-	// tradeLagBlocks is how far one party's gateway may be behind the other's.
+	// tradeLagBlocks is how far one party's gateway may be behind the other's. CheckTrade waits for so many blocks.
 	tradeLagBlocks = 5
 )
 
@@ -61,13 +61,18 @@ func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uin
 	if i := slices.IndexFunc(legs[:], ledger.Transfer.IsRefund); i >= 0 {
 		return fmt.Errorf("leg %d pays its own pocket's home, and so gives the other party nothing", i+1)
 	}
+	end, most := legs[0].ValidUntil(), min(cmp.Or(blocks, TradeBlocks), math.MaxInt64)
 	now, err := c.Account(ctx, legs[0].From())
-	switch end, most := legs[0].ValidUntil(), min(cmp.Or(blocks, TradeBlocks), math.MaxInt64); {
+	for misses := 0; err == nil && end > now.Height+most && end <= now.Height+most+tradeLagBlocks; misses++ {
+		c.pause(ctx, misses)
+		now, err = c.Account(ctx, legs[0].From())
+	}
+	switch {
 	case err != nil:
 		return err
 	case end <= now.Height:
 		return fmt.Errorf("the exchange expired after block %d, and the chain is at %d", end, now.Height)
-	case end-now.Height > most+tradeLagBlocks:
+	case end-now.Height > most:
 		return fmt.Errorf("the exchange is valid for %d more blocks, and not at most %d; whoever signs last could wait so long for the rate to move", end-now.Height, most)
 	}
 	return nil

@@ -567,6 +567,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [money-3](bug-72e50e95-money-3.md) | The program died of SIGILL on a processor without ADX. |
 | [money-4](bug-72e50e95-money-4.md) | One valid freeze made every later audit panic. |
 | [money-5](bug-72e50e95-money-5.md) | Frozen money was left out of a new network, with no warning. |
+| [money-7](bug-72e50e95-money-7.md) | A take behind a blocked exchange was said to wait for funds. |
+| [money-8](bug-72e50e95-money-8.md) | `order sign` signed an exchange of 20 blocks. |
 | [money-9](bug-72e50e95-money-9.md) | A list with two holds for each new pocket was confirmed two at a time. |
 | [notify-commented-row](bug-72e50e95-notify-commented-row.md) | `notify add` took a row that was commented out. |
 | [operators-2](bug-72e50e95-operators-2.md) | Once the gateways had restarted, a dead chain's balances could not be had. |
@@ -590,6 +592,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [payers-10](bug-72e50e95-payers-10.md) | A store that was kept for a new key paid the old key's past again. |
 | [payers-11](bug-72e50e95-payers-11.md) | After `reconcile`, a sorted payout was refused, and the advice paid a row twice. |
 | [payers-12](bug-72e50e95-payers-12.md) | `notify add` dropped the customer `# 1042`. |
+| [proofs-2](bug-72e50e95-proofs-2.md) | A gateway with no key hid the newest change of signers or settings. |
 | [proofs-3](bug-72e50e95-proofs-3.md) | `currencies` counted a denied issuer as 0. |
 | [proofs-4](bug-72e50e95-proofs-4.md) | An old proof made a wallet pay a fee that had been lowered. |
 | [proofs-5](bug-72e50e95-proofs-5.md) | "All but the fee" came from a balance of any age. |

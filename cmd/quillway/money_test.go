@@ -102,6 +102,11 @@ func closedCurrency(s *shell) {
 	require.Contains(s, approving, "The issuer gets 9000.00 PHP of new money")
 	require.Contains(s, approving, "For all currencies together")
 	s.quillway(0, "settings submit proposal.json approval")
+	hiding := s.inFront(map[string]any{"/v1/signers": api.Signers{}})
+	for _, command := range []string{"settings show", "signers show", "signers export"} {
+		require.Contains(s, s.quillway(1, command+hiding), "show only 0")
+		s.quillway(0, command+" --allow-stale"+hiding)
+	}
 	s.quillway(0, "settings show --out proven.settings")
 
 	cosign := func(order, command string) (id string) {

@@ -164,7 +164,7 @@ func TestASlipOfAFlagCostsNoKey(t *testing.T) {
 	key, gateways := d.path("node.key"), []string{gatewayShowing(t, d.genesis)}
 	before, err := os.ReadFile(key)
 	require.NoError(t, err)
-	_, err = d.ask(gateways, "signers", "export", "--out", key)
+	_, err = d.ask(gateways, "signers", "export", "--allow-stale", "--out", key)
 	require.ErrorContains(t, err, "perhaps a key")
 	require.ErrorContains(t, writeOverItsKind(key, []byte("QWr1, a receipt")), "perhaps a key")
 	if hasLab {
@@ -178,7 +178,7 @@ func TestASlipOfAFlagCostsNoKey(t *testing.T) {
 	require.Equal(t, before, after)
 
 	for range 2 {
-		_, err = d.ask(gateways, "signers", "export", "--out", d.path("list"))
+		_, err = d.ask(gateways, "signers", "export", "--allow-stale", "--out", d.path("list"))
 		require.NoError(t, err, "a list may be made again")
 	}
 }
@@ -267,19 +267,19 @@ func TestTheExportedSignersRestOnlyOnTheGatewaysThatAreNamed(t *testing.T) {
 	d := newDesk(t)
 	truth := d.switchBlock(ledgertest.NewSigners(1, 10, 10, 10, 10).Set, &d.genesis.Settings)
 	forgery := d.switchBlock(ledgertest.NewSigners(1, 10).Set, &d.genesis.Settings)
-	_, err := d.ask([]string{gatewayShowing(t, d.genesis, forgery)}, "signers", "show")
+	_, err := d.ask([]string{gatewayShowing(t, d.genesis, forgery)}, "signers", "show", "--allow-stale")
 	require.NoError(t, err)
 
 	own := []string{gatewayShowing(t, d.genesis, truth)}
 	export := func() {
-		out, err := d.ask(own, "signers", "export", "--out", d.path("list"))
+		out, err := d.ask(own, "signers", "export", "--allow-stale", "--out", d.path("list"))
 		require.NoError(t, err)
 		require.Contains(t, out, truth.NextSigners.String())
 	}
 	export()
-	_, err = d.ask(own, "signers", "show")
+	_, err = d.ask(own, "signers", "show", "--allow-stale")
 	require.ErrorIs(t, err, ledger.ErrConflict)
 	export()
-	_, err = d.ask(own, "signers", "show", "--signers", d.path("list"))
+	_, err = d.ask(own, "signers", "show", "--allow-stale", "--signers", d.path("list"))
 	require.NoError(t, err)
 }

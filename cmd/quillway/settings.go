@@ -43,7 +43,7 @@ may submit. docs/operate/change-settings.md is the guide.`,
 }
 
 func newShowSettingsCommand() *cobra.Command {
-	var network networkFlags
+	var network epochFlags
 	var out string
 	command := &cobra.Command{
 		Use:   "show [PROPOSAL [APPROVAL...]]",
@@ -54,7 +54,7 @@ func newShowSettingsCommand() *cobra.Command {
 			if len(files) > 0 {
 				return showProposal(ctx, cmd, c, network.asJSON, files)
 			}
-			switches, err := c.NewestSwitches(ctx)
+			switches, err := network.switches(ctx, c)
 			if err == nil && out != "" {
 				err = writeDocument(out, proveSettings(switches))
 			}

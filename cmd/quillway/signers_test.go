@@ -63,11 +63,11 @@ func TestShowGivesTheNewestEpochThatAnyGatewayProves(t *testing.T) {
 		args, gateways []string
 		want           string
 	}{
-		"signers":         {[]string{"signers", "show"}, []string{cutOff, liar, current}, heirs.Set.Hash().String()},
-		"settings":        {[]string{"settings", "show"}, []string{cutOff, liar, current}, settings.Hash().String()},
+		"signers":         {[]string{"signers", "show", "--allow-stale"}, []string{cutOff, liar, current}, heirs.Set.Hash().String()},
+		"settings":        {[]string{"settings", "show", "--allow-stale"}, []string{cutOff, liar, current}, settings.Hash().String()},
 		"a void proposal": {[]string{"signers", "show", proposalFile}, []string{cutOff, liar, current}, "another change began epoch 1"},
-		"forged signers":  {[]string{"signers", "show"}, []string{cutOff, liar}, founders.Set.Hash().String()},
-		"forged settings": {[]string{"settings", "show"}, []string{cutOff, liar}, genesis.Settings.Hash().String()},
+		"forged signers":  {[]string{"signers", "show", "--allow-stale"}, []string{cutOff, liar}, founders.Set.Hash().String()},
+		"forged settings": {[]string{"settings", "show", "--allow-stale"}, []string{cutOff, liar}, genesis.Settings.Hash().String()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv("XDG_CACHE_HOME", t.TempDir()) // each is a machine that has seen no switch

@@ -89,6 +89,14 @@ func TestSpoilingAPairThroughItsSecondPocketBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestATakeBehindABlockedExchangeWaitsForTheOtherLeg(t *testing.T) {
+	withPurses(t, 600, func(r *rig, m ledgertest.Market) {
+		pair, behind := m.Exchange(m.Leg(dollars, 10), m.Leg(pesos, 170)), m.Take(dollars, 5, ahead)
+		r.submit(0, pair[0], behind)
+		require.Equal(r, WaitPartner, r.waitOf(behind))
+	})
+}
+
 func TestPairsThatWaitForEachOtherBlameNobody(t *testing.T) {
 	withPurses(t, 600, func(r *rig, m ledgertest.Market) {
 		r.submit(0, m.Exchange(m.Leg(dollars, 1), m.Leg(pesos, 1, ahead))...)

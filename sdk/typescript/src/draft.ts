@@ -83,7 +83,7 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
 
 /** How long an exchange stays valid. It is short, since whoever signs last can wait until then to see how the rate moves. */
 const TRADE_BLOCKS = 15;
-/** How far one party's gateway may be behind the other's. */
+/** How far one party's gateway may be behind the other's. `checkTrade` waits for so many blocks. */
 const TRADE_LAG_BLOCKS = 5;
 
 /** One side of an exchange: what a pocket pays its payee. The pocket pays the least fee too. */
@@ -118,10 +118,14 @@ export async function checkTrade(prover: Prover, trade: Trade, options: TradeOpt
   demand(trade.chainId === prover.genesis.chainId, `the exchange is for another chain, ${trade.chainId}`);
   for (const [i, { isRefund }] of trade.legs.entries())
     demand(!isRefund, `leg ${i + 1} pays its own pocket's home, and so gives the other party nothing`);
-  const { height } = await prover.account(from, false, signal);
+  let { height } = await prover.account(from, false, signal);
+  for (let misses = 0; validUntil > height + most && validUntil <= height + most + TRADE_LAG_BLOCKS; misses++) {
+    await prover.gateways.pause(misses, signal);
+    ({ height } = await prover.account(from, false, signal));
+  }
   demand(validUntil > height, `the exchange expired after block ${validUntil}, and the chain is at ${height}`);
   demand(
-    validUntil - height <= most + TRADE_LAG_BLOCKS,
+    validUntil - height <= most,
     `the exchange is valid for ${validUntil - height} more blocks, and not at most ${most}; whoever signs last could wait so long for the rate to move`,
   );
 }
