@@ -105,13 +105,20 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 	if err := k.failures[gateway]; time.Now().Before(retryAt(err)) {
 		return attempt[T]{Reply: decision.Reply{Kind: decision.Busy}, gateway: gateway, err: err}
 	}
+	if r.skipsSilent && k.failures[gateway] == nil && c.silent.has(gateway) {
+		k.failures[gateway] = errLatelySilent
+		return attempt[T]{Reply: decision.Reply{Kind: decision.Failed}, gateway: gateway, err: errLatelySilent}
+	}
 	if holds := k.holds[gateway]; holds > 0 {
 		r.hold = c.config.Patience << min(holds, maxHolds)
 		r.extra += r.hold
 	}
 	r.token = k.doubt.tokenAfter(gateway, k.doubt.test(ctx, gateway))
 	a, surveyed := attempt[T]{gateway: gateway, body: new(T)}, c.survey.newest()
-	if a.stamp, a.err = c.askStamped(ctx, gateway, r, a.body); a.err == nil {
+	asked := time.Now()
+	a.stamp, a.err = c.askStamped(ctx, gateway, r, a.body)
+	c.silent.note(gateway, a.err, time.Since(asked) >= c.config.Patience/4)
+	if a.err == nil {
 		a.err = k.check(a.body, a.stamp)
 	}
 	a.Reply = classify(a.err)

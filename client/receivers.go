@@ -184,7 +184,7 @@ func (c *Client) readReceiver(ctx context.Context, to ledger.Key, question recei
 	if question == isFrozen {
 		maxAge = c.oldestProof()
 	}
-	read, err := c.account(ctx, to, request{goal: decision.ProveAbsent, tokenless: true, oldProofWillDo: question == isOpen}, maxAge)
+	read, err := c.account(ctx, to, request{goal: decision.ProveAbsent, tokenless: true, skipsSilent: true, oldProofWillDo: question == isOpen}, maxAge)
 	if errors.Is(err, ErrUnknownAccount) {
 		return receiverState{frozen: currency.BornFrozen(to)}, nil
 	} else if err != nil {
@@ -198,7 +198,7 @@ func (c *Client) readReceiver(ctx context.Context, to ledger.Key, question recei
 func (c *Client) askIfOpen(ctx context.Context, key ledger.Key) error {
 	floor := c.prove(0)
 	// No account is ever closed, so an old answer shows one open as well as a new one does.
-	r := request{path: "/v1/accounts/" + key.String(), goal: decision.ProveAbsent, tokenless: true}.allowingStale()
+	r := request{path: "/v1/accounts/" + key.String(), goal: decision.ProveAbsent, tokenless: true, skipsSilent: true}.allowingStale()
 	_, err := callChecking(ctx, c, r, func(account *api.Account, s stamp) error {
 		switch {
 		case account.Balance != 0 || account.Nonce != 0:

@@ -64,6 +64,21 @@ func TestAFreezeGoesWhileReadsAreRefused(t *testing.T) {
 	})
 }
 
+func TestAHungSpareGatewayIsWaitedForOnlyOnceAboutNewReceivers(t *testing.T) {
+	withPesos(t, func(r *rig) {
+		spare := r.Gateway(nil)
+		payer := r.walletOf(bo, r.honest, spare)
+		require.NoError(r, payer.Prepare(r.minute()))
+		spare.Play(always(hanging))
+		r.pays(payer, client.Payment{To: court.Address(), Amount: 20})
+		for i := range uint64(3) {
+			outcome, err := payer.Send(r.within(3*time.Second), client.Payment{To: ledger.DevPesos(10 + i).Address(), Amount: 20}, client.Options{})
+			require.NoError(r, err)
+			require.True(r, outcome.Paid())
+		}
+	})
+}
+
 func TestAPaymentWithNoReceiverIsRefused(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		wallet := r.wallet(r.honest)

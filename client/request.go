@@ -53,6 +53,8 @@ type request struct {
 	tokenless bool
 	// oldProofWillDo takes an account's proof, but not its denial, from a gateway that the signers do not vouch for.
 	oldProofWillDo bool
+	// skipsSilent passes over gateways that have lately hung, in its first round.
+	skipsSilent bool
 	// proves says that the reply will be believed on the signers' word.
 	proves bool
 	// carriesSwitches says that the reply has the changes of signers that the client does not name as known.

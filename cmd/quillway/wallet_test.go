@@ -566,10 +566,17 @@ func main() {
 
 // A gateway shows an old proof to a machine that has the key, but no record of its payments.
 func equalEarlierPayment(s *shell) {
+	for i, order := range []string{"dev:71 500", "dev:71 500 --fee 2", "--csv rent.csv"} {
+		repeatOnOldProof(s, 72+uint64(i), order) // each with a proof of its own, which on a busy machine would get too old
+	}
+}
+
+func repeatOnOldProof(s *shell, account uint64, order string) {
+	from := fmt.Sprint("dev:", account)
 	target, err := url.Parse(s.network.Manifest().Gateways[0])
 	require.NoError(s, err)
 	gateway, old := httputil.NewSingleHostReverseProxy(target), httptest.NewRecorder()
-	path, oldSettings := "/v1/accounts/"+ledger.KeyOf(ledger.DevKey(70)).String(), httptest.NewRecorder()
+	path, oldSettings := "/v1/accounts/"+ledger.KeyOf(ledger.DevKey(account)).String(), httptest.NewRecorder()
 	gateway.ServeHTTP(oldSettings, httptest.NewRequestWithContext(s.Context(), http.MethodGet, "/v1/settings?proof=true", nil))
 	gateway.ServeHTTP(old, httptest.NewRequestWithContext(s.Context(), http.MethodGet, path+"?proof=true", nil))
 	var lying atomic.Bool
@@ -584,16 +591,14 @@ func equalEarlierPayment(s *shell) {
 	}))
 	defer liar.Close()
 	s.write("rent.csv", ledger.KeyOf(ledger.DevKey(71)).Address()+",500\n")
-	s.quillway(0, "send dev:71 500 --from dev:70")
-	for _, order := range []string{"dev:71 500", "dev:71 500 --fee 2", "--csv rent.csv"} {
-		s.env = append(s.env, "HOME="+s.TempDir())
-		lying.Store(true)
-		send := fmt.Sprintf("send %s --from dev:70 --gateways %s --genesis devnet/genesis.json", order, liar.URL)
-		require.Contains(s, s.quillway(exitUndecided, send), "quillway reconcile")
-		s.quillway(0, "reconcile --from dev:70 --accept 0")
-		s.quillway(exitRejected, send)
-	}
-	s.spent("dev:70", 500, 1)
+	s.quillway(0, "send dev:71 500 --from "+from)
+	s.env = append(s.env, "HOME="+s.TempDir())
+	lying.Store(true)
+	send := fmt.Sprintf("send %s --from %s --gateways %s --genesis devnet/genesis.json", order, from, liar.URL)
+	require.Contains(s, s.quillway(exitUndecided, send), "quillway reconcile")
+	s.quillway(0, "reconcile --accept 0 --from "+from)
+	s.quillway(exitRejected, send)
+	s.spent(from, 500, 1)
 }
 
 func TestSendTellsOfAnUntrustedCertificateAtOnce(t *testing.T) {

@@ -55,7 +55,9 @@ export class Receivers {
       await Promise.all(
         wanted
           .slice(i, i + READS_AT_ONCE)
-          .map(async (to) => found.set(to, await this.#read(to, mustBeFree.has(to), currency, signal))),
+          .map(async (to) =>
+            found.set(to, await this.#read(to, mustBeFree.has(to), currency, AbortSignal.any([signal]))),
+          ),
       );
     const frozen = spenders.find((spender) => found.get(spender)!.frozen);
     if (frozen) throw new ReceiverFrozenError(`${frozen} is frozen or not admitted, and could not spend the money`);

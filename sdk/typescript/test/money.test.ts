@@ -239,6 +239,22 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     );
   });
 
+  it("waits for a hung spare gateway only once about new receivers", async () => {
+    let asked = 0;
+    const spareHangs: typeof fetch = (url, init) => {
+      const text = String(url);
+      if (!text.startsWith("http://spare.invalid/v1/accounts/"))
+        return fetch(text.replace("http://spare.invalid", gateways[0]!), init);
+      asked++;
+      return new Promise((_, reject) => init!.signal!.addEventListener("abort", () => reject(init!.signal!.reason)));
+    };
+    const through = new Client({ gateways: [gateways[0]!, "http://spare.invalid"], genesis, fetch: spareHangs });
+    const payer = inPesos(PrivateKey.dev(8), through);
+    for (const key of newKeys(6))
+      assert.deepEqual(await payer.prepare({ to: inPesos(key).address }), { receiverFrozen: false });
+    assert.ok(asked < 6, `the spare was waited for ${asked} times`);
+  });
+
   it("freezes a sanctioned address that was never used, once for each ref", async () => {
     const { address } = inPesos(PrivateKey.generate());
     const first = await paid(set("freeze", address, { ref: "list 9" }));
