@@ -27,7 +27,7 @@ const (
 // ErrNoBase is returned when a client with no Config.Base is asked to wait for anchored or final.
 var ErrNoBase = errors.New("anchored and final are proven only against base blocks that you trust; set Config.Base")
 
-// A BaseNode is a ledger.BaseChain that asks the user's own Bitcoin node, or a devnet's simulator.
+// A BaseNode is a ledger.LinkedBaseChain that asks the user's own Bitcoin node, or a devnet's simulator.
 type BaseNode struct {
 	URL  string       // of its JSON-RPC, such as http://user:password@127.0.0.1:8332
 	HTTP *http.Client // nil means the same as in Config
@@ -35,21 +35,49 @@ type BaseNode struct {
 
 // Holds implements ledger.BaseChain.
 func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
+	header, err := n.header(ctx, block)
+	return header.Confirmations > 0, err
+}
+
+// From implements ledger.LinkedBaseChain.
+func (n BaseNode) From(ctx context.Context, block ledger.Hash) (blocks []ledger.DatedBlock, _ error) {
+	for len(blocks) < ledger.FinalDepth && block != (ledger.Hash{}) {
+		header, err := n.header(ctx, block)
+		if err != nil {
+			return nil, err
+		}
+		// The node may change forks between two calls. A block with no date would pass for a very old one.
+		follows := len(blocks) == 0 || header.PreviousBlockHash.Reversed() == blocks[len(blocks)-1].Hash
+		if header.Confirmations <= 0 || !follows || header.Time == 0 {
+			break
+		}
+		blocks, block = append(blocks, ledger.DatedBlock{Hash: block, Time: time.Unix(header.Time, 0)}), header.NextBlockHash.Reversed()
+	}
+	return blocks, nil
+}
+
+// An rpcHeader is what getblockheader says of a block. It is zero for one that the node denies.
+type rpcHeader struct {
+	Confirmations, Time              int64
+	PreviousBlockHash, NextBlockHash ledger.Hash
+}
+
+func (n BaseNode) header(ctx context.Context, block ledger.Hash) (none rpcHeader, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout)
 	defer cancel()
 	body := fmt.Appendf(nil, `{"jsonrpc":"1.0","id":1,"method":"getblockheader","params":["%s",true]}`, block.Reversed())
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.URL, bytes.NewReader(body))
 	if err != nil {
-		return false, errors.New("the base node's URL is malformed") // the cause would show the password
+		return none, errors.New("the base node's URL is malformed") // the cause would show the password
 	}
 	response, err := cmp.Or(n.HTTP, defaultHTTP()).Do(request)
 	if err != nil {
-		return false, fmt.Errorf("the base node: %w", err)
+		return none, fmt.Errorf("the base node: %w", err)
 	}
 	defer response.Body.Close()
 	// A block off the heaviest fork gives an error or -1 confirmations, depending on the node.
 	var reply struct {
-		Result *struct{ Confirmations int64 }
+		Result *rpcHeader
 		Error  *struct {
 			Code    int
 			Message string
@@ -57,12 +85,12 @@ func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&reply)
 	if err != nil || reply.Result == nil && reply.Error == nil {
-		return false, fmt.Errorf("the base node answered %s, and not as Bitcoin's JSON-RPC does; check its URL and password", response.Status)
+		return none, fmt.Errorf("the base node answered %s, and not as Bitcoin's JSON-RPC does; check its URL and password", response.Status)
 	}
 	if e := reply.Error; e != nil && e.Code != rpcNotFound && !strings.Contains(e.Message, rpcOrphaned) {
-		return false, fmt.Errorf("the base node cannot answer now: error %d, %.100q", e.Code, e.Message)
+		return none, fmt.Errorf("the base node cannot answer now: error %d, %.100q", e.Code, e.Message)
 	}
-	return reply.Result != nil && reply.Result.Confirmations > 0, nil
+	return *cmp.Or(reply.Result, &none), nil
 }
 
 // checkGoal refuses to wait for a status that this client could never prove, as none is once its verifier has stopped.

@@ -592,6 +592,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [payers-10](bug-72e50e95-payers-10.md) | A store that was kept for a new key paid the old key's past again. |
 | [payers-11](bug-72e50e95-payers-11.md) | After `reconcile`, a sorted payout was refused, and the advice paid a row twice. |
 | [payers-12](bug-72e50e95-payers-12.md) | `notify add` dropped the customer `# 1042`. |
+| [proofs-1](bug-72e50e95-proofs-1.md) | A shallow reorg spoilt a saved final receipt for good. |
 | [proofs-2](bug-72e50e95-proofs-2.md) | A gateway with no key hid the newest change of signers or settings. |
 | [proofs-3](bug-72e50e95-proofs-3.md) | `currencies` counted a denied issuer as 0. |
 | [proofs-4](bug-72e50e95-proofs-4.md) | An old proof made a wallet pay a fee that had been lowered. |

@@ -1,13 +1,13 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A BaseChain knows which blocks are on the base chain's heaviest fork. Anyone can mine a few
@@ -15,6 +15,63 @@ import (
 // the verifier has its own reason to trust.
 type BaseChain interface {
 	Holds(ctx context.Context, block Hash) (bool, error)
+}
+
+// A LinkedBaseChain also knows the order of its blocks. So it bears out a receipt whose upper base headers
+// a reorg has replaced, if the anchor's own block has stayed.
+type LinkedBaseChain interface {
+	BaseChain
+	// From returns a block of the heaviest fork and those above it, FinalDepth at most. For any other block it returns none.
+	From(ctx context.Context, block Hash) ([]DatedBlock, error)
+}
+
+// A DatedBlock is a base block, with the date that its miner gave it.
+type DatedBlock struct {
+	Hash Hash
+	Time time.Time
+}
+
+// A HeaderFile is a LinkedBaseChain that knows a run of consecutive blocks.
+type HeaderFile struct {
+	blocks []DatedBlock
+	places map[Hash]int
+}
+
+// ParseHeaderFile reads consecutive base headers of 80 bytes, end to end or in hex.
+func ParseHeaderFile(file []byte) (*HeaderFile, error) {
+	const size = len(BaseHeader{})
+	decoded, err := hex.DecodeString(strings.Join(strings.Fields(string(file)), ""))
+	if err == nil {
+		file = decoded
+	}
+	if len(file) == 0 || len(file)%size != 0 {
+		return nil, errors.New("a header file holds base headers of 80 bytes, end to end or in hex")
+	}
+	f := &HeaderFile{places: map[Hash]int{}}
+	for chunk := range slices.Chunk(file, size) {
+		header, i := BaseHeader(chunk), len(f.blocks)
+		if i > 0 && header.Parent() != f.blocks[i-1].Hash {
+			return nil, fmt.Errorf("header %d of the file does not follow the one before it", i)
+		}
+		f.blocks = append(f.blocks, DatedBlock{header.Hash(), header.Time()})
+		f.places[f.blocks[i].Hash] = i
+	}
+	return f, nil
+}
+
+// Holds implements BaseChain.
+func (f *HeaderFile) Holds(_ context.Context, block Hash) (bool, error) {
+	_, held := f.places[block]
+	return held, nil
+}
+
+// From implements LinkedBaseChain.
+func (f *HeaderFile) From(_ context.Context, block Hash) ([]DatedBlock, error) {
+	i, held := f.places[block]
+	if !held {
+		return nil, nil
+	}
+	return slices.Clone(f.blocks[i:min(i+FinalDepth, len(f.blocks))]), nil
 }
 
 // Checkpoints is a BaseChain that knows only these blocks.
@@ -33,24 +90,13 @@ func (c Checkpoints) Add(text string) error {
 	return nil
 }
 
-// AddHeaders takes a header file: consecutive base headers of 80 bytes, end to end or in hex.
+// AddHeaders takes the hashes in a header file. It drops their order, which ParseHeaderFile keeps.
 func (c Checkpoints) AddHeaders(file []byte) error {
-	const size = len(BaseHeader{})
-	decoded, err := hex.DecodeString(strings.Join(strings.Fields(string(file)), ""))
-	if err == nil {
-		file = decoded
+	headers, err := ParseHeaderFile(file)
+	if err != nil {
+		return err
 	}
-	if len(file) == 0 || len(file)%size != 0 {
-		return errors.New("a header file holds base headers of 80 bytes, end to end or in hex")
-	}
-	var hashes []Hash
-	for header := range slices.Chunk(file, size) {
-		if len(hashes) > 0 && !bytes.HasPrefix(header[4:], hashes[len(hashes)-1][:]) {
-			return fmt.Errorf("header %d of the file does not follow the one before it", len(hashes))
-		}
-		hashes = append(hashes, BaseHash(header))
-	}
-	for _, hash := range hashes {
+	for hash := range headers.places {
 		c[hash] = true
 	}
 	return nil

@@ -71,22 +71,36 @@ type Proven struct {
 	// BaseBlocks are the hashes of the receipt's base headers, the anchor's block first. They are
 	// only a claim: anyone can make such headers.
 	BaseBlocks []Hash
-	// Depth is how many of them CheckBase has found on the base chain.
+	// Depth is how deep CheckBase has found the anchor on the base chain, up to the number of BaseBlocks.
 	Depth uint64
+	// DeepAt is the base block that gives it that depth. After a reorg it may be none of BaseBlocks.
+	DeepAt Hash
 }
 
-// CheckBase sets Depth. A base block vouches for those below it, so the highest is asked for first.
+// CheckBase sets Depth and DeepAt. A base block vouches for those below it, so the highest is asked for first.
+// If a reorg has replaced the upper ones, a LinkedBaseChain gives the blocks that bury the anchor now.
 func (p *Proven) CheckBase(ctx context.Context, trusted BaseChain) error {
-	p.Depth = 0
+	p.Depth, p.DeepAt = 0, Hash{}
 	for i, block := range slices.Backward(p.BaseBlocks) {
 		held, err := trusted.Holds(ctx, block)
 		if err != nil {
 			return err
 		}
 		if held {
-			p.Depth = uint64(i + 1)
+			p.Depth, p.DeepAt = uint64(i+1), block
 			break
 		}
+	}
+	linked, isLinked := trusted.(LinkedBaseChain)
+	if !isLinked || p.Depth == 0 || p.Depth == uint64(len(p.BaseBlocks)) {
+		return nil
+	}
+	burial, err := linked.From(ctx, p.BaseBlocks[0])
+	if err != nil {
+		return err
+	}
+	if depth := uint64(min(len(burial), len(p.BaseBlocks))); depth > p.Depth {
+		p.Depth, p.DeepAt = depth, burial[depth-1].Hash
 	}
 	return nil
 }
@@ -132,7 +146,7 @@ func (p *Proven) ProvesIn(currencies Currencies) []string {
 		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Generation),
 	}
 	if p.Depth > 0 {
-		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, which you trust.", p.Depth, p.BaseBlocks[p.Depth-1]))
+		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, which you trust.", p.Depth, p.DeepAt))
 	}
 	return claims
 }
@@ -144,7 +158,7 @@ func (p *Proven) Unproven() string {
 		return ""
 	}
 	tip := p.BaseBlocks[claimed-1]
-	return fmt.Sprintf("That an anchor which covers the block is %d deep, and so %s. That holds only if base block %s (%s to Bitcoin's tools) "+
+	return fmt.Sprintf("That an anchor which covers the block is %d deep, and so %s. That holds if base block %s (%s to Bitcoin's tools) "+
 		"is on the base chain's heaviest fork, and nothing that you trust has said so.", claimed, p.Claimed(), tip, tip.Reversed())
 }
 
@@ -156,7 +170,7 @@ func (p *Proven) Assumes() []string {
 		"No retired keys made this receipt. They can fool a check that starts from the genesis alone, and no check that knows of their retirement.",
 	}
 	if p.Depth > 0 {
-		assumptions = append(assumptions, fmt.Sprintf("Base block %s stays on the base chain's heaviest fork, and no earlier anchor there contradicts this one.", p.BaseBlocks[p.Depth-1]))
+		assumptions = append(assumptions, fmt.Sprintf("Base block %s stays on the base chain's heaviest fork, and no earlier anchor there contradicts this one.", p.DeepAt))
 	}
 	return assumptions
 }
@@ -184,27 +198,42 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) { return v.receipt(r, ti
 // final before its signers retired, it needs no renewal: they signed it while in office. For its status, call CheckBase.
 func (v *Verifier) SavedReceipt(ctx context.Context, r *Receipt, trusted BaseChain) (*Proven, error) {
 	p, verdict := v.Receipt(r)
-	finalBy := r.Settlement.finalBy()
-	if !errors.Is(verdict, ErrRetired) || trusted == nil || finalBy.IsZero() {
+	s := r.Settlement
+	if !errors.Is(verdict, ErrRetired) || trusted == nil || s == nil {
 		return p, verdict
 	}
-	switch held, err := trusted.Holds(ctx, r.Settlement.BaseTip); {
+	switch burial, err := s.burialOn(ctx, trusted); {
 	case err != nil:
 		return nil, fmt.Errorf("%w (the base chain might prove it, but %w)", verdict, err)
-	case !held:
+	case len(burial) < FinalDepth:
 		return nil, verdict
+	default:
+		return v.receipt(r, minedBy(burial))
 	}
-	return v.receipt(r, finalBy)
 }
 
-// finalBy returns the latest date in the base headers, or zero if they are too few for final. One miner can backdate a
-// block, but to backdate all six takes as much work as to undo them.
-func (s *Settlement) finalBy() (latest time.Time) {
-	if s == nil || len(s.BaseHeaders) < FinalDepth {
-		return latest
+// burialOn returns the anchor's block and those above it, as a base chain bears them out.
+func (s *Settlement) burialOn(ctx context.Context, trusted BaseChain) (burial []DatedBlock, _ error) {
+	if linked, ok := trusted.(LinkedBaseChain); ok {
+		// A header file may begin above the anchor's block, and still hold the tip.
+		if now, err := linked.From(ctx, s.BaseHeaders[0].Hash()); err != nil || len(now) == FinalDepth {
+			return now, err
+		}
+	}
+	if held, err := trusted.Holds(ctx, s.BaseTip); err != nil || !held {
+		return nil, err
 	}
 	for _, header := range s.BaseHeaders {
-		if end := header.Time().Add(time.Second); end.After(latest) { // dates are rounded down
+		burial = append(burial, DatedBlock{header.Hash(), header.Time()})
+	}
+	return burial, nil
+}
+
+// minedBy returns the latest date of some base blocks. One miner can backdate a block, but to backdate all six takes as much
+// work as to undo them.
+func minedBy(blocks []DatedBlock) (latest time.Time) {
+	for _, block := range blocks {
+		if end := block.Time.Add(time.Second); end.After(latest) { // dates are rounded down
 			latest = end
 		}
 	}

@@ -42,7 +42,7 @@ func (f *baseFlags) trusted(local localDevnet) (ledger.BaseChain, error) {
 	return client.BaseNode{URL: url}, nil
 }
 
-func (f *baseFlags) readCheckpoints() (ledger.Checkpoints, error) {
+func (f *baseFlags) readCheckpoints() (ledger.BaseChain, error) {
 	known := ledger.Checkpoints{}
 	for _, hash := range f.checkpoints {
 		if err := known.Add(hash); err != nil {
@@ -56,10 +56,21 @@ func (f *baseFlags) readCheckpoints() (ledger.Checkpoints, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := known.AddHeaders(file); err != nil {
+	headers, err := ledger.ParseHeaderFile(file)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.headers, err)
 	}
-	return known, nil
+	return headersAndCheckpoints{headers, known}, nil
+}
+
+type headersAndCheckpoints struct {
+	*ledger.HeaderFile
+	checkpoints ledger.Checkpoints
+}
+
+func (b headersAndCheckpoints) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
+	held, err := b.HeaderFile.Holds(ctx, block)
+	return held || b.checkpoints[block], err
 }
 
 // anyBaseBlock is a base chain that accepts every block. It lets a command wait for a receipt that claims

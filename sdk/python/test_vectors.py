@@ -4,7 +4,7 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, Retired, UnknownRules, address, is_born_frozen, is_transaction, parse_address, policy_address, policy_keys, read_transfer, unhex
+from quillway import Invalid, Network, Reader, Retired, UnknownRules, address, digest, is_born_frozen, is_transaction, parse_address, policy_address, policy_keys, read_transfer, unhex
 
 folder = pathlib.Path(__file__).parent / "../../client/testdata"
 vectors, money = (json.loads((folder / name).read_text(encoding="utf-8")) for name in ("vectors.json", "money.json"))
@@ -73,6 +73,22 @@ class Vectors(unittest.TestCase):
     def test_settings_may_name_who_is_joining(self):
         more = b"\6\0\0\0\1" + bytes(32)
         self.assertFalse(is_born_frozen(bytes(40) + len(more).to_bytes(4, "big") + more, bytes(32)))
+
+    def test_a_saved_receipt_outlasts_a_reorg_above_its_anchor(self):
+        saved = next(unhex(v["proof"]) for v in vectors["proofs"] if v["name"] == "final on the base chain before the retirement that it shows")
+        r = Reader(saved)
+        *_, header, _, _ = r.take(4), r.bytes(), r.number(4), r.path(), r.header(), r.certificate(), r.flag()
+        old = network.settlement(r, header)[2]
+
+        def reorg(kept, date=None):
+            fork = old[:kept]
+            for base in old[kept:]:
+                fork.append(base[:4] + (digest(digest(fork[-1])) if fork else base[4:36]) + b"9" * 32 + (date or base[68:72]) + base[72:])
+            return fork
+
+        self.assertEqual(network.receipt(saved, reorg(3))["status"], "final")
+        for fork in (reorg(0), reorg(3)[:5], reorg(3, b"\xff" * 4)):
+            self.assertRaises(Retired, network.receipt, saved, fork)
 
     def test_proofs(self):
         for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches

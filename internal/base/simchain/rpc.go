@@ -25,9 +25,14 @@ func (c *Chain) serveRPC(r *http.Request) (any, error) {
 	if b == nil {
 		return map[string]any{"error": map[string]any{"code": -5, "message": errNoBlock.Error()}}, nil
 	}
-	confirmations := -1
-	if b.Height <= c.tip().Height && c.best[b.Height-c.best[0].Height] == b {
-		confirmations = int(c.tip().Height-b.Height) + 1
+	header := map[string]any{
+		"hash": call.Params[0], "height": b.Height, "confirmations": -1, "time": b.Header.Time().Unix(), "previousblockhash": b.Header.Parent().Reversed(),
 	}
-	return map[string]any{"result": map[string]any{"hash": call.Params[0], "height": b.Height, "confirmations": confirmations}}, nil
+	if place := b.Height - c.best[0].Height; b.Height <= c.tip().Height && c.best[place] == b {
+		header["confirmations"] = c.tip().Height - b.Height + 1
+		if b.Height < c.tip().Height {
+			header["nextblockhash"] = c.best[place+1].Hash.Reversed()
+		}
+	}
+	return map[string]any{"result": header}, nil
 }

@@ -12,6 +12,23 @@ import { baseHash } from "./merkle.js";
 export interface BaseChain {
   /** The hash is in hex, in the reverse of the order that Bitcoin's tools print. */
   holds(block: string, signal?: AbortSignal): Promise<boolean>;
+  /**
+   * A block of the heaviest fork and those above it, `most` in all. For any other block, none. With this, a receipt
+   * holds though a reorg has replaced its upper base headers, if the anchor's own block has stayed.
+   */
+  from?(block: string, most: number, signal?: AbortSignal): Promise<DatedBlock[]>;
+}
+
+/** A base block, and the end of the second in which its miner dated it, in Unix milliseconds. */
+export interface DatedBlock {
+  hash: string;
+  minedByMs: number;
+}
+
+interface RpcHeader {
+  time?: number;
+  previousblockhash?: string;
+  nextblockhash?: string;
 }
 
 const HEADER_BYTES = 80;
@@ -27,42 +44,60 @@ export function baseNode(address: string, send: typeof fetch = (...args) => fetc
   const login = `${decodeURIComponent(url.username)}:${decodeURIComponent(url.password)}`;
   const headers: Record<string, string> = url.username ? { authorization: `Basic ${btoa(login)}` } : {};
   url.username = url.password = "";
+  const headerOf = async (block: string, signal?: AbortSignal): Promise<RpcHeader | undefined> => {
+    const body = JSON.stringify({ jsonrpc: "1.0", id: 1, method: "getblockheader", params: [reversed(block), true] });
+    const limits = [AbortSignal.timeout(CALL_TIMEOUT_MS), ...(signal ? [signal] : [])];
+    const response = await send(url, { method: "POST", headers, body, signal: AbortSignal.any(limits) });
+    // A block off the heaviest fork gives an error or -1 confirmations, depending on the node.
+    const reply = await response.json().catch(() => undefined);
+    if (!reply?.result && !reply?.error)
+      throw new Error(`the base node answered ${response.status}, and not as Bitcoin's JSON-RPC does`);
+    if (reply.error && !isDenial(reply.error))
+      throw new Error(`the base node cannot answer now: ${JSON.stringify(reply.error).slice(0, 100)}`);
+    return reply.result?.confirmations > 0 ? reply.result : undefined;
+  };
   return {
-    async holds(block, signal) {
-      const body = JSON.stringify({ jsonrpc: "1.0", id: 1, method: "getblockheader", params: [reversed(block), true] });
-      const limits = [AbortSignal.timeout(CALL_TIMEOUT_MS), ...(signal ? [signal] : [])];
-      const response = await send(url, { method: "POST", headers, body, signal: AbortSignal.any(limits) });
-      // A block off the heaviest fork gives an error or -1 confirmations, depending on the node.
-      const reply = await response.json().catch(() => undefined);
-      if (!reply?.result && !reply?.error)
-        throw new Error(`the base node answered ${response.status}, and not as Bitcoin's JSON-RPC does`);
-      if (reply.error && !isDenial(reply.error))
-        throw new Error(`the base node cannot answer now: ${JSON.stringify(reply.error).slice(0, 100)}`);
-      return reply.result?.confirmations > 0;
+    holds: async (block, signal) => (await headerOf(block, signal)) !== undefined,
+    async from(hash, most, signal) {
+      const blocks: DatedBlock[] = [];
+      while (hash && blocks.length < most) {
+        const [header, below] = [await headerOf(hash, signal), blocks.at(-1)];
+        // The node may change forks between two calls.
+        if (!header?.time || (below && header.previousblockhash !== reversed(below.hash))) break;
+        blocks.push({ hash, minedByMs: 1000 * (header.time + 1) });
+        hash = reversed(header.nextblockhash ?? "");
+      }
+      return blocks;
     },
   };
 }
 
-const knowing = (blocks: Set<string>): BaseChain => ({ holds: async (block) => blocks.has(block) });
-
 /** Knows only the blocks with these hashes, in hex in either order. */
 export function checkpoints(...hashes: string[]): BaseChain {
   for (const hash of hashes) demand(/^[0-9a-f]{64}$/i.test(hash), "a checkpoint is the hash of a base block");
-  return knowing(new Set(hashes.flatMap((hash) => [hash.toLowerCase(), reversed(hash)])));
+  const blocks = new Set(hashes.flatMap((hash) => [hash.toLowerCase(), reversed(hash)]));
+  return { holds: async (block) => blocks.has(block) };
 }
 
 /** Knows the blocks of a header file: consecutive base headers of 80 bytes, end to end or in hex. */
 export function baseHeaders(file: Uint8Array | string): BaseChain {
   const bytes = typeof file === "string" ? fromHex(file.replace(/\s/g, "")) : file;
   demand(bytes.length > 0 && bytes.length % HEADER_BYTES === 0, "a header file holds base headers of 80 bytes");
-  const blocks = new Set<string>();
+  const blocks: DatedBlock[] = [];
   for (let at = 0, last = bytes.subarray(4, 36); at < bytes.length; at += HEADER_BYTES) {
     const header = bytes.subarray(at, at + HEADER_BYTES);
     demand(equal(header.subarray(4, 36), last), "a header of the file does not follow the one before it");
     last = baseHash(header);
-    blocks.add(toHex(last));
+    blocks.push({ hash: toHex(last), minedByMs: minedByMs(header) });
   }
-  return knowing(blocks);
+  const places = new Map(blocks.map(({ hash }, i) => [hash, i]));
+  return {
+    holds: async (block) => places.has(block),
+    async from(block, most) {
+      const first = places.get(block) ?? blocks.length;
+      return blocks.slice(first, first + most);
+    },
+  };
 }
 
 /** The end of the second in which a base header is dated, in Unix milliseconds. */

@@ -3,7 +3,7 @@
 
 export type * as api from "./api.js";
 export type { Movement } from "./audit.js";
-export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";
+export { type BaseChain, type DatedBlock, baseHeaders, baseNode, checkpoints } from "./base.js";
 export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions, type ReadOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
 export type { Currency } from "./currency.js";

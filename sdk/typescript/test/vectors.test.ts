@@ -9,6 +9,7 @@ import { carriedOp } from "../src/base.js";
 import { Reader } from "../src/codec.js";
 import {
   baseHeaders,
+  baseNode,
   checkBase,
   checkpoints,
   Client,
@@ -170,6 +171,37 @@ test("a receipt is final only on the word of base blocks that are trusted", asyn
   assert.throws(() => baseHeaders(headers[0]! + headers[5]!), InvalidError);
   const client = new Client({ gateways: ["http://127.0.0.1:1"], genesis });
   await assert.rejects(client.receipt(receipt.id, { wait: "final" }), /base blocks that you trust/);
+});
+
+test("a saved receipt outlasts a reorg above its anchor", async () => {
+  const saved = fromHex(named("final on the base chain before the retirement that it shows").proof);
+  const reorg = (kept: number, late = false) => {
+    const fork = Reader.whole(saved, readReceipt).settlement!.baseHeaders.map((header) => Uint8Array.from(header));
+    for (let i = kept; i < fork.length; i++) {
+      fork[i]!.fill(9, 36, 68);
+      if (late) fork[i]![71]!++;
+      if (i > 0) fork[i]!.set(baseHash(fork[i - 1]!), 4);
+    }
+    return fork;
+  };
+  const asFile = (fork: Uint8Array[]) => baseHeaders(fork.map(toHex).join(""));
+  const asNode = (fork: Uint8Array[]) =>
+    baseNode("http://127.0.0.1:1", async (_, request) => {
+      const hashes = fork.map((header) => toHex(baseHash(header).reverse()));
+      const i = hashes.indexOf(JSON.parse(String(request!.body)).params[0]);
+      if (i < 0) return Response.json({ result: { confirmations: -1 } });
+      const time = new DataView(fork[i]!.buffer).getUint32(68, true);
+      const links = { previousblockhash: hashes[i - 1], nextblockhash: hashes[i + 1] };
+      return Response.json({ result: { confirmations: fork.length - i, time, ...links } });
+    });
+  const verifier = new Verifier(genesis);
+  for (const view of [asFile, asNode]) {
+    const receipt = await verifier.savedReceipt(saved, view(reorg(3)));
+    assert.equal((await checkBase(receipt, view(reorg(3)))).status, "final");
+    assert.equal((await checkBase(receipt, view(reorg(3).slice(0, 5)))).status, "anchored");
+    for (const fork of [reorg(0), reorg(3).slice(0, 5), reorg(3, true)])
+      await assert.rejects(verifier.savedReceipt(saved, view(fork)), RetiredError);
+  }
 });
 
 test("whatever a node reads as an anchor, and nothing else, is one", () => {
