@@ -144,10 +144,22 @@ func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
 	}
 }
 
-func (a *audit) try(ctx context.Context, latest Account) (first []Movement, _ error) {
+func (a *audit) try(ctx context.Context, latest Account) ([]Movement, error) {
 	if !a.at.Known {
 		return a.tryUnproven(ctx, latest)
 	}
+	a.feed.mayGuess, a.feed.guessed = !a.wantsFreezes, false
+	movements, err := a.addUpAll(ctx, latest, false)
+	a.feed.mayGuess = false
+	if err != nil && a.feed.guessed && ctx.Err() == nil { // a gateway that is silent may have what is missing
+		return a.addUpAll(ctx, latest, false)
+	}
+	return movements, err
+}
+
+// addUpAll adds up every stretch as far as the next known balance, and returns the first one's movements.
+// Few accounts earn fees or issue money, so it looks for those in every stretch only once the sum has fallen short.
+func (a *audit) addUpAll(ctx context.Context, latest Account, fellShort bool) (first []Movement, _ error) {
 	goal, most, later := latest.Next(), a.most, a.waypoints
 	if len(later) > 0 {
 		goal, most, later = later[0], math.MaxInt, later[1:] // no gateway can prove more than were added up
@@ -160,7 +172,10 @@ func (a *audit) try(ctx context.Context, latest Account) (first []Movement, _ er
 			return nil, err
 		}
 		var movements []Movement
-		movements, at, err = a.addUp(ctx, s, latest)
+		movements, at, err = a.addUp(ctx, s, latest, fellShort)
+		if errors.Is(err, errBooks) && len(passed) > 0 && !fellShort {
+			return a.addUpAll(ctx, latest, true)
+		}
 		if holes = append(holes, s.holes...); errors.Is(err, errBooks) && len(holes) > 0 {
 			// A caller that accepts only what is lost for good must not pass a hole that may yet be filled.
 			return nil, &HoleError{Hole: holes[max(0, slices.IndexFunc(holes, func(h api.Hole) bool { return !h.Lost }))]}
@@ -177,10 +192,11 @@ func (a *audit) try(ctx context.Context, latest Account) (first []Movement, _ er
 
 // addUp gives balances to a stretch that begins at a known one, and returns the cursor after it. If the stretch ends at a
 // known balance too, the movements must lead there.
-func (a *audit) addUp(ctx context.Context, s stretch, latest Account) ([]Movement, Cursor, error) {
-	// Few accounts earn fees or issue money, so those are looked for only if something may be missing.
+func (a *audit) addUp(ctx context.Context, s stretch, latest Account, fellShort bool) ([]Movement, Cursor, error) {
 	if kept, at, err := s.from.pass(s.movements); s.end.Known && err == nil && at.isLevelWith(s.end) {
 		return kept, s.end, nil
+	} else if err == nil && !s.end.Known && !fellShort {
+		return kept, at, nil
 	}
 	all, err := a.withEarnings(ctx, s, latest)
 	if err != nil {

@@ -271,6 +271,31 @@ func TestABacklogTooLongToHoldIsCreditedWholeOrAnErrorSaysSo(t *testing.T) {
 	}
 }
 
+func TestALongBacklogNeedsTenuresOnlyIfItsAccountEarnedFees(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 1, 2, 3, 4, 5)
+		oneByOne := func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			if query := request.URL.Query(); query.Has("from_index") {
+				query.Set("limit", "1")
+				request.URL.RawQuery = query.Encode()
+			}
+			return false
+		}
+		noTenures := clienttest.Saying(map[string]any{"/tenures": api.NewProblem(api.CodeUnavailable, "this gateway keeps only recent blocks")})
+		light := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			return oneByOne(w, request, honest) || noTenures(w, request, honest)
+		})
+		amounts, _, err := r.creditAll(r.connect(light).HoldAtMost(2), shop, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{1, 2, 3, 4, 5}, nil}, []any{amounts, err})
+
+		producer := must(r.connect(r.honest).Account(r.minute(), shop)).Proof.Header.Producer
+		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 1, Fee: 900}))
+		r.payEach(producer, 6, 7, 8, 9, 10)
+		amounts, _, err = r.creditAll(r.connect(r.Gateway(oneByOne)).HoldAtMost(2), producer, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{6, 7, 8, 9, 10}, nil}, []any{amounts, err})
+	})
+}
+
 func TestAStatementOfAnyPeriodIsHeldToAKnownBalance(t *testing.T) {
 	for _, account := range []ledger.Key{marketStall, shop} {
 		onPaper(t, func(r *rig) {

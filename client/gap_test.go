@@ -83,6 +83,17 @@ func TestAHoleThatHidesNothingOfAnAccountStopsNothing(t *testing.T) {
 	})
 }
 
+func TestAHoleThatHidesNothingIsPassedWhileAGatewayIsDead(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, 1)
+		r.payEach(shop, 9)
+		r.payEach(marketStall, 3)
+		holed, down := r.Gateway(servingUpTo(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true})), r.Gateway(always(refusing(api.CodeCatchingUp, "")))
+		amounts, cursor, err := r.creditAll(r.connect(holed, down), marketStall, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{1, 3}, true, nil}, []any{amounts, cursor.Known, err})
+	})
+}
+
 func TestALongBacklogIsHeldToItsSumWhenItIsReadAgain(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		for nonce, amount := range []uint64{1, 2, 500, 4, 5} {

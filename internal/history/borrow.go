@@ -241,7 +241,7 @@ func unite(q chain.Query, loans []*loan) (places []chain.Place, rest *chain.Quer
 	return places, rest
 }
 
-// Tenures are not borrowed, since no wallet needs them.
+// Tenures are not borrowed, since only a producer's own wallet needs them.
 func (*borrowed) Tenures(_ context.Context, in chain.Span, _ *ledger.Key, _ bool, _ int) ([]uint64, error) {
 	return nil, dropped(chain.Span{First: 1, Last: in.Last})
 }

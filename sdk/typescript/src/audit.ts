@@ -227,6 +227,20 @@ export class Audit {
 
   async #try(latest: Proven, signal: AbortSignal): Promise<Entry[]> {
     if (!isKnown(this.at)) return this.#tryUnproven(latest, signal);
+    [this.#feed.mayGuess, this.#feed.guessed] = [!this.wantsFreezes, false];
+    return this.#addUpAll(latest, false, signal)
+      .finally(() => (this.#feed.mayGuess = false))
+      .catch((error) => {
+        if (!this.#feed.guessed || signal.aborted) throw error;
+        return this.#addUpAll(latest, false, signal); // a gateway that is silent may have what is missing
+      });
+  }
+
+  /**
+   * Adds up every stretch as far as the next known balance, and returns the first one's movements. Few accounts earn
+   * fees or issue money, so it looks for those in every stretch only once the sum has fallen short.
+   */
+  async #addUpAll(latest: Proven, fellShort: boolean, signal: AbortSignal): Promise<Entry[]> {
     const [goal = latest.next, ...later] = this.waypoints;
     const most = this.waypoints.length > 0 ? Infinity : this.most; // no gateway can prove more than were added up
     const passed: Cursor[] = [];
@@ -235,9 +249,11 @@ export class Audit {
       const stretch = await this.#read(at, goal, most, signal);
       // A caller that accepts only what is lost for good must not pass a hole that may yet be filled.
       for (const met of stretch.holes) if (!hole || (hole.lost && !met.lost)) hole = met;
-      const books = await this.#addUp(stretch, latest, signal).catch((error) => {
+      const books = await this.#addUp(stretch, latest, fellShort, signal).catch((error) => {
+        if (error instanceof ShortfallError && passed.length > 0 && !fellShort) return undefined;
         throw (error instanceof ShortfallError && hole) || error;
       });
+      if (!books) return this.#addUpAll(latest, true, signal);
       [first, at] = [first ?? books.entries, books.at];
     }
     [this.at, this.waypoints] = [passed[0]!, passed.slice(1).concat(later)];
@@ -245,11 +261,15 @@ export class Audit {
   }
 
   /** Gives balances to a stretch that begins at a known one. If it ends at a known one too, the movements must lead there. */
-  async #addUp(stretch: Stretch, latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; at: Cursor }> {
+  async #addUp(
+    stretch: Stretch,
+    latest: Proven,
+    fellShort: boolean,
+    signal: AbortSignal,
+  ): Promise<{ entries: Entry[]; at: Cursor }> {
     const { from, end } = stretch;
-    // Few accounts earn fees or issue money, so those are looked for only if something may be missing.
     let books = pass(from, stretch.entries);
-    if (books instanceof Error || !isLevel(books.at, end))
+    if (books instanceof Error || (isKnown(end) ? !isLevel(books.at, end) : fellShort))
       books = pass(from, await this.#withEarnings(stretch, latest, signal));
     if (books instanceof Error) throw books;
     if (!isKnown(end)) return books;

@@ -36,6 +36,25 @@ test("a hole is reported only if every gateway has it, and never passed over", {
   assert.equal(await firstPaid(withLiar, hole.next), second);
   await assert.rejects(withLiar.statement(shop.address), { name: "HoleError", lastHeight: first });
 
+  // The second gateway is down, and the first one's hole hides nothing of a new shop's.
+  const halfDown: typeof fetch = async (address, init) => {
+    const url = new URL(String(address));
+    if (url.port === "2") throw new TypeError("it is down");
+    const hole = { first_height: 1, last_height: second, lost: true };
+    if (url.pathname.endsWith("/receipts") && Number(url.searchParams.get("from_height")) <= second)
+      return Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 });
+    return fetch(devnet.gateways[0] + url.pathname + url.search, init);
+  };
+  const { address } = devnet.connect().wallet(PrivateKey.generate());
+  const paid = await payer.send({ to: address, amount: 3n });
+  const gateways = ["http://gateway:1", "http://gateway:2"];
+  const credits = new Client({ gateways, genesis: devnet.genesis, fetch: halfDown, patienceMs: 250 }).incoming(
+    address,
+    { from: { height: 1, index: 0 } },
+  );
+  assert.equal((await credits.next()).value?.id, paid.id);
+  await credits.return(undefined);
+
   const began = performance.now();
   await assert.rejects(firstPaid(lacking(false, first)), { name: "HoleError", lost: false });
   assert.ok(performance.now() - began >= 1000, "a hole that is being filled is waited for");

@@ -239,9 +239,14 @@ describe("an omitted payment", { concurrency: true }, () => {
     const latest = (await honest.account(to)) as Proven;
     const auditing = (lies: boolean) => {
       let pages = 0;
-      const oneByOne: typeof fetch = (address, init) => {
+      const oneByOne: typeof fetch = async (address, init) => {
         const url = new URL(String(address));
         if (url.pathname.endsWith("/receipts")) url.searchParams.set("limit", "1");
+        if (!lies && url.pathname.endsWith("/tenures"))
+          return Response.json(
+            { code: "not_found", detail: "it keeps only recent blocks", retry: false },
+            { status: 404 },
+          );
         const isAtHidden =
           url.pathname.endsWith("/receipts") &&
           ++pages > payments.length &&
