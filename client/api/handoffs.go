@@ -3,6 +3,7 @@ package api
 // HandOffs answers GET /v1/hand-offs. It is what this gateway has seen since it started, and what signers with over 30% of the
 // weight have told it. Nothing proves it.
 type HandOffs struct {
+	SinceMs   uint64          `json:"since_ms" doc:"When the record begins: an hour ago, unless this gateway started later or the record is full."`
 	HandOffs  []HandOff       `json:"hand_offs" nullable:"false" doc:"Newest first, and at most 256."`
 	Producers []FailingMember `json:"producers" nullable:"false" doc:"Those whose turns failed, the worst first."`
 	Gateways  []FailingMember `json:"gateways" nullable:"false" doc:"Those whose complaints ended turns, the worst first."`
@@ -10,11 +11,13 @@ type HandOffs struct {
 
 // HandOff is the end of a turn that failed.
 type HandOff struct {
-	TimeMs   uint64   `json:"time_ms" doc:"When this gateway saw it."`
-	Turn     Turn     `json:"turn" doc:"The turn that it opened."`
-	Producer string   `json:"producer" doc:"The key of the producer that failed."`
-	Cause    string   `json:"cause" doc:"How it failed, or unseen."`
-	Gateways []string `json:"gateways" nullable:"false" doc:"The keys of the gateways that complained."`
+	TimeMs         uint64   `json:"time_ms" doc:"When this gateway saw it."`
+	Turn           Turn     `json:"turn" doc:"The turn that it opened."`
+	Producer       string   `json:"producer" doc:"The key of the producer that failed."`
+	Cause          string   `json:"cause" doc:"How it failed, or unseen."`
+	Gateways       []string `json:"gateways" nullable:"false" doc:"The keys of the gateways that complained."`
+	Unconfirmed    bool     `json:"unconfirmed,omitempty" doc:"Too few signers have named the producer. If this gateway was away, another may have failed."`
+	MissingSigners []string `json:"missing_signers,omitempty" nullable:"false" doc:"If this gateway had just lacked a quorum, the names of the signers that it did not hear. The producer may then be blameless."`
 }
 
 // FailingMember adds up one producer's or gateway's part in the hand-offs.

@@ -48,6 +48,10 @@ func (r *Report) Code(c *codec.Codec) {
 type Failure struct {
 	At time.Time `json:"at"`
 	Report
+	// Unconfirmed says that too few signers have named the producer. A gateway that was away may have missed the turn that failed.
+	Unconfirmed bool `json:"-"`
+	// Missing names the signers without whom a gateway had just lacked a quorum. The producer may then be blameless.
+	Missing []string `json:"-"`
 }
 
 // Record is safe for concurrent use, and its zero value is empty.
@@ -55,12 +59,14 @@ type Record struct {
 	mu       sync.Mutex
 	failures []*tally              // oldest first
 	early    map[ledger.Key]Report // each signer's last, if this node has yet to see that hand-off
+	outage   outage                // the last
 }
 
 // tally is a failure, and the weight of the signers that have reported each thing about it.
 type tally struct {
 	Failure
 	reported map[ledger.Key]bool
+	accused  map[ledger.Key]uint64
 	causes   map[finding]uint64
 	gateways map[ledger.Key]uint64
 }
@@ -75,7 +81,7 @@ func (r *Record) Saw(now time.Time, tip *ledger.Tip, own Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own.Gateways = slices.Clone(own.Gateways)
-	t := &tally{Failure{now, own}, map[ledger.Key]bool{}, map[finding]uint64{}, map[ledger.Key]uint64{}}
+	t := &tally{Failure{now, own, true, r.outage.explaining(now)}, map[ledger.Key]bool{}, map[ledger.Key]uint64{}, map[finding]uint64{}, map[ledger.Key]uint64{}}
 	if closing := len(r.failures) - openFailures; closing >= 0 {
 		r.failures[closing] = &tally{Failure: r.failures[closing].Failure}
 	}
@@ -116,6 +122,11 @@ func (t *tally) count(tip *ledger.Tip, from ledger.Key, report Report) {
 	t.reported[from] = true
 	weight := tip.Signers.Signers[i].Weight
 	believed := func(sum uint64) bool { return !tip.Signers.IsQuorum(tip.Signers.Total() - sum) }
+	if t.accused[report.Producer] += weight; t.Unconfirmed && believed(t.accused[report.Producer]) {
+		if t.Unconfirmed = false; t.Producer != report.Producer {
+			t.Producer, t.Cause = report.Producer, ledger.CauseNone
+		}
+	}
 	if found := (finding{report.Producer, report.Cause}); found.cause != ledger.CauseNone {
 		if t.causes[found] += weight; believed(t.causes[found]) {
 			t.Producer, t.Cause = found.producer, found.cause

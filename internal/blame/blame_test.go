@@ -80,3 +80,27 @@ func TestAProducerIsNoSuspectForWhatASuspectGatewaySaysOfIt(t *testing.T) {
 		require.Equal(t, p.Key == hostile, p.Suspect)
 	}
 }
+
+func TestAProducerIsUnconfirmedUntilSignersNameItWhateverTheirCauses(t *testing.T) {
+	var r blame.Record
+	r.Saw(start, tip, blame.Report{Next: rung(1), Producer: ledger.Key{'w'}, Cause: ledger.CauseSilent})
+	r.Hear(tip, liar, blame.Report{Next: rung(1), Producer: producer, Cause: ledger.CauseLate})
+	require.True(t, r.Failures(start)[0].Unconfirmed)
+	r.Hear(tip, light, blame.Report{Next: rung(1), Producer: producer, Cause: ledger.CauseStuck})
+	require.Equal(t, []blame.Failure{{At: start, Report: blame.Report{Next: rung(1), Producer: producer}}}, r.Failures(start))
+}
+
+func TestAHandOffJustAfterAnOutageNamesTheMissingSigners(t *testing.T) {
+	named := func(missing []int, lasts, later time.Duration) []string {
+		var r blame.Record
+		r.Miss(start.Add(-time.Minute), tip.Signers, nil)
+		r.Miss(start, tip.Signers, missing)
+		r.Miss(start.Add(lasts), tip.Signers, nil)
+		r.Saw(start.Add(lasts+later), tip, blame.Report{Next: rung(1), Producer: producer})
+		return r.Failures(start)[0].Missing
+	}
+	require.Equal(t, []string{liar.Short(), light.Short()}, named([]int{0, 1}, time.Minute, time.Second))
+	require.Empty(t, named([]int{0}, time.Minute, time.Second), "the rest were a quorum")
+	require.Empty(t, named([]int{0, 1}, time.Second, time.Second), "the gateway had only just woken")
+	require.Empty(t, named([]int{0, 1}, time.Minute, time.Minute), "the outage was long over")
+}

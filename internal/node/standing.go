@@ -146,6 +146,7 @@ func (n *Node) watchStanding(ctx context.Context) error {
 		out, view := s.machine.Step(time.Now(), facts), s.machine.View()
 		s.mu.Unlock()
 		n.publishStanding(view)
+		n.blame.Miss(time.Now(), n.chain.Tip().Signers, view.Missing.Indexes())
 		n.sendStanding(out.Sends)
 		if out.RereadBase {
 			n.base.AskAgain()

@@ -789,6 +789,8 @@ export interface components {
             cause: string;
             /** @description The keys of the gateways that complained. */
             gateways: string[];
+            /** @description If this gateway had just lacked a quorum, the names of the signers that it did not hear. The producer may then be blameless. */
+            missing_signers?: string[];
             /** @description The key of the producer that failed. */
             producer: string;
             /**
@@ -798,6 +800,8 @@ export interface components {
             time_ms: number;
             /** @description The turn that it opened. */
             turn: components["schemas"]["Turn"];
+            /** @description Too few signers have named the producer. If this gateway was away, another may have failed. */
+            unconfirmed?: boolean;
         } & {
             [key: string]: unknown;
         };
@@ -808,6 +812,11 @@ export interface components {
             hand_offs: components["schemas"]["HandOff"][];
             /** @description Those whose turns failed, the worst first. */
             producers: components["schemas"]["FailingMember"][];
+            /**
+             * Format: int64
+             * @description When the record begins: an hour ago, unless this gateway started later or the record is full.
+             */
+            since_ms: number;
         } & {
             [key: string]: unknown;
         };

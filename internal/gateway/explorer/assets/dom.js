@@ -48,6 +48,8 @@ function update(node, model) {
     if (node.data !== model.data) node.data = model.data;
     return node;
   }
+  // A box that has been typed in no longer follows its attribute.
+  if (node.nodeName === 'INPUT' && node.defaultValue !== model.defaultValue) node.value = model.defaultValue;
   for (const name of node.getAttributeNames()) {
     if (!model.hasAttribute(name) && name !== 'open') node.removeAttribute(name); // the reader opened it
   }

@@ -47,7 +47,7 @@ function legend() {
 
 // activity gives reorgs and hand-offs the room first, since elections soon push them out.
 function activity() {
-  const entries = [...chain.tenures.map(tenureEntry), ...forks().map(reorgEntry)].sort((a, b) => b.height - a.height);
+  const entries = [...chain.tenures.map(tenureEntry), ...forks().filter(hasAllItsTenures).map(reorgEntry)].sort((a, b) => b.height - a.height);
   const notable = entries.filter(entry => entry.kind !== 'election').slice(0, ENTRIES - 1);
   const routine = entries.filter(entry => entry.kind === 'election').slice(0, ENTRIES - notable.length);
   const shown = entries.filter(entry => notable.includes(entry) || routine.includes(entry));
@@ -59,18 +59,21 @@ function activity() {
   }));
 }
 
+// Only the newest tenures are read.
+const hasAllItsTenures = ({blocks}) => chain.tenures.some(tenure => tenure.first_height === 1 || tenure.base_height < blocks[0].height);
+
 function tenureEntry(tenure) {
   const entry = {key: tenure.first_height, height: tenure.first_height};
   const producer = producerLink(tenure.producer);
   const began = handOff(tenure);
   if (began) {
-    const text = [began.from ? producerLink(began.from) : 'A producer', ` ${began.failure}. `, producer, ' took over at block ',
+    const text = [began.from ? producerLink(began.from) : 'A producer', ` ${began.failure}. `, producer, began.from === tenure.producer ? ' went on at block ' : ' took over at block ',
       blockLink(tenure.first_height), began.gapMs ? `, ${duration(began.gapMs)} after the last.` : '.'];
     return {...entry, kind: 'handoff', symbol: 'handoff', title: 'Hand-off.', text};
   }
   const base = tenure.base_height === undefined ? 'a base block' : ['base block ', link(`base/${tenure.turn.base}`, number(tenure.base_height))];
   const how = tenure.cause === 'switched' ? ' has the mandate of a new signer set'
-    : inRing(tenure) ? ' stood in' : [tenure.turn.attempt ? ' stood in for the winner of ' : ' won ', base];
+    : inRing(tenure) ? ' stood in' : [tenure.turn.attempt ? ' stood in for the winner of ' : ' won ', base, tenure.orphaned && ', which is now orphaned,'];
   return {...entry, kind: 'election', symbol: 'star', title: 'Tenure.', text: [producer, how, ' and began at block ', blockLink(tenure.first_height), '.']};
 }
 

@@ -63,7 +63,7 @@ export const chain = {
   base: [], // lowest first, of every fork
   baseAgeMs: 0, // of the newest base block, at the last reading
   tenures: [], // oldest first
-  failed: new Map(), // the producer whose failure opened each rung, as far as the gateway remembers
+  failed: new Map(), // the hand-off that opened each rung, as far as the gateway remembers
   blocks: new Map(), // by height, lowest first. A block never changes, but its status does: see statusOf.
   problem: undefined, // why the last reading failed
 };
@@ -124,7 +124,14 @@ async function readSettings(epoch, height) {
 
 async function readHandOffs() {
   const {hand_offs: handOffs} = await get('v1/hand-offs').then(answered);
-  chain.failed = new Map(handOffs.map(({turn, producer}) => [turn.rung, producer]));
+  chain.failed = new Map(handOffs.filter(handOff => !handOff.unconfirmed || handOff.missing_signers).map(handOff => [handOff.turn.rung, handOff]));
+}
+
+// wholeForks leaves out a lost fork once its start is below the heights that were read. The rest would pass for a shallower one.
+function wholeForks(blocks) {
+  const kept = new Map();
+  for (const block of blocks) if (!block.orphaned || kept.has(block.parent)) kept.set(block.hash, block);
+  return [...kept.values()];
 }
 
 async function readRecent(status) {
@@ -137,8 +144,8 @@ async function readRecent(status) {
     missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`).then(answered) : {blocks: []},
     readSettings(status.signer_epoch, before),
   ]);
-  if (tenures[0]?.turn.rung > (chain.tenures.at(-1)?.turn.rung ?? 0)) await readHandOffs();
-  chain.base = base.blocks;
+  if (tenures[0]?.turn.rung > 0 && !chain.failed.has(tenures[0].turn.rung)) await readHandOffs(); // the signers' word may come late
+  chain.base = wholeForks(base.blocks);
   chain.baseAgeMs = gatewayNowMs - (base.blocks.findLast(block => !block.orphaned)?.time_ms ?? gatewayNowMs);
   chain.tenures = tenures.reverse();
   for (const block of blocks.reverse()) chain.blocks.set(block.height, block);

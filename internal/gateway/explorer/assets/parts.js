@@ -50,7 +50,7 @@ export const short = text => `${text.slice(0, 8)}…${text.slice(-6)}`;
 
 // untrusted shows what a stranger wrote, so that it can neither hide nor reorder the text around it.
 export const untrusted = text => html('bdi', harmless(text));
-const harmless = text => text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd');
+export const harmless = text => text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd');
 
 export function memo(hex) {
   if (!hex) return html('span.muted', '–');

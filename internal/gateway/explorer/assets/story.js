@@ -2,7 +2,7 @@
 // the same story as one that watched it.
 
 import {chain} from './network.js';
-import {sum} from './parts.js';
+import {harmless, sum} from './parts.js';
 
 // Why the producer before lost its turn, as its successor claims. Nobody signs a mandate's cause, so it is shown as hearsay.
 export const FAILURES = {
@@ -17,6 +17,9 @@ export const FAILURES = {
   passed_over: 'was passed over',
 };
 
+// excuse says why a turn failed, if the signers were the cause.
+export const excuse = handOff => handOff?.missing_signers && `had no quorum, as this gateway saw it (missing: ${harmless(handOff.missing_signers.join(', '))})`;
+
 // inRing reports whether a tenure is a hand-off that names no base block.
 export const inRing = ({turn}) => turn.rung > 0 && turn.attempt > 0;
 
@@ -27,8 +30,9 @@ export function handOff(tenure) {
   const {ranking, turn: {rung, attempt}} = tenure;
   if (attempt === 0 || !Object.hasOwn(FAILURES, tenure.cause)) return undefined;
   const [last, first] = [chain.blocks.get(tenure.first_height - 1), chain.blocks.get(tenure.first_height)];
-  const from = inRing(tenure) ? chain.failed.get(rung) : ranking[(attempt - 1) % ranking.length];
-  return {failure: `reportedly ${FAILURES[tenure.cause]}`, from, gapMs: last?.height > 0 && first && first.time_ms - last.time_ms};
+  const recorded = chain.failed.get(rung);
+  const from = inRing(tenure) ? recorded?.producer : ranking[(attempt - 1) % ranking.length];
+  return {failure: (inRing(tenure) && excuse(recorded)) || `reportedly ${FAILURES[tenure.cause]}`, from, gapMs: last?.height > 0 && first && first.time_ms - last.time_ms};
 }
 
 // forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.

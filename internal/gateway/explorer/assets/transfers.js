@@ -98,7 +98,7 @@ export async function accountPage(given, query) {
     account.frozen && html('div.notice.handoff', icon('warning'),
       html('p', html('b', 'This account is frozen. '), `Its owner cannot send${currency.closed ? ', perhaps because it has yet to be admitted' : ''}. It can still be paid, and the seizer of ${currency.code} may take what it holds.`)),
     html('div.stats',
-      stat('Balance', money(account.balance, currency), ['after block ', blockLink(account.height)]),
+      stat('Balance', money(account.balance, currency), ['after block ', blockLink(account.height)], 'balance'),
       account.deadline && stat('Deadline', `Block ${number(account.deadline)}`, pocketState(account)),
       stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
     card('History',
@@ -106,7 +106,8 @@ export async function accountPage(given, query) {
         html('form', {onsubmit}, html('input', {name: 'memo', type: 'search', value: filter, placeholder: 'Exact memo', 'aria-label': 'Filter by memo'})),
         pager(['Newest', query.has('cursor') && at({memo: filter})], ['Older', history.next_cursor && at({memo: filter, cursor: history.next_cursor})])),
       historyTable(address, history, filter),
-      chain.names.has(address) && html('p.muted', 'The fees that it has earned as a producer are in its balance, and have no rows.')),
+      html('p.note.muted', 'The rows are transfers only. A balance also holds what the genesis gave the account, any supply that it got as an issuer, ',
+        "and any fees that it got as a producer or as the network's account.")),
   ];
 }
 

@@ -2,10 +2,11 @@
 
 import {html} from './dom.js';
 import {chain, get} from './network.js';
-import {ago, badge, card, empty, heading, number, producerLink, short, table, untrusted} from './parts.js';
-import {FAILURES} from './story.js';
+import {ago, badge, card, date, empty, heading, number, producerLink, short, table, untrusted} from './parts.js';
+import {FAILURES, excuse} from './story.js';
 
 const LATEST = 30;
+const HABIT = 3;
 
 const describe = cause => FAILURES[cause] ?? 'lost its turn, for no cause that was seen';
 const listed = items => html('span.actions', items);
@@ -21,19 +22,20 @@ function causesOf(handOffs) {
 }
 
 export async function turnsPage() {
-  const {hand_offs: handOffs, producers, gateways} = await get('v1/hand-offs');
+  const {hand_offs: handOffs, producers, gateways, since_ms: sinceMs} = await get('v1/hand-offs');
+  const lostBy = ({key}) => handOffs.filter(handOff => handOff.producer === key && !handOff.unconfirmed && !excuse(handOff));
   const alone = ({key}) => handOffs.filter(handOff => handOff.gateways.length === 1 && handOff.gateways[0] === key);
   const suspect = member => member.suspect && [' ', badge('orphaned', 'suspect')];
-  const about = 'The last hour, as this gateway saw it and as signers with over 30% of the weight told it. Nothing proves it, so compare with other gateways.';
-  if (handOffs.length === 0) return [heading('Failed turns', about), html('section.card', empty('No turn has failed', 'This gateway has seen no hand-off.'))];
+  const about = `Since ${date(sinceMs)}, as this gateway saw it and as signers with over 30% of the weight told it. Nothing proves it, so compare with other gateways.`;
+  if (handOffs.length === 0) return [heading('Failed turns', about), html('section.card', empty('None on record', 'A gateway keeps this record for an hour, and loses it when it restarts.'))];
   return [
     heading('Failed turns', about),
     card('Producers', undefined,
       html('p.note.muted', 'A suspect has failed at least three turns, and more than all the others together. The signers can replace it if it is a standing producer.'),
-      html('div.failing', table(producers, producer => producer.key,
-        ['Producer', producer => [producerLink(producer.key), suspect(producer)]],
-        ['Turns lost', producer => number(producer.turns), 'right'],
-        ['Why', ({key}) => causesOf(handOffs.filter(handOff => handOff.producer === key)), 'wide']))),
+      html('div.failing', table(producers.filter(producer => lostBy(producer).length > 0), producer => producer.key,
+        ['Producer', producer => [producerLink(producer.key), lostBy(producer).length >= HABIT && suspect(producer)]],
+        ['Turns lost', producer => number(lostBy(producer).length), 'right'],
+        ['Why', producer => causesOf(lostBy(producer)), 'wide']))),
     gateways.length > 0 && card('Gateways that complained', undefined,
       html('p.note.muted', 'A suspect has complained of several producers when no other gateway did. It is overloaded, has a bad link, or lies. The signers can unlist it.'),
       html('div.complaining', table(gateways, gateway => gateway.key,
@@ -43,8 +45,8 @@ export async function turnsPage() {
         ['Alone, of', gateway => listed([...new Set(alone(gateway).map(handOff => handOff.producer))].map(producerLink)), 'wide']))),
     card('Latest hand-offs', undefined, table(handOffs.slice(0, LATEST), ({turn}) => `${turn.rung} ${turn.base} ${turn.attempt}`,
       ['When', handOff => ago(handOff.time_ms)],
-      ['Producer', handOff => producerLink(handOff.producer)],
-      ['What happened', handOff => describe(handOff.cause), 'clipped'],
+      ['Producer', handOff => (handOff.unconfirmed ? html('span.muted', 'Not known') : producerLink(handOff.producer))],
+      ['What happened', handOff => excuse(handOff) ?? (handOff.unconfirmed ? 'too few signers told this gateway' : describe(handOff.cause))],
       ['Complaints from', handOff => listed(handOff.gateways.map(gatewayName)), 'wide'])),
   ];
 }
