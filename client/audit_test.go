@@ -289,8 +289,10 @@ func TestALongBacklogNeedsTenuresOnlyIfItsAccountEarnedFees(t *testing.T) {
 		require.Equal(r, []any{[]uint64{1, 2, 3, 4, 5}, nil}, []any{amounts, err})
 
 		producer := must(r.connect(r.honest).Account(r.minute(), shop)).Proof.Header.Producer
+		r.payEach(producer, 6)
 		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 1, Fee: 900}))
-		r.payEach(producer, 6, 7, 8, 9, 10)
+		r.payEach(producer, 7, 8, 9, 10)
+		require.EqualValues(r, 940, must(r.connect(r.honest).Account(r.minute(), producer)).Balance)
 		amounts, _, err = r.creditAll(r.connect(r.Gateway(oneByOne)).HoldAtMost(2), producer, client.Cursor{}, "")
 		require.Equal(r, []any{[]uint64{6, 7, 8, 9, 10}, nil}, []any{amounts, err})
 	})
