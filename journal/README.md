@@ -478,6 +478,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 | Bug | |
 |---|---|
+| [ageing-1](bug-72e50e95-ageing-1.md) | A long backlog was never credited at a gateway with no history. |
 | [ageing-2](bug-72e50e95-ageing-2.md) | With quick blocks, `notify --wait final` fell behind without end. |
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
@@ -496,6 +497,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [clients-14](bug-72e50e95-clients-14.md) | Incoming gave a seizure and an admission as deposits. |
 | [clients-15](bug-72e50e95-clients-15.md) | Send paid a frozen receiver. |
 | [clients-16](bug-72e50e95-clients-16.md) | With no fee limit, a rise of the fee stranded a wallet. |
+| [clients-17](bug-72e50e95-clients-17.md) | While a gateway was down, Incoming waited at a hole that hid nothing. |
 | [clients-18](bug-72e50e95-clients-18.md) | A frozen account's running wallet still signed. |
 | [clients-19](bug-72e50e95-clients-19.md) | A large `SendAll` just after a rise of the fee stopped at 8,192 payments. |
 | [commands-1](bug-72e50e95-commands-1.md) | `reconcile` gave last month's payments to this month's rows. |
@@ -546,6 +548,14 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [connectors-27](bug-72e50e95-connectors-27.md) | On a full disk, `notify` spun and ignored SIGTERM. |
 | [connectors-28](bug-72e50e95-connectors-28.md) | Go's `SendAll` shuffled its orders. |
 | [core-6](bug-72e50e95-core-6.md) | A sole producer whose clock was set back stopped all wallets. |
+| [explorer-1](bug-72e50e95-explorer-1.md) | A gateway that had been paused blamed a healthy producer. |
+| [explorer-2](bug-72e50e95-explorer-2.md) | A reorg shrank as it left the picture. |
+| [explorer-3](bug-72e50e95-explorer-3.md) | After a restart the explorer said that no turn had failed. |
+| [explorer-4](bug-72e50e95-explorer-4.md) | An account's rows did not add up to its balance. |
+| [explorer-5](bug-72e50e95-explorer-5.md) | A producer was charged with the signers' outage. |
+| [explorer-6](bug-72e50e95-explorer-6.md) | The memo box kept its filter above unfiltered rows. |
+| [explorer-7](bug-72e50e95-explorer-7.md) | The winner of an orphaned base block was not marked. |
+| [explorer-8](bug-72e50e95-explorer-8.md) | On a phone a balance broke before its last digit. |
 | [gateway-1](bug-72e50e95-gateway-1.md) | An empty batch panicked the handler. |
 | [gateway-3](bug-72e50e95-gateway-3.md) | A gateway that was cut off told its streams "no news". |
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
