@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -90,7 +91,9 @@ func (s *submission) texts() (texts [][]byte, err error) {
 }
 
 func (req *request) decodeBatch() (texts [][]byte, err error) {
-	var body api.BatchRequest
+	var body struct {
+		Transfers []json.RawMessage `json:"transfers"`
+	}
 	err = req.hold(2 * len(req.raw.Body))
 	if err == nil {
 		err = req.decodeBody(&body)
@@ -103,7 +106,9 @@ func (req *request) decodeBatch() (texts [][]byte, err error) {
 	case len(body.Transfers) > api.MaxBatch:
 		return nil, errTooMany
 	}
-	for _, text := range body.Transfers {
+	for _, item := range body.Transfers {
+		text := "no hex"
+		_ = json.Unmarshal(item, &text) // any item but a string leaves that, and so is refused by itself
 		texts = append(texts, []byte(text))
 	}
 	return texts, nil

@@ -65,6 +65,17 @@ func TestAGatewayWithNoHistoryProvesFinalWhatWasPaidWhileItWasAway(t *testing.T)
 	require.False(t, s.blocks.HasBody(1))
 	require.Equal(t, api.Confirmed, as[api.Transfer](s.settle().about(paid[0], "")).Status)
 
+	t.Log("It cannot rule an id out of the old blocks, but a wait still finds the transfer in a new one.")
+	late := w.pay(2, 3, 0)
+	reply := later(func() answer { return s.about(late, longWait) })
+	s.awaitWaiters(1)
+	for range 10 * s.now().promptBlocks {
+		w.seal()
+		w.eventually(func() bool { return s.now().tip.Height == w.chain.Tip().Height })
+	}
+	w.seal(late)
+	require.Equal(t, api.Confirmed, as[api.Transfer](reply()).Status)
+
 	w.seal()
 	w.anchor(ledger.FinalDepth)
 	w.eventually(func() bool { return s.now().view.FinalHeight > snapshot })

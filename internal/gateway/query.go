@@ -12,6 +12,9 @@ import (
 	"github.com/tallyport/quillway/client/api"
 )
 
+// mayBeEmpty are the parameters that say what a client has already, which at first is nothing.
+var mayBeEmpty = []string{"cursor", "last_event_id", "known_signers", "known_settings"}
+
 // parseQuery refuses a query that an operation would partly ignore. The reply would be the answer
 // to another question, such as today's balance for ?height=10.
 func parseQuery(op *huma.Operation, rawQuery string) (url.Values, *api.Problem) {
@@ -29,6 +32,8 @@ func parseQuery(op *huma.Operation, rawQuery string) (url.Values, *api.Problem) 
 			return nil, malformed("this call has no parameter %.40q; /openapi.json lists those that it has", name)
 		case len(values) > 1 && op.Parameters[i].Schema.Type != huma.TypeArray:
 			return nil, malformed("give the parameter %q only once", name)
+		case slices.Contains(values, "") && !slices.Contains(mayBeEmpty, name):
+			return nil, malformed("the parameter %q is empty; give it a value, or leave it out", name)
 		}
 	}
 	return query, nil

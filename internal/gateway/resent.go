@@ -12,33 +12,42 @@ import (
 // A gateway takes a payment whether or not anyone vouches for it. But the transfer may have been sent and confirmed before,
 // in a block that the gateway lacks or has forgotten. So some replies wait to hear from the signers.
 
-// mayHaveShownMore reports whether a transfer is in a block that is not yet final here, and the client has no token to say
-// what it was shown of that block.
+// mayHaveShownMore reports whether a transfer is in a block that is not yet final here, and the client may have been shown more
+// of that block.
 func (req *request) mayHaveShownMore(l *lookup) bool {
-	return !req.hasToken && l.entry != nil && l.entry.Place.Height() > req.now().finalHeight()
+	return !req.tokenSuffices() && l.entry != nil && l.entry.Place.Height() > req.now().finalHeight()
 }
 
-// awaitSettledTransfers keeps the reply to a submission with no token from taking a status back. A transfer is refused only if
-// signers show it to have a higher status, or if it would be pending while they have blocks that the gateway could not fetch in time.
+// tokenSuffices is false with no token, and at a gateway whose base chain lags, which may have given that token itself.
+func (req *request) tokenSuffices() bool { return req.hasToken && !req.standing().BaseLags }
+
+// awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if signers show it
+// to have a higher status, if its status may have risen during a cut, or if it would be pending while they have blocks that the
+// gateway could not fetch in time.
 //
 // Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here.
 func (req *request) awaitSettledTransfers(lookups []*lookup) {
 	mayRise := func(l *lookup) bool { return l.open() || req.mayHaveShownMore(l) }
-	if req.hasToken || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
+	if req.tokenSuffices() || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
 		return
 	}
 	longest := req.longestSilence
 	if req.standing().Lapsed { // the signers will hardly answer, so nothing is added to a wait that was as long
 		longest -= time.Since(req.raw.Began)
 	}
-	heard := req.awaitSigners(standing.Need{}, longest) == standing.Met
+	// That a transfer is pending speaks of the present. Fewer signers than a quorum may lack a certificate that others have shown.
+	pending := !req.hasToken && !req.now().cutOff && slices.ContainsFunc(lookups, (*lookup).open)
+	heard := req.awaitVerdict(standing.Need{Present: pending, HasToken: req.hasToken}, longest, 0) == standing.Met
 
 	// A lost base node must not hold up a new payment, so only a transfer that has a higher status elsewhere waits for that.
 	givesUp := time.Now().Add(req.longestSilence)
 	for _, l := range lookups {
-		if req.advance(l); l.refusal == nil && req.hasHigherStatusElsewhere(l) &&
-			req.awaitSigners(standing.Need{Statuses: blockOf(l)}, time.Until(givesUp)) == standing.Outdated {
-			l.refusal = errOutdated
+		req.advance(l)
+		inDoubt := req.hasHigherStatusElsewhere(l) || !heard && req.now().cutOff && req.mayHaveShownMore(l)
+		if l.refusal == nil && inDoubt {
+			if err := req.require(standing.Need{Statuses: blockOf(l)}, time.Until(givesUp)); err != nil {
+				l.refusal = problem(err)
+			}
 		}
 	}
 	// A gateway that is cut off has promised to say pending, with that reason.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -60,10 +59,25 @@ func init() {
 // decode counts values before it decodes them: millions of empty strings take far more memory than
 // the bytes that a request is charged for.
 func decode(data []byte, v any) error {
-	if bytes.Count(data, []byte{','}) > 2*api.MaxBatch {
+	if separators(data) > 2*api.MaxBatch {
 		return errTooMany
 	}
 	return json.Unmarshal(data, v)
+}
+
+// separators counts the commas of some JSON that are in no string.
+func separators(data []byte) (count int) {
+	for i, inString := 0, false; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '\\' && inString:
+			i++
+		case c == '"':
+			inString = !inString
+		case c == ',' && !inString:
+			count++
+		}
+	}
+	return count
 }
 
 func (g *Gateway) routes() *http.ServeMux {

@@ -141,7 +141,7 @@ func (req *request) respond(status int, contentType string, body []byte) front.R
 // complete adds what every response has in common, and counts it.
 func (req *request) complete(response front.Response) front.Response {
 	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
-	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField), showsNothing)})
+	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(tokenSentWith(req.raw), showsNothing)})
 	if req.stale != nil && !showsNothing {
 		header = append(header, front.Field{Name: staleField, Value: req.stale.String()})
 	}

@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -59,6 +61,21 @@ func (t token) merge(other token) token {
 	}
 	t.height = max(t.height, other.height)
 	return t
+}
+
+// tokenSentWith returns a request's token. The id from which a stream resumes is one too, and the newer counts.
+func tokenSentWith(r *front.Request) string {
+	rest, isStream := strings.CutPrefix(r.Target, "/v1/events")
+	if !isStream {
+		return r.Get(seenField)
+	}
+	query, _ := url.ParseQuery(strings.TrimPrefix(rest, "?")) // as much as can be read
+	var newest token
+	for _, text := range []string{r.Get(seenField), r.Get("last-event-id"), query.Get("last_event_id")} {
+		sent, _ := parseToken(text)
+		newest = newest.merge(sent)
+	}
+	return newest.String()
 }
 
 // stamp returns the token for a reply that is about to leave. The chain only grows, so this is no

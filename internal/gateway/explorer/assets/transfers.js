@@ -82,7 +82,8 @@ export async function transferPage(id) {
 export async function accountPage(given, query) {
   const address = encodeURIComponent(given.toLowerCase());
   const filter = query.get('memo') ?? '';
-  const search = new URLSearchParams({limit: PAGE, cursor: query.get('cursor') ?? '', memo: toHex(new TextEncoder().encode(filter))});
+  const search = new URLSearchParams({limit: PAGE, cursor: query.get('cursor') ?? ''});
+  if (filter) search.set('memo', toHex(new TextEncoder().encode(filter)));
   const [account, history] = await Promise.all([
     get(`v1/accounts/${address}`),
     get(`v1/accounts/${address}/transfers?${search}`).catch(problem => ({transfers: [], problem})),

@@ -1,0 +1,14 @@
+# An empty memo filter gave every transfer
+
+**Found by** a model that tested the core, and wrote none of it.
+
+**How it showed.** `?memo=`, as from a shop whose variable is empty, gave all of an account's transfers as if they matched.
+
+**Cause.** An empty parameter was taken for an absent one, by the gateway and by both clients.
+
+**Fix.** An empty parameter is `malformed`, unless it says what the client has already, as a cursor does. The clients pass an empty memo on, and send none if they are given none.
+To give the transfers with no memo would have been as true to the reference. But the TypeScript client sent `memo=` for no filter, and its users would have lost rows in silence.
+
+**Test.** `TestAnEmptyParameterIsNotTakenForAnAbsentOne`.
+
+**Cost.** In earlier TypeScript clients, `history` with no memo now gets `malformed`. Their payments, statements and deposits do not use it.
