@@ -28,6 +28,9 @@ If no gateway is lost, that block is left out: no wallet was told of it, and non
 
 If the lost signers had 70% of the weight, they could go on alone. Nothing that survives can show such blocks but an anchor or a wallet's receipt.
 
+A tester found three gaps in the first version. A base role that had lost its data passed for one with no later anchor. The refusal named only the first missing anchor, since the tracker stops there, and so made the loss look small.
+And a signer with votes but no data could give no tip. A base role that has since mined a heavier fork than a node's copy still cannot be told from one that had a reorg.
+
 ## Frozen money
 
 A flag that either drops or releases frozen accounts would have been less code. But both choices are wrong for a stolen key: a freeze takes effect at the end of its block, so even one in block 1 comes too late.

@@ -36,6 +36,8 @@ type Stopped struct {
 	service *service
 	base    *base.Follower
 	closers []io.Closer
+
+	isSimulated bool // the base chain
 }
 
 // OpenStopped locks a node's folders until Close.
@@ -58,7 +60,9 @@ func (n *Stopped) path(name string) string { return filepath.Join(n.service.conf
 func (n *Stopped) openChain() error {
 	s := n.service
 	if _, err := os.Stat(n.path("chain")); err != nil {
-		return fmt.Errorf("this node has no chain: %w", err)
+		if _, noVotes := os.Stat(s.config.Votes); noVotes != nil || n.Role != Signer { // a signer's votes alone say how far it got
+			return fmt.Errorf("this node has no chain: %w", err)
+		}
 	}
 	lock, err := s.openData()
 	if err != nil {
@@ -85,6 +89,7 @@ func (n *Stopped) openBase() error {
 		return err
 	}
 	s.demandSignatures(source, n.Chain)
+	n.isSimulated = source.Mines()
 	n.base, err = base.Open(base.Config{FS: s.env.FS, Dir: n.path("base"), Genesis: s.genesis, Source: source})
 	if err != nil {
 		return fmt.Errorf("opening the copy of the base chain: %w", err)
@@ -127,10 +132,30 @@ func (n *Stopped) ReadBase(ctx context.Context) error {
 	for !n.base.Current() && n.base.Failing() == nil && wait.For(running, 10*time.Millisecond) {
 	}
 	stop()
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil || n.base.Current() {
+	switch err := errors.Join(group.Wait(), ctx.Err()); {
+	case err != nil:
 		return err
+	case !n.base.Current():
+		return n.base.Failing()
+	case n.isSimulated && n.base.MayLag():
+		return errors.New("the base role has lost blocks that this node once read")
 	}
-	return n.base.Failing()
+	return nil
+}
+
+// HighestAnchor returns the highest block above the tip that the tip's signers have certified, and whose anchor is above a
+// base height. It returns the tip's height if there is none.
+func (n *Stopped) HighestAnchor(aboveBase uint64) uint64 {
+	tip, fork := n.Chain.Tip(), n.base.Fork()
+	highest := tip.Height
+	for block := fork.Tip(); block != nil && block.Height > aboveBase; block = fork.At(block.Height - 1) {
+		for _, a := range block.Anchors {
+			if a.Height > highest && a.Verify(tip.Genesis.ChainID(), tip.Signers) == nil {
+				highest = a.Height
+			}
+		}
+	}
+	return highest
 }
 
 // JudgeAnchors judges the node's copy of the base chain by its own chain, and by any heads that follow its tip. It also

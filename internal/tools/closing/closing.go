@@ -52,11 +52,16 @@ func (b Books) Write(out io.Writer) error {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
 	_, _ = w.WriteString(header)
+	// Frozen accounts come first. One may be empty, and no total would show that a cut had taken it off the end.
 	for r := range rows {
 		if r.state != "" {
-			r.state = "," + r.state
+			_, _ = fmt.Fprintf(w, "%s,%s,%s\n", r.key.Address(), currencies[r.key.Currency()].Format(r.amount), r.state)
 		}
-		_, _ = fmt.Fprintf(w, "%s,%s%s\n", r.key.Address(), currencies[r.key.Currency()].Format(r.amount), r.state)
+	}
+	for r := range rows {
+		if r.state == "" {
+			_, _ = fmt.Fprintf(w, "%s,%s\n", r.key.Address(), currencies[r.key.Currency()].Format(r.amount))
+		}
 	}
 	return w.Flush()
 }

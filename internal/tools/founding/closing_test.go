@@ -97,8 +97,8 @@ func TestANewNetworkHasEveryUnitOfTheLastBalancesAndEveryFreeze(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, entries{
 		{thief, ledger.Account{Balance: 5030, Frozen: true}},
-		{shop, ledger.Account{Balance: 948}},
 		{newcomer, ledger.Account{Balance: 700, Frozen: true, Unadmitted: true}},
+		{shop, ledger.Account{Balance: 948}},
 		{ledger.NetworkAccount, ledger.Account{Balance: 1}},
 	}, opened)
 
@@ -118,4 +118,22 @@ func TestWhatTheFirstRulesLetBePaidToNobodyJoinsTheFees(t *testing.T) {
 	opened, err := refound(t, file, nil)
 	require.NoError(t, err)
 	require.Equal(t, entries{owner, {ledger.NetworkAccount, ledger.Account{Balance: 10}}}, opened)
+}
+
+func TestNoCutOfTheLastBalancesReleasesAFrozenAccount(t *testing.T) {
+	owner := entry{ledger.IdleAccount(0), ledger.Account{Balance: 9}}
+	thief, emptied := entry{ledger.IdleAccount(1), ledger.Account{Balance: 9, Frozen: true}}, entry{ledger.IdleAccount(2), ledger.Account{Frozen: true}}
+	old, terms := &ledger.Settings{RuleVersion: ledger.NewestRuleVersion}, []string{"USD,decimals=0,min-fee=0,reserve=0,freezer=" + ledger.IdleAccount(3).Address()}
+	old.SetCurrencies(ledger.Currencies{{Code: "USD", Supply: 9}})
+	for _, accounts := range []entries{{thief}, {owner, emptied}} {
+		file := accounts.lastBalances(t, old, 0)
+		for end := 1; end <= len(file); end++ {
+			if end < len(file) && file[end] != ',' && file[end-1] != '\n' {
+				continue
+			}
+			if opened, err := refound(t, file[:end], terms, "9"); err == nil || end == len(file) {
+				require.Contains(t, opened, accounts[len(accounts)-1], file[:end])
+			}
+		}
+	}
 }

@@ -90,19 +90,23 @@ func batchesOf(ctx context.Context, reader *sheet.Reader, account accountReader)
 
 // A table passes rows to open, and remembers which line each came from.
 type table struct {
-	open    func(ledger.Key, ledger.Account) error
-	expect  func([]ledger.Key) // hears of keys a little before open does; may be nil
-	account accountReader
-	rows    uint64
-	runs    []run
-	totals  []string // at the top of a file of last balances
-	doubt   error    // why the file may lack money, though every row is sound
+	open      func(ledger.Key, ledger.Account) error
+	expect    func([]ledger.Key) // hears of keys a little before open does; may be nil
+	account   accountReader
+	rows      uint64
+	runs      []run
+	totals    []string // at the top of a file of last balances
+	hasFrozen bool
+	doubt     error // why the file may lack money, though every row is sound
 }
 
 // A run is rows on consecutive lines, named by its first. Most files are one run.
 type run struct{ row, line uint64 }
 
-var errRestUnread = errors.New("the rest was not read")
+var (
+	errRestUnread   = errors.New("the rest was not read")
+	errMayLackState = errors.New("it has no line end, so a cut may have taken its third cell, which no total would show. If the file is whole, end that line")
+)
 
 // read returns an error that names the lines which could not be read, or which open refused.
 func (t *table) read(ctx context.Context, text io.Reader, progress func(offset int64)) error {
@@ -140,6 +144,9 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 		}
 		if progress(b.offset); errors.Is(b.end, io.EOF) {
 			t.doubt = doubtOf(reader)
+			if line := reader.Unended(); line != 0 && (t.hasFrozen || len(t.totals) > 0) {
+				faults = append(faults, &sheet.RowError{Line: line, Err: errMayLackState})
+			}
 			return errors.Join(faults...)
 		} else if b.end != nil {
 			return errors.Join(append(faults, b.end)...)
@@ -172,7 +179,7 @@ func (t *table) add(r *row, key ledger.Key) error {
 	if len(t.runs) == 0 || t.runs[len(t.runs)-1].lineOf(t.rows) != uint64(r.line) {
 		t.runs = append(t.runs, run{t.rows, uint64(r.line)})
 	}
-	t.rows++
+	t.rows, t.hasFrozen = t.rows+1, t.hasFrozen || r.account.Frozen
 	return nil
 }
 

@@ -161,8 +161,10 @@ func TestAnAnchorOfALaterBlockShowsThatEveryDiskIsBehind(t *testing.T) {
 	r.post(forged)
 	s.writes(7, survey)
 
+	r.post(r.Anchor(8))
 	r.post(r.Anchor(9))
-	s.refuses("reached block 9", survey)
+	r.post(forged)
+	s.refuses("reached block 9 or", survey)
 	survey.GiveUpAfter = 6
 	s.refuses("this disk ends at block 7", survey)
 	survey.GiveUpAfter = 7
@@ -183,6 +185,9 @@ func TestADiskThatHasLostBlocksOrGoneBackIsRefused(t *testing.T) {
 	r := newRuin(t)
 	survey := Survey{Tips: tips(r.survivor(gateway, 5)), Lost: []string{bo, producer}}
 	r.survivor(ana, 5).havingSigned(9).refuses("reached block 8", survey)
+	onlyVotes := r.survivor(bo, 0).havingSigned(9)
+	require.NoError(t, os.RemoveAll(onlyVotes.config.Data))
+	r.survivor(ana, 5).refuses("reached block 8", Survey{Tips: tips(onlyVotes, r.survivor(gateway, 5)), Lost: []string{producer}})
 
 	damaged := r.survivor(ana, 10)
 	bodies := filepath.Join(damaged.config.Data, "chain", "bodies", "000000000000.log")
@@ -234,4 +239,18 @@ func TestAPartOfATipIsNoTip(t *testing.T) {
 		_, err := ParseTip([]byte(text))
 		require.Error(t, err, text)
 	}
+}
+
+func TestABaseRoleThatHasLostItsBlocksCannotVouchForADisk(t *testing.T) {
+	r := newRuin(t)
+	s, survey := r.survivor(gateway, 7), Survey{Lost: []string{ana, bo, producer}}
+	s.writes(7, survey)
+	empty, err := simchain.Open(simchain.Config{Genesis: r.Genesis})
+	require.NoError(t, err)
+	server := httptest.NewServer(empty.Handler())
+	defer server.Close()
+	s.config.Base.URL = server.URL
+	s.refuses("has lost blocks", survey)
+	survey.WithoutBase = true
+	s.writes(7, survey)
 }
