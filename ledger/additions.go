@@ -102,6 +102,14 @@ func (s *Settings) Additions() Additions {
 	return a
 }
 
+// setAdditions leaves a More that cannot be read as it is, for Validate to refuse. Its additions read as zeros, and to
+// write those back would drop every one of them in silence.
+func (s *Settings) setAdditions(a Additions) {
+	if _, err := s.More.parse(); err == nil {
+		s.More = a.More()
+	}
+}
+
 // NamesKeepers reports whether the settings say who keeps history. Under the first rule version each listed gateway
 // says for itself whether it does.
 func (s *Settings) NamesKeepers() bool { return s.RuleVersion > FirstRuleVersion }
@@ -121,14 +129,14 @@ func (s *Settings) Keepers() Members {
 func (s *Settings) SetKeepers(keys []Key) {
 	a := s.Additions()
 	a.NonKeepers = slices.DeleteFunc(s.Gateways.Keys(), func(key Key) bool { return slices.Contains(keys, key) })
-	s.More = a.More()
+	s.setAdditions(a)
 }
 
 // SetSimulator names the key of the simulated base chain.
 func (s *Settings) SetSimulator(key Key) {
 	a := s.Additions()
 	a.Simulator = key
-	s.More = a.More()
+	s.setAdditions(a)
 }
 
 // RateOf returns the transfers a second that are promised to a gateway.
@@ -155,7 +163,7 @@ func (s *Settings) SetRates(changes ...GatewayRate) {
 			a.Rates = append(a.Rates, GatewayRate{g.Key, rate})
 		}
 	}
-	s.More = a.More()
+	s.setAdditions(a)
 }
 
 func lastRate(rates []GatewayRate, gateway Key) uint32 {

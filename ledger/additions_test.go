@@ -80,3 +80,19 @@ func TestAdditionsHaveOneEncodingUnlessTheirVersionIsUnknown(t *testing.T) {
 		require.NoError(t, s.Validate(), name)
 	}
 }
+
+func TestNoSetterHidesAdditionsThatCannotBeRead(t *testing.T) {
+	for name, set := range map[string]func(*ledger.Settings){
+		"keepers":    func(s *ledger.Settings) { s.SetKeepers(nil) },
+		"simulator":  func(s *ledger.Settings) { s.SetSimulator(ledger.Key{1}) },
+		"rates":      func(s *ledger.Settings) { s.SetRates() },
+		"pace":       func(s *ledger.Settings) { s.SetPace(ledger.Pace{}) },
+		"currencies": func(s *ledger.Settings) { s.SetCurrencies(ledger.Currencies{{Code: "USD"}}) },
+	} {
+		settings := ledgertest.Settings()
+		settings.RuleVersion = 2
+		settings.SetCurrencies(ledger.Currencies{{Code: "TALLYPORTPESO"}})
+		set(settings)
+		require.ErrorContains(t, settings.Validate(), "more does not hold settings", name)
+	}
+}

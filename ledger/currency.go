@@ -15,7 +15,7 @@ import (
 const (
 	MaxCurrencies = 64
 	MaxDecimals   = 18
-	maxCodeBytes  = 12
+	MaxCodeBytes  = 12
 )
 
 const (
@@ -68,7 +68,7 @@ func (s *Settings) SetCurrencies(list Currencies) {
 	if len(list) == 1 && a.Currencies[0] == (Currency{Supply: list[0].Supply}) {
 		a.Currencies = nil
 	}
-	s.More = a.More()
+	s.setAdditions(a)
 }
 
 // Listed reports whether the settings name their currencies.
@@ -171,8 +171,8 @@ func (l Currencies) validate() error {
 func (c *Currency) validate(number uint8) error {
 	holds := func(role Key) bool { return classOf(role[:]) == number && role != NetworkAccountOf(number) }
 	switch none := (Key{}); {
-	case strings.IndexAny(c.Code, capitals) != 0 || strings.Trim(c.Code, capitals+digits) != "" || len(c.Code) > maxCodeBytes:
-		return fmt.Errorf("a code has 1 to %d capital letters and digits, and begins with a letter", maxCodeBytes)
+	case strings.IndexAny(c.Code, capitals) != 0 || strings.Trim(c.Code, capitals+digits) != "" || len(c.Code) > MaxCodeBytes:
+		return fmt.Errorf("a code has 1 to %d capital letters and digits, and begins with a letter", MaxCodeBytes)
 	case c.Decimals > MaxDecimals:
 		return fmt.Errorf("it may have at most %d decimals", MaxDecimals)
 	case max(c.MinFee, c.Reserve, c.Supply) > math.MaxInt64:
@@ -198,7 +198,7 @@ func (l *Currencies) Code(c *codec.Codec) {
 	}
 	for i := range *l {
 		v := &(*l)[i]
-		c.String(&v.Code, maxCodeBytes)
+		c.String(&v.Code, MaxCodeBytes)
 		c.U8(&v.Decimals)
 		c.U64(&v.MinFee)
 		c.U64(&v.Reserve)

@@ -61,7 +61,7 @@ func millis(n uint32) time.Duration { return time.Duration(n) * time.Millisecond
 func (s *Settings) SetPace(pace Pace) {
 	a := s.Additions()
 	a.Pace = pace
-	s.More = a.More()
+	s.setAdditions(a)
 }
 
 // lastPace spares decoding the additions, since a node asks for the pace several times for each message.

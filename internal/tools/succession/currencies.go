@@ -44,6 +44,11 @@ func (e CurrencyEdits) Apply(settings *ledger.Settings, opening ledger.Opening, 
 		if !listed && list.Listed() {
 			number, list, required = uint8(len(list)), append(list, ledger.Currency{}), later
 		}
+		if len(fields[0]) > ledger.MaxCodeBytes {
+			return fmt.Errorf("--currency %s: a code has at most %d characters", fields[0], ledger.MaxCodeBytes)
+		} else if len(list) > ledger.MaxCurrencies {
+			return fmt.Errorf("--currency %s: a network has at most %d currencies", fields[0], ledger.MaxCurrencies)
+		}
 		if !listed && slices.ContainsFunc(required, func(name string) bool { return terms[name] == "" }) {
 			return fmt.Errorf("--currency %s: there is no such currency yet, and a new one needs %s", fields[0], strings.Join(required, ", "))
 		}
