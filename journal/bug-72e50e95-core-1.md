@@ -8,6 +8,6 @@
 
 **Fix.** A gateway that is cut off, and hears no signers, gives a status below `final` only with a token or `allow_stale=true`. Otherwise it says `behind`, to a transfer that is sent again too. In a stall it still serves the past.
 
-**Test.** `TestAGatewayThatIsResumedAndCutOffSaysThatItsAnswersMayBeOld`. It and `TestAGatewayThatNobodyVouchesForServesThePastAndTakesPayments` had demanded the old answer of a gateway that is cut off, and now demand it only with `allow_stale=true`.
+**Test.** `TestAGatewayThatIsResumedAndCutOffSaysThatItsAnswersMayBeOld`. It and `TestAGatewayThatNobodyVouchesForServesThePastAndTakesPayments` had demanded the old answer of a gateway that is cut off, and now demand it only with a token or `allow_stale=true`. So does the drill `cut-off`.
 
 **Cost.** With 70% of the weight out of reach, a new client needs `allow_stale=true` for blocks and receipts that are not final.

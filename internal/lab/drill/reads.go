@@ -9,11 +9,15 @@ import (
 )
 
 // requireOnlyThePast checks a gateway that no quorum can vouch for. It must refuse to speak of the present, unless it is
-// asked for an old answer, and must still serve its blocks.
+// asked for an old answer, and must still serve its blocks. Only if it is cut off may it keep one from a new client, since the
+// block's status may then have risen.
 func (r *Run) requireOnlyThePast(gateway string) {
 	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
-	var shown struct{ Height uint64 }
+	var shown struct {
+		Height uint64
+		CutOff bool `json:"cut_off"`
+	}
 	for _, path := range []string{"/v1/accounts/" + ledger.KeyOf(ledger.DevKey(0)).String(), "/v1/status"} {
 		r.Must(web.Call(ctx, gateway+path+"?allow_stale=true", nil, &shown))
 		for _, token := range [][]string{nil, {fmt.Sprintf("%016x-", shown.Height)}} {
@@ -21,5 +25,11 @@ func (r *Run) requireOnlyThePast(gateway string) {
 			r.Require(web.IsBehind(err), "%s%s with the token %q was not refused as behind, though no quorum vouches for it: %v", gateway, path, token, err)
 		}
 	}
-	r.Must(web.Call(ctx, fmt.Sprint(gateway, "/v1/blocks/", shown.Height), nil, &shown))
+	block, wasCutOff := fmt.Sprint(gateway, "/v1/blocks/", shown.Height), shown.CutOff
+	r.Must(web.Call(ctx, block+"?allow_stale=true", nil, &shown))
+	_, err := web.Fetch(ctx, block, nil, fmt.Sprintf("%016x-", shown.Height))
+	r.Must(err)
+	_, err = web.Fetch(ctx, block, nil)
+	r.Must(web.Call(ctx, gateway+"/v1/status?allow_stale=true", nil, &shown))
+	r.Require(err == nil || web.IsBehind(err) && (wasCutOff || shown.CutOff), "%s was refused, though its gateway is not cut off: %v", block, err)
 }
