@@ -547,7 +547,15 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [connectors-26](bug-72e50e95-connectors-26.md) | A database clock that went back stopped all orders. |
 | [connectors-27](bug-72e50e95-connectors-27.md) | On a full disk, `notify` spun and ignored SIGTERM. |
 | [connectors-28](bug-72e50e95-connectors-28.md) | Go's `SendAll` shuffled its orders. |
+| [core-1](bug-72e50e95-core-1.md) | A gateway that was cut off took `final` back. |
+| [core-2](bug-72e50e95-core-2.md) | An empty memo filter gave every transfer. |
+| [core-3](bug-72e50e95-core-3.md) | A refused stream gave an older token. |
+| [core-4](bug-72e50e95-core-4.md) | One item that was no string had a whole batch refused. |
+| [core-5](bug-72e50e95-core-5.md) | At a gateway with no history, a wait by id gave up at once. |
 | [core-6](bug-72e50e95-core-6.md) | A sole producer whose clock was set back stopped all wallets. |
+| [core-7](bug-72e50e95-core-7.md) | A token hid from a submission that its gateway had lost its base node. |
+| [core-9](bug-72e50e95-core-9.md) | A gateway that had lost its base node kept streams that never said `final`. |
+| [core-10](bug-72e50e95-core-10.md) | In calm, a confirmed payment was `pending` again. |
 | [explorer-1](bug-72e50e95-explorer-1.md) | A gateway that had been paused blamed a healthy producer. |
 | [explorer-2](bug-72e50e95-explorer-2.md) | A reorg shrank as it left the picture. |
 | [explorer-3](bug-72e50e95-explorer-3.md) | After a restart the explorer said that no turn had failed. |
@@ -567,6 +575,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [keeping-4](bug-72e50e95-keeping-4.md) | A signer that had fetched all history again still said that it was archived. |
 | [keeping-5](bug-72e50e95-keeping-5.md) | The audit took an unlisted gateway for a listed one that was lost. |
 | [keeping-6](bug-72e50e95-keeping-6.md) | A changed footer of a Parquet file was mended with no alarm. |
+| [keeping-7](bug-72e50e95-keeping-7.md) | A cut of the last balances released a frozen account. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
 | [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |
@@ -584,6 +593,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [operators-2](bug-72e50e95-operators-2.md) | Once the gateways had restarted, a dead chain's balances could not be had. |
 | [operators-3](bug-72e50e95-operators-3.md) | After any hole in history, the last balances could never be written. |
 | [operators-4](bug-72e50e95-operators-4.md) | A network that was founded from the last balances lacked all frozen money. |
+| [operators-5](bug-72e50e95-operators-5.md) | A long currency code wiped the simulator's key, the pace and the gateways' own rates. |
 | [operators-6](bug-72e50e95-operators-6.md) | `submit` passed keepers that all shared one bucket. |
 | [operators-7](bug-72e50e95-operators-7.md) | A listed gateway with no key file made a new key in silence. |
 | [operators-8](bug-72e50e95-operators-8.md) | `genesis` took a file that was cut inside its last amount. |
