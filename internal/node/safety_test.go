@@ -170,6 +170,24 @@ func TestANodeThatCannotReadTheBaseChainIsNotCaughtUp(t *testing.T) {
 	})
 }
 
+// Active signers are its witnesses, so only the base chain could show that they have retired.
+func TestANodeThatCannotReadTheBaseChainWaitsEvenBesideActiveSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := runningCluster(t, 1)
+		c.gateway.stop()
+		source := c.gateway.config.Source
+		c.gateway.config.Source = silentSource{source}
+		c.gateway.start()
+		time.Sleep(aWhile)
+		require.Equal(t, tenure.Asking, c.gateway.State().Phase)
+
+		c.gateway.stop()
+		c.gateway.config.Source = source
+		c.gateway.start()
+		c.until("it has caught up", c.gateway.caughtUp)
+	})
+}
+
 // newStoried returns a cluster of one signer, none of it started, and a chain of two blocks that the
 // signer's keys have signed elsewhere.
 func newStoried(t *testing.T) (*cluster, *chaintest.Story, *simchain.Chain) {
