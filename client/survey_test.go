@@ -218,7 +218,13 @@ func TestALiarThatAnswersJustBeforeEachDeadlineCannotUseUpTheSurveysTime(t *test
 		forger, _ := r.forging()
 		c := r.connect(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			return delayed(250*time.Millisecond)(w, request, honest) || forger(w, request, honest)
-		}), r.Gateway(delayed(100*time.Millisecond)))
+		}), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if strings.HasPrefix(request.URL.Path, "/v1/accounts/") { // so only a survey can learn from it
+				w.WriteHeader(http.StatusBadGateway)
+				return true
+			}
+			return delayed(100*time.Millisecond)(w, request, honest)
+		}))
 		for range 30 {
 			if account, err := c.Account(r.within(300*time.Millisecond), shop); err == nil {
 				require.EqualValues(r, clienttest.Opening, account.Balance)

@@ -46,8 +46,10 @@ type Work<T> = (connection: PoolClient, limit: (ms?: number) => void) => Promise
 
 /** Closes a connection on which anything has failed. That rolls back, and lets go of a server that is no longer the primary. */
 async function borrow<T>(pool: Pool, work: Work<T>): Promise<T> {
-  const connection = await pool.connect();
-  connection.on("error", ignore); // the next query fails too
+  // It listens at once. An error in the very packet that ends the login would come before a promise resolves, and end the process.
+  const connection = await new Promise<PoolClient>((resolve, reject) =>
+    pool.connect((error, client) => (client ? resolve(client.on("error", ignore)) : reject(error))),
+  );
   let [failed, late] = [true, false];
   let timer: NodeJS.Timeout | undefined;
   try {
