@@ -19,15 +19,22 @@ func isAboutNow(date time.Time) bool { return time.Since(date).Abs() < clockSlac
 
 // watchClock closes the inbox while a change would get a wrong date, and so give deposits to the wrong holder. To correct the date
 // instead would let a gateway choose it, by passing an old block off as the newest.
+//
+// Only a block that has just come tells the time. One that stays the newest grows old on every clock.
 func (n *notifier) watchClock(ctx context.Context) error {
+	var tip tipWatch
+	var lastTaken time.Time
 	for wait.For(ctx, n.courier.tick) {
 		date := time.UnixMilli(n.lastBlockMillis.Load())
-		if !isAboutNow(date) { // the notifier may only be behind
+		isNew := date.After(lastTaken)
+		if lastTaken = date; !isAboutNow(date) { // the notifier may only be behind
 			status, err := n.Client.Status(ctx)
-			if err != nil {
+			if err != nil || !tip.hasJustRisen(status.Height, time.Now()) {
 				continue
 			}
 			date = time.UnixMilli(int64(status.TimeMs))
+		} else if !isNew {
+			continue
 		}
 		isWrong, wasWrong := !isAboutNow(date), n.inbox().checkClock() != nil
 		if isWrong == wasWrong {
@@ -43,6 +50,18 @@ func (n *notifier) watchClock(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// A tipWatch has the greatest height that gateways have reported, and the time of the last report.
+type tipWatch struct {
+	height uint64
+	seenAt time.Time
+}
+
+func (w *tipWatch) hasJustRisen(height uint64, now time.Time) bool {
+	risen := height > w.height && now.Sub(w.seenAt) < clockSlack/4
+	w.height, w.seenAt = max(w.height, height), now
+	return risen
 }
 
 func (in inbox) markClock(isWrong bool) error {
@@ -65,5 +84,5 @@ func (in inbox) checkClock() error {
 		return err
 	}
 	return fmt.Errorf("the notifier has found this machine's clock over %s from the chain's, so a change could give deposits to the wrong ref; "+
-		"set the clock, and try again once the notifier has run for a few seconds", clockSlack/2)
+		"set the clock, and try again once the notifier has seen a new block", clockSlack/2)
 }

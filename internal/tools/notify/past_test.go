@@ -3,6 +3,7 @@ package notify
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,8 +116,10 @@ func TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain(t *testing.T) {
 	f.gets("ana", 1)
 	stop()
 	stop = f.start() // past the first block, whose date is right
-	f.await(func() bool { return in.checkClock() != nil })
+	f.Skew = -5 * time.Minute
+	f.await(func() bool { f.Seal(); return in.checkClock() != nil })
 	stop()
+	f.Skew = 0
 	require.ErrorContains(t, handOver(), "set the clock")
 
 	f.pay(both, 2)
@@ -126,6 +129,34 @@ func TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain(t *testing.T) {
 	require.NoError(t, handOver())
 	f.payAt(time.Second, 3)
 	f.gets("cy", 3)
+}
+
+func TestAChainThatStandsStillClosesNoInbox(t *testing.T) {
+	f := newFirm(t)
+	f.Stalled = true
+	f.payAt(-5*time.Minute, 1)
+	var polls atomic.Int64
+	f.gateway.Play(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		if request.URL.Path == "/v1/status" {
+			polls.Add(1)
+		}
+		return false
+	})
+	stop := f.start()
+	f.await(func() bool { return polls.Load() > 10 })
+	stop()
+	require.NoError(t, listOf("%s,cy", dev(3)).addTo(inbox{f.disk, f.Dir}))
+	require.NotContains(t, f.logged.String(), "set the clock")
+}
+
+func TestOnlyABlockThatWasSeenToComeTellsTheTime(t *testing.T) {
+	var tip tipWatch
+	now := time.Now()
+	require.False(t, tip.hasJustRisen(7, now), "the first may be of any age")
+	require.False(t, tip.hasJustRisen(6, now))
+	require.False(t, tip.hasJustRisen(7, now), "gateways only differ")
+	require.True(t, tip.hasJustRisen(8, now.Add(time.Second)))
+	require.False(t, tip.hasJustRisen(9, now.Add(time.Minute)), "it may have come a minute ago")
 }
 
 func TestAClockThatGoesWrongWhileTheNotifierIsStoppedGivesNoDepositTheWrongRef(t *testing.T) {
