@@ -130,7 +130,7 @@ Give URL exactly as the rows have it. One secret is printed for each line of --s
 
 func newNotifyChange(verb, done string, change func(notify.List, string) error, short, long string) *cobra.Command {
 	var dir string
-	var create bool
+	var create, sameHolder bool
 	command := &cobra.Command{
 		Use:   verb + " ACCOUNTS",
 		Short: short,
@@ -158,6 +158,9 @@ whether or not the notifier is running.`,
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
+			if sameHolder {
+				list = list.ForSameHolders()
+			}
 			if err := change(list, dir); err != nil {
 				return err
 			}
@@ -167,6 +170,9 @@ whether or not the notifier is running.`,
 	}
 	command.Flags().StringVar(&dir, "state", "", "the notifier's `folder`")
 	command.Flags().BoolVar(&create, "create", false, "begin the folder, if there is none")
+	if verb == "add" {
+		command.Flags().BoolVar(&sameHolder, "same-holder", false, "take a url with no ref as a mended one, which gets older webhooks too")
+	}
 	_ = command.MarkFlagRequired("state") // it exists
 	return command
 }

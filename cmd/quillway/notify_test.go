@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,6 +77,36 @@ func TestNotifyTellsOfEachFinalPaymentThroughAKill(t *testing.T) {
 		first = next()
 	}
 	require.Equal(t, []string{"/mended payment.received final [{5}]", "/mended payment.received final [{6}]"}, []string{first, next()})
+}
+
+func TestNotifyMendsTheURLOfAnAccountWithNoRefOnlyForTheSameHolder(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, devnettest.Start(t, devnet.Options{Signers: 1, Gateways: 1}))
+	var tried, told atomic.Bool
+	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/mended" {
+			told.Store(true)
+			return
+		}
+		tried.Store(true)
+		w.WriteHeader(http.StatusNotFound)
+	}))
+	defer endpoint.Close()
+	shop := ledger.KeyOf(ledger.DevKey(9)).Address()
+	s.write("secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n")
+	s.write("accounts.csv", shop+",,"+endpoint.URL+"/moved\n")
+	s.quillway(0, "notify add accounts.csv --state state --create --same-holder")
+	command := s.command(t.Context(), devnettest.Program(t), strings.Fields("notify --secret secret --state state --url "+endpoint.URL)...)
+	command.Stderr = t.Output()
+	require.NoError(t, child.Start(command))
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	s.quillway(0, "send "+shop+" 5 --from dev:1")
+	require.Eventually(t, tried.Load, devnettest.Timeout, 10*time.Millisecond)
+
+	s.write("accounts.csv", shop+",,"+endpoint.URL+"/mended\n")
+	require.Contains(t, s.quillway(1, "notify add accounts.csv --state state"), "give --same-holder")
+	s.quillway(0, "notify add accounts.csv --state state --same-holder")
+	require.Eventually(t, told.Load, devnettest.Timeout, 10*time.Millisecond)
 }
 
 func TestNotifyTellsOfARiseOfSupplyOnlyOnceItIsFinal(t *testing.T) {

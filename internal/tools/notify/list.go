@@ -25,7 +25,12 @@ type List struct {
 	cannotAdd error // though they can be removed
 }
 
-var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that tells a mended url from a new holder's")
+var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that tells a mended url from a new holder's; " +
+	"to mend the url of an account that has no ref, give --same-holder")
+
+// ForSameHolders lets rows have a url and no ref. The caller vouches that none of those accounts changes hands, so
+// their urls get all the webhooks with no ref.
+func (list List) ForSameHolders() List { return List{accounts: list.accounts} }
 
 // ReadList reads the whole of a sheet, or nothing.
 func ReadList(text io.Reader) (List, error) {
