@@ -5,4 +5,4 @@
 - **Cause:** The fix of [connectors-2](bug-72e50e95-connectors-2.md) gave one account's line several endpoints.
 - **Fix:** Each ref of an account has a line of its own. The first keeps the key that older folders have.
 - **Test:** `TestAnEarlierHoldersEndpointHoldsUpNoLaterOneAndLosesNothing`.
-- **Cost:** Webhooks are in order only within one ref of an account.
+- **Cost:** Webhooks are in order only at each url of an account ([later-4](bug-72e50e95-later-4.md)).

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -66,6 +67,7 @@ type courier struct {
 
 	mu      sync.Mutex
 	lines   map[holder]*line
+	later   map[ledger.Key][]*line // those of the lines that are not of an account's first holder
 	lanes   map[laneID]*lane
 	resting []*line
 	start   func(laneID) // starts a worker; nil unless run is running
@@ -74,7 +76,7 @@ type courier struct {
 func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
 		queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
-		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[holder]*line{}, lanes: map[laneID]*lane{},
+		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[holder]*line{}, later: map[ledger.Key][]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
 	return c
@@ -84,8 +86,8 @@ func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 func (c *courier) restore(h holder, number uint64) {
 	l := c.lines[h]
 	if l == nil {
-		l = &line{holder: h, first: number}
-		c.lines[h], c.resting = l, append(c.resting, l)
+		l = c.openLine(h, number)
+		c.resting = append(c.resting, l)
 	}
 	l.saved, l.end = number+1, number+1
 	c.waiting.Add(1)
@@ -98,8 +100,7 @@ func (c *courier) number(webhooks []webhook) {
 	for i, w := range webhooks {
 		l := c.lines[w.holder]
 		if l == nil {
-			l = &line{holder: w.holder}
-			c.lines[w.holder] = l
+			l = c.openLine(w.holder, 0)
 		}
 		webhooks[i].number, l.end = l.end, l.end+1
 	}
@@ -219,6 +220,7 @@ func (c *courier) next(id laneID) (_ *line, first, end uint64) {
 type visit struct {
 	delivered uint64
 	failed    bool
+	gaveWay   bool          // to another holder's older webhook
 	rest      time.Duration // that the endpoint then asked for
 	replaced  bool          // another worker has this one's place, so it must end
 }
@@ -232,6 +234,9 @@ func (c *courier) deliver(ctx context.Context, id laneID, h holder, first, end u
 		}
 		url, err := c.urlFor(h.account, refIn(message))
 		if v.failed = url == ""; v.failed {
+			return v, err
+		}
+		if v.gaveWay, err = c.wouldOvertake(h, message, url); v.gaveWay || err != nil {
 			return v, err
 		}
 		slow := time.AfterFunc(c.slowAfter, func() { c.replaceWorker(id) })
@@ -268,9 +273,11 @@ func (c *courier) finish(l *line, v visit) {
 		asked := uint8(min((v.rest+c.tick-1)/c.tick+1, 1<<maxDoublings)) // the first tick may come at once
 		l.failures, l.restsFor = min(l.failures+1, maxDoublings), max(asked, longest-rand.N(longest/4+1))
 		c.resting = append(c.resting, l)
+	case v.gaveWay:
+		c.resting = append(c.resting, l)
 	case l.first < l.saved:
 		c.schedule(l)
 	case l.first == l.end:
-		delete(c.lines, l.holder)
+		c.closeLine(l)
 	}
 }

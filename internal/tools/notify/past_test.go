@@ -98,6 +98,35 @@ func TestAnEarlierHoldersEndpointHoldsUpNoLaterOneAndLosesNothing(t *testing.T) 
 	f.gets("ana", 1, 3)
 }
 
+func TestOneEndpointGetsAnAccountsWebhooksInOrderWhateverTheirRefs(t *testing.T) {
+	f := newFirm(t)
+	var tries atomic.Int64
+	var order []uint64
+	f.play(func(w http.ResponseWriter, _ *http.Request, p payload) bool {
+		amount := p.Data.Entries[0].Amount
+		if p.Data.Ref == "bo" {
+			return false
+		} else if amount <= 2 && tries.Add(1)%5 != 0 {
+			w.WriteHeader(http.StatusInternalServerError)
+			return true
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		order = append(order, amount)
+		return false
+	})
+	f.payAt(-4*time.Hour, 1)
+	for i, ref := range []string{"cy", "ana", "di"} {
+		changed := time.Duration(i-3) * time.Hour
+		f.list("%s,%s", dev(1), ref)
+		f.redate(changed)
+		f.payAt(changed+time.Minute, uint64(2+i))
+	}
+	f.start()
+	f.await(func() bool { return len(order) == 4 })
+	require.Equal(t, []uint64{1, 2, 3, 4}, order)
+}
+
 func TestARowWithAURLAndNoRefCanBeRemovedButNotAdded(t *testing.T) {
 	list, dir := listOf("%s\n%s,,https://shop.example/hooks", dev(1), dev(2)), t.TempDir()
 	require.ErrorContains(t, list.AddTo(dir), "line 2: a row with a url needs a ref")

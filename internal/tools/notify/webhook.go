@@ -106,6 +106,13 @@ func refIn(message []byte) (ref string) {
 	return ref
 }
 
+// heightIn reads the height of a message's block.
+func heightIn(message []byte) (height uint64) {
+	_, rest, _ := bytes.Cut(message, []byte(`,"height":`))
+	_, _ = json.Parse(rest, &height, 0) // compose wrote a number there
+	return height
+}
+
 // compose returns a block's webhooks, each account's in order, by the list of the block's own time.
 func (n *notifier) compose(block *client.Block) ([]webhook, error) {
 	var runs [][]client.Activity

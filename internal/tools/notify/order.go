@@ -1,0 +1,58 @@
+package notify
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// openLine begins a holder's line. The caller holds c.mu, or run has not begun.
+func (c *courier) openLine(h holder, first uint64) *line {
+	l := &line{holder: h, first: first}
+	if c.lines[h] = l; h.since > 0 {
+		c.later[h.account] = append(c.later[h.account], l)
+	}
+	return l
+}
+
+// closeLine forgets an empty line. The caller holds c.mu.
+func (c *courier) closeLine(l *line) {
+	delete(c.lines, l.holder)
+	if rest := slices.DeleteFunc(c.later[l.account], func(other *line) bool { return other == l }); len(rest) > 0 {
+		c.later[l.account] = rest
+	} else {
+		delete(c.later, l.account)
+	}
+}
+
+// otherHeads returns the first place in each line of an account's other holders.
+func (c *courier) otherHeads(h holder) (heads []place) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range append([]*line{c.lines[holder{account: h.account}]}, c.later[h.account]...) {
+		if l != nil && l.holder != h && l.first < l.saved {
+			heads = append(heads, place{l.holder, l.first})
+		}
+	}
+	return heads
+}
+
+// wouldOvertake reports whether another holder of the account has an older webhook for the same endpoint.
+func (c *courier) wouldOvertake(h holder, message []byte, url string) (bool, error) {
+	for _, head := range c.otherHeads(h) {
+		other, err := c.queue.message(head.holder, head.number)
+		if errors.Is(err, pebble.ErrNotFound) { // a worker is part of the way through that line
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if heightIn(other) >= heightIn(message) {
+			continue
+		}
+		if otherURL, err := c.urlFor(h.account, refIn(other)); err != nil || otherURL == url {
+			return true, err
+		}
+	}
+	return false, nil
+}
