@@ -576,12 +576,16 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [keeping-5](bug-72e50e95-keeping-5.md) | The audit took an unlisted gateway for a listed one that was lost. |
 | [keeping-6](bug-72e50e95-keeping-6.md) | A changed footer of a Parquet file was mended with no alarm. |
 | [keeping-7](bug-72e50e95-keeping-7.md) | A cut of the last balances released a frozen account. |
+| [later-2](bug-72e50e95-later-2.md) | Half a minute with no producer closed `notify add` and `remove`. |
+| [later-3](bug-72e50e95-later-3.md) | The url of a row with no ref could never be mended. |
+| [later-4](bug-72e50e95-later-4.md) | A corrected ref let an account's webhooks overtake each other. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
 | [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |
 | [leads-4](bug-72e50e95-leads-4.md) | A payout was paid again on a network founded from the last balances. |
 | [leads-5](bug-72e50e95-leads-5.md) | The last balances lacked a confirmed payment if a gateway was away. |
 | [leads-6](bug-72e50e95-leads-6.md) | `notify --from` above the tip hid later deposits. |
+| [login-1](bug-72e50e95-login-1.md) | A connection that ended at its login crashed a TypeScript replica. |
 | [money-1](bug-72e50e95-money-1.md) | A gateway that lacked blocks refused confirmed transfers as `frozen`, `not_frozen` or `not_open`. |
 | [money-3](bug-72e50e95-money-3.md) | The program died of SIGILL on a processor without ADX. |
 | [money-4](bug-72e50e95-money-4.md) | One valid freeze made every later audit panic. |
