@@ -49,13 +49,13 @@ type payer struct {
 }
 
 // confirm sends payments, and returns once each is confirmed or rejected, or the context ends. The rest of options.Wait is left to await,
-// since it can take hours and needs no store. No other of the wallet's accounts may have signed the refs of the rows.
-func (p *payer) confirm(ctx context.Context, payments []client.Payment, rows []payout.Row, options client.Options) (outcomes []client.Outcome, err error) {
+// since it can take hours and needs no store. The check is that of exclusively.
+func (p *payer) confirm(ctx context.Context, payments []client.Payment, check func() error, options client.Options) (outcomes []client.Outcome, err error) {
 	if err := p.client.Await(ctx, nil, options.Wait); err != nil {
 		return nil, err // that status could never be proven
 	}
 	options.Wait = client.Confirmed
-	err = p.exclusively(ctx, rows, func() error {
+	err = p.exclusively(ctx, check, func() error {
 		outcomes, err = p.SendAll(ctx, payments, options)
 		return err
 	})

@@ -98,6 +98,59 @@ func TestARowThatWasCutInsideItsRefIsNotPaidAgain(t *testing.T) {
 	c.pays(1, "friday", header+"BOB,3,inv-10\nBOB,3,inv-1042")
 }
 
+// colleague pays from another account of the same wallet.
+func (c *clerk) colleague() *clerk {
+	folder := keyring.Keyring(c.dir).Account(ledger.Hash{1}, ledger.Key{2})
+	store, err := client.OpenFileStore(c.Context(), folder.StorePath())
+	require.NoError(c, err)
+	c.Cleanup(func() { require.NoError(c, store.Close()) })
+	return &clerk{T: c.T, dir: c.dir, payer: &payer{folder: folder, store: store}}
+}
+
+func TestACutRefIsNotPaidAgainAloneOrFromAnotherAccount(t *testing.T) {
+	const header, doubt = "to,amount,ref\n", `may repeat the payment with the ref "inv-10"`
+	c := newClerk(t, 0)
+	c.total, c.isUnended = "8", true
+	c.pays(2, "monday", header+"ANN,5,inv-1\nBOB,3,inv-10")
+	other := c.colleague()
+	for _, p := range []*payer{c.payer, other.payer} {
+		check := func(to byte, amount uint64, ref string) error {
+			return p.checkOne(client.Payment{To: ledger.Key{to}, Amount: amount, Ref: ref})
+		}
+		require.ErrorContains(t, check(2, 3, "inv-1042"), doubt)
+		hold := client.Payment{Kind: ledger.Hold, Pocket: &ledger.Pocket{Payee: ledger.Key{2}}, Amount: 3, Ref: "inv-1042"}
+		require.ErrorContains(t, p.checkOne(hold), doubt)
+		require.NoError(t, check(2, 4, "inv-1042"))
+		require.NoError(t, check(1, 3, "inv-1042"))
+		require.NoError(t, check(2, 3, "inv-2042"))
+		require.NoError(t, check(1, 5, "inv-11"))
+	}
+	require.NoError(t, c.payer.checkOne(client.Payment{To: ledger.Key{2}, Amount: 3, Ref: "inv-10"}), "its fee may be raised")
+	other.stops("line 2: this "+doubt, "monday", header+"BOB,3,inv-1042")
+	other.payer.separateRefs = true
+	other.pays(1, "monday", header+"BOB,3,inv-1042")
+}
+
+func TestOfTwoAccountsThatHaveReadCopiesOfAFileOnlyOnePays(t *testing.T) {
+	for _, run := range []struct{ first, second, refusal string }{
+		{"ANN,5", "ANN,5", "line 1 may repeat"},
+		{"ANN,5,,004471", "ANN,5,,4471", "as a spreadsheet changes it"},
+		{"ANN,5,,inv-1", "ANN,6,,inv-2", ""},
+	} {
+		c := newClerk(t, 0)
+		other := c.colleague().payer
+		read, err := (&sendFlags{csv: "pay (1).csv"}).readPayout(other, []byte(payees.Replace(run.second+"\n")))
+		require.NoError(t, err)
+		require.NoError(t, other.checkAgain(read))
+		c.pays(1, "", run.first)
+		if err := other.checkAgain(read); run.refusal == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, run.refusal)
+		}
+	}
+}
+
 func TestASortedPayoutGoesOnThoughOnlyAReceiversSecondRowIsPaid(t *testing.T) {
 	c := newClerk(t, 0)
 	_, records, err := c.read("pay.csv", "march", payees.Replace("ANN,50,bonus\nANN,700,salary"))

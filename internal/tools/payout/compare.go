@@ -124,6 +124,11 @@ func (p Past) IsAnothers(row Row) bool {
 	return !row.numbered && p.Signed[row.Ref] != nil && !p.MayHaveHad(row.Ref)
 }
 
+// Extends reports whether a signed payment is what this row would have become, had its file broken off inside its ref.
+func (r Row) Extends(ref string, t ledger.Transfer) bool {
+	return !r.numbered && r.To == t.To() && r.Amount == t.Amount() && strings.HasPrefix(r.Ref, ref)
+}
+
 // refuseWholeRef fails if one of a receiver's unsigned rows may have been paid from a file that broke off inside the row's ref.
 func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
 	for _, a := range absent {
@@ -131,7 +136,7 @@ func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
 			continue
 		}
 		for _, row := range unsigned {
-			if !row.numbered && row.Amount == a.Amount() && strings.HasPrefix(row.Ref, a.ref) {
+			if row.Extends(a.ref, a.Transfer) {
 				return fmt.Errorf("line %d may repeat the payment with the ref %q, whose file ended there, and so may have been cut short. If so, give the row that ref. "+
 					"If not, add that payment's own row to this file, where it will not be paid again", row.Line, a.ref)
 			}
