@@ -65,6 +65,16 @@ func TestTheEndOfAMemoIsNotTakenForAPaidRef(t *testing.T) {
 	}
 }
 
+func TestAnEmptyRefCellCastsNoDoubtOnTheOtherRefs(t *testing.T) {
+	for _, separator := range []string{",", ";", "\t"} {
+		const monday = "to,amount,memo,ref\nANN,5,Goods,inv-1"
+		c, saved := newClerk(t, 0), strings.NewReplacer(",", separator).Replace
+		c.pays(1, "monday", saved(monday))
+		c.stops("the end of this row's memo", "tuesday", saved(monday+"\nBOB,3,Tip"))
+		c.pays(1, "tuesday", saved(monday+"\nBOB,3,Tip,"))
+	}
+}
+
 func TestANewExportUnderTheOldNameMustBeNamed(t *testing.T) {
 	c := newClerk(t, 0)
 	c.pays(2, "", "ANN,5\nBOB,7")

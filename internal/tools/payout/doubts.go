@@ -72,12 +72,13 @@ func doubtOfPoint(rows []Row, separator rune, amounts Amounts) *sheet.RowError {
 // speaks for a column of refs. Otherwise the ref does no harm until another payout has it too, and Compare then stops.
 func checkRefsAfterMemos(rows []Row, hasHeader bool, separator rune) error {
 	allHaveRefs := !slices.ContainsFunc(rows, func(row Row) bool { return row.Ref == "" })
+	lacksRefCell := slices.ContainsFunc(rows, func(row Row) bool { return row.Ref == "" && row.isShort })
 	for i, row := range rows {
 		if row.followsMemo && !hasHeader && !allHaveRefs {
 			return fmt.Errorf("line %d: %.80q could be a ref, or the end of the memo. Put a memo that has a %q in quotes, or else begin the file with the header %s",
 				row.Line, row.Ref, separator, strings.ReplaceAll("to,amount,memo,ref", ",", string(separator)))
 		}
-		rows[i].mayEndMemo = row.followsMemo && (row.mayEndMemo || !hasHeader || !allHaveRefs)
+		rows[i].mayEndMemo = row.followsMemo && (row.mayEndMemo || !hasHeader || lacksRefCell)
 	}
 	return nil
 }

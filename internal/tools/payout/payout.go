@@ -27,6 +27,7 @@ type Row struct {
 	// followsMemo says that only a separator parts its ref from its memo, and mayEndMemo that the file gives a reason to think them one.
 	followsMemo, mayEndMemo bool
 	mayBeCut                bool // the file ends in its ref, with no line end
+	isShort                 bool // it has fewer cells than the file has columns
 }
 
 // A File is a payout as it was read. Nothing of it may be signed until Settle has passed.
@@ -195,7 +196,7 @@ func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) error {
 	if err := checkComma(row.Cells, reader.After(amountColumn), text, int(f.amounts.Currency.Decimals)); err != nil {
 		f.noteDoubt(&sheet.RowError{Line: row.Line, Err: err})
 	}
-	added := Row{Line: row.Line, Payment: payment, written: row.Cells[amountColumn]}
+	added := Row{Line: row.Line, Payment: payment, written: row.Cells[amountColumn], isShort: reader.IsShort()}
 	separator := reader.Separator()
 	if memo := row.Cells[memoColumn]; memo != "" && payment.Ref != "" && areBarelyParted(text, memo, separator, payment.Ref) {
 		// Prose has a space after its comma, where the row's other commas have none.

@@ -55,6 +55,7 @@ type Reader struct {
 	cells   []string
 	begun   bool
 	headed  bool
+	short   bool
 	skipped int64 // bytes that csv did not see
 	unended int
 }
@@ -124,6 +125,7 @@ func (r *Reader) Read() (Row, error) {
 			return Row{}, err
 		}
 		line, _ := r.csv.FieldPos(0)
+		r.short = len(fields) < len(r.order)
 		fields, err = tidy(fields)
 		switch {
 		case err != nil:
@@ -153,6 +155,9 @@ func (r *Reader) Offset() int64 { return r.skipped + r.csv.InputOffset() }
 // Unended returns the line of the last row if that has been read and has no line end, and otherwise 0. Such a file may be
 // whole, or a copy that broke off inside the row.
 func (r *Reader) Unended() int { return r.unended }
+
+// IsShort reports whether the last row has fewer cells than the file has columns. Empty cells count.
+func (r *Reader) IsShort() bool { return r.short }
 
 // SetAside returns the lines of the notes so far that hold an address, and so may once have been rows.
 func (r *Reader) SetAside() []int { return r.notes.erased }
