@@ -483,6 +483,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
 | [banks-3](bug-72e50e95-banks-3.md) | An export that repeated a paid invoice was refused if another row had an empty ref. |
 | [banks-4](bug-72e50e95-banks-4.md) | A cut ref was paid again by a single send, or from another account. |
+| [banks-5](bug-72e50e95-banks-5.md) | With an unnamed currency, a dry run in an outage showed no total. |
 | [banks-6](bug-72e50e95-banks-6.md) | Two accounts that started at once both paid a file's two copies. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |

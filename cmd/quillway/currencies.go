@@ -58,6 +58,11 @@ func currenciesOf(ctx context.Context, c *client.Client) currencies {
 	}}
 }
 
+// within limits every wait for the network.
+func (l currencies) within(most time.Duration) currencies {
+	return currencies{l.known, func(patience time.Duration) (ledger.Currencies, error) { return l.later(min(patience, most)) }}
+}
+
 // numbered returns a currency. That has no code if it is the only one, and the signers have not named it.
 func (l currencies) numbered(number uint8) (ledger.Currency, error) {
 	return l.numberedWithin(number, math.MaxInt64)

@@ -56,7 +56,11 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		}
 	}
 	if len(unsigned) > 0 && p.unproven != nil {
-		return p.unproven
+		if !f.dryRun {
+			return p.unproven
+		}
+		report.unproven = true
+		return cmp.Or(cmd.Context().Err(), report.showFileAlone(cmd, f.asJSON, p.unproven))
 	}
 	if f.dryRun && len(unsigned) > 0 {
 		err := p.proveAccount(ctx)
@@ -89,9 +93,11 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 // readsAtOnce bounds the accounts that a command asks about together.
 const readsAtOnce = 512
 
-// proveAccount gives up soon, since a dry run can check its file with no network.
+// dryRunPatience is short, since a dry run can check its file with no network.
+const dryRunPatience = 10 * time.Second
+
 func (p *payer) proveAccount(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, dryRunPatience)
 	defer cancel()
 	_, err := p.client.Account(ctx, p.Key())
 	return err

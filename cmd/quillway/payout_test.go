@@ -1,14 +1,20 @@
 package main
 
 import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
@@ -190,6 +196,29 @@ func TestARefIsNotPaidAgainFromAnotherAccountOrOnAnotherNetwork(t *testing.T) {
 		c.payer.separateRefs, c.payer.separateNetwork = !isOtherNetwork, isOtherNetwork
 		c.pays(1, "tuesday", "BOB,6,,inv-1")
 	}
+}
+
+func TestADryRunInAnOutageTotalsAnUnnamedCurrency(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits until the dry run gives up")
+	}
+	t.Setenv("QUILLWAY_HOME", t.TempDir())
+	t.Setenv("HOME", t.TempDir())
+	t.Chdir(t.TempDir())
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer gateway.Close()
+	genesis, err := json.Marshal(clienttest.New(nil).Genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile("genesis.json", genesis, 0o600))
+	require.NoError(t, os.WriteFile("pay.csv", []byte(payees.Replace("ANN,7341\n")), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var said strings.Builder
+	command := newSendCommand()
+	command.SetOut(&said)
+	command.SetArgs(strings.Fields("--csv pay.csv --dry-run --from dev:1 --timeout 1h --genesis genesis.json --gateways " + gateway.URL))
+	require.NoError(t, command.ExecuteContext(ctx))
+	require.Contains(t, said.String(), "a total of 7341 of the smallest unit. How much of that is paid already is NOT known")
 }
 
 func TestOnlyAStoresDamageStopsANewRef(t *testing.T) {
