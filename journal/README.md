@@ -580,9 +580,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [keeping-5](bug-72e50e95-keeping-5.md) | The audit took an unlisted gateway for a listed one that was lost. |
 | [keeping-6](bug-72e50e95-keeping-6.md) | A changed footer of a Parquet file was mended with no alarm. |
 | [keeping-7](bug-72e50e95-keeping-7.md) | A cut of the last balances released a frozen account. |
+| [later-1](bug-72e50e95-later-1.md) | A third of the weight and one producer could date the chain an hour ahead. |
 | [later-2](bug-72e50e95-later-2.md) | Half a minute with no producer closed `notify add` and `remove`. |
 | [later-3](bug-72e50e95-later-3.md) | The url of a row with no ref could never be mended. |
 | [later-4](bug-72e50e95-later-4.md) | A corrected ref let an account's webhooks overtake each other. |
+| [later-8](bug-72e50e95-later-8.md) | One wrong clock at a time could date the chain an hour ahead. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
 | [leads-3](bug-72e50e95-leads-3.md) | Two wallets on one `FileStore` signed one ref twice. |

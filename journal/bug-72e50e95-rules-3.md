@@ -6,6 +6,6 @@
 
 **Cause.** The slow signer judged each date by its own clock alone, and the quorum needed it.
 
-**Fix.** It now asks the others for their clocks, and accepts a date that over 30% of the weight would. See [the design](dating-by-the-signers.md), which has the costs.
+**Fix.** It now asks the others for their clocks, and accepts a date that 40% of the weight would. See [the design](dating-by-the-signers.md), which has the costs.
 
 **Test.** `TestBlocksGoOnThoughTheQuorumNeedsASignerWithAWrongClock`, in internal/lab/sim.

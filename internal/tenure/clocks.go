@@ -11,8 +11,8 @@ import (
 // Dates follow the signers' clocks, and not the producer's. While clocks agree, nothing is said of them. A signer that is
 // offered a date far from its own clock reports that clock, and the other signers reply with theirs.
 //
-// Invariant: once they have, every honest signer accepts an honest producer's date. Over 60% of the weight has reached that
-// date or has not objected to it. Over 30% of the weight is therefore honest and accepts it, which is enough for the rest.
+// An honest producer's date is one that over 60% of the weight has reached, or has not objected to. A signer whose own clock
+// refuses it gives way to 40%, which is more than may lie. Every quorum has that much beside slow signers with up to 30%.
 
 // A reading is the last that a signer has reported of its clock.
 type reading struct {
@@ -21,18 +21,21 @@ type reading struct {
 }
 
 // reportClock follows a new block's proposal. A date that only waits for real time says nothing of any clock.
+// A signer reports once more when dates suit it again. Otherwise clocks that were fast in turn would add up.
 func (m *Machine) reportClock(head *ledger.Head) {
 	ahead := head.Time().Sub(m.now)
-	if !m.votes() || ahead.Abs() <= m.timing.Drift || ahead > 0 && head.TimeMillis == m.tip.TimeMillis+1 {
+	suits := ahead.Abs() <= m.timing.Drift || ahead > 0 && head.TimeMillis == m.tip.TimeMillis+1
+	if !m.votes() || suits && !m.objected {
 		return
 	}
-	toAll := m.now.Sub(m.clockSentAt).Abs() >= m.timing.Drift
-	if toAll {
+	m.objected = !suits
+	toAll := suits || m.now.Sub(m.clockSentAt).Abs() >= m.timing.Drift
+	if toAll && !suits {
 		m.clockSentAt = m.now
 	}
 	m.send(m.peersWhere(func(peer ledger.Key) bool {
 		return m.isActing(peer) || m.tip.Settings.Standing.Has(peer) || toAll && m.isSigner(peer)
-	}), &Clock{Millis: uint64(m.now.UnixMilli())})
+	}), &Clock{Millis: uint64(m.now.UnixMilli()), Reply: suits})
 }
 
 func (m *Machine) onClock(from ledger.Key, c *Clock) {
@@ -45,12 +48,22 @@ func (m *Machine) onClock(from ledger.Key, c *Clock) {
 	}
 }
 
-// clockOffset returns the latest time that over so many tenths of the weight have reached, as an offset from this node's
+// forgetFastClock follows a new connection. The peer may have restarted, and would then never take its reading back.
+func (m *Machine) forgetFastClock(peer ledger.Key) {
+	if r := m.clocks[peer]; r.said.After(r.heardAt) {
+		delete(m.clocks, peer)
+	}
+}
+
+func overSixtyPercent(weight, total uint64) bool { return 10*weight > 6*total }
+func moreThanMayLie(weight, total uint64) bool   { return 10*weight >= 4*total }
+
+// clockOffset returns the latest time that enough of the weight has reached, as an offset from this node's
 // clock. A signer that has reported nothing is taken to agree with that clock.
 //
 // A signer forgets old readings, or one from a clock that was once ahead could help liars for good. A producer keeps them,
 // since signers say no more once its dates suit them.
-func (m *Machine) clockOffset(tenths uint64) time.Duration {
+func (m *Machine) clockOffset(enough func(weight, total uint64) bool) time.Duration {
 	if len(m.clocks) == 0 {
 		return 0
 	}
@@ -69,7 +82,7 @@ func (m *Machine) clockOffset(tenths uint64) time.Duration {
 	slices.SortFunc(clocks, func(a, b clock) int { return cmp.Compare(b.offset, a.offset) })
 	reached, total := uint64(0), set.Total()
 	for _, c := range clocks {
-		if reached += c.weight; 10*reached > tenths*total {
+		if reached += c.weight; enough(reached, total) {
 			return c.offset
 		}
 	}
@@ -81,8 +94,10 @@ func (m *Machine) datingOffset() time.Duration {
 	if m.role != Producer {
 		return 0
 	}
-	return m.clockOffset(6)
+	return m.clockOffset(overSixtyPercent)
 }
 
 // latestHonestTime is a time that this node's clock, or some honest signer's, has reached.
-func (m *Machine) latestHonestTime() time.Time { return m.now.Add(max(0, m.clockOffset(3))) }
+func (m *Machine) latestHonestTime() time.Time {
+	return m.now.Add(max(0, m.clockOffset(moreThanMayLie)))
+}

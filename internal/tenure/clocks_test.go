@@ -1,6 +1,7 @@
 package tenure_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestATurnEndsAsSoonAsItsDatesFallWellBehind(t *testing.T) {
@@ -30,7 +32,7 @@ func (s *subject) hearsClocks(ahead time.Duration, signers ...int) {
 	}
 }
 
-func TestOnlyTheRecentWordOfOverThirtyPercentMakesASignerAcceptALaterDate(t *testing.T) {
+func TestOnlyTheRecentWordOfFortyPercentMakesASignerAcceptALaterDate(t *testing.T) {
 	for name, c := range map[string]struct {
 		signers        []int
 		since, further time.Duration
@@ -82,4 +84,43 @@ func TestASignerReportsItsClockOnlyForADateThatIsFarFromItOrWhenAsked(t *testing
 		s.hearsClocks(0, 1)
 		require.Equal(t, &tenure.Clock{Millis: uint64(s.now.UnixMilli()), Reply: true}, sent[*tenure.Clock](s)[reports])
 	}
+}
+
+func TestLessThanFortyPercentCannotMakeASignerAcceptALaterDate(t *testing.T) {
+	for fast, pledged := range map[uint64]bool{39: false, 40: true} {
+		s := activeSigner(t, func(s *subject) {
+			s.signers = ledgertest.NewSigners(0, 30, 20, fast-20, 70-fast)
+			genesis, keys := s.signers.Genesis(), s.config.Crypto.(tenure.Keys)
+			keys.ChainID = genesis.ChainID()
+			s.chainID, s.config.Tip, s.config.Crypto = keys.ChainID, genesis.Tip(), keys
+		})
+		s.hearsClocks(time.Hour, 1, 2)
+		head := s.dated(0, s.now.Add(time.Hour))
+		s.offer(s.proposal(0, head, nil))
+		require.Equal(t, pledged, s.voted(ledger.KindPledge, head), fast)
+	}
+}
+
+func TestASignerWhoseClockIsRightAgainSaysSoOnceToAll(t *testing.T) {
+	s := activeSigner(t, withTipAhead(-time.Hour))
+	for _, off := range []time.Duration{-time.Minute, 0, 0} {
+		head := s.dated(0, s.now.Add(off))
+		s.offer(s.proposal(0, head, nil))
+		s.advance(head, 1, 2, 3)
+		s.wait(blockInterval)
+	}
+	reports := slices.DeleteFunc(asked[tenure.Send](s), func(send tenure.Send) bool { _, is := send.Message.(*tenure.Clock); return !is })
+	require.Len(t, reports, 2)
+	require.Equal(t, reports[0].To, reports[1].To)
+	require.Equal(t, &tenure.Clock{Millis: uint64(s.now.Add(-2 * blockInterval).UnixMilli()), Reply: true}, reports[1].Message)
+}
+
+func TestAFastReadingIsForgottenOnceItsSignerMayHaveRestarted(t *testing.T) {
+	s := newSubject(t, tenure.Producer, withTipAhead(-time.Hour))
+	s.comeBack()
+	s.hearsClocks(time.Hour, 1, 2, 3)
+	s.step(tenure.Connected{Peer: s.signer(1)})
+	s.askForTurn(0, 1, 2, 3)
+	s.wait(blockInterval)
+	require.Zero(t, asked[tenure.Seal](s)[0].ClockOffset)
 }
