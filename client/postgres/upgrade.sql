@@ -62,7 +62,8 @@ BEGIN
   END $$;
 
   -- Each ref and name that may mean something other than its bytes. Go's reading comes first, as other text is seldom valid UTF-8.
-  CREATE TABLE quillway_readings AS
+  -- The table is unlogged so that no publication includes it.
+  CREATE UNLOGGED TABLE quillway_readings AS
     SELECT account, is_ref, stored, convert_to(stored, getdatabaseencoding()) AS bytes, false AS is_twin,
       coalesce(quillway_reading(stored, go_encoding), quillway_reading(stored, 'UTF8'), convert_to(stored, getdatabaseencoding())) AS meant,
       quillway_reading(stored, 'UTF8') AS alias

@@ -137,6 +137,20 @@ func TestAnUpgradeKeepsARefPaidWhicheverLanguageSpeltIt(t *testing.T) {
 	})
 }
 
+func TestAnUpgradeWorksInADatabaseThatPublishesAllItsTables(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		e := newElder(p, "UTF8")
+		p.exec("CREATE PUBLICATION everything FOR ALL TABLES")
+		e.order(language, "a", "confirmed")
+		e.order(language, "b", "placed")
+
+		w := p.startTwin(language)
+		w.sends("a", 1, "confirmed")
+		w.sends("b", 1, "confirmed")
+		require.EqualValues(p, 2, p.received())
+	})
+}
+
 func TestReplicasOfVersion1ChangeNothingAfterTheUpgrade(t *testing.T) {
 	p := onPaper(t)
 	newElder(p, "UTF8").order("Go", "a", "placed")
