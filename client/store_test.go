@@ -49,7 +49,7 @@ func TestAStoreCutShortByACrashKeepsItsWholeSaves(t *testing.T) {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	line := bytes.IndexByte(data[len(first):], '\n') + 1
-	for _, size := range []int{len(first) + 1, len(first) + line - 3, len(first) + line + 1, len(first) + 2*line + 20, len(data) - 1} {
+	for _, size := range []int{len(first) + 1, len(first) + line - 3, len(first) + line + 1, len(first) + 2*line + 20, len(data) - 2} {
 		require.NoError(t, os.WriteFile(path, data[:size], 0o600))
 		saveAgain()
 	}
@@ -67,6 +67,37 @@ func TestAStoreWhoseDamagedLastLineWasRemovedKeepsTheRestOfThatSave(t *testing.T
 		data, err = os.ReadFile(path)
 		require.NoError(t, err)
 		data = append(data, '{')
+	}
+}
+
+func TestAStoreThatLacksOnlyItsLastLineEndKeepsEveryLine(t *testing.T) {
+	path, data := savedFile(t)
+	for i, size := range []int{bytes.IndexByte(data, '\n'), len(data) - 1} {
+		require.NoError(t, os.WriteFile(path, data[:size], 0o600))
+		records, err := ReadFileStore(path)
+		require.NoError(t, err)
+		require.Len(t, records, i+1)
+		for added, ref := range []string{"c", "d"} {
+			store, err := OpenFileStore(t.Context(), path)
+			require.NoError(t, err)
+			require.Len(t, store.ByRef(), i+1+added)
+			require.NoError(t, store.Save([]Record{record(ref, 2)}))
+			require.NoError(t, store.Close())
+		}
+	}
+}
+
+func TestACutAtASectorsEdgeIsNeverConfusedWithARemovedLineEnd(t *testing.T) {
+	records := []Record{record("a", 0), record("b", 1), record("c", 2)}
+	for offset := range 512 {
+		data := append(bytes.Repeat([]byte{'\n'}, offset), encodeSave(records, int64(offset))...)
+		for size := offset + 1; size < len(data); size++ {
+			if data[size] == '\n' {
+				require.Equal(t, data[:size+1], withLineEnd(data[:size:size]))
+			} else if size%512 == 0 {
+				require.Len(t, withLineEnd(data[:size:size]), size)
+			}
+		}
 	}
 }
 

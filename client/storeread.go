@@ -13,6 +13,7 @@ func ReadFileStore(path string) ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	data = withLineEnd(data)
 	whole := bytes.LastIndexByte(data, '\n') + 1
 	records, err := parseLines(data[:whole])
 	if err != nil || !isCutShort(data[whole:]) {

@@ -481,6 +481,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [ageing-1](bug-72e50e95-ageing-1.md) | A long backlog was never credited at a gateway with no history. |
 | [ageing-2](bug-72e50e95-ageing-2.md) | With quick blocks, `notify --wait final` fell behind without end. |
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
+| [banks-1](bug-72e50e95-banks-1.md) | The replicas' tables could not be upgraded in a database that publishes all its tables. |
 | [banks-3](bug-72e50e95-banks-3.md) | An export that repeated a paid invoice was refused if another row had an empty ref. |
 | [banks-4](bug-72e50e95-banks-4.md) | A cut ref was paid again by a single send, or from another account. |
 | [banks-5](bug-72e50e95-banks-5.md) | With an unnamed currency, a dry run in an outage showed no total. |
@@ -584,6 +585,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [later-2](bug-72e50e95-later-2.md) | Half a minute with no producer closed `notify add` and `remove`. |
 | [later-3](bug-72e50e95-later-3.md) | The url of a row with no ref could never be mended. |
 | [later-4](bug-72e50e95-later-4.md) | A corrected ref let an account's webhooks overtake each other. |
+| [later-5](bug-72e50e95-later-5.md) | A repair that left no last line end erased a whole payout. |
 | [later-8](bug-72e50e95-later-8.md) | One wrong clock at a time could date the chain an hour ahead. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |

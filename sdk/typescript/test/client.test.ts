@@ -213,7 +213,7 @@ describe("a client", () => {
       writeFileSync(path, damaged);
       await assert.rejects(FileStore.open(path), /is damaged/);
     }
-    writeFileSync(path, line + line.slice(0, -1));
+    writeFileSync(path, line + line.slice(0, -2));
     await (await FileStore.open(path)).close();
     assert.equal(readFileSync(path, "utf8"), line);
   });

@@ -228,8 +228,39 @@ describe("a wallet with several payments open", { concurrency: true }, () => {
     writeFileSync(pathOf("mended"), lines.replace(/.*\n$/, ""));
     const mended = await FileStore.open(pathOf("mended"));
     assert.ok(await mended.find("c").finally(() => mended.close()));
-    writeFileSync(pathOf("torn"), lines.slice(0, -1));
+    writeFileSync(pathOf("torn"), lines.slice(0, -2));
     assert.equal((await running("torn", 14, (wallet) => wallet.send(newOrder("d")))).transfer.nonce, 0);
+  });
+
+  it("tells a last line end that was removed from a cut at a sector's edge", slow, async () => {
+    const transfer = (await strand("source", 19, [newOrder("a")])).signed[0]!;
+    const opened = async <T>(use: (store: FileStore) => Promise<T>) => {
+      const store = await FileStore.open(pathOf("unended"));
+      return use(store).finally(() => store.close());
+    };
+    const saved = async (first: string) => {
+      writeFileSync(pathOf("unended"), "");
+      await opened((store) => store.save([first, "last"].map((ref) => ({ ref, transfer }))));
+      return readFileSync(pathOf("unended"), "utf8");
+    };
+    const keeps = async (text: string, ref: string) => {
+      writeFileSync(pathOf("unended"), text);
+      await opened((store) => store.save([{ ref: "later", transfer }]));
+      return Boolean(await opened((store) => store.find(ref)));
+    };
+    // A checksum has up to ten digits, so refs are tried until the first line has ended at each of these sizes.
+    const sizes = new Set([510, 511, 512, 513]);
+    for (let n = 0, length = 9; sizes.size > 0; n++) {
+      const ref = `${n}`.padEnd(length, "x");
+      const lines = await saved(ref);
+      const size = lines.indexOf("}") + 1;
+      if (sizes.delete(size)) {
+        assert.ok(await keeps(lines.slice(0, lines.indexOf("\n")), ref));
+        assert.ok(await keeps(lines.slice(0, -1), "last"));
+        assert.ok(!(await keeps(lines.slice(0, 512), ref)));
+      }
+      length += Math.min(...sizes) - size;
+    }
   });
 });
 
