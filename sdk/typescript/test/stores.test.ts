@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { after, describe, it, type TestContext } from "node:test";
 import { pathToFileURL } from "node:url";
 
-import { MemoryStore, PrivateKey, type Signed, type Store } from "../src/index.js";
+import { MemoryStore, PrivateKey, reached, type Signed, type Store } from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { findChromium } from "./browser.js";
 import { serveClient, visit } from "./chromium.js";
@@ -95,7 +95,7 @@ describe("a store", () => {
     await other.close();
     writeFileSync(path, readFileSync(`${path}.other`), { flag: "a" });
     const again = await pay();
-    assert.deepEqual([again.status, again.id], ["confirmed", paid.id]);
+    assert.deepEqual([reached(again.status), again.id], [true, paid.id]);
   });
 
   it("writes its lines again when it is opened, since a failed sync leaves them readable and unsaved", async () => {
@@ -273,7 +273,7 @@ describe("a store", () => {
     };
     const [wallet, order] = [client.wallet(PrivateKey.dev(2), database), newOrder()];
     await assert.rejects(wallet.send(order), /same ref/);
-    for (let i = 0; i < 2; i++) assert.equal((await wallet.send(order)).status, "confirmed");
+    for (let i = 0; i < 2; i++) assert.ok(reached((await wallet.send(order)).status));
     assert.equal((await client.account(order.to)).balance, 500n);
   });
 
@@ -290,7 +290,7 @@ describe("a store", () => {
     await assert.rejects(wallet.sendAll([order, other("a")]), /same ref/);
     for (const ref of ["b", "a", "c"]) {
       await assert.rejects(wallet.send(order), /same ref/);
-      assert.equal((await wallet.send(other(ref))).status, "confirmed");
+      assert.ok(reached((await wallet.send(other(ref))).status));
     }
     width = 100;
     assert.equal((await wallet.send(order)).status, "rejected");
@@ -298,7 +298,7 @@ describe("a store", () => {
     width = -1; // an outage, after which no order is rejected
     for (const ref of ["d", "e"]) await assert.rejects(wallet.send(other(ref)), /same ref/);
     width = 1;
-    for (const ref of ["e", "d"]) assert.equal((await wallet.send(other(ref))).status, "confirmed");
+    for (const ref of ["e", "d"]) assert.ok(reached((await wallet.send(other(ref))).status));
     assert.equal((await client.account(order.to)).balance, 5n);
   });
 
