@@ -154,6 +154,11 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [The last full-size runs](the-last-full-size-runs.md) | What is left of their record. |
 | [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
 
+The decisions that followed 72e50e95:
+
+- [Comparing a file with what its payout has signed](comparing-payouts.md)
+- [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
+
 ## The bugs
 
 Each bug that was found since commit 59b8f94 has a page: how it showed, its cause, its fix, its test and what the fix cost. **Open** marks those that are
