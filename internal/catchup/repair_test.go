@@ -91,6 +91,18 @@ func TestASignerThatHasKeptEveryBlockNoLongerSaysThatSomeAreArchived(t *testing.
 	})
 }
 
+func TestASignerLeavesToTheKeepersWhatItHasYetToFetchAgain(t *testing.T) {
+	holding(t, 1, 1, func(t *testing.T, w *world) {
+		n := w.signer(vfs.NewMem())
+		for _, first := range []uint64{1, 64} {
+			signer := n.link(claiming(custody{Span: chain.Span{First: first, Last: 130}}))
+			bucket, err := AskBucket(t.Context(), n, signer)
+			require.NoError(t, err)
+			require.Equal(t, first, bucket.Archived)
+		}
+	})
+}
+
 func TestBlocksThatANewDiskFetchedAreReadBackAtEachStart(t *testing.T) {
 	holding(t, 1, 99, func(t *testing.T, w *world) {
 		const skipped = 100
