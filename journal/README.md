@@ -591,6 +591,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [later-3](bug-72e50e95-later-3.md) | The url of a row with no ref could never be mended. |
 | [later-4](bug-72e50e95-later-4.md) | A corrected ref let an account's webhooks overtake each other. |
 | [later-5](bug-72e50e95-later-5.md) | A repair that left no last line end erased a whole payout. |
+| [later-6](bug-72e50e95-later-6.md) | With `retention = "all"` on the signers, `submit` let the last copies of history go. |
 | [later-8](bug-72e50e95-later-8.md) | One wrong clock at a time could date the chain an hour ahead. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |
@@ -653,6 +654,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [rules-7](bug-72e50e95-rules-7.md) | After a rival chain, a producer could never lead again. |
 | [rules-8](bug-72e50e95-rules-8.md) | After a fork, a signer that was far behind followed the other chain. |
 | [rules-9](bug-72e50e95-rules-9.md) | A producer could hold its dates back until no wallet could pay, and keep its turn. |
+| [starts-2](bug-72e50e95-starts-2.md) | While a gateway's replacement waited for its notice, old disks did not wait for that gateway. |
 | [storage-1](bug-72e50e95-storage-1.md) | A node that was long away never caught up, once the heavy signers had had new disks. |
 | [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
 | [storage-3](bug-72e50e95-storage-3.md) | A restart made a keeper forget damage that it had found. |

@@ -61,7 +61,7 @@ func (n *Node) nameMembers(keys []ledger.Key) string {
 }
 
 // heedOperators tells the rules of a signer that waits when its operators end that wait: by StopWaiting, or by approving a
-// change that unlists the missing gateways.
+// change that unlists the missing gateways and adds no member.
 func (n *Node) heedOperators(ctx context.Context) error {
 	disk := n.config.FS
 	waiting, stop := disk.PathJoin(n.config.VotesDir, waitingFile), disk.PathJoin(n.config.VotesDir, stopFile)
@@ -84,7 +84,9 @@ func (n *Node) heedOperators(ctx context.Context) error {
 				n.inbox.post(tenure.StopWaiting{})
 			}
 			for _, change := range n.offers.Pending() {
-				n.inbox.post(tenure.Relisted{Epoch: change.Epoch, Gateways: change.Settings.Gateways})
+				if !change.Adds { // such an offer lies on disks for long, while the gateways that it unlists go on confirming
+					n.inbox.post(tenure.Relisted{Epoch: change.Epoch, Gateways: change.Settings.Gateways})
+				}
 			}
 		}
 		_ = disk.Remove(waiting) // if it stays, StopWaiting finds that nobody takes it up

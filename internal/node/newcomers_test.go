@@ -91,6 +91,25 @@ func TestANewcomerJoinsOnlyOnceItsNoticeIsFinalAndPaymentsGoOnMeanwhile(t *testi
 	})
 }
 
+// The gateway serves wallets until the change is in a block, so it may know of blocks that came long after the offer.
+func TestAColdStartWaitsForAGatewayWhoseReplacementAwaitsItsNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(t, Gateway, ledger.NoticeRuleVersion)
+		a.giveNotice()
+		replaced := *a.change.Settings
+		replaced.Gateways = replaced.Gateways[1:]
+		replaced.SetKeepers(nil)
+		require.NoError(t, a.gateway.OfferSwitch(a.keys.Approve(a.genesis.ChainID(), 2, nil, &replaced)))
+		time.Sleep(5 * time.Second)
+		stopAll(a.founders...)
+		startAll(append(slices.Clone(a.signers), a.producer, a.standby)...)
+		requireWaitFor(a.gateway, a.signers...)
+		require.Len(t, a.signers[0].offers.Pending(), 1)
+		a.gateway.start()
+		a.requireBlocksAt(a.gateway)
+	})
+}
+
 // The switch has no anchor, and the newcomer alone keeps its disk.
 func TestOldDisksWaitForAMemberThatJoinedAfterTheyWereCopied(t *testing.T) {
 	for steps, name := range []string{"before the notice", "after the notice", "just before the switch"} {

@@ -197,6 +197,7 @@ type Held struct {
 	*ledger.Switch
 	Included bool // this producer's builder has it
 	Failed   bool // a turn of this producer's has ended while its builder had it
+	Adds     bool // it adds members, and so waits until its notice is final
 }
 
 // Pending returns the offers that would begin the next epoch.
@@ -204,7 +205,7 @@ func (b *Book) Pending() (held []Held) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, o := range b.pendingOffers() {
-		held = append(held, Held{o.change, o == b.included, o.failed})
+		held = append(held, Held{o.change, o == b.included, o.failed, o.adds})
 	}
 	return held
 }
