@@ -1,12 +1,16 @@
 # What the fixes of 72e50e95's bugs cost
 
-72e50e95 and b2f4c46d ran alternately, three times each, on one machine of 32 cores that ran nothing else. Both networks below ran at once, with 4 signers and blocks of 2 s.
+72e50e95 and b2f4c46d ran alternately, three times each, on one machine of 32 cores that ran nothing else. The two networks of the first three rows ran at once, with 4 signers and blocks of 2 s.
 
 | | 72e50e95 | b2f4c46d |
 |---|---|---|
 | The calm p99: `bench/measure --net '--signers 4' --load '--rate 1000 --duration 30s --reads 0 --shipped-clients --singles 1'` | 2,057 to 2,076 ms | 2,051 to 2,062 ms |
 | `quillway send --ref`, which opens a wallet and pays once, begun 1 s after a block; five in each run | 987 to 1,006 ms | 990 to 998 ms |
 | `quillway send --csv` with 100 rows, begun likewise; two in each run | 994 to 999 ms | 2,984 to 3,004 ms |
+| The p99 of `bench/target surge --seconds 30` | 2,460, 2,476 and 2,720 ms | 2,544, 2,564 and 2,630 ms |
+| The p99 of `bench/target ceiling --seconds 15` | 2,556, 2,613 and 11,567 ms | 2,550, 2,556 and 2,624 ms |
+
+The last two rows are shorter than their targets ask, and show no loss beyond the runs' spread. Every audit was clean.
 
 So a lone payment waits no longer, and a payout waits one more block, for the head of its [round](rounds.md). It also pays that head's fee.
 
