@@ -27,11 +27,28 @@ func (headlessPeers) FetchHeads(context.Context, uint64, uint64, func([]ledger.S
 	return nil, chain.ErrPruned
 }
 
+// A tendedBucket is one at which an archive's tasks are at work.
+type tendedBucket struct {
+	*moodyBucket
+	stop func()
+}
+
+func (b *tendedBucket) tend(s *site) {
+	ctx, cancel := context.WithCancel(context.WithValue(s.t.Context(), backgroundKey{}, true))
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(s.t, s.archive.Run(ctx, headlessPeers{})) })
+	b.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	s.t.Cleanup(b.stop)
+}
+
 // skipping replaces the gateway of stillIndexed as an old network's is replaced: the new one skips the old
 // heads, takes a snapshot, and has only the bucket for what came before.
-func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
+func skipping(t *testing.T) (s *site, in *tendedBucket, paid []ledger.Transfer) {
 	const skipTo, snapshot = 150, 3 * archive.SegmentBlocks
-	old, in, paid := stillIndexed(t)
+	old, shared, paid := stillIndexed(t)
 	w := old.world
 	w.eventually(func() bool {
 		return old.archive.Through() == snapshot-1 && slices.ContainsFunc(old.blocks.Snapshots(), func(s chain.Snapshot) bool { return s.Height == snapshot })
@@ -71,7 +88,7 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 	s = w.openWith(disk, func(p *parts) {
 		p.blocks.CloseGap(chain.Span{First: snapshot, Last: snapshot})
 		p.archive = archive.New(archive.Config{
-			Options: archive.Options{Bucket: in, WindowBytes: 1}, Genesis: w.genesis, Chain: p.blocks, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
+			Options: archive.Options{Bucket: shared, WindowBytes: 1}, Genesis: w.genesis, Chain: p.blocks, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
 		})
 		running.Go(func() { // in place of its peers, who judge old anchors for it by their links
 			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
@@ -81,9 +98,8 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 			}
 		})
 	})
-	running.Go(func() {
-		assert.NoError(t, s.parts.archive.Run(context.WithValue(ctx, backgroundKey{}, true), headlessPeers{}))
-	})
+	in = &tendedBucket{moodyBucket: shared}
+	in.tend(s)
 	t.Cleanup(func() {
 		cancel()
 		running.Wait()
@@ -94,17 +110,19 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 
 // loseSecondSegment loses blocks 64 to 127 with their heads. The signers changed in block 101, and block 90 was anchored.
 // Their index stays, as it does once it has been merged.
-func (s *site) loseSecondSegment(in *moodyBucket) {
+func (s *site) loseSecondSegment(in *tendedBucket) {
+	in.stop() // or a repair might save the heads from the archive's memory
 	folder := fmt.Sprintf("segments/%012d", archive.SegmentBlocks)
 	names, err := in.List(s.t.Context(), folder)
 	require.NoError(s.t, err)
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "index-") }) {
 		require.NoError(s.t, in.DeleteAll(s.t.Context(), folder+"/"+name))
 	}
-	s.eventually(func() bool {
-		s.archive.Forget()
-		return s.get("/v1/blocks/70?transfers=true").Hole != nil
-	})
+	s.archive.Forget()
+	in.tend(s)
+	s.eventually(func() bool { return s.get("/v1/blocks/70?transfers=true").Hole != nil })
+	_, err = s.archive.Signed(s.t.Context(), 70)
+	require.ErrorAs(s.t, err, new(*chain.Missing), "the heads are lost too")
 }
 
 func TestASegmentThatIsLostWithItsHeadsCostsNoProofOfAnEarlierBlock(t *testing.T) {
@@ -154,6 +172,7 @@ func TestASegmentThatIsLostWithItsIndexTooHidesNoPaymentBesideIt(t *testing.T) {
 	}
 	t.Parallel()
 	s, in, paid := skipping(t)
+	in.stop()
 	require.NoError(t, in.DeleteAll(t.Context(), fmt.Sprintf("segments/%012d", archive.SegmentBlocks)))
 	s.loseSecondSegment(in)
 	history := "/v1/accounts/" + key(1).String() + "/transfers?limit=1000&order="
