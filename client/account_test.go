@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,11 +80,23 @@ func TestAnUnknownAccountIsReportedPromptlyWithTheGatewayThatDidNotSaySo(t *test
 }
 
 func TestLiarsHideNoAccountThatAnHonestGatewayHas(t *testing.T) {
-	for _, atFirst := range []clienttest.Trick{nil, always(refusing(api.CodeOverloaded, "3")), always(refusing(api.CodeBehind, ""))} {
+	for _, atFirst := range []clienttest.Trick{nil, always(refusing(api.CodeOverloaded, "1")), always(refusing(api.CodeOverloaded, "3")), always(refusing(api.CodeBehind, ""))} {
 		onPaper(t, func(r *rig) {
 			r.Seal(r.sign(0, ledger.Payment{To: dev(customer), Amount: 500}))
 			r.honest.Play(atFirst)
 			defer time.AfterFunc(3*time.Second, func() { r.honest.Play(nil) }).Stop()
+			c := r.connect(r.Gateway(denyingCustomer), r.Gateway(denyingCustomer), r.honest)
+			require.EqualValues(r, 500, must(c.Account(r.minute(), dev(customer))).Balance)
+		})
+	}
+}
+
+func TestABusyGatewayIsAskedOnceMoreBeforeAnAccountIsCalledUnknown(t *testing.T) {
+	for _, retryAfter := range slices.Repeat([]string{"1", "2", "3"}, 20) { // since pauses are random
+		onPaper(t, func(r *rig) {
+			r.Seal(r.sign(0, ledger.Payment{To: dev(customer), Amount: 500}))
+			r.honest.Play(always(refusing(api.CodeOverloaded, retryAfter)))
+			defer time.AfterFunc(3999*time.Millisecond, func() { r.honest.Play(nil) }).Stop()
 			c := r.connect(r.Gateway(denyingCustomer), r.Gateway(denyingCustomer), r.honest)
 			require.EqualValues(r, 500, must(c.Account(r.minute(), dev(customer))).Balance)
 		})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -40,7 +41,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 			c.noteDeadline(ctx, first, uint64(place))
 			break // that gateway has not had its chance
 		}
-		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), time.Since(began) >= c.config.Patience
+		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), k.isOverdue(began, attempts[:place+1])
 		switch action, believed := decision.Next(r.goal, round); action {
 		case decision.AskNext:
 			// Reads pile up in an outage. If each kept asking every gateway, they would take the time that payments need.
@@ -95,6 +96,7 @@ type caller[T any] struct {
 type attempt[T any] struct {
 	decision.Reply
 	gateway string
+	askedAt time.Time // zero if the gateway was spared the request
 	body    *T
 	stamp   stamp
 	err     error
@@ -114,10 +116,9 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 		r.extra += r.hold
 	}
 	r.token = k.doubt.tokenAfter(gateway, k.doubt.test(ctx, gateway))
-	a, surveyed := attempt[T]{gateway: gateway, body: new(T)}, c.survey.newest()
-	asked := time.Now()
+	a, surveyed := attempt[T]{gateway: gateway, askedAt: time.Now(), body: new(T)}, c.survey.newest()
 	a.stamp, a.err = c.askStamped(ctx, gateway, r, a.body)
-	c.silent.note(gateway, a.err, time.Since(asked) >= c.config.Patience/4)
+	c.silent.note(gateway, a.err, time.Since(a.askedAt) >= c.config.Patience/4)
 	if a.err == nil {
 		a.err = k.check(a.body, a.stamp)
 	}
@@ -145,6 +146,15 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 		k.last = err
 	}
 	return a
+}
+
+// isOverdue reports whether the gateways of a round have had their time. A busy one may have recovered since it was last asked,
+// so it is asked once more after that time, unless its Retry-After would take as long again.
+func (k *caller[T]) isOverdue(began time.Time, round []attempt[T]) bool {
+	due := began.Add(k.client.config.Patience)
+	return !time.Now().Before(due) && !slices.ContainsFunc(round, func(a attempt[T]) bool {
+		return a.Kind == decision.Busy && a.askedAt.Before(due) && retryAt(a.err).Before(due.Add(k.client.config.Patience))
+	})
 }
 
 // doubled doubles a request's time so often.

@@ -62,6 +62,24 @@ func TestAnAcceptedGapEndsAtTheBalanceThatWasProvenThen(t *testing.T) {
 	})
 }
 
+func TestACursorThatWasSavedInAGapBesideALiarHidesNothingFromAnHonestGateway(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Stalled = true // no empty block may shift the heights
+		r.payEach(shop, 7, 1, 500, 3)
+		liar := r.allPlaying(firstBlockLost, r.omitting(3))
+		_, _, err := r.creditAll(liar, shop, afterFirstBlock, "")
+		var saved client.Cursor
+		for receipt, err := range liar.Incoming(r.minute(), shop, r.holeIn(err).Next(), "") {
+			require.NoError(r, err)
+			require.EqualValues(r, 1, receipt.Transfer.Amount())
+			require.NoError(r, json.Unmarshal(must(json.Marshal(receipt.Next())), &saved))
+			break
+		}
+		amounts, _, err := r.creditAll(r.allPlaying(firstBlockLost, r.honest), shop, saved, "")
+		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
+	})
+}
+
 func TestAHoleThatHidesNothingOfAnAccountStopsNothing(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(marketStall, 1)

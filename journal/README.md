@@ -672,6 +672,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [upkeep-7](bug-72e50e95-upkeep-7.md) | A mistyped bucket became a folder on the gateway's own disk. |
 | [upkeep-8](bug-72e50e95-upkeep-8.md) | Run as root, commands left a signer that could not start. |
 | [upkeep-9](bug-72e50e95-upkeep-9.md) | A genesis that was dated a year ahead passed its check. |
+| [Softened tests of clients](bug-72e50e95-softened-clients.md) | Liars hid an account while the honest gateway was busy, and a drill failed by chance. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |
 | [wallets-2](bug-72e50e95-wallets-2.md) | The guide's repair of a damaged last line erased a whole payout. |
 | [wallets-3](bug-72e50e95-wallets-3.md) | One hung spare gateway stalled payments to new accounts. |

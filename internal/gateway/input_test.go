@@ -28,6 +28,19 @@ func TestAnEmptyParameterIsNotTakenForAnAbsentOne(t *testing.T) {
 	require.ErrorContains(t, err, "is empty")
 }
 
+func TestATypeScriptClientThatSpellsOutItsDefaultsGetsItsHistory(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.seal(s.pay(0, 1, 0, memo("order-1")))
+	path := "/v1/accounts/" + key(1).String() + "/transfers?"
+	for _, query := range []string{"memo=&order=newest&cursor=&limit=100", "memo=&order=oldest&cursor=&limit=5&to_height=1"} {
+		require.Len(t, as[api.History](s.settle().get(path+query)).Transfers, 1, query)
+	}
+	for _, query := range []string{"order=newest&cursor=&limit=100&memo=", "cursor=&limit=100&memo=&order=oldest", "memo=&order=newest&limit=100"} {
+		require.Equal(t, api.CodeMalformed, s.get(path+query).Code, query)
+	}
+}
+
 func TestAnItemThatIsNoTransferCostsABatchNoOtherResult(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()

@@ -66,7 +66,7 @@ type Reply struct {
 type Round struct {
 	Gateways int
 	Replies  []Reply // so far
-	// Overdue says that the call has lasted as long as one gateway gets to answer.
+	// Overdue says that the call has lasted as long as one gateway gets to answer, and that busy ones have had their last chance.
 	Overdue bool
 }
 

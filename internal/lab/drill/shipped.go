@@ -1,6 +1,8 @@
 package drill
 
 import (
+	"math"
+
 	"github.com/tallyport/quillway/internal/lab/load"
 )
 
@@ -34,8 +36,10 @@ func shippedClients(r *Run) {
 		r.Heal(silence)
 	})
 	// Each failed request adds to these, so they are a little above 1 and 2. A new wallet also asks each gateway, once, for newer signers.
-	proven, fresh := r.Figure("requests_of_a_proven_wallet", 0, "", 1.5), r.Figure("requests_of_a_new_wallet", 0, "", 2.9+float64(r.Network.Gateways))
+	proven, fresh := r.Figure("requests_of_a_proven_wallet", 0, "", 1.5), r.Figure("requests_of_a_new_wallet", 0, "", 2.6)
+	surveys := r.Figure("surveys_of_a_new_wallet", 0, "", float64(r.Network.Gateways))
 	r.later = append(r.later, func(result *load.Result) {
-		proven.Value, fresh.Value = result.Groups[load.GroupProven].RequestsEach, result.Groups[load.GroupNew].RequestsEach
+		group := result.Groups[load.GroupNew]
+		proven.Value, fresh.Value, surveys.Value = result.Groups[load.GroupProven].RequestsEach, math.Round(100*(group.RequestsEach-group.SurveysEach))/100, group.SurveysEach
 	})
 }

@@ -15,7 +15,7 @@ package history
 //
 //   - `start`. Is: the first line. Has: `run`: `version` (1), `chain_id`, `gateways`, `seed`, `measure_from_us`, `wallets`.
 //   - `transfer`. Is: a submission that waits. Has: `id`, `transfer`, `group`, `rival`, `tries`; with the shipped client,
-//     `requests` and `bytes`.
+//     `requests`, `surveys` and `bytes`.
 //   - `resend`. Is: the same bytes again, not waiting. Has: `id`, `transfer`, `tries`.
 //   - `read`. Is: `GET /v1/accounts/{address}`. Has: `account`, `tries`.
 //   - `lookup`. Is: `GET /v1/transfers/{id}`. Has: `id`, `wait_ms` if it waits, `tries`.

@@ -58,8 +58,9 @@ type Record struct {
 
 	Tries []Try `json:"tries,omitempty"`
 	// Requests is how many a shipped client made for a payment, or for a payout in its first record. Bytes counts
-	// their targets and bodies, both ways.
+	// their targets and bodies, both ways. Surveys is how many of them asked who the signers are.
 	Requests int `json:"requests,omitempty"`
+	Surveys  int `json:"surveys,omitempty"`
 	Bytes    int `json:"bytes,omitempty"`
 
 	Run    *Run    `json:"run,omitempty"`

@@ -125,6 +125,7 @@ type meter struct {
 	via             int // of the last request
 	failed          []history.Try
 	requests, bytes int
+	surveys         int // among the requests
 }
 
 type meterKey struct{}
@@ -143,6 +144,7 @@ func (m *meter) add(try history.Try, isSurvey bool, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.requests, m.bytes = m.requests+1, m.bytes+bytes; isSurvey {
+		m.surveys++
 		return
 	}
 	m.via = try.Via
@@ -158,7 +160,7 @@ func (m *meter) fill(record *history.Record, outcome history.Answer, nowUs int64
 	record.Tries = append(slices.Clone(m.failed), history.Try{Via: m.via, SentUs: m.beganUs, AtUs: nowUs, Answer: outcome})
 	record.Tries[0].SentUs = m.beganUs
 	if withCost {
-		record.Requests, record.Bytes = m.requests, m.bytes
+		record.Requests, record.Surveys, record.Bytes = m.requests, m.surveys, m.bytes
 	}
 	return record
 }

@@ -75,6 +75,7 @@ type Group struct {
 	Waits
 	Count        int64   `json:"count"`
 	RequestsEach float64 `json:"requests_each,omitempty"`
+	SurveysEach  float64 `json:"surveys_each,omitempty"` // the requests that ask who the signers are
 	BytesEach    int64   `json:"bytes_each,omitempty"`
 }
 

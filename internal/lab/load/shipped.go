@@ -72,11 +72,18 @@ type device struct {
 }
 
 // A store outlives its wallet, as a phone's does, so that a gateway which lags cannot have it sign a used nonce. It
-// keeps only the newest transfers, since the load never orders a payment again.
+// keeps only the newest transfers, since the load never orders a payment again. Like every shipped store, it keeps a checkpoint.
 type store struct {
-	newest  []ledger.Transfer
-	isWhole bool // it keeps them all, for a wallet that checks it
+	newest     []ledger.Transfer
+	isWhole    bool // it keeps them all, for a wallet that checks it
+	checkpoint uint64
 }
+
+var _ client.CheckpointStore = (*store)(nil)
+
+func (s *store) Checkpoint() (nonce uint64, ok bool) { return s.checkpoint, true }
+
+func (s *store) SetCheckpoint(nonce uint64) { s.checkpoint = nonce }
 
 func (s *store) Save(records []client.Record) error {
 	const kept = 16

@@ -65,6 +65,7 @@ type tally struct {
 type groupTally struct {
 	waits           *hdrhistogram.Histogram
 	requests, bytes int64
+	surveys         int64
 }
 
 func newTally(fromUs, untilUs int64) *tally {
@@ -163,6 +164,7 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	group := entry(t.groups, cmp.Or(r.Group, GroupPlain), func() *groupTally { return &groupTally{waits: newFineHistogram()} })
 	count(group.waits, waitUs)
 	group.requests, group.bytes = group.requests+int64(r.Requests), group.bytes+int64(r.Bytes)
+	group.surveys += int64(r.Surveys)
 	t.addToSecond(r, cmp.Or(r.Group, GroupPlain), waitUs)
 }
 
@@ -211,7 +213,8 @@ func (t *tally) result() *Result {
 		r.Groups = map[string]Group{}
 		for name, g := range t.groups {
 			n := g.waits.TotalCount()
-			r.Groups[name] = Group{waitsOf(g.waits, time.Microsecond), n, math.Round(100*float64(g.requests)/float64(n)) / 100, g.bytes / n}
+			each := func(count int64) float64 { return math.Round(100*float64(count)/float64(n)) / 100 }
+			r.Groups[name] = Group{waitsOf(g.waits, time.Microsecond), n, each(g.requests), each(g.surveys), g.bytes / n}
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {

@@ -98,12 +98,15 @@ for (const [state, third, timeoutMs] of [
   });
 }
 
-test("liars hide no account that a busy honest gateway has", async (t) => {
-  let honest = refusing("overloaded", "3"); // with its jitter, that ends within the 4 s that a busy gateway gets
-  const { client, settle } = start(t, { first: denying, second: denying, honest: (request) => honest(request) });
-  setTimeout(() => (honest = having(4)), 3000);
-  assert.equal((await settle(client.account(payer.address))).nonce, 12);
-});
+for (const retryAfter of ["1", "3"])
+  for (const readyAtMs of [3000, 3990])
+    test(`liars hide no account that a busy honest gateway has: ${retryAfter} s, ready at ${readyAtMs}`, async (t) => {
+      if (readyAtMs > 3000) t.mock.method(Math, "random", () => 0); // so that a round comes just before that
+      let honest = refusing("overloaded", retryAfter);
+      const { client, settle } = start(t, { first: denying, second: denying, honest: (request) => honest(request) });
+      setTimeout(() => (honest = having(4)), readyAtMs);
+      assert.equal((await settle(client.account(payer.address))).nonce, 12);
+    });
 
 test("a liar that is listed first gives a new client no old balance", async (t) => {
   const { client, settle } = start(t, { liar: having(2), honest: having(4) });
