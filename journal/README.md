@@ -575,9 +575,14 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [explorer-7](bug-72e50e95-explorer-7.md) | The winner of an orphaned base block was not marked. |
 | [explorer-8](bug-72e50e95-explorer-8.md) | On a phone a balance broke before its last digit. |
 | [gateway-1](bug-72e50e95-gateway-1.md) | An empty batch panicked the handler. |
+| [gateway-2](bug-72e50e95-gateway-2.md) | HTTP/2 cut off a reply that its client was still taking. |
 | [gateway-3](bug-72e50e95-gateway-3.md) | A gateway that was cut off told its streams "no news". |
 | [gateway-4](bug-72e50e95-gateway-4.md) | SIGTERM in an outage answered none of the waits that were sent again. |
+| [gateway-5](bug-72e50e95-gateway-5.md) | A batch's bundle did not prove the status that came with it. |
+| [gateway-6](bug-72e50e95-gateway-6.md) | After an overload, an HTTP/2 connection stayed limited to one stream. |
 | [gateway-7](bug-72e50e95-gateway-7.md) | A plain restart ended waits by id with `not_found`. |
+| [gateway-8](bug-72e50e95-gateway-8.md) | A client with `Connection: close` did not hear `overloaded`. |
+| [gateway-9](bug-72e50e95-gateway-9.md) | Two kinds of bad request got no problem document. |
 | [giving-up-a-lock](bug-72e50e95-giving-up-a-lock.md) | Signers that gave up a lock replaced a confirmed block. |
 | [keeping-1](bug-72e50e95-keeping-1.md) | An earlier holder's dead url stopped the next holder's webhooks. |
 | [keeping-2](bug-72e50e95-keeping-2.md) | A fast clock gave Bo's deposit to Ana. |
@@ -601,6 +606,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [leads-6](bug-72e50e95-leads-6.md) | `notify --from` above the tip hid later deposits. |
 | [login-1](bug-72e50e95-login-1.md) | A connection that ended at its login crashed a TypeScript replica. |
 | [money-1](bug-72e50e95-money-1.md) | A gateway that lacked blocks refused confirmed transfers as `frozen`, `not_frozen` or `not_open`. |
+| [money-2](bug-72e50e95-money-2.md) | A batch of 8,192 valid transfers was refused whole. |
 | [money-3](bug-72e50e95-money-3.md) | The program died of SIGILL on a processor without ADX. |
 | [money-4](bug-72e50e95-money-4.md) | One valid freeze made every later audit panic. |
 | [money-5](bug-72e50e95-money-5.md) | Frozen money was left out of a new network, with no warning. |
@@ -639,6 +645,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [proofs-7](bug-72e50e95-proofs-7.md) | A stale proof passed for "not frozen". |
 | [record-1](bug-72e50e95-record-1.md) | A gateway that was cut off gave an old `/v1/currencies` as the present. |
 | [record-2](bug-72e50e95-record-2.md) | A short cut ended a wait by id with `not_found`. |
+| [record-3](bug-72e50e95-record-3.md) | After a restart, `proof=true` left out the proofs of the newest blocks. |
 | [record-4](bug-72e50e95-record-4.md) | After a power cut, one dead gateway stops the chain (open). **Open.** |
 | [record-7](bug-72e50e95-record-7.md) | Old disks replaced a payment that a newly listed gateway remembered. |
 | [record-8](bug-72e50e95-record-8.md) | Old disks on every node lose a confirmed payment (open). **Open.** |

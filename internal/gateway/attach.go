@@ -12,7 +12,7 @@ import (
 
 // ProofParams ask for the proof in the reply to a submission, which saves a wallet a round trip.
 //
-// Only blocks that are in memory are proven this way, so a sender cannot choose the cost by sending old transfers
+// Only recent blocks are proven this way, so a sender cannot choose the cost by sending old transfers
 // again. A proof that cannot be made, or that the client has no room for, is left out and never fails the reply.
 type ProofParams struct {
 	KnownSignersParam
@@ -21,7 +21,7 @@ type ProofParams struct {
 
 // attachedReceipt returns a transfer's receipt, or nil.
 func (req *request) attachedReceipt(l *lookup, v verdict, known string) codec.Value {
-	if l.entry == nil || !req.history.InMemory(v.Height) {
+	if l.entry == nil || !req.history.IsRecent(v.Height) {
 		return nil
 	}
 	receipt, err := req.prover(v.state, known).Receipt(l.entry)
@@ -41,18 +41,17 @@ func (s *submission) shortReceipt(l *lookup, v verdict) (codec.Value, bool) {
 	return receipt, receipt != nil
 }
 
-// attachedBundle returns the bundle of a batch's confirmed transfers, or nil.
-func (s *submission) attachedBundle(lookups []*lookup, results []api.Result) codec.Value {
-	now := s.now()
+// attachedBundle returns the bundle of a batch's confirmed transfers, or nil. It proves the statuses that they have in a state.
+func (s *submission) attachedBundle(lookups []*lookup, results []api.Result, now *state) codec.Value {
 	var entries []*history.Entry
 	for i, l := range lookups {
-		if height := results[i].Height; height <= now.shownHeight() && s.history.InMemory(height) {
+		if height := results[i].Height; height <= now.shownHeight() && s.history.IsRecent(height) {
 			entries = append(entries, l.entry)
 		}
 	}
 	slices.SortFunc(entries, func(a, b *history.Entry) int { return cmp.Compare(a.Place, b.Place) })
 	entries = slices.CompactFunc(entries, func(a, b *history.Entry) bool { return a.Place == b.Place })
-	bundle, err := s.prover(now, s.knownSigners).BundleOf(entries, cmp.Or(s.goal.status, api.Confirmed) != api.Confirmed)
+	bundle, err := s.prover(now, s.knownSigners).BundleOf(entries, true)
 	if err != nil || len(entries) == 0 {
 		return nil
 	}

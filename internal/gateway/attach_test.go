@@ -77,3 +77,42 @@ func TestSendingAnOldTransferAgainBuysNoProof(t *testing.T) {
 	require.Equal(t, []string{api.Confirmed, ""}, []string{reply.Status, reply.Receipt})
 	require.Empty(t, s.sendBatch("?proof=true", old).Bundle)
 }
+
+func TestABatchsBundleProvesTheStatusOfEachResult(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	transfers, statuses := []ledger.Transfer{s.pay(0, 1, 0), s.pay(0, 1, 1), s.pay(0, 1, 2)}, []string{api.Final, api.Anchored, api.Confirmed}
+	s.seal(transfers[0])
+	s.anchor(ledger.FinalDepth)
+	s.seal(transfers[1])
+	s.anchor(1)
+	s.seal(transfers[2])
+	s.settle().eventually(func() bool { return s.now().status(1) == api.Final && s.now().status(2) == api.Anchored })
+	for _, query := range []string{"?proof=true", "?proof=true&wait=confirmed"} {
+		reply := s.sendBatch(query, transfers...)
+		bundle, err := ledger.ParseBundle(unhex(t, reply.Bundle))
+		require.NoError(t, err)
+		blocks, err := ledger.NewVerifier(s.genesis).Bundle(bundle)
+		require.NoError(t, err)
+		for i, status := range statuses {
+			require.Equal(t, status, reply.Results[i].Status)
+			require.Equal(t, status, blocks[i][0].Claimed(), query)
+		}
+	}
+}
+
+func TestRecentTransfersComeWithTheirProofsAfterARestart(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, old, recent := w.open(), w.pay(0, 1, 0), w.pay(0, 1, 1)
+	w.seal(old)
+	w.seal(recent)
+	for range history.RecentBlocks - 1 {
+		w.seal()
+	}
+	receipt := as[api.Receipt](s.settle().about(recent, "/receipt")).Receipt
+	s.stop()
+	s = w.openOn(s.disk).settle()
+	require.Equal(t, receipt, as[api.Result](s.send(recent, "?proof=true")).Receipt)
+	require.Equal(t, []ledger.Transfer{recent}, s.proven(s.sendBatch("?proof=true", old, recent)))
+}

@@ -11,13 +11,15 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // The bounds on requests' bodies.
 const (
 	maxBodyBytes   = 16 << 10
-	maxBatchBytes  = 8 << 20
 	maxSwitchBytes = 1 << 20
+	// A batch has room for its largest transfers in hex, each with quotes, a comma and a line of its own.
+	maxBatchBytes = api.MaxBatch * (2*ledger.MaxTransferBytes + 32)
 )
 
 const (
@@ -98,7 +100,7 @@ func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
 	case front.TooLarge:
 		refusal = api.NewProblem(api.CodeTooLarge, "the request is larger than this call takes; /openapi.json says what it does")
 	case front.Malformed:
-		refusal = malformed("this is not an HTTP request")
+		refusal = malformed("this is not an HTTP request, or its body's chunks are not well formed")
 	case front.TooSlow:
 		refusal = api.NewProblem(api.CodeUnavailable, "the request's body took too long to arrive; try again")
 	case front.Failed:

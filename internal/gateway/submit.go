@@ -289,13 +289,13 @@ func (s *submission) wait(lookups []*lookup) front.Result {
 
 func (s *submission) answer(lookups []*lookup) (any, error) {
 	if s.batch {
-		results := s.results(lookups)
+		results, now := s.results(lookups)
 		answer := proven{reply: &api.BatchReply{Results: results}, member: "bundle", optional: true}
 		if s.proof && len(lookups) == 1 {
-			answer.proof, answer.short = s.shortReceipt(lookups[0], verdict{Result: results[0], state: s.now()})
+			answer.proof, answer.short = s.shortReceipt(lookups[0], verdict{Result: results[0], state: now})
 		}
 		if s.proof && !answer.short {
-			answer.proof = s.attachedBundle(lookups, results)
+			answer.proof = s.attachedBundle(lookups, results, now)
 		}
 		return answer, nil
 	}
@@ -314,7 +314,8 @@ func (s *submission) answer(lookups []*lookup) (any, error) {
 	return answer, nil
 }
 
-func (req *request) results(lookups []*lookup) []api.Result {
+// results also returns the one state that all their statuses are from. Others may come and go while a batch is concluded.
+func (req *request) results(lookups []*lookup) ([]api.Result, *state) {
 	results := make([]api.Result, len(lookups))
 	for i, l := range lookups {
 		v, refusal := req.conclude(l)
@@ -327,5 +328,11 @@ func (req *request) results(lookups []*lookup) []api.Result {
 			}
 		}
 	}
-	return results
+	now := req.now()
+	for i := range results {
+		if r := &results[i]; r.Height > 0 && r.Height <= now.shownHeight() {
+			r.Status = now.status(r.Height)
+		}
+	}
+	return results, now
 }

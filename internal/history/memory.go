@@ -31,6 +31,8 @@ type memory struct {
 	blocks   []*recentBlock // consecutive and ending with the tip, or none
 	digests  []*digest      // oldest first, of those blocks and some before
 	replaced chan struct{}  // closed when there is a newer one
+
+	recentFloor func() uint64 // the highest block that is not recent
 }
 
 type recentBlock struct {
@@ -70,8 +72,36 @@ func (b *recentBlock) entry(position int) *Entry {
 
 func (s *Store) recent(height uint64) *recentBlock { return s.memory.Load().block(height) }
 
-// InMemory reports whether a block is so recent that its transfers can be found and proven without reading them.
-func (s *Store) InMemory(height uint64) bool { return s.recent(height) != nil }
+// IsRecent reports whether a block is in memory, or would be but for a start or a leap. There are so few that proving
+// their transfers takes little reading.
+func (s *Store) IsRecent(height uint64) bool {
+	m := s.memory.Load()
+	return height > 0 && height <= m.tip && (height > m.floor() || height > m.recentFloor())
+}
+
+func (s *Store) newMemory(tip uint64) *memory {
+	m := &memory{tip: tip, replaced: make(chan struct{})}
+	m.recentFloor = sync.OnceValue(func() uint64 { return s.recentFloorOf(m) })
+	return m
+}
+
+// recentFloorOf counts on below the blocks in memory, by their heads.
+func (s *Store) recentFloorOf(m *memory) uint64 {
+	floor, transfers := m.floor(), 0
+	for _, b := range m.blocks {
+		transfers += len(b.ids)
+	}
+	for ; floor > 0 && m.tip-floor < RecentBlocks; floor-- {
+		signed, err := s.chain.Signed(floor)
+		if err != nil {
+			break
+		}
+		if transfers += int(signed.Count); transfers > recentTransfers {
+			break
+		}
+	}
+	return floor
+}
 
 // FindInMemory is Reader.Find for a caller that may not wait. Nil proves nothing.
 func (s *Store) FindInMemory(id ledger.Hash, in chain.Span) *Entry {
@@ -85,7 +115,7 @@ func (s *Store) Advance(tip uint64, keep bool) {
 	if tip == old.tip {
 		return
 	}
-	next := &memory{tip: tip, replaced: make(chan struct{})}
+	next := s.newMemory(tip)
 	if keep {
 		blocks := s.extend(old, tip)
 		next.digests = s.withDigests(old, blocks)

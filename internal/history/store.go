@@ -88,7 +88,7 @@ func Open(config Config) (*Store, error) {
 		s.older = s.borrowFrom(config.Keepers)
 	}
 	s.announceIndex()
-	s.memory.Store(&memory{tip: tip.Height, replaced: make(chan struct{})})
+	s.memory.Store(s.newMemory(tip.Height))
 	return s, nil
 }
 

@@ -13,10 +13,10 @@ import (
 )
 
 // Call has an ordinary handler answer the request, in a Pending's slot. It returns the response and
-// the pattern that a ServeMux chose, or false if the target is no URL.
+// the pattern that a ServeMux chose, or false if the target is no URL with a path.
 func (r *Request) Call(ctx context.Context, handler http.Handler) (response Response, pattern string, ok bool) {
 	target, err := url.ParseRequestURI(r.Target)
-	if err != nil {
+	if err != nil || !strings.HasPrefix(target.Path, "/") {
 		return Response{}, "", false
 	}
 	request := (&http.Request{

@@ -14,7 +14,7 @@ package front
 //   - Bytes read, and HTTP/2 frames. Time: A slot, for 5 ms at a time. Memory: 96 KiB of headers, in 128 fields; 500
 //     streams, and 8 beyond those read for a client that is 250 ms behind. Bytes that the gateway sends: One frame for each
 //     ping or setting.
-//   - Body. Time: 15 s to arrive. Memory: 16 KiB; 8 MiB for a batch; 1 MiB for a switch. All that requests hold shares 256
+//   - Body. Time: 15 s to arrive. Memory: 16 KiB; 11 MiB for a batch; 1 MiB for a switch. All that requests hold shares 256
 //     MiB.
 //   - Submission. Time: In proportion to its transfers, in any order: 8,192 at most, and others get a turn after each 1,024.
 //     The dearest is one signature checked alone. Memory: 448 bytes for each transfer. Bytes that the gateway sends: A
@@ -34,8 +34,8 @@ package front
 //     client's pace. Bytes that the gateway sends: What its client takes.
 //   - Read. Time: A slot. A page has at most 1,000 rows, or 4,096 receipts, or 100 bids for each base block. A whole proof
 //     also has each change of signers, 83 KB with 200 of them, which only 70% of weight can add to. Memory: The reply, until
-//     it is taken: 30 s, and 1 s more for each 100 KiB. A list of blocks is charged 6 KiB for each before it is read. Bytes
-//     that the gateway sends: A page, or one block.
+//     it is taken, or its connection has taken nothing for 30 s. A list of blocks is charged 6 KiB for each before it is
+//     read. Bytes that the gateway sends: A page, or one block.
 //
 // # Who gives way
 //

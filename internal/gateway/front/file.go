@@ -15,7 +15,7 @@ type file interface {
 	ReadNow(buffer []byte) int
 	Empty() bool
 	WriteNow(data []byte) int
-	WriteBy(deadline time.Time, data []byte) error
+	WriteBy(deadline time.Time, data []byte) (int, error)
 	Control(use func(fd uintptr)) error
 	CloseWrite() error
 	Close() error
@@ -89,11 +89,11 @@ func (f *netFile) WriteNow(data []byte) int {
 	return max(f.out.n, 0)
 }
 
-func (f *netFile) WriteBy(deadline time.Time, data []byte) error {
+func (f *netFile) WriteBy(deadline time.Time, data []byte) (int, error) {
 	_ = f.SetWriteDeadline(deadline)
-	_, err := f.Write(data)
+	n, err := f.Write(data)
 	_ = f.SetWriteDeadline(time.Time{})
-	return err
+	return n, err
 }
 
 func (f *netFile) Control(use func(fd uintptr)) error { return f.raw.Control(use) }

@@ -70,3 +70,14 @@ func TestAnHTTP2ClientThatWaitsForLeaveToSendItsBodyGetsIt(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, "ok", content(t, response))
 }
+
+func TestBadChunksAreRefusedAndEndTheirConnection(t *testing.T) {
+	t.Parallel()
+	s := open(t, Config{})
+	for _, chunks := range []string{"x\r\nok\r\n0\r\n\r\n", "1\r\nlonger\r\n0\r\n\r\n", "0\r\n" + strings.Repeat("A: b\r\n", 200) + "\r\n"} {
+		input := bufio.NewReader(s.send(1, "POST / HTTP/1.1\r\nHost: g\r\nTransfer-Encoding: chunked\r\n\r\n"+chunks+get("/slow")))
+		require.EqualValues(t, Malformed, s.read(input))
+		_, err := input.ReadByte()
+		require.ErrorIs(t, err, io.EOF)
+	}
+}

@@ -93,9 +93,13 @@ func (c *conn) earnCredit() {
 	}
 }
 
-// regainCredit is for a connection that has opened no stream lately, unless that is because it has not been read.
+// regainCredit is for a connection that has opened no stream lately, unless that is because it has not been read. One that was
+// swamped first gets back the credit that it has, since its client may have nothing to send that could be read in time.
 func (c *conn) regainCredit() {
-	if !c.socket.queued.Load() && c.unbegun.Load() == 0 {
+	if c.socket.queued.Load() || c.unbegun.Load() > 0 {
+		return
+	}
+	if !c.swamped.Swap(false) {
 		c.credit.Store(min(4*c.credit.Load(), MaxConnectionStreams))
 	}
 }

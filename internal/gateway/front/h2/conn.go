@@ -76,8 +76,11 @@ type Host interface {
 	// Credit is how many streams the client should open beyond those that are open. Below 0, it should not even replace those
 	// as they end, but for the last. It is asked on any goroutine.
 	Credit() int
-	// CreditUnused says, on any goroutine, that a client has had room for more streams for a while, and opened none.
+	// CreditUnused says, on any goroutine, that a client has had room for more streams for a while, and opened none. So it
+	// does while Credit is below 0, which leaves a client no room.
 	CreditUnused()
+	// Taken says that the client has made room for more of a reply that was waiting for a window.
+	Taken()
 	// Open is given each new stream, on the goroutine that reads. It must see to it that the stream
 	// is sent a whole reply or is reset. If the request has no body, the Receiver is told so next.
 	Open(*Stream, Head) Receiver
@@ -133,7 +136,7 @@ func (c *Conn) Greet(host Host, config *Config) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.idleTimer = time.AfterFunc(config.IdleTimeout, c.leaveIfIdle)
-	c.allowed = min(host.Credit(), config.MaxStreams)
+	c.allowed = min(max(host.Credit(), 1), config.MaxStreams)
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.allowed)},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(config.MaxHeaderBytes)},
@@ -170,10 +173,11 @@ func (c *Conn) grantCredit() {
 func (c *Conn) watchCredit() {
 	c.watchesCredit = true
 	lastID, hadRoom := c.lastID, len(c.streams) < c.allowed
+	heldToOne := c.host.Credit() < 0
 	c.config.watches.add(func() {
 		c.mu.Lock()
 		defer c.unlock()
-		if hadRoom && c.lastID == lastID {
+		if (hadRoom || heldToOne) && c.lastID == lastID {
 			c.host.CreditUnused()
 		}
 		c.watchesCredit = false

@@ -46,6 +46,7 @@ func (*host) Overdue() bool { return false }
 
 func (*host) Credit() int   { return 1 << 20 }
 func (*host) CreditUnused() {}
+func (*host) Taken()        {}
 
 func (*host) Yield() bool { return true }
 

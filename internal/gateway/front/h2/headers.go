@@ -17,6 +17,7 @@ type Head struct {
 	Target       string              // the path and query, as sent
 	Header       []hpack.HeaderField // with names in lower case
 	Length       int64               // of the body; -1 if the client has not said
+	TooLarge     bool                // it was over the limits, so any of the above may be missing, and it must be refused
 }
 
 // Get returns the first value of a header, whose name must be given in lower case.
@@ -36,7 +37,7 @@ type headers struct {
 	endsStream bool
 	scheme     string
 	pseudo     uint8 // a bit for each of pseudoNames that it has
-	malformed  bool  // or too large
+	malformed  bool
 	fields     int
 	leftBytes  int
 }
@@ -59,16 +60,17 @@ func (c *Conn) expand(h *headers, block []byte) error {
 func (h *headers) add(field hpack.HeaderField) {
 	const usualFields = 4
 	h.fields, h.leftBytes = h.fields+1, h.leftBytes-int(field.Size())
-	h.malformed = h.malformed || h.leftBytes < 0 || !isValid(field)
 	switch {
-	case h.malformed:
+	case h.malformed || h.TooLarge:
+	case h.leftBytes < 0 || len(h.Header) == MaxFields:
+		h.TooLarge = true
+	case !isValid(field) || onlyForHTTP1(field):
+		h.malformed = true
 	case field.IsPseudo():
 		i, values := slices.Index(pseudoNames[:], field.Name), [len(pseudoNames)]*string{&h.Method, &h.Target, &h.scheme, &h.Host}
 		if h.malformed = i < 0 || h.pseudo&(1<<i) != 0 || len(h.Header) > 0; !h.malformed {
 			*values[i], h.pseudo = field.Value, h.pseudo|1<<i
 		}
-	case len(h.Header) == MaxFields || onlyForHTTP1(field):
-		h.malformed = true
 	case h.Header == nil:
 		h.Header = append(make([]hpack.HeaderField, 0, usualFields), field)
 	default:
@@ -117,7 +119,7 @@ func (c *Conn) receiveHeaders(h *headers) (none arrival, err error) {
 		return none, errProtocol
 	case s != nil && s.complete:
 		return none, s.violation(http2.ErrCodeStreamClosed)
-	case s != nil && (!h.endsStream || h.pseudo != 0 || h.malformed):
+	case s != nil && (!h.endsStream || h.pseudo != 0 || h.malformed || h.TooLarge):
 		return none, s.violation(http2.ErrCodeProtocol)
 	case s != nil:
 		return s.receive(nil, 0, true) // trailers
@@ -135,7 +137,7 @@ func (c *Conn) receiveHeaders(h *headers) (none arrival, err error) {
 
 func (c *Conn) open(h *headers) (none arrival, err error) {
 	s := &Stream{conn: c, id: h.id, headOnly: h.Method == http.MethodHead, receiveWindow: window{size: streamWindowBytes}}
-	if h.malformed || h.Method == "" || h.Target == "" || h.scheme == "" {
+	if h.malformed || !h.TooLarge && (h.Method == "" || h.Target == "" || h.scheme == "") {
 		return none, s.violation(http2.ErrCodeProtocol)
 	}
 	h.Length = -1

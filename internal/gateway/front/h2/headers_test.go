@@ -29,10 +29,6 @@ func TestABlockThatCannotBeDecodedIsRefused(t *testing.T) {
 }
 
 func TestMalformedHeadersCostOnlyTheirOwnStream(t *testing.T) {
-	many := make([]hpack.HeaderField, MaxFields+1)
-	for i := range many {
-		many[i].Name = "a"
-	}
 	for name, fields := range map[string][]hpack.HeaderField{
 		"a capital":        {{Name: "Accept"}},
 		"no name":          {{}},
@@ -40,8 +36,6 @@ func TestMalformedHeadersCostOnlyTheirOwnStream(t *testing.T) {
 		"a second path":    {{Name: ":path", Value: "/other"}},
 		"a late host":      {{Name: "a"}, {Name: ":authority", Value: "late"}},
 		"a reply's status": {{Name: ":status", Value: "200"}},
-		"too many":         many,
-		"too long":         {{Name: "a", Value: strings.Repeat("b", 5000)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := generous()
@@ -51,6 +45,34 @@ func TestMalformedHeadersCostOnlyTheirOwnStream(t *testing.T) {
 			require.Equal(t, http2.ErrCodeProtocol, next[*http2.RSTStreamFrame](t, r).ErrCode)
 			require.NoError(t, writeRequest(r.Framer, 3, true))
 			require.EqualValues(t, 3, next[*http2.HeadersFrame](t, r).StreamID)
+		})
+	}
+}
+
+func TestHeadersOverTheLimitsAreDroppedAndTheirRequestCanBeRefused(t *testing.T) {
+	many := make([]hpack.HeaderField, MaxFields+1)
+	for i := range many {
+		many[i].Name = "a"
+	}
+	for name, fields := range map[string][]hpack.HeaderField{
+		"too many": many,
+		"too long": {{Name: "a", Value: strings.Repeat("b", 5000)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config, heads := generous(), make(chan Head, 2)
+			config.MaxHeaderBytes = 5000
+			r := dialRaw(t, config, &host{answer: func(s *Stream, head Head, _ []byte) {
+				heads <- head
+				echo(s, head, nil)
+			}})
+			require.NoError(t, writeRequest(r.Framer, 1, true, fields...))
+			require.NoError(t, writeRequest(r.Framer, 3, true, fields[1:]...))
+			for _, id := range []uint32{1, 3} {
+				require.Equal(t, id, next[*http2.HeadersFrame](t, r).StreamID)
+				head := <-heads
+				require.Equal(t, id == 1, head.TooLarge)
+				require.Len(t, head.Header, len(fields)-1)
+			}
 		})
 	}
 }

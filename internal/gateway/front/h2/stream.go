@@ -191,6 +191,9 @@ func (c *Conn) resumeWriters() {
 		for _, s := range c.writers {
 			wrote = s.writeFrame() || wrote
 		}
+		if wrote {
+			c.host.Taken()
+		}
 		c.dropWriters()
 	}
 }

@@ -111,22 +111,22 @@ func (s *Socket) WriteNow(data []byte) int {
 }
 
 // WriteBy writes everything, or returns os.ErrDeadlineExceeded.
-func (s *Socket) WriteBy(deadline time.Time, data []byte) error {
+func (s *Socket) WriteBy(deadline time.Time, data []byte) (written int, _ error) {
 	s.wantsRoom.Store(true)
 	defer s.wantsRoom.Store(false)
-	for len(data) > 0 {
-		n, err := s.call(WriteNow, data)
-		if data = data[n:]; wouldBlock(err) {
+	for written < len(data) {
+		n, err := s.call(WriteNow, data[written:])
+		if written += n; wouldBlock(err) {
 			select {
 			case <-s.hasRoom:
 			case <-time.After(time.Until(deadline)):
-				return os.ErrDeadlineExceeded
+				return written, os.ErrDeadlineExceeded
 			}
 		} else if err != nil {
-			return err
+			return written, err
 		}
 	}
-	return nil
+	return written, nil
 }
 
 func (s *Socket) noteRoom() {

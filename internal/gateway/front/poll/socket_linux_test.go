@@ -82,10 +82,12 @@ func TestAWriteWaitsForRoomUntilItsDeadline(t *testing.T) {
 		assert.NoError(t, err)
 		_, _ = client.Write([]byte{1})
 	}()
-	require.NoError(t, s.WriteBy(time.Now().Add(time.Minute), data))
-	_, err := s.Read(make([]byte, 1))
+	written, err := s.WriteBy(time.Now().Add(time.Minute), data)
+	require.NoError(t, err)
+	require.Equal(t, len(data), written)
+	_, err = s.Read(make([]byte, 1))
 	for err == nil {
-		err = s.WriteBy(time.Now().Add(50*time.Millisecond), data)
+		_, err = s.WriteBy(time.Now().Add(50*time.Millisecond), data)
 	}
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
@@ -97,7 +99,10 @@ func TestClosingEndsEveryWait(t *testing.T) {
 		_, err := s.Read(make([]byte, 1))
 		ended <- err
 	}()
-	go func() { ended <- s.WriteBy(time.Now().Add(time.Minute), make([]byte, 64<<20)) }()
+	go func() {
+		_, err := s.WriteBy(time.Now().Add(time.Minute), make([]byte, 64<<20))
+		ended <- err
+	}()
 	require.Eventually(t, func() bool { return s.state.Load() == blocked && s.wantsRoom.Load() }, time.Minute, time.Millisecond)
 	require.NoError(t, s.Close())
 	require.ErrorIs(t, <-ended, net.ErrClosed)

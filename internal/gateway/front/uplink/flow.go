@@ -43,6 +43,7 @@ func (f *Flow) Close() {
 // Progress is what a kernel knows of a connection.
 type Progress struct {
 	AcknowledgedBytes uint64
+	UnsentBytes       uint32
 	Client            uint64 // whose it is
 	Slow              bool   // its client is very far away, or is not reading, so its lateness says nothing of the link
 }

@@ -13,5 +13,5 @@ func ProgressOf(fd uintptr) (Progress, bool) {
 		return Progress{}, false
 	}
 	far := time.Duration(info.Min_rtt)*time.Microsecond > lookEvery
-	return Progress{AcknowledgedBytes: info.Bytes_acked, Slow: far || info.Snd_wnd < info.Snd_mss}, true
+	return Progress{AcknowledgedBytes: info.Bytes_acked, UnsentBytes: info.Notsent_bytes, Slow: far || info.Snd_wnd < info.Snd_mss}, true
 }
