@@ -137,25 +137,35 @@ func (n *Stopped) ReadBase(ctx context.Context) error {
 		return err
 	case !n.base.Current():
 		return n.base.Failing()
-	case n.isSimulated && n.base.MayLag():
+	case !n.isSimulated:
+		return nil
+	}
+	// A role that lost its data may since have mined a heavier fork. No reorg of its own making is as deep.
+	lost := n.base.MayLag()
+	err := n.base.Fork().Orphans(func(_ *base.Block, depth uint64) { lost = lost || depth >= ledger.FinalDepth })
+	if lost {
 		return errors.New("the base role has lost blocks that this node once read")
 	}
-	return nil
+	return err
 }
 
 // HighestAnchor returns the highest block above the tip that the tip's signers have certified, and whose anchor is above a
-// base height. It returns the tip's height if there is none.
-func (n *Stopped) HighestAnchor(aboveBase uint64) uint64 {
+// base height, or in a block that the base chain has dropped: a certificate is as good there. It returns the tip's height if there is none.
+func (n *Stopped) HighestAnchor(aboveBase uint64) (uint64, error) {
 	tip, fork := n.Chain.Tip(), n.base.Fork()
 	highest := tip.Height
-	for block := fork.Tip(); block != nil && block.Height > aboveBase; block = fork.At(block.Height - 1) {
+	read := func(block *base.Block) {
 		for _, a := range block.Anchors {
 			if a.Height > highest && a.Verify(tip.Genesis.ChainID(), tip.Signers) == nil {
 				highest = a.Height
 			}
 		}
 	}
-	return highest
+	for block := fork.Tip(); block != nil && block.Height > aboveBase; block = fork.At(block.Height - 1) {
+		read(block)
+	}
+	err := fork.Orphans(func(block *base.Block, _ uint64) { read(block) })
+	return highest, err
 }
 
 // JudgeAnchors judges the node's copy of the base chain by its own chain, and by any heads that follow its tip. It also

@@ -254,3 +254,44 @@ func TestABaseRoleThatHasLostItsBlocksCannotVouchForADisk(t *testing.T) {
 	survey.WithoutBase = true
 	s.writes(7, survey)
 }
+
+// withNewBase gives a survivor a base role that has lost its data, and has since mined some blocks.
+func (s survivor) withNewBase(blocks int) {
+	base, err := simchain.Open(simchain.Config{Genesis: s.Genesis})
+	require.NoError(s.t, err)
+	for range blocks {
+		require.NoError(s.t, base.Mine(s.t.Context()))
+	}
+	server := httptest.NewServer(base.Handler())
+	s.t.Cleanup(server.Close)
+	s.config.Base.URL = server.URL
+}
+
+func TestABaseRoleThatHasOvertakenItsLostBlocksCannotVouchEither(t *testing.T) {
+	r := newRuin(t)
+	s, survey := r.survivor(gateway, 7), Survey{Lost: []string{ana, bo, producer}}
+	for range ledger.FinalDepth {
+		require.NoError(t, r.base.Mine(t.Context()))
+	}
+	s.writes(7, survey)
+	s.withNewBase(2 * ledger.FinalDepth)
+	s.refuses("has lost blocks", survey)
+	s.refuses("has lost blocks", survey) // though its copy is now on the new fork
+	survey.WithoutBase = true
+	s.writes(7, survey)
+}
+
+func TestAnAnchorThatTheBaseChainDroppedStillShowsALaterBlock(t *testing.T) {
+	r := newRuin(t)
+	early, late, survey := r.survivor(gateway, 7), r.survivor(gateway, 7), Survey{Lost: []string{ana, bo, producer}}
+	early.writes(7, survey)
+	r.post(r.Anchor(9))
+	late.refuses("reached block 9", survey)
+	late.withNewBase(3)
+	late.refuses("reached block 9", survey)
+	require.EqualValues(t, 9, tips(late)[0].CertifiedHeight)
+
+	t.Log("An ordinary reorg is no reason to refuse.")
+	early.withNewBase(3)
+	early.writes(7, survey)
+}

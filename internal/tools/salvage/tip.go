@@ -82,7 +82,11 @@ func examine(node *service.Stopped) (*disk, error) {
 	anchored := sort.Search(math.MaxInt, func(height int) bool { return !d.anchors.HasAnchorAbove(uint64(height)) })
 	// A signer signs a block only once its parent has a certificate.
 	certified := max(last.Height, uint64(anchored), d.anchors.FinalHeight, max(node.Signed.Height, 1)-1)
-	certified = max(certified, node.HighestAnchor(d.anchors.Fork.Tip().Height)) // judging stops at the first anchor whose heads are missing
+	unjudged, err := node.HighestAnchor(d.anchors.Fork.Tip().Height) // judging stops at the first anchor whose heads are missing
+	if err != nil {
+		return nil, err
+	}
+	certified = max(certified, unjudged)
 	if reached != nil {
 		certified = max(certified, reached.Height)
 	}
