@@ -1,0 +1,13 @@
+# Final receipts stopped verifying after the base role's clock was ahead
+
+**Found by** a model that tested the operators' tools, and wrote none of them.
+
+**How it showed.** The clock was a day ahead for 5 s. A receipt that became final afterwards did not verify once its signers had retired.
+
+**Cause.** The simulator dated no block before its parent, so one date held all later ones ahead. Wallets compare those with the date of the retirement.
+
+**Fix.** Dates come back after a leap: when the blocks that are dated ahead all fit in the time since the block before them. Dropping the floor altogether was not chosen, since a clock that is behind would then let retired keys forge a final receipt. A bound on each step would do the same after an outage.
+
+**Test.** `TestDatesComeBackAfterAClockThatWasAheadAndNeverFollowOneThatIsBehind`.
+
+**Cost.** A clock that is set back into the last gap between blocks passes for a leap. A receipt whose six base blocks include a misdated one may still have to be fetched again.
