@@ -32,6 +32,8 @@ type Additions struct {
 	Currencies Currencies
 	// Joining are the nodes that the next switch may make signers or listed gateways. See NoticeRuleVersion.
 	Joining []Key
+	// NoticeID tells one proposal's notice from another's. Its change carries the same, and can follow no other notice.
+	NoticeID Hash
 }
 
 // A GatewayRate is the promise to one listed gateway, in transfers a second.
@@ -55,6 +57,7 @@ func (a *Additions) fields() []layout {
 		a.Pace.Code,
 		a.Currencies.Code,
 		func(c *codec.Codec) { codec.List(c, &a.Joining, maxJoining) },
+		a.NoticeID.Code,
 	}
 }
 

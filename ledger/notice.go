@@ -48,6 +48,31 @@ func (t *Tip) NoticeFor(change *Switch) *Switch {
 	return &Switch{Epoch: t.NextEpochNumber() + 1, Settings: &settings}
 }
 
+// Tie returns a notice and its change, without approvals, with a NoticeID that no other pair has. The change is approved two
+// epochs ahead, so without that it could follow any notice of its newcomers, though the signers had given it up.
+func Tie(notice, change *Switch) (tiedNotice, tiedChange *Switch) {
+	untied := Switch{Epoch: notice.Epoch + 1, Signers: change.Signers, Settings: change.Settings}
+	mark := func(s Switch) *Switch {
+		additions := s.Settings.Additions()
+		additions.NoticeID, s.Settings = untied.Statement().Hash, new(*s.Settings)
+		s.Settings.setAdditions(additions)
+		return &s
+	}
+	return mark(Switch{Epoch: notice.Epoch, Settings: notice.Settings}), mark(untied)
+}
+
+// checkNotice fails if a switch does not follow the notice that it needs. Only a notice may bring a new NoticeID.
+func (t *Tip) checkNotice(change *Switch) error {
+	if t.NoticeFor(change) != nil {
+		return errors.New("the switch adds a signer or listed gateway that no notice has named")
+	}
+	if next := change.Settings.Additions(); len(next.Joining) == 0 && next.NoticeID != (Hash{}) &&
+		t.Settings.RuleVersion >= NoticeRuleVersion && next.NoticeID != t.Settings.Additions().NoticeID {
+		return errors.New("the switch was approved to follow another notice")
+	}
+	return nil
+}
+
 // DropNotice has the settings name nobody as joining.
 func (s *Settings) DropNotice() {
 	if a := s.Additions(); len(a.Joining) > 0 {
@@ -58,8 +83,8 @@ func (s *Settings) DropNotice() {
 
 func (s *Settings) validateJoining() error {
 	joining := s.Additions().Joining
-	if len(joining) > 0 && s.RuleVersion < NoticeRuleVersion {
-		return fmt.Errorf("only settings of rule version %d or later name who is joining", NoticeRuleVersion)
+	if (len(joining) > 0 || s.Additions().NoticeID != Hash{}) && s.RuleVersion < NoticeRuleVersion {
+		return fmt.Errorf("only settings of rule version %d or later name a notice, or who is joining", NoticeRuleVersion)
 	}
 	for i := 1; i < len(joining); i++ {
 		if compareKeys(joining[i-1], joining[i]) >= 0 {

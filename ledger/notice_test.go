@@ -36,3 +36,17 @@ func TestThoseWhoAreJoiningHaveOneEncodingAndNoneUnderRuleVersionTwo(t *testing.
 	require.ErrorContains(t, validate(3, ledger.Key{1}, ledger.Key{1}), "must rise")
 	require.ErrorContains(t, validate(2, ledger.Key{1}), "rule version 3")
 }
+
+func TestATiedChangeFollowsOnlyItsOwnNotice(t *testing.T) {
+	founders := ledgertest.NewSigners(0, 1, 1)
+	check := func(given, demanded ledger.Hash) error {
+		genesis := founders.Genesis()
+		genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+		next := genesis.Settings
+		genesis.Settings.More, next.More = ledger.Additions{NoticeID: given}.More(), ledger.Additions{NoticeID: demanded}.More()
+		return genesis.Tip().CheckSwitch(founders.Approve(genesis.ChainID(), 1, nil, &next))
+	}
+	require.NoError(t, check(ledger.Hash{1}, ledger.Hash{1}))
+	require.ErrorContains(t, check(ledger.Hash{1}, ledger.Hash{2}), "another notice")
+	require.ErrorContains(t, check(ledger.Hash{}, ledger.Hash{2}), "another notice")
+}

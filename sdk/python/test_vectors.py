@@ -71,7 +71,7 @@ class Vectors(unittest.TestCase):
             self.assertEqual((len(pair), is_transaction(pair)), (64, outputs == 1))
 
     def test_settings_may_name_who_is_joining(self):
-        more = b"\6\0\0\0\1" + bytes(32)
+        more = b"\6\0\0\0\1" + bytes(32) + b"\7" + b"n" * 32
         self.assertFalse(is_born_frozen(bytes(40) + len(more).to_bytes(4, "big") + more, bytes(32)))
 
     def test_a_saved_receipt_outlasts_a_reorg_above_its_anchor(self):

@@ -100,7 +100,7 @@ func parseGateway(data []byte) (service.Peer, error) {
 	if err != nil || len(file.Peers) != 1 || file.Peers[0].Key == (ledger.Key{}) {
 		return service.Peer{}, errors.New("this is not the gateway.toml that `quillway init gateway` made")
 	}
-	return file.Peers[0], checkDialable(file.Peers[0].Address)
+	return file.Peers[0], succession.CheckDialable(file.Peers[0].Address)
 }
 
 // enrol enters the nodes in the order of their files.

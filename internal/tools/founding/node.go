@@ -24,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -145,21 +146,13 @@ func (n Node) check() error {
 		secret := ledger.NewVoteSecret(ledger.Hash{})
 		trial := service.Keys{Node: ledger.DevKey(0), Vote: secret}
 		set := ledger.SignerSet{Signers: []ledger.Signer{trial.Signer(n.Name, n.Address, n.Weight)}}
-		return cmp.Or(checkDialable(n.Address), set.Validate())
+		return cmp.Or(succession.CheckDialable(n.Address), set.Validate())
 	case n.Role == service.Gateway && n.History == "":
 		return errors.New("a gateway needs --history.\n\n" + HistoryChoices)
 	case n.Role == service.Producer && n.Base.Source == service.Bitcoin && n.Base.FundedHeight == 0:
 		return errors.New("give --funded-height Bitcoin's present height, or the producer would read all of Bitcoin before its first bid")
 	case n.Role == service.Producer || n.Address != "":
-		return checkDialable(n.Address)
-	}
-	return nil
-}
-
-func checkDialable(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if _, unknown := net.LookupPort("tcp", port); err != nil || unknown != nil || host == "" || port == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("the address must be a host:port that other machines can dial, not %q", address)
+		return succession.CheckDialable(n.Address)
 	}
 	return nil
 }

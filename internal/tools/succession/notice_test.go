@@ -39,3 +39,28 @@ func TestUnderEarlierRulesAnApproverIsToldThatNewMembersGetNoNotice(t *testing.T
 	require.Nil(t, proposal.Notice)
 	require.Contains(t, proposal.Describe(), "Switch to rule version 3 first")
 }
+
+func TestApprovalsAreVoidOnceAnotherProposalsNoticeIsGiven(t *testing.T) {
+	genesis := withSupply(founders.Genesis())
+	genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+	genesis.Settings.SetKeepers(nil)
+	approved := func(fee uint64, newcomers int) []*ledger.Switch {
+		proposal, err := Propose(genesis, nil, Edits{Add: heirs.Set.Signers[:newcomers], Settings: SettingsEdits{MinFee: &fee}})
+		require.NoError(t, err)
+		tally := proposal.NewTally()
+		for founder := range 3 {
+			require.NoError(t, tally.Add(approve(t, proposal, founder)))
+		}
+		changes, err := tally.Switches()
+		require.NoError(t, err)
+		return changes
+	}
+	givenUp := approved(50, 1)
+	for _, meant := range [][]*ledger.Switch{approved(5, 1), approved(5, 2)} {
+		notice := founders.Next(genesis.Tip())
+		notice.SetSwitch(meant[0])
+		tip := genesis.Tip().After(ledger.Signed{Head: notice.Head})
+		require.ErrorContains(t, tip.CheckSwitch(givenUp[1]), "another notice")
+		require.NoError(t, tip.CheckSwitch(meant[1]))
+	}
+}

@@ -28,6 +28,8 @@ const ADDITIONS = {
   currencies: readCurrencies,
   /** From rule version 3: the keys of the nodes that the next switch may make signers or listed gateways. */
   joining: (r: Reader) => r.list(MAX_JOINING, r.hash),
+  /** From rule version 3: what ties a change to its own notice. */
+  noticeId: (r: Reader) => r.hash(),
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
@@ -65,6 +67,7 @@ export function readSettings(r: Reader) {
   const known = fields.ruleVersion >= 2 && fields.ruleVersion <= NEWEST_RULE_VERSION;
   const additions = known ? readAdditions(fields.more) : {};
   demand(!additions.joining || fields.ruleVersion >= 3, "no setting has the tag 6 under rule version 2");
+  demand(!additions.noticeId || fields.ruleVersion >= 3, "no setting has the tag 7 under rule version 2");
   const others = new Set(additions.nonKeepers?.map(toHex));
   /** The listed gateways that must all have archived a block before signers drop it. Rule version 1 names none. */
   const keepers = known ? fields.gateways.filter((gateway) => !others.has(toHex(gateway.key))) : [];

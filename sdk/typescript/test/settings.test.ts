@@ -32,6 +32,8 @@ test("a gateway may have a rate of its own", () => {
 test("only settings of rule version 3 name who is joining", () => {
   assert.deepEqual(keepers(3, `0600000001${key(7)}`), ["g1", "g2", "g3"]);
   assert.throws(() => read(2, `0600000001${key(7)}`), InvalidError);
+  assert.deepEqual(read(3, `07${key(8)}`).noticeId, fromHex(key(8)));
+  assert.throws(() => read(2, `07${key(8)}`), InvalidError);
 });
 
 test("an unknown setting is refused, unless it belongs to a later rule version", () => {

@@ -1,0 +1,26 @@
+package succession
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestOneChangeRecordsTheNewAddressesOfEveryRole(t *testing.T) {
+	genesis, signer := withSupply(founders.Genesis()), founders.Set.Signers[0].Name
+	genesis.Settings.Gateways = ledger.Members{{Name: signer, Key: ledger.Key{7}, Address: "old:1"}}
+	before, producer := genesis.Settings.Hash(), genesis.Settings.Standing[0].Name
+	proposal, err := Propose(genesis, nil, Edits{Addresses: map[string]string{signer: "new:1", producer: "new:2", ledger.Key{7}.String(): "new:3"}})
+	require.NoError(t, err)
+	require.Equal(t, "new:1", proposal.Next.Signers[0].Address)
+	require.Equal(t, "new:2", proposal.Settings.Standing[0].Address)
+	require.Equal(t, "new:3", proposal.Settings.Gateways[0].Address)
+	require.Equal(t, before, genesis.Settings.Hash())
+
+	for _, wrong := range []map[string]string{{signer: ""}, {signer: "nonsense"}, {producer: ":1"}, {"nobody": "new:1"}} {
+		_, err := Propose(genesis, nil, Edits{Addresses: wrong})
+		require.Error(t, err, wrong)
+	}
+}
