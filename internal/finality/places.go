@@ -42,6 +42,13 @@ type anchorWait struct {
 	since      time.Time
 }
 
+// anchorsSwitches reports whether the last valid anchor is a switch block's, and landed lately. Each switch takes an anchor of
+// its own, so later blocks wait for a run of them though every producer does its work.
+func (r *rules) anchorsSwitches() bool {
+	last, before := lastOf(r.genesis, r.validAnchors), lastOf(r.genesis, r.validAnchors[:max(len(r.validAnchors), 1)-1])
+	return last.epoch > before.epoch && r.fork.Tip().Height < last.baseHeight+ledger.FinalDepth
+}
+
 // lagAlarm returns the alarm for a block that has waited for an anchor through six base blocks. Base blocks can
 // come in a burst, so six usual intervals must have passed too. A node with anchors still to judge cannot tell.
 //
@@ -63,5 +70,5 @@ func (r *rules) lagAlarm() (Alarm, bool) {
 	lags := signed != nil && signed.TimeMillis < r.fork.Tip().EarliestMillis && r.now.Sub(signed.Time()) > patience ||
 		r.fork.Tip().Height >= r.unanchored.baseHeight+ledger.FinalDepth && r.now.Sub(r.unanchored.since) > patience
 	return Alarm{FinalityLags, fmt.Sprintf("block %d has had no anchor for %d base blocks or more, so nothing new becomes final and no "+
-		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth)}, lags
+		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth)}, lags && !r.anchorsSwitches()
 }

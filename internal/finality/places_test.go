@@ -140,6 +140,24 @@ func TestFinalityThatLagsRaisesAnAlarmThoughBlocksAreDatedAhead(t *testing.T) {
 	requireCalm(t, n.view())
 }
 
+func TestARunOfSwitchesIsNoLagOfFinalityWhileTheirAnchorsLand(t *testing.T) {
+	const switches = 2 * ledger.FinalDepth
+	w := newWorld(t)
+	for range switches {
+		w.honest.Renew()
+	}
+	n, interval := w.newNode(switches), w.honest.Genesis.BaseInterval()
+	requireCalm(t, n.view())
+	for height := uint64(1); height < switches; height++ {
+		w.mine(w.honest.Anchor(height))
+		requireCalm(t, n.wait(interval))
+	}
+	for range ledger.FinalDepth {
+		w.mine()
+	}
+	requireAlarm(t, n.wait(interval), FinalityLags, false)
+}
+
 func TestABaseChainThatStandsStillIsNoLagOfFinality(t *testing.T) {
 	w := newWorld(t)
 	w.bury()
