@@ -45,10 +45,17 @@ groups:
           summary: The signer lost its vote journal, and waits for a block that is signed without it.
 
       - alert: QuillwayAlarm
-        expr: quillway_alarm == 1
+        expr: quillway_alarm{kind!="history_gap"} == 1
         labels: { severity: page }
         annotations:
           summary: The alarm {{ $labels.kind }} is raised. Read the log, and docs/operate/alarms.md.
+
+      - alert: QuillwayHistoryGap
+        expr: quillway_alarm{kind="history_gap"} == 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The node has lacked old transfers for ten minutes. Replace no other disk, and read docs/operate/alarms.md.
 
       - alert: QuillwayQuorumThin
         expr: quillway_quorum_margin_ratio < 0.1

@@ -83,6 +83,20 @@ tests:
             exp_annotations:
               summary: The alarm rival_chain is raised. Read the log, and docs/operate/alarms.md.
 
+  - name: HistoryGap is quiet through an ordinary start
+    interval: 1m
+    input_series:
+      - { series: 'quillway_alarm{kind="history_gap",instance="n"}', values: 1x11 }
+    alert_rule_test:
+      - { alertname: QuillwayAlarm, eval_time: 9m }
+      - { alertname: QuillwayHistoryGap, eval_time: 9m }
+      - alertname: QuillwayHistoryGap
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n", kind: history_gap }
+            exp_annotations:
+              summary: The node has lacked old transfers for ten minutes. Replace no other disk, and read docs/operate/alarms.md.
+
   - name: QuorumThin is quiet through a margin of 15 points
     interval: 1m
     input_series:

@@ -605,14 +605,17 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [leads-5](bug-72e50e95-leads-5.md) | The last balances lacked a confirmed payment if a gateway was away. |
 | [leads-6](bug-72e50e95-leads-6.md) | `notify --from` above the tip hid later deposits. |
 | [login-1](bug-72e50e95-login-1.md) | A connection that ended at its login crashed a TypeScript replica. |
+| [lost-anchors](bug-72e50e95-lost-anchors.md) | The last balances could miss anchors that the base role had lost. |
 | [money-1](bug-72e50e95-money-1.md) | A gateway that lacked blocks refused confirmed transfers as `frozen`, `not_frozen` or `not_open`. |
 | [money-2](bug-72e50e95-money-2.md) | A batch of 8,192 valid transfers was refused whole. |
 | [money-3](bug-72e50e95-money-3.md) | The program died of SIGILL on a processor without ADX. |
 | [money-4](bug-72e50e95-money-4.md) | One valid freeze made every later audit panic. |
 | [money-5](bug-72e50e95-money-5.md) | Frozen money was left out of a new network, with no warning. |
+| [money-6](bug-72e50e95-money-6.md) | A run of changes raised an alarm on healthy nodes. |
 | [money-7](bug-72e50e95-money-7.md) | A take behind a blocked exchange was said to wait for funds. |
 | [money-8](bug-72e50e95-money-8.md) | `order sign` signed an exchange of 20 blocks. |
 | [money-9](bug-72e50e95-money-9.md) | A list with two holds for each new pocket was confirmed two at a time. |
+| [moved-producers](bug-72e50e95-moved-producers.md) | New addresses were refused if the producers had moved too. |
 | [notify-commented-row](bug-72e50e95-notify-commented-row.md) | `notify add` took a row that was commented out. |
 | [operators-2](bug-72e50e95-operators-2.md) | Once the gateways had restarted, a dead chain's balances could not be had. |
 | [operators-3](bug-72e50e95-operators-3.md) | After any hole in history, the last balances could never be written. |
@@ -623,7 +626,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [operators-8](bug-72e50e95-operators-8.md) | `genesis` took a file that was cut inside its last amount. |
 | [operators-9](bug-72e50e95-operators-9.md) | After the upgrade, a store that was once restored paid a ref again. |
 | [operators-10](bug-72e50e95-operators-10.md) | A payment that was open at the switch to rule version 2 stranded its wallet. |
+| [operators-11](bug-72e50e95-operators-11.md) | A node started with settings that were of no use to it. |
+| [operators-12](bug-72e50e95-operators-12.md) | An ordinary start logged an error. |
+| [operators-13](bug-72e50e95-operators-13.md) | A dead keeper filled small disks with no warning. |
 | [operators-14](bug-72e50e95-operators-14.md) | The doctor did not foresee a cold start beside a dead signer. |
+| [operators-15](bug-72e50e95-operators-15.md) | With no keepers, the settings could no longer be changed. |
 | [payers-1](bug-72e50e95-payers-1.md) | `reconcile` passed over a payout's payments that fitted no row. |
 | [payers-2](bug-72e50e95-payers-2.md) | `--ref $UNSET --dry-run` paid. |
 | [payers-3](bug-72e50e95-payers-3.md) | A freeze list dropped the row of case `# 4471`. |
@@ -661,6 +668,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [rules-7](bug-72e50e95-rules-7.md) | After a rival chain, a producer could never lead again. |
 | [rules-8](bug-72e50e95-rules-8.md) | After a fork, a signer that was far behind followed the other chain. |
 | [rules-9](bug-72e50e95-rules-9.md) | A producer could hold its dates back until no wallet could pay, and keep its turn. |
+| [simulator-key](bug-72e50e95-simulator-key.md) | A new node stayed at block 0 after the simulator's key was replaced. |
+| [starts-1](bug-72e50e95-starts-1.md) | Approvals outlived another proposal's notice. |
 | [starts-2](bug-72e50e95-starts-2.md) | While a gateway's replacement waited for its notice, old disks did not wait for that gateway. |
 | [storage-1](bug-72e50e95-storage-1.md) | A node that was long away never caught up, once the heavy signers had had new disks. |
 | [storage-2](bug-72e50e95-storage-2.md) | A lost or damaged Parquet file was never noticed. |
@@ -673,6 +682,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [storage-11](bug-72e50e95-storage-11.md) | A bucket that lost objects was mended in silence. |
 | [storage-13](bug-72e50e95-storage-13.md) | An empty node on a narrow link never got a snapshot. |
 | [storage-16](bug-72e50e95-storage-16.md) | Nodes that had each lost a different block waited for each other for ever. |
+| [suspects](bug-72e50e95-suspects.md) | The doctor and the API called a producer a suspect for an outage of signers. |
+| [upkeep-1](bug-72e50e95-upkeep-1.md) | A forced change to signers that nobody could dial stopped payments. |
+| [upkeep-2](bug-72e50e95-upkeep-2.md) | Final receipts stopped verifying after the base role's clock was ahead. |
+| [upkeep-3](bug-72e50e95-upkeep-3.md) | A healthy network paged after the base role's clock was ahead. |
 | [upkeep-4](bug-72e50e95-upkeep-4.md) | With an encrypted key, the doctor passed a dead node. |
 | [upkeep-5](bug-72e50e95-upkeep-5.md) | An empty `--balances` was passed over. |
 | [upkeep-6](bug-72e50e95-upkeep-6.md) | The keepers could be replaced by gateways that had no history yet. |
@@ -680,6 +693,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [upkeep-8](bug-72e50e95-upkeep-8.md) | Run as root, commands left a signer that could not start. |
 | [upkeep-9](bug-72e50e95-upkeep-9.md) | A genesis that was dated a year ahead passed its check. |
 | [Softened tests of clients](bug-72e50e95-softened-clients.md) | Liars hid an account while the honest gateway was busy, and a drill failed by chance. |
+| [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |
 | [wallets-2](bug-72e50e95-wallets-2.md) | The guide's repair of a damaged last line erased a whole payout. |
 | [wallets-3](bug-72e50e95-wallets-3.md) | One hung spare gateway stalled payments to new accounts. |

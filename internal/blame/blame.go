@@ -50,8 +50,8 @@ type Failure struct {
 	Report
 	// Unconfirmed says that too few signers have named the producer. A gateway that was away may have missed the turn that failed.
 	Unconfirmed bool `json:"-"`
-	// Missing names the signers without whom a gateway had just lacked a quorum. The producer may then be blameless.
-	Missing []string `json:"-"`
+	// Missing names the signers without whom this node had just lacked a quorum. The producer may then be blameless.
+	Missing []string `json:"missing,omitempty"`
 }
 
 // Record is safe for concurrent use, and its zero value is empty.

@@ -1,6 +1,7 @@
 package blame_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -103,4 +104,22 @@ func TestAHandOffJustAfterAnOutageNamesTheMissingSigners(t *testing.T) {
 	require.Empty(t, named([]int{0}, time.Minute, time.Second), "the rest were a quorum")
 	require.Empty(t, named([]int{0, 1}, time.Second, time.Second), "the gateway had only just woken")
 	require.Empty(t, named([]int{0, 1}, time.Minute, time.Minute), "the outage was long over")
+}
+
+func TestAnOutageOfSignersMakesNobodyASuspect(t *testing.T) {
+	for _, missing := range [][]string{nil, {"ana", "bo"}} {
+		var failures, read []blame.Failure
+		for _, accused := range []ledger.Key{producer, producer, producer, {'q'}} {
+			report := blame.Report{Producer: accused, Cause: ledger.CauseStuck, Gateways: []ledger.Key{gateway}}
+			failures = append(failures, blame.Failure{Report: report, Missing: missing})
+		}
+		checkup, err := json.Marshal(failures) // as the doctor gets them
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(checkup, &read))
+		s := blame.Summarize(read)
+		require.Equal(t, 3, s.Producers[0].Turns)
+		require.Equal(t, missing == nil, s.Producers[0].Suspect)
+		require.Equal(t, missing == nil, s.Gateways[0].Suspect)
+		require.Equal(t, missing != nil, s.Producers[0].Causes["no_quorum"] == 3)
+	}
 }

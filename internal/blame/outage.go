@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// shortestOutage is longer than a gateway that has just started or woken takes to hear the signers.
+	// shortestOutage is longer than a node that has just started or woken takes to hear the signers.
 	shortestOutage = 2 * time.Second
 	// aftermath is how long after an outage a hand-off is put down to it. No turn can end until the quorum is back.
 	aftermath = 10 * time.Second
 )
 
-// An outage is a time in which a gateway heard no quorum of signers.
+// An outage is a time in which a node heard no quorum of signers.
 type outage struct {
 	began, ended time.Time // ended is zero while it lasts
 	missing      []string  // the names of the most that were missing at once
 }
 
-// Miss takes the indexes of the signers that a gateway does not hear now.
+// Miss takes the indexes of the signers that a node does not hear now.
 func (r *Record) Miss(now time.Time, signers *ledger.SignerSet, missing []int) {
 	var names []string
 	left := signers.Total()

@@ -22,7 +22,7 @@ type Producer struct {
 	Turns  int            `json:"turns"`
 	Causes map[string]int `json:"causes"`
 	// Suspect says that it has failed again and again, and more often than all the others together. Turns that a
-	// suspect gateway ended alone do not count, nor those for which no cause was seen.
+	// suspect gateway ended alone do not count, nor those for which no cause was seen, nor those that an outage of signers explains.
 	Suspect bool `json:"suspect"`
 
 	own int // the turns that count
@@ -46,6 +46,13 @@ func CauseName(cause ledger.Cause) string {
 	return cause.String()
 }
 
+func (f Failure) causeName() string {
+	if len(f.Missing) > 0 {
+		return "no_quorum"
+	}
+	return CauseName(f.Cause)
+}
+
 // Summarize adds failures up.
 func Summarize(failures []Failure) (s Summary) {
 	producers, gateways := map[ledger.Key]*Producer{}, map[ledger.Key]*Gateway{}
@@ -55,7 +62,7 @@ func Summarize(failures []Failure) (s Summary) {
 			s.Producers = append(s.Producers, producers[f.Producer])
 		}
 		producers[f.Producer].Turns++
-		producers[f.Producer].Causes[CauseName(f.Cause)]++
+		producers[f.Producer].Causes[f.causeName()]++
 		for _, key := range f.Gateways {
 			if gateways[key] == nil {
 				gateways[key] = &Gateway{Key: key}
@@ -67,7 +74,7 @@ func Summarize(failures []Failure) (s Summary) {
 	var all int
 	for _, f := range failures {
 		slandered := f.Cause == ledger.CauseBacklog && len(f.Gateways) == 1 && gateways[f.Gateways[0]].Suspect
-		if !slandered && f.Cause != ledger.CauseNone {
+		if !slandered && f.Cause != ledger.CauseNone && len(f.Missing) == 0 {
 			producers[f.Producer].own++
 			all++
 		}
@@ -81,7 +88,7 @@ func Summarize(failures []Failure) (s Summary) {
 }
 
 func (g *Gateway) add(f Failure) {
-	if g.Turns++; len(f.Gateways) > 1 {
+	if g.Turns++; len(f.Gateways) > 1 || len(f.Missing) > 0 { // an outage keeps honest gateways' wallets waiting
 		return
 	}
 	if g.Alone++; !slices.Contains(g.Accused, f.Producer) {

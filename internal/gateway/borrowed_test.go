@@ -35,6 +35,10 @@ func (p *parts) FetchBody(_ context.Context, head *ledger.Head) (*ledger.Block, 
 	return p.keeper.world.chain.Block(head.Height)
 }
 
+func (*parts) FetchAncestor(context.Context, uint64, *ledger.Head) (*ledger.Signed, []ledger.Hash, error) {
+	return nil, nil, context.Canceled
+}
+
 func (s *site) requireProvenFinal(transfer ledger.Transfer) {
 	receipt, err := ledger.ParseReceipt(unhex(s.t, as[api.Receipt](s.about(transfer, "/receipt")).Receipt))
 	require.NoError(s.t, err)

@@ -89,12 +89,19 @@ func (b *borrowed) Signed(ctx context.Context, height uint64) (*ledger.Signed, e
 
 func askHead[T any](ctx context.Context, b *borrowed, height, above uint64, check func(*proof) (T, error)) (T, error) {
 	q := question{kind: askHeads, above: above, places: []chain.Place{chain.At(height, 0)}}
-	return askAny(ctx, b, q, only(height), func(_ context.Context, l *loan) (none T, _ error) {
+	lent, err := askAny(ctx, b, q, only(height), func(_ context.Context, l *loan) (none T, _ error) {
 		if len(l.proofs) != 1 {
 			return none, errFalseLoan
 		}
 		return check(&l.proofs[0])
 	})
+	// A network may have no keeper, and nobody can check or change its settings without the old heads.
+	if top := b.knownHead(above); err != nil && top != nil && 0 < height && height < above {
+		if signed, path, failed := b.keepers.FetchAncestor(ctx, height, &top.Head); failed == nil {
+			return check(&proof{signed: *signed, historyPath: path})
+		}
+	}
+	return lent, err
 }
 
 func (b *borrowed) ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error) {

@@ -32,6 +32,7 @@ type library struct {
 	keeper  *Store
 	skipped *chain.Chain
 	lenders []lender
+	signer  *chain.Chain // nil unless one has the old heads
 }
 
 func newLibrary(t testing.TB) *library {
@@ -71,6 +72,14 @@ func (l *library) AskKeeper(ctx context.Context, keeper ledger.Key, call []byte)
 
 func (l *library) FetchBody(_ context.Context, head *ledger.Head) (*ledger.Block, error) {
 	return l.Blocks[head.Height], nil
+}
+
+func (l *library) FetchAncestor(_ context.Context, height uint64, of *ledger.Head) (*ledger.Signed, []ledger.Hash, error) {
+	if l.signer == nil {
+		return nil, nil, chain.ErrPruned
+	}
+	path, err := l.signer.ProveHistory(height, of.Height)
+	return l.Signed[height], path, err
 }
 
 // readerWith returns a Reader of a new gateway that borrows from these.
@@ -226,6 +235,21 @@ func FuzzLend(f *testing.F) {
 	f.Fuzz(func(t *testing.T, call []byte) {
 		if reply, err := keeper.Lend(t.Context(), ledger.Key{}, call); err == nil {
 			require.NoError(t, codec.Decode(reply, new(loan)))
+		}
+	})
+}
+
+func TestWithNoKeeperOldHeadsAreProvenFromTheSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLibrary(t)
+		l.signer = l.Chain()
+		for _, r := range []*Reader{l.readerWith(), l.readerWith(l.liars()["keeps no history"])} {
+			signed, err := r.Signed(2)
+			require.NoError(t, err)
+			require.Equal(t, l.Hash(2), signed.Hash())
+			path, err := r.HistoryPath(2, snapshotAt)
+			require.NoError(t, err)
+			require.NoError(t, checkHistoryPath(signed, l.Signed[snapshotAt], path))
 		}
 	})
 }

@@ -25,6 +25,8 @@ type Keepers interface {
 	AskKeeper(ctx context.Context, keeper ledger.Key, call []byte) ([]byte, error)
 	// FetchBody returns the block behind a checked head.
 	FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error)
+	// FetchAncestor asks any peer for the head at a height, and its path to the history root of a checked head.
+	FetchAncestor(ctx context.Context, height uint64, of *ledger.Head) (*ledger.Signed, []ledger.Hash, error)
 }
 
 var errFalseLoan = errors.New("a keeper's answer is false, or of no use")

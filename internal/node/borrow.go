@@ -22,7 +22,7 @@ type Lender func(ctx context.Context, from ledger.Key, call []byte) ([]byte, err
 // borrowing connects a gateway's history to other gateways'.
 type borrowing struct {
 	lender atomic.Pointer[Lender]
-	limits sync.Map // a semaphore for each keeper's key, and under the zero key one for whole blocks
+	limits sync.Map // a semaphore for each keeper's key, one under the zero key for whole blocks, and one under this node's for heads
 }
 
 // Lend names who answers calls for history.
@@ -63,4 +63,13 @@ func (n *Node) AskKeeper(ctx context.Context, keeper ledger.Key, call []byte) ([
 // FetchBody implements history.Keepers. It fetches one block at a time, since one can take all of a link's calls.
 func (n *Node) FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
 	return limited(ctx, &n.borrowing, ledger.Key{}, 1, func() (*ledger.Block, error) { return n.syncer.FetchBody(ctx, head) })
+}
+
+// FetchAncestor implements history.Keepers. It too fetches one at a time, to leave room for the node's own calls to signers.
+func (n *Node) FetchAncestor(ctx context.Context, height uint64, of *ledger.Head) (signed *ledger.Signed, path []ledger.Hash, err error) {
+	signed, err = limited(ctx, &n.borrowing, n.self, 1, func() (signed *ledger.Signed, err error) {
+		signed, path, err = n.syncer.FetchAncestor(ctx, height, of)
+		return signed, err
+	})
+	return signed, path, err
 }

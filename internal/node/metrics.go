@@ -121,7 +121,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	g.set("quillway_tip_age_seconds", c.TipAge().Seconds(), "Time since the signed tip was sealed.")
 	g.set("quillway_anchor_lag_seconds", c.Lag(view.AnchoredHeight).Seconds(), "Age of the oldest block that is not anchored.")
 	g.set("quillway_final_lag_seconds", c.Lag(view.FinalHeight).Seconds(), "Age of the oldest block that is not final.")
-	g.set("quillway_base_tip_age_seconds", time.Since(c.base.Fork().Tip().Header.Time()).Seconds(), "Age of the base tip, by its header.")
+	g.set("quillway_base_tip_age_seconds", c.base.TipAge().Seconds(), "Age of the base tip: by its header, or since the node got it if that is longer.")
 	daysLeft := math.Inf(1)
 	if disk := c.DiskOutlook(); disk.Cause != "" {
 		daysLeft = disk.DaysLeft

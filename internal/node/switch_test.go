@@ -127,7 +127,7 @@ func TestAProducerDialsTheListedGateways(t *testing.T) {
 	})
 }
 
-// The config's address may be from before a move, and signers do not dial gateways.
+// The config's address may be from before a move.
 func TestAPeerInTheConfigIsDialledAtItsAddressOnTheChainToo(t *testing.T) {
 	for configured, fallback := range map[string]string{"old:1": "new:1", "new:1": ""} {
 		synctest.Test(t, func(t *testing.T) {

@@ -51,7 +51,8 @@ func (c *Client) askPosition(ctx context.Context, address, challenge string) (po
 		return position{}, err
 	}
 	if key := c.key(); key != (ledger.Key{}) && !ed25519.Verify(key[:], p.message(c.chainID, challenge), p.Signature) {
-		return position{}, fmt.Errorf("the simulator does not sign with the key %s, so it is a stranger's, or has been given another key or none", key.Short())
+		return position{}, fmt.Errorf("the simulator does not sign with the key %s, so it is a stranger's, or has been given another key or none; "+
+			"if the network's operators have replaced its key, get the new one from them and set base.simulator_key", key.Short())
 	}
 	return p, nil
 }

@@ -110,6 +110,23 @@ func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 	}
 }
 
+func TestNoRoleTakesASettingThatItWouldIgnore(t *testing.T) {
+	const base = "role = 'base'\ngenesis = 'genesis.json'\ndata = 'data'\napi = ':1'\n"
+	const signer = anyNode + "role = 'signer'\nvotes = 'votes'\nlisten = ':1'\n"
+	key := "'" + ledger.Key{7}.String() + "'"
+	for settings, advice := range map[string]string{
+		base + "trace_blocks = 5":             "no use for the setting trace_blocks",
+		base + "signature_check = 'auto'":     "no use for the setting signature_check",
+		base + "base.simulator_key = " + key:  "no use for the setting base",
+		base + "[[peers]]\nkey = " + key:      "no use for the setting peers",
+		signer + "archive.create = true":      "no use for the setting archive",
+		signer + "[[peers]]\naddress = 'a:1'": "needs a key",
+	} {
+		_, err := parseConfig([]byte(settings), "/srv")
+		require.ErrorContains(t, err, advice, settings)
+	}
+}
+
 func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
 	disk := vfs.NewMem()
 	optionsOf := func(text string) *archive.Options {

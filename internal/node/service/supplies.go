@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
@@ -56,7 +57,12 @@ func (s *service) shortages() map[string]string {
 			time.Until(v.until).Round(time.Second), v.until.UTC().Format(time.RFC3339))
 	}
 	for setting, folder := range map[string]string{"data": s.config.Data, "votes": s.config.Votes} {
-		if usage, err := s.env.FS.GetDiskUsage(folder); folder != "" && err == nil && usage.AvailBytes < min(usage.TotalBytes/20, ampleDiskBytes) {
+		usage, err := s.env.FS.GetDiskUsage(folder)
+		least := min(usage.TotalBytes/20, ampleDiskBytes)
+		if setting == "data" && s.config.Role == Signer && !s.config.keepsBodies() {
+			least += chain.SignersReserve(usage.TotalBytes) // it stops voting there
+		}
+		if folder != "" && err == nil && usage.AvailBytes < least {
 			short[setting] = fmt.Sprintf("The disk of the folder %s has only %s free. Give it more room.", setting, humanize.IBytes(usage.AvailBytes))
 		}
 	}

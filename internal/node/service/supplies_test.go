@@ -64,3 +64,8 @@ func TestADiskThatSomethingElseFillsIsWarnedOf(t *testing.T) {
 	s := &service{config: &Config{Data: "data", Votes: "votes"}, env: Env{FS: usedDisks{free: map[string]uint64{"data": 6, "votes": 4}}}}
 	require.Equal(t, []string{"The disk of the folder votes has only 4.0 GiB free. Give it more room."}, s.shortageList())
 }
+
+func TestASignerIsWarnedWellBeforeItsReserve(t *testing.T) {
+	s := &service{config: &Config{Role: Signer, Data: "data", Votes: "votes"}, env: Env{FS: usedDisks{free: map[string]uint64{"data": 6, "votes": 6}}}}
+	require.Equal(t, []string{"The disk of the folder data has only 6.0 GiB free. Give it more room."}, s.shortageList())
+}

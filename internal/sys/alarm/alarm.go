@@ -49,6 +49,7 @@ type Board struct {
 type condition struct {
 	detail string
 	lasts  func() bool
+	urgent bool // it has been logged as an error
 }
 
 // NewBoard returns an empty Board. Either argument may be nil.
@@ -76,10 +77,21 @@ func (b *Board) Raise(kind Kind, detail string) {
 func (b *Board) RaiseWhile(kind Kind, detail string, lasts func() bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, raised := b.raised[kind]; !raised {
+	if !b.raised[kind].urgent {
 		b.log.Error("alarm: "+detail, "kind", kind)
 	}
-	b.raised[kind] = condition{detail, lasts}
+	b.raised[kind] = condition{detail, lasts, true}
+}
+
+// WarnWhile is RaiseWhile for a cause that should end by itself. It is logged as a warning, until it is raised in earnest.
+func (b *Board) WarnWhile(kind Kind, detail string, lasts func() bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old, raised := b.raised[kind]
+	if !raised {
+		b.log.Warn("alarm: "+detail, "kind", kind)
+	}
+	b.raised[kind] = condition{detail, lasts, old.urgent}
 }
 
 // Clear ends an alarm, if it is raised.

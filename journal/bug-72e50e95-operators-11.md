@@ -1,0 +1,13 @@
+# A node started with settings that were of no use to it
+
+**Found by** a model that tested the operators' tools, and wrote none of them.
+
+**How it showed.** The base role took `peers`, `trace_blocks` and `base.simulator_key`. A signer took `archive.create`, and a peer with no key.
+
+**Cause.** The check listed settings by hand, and lacked those.
+
+**Fix.** It has them, and judges the tables `base` and `archive` whole.
+
+**Test.** `TestNoRoleTakesASettingThatItWouldIgnore`.
+
+**Cost.** Such a config must be mended before the upgrade.

@@ -1,0 +1,13 @@
+# An ordinary start logged an error
+
+**Found by** a model that tested the operators' tools, and wrote none of them.
+
+**How it showed.** A node that took a snapshot logged `history_gap` as an `ERROR`, and could page, though it filled the gap within a second.
+
+**Cause.** Every alarm was an error from its first moment.
+
+**Fix.** The alarm is raised as before, since operators wait for its end. It is logged as a warning, and as an error once passes have left the gap the same for a minute. It pages after ten.
+
+**Test.** `TestAGapIsAnErrorOnlyIfItStays`, and the alerts' tests.
+
+**Cost.** A real hole pages ten minutes later.

@@ -1,0 +1,13 @@
+# A forced change to signers that nobody could dial stopped payments
+
+**Found by** a model that tested the operators' tools, and wrote none of them.
+
+**How it showed.** Blocks flowed, but no gateway was vouched for, so nobody could pay or undo the change.
+
+**Cause.** The new signers had dialled the others, and so seemed ready. But only gateways dialled between the two roles.
+
+**Fix.** A signer dials a listed gateway that has had no link for 10 s.
+
+**Test.** `TestASignerDialsAListedGatewayThatHasNotDialledIt`.
+
+**Cost.** Every signer keeps dialling a dead gateway, as producers do.
