@@ -114,7 +114,7 @@ func checkReady(ctx context.Context, c *client.Client, proposal *succession.Prop
 		return err
 	}
 	if err := roll.Err(); err != nil {
-		return fmt.Errorf("nothing was submitted: %w. Start them, upgrade them, or let them catch up", err)
+		return fmt.Errorf("nothing was submitted: %w. Start them, upgrade them, or let them catch up. If they have moved, propose their new addresses too, with --address", err)
 	}
 	return nil
 }
