@@ -37,10 +37,10 @@ type network struct {
 	stop    func()
 }
 
-func found(t *testing.T, r release) *network {
+func found(t *testing.T, r release, flags ...string) *network {
 	n := &network{T: t, dir: devnettest.Folder(t)}
-	n.start(r, "--signers", "4", "--producers", "2", "--accounts", "100", "--balance", fmt.Sprint(openingBalance),
-		"--block-interval", "250ms", "--base-interval", "2s", "--history-window", "10KB")
+	n.start(r, append(flags, "--signers", "4", "--producers", "2", "--accounts", "100", "--balance", fmt.Sprint(openingBalance),
+		"--block-interval", "250ms", "--base-interval", "2s", "--history-window", "10KB")...)
 	var err error
 	n.Manifest, err = devnet.ReadManifest(n.dir)
 	require.NoError(t, err)
@@ -84,12 +84,18 @@ func (n *network) keepPorts() {
 	}
 }
 
-// try runs a program as a user of this network, and returns its output.
-func (n *network) try(program string, arguments ...string) ([]byte, error) {
-	command, complaints, home := exec.CommandContext(n.Context(), program, arguments...), new(strings.Builder), n.path("home")
-	command.Stderr = complaints
+// command prepares a program to run as a user of this network.
+func (n *network) command(ctx context.Context, program string, arguments ...string) *exec.Cmd {
+	command, home := exec.CommandContext(ctx, program, arguments...), n.path("home")
 	command.Env = append(os.Environ(), "HOME="+home, "QUILLWAY_HOME="+home, "XDG_CACHE_HOME="+home,
 		"QUILLWAY_GATEWAYS="+strings.Join(n.Gateways, ","), "QUILLWAY_GENESIS="+devnet.GenesisFile(n.dir), "QUILLWAY_BASE="+n.Base)
+	return command
+}
+
+// try runs a program, and returns its output.
+func (n *network) try(program string, arguments ...string) ([]byte, error) {
+	command, complaints := n.command(n.Context(), program, arguments...), new(strings.Builder)
+	command.Stderr = complaints
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("%s: %w: %s%s", command, err, output, complaints)

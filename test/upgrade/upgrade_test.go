@@ -31,7 +31,7 @@ func TestAnOldNetworkOpensWholeAndSwitches(t *testing.T) {
 			} {
 				t.Run(stop, func(t *testing.T) {
 					t.Parallel()
-					u := &upgrade{books: &books{network: found(t, old)}, old: old, next: next, orders: map[string][2]string{}}
+					u := &upgrade{books: &books{network: found(t, old)}, old: old, next: next, amount: "250", orders: map[string][2]string{}}
 					u.play(faults, commit == lastRelease)
 				})
 			}
@@ -43,6 +43,7 @@ func TestAnOldNetworkOpensWholeAndSwitches(t *testing.T) {
 type upgrade struct {
 	*books
 	old, next release
+	amount    string               // 250 of the smallest unit, as the commands read it
 	orders    map[string][2]string // for each ref, the id of the transfer that each of the two wallets made
 }
 
@@ -114,7 +115,7 @@ func (u *upgrade) play(faults [][]string, oldWalletsMustPay bool) {
 func (u *upgrade) wallets(r release, ref string) [2][]string {
 	return [2][]string{
 		{r.wallet, u.path("payments.jsonl"), ref},
-		{r.quillway, "send", ledger.KeyOf(ledger.DevKey(0)).Address(), "250", "--from", "dev:2", "--ref", ref, "--json"},
+		{r.quillway, "send", ledger.KeyOf(ledger.DevKey(0)).Address(), u.amount, "--from", "dev:2", "--ref", ref, "--json"},
 	}
 }
 
