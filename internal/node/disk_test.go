@@ -41,7 +41,8 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 		signer.config.FS = smallDisk{signer.config.FS}
 		c.start()
 		c.confirm(0)
-		require.Zero(t, signer.DiskOutlook())
+		time.Sleep(5 * time.Second) // since a rate takes two blocks
+		require.Equal(t, causeNoKeeper, signer.DiskOutlook().Cause, "finality is not late yet")
 
 		time.Sleep(time.Minute)
 		outlook := signer.DiskOutlook()
