@@ -22,7 +22,7 @@ const (
 	NotFetched Cause = "this gateway is still fetching them; try again, or ask another"
 	NotLent    Cause = "this gateway keeps no history, and a keeper that it needs has not answered; try again, or ask another"
 	Sought     Cause = "this gateway lacks their transfers, and is looking for a copy; try again, or ask another"
-	GivenUp    Cause = "their transfers are lost, says this gateway's operator; ask about other blocks, or ask another gateway"
+	GivenUp    Cause = "their transfers were declared lost, or no archive that this gateway can ask keeps them; ask about other blocks, or ask another gateway"
 )
 
 func (c Cause) Error() string { return string(c) }
