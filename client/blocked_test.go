@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -56,6 +57,29 @@ func TestAPaymentBehindOneWhoseFeeIsTooLowIsRefusedUntilThatMayBeRaised(t *testi
 		r.pays(wallet, five)
 		require.EqualValues(r, 12, r.received())
 	})
+}
+
+func TestAPaymentBehindAFirstHoldWhoseFeeIsTooLowIsRefusedUntilThatMayBeRaised(t *testing.T) {
+	for _, rise := range []func(*ledger.Currency){func(c *ledger.Currency) { c.MinFee++ }, func(c *ledger.Currency) { c.Reserve++ }} {
+		withPesos(t, func(r *rig) {
+			store, later := r.store(), client.Payment{To: bo.Address(), Amount: 5}
+			open := func(g *clienttest.Gateway) *client.Wallet {
+				return r.connect(g).NewPolicyWallet(ana.Policy, pesos, store, ana.Signers...)
+			}
+			require.Equal(r, client.Pending, r.send(open(r.Gateway(losingPosts)), holdIn(forBo, 100, time.Hour)).Status)
+			r.change(pesos, rise)
+			wallet := open(r.honest)
+			r.refuses(wallet, client.ErrBlocked.Error(), later)
+			wallet.LimitFee(100)
+			r.pays(wallet, later)
+
+			r.Log("A later hold pays less than a first, and holds nothing up.")
+			require.Equal(r, client.Pending, r.send(open(r.Gateway(losingPosts)), holdIn(forBo, 100, time.Hour)).Status)
+			r.pays(open(r.honest), later)
+			held, _ := r.Account(forBo.Address())
+			require.EqualValues(r, 200, held)
+		})
+	}
 }
 
 func TestARememberedFeeIsCorrectedInEveryBatchOfALongList(t *testing.T) {

@@ -125,21 +125,36 @@ func (w *Wallet) checkHolds(ctx context.Context, payments []Payment, signed []le
 	return reads.Wait()
 }
 
-// findFirstHolds learns which open holds must pay a first hold's fee and do not, so that their replacements can.
+// findBlockingHolds lets checkNotBlocked know the first holds. Only other prices can make one's fee too low, so it asks once for
+// each of the settings, and then only about holds that would have a payment refused.
+func (w *Wallet) findBlockingHolds(ctx context.Context) {
+	w.mu.Lock()
+	isKnown := w.firstHoldsUnder == w.settings && len(w.firstHolds) == 0
+	w.mu.Unlock()
+	if !isKnown {
+		ctx, cancel := context.WithTimeout(ctx, 3*w.client.config.Patience) // an outage must not keep the wallet from signing
+		defer cancel()
+		w.findFirstHolds(ctx)
+	}
+}
+
+// findFirstHolds learns which open holds must pay a first hold's fee and do not.
 func (w *Wallet) findFirstHolds(ctx context.Context) {
 	w.mu.Lock()
-	earliest, fee := map[ledger.Key]ledger.Transfer{}, w.currency.HoldFee(true)
-	if w.review() == nil && (w.feeLimit != nil || len(w.unpriced) > 0) {
-		for nonce, replacements := range w.open {
-			if t := replacements[len(replacements)-1]; t.Kind() == ledger.Hold && (earliest[t.To()] == nil || nonce < earliest[t.To()].Nonce()) {
-				earliest[t.To()] = t
-			}
+	earliest, fee, settings := map[ledger.Key]ledger.Transfer{}, w.currency.HoldFee(true), w.settings
+	isReviewed := w.review() == nil
+	for nonce := range w.open {
+		if t := w.newest(nonce); t.Kind() == ledger.Hold && (earliest[t.To()] == nil || nonce < earliest[t.To()].Nonce()) {
+			earliest[t.To()] = t
 		}
 	}
-	w.firstHolds = map[uint64]bool{}
 	w.mu.Unlock()
+	if !isReviewed {
+		return
+	}
 	var reads errgroup.Group
 	reads.SetLimit(maxReadsAtOnce)
+	found := map[uint64]bool{}
 	for address, t := range earliest {
 		if t.Fee() >= fee {
 			continue
@@ -148,9 +163,16 @@ func (w *Wallet) findFirstHolds(ctx context.Context) {
 			pocket, err := w.readPocket(ctx, address)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.firstHolds[t.Nonce()] = err == nil && pocket.Deadline == 0
-			return nil
+			if err == nil && pocket.Deadline == 0 {
+				found[t.Nonce()] = true
+			}
+			return err
 		})
 	}
-	_ = reads.Wait() // a pocket that could not be read is tried again while its hold is stuck
+	if reads.Wait() != nil {
+		settings = nil // so the pockets are read again
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.firstHolds, w.firstHoldsUnder, w.reviewed = found, settings, w.reviewed && len(found) == 0
 }

@@ -487,10 +487,12 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [ageing-2](bug-72e50e95-ageing-2.md) | With quick blocks, `notify --wait final` fell behind without end. |
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
 | [banks-1](bug-72e50e95-banks-1.md) | The replicas' tables could not be upgraded in a database that publishes all its tables. |
+| [banks-2](bug-72e50e95-banks-2.md) | A key that took a second stopped the replicas for good. |
 | [banks-3](bug-72e50e95-banks-3.md) | An export that repeated a paid invoice was refused if another row had an empty ref. |
 | [banks-4](bug-72e50e95-banks-4.md) | A cut ref was paid again by a single send, or from another account. |
 | [banks-5](bug-72e50e95-banks-5.md) | With an unnamed currency, a dry run in an outage showed no total. |
 | [banks-6](bug-72e50e95-banks-6.md) | Two accounts that started at once both paid a file's two copies. |
+| [banks-7](bug-72e50e95-banks-7.md) | Replicas spent a batch's last money on heads. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |
 | [clients-3](bug-72e50e95-clients-3.md) | After a rise of the reserve, a wallet was stranded for good. |
@@ -597,6 +599,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [later-4](bug-72e50e95-later-4.md) | A corrected ref let an account's webhooks overtake each other. |
 | [later-5](bug-72e50e95-later-5.md) | A repair that left no last line end erased a whole payout. |
 | [later-6](bug-72e50e95-later-6.md) | With `retention = "all"` on the signers, `submit` let the last copies of history go. |
+| [later-7](bug-72e50e95-later-7.md) | An underpriced first hold stranded later payments. |
 | [later-8](bug-72e50e95-later-8.md) | One wrong clock at a time could date the chain an hour ahead. |
 | [leads-1](bug-72e50e95-leads-1.md) | A Go payment with no receiver was paid to the address of zeros. |
 | [leads-2](bug-72e50e95-leads-2.md) | After a restore, `Cancel` called a paid order `rejected`. |

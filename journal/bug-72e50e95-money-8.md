@@ -4,5 +4,5 @@
 - **How it showed:** It signed with 19 blocks left, against a promise of 15.
 - **Cause:** The check allowed five blocks for a gateway that is behind.
 - **Fix:** Go and TypeScript wait out those five blocks, and then demand at most 15.
-- **Test:** `TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft`. TypeScript's wait has no test of its own.
+- **Test:** `TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft`, and accounts.test.ts.
 - **Cost:** Up to five blocks' wait for a party whose gateway is behind.

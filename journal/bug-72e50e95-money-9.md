@@ -4,5 +4,5 @@
 - **How it showed:** After 31 blocks, 27 of 400 holds were paid.
 - **Cause:** Gateways price a pocket's second hold as its first, until the first is confirmed. Each refusal held up the rest for a whole wait.
 - **Fix:** A new pocket's later holds are signed last.
-- **Test:** `TestLaterHoldsInANewPocketHoldUpNoOtherPayment`.
+- **Test:** `TestLaterHoldsInANewPocketHoldUpNoOtherPayment`, and prices.test.ts.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **How it showed:** It paid 5.00 where the least fee was 0.01.
 - **Cause:** Only payments asked whether the prices were proven. Fillers did not.
 - **Fix:** With no limit on fees, a filler waits for a recent proof too.
-- **Test:** `TestACancellationPaysNoFeeThatOnlyAnOldProofAsksFor`.
+- **Test:** `TestACancellationPaysNoFeeThatOnlyAnOldProofAsksFor`, and accounts.test.ts.
 - **Cost:** To cancel in a long outage, a new wallet needs a limit.

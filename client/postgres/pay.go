@@ -39,8 +39,8 @@ var (
 func (a *Account) Pay(ctx context.Context, newWallet func(client.Store) *client.Wallet) error {
 	for {
 		err := a.withLease(ctx, func(s *store) error {
-			p := &payer{store: s, window: window{unsigned: map[string]bool{}}}
-			s.onSaved, p.wallet = p.window.pass, newWallet(s)
+			p := &payer{store: s, window: newWindow()}
+			s.onSaved, p.wallet = p.window.noteSaved, newWallet(s)
 			return p.run()
 		})
 		_, isBehind := errors.AsType[*client.StoreBehindError](err)
@@ -60,7 +60,7 @@ func isAny(err error, kinds []error) bool {
 type payer struct {
 	*store
 	wallet *client.Wallet
-	window window
+	window *window
 	paying sync.WaitGroup
 	open   atomic.Int64 // orders that it has read, and not decided
 	moved  atomic.Bool  // some have been decided since endIfStalled last looked
@@ -161,7 +161,7 @@ func (p *payer) decide(payments []client.Payment, outcomes []client.Outcome) {
 	refs, statuses, reasons, ids, heights := make([]string, count), make([]string, count), make([]string, count), make([]string, count), make([]uint64, count)
 	for i, o := range outcomes {
 		refs[i], statuses[i] = payments[i].Ref, string(o.Status)
-		p.window.pass(refs[i])
+		p.window.noteDecided(refs[i])
 		switch {
 		case o.Paid():
 			statuses[i], ids[i], heights[i] = string(client.Confirmed), o.ID.String(), o.Height

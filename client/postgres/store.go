@@ -35,7 +35,7 @@ type store struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	term    string
-	onSaved func(ref string)
+	onSaved func(records []client.Record, signing time.Duration)
 
 	writing sync.Mutex
 	// Every statement names these counts, so that a server which lacks one of the term's writes refuses it.
@@ -45,12 +45,14 @@ type store struct {
 	mu sync.Mutex
 	// known has the refs that are being paid, and their transfers or nil. Nobody else writes in this term, so it stays true.
 	known map[string]ledger.Transfer
+	// askedAt is when the wallet last looked a ref up, which it does just before it signs.
+	askedAt time.Time
 }
 
 var _ client.CheckpointStore = (*store)(nil)
 
 func (a *Account) withLease(ctx context.Context, work func(*store) error) error {
-	s := &store{account: a, term: rand.Text(), onSaved: func(string) {}, known: map[string]ledger.Transfer{}}
+	s := &store{account: a, term: rand.Text(), onSaved: func([]client.Record, time.Duration) {}, known: map[string]ledger.Transfer{}}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	defer s.end(nil)
 	if err := s.claim(); err != nil {
@@ -118,6 +120,7 @@ func (s *store) write(saved, decided int, sql string, args ...any) error {
 }
 
 func (s *store) Save(records []client.Record) error {
+	signedAt := time.Now()
 	nonces, refs, transfers := make([]uint64, len(records)), make([]string, len(records)), make([][]byte, len(records))
 	for i, r := range records {
 		nonces[i], refs[i], transfers[i] = r.Transfer.Nonce(), r.Ref, r.Transfer
@@ -130,15 +133,16 @@ func (s *store) Save(records []client.Record) error {
 	for _, r := range records {
 		if _, ok := s.known[r.Ref]; ok {
 			s.known[r.Ref] = r.Transfer
-			s.onSaved(r.Ref)
 		}
 	}
+	s.onSaved(records, signedAt.Sub(s.askedAt))
 	return nil
 }
 
 func (s *store) Find(ref string) (ledger.Transfer, error) {
 	s.mu.Lock()
 	t, ok := s.known[ref]
+	s.askedAt = time.Now()
 	s.mu.Unlock()
 	if ok {
 		return t, nil

@@ -71,3 +71,15 @@ func TestASlowKeyWorksABacklogOff(t *testing.T) {
 		p.await("SELECT count(*) >= 400 FROM quillway_orders WHERE status = 'confirmed'")
 	})
 }
+
+func TestAKeyThatTakesASecondPaysThoughManyOrdersWait(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		orders := make([]postgres.Order, 64)
+		for i := range orders {
+			orders[i] = order(fmt.Sprint(i), 1)
+		}
+		p.place(orders)
+		p.startTwin(language, "SIGN_MS=1000")
+		p.await("SELECT count(*) >= 4 FROM quillway_orders WHERE status = 'confirmed'")
+	})
+}

@@ -1,19 +1,34 @@
 package notify
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
-// wrongClockName is that of a file in the inbox, which is there while this machine's clock and the chain's disagree.
-const wrongClockName = "wrong-clock"
+const (
+	// wrongClockName is that of a file in the inbox, which is there while this machine's clock and the chain's disagree.
+	wrongClockName = "wrong-clock"
+	// networkName is that of another, which lets add and remove ask the notifier's gateways, since it may be stopped.
+	networkName = "network"
+	// askClockFor is the most that they wait for a block that tells the time.
+	askClockFor = 5 * time.Second
+)
+
+var errWrongClock = fmt.Errorf("this machine's clock was found over %s from the chain's, so a change could give deposits to the wrong ref; "+
+	"set the clock, and try again once a gateway has a new block", clockSlack/2)
 
 func isAboutNow(date time.Time) bool { return time.Since(date).Abs() < clockSlack/2 }
 
@@ -83,6 +98,54 @@ func (in inbox) checkClock() error {
 	case err != nil:
 		return err
 	}
-	return fmt.Errorf("the notifier has found this machine's clock over %s from the chain's, so a change could give deposits to the wrong ref; "+
-		"set the clock, and try again once the notifier has seen a new block", clockSlack/2)
+	return errWrongClock
+}
+
+// A network is what the file networkName holds.
+type network struct {
+	Gateways []string        `json:"gateways"`
+	Genesis  *ledger.Genesis `json:"genesis"`
+}
+
+func (in inbox) noteNetwork(config client.Config) error {
+	data, err := json.Marshal(network{config.Gateways, config.Genesis})
+	if err != nil {
+		return err
+	}
+	return in.write(networkName+".draft", networkName, data)
+}
+
+// putIfClockIsRight goes by what the notifier last found only if no gateway can tell. Web may be nil.
+func (in inbox) putIfClockIsRight(ctx context.Context, web *http.Client, change *pebble.Batch) error {
+	err := in.askClock(ctx, web)
+	if err != nil && !errors.Is(err, errWrongClock) {
+		err = in.checkClock()
+	}
+	if err != nil {
+		return err
+	}
+	return in.put(change)
+}
+
+// askClock returns nil if the newest block shows the clock to be right, errWrongClock, or else why it cannot tell.
+func (in inbox) askClock(ctx context.Context, web *http.Client) error {
+	var noted network
+	data, err := in.readFile(networkName)
+	if err := cmp.Or(err, json.Unmarshal(data, &noted)); err != nil {
+		return err
+	}
+	c, err := client.New(client.Config{Gateways: noted.Gateways, Genesis: noted.Genesis, HTTP: web, Patience: askClockFor / 4})
+	if err != nil {
+		return err
+	}
+	for tip := new(tipWatch); ; wait.For(ctx, askClockFor/20) {
+		switch status, err := c.Status(ctx); {
+		case err != nil:
+			return err
+		case isAboutNow(time.UnixMilli(int64(status.TimeMs))):
+			return nil
+		case tip.hasJustRisen(status.Height, time.Now()):
+			return errWrongClock
+		}
+	}
 }

@@ -1,7 +1,7 @@
 package notify
 
 import (
-	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -30,22 +30,20 @@ func HasFolder(dir string) bool {
 
 // AddTo has the notifier of a folder watch the accounts, whether or not it is running. Once AddTo has returned, no block
 // that is made later is passed without them. An account that is there already takes its new ref and url.
-func (list List) AddTo(dir string) error { return list.addTo(inbox{vfs.Default, dir}) }
-
-func (list List) addTo(in inbox) error {
-	if err := cmp.Or(list.cannotAdd, in.checkClock()); err != nil {
-		return err
+func (list List) AddTo(dir string) error {
+	if list.cannotAdd != nil {
+		return list.cannotAdd
 	}
-	return in.put(list.additions())
+	return putInto(dir, list.additions())
 }
 
 // RemoveFrom undoes AddTo. Webhooks that the accounts are still owed wait until they are added again.
-func (list List) RemoveFrom(dir string) error {
-	in := inbox{vfs.Default, dir}
-	if err := in.checkClock(); err != nil {
-		return err
-	}
-	return in.put(list.removals())
+func (list List) RemoveFrom(dir string) error { return putInto(dir, list.removals()) }
+
+func putInto(dir string, change *pebble.Batch) error {
+	ctx, cancel := context.WithTimeout(context.Background(), askClockFor)
+	defer cancel()
+	return inbox{vfs.Default, dir}.putIfClockIsRight(ctx, nil, change)
 }
 
 func (list List) additions() *pebble.Batch {
@@ -106,7 +104,7 @@ func (in inbox) oldest() (time.Time, error) {
 // put numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
 func (in inbox) put(change *pebble.Batch) error {
 	names, err := in.waiting()
-	if err := cmp.Or(err, in.disk.MkdirAll(in.path(""), 0o700)); err != nil {
+	if err != nil {
 		return err
 	}
 	var last uint64
@@ -115,16 +113,25 @@ func (in inbox) put(change *pebble.Batch) error {
 			return err
 		}
 	}
-	draft := in.path(fmt.Sprintf("%020d-%d-%s", last+1, time.Now().UnixMilli(), rand.Text()))
+	draft := fmt.Sprintf("%020d-%d-%s", last+1, time.Now().UnixMilli(), rand.Text())
+	return in.write(draft, draft+changeSuffix, binary.BigEndian.AppendUint32(change.Repr(), crc32.ChecksumIEEE(change.Repr())))
+}
+
+// write gives a file its name once it is whole and synced.
+func (in inbox) write(draftName, name string, data []byte) error {
+	if err := in.disk.MkdirAll(in.path(""), 0o700); err != nil {
+		return err
+	}
+	draft := in.path(draftName)
 	file, err := in.disk.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(binary.BigEndian.AppendUint32(change.Repr(), crc32.ChecksumIEEE(change.Repr())))
+	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, in.disk.Remove(draft))
 	}
-	return errors.Join(in.disk.Rename(draft, draft+changeSuffix), in.sync(in.path("")), in.sync(in.dir), in.sync(in.disk.PathJoin(in.dir, "..")))
+	return errors.Join(in.disk.Rename(draft, in.path(name)), in.sync(in.path("")), in.sync(in.dir), in.sync(in.disk.PathJoin(in.dir, "..")))
 }
 
 // empty applies each change, and then removes it for good. So a crash can repeat only the last, which does no harm.
@@ -149,13 +156,17 @@ func (in inbox) empty(apply func(change []byte, putAt time.Time) error) (changes
 	return len(names), err
 }
 
-func (in inbox) read(name string) ([]byte, error) {
+func (in inbox) readFile(name string) ([]byte, error) {
 	file, err := in.disk.Open(in.path(name))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(file)
+	return io.ReadAll(file)
+}
+
+func (in inbox) read(name string) ([]byte, error) {
+	data, err := in.readFile(name)
 	if err != nil {
 		return nil, err
 	}

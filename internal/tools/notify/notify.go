@@ -73,6 +73,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if len(n.accounts.rows) == 0 {
 		return fmt.Errorf("%s has no accounts to watch; first run: quillway notify add ACCOUNTS --state %[1]s --create", n.Dir)
 	}
+	if err := n.inbox().noteNetwork(n.Client.Config()); err != nil {
+		return err
+	}
 	n.courier = newCourier(n.queue, n.accounts, config)
 	if err := n.queue.scan(n.courier.restore); err != nil {
 		return err

@@ -1,8 +1,10 @@
 package notify
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // redate makes the last change one that was put so long from now.
@@ -135,10 +138,22 @@ func TestARowWithAURLAndNoRefCanBeRemovedButNotAdded(t *testing.T) {
 	require.NoError(t, listOf("%s\n%s,bo,https://shop.example/hooks", dev(1), dev(2)).AddTo(dir))
 }
 
+// add gives an account to cy, as the command would.
+func (f *firm) add(ctx context.Context, account ledger.Key) error {
+	return inbox{f.disk, f.Dir}.putIfClockIsRight(ctx, f.HTTP(), listOf("%s,cy", account).additions())
+}
+
+// addUnasked is add once no gateway has told the time.
+func (f *firm) addUnasked(account ledger.Key) error {
+	ctx, cancel := context.WithCancel(f.Context())
+	cancel()
+	return f.add(ctx, account)
+}
+
 func TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain(t *testing.T) {
 	f := newFirm(t)
 	in := inbox{f.disk, f.Dir}
-	handOver := func() error { return listOf("%s,cy", dev(1)).addTo(in) }
+	handOver := func() error { return f.addUnasked(dev(1)) }
 	f.Stalled = true
 	f.payAt(-5*time.Minute, 1)
 	stop := f.start()
@@ -174,7 +189,7 @@ func TestAChainThatStandsStillClosesNoInbox(t *testing.T) {
 	stop := f.start()
 	f.await(func() bool { return polls.Load() > 10 })
 	stop()
-	require.NoError(t, listOf("%s,cy", dev(3)).addTo(inbox{f.disk, f.Dir}))
+	require.NoError(t, f.addUnasked(dev(3)))
 	require.NotContains(t, f.logged.String(), "set the clock")
 }
 
@@ -189,16 +204,58 @@ func TestOnlyABlockThatWasSeenToComeTellsTheTime(t *testing.T) {
 }
 
 func TestAClockThatGoesWrongWhileTheNotifierIsStoppedGivesNoDepositTheWrongRef(t *testing.T) {
+	f := newFirm(t)
+	f.Stalled = true
+	f.payAt(-10*time.Minute, 1)
+	stop := f.start()
+	f.gets("ana", 1)
+	stop()
+	var skew atomic.Int64
+	var sealing sync.Mutex
+	f.gateway.Play(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		sealing.Lock()
+		defer sealing.Unlock()
+		if request.URL.Path == "/v1/status" {
+			f.Skew = time.Duration(skew.Load())
+			f.Seal()
+		}
+		return false
+	})
+	in := inbox{f.disk, f.Dir}
+	skew.Store(int64(-5 * time.Minute))
+	require.NoError(t, in.markClock(false))
+	require.ErrorIs(t, f.add(t.Context(), dev(1)), errWrongClock)
+	require.Empty(t, must(in.waiting()))
+
+	t.Log("A clock that has been set is not refused for what the notifier last found.")
+	skew.Store(0)
+	require.NoError(t, in.markClock(true))
+	require.NoError(t, f.add(t.Context(), dev(1)))
+	require.Len(t, must(in.waiting()), 1)
+}
+
+func TestAClockThatGoesWrongInAnOutageGivesNoDepositTheWrongRef(t *testing.T) {
 	if knownbug.Expect(t, "the earlier holder was told") {
 		return
 	}
 	f := newFirm(t)
-	require.NoError(t, listOf("%s,cy", dev(1)).addTo(inbox{f.disk, f.Dir}))
+	require.NoError(t, f.addUnasked(dev(1)))
 	f.payAt(-3*time.Minute, 1) // two minutes later, if the clock is five ahead
 	f.start()
 	var told []uint64
 	f.await(func() bool { told = f.taken["ana"]; return len(f.taken) == 2 })
 	require.Empty(t, told, "the earlier holder was told")
+}
+
+func TestANewAccountIsTakenWhileBlocksHaveWrongDates(t *testing.T) {
+	if knownbug.Expect(t, "set the clock") {
+		return
+	}
+	f := newFirm(t)
+	f.Stalled, f.Skew = true, -5*time.Minute
+	f.gateway.Play(func(http.ResponseWriter, *http.Request, http.Handler) bool { f.Seal(); return false })
+	require.NoError(t, inbox{f.disk, f.Dir}.noteNetwork(f.newClient().Config()))
+	require.NoError(t, f.add(t.Context(), dev(3)))
 }
 
 func TestAMendedURLGetsWhatWaits(t *testing.T) {

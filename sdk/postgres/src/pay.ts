@@ -42,10 +42,10 @@ export async function payOrders(database: Database, lease: Lease, wallet: Wallet
   let [open, movedAt] = [0, performance.now()];
   let last: OrderRow | undefined;
   const window = new Window();
-  lease.onSaved = (ref) => window.pass(ref);
+  lease.onSaved = (records, signingMs) => window.noteSaved(records, signingMs);
 
   async function decide(payments: Payment[], decisions: Decision[]): Promise<void> {
-    for (const { ref } of payments) window.pass(ref);
+    for (const { ref } of payments) window.noteDecided(ref);
     const columns = [
       payments.map(({ ref }) => Buffer.from(ref!)),
       decisions.map(({ status }) => (reached(status) ? "confirmed" : status)),

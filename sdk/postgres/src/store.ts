@@ -25,7 +25,7 @@ export class Lease implements Store {
   readonly #database: Database;
   readonly #term = randomUUID();
   readonly #ending = new AbortController();
-  onSaved?: (ref?: string) => void;
+  onSaved?: (records: Signed[], signingMs: number) => void;
   readonly signal = this.#ending.signal;
   /** Every statement names these counts, so that a server which lacks one of the term's writes refuses it. */
   #saved = 0;
@@ -34,6 +34,8 @@ export class Lease implements Store {
   #lastWrite: Promise<unknown> = Promise.resolve();
   /** The refs that are being paid, and their transfers if any. Nobody else writes in this term, so it stays true. */
   readonly #known = new Map<string, Transfer | undefined>();
+  /** When the wallet last looked a ref up, which it does just before it signs. */
+  #askedAt = 0;
 
   private constructor(database: Database) {
     this.#database = database;
@@ -104,16 +106,18 @@ export class Lease implements Store {
   }
 
   async save(records: Signed[]): Promise<void> {
+    const signingMs = performance.now() - this.#askedAt;
     const [nonces, refs] = [records.map((r) => r.transfer.nonce), records.map((r) => Buffer.from(r.ref ?? ""))];
     const values = [nonces, refs, records.map((r) => Buffer.from(r.transfer.bytes))];
     await this.write("SELECT quillway_save($1, $2, $3, $4, $5, $6, $7, $8)", values, { saved: records.length });
     for (const { ref, transfer } of records) {
       if (ref && this.#known.has(ref)) this.#known.set(ref, transfer);
-      this.onSaved?.(ref);
     }
+    this.onSaved?.(records, signingMs);
   }
 
   async find(ref: string): Promise<Transfer | undefined> {
+    this.#askedAt = performance.now();
     return (this.#known.has(ref) ? this.#known : await this.#findAll([ref])).get(ref);
   }
 

@@ -8,7 +8,10 @@ import {
   Client,
   ConflictError,
   InsufficientFundsError,
+  Pocket,
+  Policy,
   PrivateKey,
+  Trade,
   UnknownAccountError,
   UnreachableError,
   verifyReceipt,
@@ -16,8 +19,8 @@ import {
 import { encodeLineage } from "../src/lineage.js";
 import { readBalanceProof, readReceipt } from "../src/proofs.js";
 import { Tally } from "../src/tally.js";
-import { LastingStore } from "./devnet.js";
-import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, simulate } from "./simulated.js";
+import { CheckpointStore, LastingStore } from "./devnet.js";
+import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, signed, simulate } from "./simulated.js";
 
 const [payer, order] = [PrivateKey.dev(3), { to: PrivateKey.dev(9).address, amount: 1000n }];
 /** The payer's balance, by height. Blocks 1 and 5 change the signers, and block 4 is dated 8 s after the genesis. */
@@ -138,6 +141,50 @@ test("a proof that is over half a minute old is given only on request, and lets 
   await assert.rejects(settle(client.wallet(payer).send(order, { timeoutMs: 5000 })), /may have been lowered/);
   const limited = Object.assign(client.wallet(payer), { maxFee: 1000n });
   assert.equal((await settle(limited.send(order, { timeoutMs: 5000 }))).transfer.nonce, 12);
+});
+
+test("a cancellation pays no fee that only an old proof asks for", async (t) => {
+  const unknown = () => Response.json({ code: "not_found", detail: "no", retry: false }, { status: 404 });
+  const { client, heard, pass, settle } = start(t, {
+    liar: (request) => (/^.v1.transfers.\w{64}/.test(request.path) ? unknown() : having(0)(request)),
+  });
+  const [wallet, sent] = [client.wallet(payer), () => heard.flatMap(({ transfers }) => transfers)];
+  await pass(23_000);
+  await assert.rejects(settle(wallet.cancel(signed(3, 12), { timeoutMs: 5000 })), /may have been lowered/);
+  assert.equal(sent().length, 0);
+  await settle(Object.assign(wallet, { maxFee: 1000n }).cancel(signed(3, 12), { timeoutMs: 5000 }));
+  assert.deepEqual([sent()[0]?.to, sent()[0]?.nonce], [payer.address, 12]);
+});
+
+test("orders share the next round, though the calls before them have timed out", async (t) => {
+  const { client, settle } = start(t, { gateway: having(0) });
+  const store = new CheckpointStore();
+  await store.setCheckpoint(12);
+  const wallet = client.wallet(payer, store);
+  for (const ref of "abcdef") await settle(wallet.send({ ...order, amount: 2n, ref }, { timeoutMs: 1000 }));
+  const heads = (await store.since(0)).filter(({ to }) => to === payer.address);
+  assert.deepEqual([heads.map(({ nonce }) => nonce), (await store.find("f"))!.nonce], [[13], 19]);
+});
+
+test("an exchange passes only once it has at most 15 blocks left", async (t) => {
+  let gateway = having(2);
+  const { client, pass, settle } = start(t, { gateway: (request) => gateway(request) });
+  const takers = Policy.of(1, [payer.publicKey]);
+  const leg = (home: string, payee: string) => ({
+    pocket: new Pocket({ home, payee, takers }),
+    to: payee,
+    amount: 1n,
+    nonce: 0,
+    validUntil: 19,
+  });
+  const trade = Trade.create(genesis.chainId, leg(payer.address, order.to), leg(order.to, payer.address));
+  Object.defineProperty(trade.legs[0], "from", { value: payer.address }); // the only account that these gateways prove
+  let passed = false;
+  const check = client.checkTrade(trade).then(() => (passed = true));
+  await pass(2000);
+  assert.ok(!passed, "it has 17 left");
+  gateway = having(4);
+  await settle(check);
 });
 
 test("an unvouched answer is given only on request, and if there is no better", async (t) => {

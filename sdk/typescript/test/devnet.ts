@@ -27,6 +27,12 @@ export const OPENING = 100_000_000_000n;
 /** Unlike a plain MemoryStore, it passes for one that outlives the process: its wallet takes refs, and checks it. */
 export class LastingStore extends MemoryStore {}
 
+export class CheckpointStore extends LastingStore {
+  #nonce?: number;
+  checkpoint = async () => this.#nonce;
+  setCheckpoint = async (nonce: number) => void (this.#nonce = nonce);
+}
+
 const SHAPE = "--signers 4 --producers 2 --accounts 100 --block-interval 250ms --base-interval 1s".split(" ");
 
 export async function startDevnet(...flags: string[]) {

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { MAX_BATCH } from "../src/api.js";
 import {
   BelowReserveError,
   BlockedError,
@@ -9,6 +10,8 @@ import {
   FeeAboveLimitError,
   ForeignStoreError,
   InsufficientFundsError,
+  Pocket,
+  Policy,
   PrivateKey,
   reached,
   Transfer,
@@ -16,12 +19,23 @@ import {
 } from "../src/index.js";
 import { change, type Devnet, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
 
+const patiently = { timeoutMs: PATIENCE_MS };
+
 /** Returns once every gateway has the new prices. */
 async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {
   await change(devnet, "settings", "--min-fee", `${fee}`, "--reserve", `${reserve}`);
   for (const gateway of devnet.gateways) {
     while ((await devnet.connect(gateway).settings()).minFee !== fee) await sleep(20);
   }
+}
+
+function holdOf(home: PrivateKey) {
+  const pocket = new Pocket({
+    home: home.address,
+    payee: PrivateKey.dev(9).address,
+    takers: Policy.of(1, [home.publicKey]),
+  });
+  return { kind: "hold", pocket, to: pocket.address, amount: 5n, holdSeconds: 3600 } as const;
 }
 
 test("a change of prices never pays twice, or above the limit", { timeout: PATIENCE_MS }, async (t) => {
@@ -121,6 +135,23 @@ test(
   },
 );
 
+test("a remembered fee is corrected in every batch of a long list", { timeout: 4 * PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--producers", "1");
+  t.after(() => devnet.stop());
+  const [client, to] = [
+    new Client({ gateways: [devnet.gateways[0]], genesis: devnet.genesis }),
+    PrivateKey.dev(9).address,
+  ];
+  const wallet = client.wallet(PrivateKey.dev(0));
+  await wallet.prepare(patiently);
+  await setPrices(devnet, 1n, 0n);
+  const outcomes = await wallet.sendAll(
+    Array.from({ length: MAX_BATCH + 1 }, () => ({ to, amount: 1n })),
+    { timeoutMs: 3 * PATIENCE_MS },
+  );
+  assert.ok(reached(outcomes.at(-1)!.status), outcomes.at(-1)!.reason ?? "");
+});
+
 test("a wallet keeps the fees of the gaps that it must fill", { timeout: PATIENCE_MS }, async (t) => {
   const devnet = await startDevnet();
   t.after(() => devnet.stop());
@@ -170,6 +201,31 @@ test("no transfer holds up later ones in silence", { timeout: PATIENCE_MS }, asy
     const wallet = await holding(1, (me) => devnet.sign(me, { ...order, fee: 1n, nonce: 0 }));
     await assert.rejects(wallet.send(order), BlockedError);
     assert.ok(reached((await Object.assign(wallet, { maxFee: 2n }).send(order)).status));
+  });
+
+  await t.test("so has a first hold whose fee is too low, but not a later hold with that fee", async () => {
+    const cheap = (nonce: number) => (me: PrivateKey) =>
+      devnet.sign(me, { ...holdOf(me), fee: 202n, validUntil: 1e6, nonce });
+    const wallet = await holding(5, cheap(0));
+    await assert.rejects(wallet.send(order, patiently), BlockedError);
+    const paid = await Object.assign(wallet, { maxFee: 204n }).send(order, patiently);
+    assert.ok(reached(paid.status));
+    for (const gateway of devnet.gateways)
+      await devnet.connect(gateway).receipt(paid.id, { wait: "confirmed", ...patiently });
+    const next = Object.assign(await holding(5, cheap(2)), { sharesKey: true });
+    assert.ok(reached((await next.send(order, patiently)).status));
+  });
+
+  await t.test("a new pocket's later hold is signed last", async () => {
+    const me = PrivateKey.dev(6);
+    const outcomes = await devnet
+      .connect()
+      .wallet(me)
+      .sendAll([holdOf(me), holdOf(me), order], patiently);
+    assert.deepEqual(
+      outcomes.map(({ status, transfer }) => reached(status) && transfer.nonce),
+      [0, 2, 1],
+    );
   });
 
   await t.test("one of another account or network has its store refused", async () => {

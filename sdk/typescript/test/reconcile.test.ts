@@ -19,7 +19,7 @@ import {
   type Wallet,
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { CheckpointStore, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--producers", "1");
 const slow = { timeout: PATIENCE_MS };
@@ -62,6 +62,28 @@ describe("a wallet whose proofs all look old", () => {
     };
     const outcomes = await running("prompt", 7, (w) => w.sendAll([newOrder("bread"), newOrder("rent")]), counting);
     assert.ok(outcomes.every(({ status }) => reached(status)));
+  });
+});
+
+describe("a check of the store", () => {
+  it("goes on from where its deadline ended it", slow, async () => {
+    const [me, store, gateways] = [PrivateKey.dev(77), new CheckpointStore(), [devnet.gateways[0]]];
+    const transfers = Array.from({ length: 40 }, (_, nonce) => devnet.sign(me, { to: me.address, amount: 2n, nonce }));
+    await store.save(transfers.map((transfer) => ({ transfer })));
+    const paid = await devnet.connect(...gateways).submit(transfers, { timeoutMs: PATIENCE_MS });
+    const deadline = new AbortController();
+    const isOfFirstWave = (url: unknown) => paid.slice(0, 16).some(({ id }) => String(url).includes(id));
+    const start = (onRequest: (url: unknown) => unknown) =>
+      new Client({
+        gateways,
+        genesis: devnet.genesis,
+        fetch: (url, init) => (onRequest(url), fetch(url, init)),
+      }).wallet(me, store);
+    const hurried = start((url) => /\/(transfers|blocks)/.test(String(url)) && !isOfFirstWave(url) && deadline.abort());
+    await assert.rejects(hurried.checkStore({ signal: deadline.signal }));
+    const asked: unknown[] = [];
+    await start((url) => asked.push(url)).checkStore({ timeoutMs: PATIENCE_MS });
+    assert.deepEqual(asked.filter(isOfFirstWave), []);
   });
 });
 
