@@ -61,7 +61,7 @@ func (n *Node) nameMembers(keys []ledger.Key) string {
 }
 
 // heedOperators tells the rules of a signer that waits when its operators end that wait: by StopWaiting, or by approving a
-// change that unlists the missing gateways and adds no member.
+// change that unlists the missing gateways and waits for nobody else.
 func (n *Node) heedOperators(ctx context.Context) error {
 	disk := n.config.FS
 	waiting, stop := disk.PathJoin(n.config.VotesDir, waitingFile), disk.PathJoin(n.config.VotesDir, stopFile)
@@ -83,10 +83,8 @@ func (n *Node) heedOperators(ctx context.Context) error {
 			if disk.Remove(stop) == nil {
 				n.inbox.post(tenure.StopWaiting{})
 			}
-			for _, change := range n.offers.Pending() {
-				if !change.Adds { // such an offer lies on disks for long, while the gateways that it unlists go on confirming
-					n.inbox.post(tenure.Relisted{Epoch: change.Epoch, Gateways: change.Settings.Gateways})
-				}
+			for _, change := range n.offers.Prompt() { // any other lies on disks for long, while the gateways that it unlists go on confirming
+				n.inbox.post(tenure.Relisted{Epoch: change.Epoch, Gateways: change.Settings.Gateways})
 			}
 		}
 		_ = disk.Remove(waiting) // if it stays, StopWaiting finds that nobody takes it up

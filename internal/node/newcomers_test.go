@@ -110,6 +110,32 @@ func TestAColdStartWaitsForAGatewayWhoseReplacementAwaitsItsNotice(t *testing.T)
 	})
 }
 
+func TestAColdStartWaitsForAGatewayWhoseUnlistingAwaitsOtherMembers(t *testing.T) {
+	for _, role := range []Role{Signer, Producer} {
+		synctest.Test(t, func(t *testing.T) {
+			c, second := withTwoGateways(t)
+			rest, next, awaited := append(c.hosts(), c.standby), c.genesis.Settings, c.standby
+			next.Gateways = next.Gateways[:1]
+			var set *ledger.SignerSet
+			if role == Signer {
+				set, awaited = &ledger.SignerSet{Generation: 1, Signers: c.keys.Set.Signers[:2]}, c.signers[0]
+			} else {
+				next.Standing = slices.DeleteFunc(slices.Clone(next.Standing), func(p ledger.Member) bool { return p.Key != awaited.key() })
+			}
+			awaited.stop()
+			require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, set, &next)))
+			time.Sleep(5 * time.Second)
+			c.requireBlocksAt(second)
+			stopAll(append(slices.Clone(rest), second)...)
+			startAll(rest...)
+			requireWaitFor(second, c.signers...)
+			require.Len(t, c.signers[1].offers.Pending(), 1)
+			second.start()
+			c.until("the gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
+		})
+	}
+}
+
 // The switch has no anchor, and the newcomer alone keeps its disk.
 func TestOldDisksWaitForAMemberThatJoinedAfterTheyWereCopied(t *testing.T) {
 	for steps, name := range []string{"before the notice", "after the notice", "just before the switch"} {

@@ -197,7 +197,6 @@ type Held struct {
 	*ledger.Switch
 	Included bool // this producer's builder has it
 	Failed   bool // a turn of this producer's has ended while its builder had it
-	Adds     bool // it adds members, and so waits until its notice is final
 }
 
 // Pending returns the offers that would begin the next epoch.
@@ -205,9 +204,21 @@ func (b *Book) Pending() (held []Held) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, o := range b.pendingOffers() {
-		held = append(held, Held{o.change, o == b.included, o.failed, o.adds})
+		held = append(held, Held{o.change, o == b.included, o.failed})
 	}
 	return held
+}
+
+// Prompt returns the pending offers that wait for nothing but one of the gateways that they list.
+// Any other may have waited for long, for a notice or for its next signers or producers.
+func (b *Book) Prompt() (changes []*ledger.Switch) {
+	for _, o := range b.lookAtOffers() {
+		isOthers := func(members ledger.Members) bool { return !slices.Equal(members, o.change.Settings.Gateways) }
+		if o.next == nil && !o.adds && !slices.ContainsFunc(o.oneOf, isOthers) {
+			changes = append(changes, o.change)
+		}
+	}
+	return changes
 }
 
 // ToAsk returns the nodes that this signer must stay connected to, in order to ask whether they are ready.
