@@ -202,7 +202,7 @@ func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	s.add(Payload(false, withForgery(block.Transfers, 1)))
 	s.ctx, s.abandon = context.WithCancel(t.Context())
 	s.abandon()
-	require.Nil(t, s.run())
+	require.Equal(t, outcome{why: turnEnded}, s.run())
 }
 
 func FuzzParsePayload(f *testing.F) {

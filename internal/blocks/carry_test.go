@@ -119,6 +119,13 @@ func carryStory(t *testing.T, edit func(*ledger.Settings)) *chaintest.Story {
 
 // takesOver returns a producer whose turn begins after another's has streamed some transfers.
 func takesOver(t *testing.T, story *chaintest.Story, streamed []ledger.Transfer, signed int, pace float64) *workshop {
+	w := standsBy(t, story, streamed, signed, pace)
+	w.Lead(story.Blocks[2].Mandate)
+	synctest.Wait()
+	return w
+}
+
+func standsBy(t *testing.T, story *chaintest.Story, streamed []ledger.Transfer, signed int, pace float64) *workshop {
 	w := newWorkshop(t, story)
 	w.Lead(nil)
 	synctest.Wait()
@@ -126,8 +133,6 @@ func takesOver(t *testing.T, story *chaintest.Story, streamed []ledger.Transfer,
 	w.tipMoved()
 	w.voided.add(earlierAt(2), streamed, signed)
 	w.order(func() { w.window.pace, w.window.pacedAt = pace, time.Now() })
-	w.Lead(story.Blocks[2].Mandate)
-	synctest.Wait()
 	return w
 }
 
@@ -190,6 +195,29 @@ func TestAProducerSuppliesWhatANodeLacksAndGivesUpWhatSignersCouldNotCheckInTime
 			require.Equal(t, c.sent, sent, name)
 			require.True(t, node.finds(block, int(chunks)), name)
 			require.Equal(t, c.from != signer, node.fetches > 0, name)
+		})
+	}
+}
+
+// That is so when a successor first has a pledged block signed, and must then propose the next at once.
+func TestAProducerHeedsWhatNodesHoldThoughItMustSealAtOnce(t *testing.T) {
+	story := carryStory(t, func(*ledger.Settings) {})
+	earlier, signer := story.Blocks[2], story.Signers[1].Set.Signers[0].Key
+	for held, count := range map[int]int{streamedBefore - 100: streamedBefore, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w, node := standsBy(t, story, earlier.Transfers, streamedBefore, 5000), newChecker(t, story)
+			w.LeadAbove(earlier.Mandate, earlier.Height)
+			story.Tell(node.chain, 1)
+			afterVoiding(node, earlier, earlier.Transfers[:held])
+			require.NoError(t, w.Receive(signer, node.holdings.Frame(earlier.Turn, node.chain.Tip(), signer)))
+
+			block, chunks := w.sealNext(t)
+			require.EqualValues(t, count, block.Count)
+			for _, heard := range w.heardChunks() {
+				node.Deliver(heard.stream, heard.index, heard.payload)
+			}
+			require.True(t, node.finds(block, int(chunks)))
+			require.Zero(t, node.fetches)
 		})
 	}
 }

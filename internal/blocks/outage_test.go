@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestAfterAnOutageOnlyAQuietChainBeginsNarrowAndOnlyUntilAPromptReport(t *testing.T) {
@@ -41,5 +42,25 @@ func TestTheNarrowestFirstBlockOfATurnDrawsAReport(t *testing.T) {
 			}
 		}
 		require.Equal(t, []uint32{narrowest, progressStep, minWindow}, reported)
+	})
+}
+
+func TestAWindowOfHeavyTransfersDrawsAsManyReports(t *testing.T) {
+	story := storyOf(t, 1)
+	market := ledgertest.Market{ChainID: story.Genesis.ChainID(), Currencies: ledger.DevCurrencies(), Read: func(ledger.Key) (ledger.Account, uint64) { return ledger.Account{}, 1 }}
+	hold := market.Hold(ledgertest.NewPurse(0, 1), 1, 60)
+	require.Greater(t, hold.Weight(), 1)
+	synctest.Test(t, func(t *testing.T) {
+		c, sent := newChecker(t, story), 0
+		for _, window := range []int{narrowest, progressStep, minWindow} {
+			var more []ledger.Transfer
+			for ; sent < window; sent += hold.Weight() {
+				more = append(more, hold)
+			}
+			c.stream(story.Blocks[1], Payload(false, more))
+			synctest.Wait()
+			require.Len(t, c.reports, 1, window)
+			require.EqualValues(t, sent, (<-c.reports).Checked)
+		}
 	})
 }
