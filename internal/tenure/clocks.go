@@ -33,9 +33,21 @@ func (m *Machine) reportClock(head *ledger.Head) {
 	if toAll && !suits {
 		m.clockSentAt = m.now
 	}
-	m.send(m.peersWhere(func(peer ledger.Key) bool {
+	m.tellClock(m.peersWhere(func(peer ledger.Key) bool {
 		return m.isActing(peer) || m.tip.Settings.Standing.Has(peer) || toAll && m.isSigner(peer)
-	}), &Clock{Millis: uint64(m.now.UnixMilli()), Reply: suits})
+	}), suits)
+}
+
+// correctClock follows a step of this signer's clock. Dates may suit it both before and after, if producers' clocks differ too.
+func (m *Machine) correctClock() {
+	if m.toldClock {
+		m.tellClock(m.peers, true)
+	}
+}
+
+func (m *Machine) tellClock(to []ledger.Key, isReply bool) {
+	m.toldClock = true
+	m.send(to, &Clock{Millis: uint64(m.now.UnixMilli()), Reply: isReply})
 }
 
 func (m *Machine) onClock(from ledger.Key, c *Clock) {
@@ -44,7 +56,7 @@ func (m *Machine) onClock(from ledger.Key, c *Clock) {
 	}
 	m.clocks[from] = reading{time.UnixMilli(int64(c.Millis)), m.now}
 	if !c.Reply && m.votes() {
-		m.sendTo(from, &Clock{Millis: uint64(m.now.UnixMilli()), Reply: true})
+		m.tellClock([]ledger.Key{from}, true)
 	}
 }
 

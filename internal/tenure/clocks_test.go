@@ -124,3 +124,24 @@ func TestAFastReadingIsForgottenOnceItsSignerMayHaveRestarted(t *testing.T) {
 	s.wait(blockInterval)
 	require.Zero(t, asked[tenure.Seal](s)[0].ClockOffset)
 }
+
+// The second date is from a producer that is as fast as the signer.
+func TestASignerTakesItsReadingBackWhenItsClockIsSetThoughTheLastDateSuitedIt(t *testing.T) {
+	s := activeSigner(t, withTipAhead(-2*time.Hour))
+	for _, off := range []time.Duration{-time.Hour, 0} {
+		head := s.dated(0, s.now.Add(off))
+		s.offer(s.proposal(0, head, nil))
+		s.advance(head, 1, 2, 3)
+		s.wait(blockInterval)
+	}
+	s.now = s.now.Add(-time.Hour)
+	s.step(tenure.Resumed{Nonce: ledger.Hash{9}})
+	reports := slices.DeleteFunc(asked[tenure.Send](s), func(send tenure.Send) bool { _, is := send.Message.(*tenure.Clock); return !is })
+	require.Len(t, reports, 3)
+	require.Subset(t, reports[2].To, reports[1].To)
+	require.Equal(t, &tenure.Clock{Millis: uint64(s.now.UnixMilli()), Reply: true}, reports[2].Message)
+
+	s = activeSigner(t)
+	s.step(tenure.Resumed{Nonce: ledger.Hash{9}})
+	require.Empty(t, sent[*tenure.Clock](s), "nobody holds a reading of this one")
+}

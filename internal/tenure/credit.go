@@ -107,23 +107,27 @@ func (m *Machine) hasLasted(r *credit) bool { return m.now.Sub(r.runAt) >= m.tim
 // heeds reports whether the complaint that a gateway has just made is reason to end the rung.
 //
 // One that has accused every standing producer is not heeded alone: its wallets move to another gateway, which complains if
-// they wait there too. If several have, in one unbroken spell, the network is overloaded, and each hand-off would void a
-// block. The job then moves only as often as the longest slack, so that no producer can keep it for good.
+// they wait there too. That lasts only for Timing.Memory, since its trouble may have passed, and a hostile producer may now be
+// starving it. A liar gains nothing by that: it is heeded anyway after so long a silence.
+//
+// If several have, in one unbroken spell, the network is overloaded, and each hand-off would void a block. The job then moves
+// only as often as the longest slack, so that no producer can keep it for good.
 func (m *Machine) heeds(from ledger.Key) bool {
-	r, lately := m.complaints.credit[from], m.now.Add(-accusationMemories*m.timing.Memory)
+	r, long := m.complaints.credit[from], accusationMemories*m.timing.Memory
 	// A producer that is passed over cannot be accused, and one that keeps failing never makes a block to complain of.
-	exhausts := func(made accusations) bool {
+	exhausts := func(made accusations, within time.Duration) bool {
+		lately := m.now.Add(-within)
 		return m.everyStanding(func(p ledger.Key) bool { return made[p].After(lately) || m.failedLately(p) && len(made) > 0 })
 	}
 	switch {
 	case m.isOverworked() && m.tipIsBusy():
 		return m.rungHasHad(m.maxSlack())
-	case exhausts(r.grumbled) && !m.hasLasted(r):
+	case exhausts(r.grumbled, long) && !m.hasLasted(r):
 		return false
-	case !exhausts(r.accused):
+	case !exhausts(r.accused, long):
 		return true
 	case m.complainers() < min(2, len(m.tip.Settings.Gateways)):
-		return false
+		return !exhausts(r.accused, m.timing.Memory)
 	}
 	overloaded := m.everyStanding(func(p ledger.Key) bool { return !r.accused[p].Before(r.spellAt) })
 	working := m.tipIsBusy()

@@ -48,20 +48,20 @@ func (o *observer) swamp(gateways ...ledger.Key) {
 func TestAGatewayThatHasComplainedOfEveryStandingProducerIsNotHeededAlone(t *testing.T) {
 	o := newObserver(t)
 	o.swamp(listed[0])
-	o.complaints(2*time.Minute, listed[0])
+	o.complaints(28*time.Second, listed[0])
 	require.Empty(t, o.cause())
 	o.elect(bidder)
-	o.complaints(2*time.Minute, listed[0])
+	o.complaints(28*time.Second, listed[0])
 	require.Empty(t, o.cause(), "the winner has lost its tenure")
 	o.complaint(listed[1])
 	require.Equal(t, "backlog", o.cause(), "its wallets have moved, and wait there too")
 }
 
-func TestAGatewayIsHeededAgainAfterAMinutesSilenceOrTenOfComplaints(t *testing.T) {
+func TestAGatewayIsHeededAgainAfterAMinuteOfSilenceOrOfComplaints(t *testing.T) {
 	memory := tenure.DefaultTiming.Memory
 	for name, pass := range map[string]func(*observer){
 		"silence":    func(o *observer) { o.leads(memory + blockInterval) },
-		"complaints": func(o *observer) { o.complaints(10*memory, listed[0]) },
+		"complaints": func(o *observer) { o.complaints(memory, listed[0]) },
 	} {
 		o := newObserver(t)
 		o.swamp(listed[0])
@@ -69,6 +69,20 @@ func TestAGatewayIsHeededAgainAfterAMinutesSilenceOrTenOfComplaints(t *testing.T
 		o.complaint(listed[0])
 		require.Equal(t, "backlog", o.cause(), name)
 	}
+}
+
+func TestAGatewayThatNeverStopsComplainingCostsOneLapInAMinuteAtMost(t *testing.T) {
+	const minutes = 4
+	o := newObserver(t)
+	o.swamp(listed[0])
+	before := o.handOffs()
+	for end := o.now.Add(minutes * time.Minute); o.now.Before(end); {
+		if o.complaints(time.Second, listed[0]); o.cause() != "" {
+			o.handOff()
+		}
+	}
+	require.GreaterOrEqual(t, int(o.handOffs()-before), minutes-1)
+	require.LessOrEqual(t, int(o.handOffs()-before), minutes*len(standing))
 }
 
 // The first standing producer is honest, and the others starve a gateway in every lap.

@@ -41,7 +41,7 @@ func init() {
 			config.Load.Traffic.FirstAccount = strangerAccounts.First + strangerAccounts.Count
 		},
 	}, &Drill{
-		Name: "overload", About: "Four and ten times what blocks hold",
+		Name: "overload", About: "Four and ten times what blocks hold, with a throttling producer, and attacks on what a producer owes",
 		Script: overload, Tune: smallBlocks, InSimulation: smallerBlocks,
 	}, &Drill{
 		Name: "owed", About: "Attacks on what a producer owes, and a throttling producer in a flood",
@@ -84,7 +84,7 @@ func twins(r *Run) {
 }
 
 func overload(r *Run) {
-	r.Prove(r.Network.Gateways > 1 && r.Network.Producers > 1, "the floods need two gateways, and a standby to hand off to")
+	r.Prove(r.Network.Gateways > 1 && r.Network.Producers > 1, "the attacks need two gateways, and a standby to hand off to")
 	target := r.floodTarget()
 	capacity := r.capacity()
 	honestChain := func(from time.Time) {
@@ -106,10 +106,11 @@ func overload(r *Run) {
 		r.amid(flooded, target, func() { honestChain(r.overloading(r.times(10, floodAccounts.Count), target.Only(0), func() {})) })
 	})
 	r.Heal(halt)
+	r.leastInAFlood(target)
+	r.attacksOnThePromise(target)
 }
 
-// owed needs signers that heed one gateway alone. On a machine that is too slow for a flood, a gateway complains of every
-// producer, and is then not heeded for ten minutes. So these scenes have a network of their own, and their flood comes last.
+// owed plays the attacks of overload on a network that has seen no flood.
 func owed(r *Run) {
 	r.Prove(r.Network.Gateways > 1 && r.Network.Producers > 1, "the attacks need two gateways, and a standby to hand off to")
 	r.Sleep(int(tenure.DefaultTiming.Drain / r.Net.Genesis.BlockInterval())) // in which no gateway would complain

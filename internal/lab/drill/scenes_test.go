@@ -172,21 +172,6 @@ func minuteAtPeak(ownKeys bool) *Drill {
 	}
 }
 
-// In simulated time no machine is too slow, so honest floods must leave a gateway heeded.
-func TestFloodsLeaveAProducerOwingAllThatItDid(t *testing.T) {
-	if testing.Short() {
-		t.Skip("plays two drills on one network")
-	}
-	d := &Drill{Name: "owed-after-floods", Tune: smallBlocks, InSimulation: smallerBlocks, Script: func(r *Run) {
-		overload(r)
-		r.leastInAFlood(r.floodTarget())
-		r.attacksOnThePromise(r.floodTarget())
-	}}
-	devnettest.Simulate(t, func(t *testing.T) {
-		require.Empty(t, keepsThePromises(t, d, simulated(t, d, 1)).Missed)
-	})
-}
-
 // A wallet that opens in the outage signs one payment. The rest come after the outage, and must not go behind its backlog.
 func TestAfterAMinuteAtPeakWalletsThatCheckTheirStoresArePaidInTimeToo(t *testing.T) {
 	if testing.Short() {
