@@ -493,6 +493,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [banks-5](bug-72e50e95-banks-5.md) | With an unnamed currency, a dry run in an outage showed no total. |
 | [banks-6](bug-72e50e95-banks-6.md) | Two accounts that started at once both paid a file's two copies. |
 | [banks-7](bug-72e50e95-banks-7.md) | Replicas spent a batch's last money on heads. |
+| [blocks-1](bug-72e50e95-blocks-1.md) | After an outage, payments from shared accounts kept blocks tiny for a minute. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |
 | [clients-3](bug-72e50e95-clients-3.md) | After a rise of the reserve, a wallet was stranded for good. |
@@ -566,6 +567,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [core-5](bug-72e50e95-core-5.md) | At a gateway with no history, a wait by id gave up at once. |
 | [core-6](bug-72e50e95-core-6.md) | A sole producer whose clock was set back stopped all wallets. |
 | [core-7](bug-72e50e95-core-7.md) | A token hid from a submission that its gateway had lost its base node. |
+| [core-8](bug-72e50e95-core-8.md) | With the base node down, signers with fast clocks stopped the chain. |
 | [core-9](bug-72e50e95-core-9.md) | A gateway that had lost its base node kept streams that never said `final`. |
 | [core-10](bug-72e50e95-core-10.md) | In calm, a confirmed payment was `pending` again. |
 | [explorer-1](bug-72e50e95-explorer-1.md) | A gateway that had been paused blamed a healthy producer. |
@@ -689,6 +691,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [upkeep-1](bug-72e50e95-upkeep-1.md) | A forced change to signers that nobody could dial stopped payments. |
 | [upkeep-2](bug-72e50e95-upkeep-2.md) | Final receipts stopped verifying after the base role's clock was ahead. |
 | [upkeep-3](bug-72e50e95-upkeep-3.md) | A healthy network paged after the base role's clock was ahead. |
+| [unheeded-gateway](bug-72e50e95-unheeded-gateway.md) | After a flood, a producer could starve a gateway for ten minutes. |
 | [upkeep-4](bug-72e50e95-upkeep-4.md) | With an encrypted key, the doctor passed a dead node. |
 | [upkeep-5](bug-72e50e95-upkeep-5.md) | An empty `--balances` was passed over. |
 | [upkeep-6](bug-72e50e95-upkeep-6.md) | The keepers could be replaced by gateways that had no history yet. |

@@ -7,9 +7,8 @@
 **Cause.** A signer never took back a clock that it had reported, so old readings added up.
 
 **Fix.** It reports once more, to all, when dates suit it again. A restart makes it forget to, so a new connection drops a reading that is ahead.
+It also reports when its clock is stepped, since the last date may have come from a producer that was as fast.
 
-**Test.** `TestASignerWhoseClockIsRightAgainSaysSoOnceToAll` and `TestAFastReadingIsForgottenOnceItsSignerMayHaveRestarted`, in internal/tenure.
+**Test.** `TestASignerWhoseClockIsRightAgainSaysSoOnceToAll`, `TestASignerTakesItsReadingBackWhenItsClockIsSetThoughTheLastDateSuitedIt` and `TestAFastReadingIsForgottenOnceItsSignerMayHaveRestarted`, in internal/tenure.
 
 **Cost.** One more message to each peer for each spell of a wrong clock. A slow producer may give one block an old date after signers reconnect.
-
-**What is left.** A fast signer's reading can still outlast its fault if the last date that it was offered came from a producer as fast. That was reasoned, and not run.

@@ -6,10 +6,10 @@
 
 **Cause.** Any held offer excused the gateways that it unlists. One that adds a member is held for seven base blocks, while those gateways go on serving.
 
-**Fix.** An offer that needs a notice excuses nobody.
+**Fix.** An offer that needs a notice excuses nobody. Nor does one that must hear from its next signers or producers, which may take as long.
 
-**Test.** `TestAColdStartWaitsForAGatewayWhoseReplacementAwaitsItsNotice`, in internal/node.
+**Test.** `TestAColdStartWaitsForAGatewayWhoseReplacementAwaitsItsNotice` and `TestAColdStartWaitsForAGatewayWhoseUnlistingAwaitsOtherMembers`, in internal/node.
 
 **Cost.** Such a cold start needs the gateway, `stop-waiting`, or a plain unlisting.
 
-**What is left.** An unlisting that adds nobody, but waits for its next signers or producers to answer, still excuses its gateway. That was read, and not run.
+**What is left.** A plain unlisting still excuses its gateway from the moment that signers hold it, or a dead gateway would hold up the block that unlists it. It goes into a block within seconds, unless no gateway that stays is ready.
