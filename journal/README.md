@@ -686,6 +686,17 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [storage-10](bug-72e50e95-storage-10.md) | An object that S3 refused was never reported or made again. |
 | [storage-11](bug-72e50e95-storage-11.md) | A bucket that lost objects was mended in silence. |
 | [storage-13](bug-72e50e95-storage-13.md) | An empty node on a narrow link never got a snapshot. |
+| [storage-5](bug-72e50e95-storage-5.md) | A gateway whose empty bucket took no writes filled its disk with all of history. |
+| [storage-9](bug-72e50e95-storage-9.md) | One hanging file stopped a whole folder bucket. |
+| [storage-12](bug-72e50e95-storage-12.md) | A folder bucket whose writes hung used up the gateway's memory. |
+| [slow-buckets](bug-72e50e95-slow-buckets.md) | A bucket's deadline cut off requests that were getting on. |
+| [storage-14](bug-72e50e95-storage-14.md) | A hole whose heads nobody had stopped the archives for good. |
+| [storage-15](bug-72e50e95-storage-15.md) | A keeper with a slow bucket could never hand a block to a peer. |
+| [operators-1](bug-72e50e95-operators-1.md) | A partner's gateway with a copied bucket never archived. |
+| [connectors-24](bug-72e50e95-connectors-24.md) | A gateway with a failed bucket stayed ready. |
+| [no-hard-links](bug-72e50e95-no-hard-links.md) | On a disk with no hard links, a node stopped at its second snapshot. |
+| [chased-snapshots](bug-72e50e95-chased-snapshots.md) | An empty node chased the snapshots of a quick chain. |
+| [record-5](bug-72e50e95-record-5.md) | Open: one dead keeper stops old histories at a gateway with no history. |
 | [storage-16](bug-72e50e95-storage-16.md) | Nodes that had each lost a different block waited for each other for ever. |
 | [suspects](bug-72e50e95-suspects.md) | The doctor and the API called a producer a suspect for an outage of signers. |
 | [upkeep-1](bug-72e50e95-upkeep-1.md) | A forced change to signers that nobody could dial stopped payments. |

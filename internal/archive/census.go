@@ -42,7 +42,7 @@ func (s *census) step(ctx context.Context) (worked bool, err error) {
 func (s *census) count(ctx context.Context, segment uint64) error {
 	it := segmentItem(segment)
 	found := s.damage.get(it)
-	if found.suspected {
+	if found.suspected || s.catalog.Load().inBlank(segment) {
 		return nil
 	}
 	m, err := s.readSegment(ctx, segment, found.missing)

@@ -298,6 +298,26 @@ func TestAHungBucketHoldsNoReaderAndRaisesAnAlarm(t *testing.T) {
 	})
 }
 
+func TestWhileABucketIsDownTheBlocksThatOnlyItHasAreMissing(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in, began := newBucket(), time.Now()
+		in.onRead = func(_ string, data []byte) ([]byte, error) {
+			if time.Since(began)/time.Minute == 1 {
+				return nil, errors.New("it is down")
+			}
+			return data, nil
+		}
+		x := tell(2, 1).open(t, in, "a").run(noPeers{})
+		time.Sleep(time.Minute + failureGrace/2)
+		require.Nil(t, x.MissingBelow(SegmentBlocks), "after a moment's failure")
+		time.Sleep(failureGrace)
+		require.NotNil(t, x.MissingBelow(SegmentBlocks))
+		require.Nil(t, x.MissingBelow(1), "the disk has every block")
+		time.Sleep(time.Minute)
+		require.Nil(t, x.MissingBelow(SegmentBlocks))
+	})
+}
+
 func TestAHistoryTakesFourRoundTripsHoweverManyIndexesThereAre(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s := tell(16+12+3, 1)

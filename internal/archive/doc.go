@@ -17,6 +17,8 @@ package archive
 //	damaged-KEY                       that gateway's signed list of what it has yet to make again (findings.go); its data has a copy
 //	name                              32 random bytes
 //	listed                            one byte, by which a listed gateway claims a bucket, which may have no manifest yet
+//	shares-KEY                        one byte: that unlisted gateway has seen a listed one use the bucket (tenant.go)
+//	blank-KEY                         that gateway's signed note of where its archive goes on after lost heads (blank.go)
 //	probe                             random bytes, written only to learn whether a server that fails to read an object works otherwise
 //
 // Lists and integers are as in docs/reference/formats.md.
@@ -61,7 +63,8 @@ package archive
 //
 // No read is longer than something already checked says that it should be. Of a manifest, the first 256 KiB are read, and
 // the rest only if a trusted key has signed for its length. Every request to the bucket has 10 s, and a second more for each
-// 256 KiB. One that hangs, as on a dead network mount, is left behind.
+// 256 KiB, and goes on for as long as it moves 256 KiB or ends a sync every 10 s. One that hangs, as on a dead network mount,
+// is left behind.
 //
 // Confirmations never wait for the bucket. A request waits for it 4 s in all; 128 do so at once, and at most 8 of one
 // client's. The pages that they fetch are unpacked on at most half the cores (two, if there are few), by clients in turn. A
@@ -70,12 +73,12 @@ package archive
 //
 // # Bounds: a gateway's bucket
 //
-//   - An object. From: Whoever can write to the bucket. Time: 10 s for a request, and 1 s more for each 256 KiB. Memory: 256
+//   - An object. From: Whoever can write to the bucket. Time: 10 s, and at most as much again for each 256 KiB. Memory: 256
 //     KiB of a manifest, 64 KiB of a directory, and 63 KiB for each page. With a trusted key, a manifest may have 16 MiB and
 //     2 KiB for each segment of the chain.
 //   - A refusal, or a listing. From: The bucket's server. Time: 10 s. Memory: 64 KiB of a refusal, and 4 MiB of each page of
 //     a listing, which keeps 100,000 names of 255 bytes.
-//   - A request that hangs. From: The bucket. Time: It is left behind at its limit. Memory: 1,024 threads; after that,
-//     requests fail at once.
+//   - A request that hangs. From: The bucket. Time: It is left behind at its limit. Memory: 16 threads for one object at each
+//     try, and 1,024 threads and 256 MiB of writes in all; after that, requests fail at once.
 //   - A hole that nobody can fill. Time: One segment at a time, and each at most once in 16 s. Memory: About 300 bytes for
 //     each segment. The node sends: A call for one block to each peer.

@@ -4,23 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A manifest outlives the objects that it names, so a gateway that starts cannot see what it once found damaged. It
 // therefore saves a signed list of that: in the bucket, which outlasts its disk, and on its disk, which takes writes when
 // the bucket does not. A start reads again whatever either copy names, so an old list costs only some reads.
-const (
-	findingsTag = "quillway/archive/findings/v1"
-	// maxFindingsBytes has room for a million separate runs of segments.
-	maxFindingsBytes = 16 << 20
-)
+const findingsTag = "quillway/archive/findings/v1"
 
 func (a *Archive) findingsName() string { return "damaged-" + a.self.String() }
 
@@ -64,10 +57,6 @@ func (d *damage) list(since uint64) (found savedFindings, changes uint64) {
 	return found, d.changes
 }
 
-func (a *Archive) findingsStatement(body []byte) []byte {
-	return slices.Concat([]byte(findingsTag), a.chainID[:], body)
-}
-
 // saveFindings holds no repair up by failing, since the repair may be what ends the need for it.
 func (r *repairer) saveFindings(ctx context.Context) {
 	since := r.savedChanges
@@ -78,9 +67,7 @@ func (r *repairer) saveFindings(ctx context.Context) {
 	if changes == since {
 		return
 	}
-	body := codec.Encode(&found)
-	signature := ledger.Sign(r.config.Key, r.findingsStatement(body))
-	data := slices.Concat(signature[:], body)
+	data := r.signNote(findingsTag, &found)
 	var err error
 	if r.config.Notes != nil {
 		err = r.config.Notes.Put(ctx, r.findingsName(), data)
@@ -94,32 +81,19 @@ func (r *repairer) saveFindings(ctx context.Context) {
 	}
 }
 
-var errBadFindings = errors.New("the list of damage is itself damaged")
-
 // readFindings returns nil if a place has no list.
-func (a *Archive) readFindings(ctx context.Context, get func(context.Context, string, int64, int64) ([]byte, error)) (*savedFindings, error) {
-	const signatureBytes = len(ledger.Signature{})
-	data, err := get(ctx, a.findingsName(), 0, firstReadBytes)
-	if len(data) == firstReadBytes {
-		data, err = get(ctx, a.findingsName(), 0, maxFindingsBytes)
-	}
-	if errors.Is(err, bucket.ErrMissing) {
-		return nil, nil
-	} else if err != nil {
+func (a *Archive) readFindings(ctx context.Context, get getter) (*savedFindings, error) {
+	list := new(savedFindings)
+	if found, err := a.readNote(ctx, get, a.findingsName(), findingsTag, list); !found {
 		return nil, err
 	}
-	found := new(savedFindings)
-	if len(data) < signatureBytes || !a.self.Verify(a.findingsStatement(data[signatureBytes:]), ledger.Signature(data)) ||
-		codec.Decode(data[signatureBytes:], found) != nil {
-		return nil, errBadFindings
-	}
-	return found, nil
+	return list, nil
 }
 
 // recallFindings suspects what the saved lists name. If there was a list and no copy is sound, it may have named anything.
 func (a *Archive) recallFindings(ctx context.Context, c *catalog) error {
 	inBucket, err := a.readFindings(ctx, a.read)
-	if err != nil && !errors.Is(err, errBadFindings) {
+	if err != nil && !errors.Is(err, errBadNote) {
 		return err
 	}
 	var onDisk *savedFindings

@@ -110,12 +110,14 @@ func (a *Archive) Sought() chain.Coverage {
 }
 
 // MissingBelow returns the first hole that is Sought, or else the blocks below a height that the archive has yet to
-// read of, as just after a start. It returns nil if there are neither.
+// read of, as just after a start, or cannot read now. It returns nil if there are none.
 func (a *Archive) MissingBelow(height uint64) *chain.Missing {
 	if sought := a.Sought(); len(sought) > 0 {
 		return a.hole(sought[0])
 	} else if first := a.Through() + 1; first < height {
 		return &chain.Missing{Span: chain.Span{First: first, Last: height - 1}, Cause: chain.NotRead}
+	} else if height > 1 && a.custody.isDown() {
+		return &chain.Missing{Span: chain.Span{First: 1, Last: height - 1}, Cause: chain.NotRead}
 	}
 	return nil
 }

@@ -85,8 +85,10 @@ type manifest struct {
 	blocks  []blockRecord
 
 	// The rest is not part of the stored body.
-	signer ledger.Key
-	sound  bool // the index is known to leave nothing out (audit.go)
+	signer   ledger.Key
+	sound    bool // the index is known to leave nothing out (audit.go)
+	isBlank  bool // it only stands for segments whose heads are lost (blank.go)
+	wasBlank bool // or for one whose heads have just turned up
 	// hasTable says that a segment is known to have its files for SQL. In a catalog only the merger touches it.
 	hasTable bool
 }

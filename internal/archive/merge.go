@@ -117,7 +117,7 @@ func (m *merger) sweep(ctx context.Context, c *catalog) error {
 		var first, last uint64
 		_, _ = fmt.Sscanf(name, "%d-%d", &first, &last) // a name that does not parse fails the comparison below
 		s := span{first / SegmentBlocks, (last + 1 - first) / SegmentBlocks}
-		if run := c.runAt(s.first); s.folder() == indexesFolder+"/"+name && run != nil && run.holds(s) && run.span != s && run.end() <= c.checked {
+		if run := c.runAt(s.first); s.folder() == indexesFolder+"/"+name && run != nil && !run.isBlank && run.holds(s) && run.span != s && run.end() <= c.checked {
 			replaced = append(replaced, s)
 		}
 	}

@@ -41,3 +41,32 @@ func FuzzPageFromABucket(f *testing.F) {
 		}
 	})
 }
+
+func TestARunIsReadAloneAndLeadsToItsBlocksRoot(t *testing.T) {
+	far(t, func(t *testing.T) {
+		counts := []int{1, 257, 700, 1024, 1025, 1024 + 600, 5*1024 + 300}
+		s := chainOf(1, func(_ *story, b *ledger.Block) {
+			for i := 0; int(b.Height) <= len(counts) && i < counts[b.Height-1]; i++ {
+				transfer := make(ledger.Transfer, ledger.MinTransferBytes)
+				transfer[0], transfer[1], transfer[2], transfer[72] = 1, byte(i), byte(i>>8), byte(b.Height)
+				b.Transfers = append(b.Transfers, transfer)
+			}
+			b.Count, b.TransferRoot = uint32(len(b.Transfers)), ledger.TransferRoot(b.Transfers)
+		})
+		x := s.open(t, newBucket(), "a").settle()
+		for _, b := range s.blocks[1 : len(counts)+2] {
+			roots := new(ledger.TransferTree).RunRoots(b.Transfers)
+			for number := range roots {
+				path, transfers, err := x.TransferRun(t.Context(), b.Height, b.Hash(), uint64(number))
+				require.NoError(t, err)
+				require.NoError(t, ledger.CheckMerklePath(b.TransferRoot, ledger.TransferRoot(transfers), uint64(number), uint64(len(roots)), path))
+			}
+			for _, number := range []uint64{uint64(len(roots)), 1 << 62} {
+				_, _, err := x.TransferRun(t.Context(), b.Height, b.Hash(), number)
+				require.Error(t, err)
+			}
+			_, _, err := x.TransferRun(t.Context(), b.Height, ledger.Hash{1}, 0)
+			require.Error(t, err)
+		}
+	})
+}

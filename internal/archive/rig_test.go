@@ -136,6 +136,7 @@ type disk struct {
 	*story
 	first, released atomic.Uint64
 	firstHead       atomic.Uint64
+	skippedTo       atomic.Uint64         // it has fetched the heads below this one since
 	notFinal        atomic.Uint64         // how many of the newest blocks
 	lost            sync.Map              // heights whose transfers it lacks all the same
 	away            atomic.Pointer[error] // what every read of a block gives for now
@@ -148,6 +149,20 @@ func (d *disk) Tip() *ledger.Tip {
 func (d *disk) Final() uint64        { return d.Tip().Height - d.notFinal.Load() }
 func (d *disk) Switches() []uint64   { return nil }
 func (d *disk) Release(below uint64) { d.released.Store(below) }
+
+func (d *disk) FirstHead() uint64 { return max(d.firstHead.Load(), d.skippedTo.Load(), 1) }
+
+func (d *disk) ProveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	if height < d.FirstHead() {
+		return nil, chain.ErrPruned
+	}
+	var leaves []ledger.Hash
+	for _, b := range d.blocks[:inHeaderAt] {
+		hash := b.Hash()
+		leaves = append(leaves, ledger.LeafHash(hash[:]))
+	}
+	return ledger.MerklePath(leaves, int(height)), nil
+}
 
 func (d *disk) Block(height uint64) (*ledger.Block, error) {
 	if height >= uint64(len(d.blocks)) {

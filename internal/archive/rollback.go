@@ -66,7 +66,7 @@ func (a *Archive) suspectNeighbours(ctx context.Context, segment uint64) error {
 func (a *Archive) suspectIfGone(ctx context.Context, segment uint64) error {
 	it := segmentItem(segment)
 	found := a.damage.get(it)
-	if found.suspected {
+	if found.suspected || a.catalog.Load().inBlank(segment) {
 		return nil
 	}
 	if _, err := a.getExactly(ctx, it.manifestName(found.missing), 0, 1); !errors.Is(err, ErrDamaged) {

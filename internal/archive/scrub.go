@@ -38,7 +38,7 @@ type scrubber struct {
 
 func (s *scrubber) step(ctx context.Context) (worked bool, err error) {
 	worked, stopped := s.release(ctx)
-	if errors.Is(stopped, chain.ErrUnread) { // that may last, and signers must not fill up meanwhile
+	if errors.Is(stopped, chain.ErrUnread) || errors.Is(stopped, errKeptOnDisk) { // that may last, and signers must not fill up meanwhile
 		_, _ = s.readBucket(ctx) // damage has an alarm of its own, and any other failure shares this one's
 	}
 	if worked || stopped != nil {
@@ -87,10 +87,7 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 	}
 	it := segmentItem(s.leaving[0])
 	ctx = s.paced(ctx, it.first, uint64(len(s.leaving)-1))
-	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
-	if err == nil {
-		err = s.checkLacking(m)
-	}
+	err = s.checkLeaving(ctx, it)
 	if errors.Is(err, chain.ErrDamaged) && s.doubted.IsZero() {
 		s.doubted = time.Now()
 		return false, nil
@@ -101,6 +98,17 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 	s.released, s.leaving, s.doubted = it.end(), s.leaving[1:], time.Time{}
 	s.chain.Release(s.released * SegmentBlocks)
 	return true, nil
+}
+
+func (s *scrubber) checkLeaving(ctx context.Context, it item) error {
+	if s.catalog.Load().inBlank(it.first) {
+		return s.checkBlank(it.first)
+	}
+	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
+	if err == nil {
+		err = s.checkLacking(m)
+	}
+	return err
 }
 
 // checkLacking looks on the disk for the blocks that a manifest lacks. It returns chain.ErrDamaged if it finds none,
@@ -156,7 +164,7 @@ func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
 // verify reads all of an item from the bucket, bypassing the caches. An item that is no longer in use passes.
 func (a *Archive) verify(ctx context.Context, it item) (err error) {
 	switch run := a.catalog.Load().runAt(it.first); {
-	case run == nil || it.count > 1 && (run.span != it.span || it.part >= len(run.parts)):
+	case run == nil || run.isBlank || it.count > 1 && (run.span != it.span || it.part >= len(run.parts)):
 	case it.count == 1:
 		table, missing := a.newTableChecker(), a.damage.get(it).missing
 		table.off = table.off || missing != 0 || !run.sound // a copied segment gets its files once it has been audited

@@ -38,11 +38,17 @@ type sealer struct {
 	*Archive
 	discovered time.Time
 	waited     bool // for a claim
+
+	oldestHeads uint64 // the first segment after some lost heads, when passBlank last looked
+	oldestSince time.Time
 }
 
 func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	if time.Since(s.discovered) >= discoverInterval {
 		if err := errors.Join(s.discover(ctx), s.check()); err != nil {
+			return false, err
+		}
+		if err := s.recallBlank(ctx); err != nil {
 			return false, err
 		}
 		if s.catalog.Load().segments() == 0 { // it may have been listed since it saw the bucket's name
@@ -55,8 +61,7 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	if err := s.check(); err != nil {
 		return false, err
 	}
-	// A segment is checked against the header after it, so that must be there too.
-	next, due := s.catalog.Load().segments(), min(s.chain.Final()+1, s.chain.Tip().Height)/SegmentBlocks
+	next, due := s.catalog.Load().segments(), s.Due()/SegmentBlocks
 	if next >= due {
 		return false, nil
 	}
@@ -79,7 +84,9 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	}
 	_ = sealers.Wait() // errs has them in order
 	for i, run := range sealed {
-		if errors.Is(errs[i], chain.ErrPruned) || errors.Is(errs[i], chain.ErrDamaged) {
+		if i == 0 && errors.Is(errs[i], chain.ErrPruned) {
+			return false, s.passBlank(ctx)
+		} else if errors.Is(errs[i], chain.ErrPruned) || errors.Is(errs[i], chain.ErrDamaged) {
 			return i > 0, s.check() // the chain is fetching a head, and has an alarm of its own
 		}
 		if errs[i] == nil {
@@ -90,6 +97,12 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 		}
 	}
 	return true, s.check()
+}
+
+// Due returns the height below which every segment can be sealed. One is checked against the header after it, so that must
+// be there too.
+func (a *Archive) Due() uint64 {
+	return min(a.chain.Final()+1, a.chain.Tip().Height) / SegmentBlocks * SegmentBlocks
 }
 
 func packers() int { return max(1, runtime.GOMAXPROCS(0)/coresPerPacker) }
@@ -117,7 +130,7 @@ func (a *Archive) claim(ctx context.Context) error {
 	if !a.everListed(a.self) {
 		return nil
 	}
-	return a.bucket.Put(ctx, listedObject, []byte{0})
+	return a.bucket.Put(ctx, listedObject, []byte{claimMade})
 }
 
 // heedClaim comes before a bucket's first manifest is written.

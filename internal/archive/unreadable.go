@@ -142,12 +142,12 @@ func (a *Archive) examine(ctx context.Context) (worked bool, _ error) {
 		return false, nil
 	}
 	_, err := a.bucket.GetPatiently(ctx, name, read.offset, read.length)
-	stalled, patience := a.isStall(err), unreadablePatience
+	stalled, patience := isStall(err), unreadablePatience
 	if !errors.Is(err, bucket.ErrUnreadable) {
 		patience = stalledPatience
 	}
 	switch {
-	case err == nil || errors.Is(err, bucket.ErrMissing) || !stalled && errors.Is(err, context.DeadlineExceeded) || !a.bucketWorks(ctx):
+	case err == nil || errors.Is(err, bucket.ErrMissing) || !a.bucketWorks(ctx):
 		a.failedReads.forget(name)
 	case !a.failedReads.failedAgain(read, patience):
 	case !stalled && !errors.Is(err, bucket.ErrUnreadable):
@@ -174,11 +174,9 @@ func segmentOf(name string) (segment uint64, ok bool) {
 	return height / SegmentBlocks, err == nil
 }
 
-// isStall reports whether a server has left a read unfinished. A folder's reads do not count: each that hangs keeps a thread,
-// so to repeat one without end would at last stop the whole bucket.
-func (a *Archive) isStall(err error) bool {
-	_, isFolder := a.bucket.Bucket.(bucket.Folder)
-	return !isFolder && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.ErrUnexpectedEOF))
+// isStall reports whether a server or a disk has left a read unfinished.
+func isStall(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, bucket.ErrHung)
 }
 
 func (a *Archive) bucketWorks(ctx context.Context) bool { return a.servesRange(ctx, 0, 1) }

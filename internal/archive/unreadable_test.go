@@ -99,6 +99,46 @@ func TestAnObjectOnWhichAServerHangsForEverIsMended(t *testing.T) {
 	t.Run("the newest manifest, at a restart", func(t *testing.T) { restartWithBadManifest(t, errHangs, 15*time.Minute) })
 }
 
+// A hangingFile keeps every read of one object for good, until that is replaced.
+type hangingFile struct {
+	*testBucket
+	names sync.Map
+	reads atomic.Int64
+	end   <-chan struct{}
+}
+
+func (f *hangingFile) Put(ctx context.Context, name string, data []byte) error {
+	f.names.Delete(name)
+	return f.testBucket.Put(ctx, name, data)
+}
+
+func (f *hangingFile) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if _, hangs := f.names.Load(name); hangs {
+		f.reads.Add(1)
+		<-f.end
+	}
+	return f.testBucket.Get(ctx, name, offset, length)
+}
+
+func TestOneHangingFileCostsOnlyItsSegmentAndIsWrittenAgain(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := &hangingFile{testBucket: newBucket(), end: t.Context().Done()}
+		x := tell(2, 42).open(t, in, "a").settle().emptied().settle()
+		name := in.named(span{1, 1}.folder() + "/blocks")[0]
+		in.names.Store(name, true)
+		x.run(x.disk.story)
+		for range 1200 {
+			go func() { _, _ = x.get(t.Context(), name, 0, 1) }()
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, []uint64{1}, x.lost())
+		time.Sleep(10 * time.Minute)
+		require.Empty(t, x.lost())
+		require.Empty(t, x.config.Alarms.List())
+		require.LessOrEqual(t, in.reads.Load(), int64(32))
+	})
+}
+
 func TestABucketThatIsTooSlowForLargeReadsIsNotDamaged(t *testing.T) {
 	far(t, func(t *testing.T) {
 		in := &checkingServer{testBucket: newBucket()}

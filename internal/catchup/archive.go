@@ -12,6 +12,8 @@ import (
 type Archive interface {
 	// Next is the first height that it lacks, if it knows yet.
 	Next() (height uint64, known bool)
+	// Due is the height below which it should have every block by now.
+	Due() uint64
 	// Through is the height up to which it has been checked against the chain, and answers.
 	Through() uint64
 	// Sought is its holes that the operator has not given up.
@@ -20,6 +22,8 @@ type Archive interface {
 	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes chain.Coverage)
 	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
 	Block(ctx context.Context, height uint64) (*ledger.Block, error)
+	// TransferRun returns one run of a block, and its path to the block's transfer root.
+	TransferRun(ctx context.Context, height uint64, hash ledger.Hash, number uint64) ([]ledger.Hash, []ledger.Transfer, error)
 	// UncheckedHead and UncheckedBlock also answer above Through, with what may not be this chain's.
 	UncheckedHead(ctx context.Context, height uint64) (*ledger.Signed, error)
 	UncheckedBlock(ctx context.Context, height uint64) (*ledger.Block, error)
@@ -34,18 +38,16 @@ func (s *Syncer) onlyArchived(r request) bool {
 		(r.kind == kindRun && r.height < s.chain.FirstBody() || r.kind == kindHeads && r.height < s.chain.FirstHead())
 }
 
-// serveArchived has a queue of its own, since a bucket may be slow.
+// serveArchived has a queue of its own, since a bucket may be slow. It reads only the run that was asked for, so a slow
+// read of a large block is never thrown away.
 func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, r request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
 	return s.archiveQueue.serve(ctx, from, func() ([]byte, int) {
 		if r.kind == kindRun {
-			return s.archiveQueue.runs.reply(r, func() *ledger.Block {
-				if block, err := s.archive.Block(ctx, r.height); err == nil && block.Hash() == r.hash {
-					return block
-				}
-				return nil
-			})
+			path, transfers, err := s.archive.TransferRun(ctx, r.height, r.hash, r.number)
+			if err != nil {
+				return nil, 0
+			}
+			return codec.Encode(&transferRun{path, transfers}), ledger.TransferBytes(transfers) / 2
 		}
 		var heads signedList
 		for i := range min(r.number, archivedHeads) {

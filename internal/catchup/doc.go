@@ -55,7 +55,7 @@ package catchup
 //
 // # Bounds: serving those who catch up
 //
-//   - Queues for serving. From: Anyone. Time: Two answers at a time near the tip, two for history, and four from a bucket.
+//   - Queues for serving. From: Anyone. Time: Two answers at a time near the tip, two for history, and 16 from a bucket.
 //     The peer that has lately cost least goes next. Memory: 16 requests for each link. The node sends: 256, 64 and 64 MiB a
 //     second. Each answer counts 16 KiB besides its size.
 //   - `0x40` heads, `0x41` trace, `0x45` links. From: Anyone. Time: 2,048 heads, each charged as 2 KiB. Memory: The reply.

@@ -102,6 +102,38 @@ func TestASignerFetchesTheHeadsThatItSkippedAtItsOwnPace(t *testing.T) {
 	})
 }
 
+// A stuckArchive has an empty bucket that takes no writes.
+type stuckArchive struct {
+	Archive
+	due uint64
+}
+
+func (stuckArchive) Next() (uint64, bool)   { return 0, true }
+func (a stuckArchive) Due() uint64          { return a.due }
+func (stuckArchive) Sought() chain.Coverage { return nil }
+
+func TestAGatewayWhoseBucketTakesNoWritesFetchesNoFinalSegmentOntoItsDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const due, tip = 32, 64
+		w := newWorld(t, 2)
+		w.honest.Grow(tip)
+		full, skipper := w.snapshotter(tip), w.node(w.honest.Open(vfs.NewMem()), false)
+		skipper.Heard(skipper.link(lacks(full.respond, kindRun, tip)), tip)
+		skipper.start().reaches(tip)
+
+		n := w.node(skipper.chain, true)
+		n.archive = stuckArchive{due: due}
+		n.link(full.respond)
+		run(t, n.fillGaps)
+		time.Sleep(time.Minute)
+		for height := uint64(1); height <= tip; height++ {
+			require.Equal(t, height >= due, n.chain.HasBody(height), "block %d", height)
+		}
+		require.Equal(t, chain.Span{First: 1, Last: due - 1}, n.Gap())
+	})
+}
+
 // A storyArchive has a whole story.
 type storyArchive struct {
 	Archive

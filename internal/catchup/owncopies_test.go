@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,8 @@ import (
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -58,4 +61,37 @@ func TestWithNoSnapshotLeftAKeeperReplaysItsBucket(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A crawlingBucket gives each reader 300 KB a second.
+type crawlingBucket struct{ bucket.Bucket }
+
+func (b crawlingBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := b.Bucket.Get(ctx, name, offset, length)
+	if !wait.For(ctx, time.Duration(len(data))*time.Second/300_000) {
+		return nil, ctx.Err()
+	}
+	return data, err
+}
+
+func TestAKeeperWithASlowBucketGivesAPeerALargeBlock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2)
+		w.honest.Add(10_000, func(*ledger.Block) {}).Grow(archive.SegmentBlocks).Chain().SetFinal(archive.SegmentBlocks)
+		keeper, n := w.holder(w.honest, 0), w.holder(w.honest, 0)
+		kept := archive.New(archive.Config{
+			Options: archive.Options{Bucket: crawlingBucket{bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}, NoParquet: true},
+			Genesis: w.honest.Genesis, Chain: w.honest.Chain(), Key: ledgertest.Key("keeper"), Alarms: alarm.NewBoard(nil, nil),
+		})
+		keeper.archive = kept
+		run(t, func(ctx context.Context) error { return kept.Run(ctx, keeper) })
+		time.Sleep(time.Minute)
+		n.link(func(ctx context.Context, r request) ([]byte, error) {
+			return keeper.serveArchived(ctx, ledger.Key{}, r)
+		})
+		block, err := n.FetchBody(t.Context(), &w.honest.Blocks[1].Head)
+		require.NoError(t, err)
+		require.Len(t, block.Transfers, 10_000)
+	})
 }

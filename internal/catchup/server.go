@@ -26,6 +26,7 @@ const (
 	promptBytesPerSecond = 256 << 20
 	bulkSlots            = 2
 	bulkBytesPerSecond   = 64 << 20
+	archiveSlots         = 16 // most of them are waiting for the bucket
 	// An answer is charged for its size, and for these besides.
 	chargePerAnswerBytes = 16 << 10
 	chargePerHeadBytes   = 2 << 10

@@ -42,8 +42,11 @@ func (s *Syncer) fetchSnapshot(ctx context.Context, chosen offer, offeredBy back
 		Syncer: s, chosen: chosen, offeredBy: offeredBy, worthwhile: worthwhile, turnEnds: time.Now().Add(firstTurn << s.lap.doublings),
 	}
 	for {
+		before := s.chain.LastHead().Height
 		err := f.installWhileBacked(ctx)
-		if err == nil || isFatal(err) || errors.Is(err, errRetracing) || errors.Is(err, errNotAdmitted) || f.provenPieces == 0 {
+		// On a quick chain the heads alone outlast a snapshot. A new turn would skip further, and so throw them away.
+		gotHeads := s.chain.LastHead().Height > before && s.hasHonestSigner(f.offeredBy)
+		if err == nil || isFatal(err) || errors.Is(err, errRetracing) || errors.Is(err, errNotAdmitted) || f.provenPieces == 0 && !gotHeads {
 			return err
 		}
 		offers := s.survey(ctx, surveyAgain)

@@ -81,6 +81,42 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 	}
 }
 
+// Peers keep each snapshot for four seconds, and the heads that lead to the first take fifteen.
+func TestAnEmptyNodeKeepsItsHeadsWhenTheSnapshotGoesBeforeTheyHaveCome(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(2*time.Minute), 2))
+		w.traceBlocks = 1500
+		w.honest.Grow(64)
+		server := w.snapshotter(64).start()
+		goOn := func() {
+			w.honest.Grow(w.honest.Height()+63).Renew().Tell(server.chain, w.honest.Height())
+			w.mine(w.honest.Anchor(w.honest.Height()))
+			time.Sleep(2 * time.Second)
+		}
+		for w.honest.Height() < w.traceBlocks+400 {
+			goOn()
+		}
+		n := w.holder(w.honest, 0)
+		for i := range w.honest.Genesis.Signers.Signers {
+			n.linkSigner(i, func(ctx context.Context, r request) ([]byte, error) {
+				if r.kind == kindHeads && r.number > 100 {
+					r.number = 100
+					return after(time.Second, server.respond)(ctx, r)
+				}
+				return lacks(server.respond, kindRun, 1)(ctx, r)
+			})
+		}
+		n.start()
+		for snapshots := 0; n.chain.Tip().Height == 0; snapshots++ {
+			require.Less(t, snapshots, 30, "it is chasing them")
+			goOn()
+		}
+		require.Greater(t, n.chain.FirstHead(), uint64(1), "it went back for every head")
+		n.catchesUp(w.honest.Height(), time.Minute)
+	})
+}
+
 func TestAFetchHearsOfANewerSnapshotThoughOffersQueueBehindItsPieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 70_000)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -286,7 +287,11 @@ func (s *snapshots) nameKeys(written, path string) error {
 	if strings.HasSuffix(written, durable.TemporarySuffix) {
 		return s.fs.Rename(written, path)
 	}
-	return vfs.LinkOrCopy(s.fs, written, path)
+	err := vfs.LinkOrCopy(s.fs, written, path)
+	if errors.Is(err, syscall.EPERM) { // which is how Linux says that a file system has no hard links
+		return vfs.Copy(s.fs, written, path)
+	}
+	return err
 }
 
 func (s *snapshots) writePiece(files *snapshotFiles, index uint32, b *buffers, skipKeyBytes int) (written int, err error) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"os"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -156,6 +158,24 @@ func TestSnapshotsOfAnEarlierReleaseComeToShareTheirKeysThroughAPowerCutAtAnySte
 	overwrite(t, old, c.snapshots.path(2*every, keysSuffix), 0, []byte("damage"))
 	require.True(t, bytes.HasPrefix(contentsOf(t, old, c.snapshots.path(3*every, keysSuffix)), []byte("damage")), "the two are not one file")
 	require.EqualValues(t, 3*every, s.open(t, old).Tip().Height)
+}
+
+// A linklessDisk refuses hard links as exFAT does.
+type linklessDisk struct{ vfs.FS }
+
+func (linklessDisk) Link(from, to string) error {
+	return &os.LinkError{Op: "link", Old: from, New: to, Err: syscall.EPERM}
+}
+
+func TestSnapshotsAreTakenOnADiskWithNoHardLinks(t *testing.T) {
+	s, disk := theStory(t), linklessDisk{vfs.NewMem()}
+	c := s.open(t, disk)
+	c.SetFinal(3 * every)
+	require.NoError(t, s.tell(t, c, 3*every).Close())
+	c = s.open(t, disk)
+	s.requireTrue(t, c)
+	require.Len(t, c.Snapshots(), keptSnapshots)
+	require.EqualValues(t, 3*every, c.Tip().Height)
 }
 
 func TestADamagedParityChangesNoKey(t *testing.T) {

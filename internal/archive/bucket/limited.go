@@ -2,8 +2,6 @@ package bucket
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,81 +15,80 @@ const (
 	folderTime = 2 * time.Minute
 	// verdictTime lets a server finish its own retries. SeaweedFS takes 13 s, and is asked twice.
 	verdictTime = time.Minute
-	// maxHung bounds the threads that a hung mount can keep.
-	maxHung = 1024
 )
 
-// ErrHung means that so many earlier requests have never returned that no more are made until some do.
-var ErrHung = errors.New("the bucket hangs; check its server or its mount")
-
-// Limited gives every request to a Bucket a time limit. Nothing can interrupt a system call on a hung network
-// mount, so a request that is overdue is left behind. A Put that was left behind may still take effect, and
-// its caller must not change the data.
+// Limited gives every request to a Bucket a time limit, which progress puts off (progress.go). Nothing can interrupt a
+// system call on a hung network mount, so a request that is overdue is left behind (hung.go). A Put that was left
+// behind may still take effect, and its caller must not change the data.
 type Limited struct {
 	Bucket Bucket
-	hung   atomic.Int64
+	lanes  lanes
 }
 
 func timeFor(bytes int64) time.Duration {
 	return leastTime + time.Duration(bytes/slowestBytesPerSecond)*time.Second
 }
 
-func within[T any](ctx context.Context, l *Limited, limit time.Duration, request func(context.Context) (T, error)) (none T, _ error) {
-	if l.hung.Load() >= maxHung {
-		return none, ErrHung
+func within[T any](ctx context.Context, l *Limited, k kind, limit time.Duration, request func(context.Context) (T, error)) (none T, _ error) {
+	ctx, deadline := withDeadline(ctx, limit)
+	defer deadline.cancel()
+	done := make(chan struct{})
+	if _, isServer := l.Bucket.(*S3); !isServer { // whose requests end with their contexts
+		if err := l.lanes.enter(ctx, k, deadline.passed, done); err != nil {
+			deadline.stop()
+			return none, err
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
 	var result T
 	var err error
-	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		defer deadline.stop()
 		result, err = request(ctx)
 	}()
 	select {
 	case <-done:
-		return result, err
+		if err == nil || ctx.Err() == nil {
+			return result, err
+		}
 	case <-ctx.Done():
 	}
-	l.hung.Add(1)
-	go func() {
-		<-done
-		l.hung.Add(-1)
-	}()
-	return none, ctx.Err()
+	return none, context.Cause(ctx)
 }
 
 // Put implements Bucket.
 func (l *Limited) Put(ctx context.Context, name string, data []byte) error {
-	_, err := within(ctx, l, timeFor(int64(len(data))), func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Put(ctx, name, data) })
+	_, err := within(ctx, l, kind{"put", name, len(data)}, timeFor(int64(len(data))), func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Put(ctx, name, data) })
+	if err == nil {
+		l.lanes.forget(reading(name)) // any that hang are reading the old file
+	}
 	return err
 }
 
 // Get implements Bucket.
 func (l *Limited) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return within(ctx, l, timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
+	return within(ctx, l, reading(name), timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
 }
 
 // GetPatiently is Get, but waits long enough to hear why a server fails.
 func (l *Limited) GetPatiently(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return within(ctx, l, verdictTime+timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
+	return within(ctx, l, reading(name), verdictTime+timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
 }
 
 // Sync implements Bucket.
 func (l *Limited) Sync(ctx context.Context, folder string) error {
-	_, err := within(ctx, l, leastTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Sync(ctx, folder) })
+	_, err := within(ctx, l, kind{verb: "sync", name: folder}, leastTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Sync(ctx, folder) })
 	return err
 }
 
 // List implements Bucket.
 func (l *Limited) List(ctx context.Context, folder string) ([]string, error) {
-	return within(ctx, l, leastTime, func(ctx context.Context) ([]string, error) { return l.Bucket.List(ctx, folder) })
+	return within(ctx, l, kind{verb: "list", name: folder}, leastTime, func(ctx context.Context) ([]string, error) { return l.Bucket.List(ctx, folder) })
 }
 
 // DeleteAll implements Bucket.
 func (l *Limited) DeleteAll(ctx context.Context, folder string) error {
-	_, err := within(ctx, l, folderTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.DeleteAll(ctx, folder) })
+	_, err := within(ctx, l, kind{verb: "delete", name: folder}, folderTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.DeleteAll(ctx, folder) })
 	return err
 }
 
@@ -102,6 +99,6 @@ func (l *Limited) Space() (freeBytes, totalBytes uint64) {
 	if !ok {
 		return 0, 0
 	}
-	usage, _ := within(context.Background(), l, time.Second, func(context.Context) (vfs.DiskUsage, error) { return folder.FS.GetDiskUsage(folder.Dir) })
+	usage, _ := within(context.Background(), l, kind{verb: "measure"}, time.Second, func(context.Context) (vfs.DiskUsage, error) { return folder.FS.GetDiskUsage(folder.Dir) })
 	return usage.AvailBytes, usage.TotalBytes
 }

@@ -80,7 +80,7 @@ func OpenS3(location string) (*S3, error) {
 	transport.MaxIdleConnsPerHost, transport.DialContext = 64, dial.Default.DialContext
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", Region: query.Get("region"),
-		Transport: boundedTransport{pacedTransport{transport}}, MaxRetries: 2,
+		Transport: boundedTransport{pacedTransport{steppingTransport{transport}}}, MaxRetries: 2,
 	})
 	return &S3{core: core, name: u.Host, prefix: strings.Trim(u.Path, "/")}, err
 }

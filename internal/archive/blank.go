@@ -1,0 +1,299 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A blank is a hole whose heads are lost too, so that not even partial segments can be written. Once the operator has given
+// it up, one run with no marks stands for it in the catalog, and the history tree has zeros over it. The segments after it
+// are checked with the few nodes that the chain knows. Heads that turn up shrink it from the top, where their hashes can be
+// checked. A catalog has at most one.
+const (
+	blankTag = "quillway/archive/blank/v1"
+	// headPatience is how long no older head must have come before the sealer goes on without them.
+	headPatience = 15 * time.Second
+)
+
+func blankOver(first, end uint64) *manifest {
+	return &manifest{span: span{first, end - first}, missing: allBlocks, sound: true, isBlank: true}
+}
+
+func (m *manifest) blankHeights() chain.Span {
+	return chain.Span{First: max(m.firstHeight(), 1), Last: m.lastHeight()}
+}
+
+func (c *catalog) inBlank(segment uint64) bool {
+	return c.blank != nil && c.blank.holds(span{segment, 1})
+}
+
+// unindexed returns the blank, and what has left it and is not written yet.
+func (c *catalog) unindexed() chain.Coverage {
+	var spans []chain.Span
+	for _, run := range c.runs {
+		if run.isBlank || run.wasBlank {
+			spans = append(spans, run.blankHeights())
+		}
+	}
+	return chain.Cover(spans...)
+}
+
+// A footing is what the chain knew of the history tree after a blank. It is saved, since the chain drops its old heads.
+type footing struct {
+	end   uint64        // of the blank
+	roots []ledger.Hash // of the next segments, whose heads the chain fetched after it had skipped them
+	peaks []ledger.Hash // of all the segments up to the last of those, smallest first
+}
+
+// Code implements codec.Value.
+func (f *footing) Code(c *codec.Codec) {
+	c.U64(&f.end)
+	codec.List(c, &f.roots, maxSpan)
+	codec.List(c, &f.peaks, bits.UintSize)
+}
+
+func (f *footing) top() uint64 { return f.end + uint64(len(f.roots)) }
+
+// node returns one of the tree over the segments' roots.
+func (f *footing) node(level int, n uint64) (_ tlog.Hash, known bool) {
+	switch {
+	case f == nil:
+	case level == 0 && f.end <= n && n < f.top():
+		return tlog.Hash(f.roots[n-f.end]), true
+	case n%2 == 0 && n+1 == f.top()>>level:
+		return tlog.Hash(f.peaks[bits.OnesCount64(f.top()%(1<<level))]), true
+	}
+	return tlog.Hash{}, false
+}
+
+// setRoot puts a segment's root into the tree, with the nodes above it that are complete. Zero stands for unknown.
+func (c *catalog) setRoot(segment uint64, root ledger.Hash) {
+	node := tlog.Hash(root)
+	for level, n := 0, segment; ; level, n = level+1, n/2 {
+		if known, ok := c.footing.node(level, n); ok {
+			node = known
+		}
+		if at := tlog.StoredHashIndex(level, int64(n)); at < int64(len(c.tree)) {
+			c.tree[at] = cmp.Or(node, c.tree[at])
+		} else {
+			c.tree = append(c.tree, node)
+		}
+		last := tlog.StoredHashIndex(level, int64(n|1))
+		if last >= int64(len(c.tree)) {
+			return
+		}
+		left, right := c.tree[tlog.StoredHashIndex(level, int64(n&^1))], c.tree[last]
+		if node = (tlog.Hash{}); left != node && right != node {
+			node = tlog.NodeHash(left, right)
+		}
+	}
+}
+
+// blankStart is where a new blank would begin. Segments that could not be checked are part of it.
+func (c *catalog) blankStart() uint64 {
+	if c.blank != nil {
+		return c.blank.first
+	}
+	return c.checked
+}
+
+// addBlank takes the catalog to the end of a blank, unless it is there already.
+func (a *Archive) addBlank(f *footing) {
+	a.catalogMu.Lock()
+	defer a.catalogMu.Unlock()
+	c := *a.catalog.Load()
+	if f.end <= c.segments() {
+		return
+	}
+	c.runs = slices.DeleteFunc(slices.Clone(c.runs), func(run *manifest) bool { return run.end() > c.blankStart() })
+	first := c.segments()
+	c.runs, c.checked, c.footing = append(c.runs, blankOver(first, f.end)), first, f
+	c.tree = slices.Clone(c.tree[:tlog.StoredHashCount(int64(first))])
+	for segment := first; segment < f.end; segment++ {
+		c.setRoot(segment, ledger.Hash{})
+	}
+	c.findHoles()
+	a.catalog.Store(&c)
+}
+
+func (a *Archive) blankName() string { return "blank-" + a.self.String() }
+
+// recallBlank goes past the blank of an earlier start, unless the bucket has been filled since.
+func (s *sealer) recallBlank(ctx context.Context) error {
+	if len(s.config.Lost) == 0 || s.catalog.Load().footing != nil {
+		return nil
+	}
+	f := new(footing)
+	if found, err := s.readNote(ctx, s.read, s.blankName(), blankTag, f); errors.Is(err, errBadNote) {
+		return nil // passBlank makes it again
+	} else if !found {
+		return err
+	}
+	s.addBlank(f)
+	return errors.Join(s.discover(ctx), s.check())
+}
+
+// passBlank goes on to the oldest heads that have come, if no more are coming and the blocks before those are given up.
+func (s *sealer) passBlank(ctx context.Context) error {
+	c := s.catalog.Load()
+	lost, isGivenUp := s.givenUp().Around(c.blankStart() * SegmentBlocks)
+	end := min((lost.Last+1)/SegmentBlocks, s.Due()/SegmentBlocks)
+	if _, err := s.chain.Signed(end * SegmentBlocks); !isGivenUp || err != nil {
+		return nil //nolint:nilerr // the chain has an alarm for the heads that it lacks
+	}
+	for ; end > c.segments(); end-- {
+		if _, err := s.headsOnDisk(end - 1); errors.Is(err, chain.ErrPruned) {
+			break
+		} else if err != nil {
+			return nil //nolint:nilerr // a damaged head is being mended
+		}
+	}
+	if end != s.oldestHeads {
+		s.oldestHeads, s.oldestSince = end, time.Now()
+	}
+	if end <= c.segments() || time.Since(s.oldestSince) < headPatience {
+		return nil
+	}
+	f, err := s.footingAt(end)
+	if f == nil {
+		return err
+	}
+	if err := s.put(ctx, s.blankName(), s.signNote(blankTag, f)); err != nil {
+		return err
+	}
+	s.addBlank(f)
+	s.log.Warn("no peer has given the heads of some blocks in archive.lost, so the archive goes on without them", "from", end*SegmentBlocks)
+	return s.check()
+}
+
+// footingAt returns nil until the chain has got far enough. It has the peaks only from its first head on.
+func (a *Archive) footingAt(end uint64) (_ *footing, err error) {
+	f := &footing{end: end}
+	for f.top()*SegmentBlocks < a.chain.FirstHead() {
+		if f.top() >= a.Due()/SegmentBlocks {
+			return nil, nil
+		}
+		heads, err := a.headsOnDisk(f.top())
+		if errors.Is(err, chain.ErrPruned) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		f.roots = append(f.roots, markOf(heads).root)
+	}
+	if f.peaks, err = a.chain.ProveHistory(f.top()*SegmentBlocks, f.top()*SegmentBlocks+1); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// forgetInBlank drops a finding from before there was a blank.
+func (a *Archive) forgetInBlank(it item) {
+	a.damage.update(it, func(f *finding) {
+		if a.catalog.Load().inBlank(it.first) { // the digger may just have got to it
+			*f = finding{}
+		}
+	})
+}
+
+// checkBlank fails if the disk has transfers in a segment of the blank, since they may be the last copy.
+func (a *Archive) checkBlank(segment uint64) error {
+	for height := segment * SegmentBlocks; height < (segment+1)*SegmentBlocks; height++ {
+		if block, err := a.chain.Block(height); err == nil && block.Count > 0 || errors.Is(err, chain.ErrUnread) {
+			return fmt.Errorf("block %d cannot be archived without the heads before it; to give it up, stop this gateway, and move its "+
+				"file out of bodies: %w", height, errKeptOnDisk)
+		}
+	}
+	return nil
+}
+
+var errKeptOnDisk = errors.New("no later block leaves the disk")
+
+// A digger looks for the heads of the blank's last segment, and gives that to the repairer.
+type digger struct {
+	*Archive
+	peers  Peers
+	failed time.Time
+	lowest *ledger.Signed // the last that it found, which may not be in the bucket yet
+}
+
+func (d *digger) step(ctx context.Context) (worked bool, err error) {
+	c := d.catalog.Load()
+	if c.blank == nil || c.checked < c.blank.end() || time.Since(d.failed) < lastRepairRetry {
+		return false, nil
+	}
+	segment := c.blank.end() - 1
+	heads := d.findHeads(ctx, segment)
+	if heads == nil {
+		d.failed = time.Now()
+		return false, nil
+	}
+	d.catalogMu.Lock()
+	defer d.catalogMu.Unlock()
+	next := *d.catalog.Load()
+	if next.blank != c.blank {
+		return true, nil
+	}
+	runs := []*manifest{{span: span{segment, 1}, missing: allBlocks, marks: []mark{markOf(heads)}, sound: true, wasBlank: true}}
+	if segment > c.blank.first {
+		runs = slices.Insert(runs, 0, blankOver(c.blank.first, segment))
+	}
+	at := slices.Index(next.runs, c.blank)
+	next.runs, next.tree = slices.Concat(next.runs[:at], runs, next.runs[at+1:]), slices.Clone(next.tree)
+	next.setRoot(segment, markOf(heads).root)
+	next.findHoles()
+	d.catalog.Store(&next)
+	d.damage.update(segmentItem(segment), func(f *finding) { f.suspected, f.missing = true, allBlocks })
+	d.lowest = &heads[0]
+	return true, nil
+}
+
+// findHeads returns nil unless the disk, the bucket or a peer has those that lead up to the next segment.
+func (d *digger) findHeads(ctx context.Context, segment uint64) []ledger.Signed {
+	above, err := d.headAt(ctx, (segment+1)*SegmentBlocks)
+	if err != nil {
+		return nil
+	}
+	leadUp := func(heads []ledger.Signed) bool {
+		parent := above.Parent
+		for i := range slices.Backward(heads) {
+			if heads[i].Hash() != parent {
+				return false
+			}
+			parent = heads[i].Parent
+		}
+		return len(heads) == SegmentBlocks
+	}
+	if heads, _ := d.headsOnDisk(segment); leadUp(heads) {
+		return heads
+	}
+	m, _ := d.readManifest(ctx, span{segment, 1}, 0)
+	if m == nil {
+		m, _ = d.readFullestPartial(ctx, segment)
+	}
+	if m != nil && leadUp(m.heads()) {
+		return m.heads()
+	}
+	heads, _ := d.peers.FetchHeads(ctx, segment*SegmentBlocks, SegmentBlocks, leadUp)
+	return heads
+}
+
+func (d *digger) headAt(ctx context.Context, height uint64) (*ledger.Signed, error) {
+	if d.lowest != nil && d.lowest.Height == height {
+		return d.lowest, nil
+	} else if head, err := d.chain.Signed(height); err == nil {
+		return head, nil
+	}
+	return d.Signed(ctx, height)
+}

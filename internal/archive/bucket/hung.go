@@ -1,0 +1,123 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// A request that has outlasted its deadline is hung. It keeps a thread, and a Put its data too. So it is seldom repeated
+// while it hangs, and what one object can cost leaves room for the others.
+const (
+	// maxAlike requests of one kind are made at a time. The rest wait without a thread.
+	maxAlike = 16
+	// firstPause is how long a hung request is not repeated. It may never return, though its disk has been mounted again.
+	// Each repeat makes the pause four times as long.
+	firstPause = 5 * time.Minute
+	// maxHung and maxHungBytes bound the threads and the data that a hung mount can keep.
+	maxHung      = 1024
+	maxHungBytes = 256 << 20
+)
+
+// ErrHung means that a request was not made, because the same one or too many others have never returned.
+var ErrHung = errors.New("the bucket hangs; check its server or its mount")
+
+// Requests of one kind are likely to hang together.
+type kind struct {
+	verb, name string
+	heldBytes  int
+}
+
+func reading(name string) kind { return kind{verb: "get", name: name} }
+
+// A lane has the requests of one kind.
+type lane struct {
+	slots       chan struct{}
+	users, hung int
+	pause       time.Duration
+	closedUntil time.Time
+}
+
+type lanes struct {
+	mu              sync.Mutex
+	inUse           map[kind]*lane
+	hung, hungBytes int
+}
+
+// enter waits until a request may be made, and then keeps count of it until it is done.
+func (all *lanes) enter(ctx context.Context, k kind, overdue, done <-chan struct{}) error {
+	l := all.join(k)
+	if l == nil {
+		return ErrHung
+	}
+	select {
+	case l.slots <- struct{}{}:
+	case <-ctx.Done():
+		all.leave(k, l)
+		return context.Cause(ctx)
+	}
+	go func() {
+		defer all.leave(k, l)
+		select {
+		case <-done:
+			<-l.slots
+		case <-overdue:
+			all.countHung(k, l, 1)
+			defer all.countHung(k, l, -1)
+			select { // those who wait for the slot would hang too
+			case <-done:
+			case <-time.After(firstPause):
+			}
+			<-l.slots
+			<-done
+		}
+	}()
+	return nil
+}
+
+// join returns nil if the request must not be made.
+func (all *lanes) join(k kind) *lane {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l := all.inUse[k]
+	if all.hung >= maxHung || k.heldBytes > 0 && all.hungBytes >= maxHungBytes || l != nil && time.Now().Before(l.closedUntil) {
+		return nil
+	}
+	if all.inUse == nil {
+		all.inUse = map[kind]*lane{}
+	}
+	if l == nil {
+		l = &lane{slots: make(chan struct{}, maxAlike)}
+		all.inUse[k] = l
+	}
+	l.users++
+	return l
+}
+
+func (all *lanes) leave(k kind, l *lane) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if l.users--; l.users == 0 && all.inUse[k] == l {
+		delete(all.inUse, k)
+	}
+}
+
+func (all *lanes) countHung(k kind, l *lane, more int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.hung, all.hungBytes, l.hung = all.hung+more, all.hungBytes+more*k.heldBytes, l.hung+more
+	if l.hung == 0 {
+		l.pause, l.closedUntil = 0, time.Time{}
+	} else if more > 0 && !time.Now().Before(l.closedUntil) {
+		l.pause = max(firstPause, 4*l.pause)
+		l.closedUntil = time.Now().Add(l.pause)
+	}
+}
+
+// forget gives later requests of a kind a new lane.
+func (all *lanes) forget(k kind) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.inUse, k)
+}
