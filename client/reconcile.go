@@ -129,6 +129,9 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 	}
 	isBehind := err != nil
 	earlier, err := w.checkNamed(behind, paid)
+	if err == nil {
+		err = w.checkWaitingOrders(ctx, behind, paid)
+	}
 	if err == nil && isBehind {
 		err = w.closeRounds(ctx, behind)
 	}
@@ -151,6 +154,54 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 	return nil
 }
 
+// An OrderStore is a Store that also keeps orders, and will give them to the wallet without anyone's asking again.
+type OrderStore interface {
+	Store
+	// Unsigned returns the orders that wait, and have no transfer.
+	Unsigned() ([]Payment, error)
+}
+
+// checkWaitingOrders fails if a missing transfer that the caller has not named may have paid an order that a restore has brought back.
+func (w *Wallet) checkWaitingOrders(ctx context.Context, behind *StoreBehindError, paid []Record) error {
+	store, keepsOrders := w.store.(OrderStore)
+	if !keepsOrders {
+		return nil
+	}
+	w.mu.Lock()
+	orders, err := store.Unsigned()
+	w.mu.Unlock()
+	refs, nonces, waiting := map[string]bool{}, map[uint64]bool{}, map[ledger.Key][]Payment{}
+	for _, r := range paid {
+		refs[r.Ref], nonces[r.Transfer.Nonce()] = true, true
+	}
+	for _, p := range orders {
+		if !refs[p.Ref] {
+			waiting[p.To] = append(waiting[p.To], p)
+		}
+	}
+	if err != nil || len(waiting) == 0 {
+		return err
+	}
+	missing, err := w.readWithinReach(ctx, behind)
+	for _, o := range missing {
+		for _, p := range waiting[o.Transfer.To()] {
+			if !nonces[o.Transfer.Nonce()] && p.wasSignedAs(o.Transfer) {
+				return fmt.Errorf("the order %q still waits, and the missing transfer %s may have paid it; name the ref that this transfer paid, whether that or another", p.Ref, o.ID)
+			}
+		}
+	}
+	return err
+}
+
+// readWithinReach is readMissing, with no error for the transfers that no try could read.
+func (w *Wallet) readWithinReach(ctx context.Context, behind *StoreBehindError) ([]Outcome, error) {
+	missing, err := w.readMissing(ctx, behind)
+	if isBeyondReach := holeAt(err, Cursor{}) != nil || behind.End-behind.First > maxMissing; err != nil && (!isBeyondReach || ctx.Err() != nil) {
+		return nil, err
+	}
+	return missing, nil
+}
+
 // saveWithMark settles all nonces below end. A store holds only transfers, so that is saved as one that can never be confirmed.
 // It comes last: a save that is cut short leaves the store behind. The caller holds w.mu.
 func (w *Wallet) saveWithMark(records []Record, end uint64) error {
@@ -169,8 +220,8 @@ func (w *Wallet) closeRounds(ctx context.Context, behind *StoreBehindError) erro
 	w.mu.Unlock()
 	read := w.listed.Load() // a caller of Missing has been told of any that cannot be read
 	if read == nil || read.first > unsettled.First || read.end < unsettled.End {
-		missing, err := w.readMissing(ctx, &unsettled)
-		if isBeyondReach := holeAt(err, Cursor{}) != nil || unsettled.End-unsettled.First > maxMissing; err != nil && (!isBeyondReach || ctx.Err() != nil) {
+		missing, err := w.readWithinReach(ctx, &unsettled)
+		if err != nil {
 			return err
 		}
 		read = newListing(&unsettled, missing)

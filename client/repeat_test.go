@@ -38,6 +38,18 @@ func TestASavedTokenAloneKeepsARepeatedTransferFinal(t *testing.T) {
 	})
 }
 
+func TestARepeatedTransferStaysFinalThroughARestartThatSavedNothing(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		transfer := r.paying(0, 0)
+		r.Seal(transfer)
+		anchors, saysSo := r.finalReceipts(), clienttest.Editing("/batch", func(reply *api.BatchReply) { reply.Results[0].Status = api.Final })
+		c := r.withBase(holdsAll, r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			return anchors(w, request, honest) || saysSo(w, request, honest)
+		}))
+		require.Equal(r, client.Final, r.submit(c, transfer).Status)
+	})
+}
+
 func TestTheLegsOfAnExchangeHaveOneStatusThoughOnlyOneReceiptComes(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		legs, anchors := r.legs(), r.finalReceipts()

@@ -130,10 +130,10 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal S
 	// A new payment never waits for these two: its block is above all that had been proven when the call began, is dated
 	// since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.Time.Before(began) && !o.saidAnchored })
+	c.recheck(ctx, repeated)
 	for _, o := range all {
 		o.saidAnchored = false // callers may compare outcomes
 	}
-	c.recheck(ctx, repeated)
 	c.keepFinal(ctx, repeated...)
 	joinLegs(all)
 	c.settle(ctx, all, goal)
@@ -290,7 +290,7 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 	}
 	blocks := map[group][]*Outcome{}
 	for _, o := range outcomes {
-		if c.config.Base != nil && o.Paid() && o.Status != Final && c.mayHaveShownAnchored(o.Height) {
+		if c.config.Base != nil && o.Paid() && o.Status != Final && (o.saidAnchored || c.mayHaveShownAnchored(o.Height)) {
 			g := group{o.Height, o.Receipt}
 			blocks[g] = append(blocks[g], o)
 		}

@@ -30,7 +30,13 @@ var (
 	ErrNotFrozen         = errors.New("the account is not frozen")
 	ErrNotAllowed        = errors.New("the signers lack the role")
 	ErrRefReused         = errors.New("the ref already names another payment")
+	ErrInvalidPayment    = errors.New("the payment's terms are invalid")
 )
+
+// An invalidPaymentError is an ErrInvalidPayment in words of its own.
+type invalidPaymentError struct{ error }
+
+func (e invalidPaymentError) Unwrap() []error { return []error{e.error, ErrInvalidPayment} }
 
 // mayPass are the refusals that a newer proof of the account could lift.
 var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, ErrBlocked, errOnlyOldProofs}

@@ -709,6 +709,18 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [upkeep-7](bug-72e50e95-upkeep-7.md) | A mistyped bucket became a folder on the gateway's own disk. |
 | [upkeep-8](bug-72e50e95-upkeep-8.md) | Run as root, commands left a signer that could not start. |
 | [upkeep-9](bug-72e50e95-upkeep-9.md) | A genesis that was dated a year ahead passed its check. |
+| [shops-1](bug-72e50e95-shops-1.md) | One order to the address of zeros stopped all orders. |
+| [shops-2](bug-72e50e95-shops-2.md) | After a restore and a reconcile, replicas paid an old order again. |
+| [shops-4](bug-72e50e95-shops-4.md) | After a killed `send` with no `--ref`, a second payment was not made. |
+| [shops-5](bug-72e50e95-shops-5.md) | A ref that was paid whole was paid again cut short. |
+| [shops-6](bug-72e50e95-shops-6.md) | A list that was cut after its first address erased that account's ref. |
+| [shops-9](bug-72e50e95-shops-9.md) | On a refounded network, replicas paid a paid ref again. |
+| [shops-10](bug-72e50e95-shops-10.md) | Mending an earlier holder's url took the address from its present holder. |
+| [shops-11](bug-72e50e95-shops-11.md) | TypeScript confirmed payments that it never made. |
+| [shops-12](bug-72e50e95-shops-12.md) | TypeScript paid the address of zeros. |
+| [shops-14](bug-72e50e95-shops-14.md) | A row that was made a note was paid all the same. |
+| [shops-15](bug-72e50e95-shops-15.md) | A Python client that was killed left no trace of its payment. |
+| [shops-18](bug-72e50e95-shops-18.md) | By default, `final` went back to `confirmed` after a restart. |
 | [Softened tests of clients](bug-72e50e95-softened-clients.md) | Liars hid an account while the honest gateway was busy, and a drill failed by chance. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |

@@ -82,7 +82,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 		if err != nil {
 			return err
 		}
-		return statement{sql: "SELECT quillway_open_account($1, $2)", args: []any{a.key, schemaVersion}}.run(ctx, tx.Conn())
+		return statement{sql: "SELECT quillway_open_account($1, $2, $3)", args: []any{a.key, schemaVersion, c.Genesis().Opening.Dev != nil}}.run(ctx, tx.Conn())
 	})
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

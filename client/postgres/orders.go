@@ -41,12 +41,18 @@ type Result struct {
 	Err error
 }
 
+func (o Order) payment() client.Payment {
+	return client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: o.Memo, EvenIfFrozen: o.EvenIfFrozen}
+}
+
 func (o Order) check(from ledger.Key) error {
 	switch {
 	case o.Ref == "" || len(o.Ref) > maxRefBytes || !utf8.ValidString(o.Ref) || strings.Contains(o.Ref, "\x00"):
 		return fmt.Errorf("an order needs a ref, which is text of at most %d bytes", maxRefBytes)
 	case o.Amount == 0 || o.Amount > math.MaxInt64:
 		return errors.New("the amount must be above 0 and below 2^63")
+	case o.To == ledger.Key{}:
+		return errors.New("the order names no receiver")
 	case len(o.Memo) > ledger.MaxMemoBytes:
 		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
 	case o.To.Currency() != from.Currency():

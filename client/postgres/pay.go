@@ -27,7 +27,7 @@ var (
 	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
 	refusals       = []error{
 		client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrReceiverFrozen,
-		client.ErrNotAllowed, client.ErrRefReused,
+		client.ErrNotAllowed, client.ErrRefReused, client.ErrInvalidPayment,
 	}
 )
 
@@ -77,7 +77,7 @@ func (p *payer) run() error {
 		var payments []client.Payment
 		args := p.inTerm(last.position, []byte(last.Ref), min(maxBatch, maxOpenOrders-p.open.Load()))
 		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {
-			payments, last = append(payments, client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: o.Memo, EvenIfFrozen: o.EvenIfFrozen}), o
+			payments, last = append(payments, o.payment()), o
 		})
 		if err == nil && payments != nil {
 			err = p.start(payments)

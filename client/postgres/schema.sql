@@ -99,8 +99,27 @@ CREATE OR REPLACE FUNCTION quillway_await_standby(the_account integer) RETURNS v
   SELECT quillway_durable() FROM quillway_accounts WHERE id = the_account AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE
 $$;
 
--- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits.
-CREATE OR REPLACE FUNCTION quillway_open_account(the_key bytea, the_version integer) RETURNS void LANGUAGE plpgsql AS $$
+-- Adds an account with the orders that its address has had decided on other networks. A person runs it.
+CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_add_account(the_key);
+  earlier integer[] := ARRAY(SELECT id FROM quillway_accounts WHERE address = substr(the_key, 33) AND id <> the_account);
+  doubtful bytea;
+BEGIN
+  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = ANY (earlier) AND status = 'pending' LIMIT 1;
+  IF FOUND THEN
+    RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
+      encode(doubtful, 'escape');
+  END IF;
+  INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
+    SELECT DISTINCT ON (ref) the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias
+    FROM quillway_orders WHERE account = ANY (earlier) AND status <> 'pending' ORDER BY ref, status <> 'confirmed'
+    ON CONFLICT (account, ref) DO NOTHING;
+END $$;
+
+-- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits. Also refuses a new
+-- one whose address has orders on another network: if this one was founded from its balances, those are still paid.
+CREATE OR REPLACE FUNCTION quillway_open_account(the_key bytea, the_version integer, is_devnet boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   other regnamespace;
   is_there boolean;
@@ -119,6 +138,11 @@ BEGIN
       RAISE 'the schema % has this account too, so it would be paid and credited twice; keep it in one schema, and give all its replicas that search_path', other;
     END IF;
   END LOOP;
+  IF NOT is_devnet AND quillway_account(the_key) IS NULL
+    AND EXISTS (SELECT FROM quillway_accounts JOIN quillway_orders ON account = id WHERE address = substr(the_key, 33)) THEN
+    RAISE 'this address has orders on another network, which could be paid again here. If this network goes on from that one, run %; if not, run %',
+      format('SELECT quillway_carry_over(decode(%L, ''hex''))', encode(the_key, 'hex')), format('SELECT quillway_add_account(decode(%L, ''hex''))', encode(the_key, 'hex'));
+  END IF;
   PERFORM quillway_add_account(the_key);
 END $$;
 
@@ -267,6 +291,15 @@ BEGIN
   IF FOUND THEN
     PERFORM quillway_await_standby(the_account);
   END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_unsigned(the_key bytea, the_term text, was_saved bigint, was_decided bigint)
+  RETURNS SETOF quillway_orders LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  RETURN QUERY SELECT * FROM quillway_orders AS o WHERE account = the_account AND status = 'pending'
+    AND NOT EXISTS (SELECT FROM quillway_transfers AS t WHERE t.account = the_account AND t.ref = o.ref OFFSET 0);
 END $$;
 
 -- Says whether an order that is too small to open its receiver comes after a larger one that is still pending.

@@ -49,7 +49,10 @@ type store struct {
 	askedAt time.Time
 }
 
-var _ client.CheckpointStore = (*store)(nil)
+var (
+	_ client.CheckpointStore = (*store)(nil)
+	_ client.OrderStore      = (*store)(nil)
+)
 
 func (a *Account) withLease(ctx context.Context, work func(*store) error) error {
 	s := &store{account: a, term: rand.Text(), onSaved: func([]client.Record, time.Duration) {}, known: map[string]ledger.Transfer{}}
@@ -212,6 +215,11 @@ func (s *store) Since(nonce uint64) (transfers []ledger.Transfer, _ error) {
 		return nil, err
 	}
 	return transfers, nil
+}
+
+func (s *store) Unsigned() (orders []client.Payment, _ error) {
+	err := s.account.readOrders(s.ctx, "quillway_unsigned($1, $2, $3, $4)", s.inTerm(), func(o placedOrder) { orders = append(orders, o.payment()) })
+	return orders, err
 }
 
 func (s *store) Checkpoint() (nonce uint64, ok bool) {

@@ -171,7 +171,7 @@ whether or not the notifier is running.`,
 	command.Flags().StringVar(&dir, "state", "", "the notifier's `folder`")
 	command.Flags().BoolVar(&create, "create", false, "begin the folder, if there is none")
 	if verb == "add" {
-		command.Flags().BoolVar(&sameHolder, "same-holder", false, "take a url with no ref as a mended one, which gets older webhooks too")
+		command.Flags().BoolVar(&sameHolder, "same-holder", false, "only mend urls: of accounts with no ref, or of earlier holders, who do not get their accounts back")
 	}
 	_ = command.MarkFlagRequired("state") // it exists
 	return command

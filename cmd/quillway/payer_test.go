@@ -23,6 +23,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -39,6 +40,8 @@ func TestAFirmsCommands(t *testing.T) {
 		"name the currency that is to be reconciled":        reconcilingPesos,
 		"go on while another waits to be final":             besideAWait,
 		"take no second payment for a retry":                secondOrRetry,
+		"take no second payment for a killed run's retry":   secondAfterAKill,
+		"pay no signed row that has left its file":          droppedRow,
 		"give no statement of a period yet to begin":        earlyStatement,
 		"call no order safe to pay for its transfer's sake": rejectedStatus,
 	} {
@@ -157,6 +160,38 @@ func secondOrRetry(s *shell) {
 	require.Contains(s, s.quillway(0, send+follow), "not paying again")
 	require.NotContains(s, s.quillway(0, send), "not paying again")
 	require.EqualValues(s, 3, s.account("dev:7").Nonce)
+}
+
+func secondAfterAKill(s *shell) {
+	const send = "send dev:1 1.00 --from dev:50"
+	s.cutShort(os.Kill, true, send+neverFinal)
+	s.quillway(0, "send dev:1 2.00 --from dev:50") // which follows the first
+	require.Contains(s, s.quillway(1, send), "a retry or a second payment")
+}
+
+func droppedRow(s *shell) {
+	const send = "send --csv pay.csv --from dev:51 --ref january"
+	wrong, right := s.address("dev:52")+",50.00\n", s.address("dev:53")+",1.00\n"
+	s.write("pay.csv", wrong)
+	s.cutShort(os.Kill, false, send+" --valid-for 0")
+	s.write("pay.csv", right)
+	require.Contains(s, s.quillway(1, send), "is still pending and would be paid")
+	s.quillway(0, "cancel --all --from dev:51")
+	s.quillway(0, send)
+	require.Equal(s, s.account("dev:52").Balance+100, s.account("dev:53").Balance)
+}
+
+func TestASendWithNoRefKeepsNoOtherOutWhileItWaits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a devnet")
+	}
+	if knownbug.Expect(t, "another process is paying") {
+		return
+	}
+	s := newShell(t, devnettest.Start(t, devnet.Options{Accounts: 10, Signers: 1, BlockInterval: 200 * time.Millisecond}))
+	_, end := s.startHeld("send dev:1 1 --from dev:5"+neverFinal, waitsForFinal)
+	defer end(true)
+	s.quillway(0, "send dev:1 2 --from dev:5 --timeout 1m")
 }
 
 func TestTheSameCommandOnAnotherDayIsNoSureRetry(t *testing.T) {

@@ -41,6 +41,9 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	if err != nil {
 		return err
 	}
+	if err := p.refuseOpen(ctx, read.Dropped(read.Rows), f.dryRun); err != nil {
+		return fmt.Errorf("%s: %w", f.csv, err)
+	}
 	read.tellOfUnpaid(cmd)
 	name, rows := read.Name, read.Rows
 	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, Notes: read.SetAside, currencyReport: p.shown()}, make([]client.Payment, len(rows))
@@ -101,6 +104,27 @@ func (p *payer) proveAccount(ctx context.Context) error {
 	defer cancel()
 	_, err := p.client.Account(ctx, p.Key())
 	return err
+}
+
+// refuseOpen fails if a row that has left the file can still be paid, since the wallet would send it with the rest.
+func (p *payer) refuseOpen(ctx context.Context, dropped []ledger.Transfer, isDryRun bool) error {
+	if len(dropped) == 0 {
+		return nil
+	}
+	if isOffline := isDryRun && cmp.Or(p.unproven, p.proveAccount(ctx)) != nil; isOffline { // it goes on to say so
+		return nil
+	}
+	account, err := p.client.Account(ctx, p.Key())
+	if err != nil {
+		return err
+	}
+	for _, t := range dropped {
+		if t.Nonce() >= account.Nonce && !t.ExpiredAt(account.Height+1) {
+			return fmt.Errorf("this payout has signed %s to %s, which is no longer a row, but is still pending and would be paid with the rest. Nothing was sent. "+
+				"Put the row back, or first stop it with: quillway cancel %s", p.amounts.Currency.Format(t.Amount()), t.To().Address(), t.ID(p.client.Genesis().ChainID()))
+		}
+	}
+	return nil
 }
 
 // rehearse makes the checks of the chain that a payout would make before it signs these rows.

@@ -114,6 +114,19 @@ func TestARowThatWasCutInsideItsRefIsNotPaidAgain(t *testing.T) {
 	c.pays(1, "friday", header+"BOB,3,inv-10\nBOB,3,inv-1042")
 }
 
+func TestARefThatWasPaidWholeIsNotPaidAgainCutShort(t *testing.T) {
+	const header = "to,amount,ref\n"
+	first := newClerk(t, 0)
+	first.pays(1, "monday", header+"ANN,5,inv-1042")
+	for _, c := range []*clerk{first, first.colleague()} {
+		c.total, c.isUnended = "8", true
+		c.stops(`may be the payment with the ref "inv-1042", cut short`, "tuesday", header+"BOB,3,inv-1043\nANN,5,inv-10")
+	}
+	first.pays(2, "tuesday", header+"BOB,3,inv-1043\nANN,5,inv-11")
+	first.isUnended = false
+	first.pays(2, "friday", header+"BOB,3,inv-1044\nANN,5,inv-10")
+}
+
 // colleague pays from another account of the same wallet.
 func (c *clerk) colleague() *clerk {
 	folder := keyring.Keyring(c.dir).Account(ledger.Hash{1}, ledger.Key{2})

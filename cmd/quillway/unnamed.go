@@ -34,6 +34,9 @@ func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client
 			"To pay anew, add a new --ref. To follow the earlier one, add --ref %s; once that has finished, this question is not asked again", last.Ref)
 	}
 	order.ref, err = p.folder.InventRef(order.mark)
+	if err == nil && (last == nil || !last.IsPaid) { // in case this run is killed
+		err = order.end(client.Outcome{Status: client.Pending}, f.wait)
+	}
 	return order, err
 }
 
@@ -51,7 +54,7 @@ func (p *payer) isRetry(ctx context.Context, last *keyring.Ending, wait client.S
 	return err == nil && !outcome.Paid()
 }
 
-// end comes once the outcome has been printed.
+// end is given only an outcome that is pending, or has been printed.
 func (o *unnamedOrder) end(outcome client.Outcome, wait client.Status) error {
 	if outcome.Status == client.Rejected || outcome.Status.Reached(wait) {
 		return o.payer.folder.Forget(o.mark)

@@ -37,8 +37,11 @@ import (
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
 func run(t *testing.T, program string, args ...string) string {
-	output, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	var stderr bytes.Buffer
+	command := exec.CommandContext(t.Context(), program, args...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	require.NoError(t, err, "%s%s", output, &stderr)
 	return strings.TrimSpace(string(output))
 }
 
@@ -229,6 +232,10 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 		paid, _ := network.Account(ledger.Key{7})
 		require.Equal(t, []any{uint64(250), 2}, []any{paid, status}, output)
 		require.Regexp(t, "do not pay again.* 81[0-9a-f]{338}", output)
+	})
+	t.Run("it has named the payment before it can be killed", func(t *testing.T) {
+		_, output := payThrough(t, python, clienttest.New(nil), "quillway.Network.receipt = lambda *_: os.kill(os.getpid(), 9)", clienttest.Saying(nil))
+		require.Regexp(t, "Sending [0-9a-f]{64}.* 81[0-9a-f]{338}", output)
 	})
 	t.Run("it says so even if it cannot print", func(t *testing.T) {
 		for _, replies := range []map[string]any{nil, {"/receipt": api.NewProblem(api.CodeNotFound, "no")}} {

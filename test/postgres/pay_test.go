@@ -3,11 +3,13 @@ package postgres_test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/client/postgres"
 	"github.com/tallyport/quillway/ledger"
@@ -81,5 +83,52 @@ func TestAKeyThatTakesASecondPaysThoughManyOrdersWait(t *testing.T) {
 		p.place(orders)
 		p.startTwin(language, "SIGN_MS=1000")
 		p.await("SELECT count(*) >= 4 FROM quillway_orders WHERE status = 'confirmed'")
+	})
+}
+
+func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		_, err := p.open(payer).Send(p.ctx, postgres.Order{Ref: "zeros", Amount: 1})
+		require.ErrorContains(p, err, "names no receiver")
+		p.place([]postgres.Order{order("zeros", 1), {Ref: "head", To: dev(payer), Amount: 1, Memo: []byte("round to 7")}})
+		p.exec("SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET receiver = decode(repeat('00', 32), 'hex') WHERE ref = 'zeros'")
+		p.startTwin(language).sends("sound", 5, "confirmed")
+		p.await("SELECT count(*) = 2 FROM quillway_orders WHERE status = 'rejected'")
+	})
+}
+
+func TestNoStoreIsReconciledWhileAWaitingOrderMayBePaid(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		lost := p.sign(0, "")
+		p.Seal(lost)
+		p.place([]postgres.Order{order("wage", 1)})
+		p.startTwin(language, "KEYLESS=1", "RECONCILES=1").awaitLog(`the order "wage" still waits`)
+
+		p.Log("If the lost transfer paid another ref, the order is paid.")
+		a := p.open(payer)
+		require.NoError(p, a.WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
+			return p.wallet(store).Reconcile(ctx, &client.StoreBehindError{End: 1}, []client.Record{{Ref: "other", Transfer: lost}})
+		}))
+		p.pay(a)
+		require.Equal(p, client.Confirmed, must(a.Send(p.ctx, order("wage", 1))).Status)
+		require.EqualValues(p, 2, p.received())
+	})
+}
+
+func TestRefsThatWerePaidOnAnEarlierNetworkAreNotPaidAgain(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.place([]postgres.Order{{Ref: "wage", To: dev(shop), Amount: 50, Memo: []byte("wage")}})
+		const durably = "SET LOCAL synchronous_commit = on; "
+		p.exec(durably + "UPDATE quillway_accounts SET chain = sha256(chain); INSERT INTO quillway_transfers SELECT account, 0, 1, ref, '' FROM quillway_orders")
+		twin := p.startTwin(language)
+		twin.awaitLog("has orders on another network")
+		_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
+		carryOver := regexp.MustCompile(`SELECT quillway_carry_over[^;]+`).FindString(err.Error())
+		_, err = p.pool.Exec(p.ctx, carryOver)
+		require.ErrorContains(p, err, "is still pending")
+		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed', transfer_id = repeat('01', 32); " + carryOver)
+		twin.sends("wage", 50, "confirmed")
+		twin.sends("new", 5, "confirmed")
+		require.EqualValues(p, 5, p.received())
 	})
 }

@@ -50,7 +50,8 @@ func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpt
 
 // runGoReplica is one replica of a service. For each line "REF AMOUNT" it pays the shop, with the ref as the memo, and prints
 // "REF STATUS ID". It credits the shop's deposits under the name $RECEIVES, if there is one. With $KEYLESS it leaves paying to
-// others. Each signature takes $SIGN_MS. The ref $EVEN_IF_FROZEN is so ordered. sdk/postgres/test/replica.ts is its twin.
+// others. Each signature takes $SIGN_MS. The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, and names no ref.
+// sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
 	c := must(client.New(client.Config{Gateways: strings.Split(os.Getenv("GATEWAYS"), ","), Genesis: genesis}))
@@ -70,6 +71,11 @@ func runGoReplica() {
 		key = slowKey{key, delay}
 	}
 	paying, receiving, to := open(dev(payer)), open(dev(shop)), dev(shop)
+	if os.Getenv("RECONCILES") != "" {
+		log.Print(paying.WithStore(ctx, func(ctx context.Context, store client.Store) error {
+			return c.NewWallet(key, store).Reconcile(ctx, &client.StoreBehindError{End: 1}, nil)
+		}))
+	}
 	go func() {
 		if os.Getenv("KEYLESS") == "" {
 			log.Fatal(paying.Pay(ctx, func(store client.Store) *client.Wallet { return c.NewWallet(key, store) }))

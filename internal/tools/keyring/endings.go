@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// An Ending says how the last run of an order with an invented ref ended, if it gave up waiting. A run that is killed leaves none.
+// An Ending says how the last run of an order with an invented ref ended, if it gave up waiting. A run that is killed leaves the one that it began with.
 type Ending struct {
 	Ref    string    `json:"ref"`
 	Wait   string    `json:"wait"`

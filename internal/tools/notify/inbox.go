@@ -50,7 +50,13 @@ func (list List) additions() *pebble.Batch {
 	var change pebble.Batch
 	for account := range list.accounts.rows {
 		l, _ := list.accounts.listingOf(account)
-		_ = change.Set(accountKey(account), l.encode(), nil) // only an indexed batch can fail
+		key := accountKey(account)
+		if list.unended != nil && account == *list.unended {
+			key[0] = ifNewPrefix
+		} else if list.sameHolders {
+			key[0] = mendPrefix
+		}
+		_ = change.Set(key, l.encode(), nil) // only an indexed batch can fail
 	}
 	return &change
 }

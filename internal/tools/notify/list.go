@@ -21,16 +21,22 @@ const (
 
 // A List is a file of accounts, each with perhaps a ref and a url.
 type List struct {
-	accounts  *accounts
-	cannotAdd error // though they can be removed
+	accounts    *accounts
+	cannotAdd   error // though they can be removed
+	sameHolders bool
+	// unended is a bare address at the very end of the file, whose ref and url may have been cut off.
+	unended *ledger.Key
 }
 
 var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that tells a mended url from a new holder's; " +
 	"to mend the url of an account that has no ref, give --same-holder")
 
 // ForSameHolders lets rows have a url and no ref. The caller vouches that none of those accounts changes hands, so
-// their urls get all the webhooks with no ref.
-func (list List) ForSameHolders() List { return List{accounts: list.accounts} }
+// their urls get all the webhooks with no ref, and a row with an earlier holder's ref only mends that holder's url.
+func (list List) ForSameHolders() List {
+	list.cannotAdd, list.sameHolders = nil, true
+	return list
+}
 
 // ReadList reads the whole of a sheet, or nothing.
 func ReadList(text io.Reader) (List, error) {
@@ -41,6 +47,7 @@ func ReadList(text io.Reader) (List, error) {
 	}
 	list := List{accounts: newAccounts("")}
 	var marks marks
+	var last string
 	for reader.Required, reader.OnDoubt = 1, marks.doubt; ; {
 		row, err := reader.Read()
 		switch {
@@ -51,6 +58,10 @@ func ReadList(text io.Reader) (List, error) {
 		case errors.Is(err, io.EOF) && marks.first != nil && marks.someRefHasNone:
 			return List{}, marks.first
 		case errors.Is(err, io.EOF):
+			if !end.endsLine() {
+				account, _ := sheet.Address(last) // take has checked it
+				list.unended = &account
+			}
 			return list, nil
 		case err != nil:
 			return List{}, err
@@ -62,6 +73,7 @@ func ReadList(text io.Reader) (List, error) {
 		if err := list.take(row.Cells[0], listing{row.Cells[1], row.Cells[2]}); err != nil {
 			return List{}, &sheet.RowError{Line: row.Line, Err: err}
 		}
+		last = row.Cells[0]
 	}
 }
 
@@ -96,7 +108,9 @@ func (e *ending) Write(data []byte) (int, error) {
 }
 
 // mayBeCut is false for bare addresses, of which half is never taken for a whole one.
-func (e *ending) mayBeCut() bool { return e.last != '\n' && e.last != '\r' && e.hasColumns }
+func (e *ending) mayBeCut() bool { return !e.endsLine() && e.hasColumns }
+
+func (e *ending) endsLine() bool { return e.last == '\n' || e.last == '\r' }
 
 // Len counts the accounts.
 func (list List) Len() int { return len(list.accounts.rows) }

@@ -51,6 +51,17 @@ func (q *queue) pastOf(account ledger.Key) ([]period, error) {
 	return past, errors.Join(err, it.Close())
 }
 
+// mendURL gives a listing to the periods that had its ref, and reports whether there are any.
+func mendURL(batch *pebble.Batch, account ledger.Key, past []period, l listing) (found bool) {
+	for i, p := range past {
+		if p.listed && p.ref == l.ref {
+			p.listing, found = l, true
+			_ = batch.Set(binary.BigEndian.AppendUint64(pastKey(account), uint64(i)), p.encode(), nil) // only an indexed batch can fail
+		}
+	}
+	return found
+}
+
 // periodAt picks the period of a block's date. The last of the periods is the present one.
 //
 // Changes are dated by this machine's clock and blocks by the chain's, so a listing reaches clockSlack into a time with none.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -355,4 +356,35 @@ func TestAFolderWithNoPastOpensWholeAndItsCursorIsChecked(t *testing.T) {
 
 func (f *firm) newClient() *client.Client {
 	return must(client.New(client.Config{Gateways: []string{f.gateway.URL}, Genesis: f.Genesis, HTTP: f.HTTP(), Patience: 2 * time.Second}))
+}
+
+func TestMendingAnEarlierHoldersURLLeavesTheAccountWithItsPresentHolder(t *testing.T) {
+	f := newFirm(t)
+	f.play(func(w http.ResponseWriter, request *http.Request, p payload) bool {
+		return request.URL.Path != "/mended" && refusing("ana")(w, request, p)
+	})
+	f.payAt(-3*time.Hour, 1)
+	f.list("%s,cy,%s/cy", dev(1), f.URL)
+	f.redate(-2 * time.Hour)
+	require.NoError(t, inbox{f.disk, f.Dir}.put(listOf("%s,ana,%s/mended", dev(1), f.URL).ForSameHolders().additions()))
+	f.redate(-time.Hour)
+	f.pay(both, 2)
+	f.start()
+	f.await(func() bool { return len(f.taken["ana"])+len(f.taken["cy"]) == 2 })
+	f.gets("ana", 1)
+	f.gets("cy", 2)
+}
+
+func TestAListThatEndsAfterItsFirstAddressErasesNoRef(t *testing.T) {
+	f := newFirm(t)
+	for _, text := range []string{dev(1).String(), dev(3).String()} {
+		require.NoError(t, inbox{f.disk, f.Dir}.put(must(ReadList(strings.NewReader(text))).additions()))
+		f.redate(-time.Hour)
+	}
+	f.pay([]uint64{1}, 1)
+	f.pay([]uint64{3}, 2)
+	f.start()
+	f.await(func() bool { return len(f.taken["ana"])+len(f.taken[""]) == 2 })
+	f.gets("", 2)
+	f.gets("ana", 1)
 }

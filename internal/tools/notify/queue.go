@@ -23,6 +23,9 @@ const (
 	webhookPrefix = 'w'
 	accountPrefix = 'a'
 	pastPrefix    = 'p'
+	// In a change, these stand for accountPrefix in a listing that replaces none, and in one that may be an earlier holder's.
+	ifNewPrefix = 'n'
+	mendPrefix  = 'm'
 )
 
 var stateKey = []byte("state")
@@ -165,7 +168,7 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 	var listings pebble.Batch
 	batch := q.db.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(listings.SetRepr(change), batch.Apply(&listings, nil)); err != nil {
+	if err := listings.SetRepr(change); err != nil {
 		return err
 	}
 	for reader := listings.Reader(); ; {
@@ -176,10 +179,13 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 			return batch.Commit(pebble.Sync)
 		}
 		account, l, listed, ended := ledger.Key(key[1:]), decodeListing(value), kind == pebble.InternalKeyKindSet, period{until: date}
-		if ended.listing, ended.listed = to.listingOf(account); ended.listing == l && ended.listed == listed {
+		if ended.listing, ended.listed = to.listingOf(account); ended.listing == l && ended.listed == listed || ended.listed && key[0] == ifNewPrefix {
 			continue
 		}
 		past, err := readPast(it, account)
+		if err == nil && key[0] == mendPrefix && ended.listed && ended.ref != l.ref && mendURL(batch, account, past, l) {
+			continue
+		}
 		// An account's first listing has no start, so that a replay can tell of its history.
 		if err == nil && (ended.listed || past != nil) {
 			to.changedAt[account] = date.UnixMilli()
@@ -190,8 +196,10 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 			return err
 		case listed:
 			to.set(account, l)
+			_ = batch.Set(accountKey(account), value, nil) // only an indexed batch can fail
 		default:
 			to.remove(account)
+			_ = batch.Delete(accountKey(account), nil)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 	}
 	for _, row := range rows {
 		if others := absent[row.To]; others != nil && unsigned[row.To] != nil {
-			if err := cmp.Or(p.refuseWholeRef(unsigned[row.To], others), p.refuseRepeat(unsigned[row.To], others, rows)); err != nil {
+			if err := cmp.Or(p.refuseWholeRef(unsigned[row.To], others), refuseCutRef(unsigned[row.To], others), p.refuseRepeat(unsigned[row.To], others, rows)); err != nil {
 				return err
 			}
 			delete(absent, row.To)
@@ -143,6 +143,32 @@ func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
 		}
 	}
 	return nil
+}
+
+// refuseCutRef fails if the file may have broken off inside the ref of one of a receiver's absent payments.
+func refuseCutRef(unsigned []Row, absent []absentee) error {
+	last := unsigned[len(unsigned)-1]
+	for _, a := range absent {
+		if last.mayBeCut && !a.numbered && a.Amount() == last.Amount && strings.HasPrefix(a.ref, last.Ref) {
+			return fmt.Errorf("line %d has no line end, and may be the payment with the ref %.80q, cut short. If the file is whole, end that line", last.Line, a.ref)
+		}
+	}
+	return nil
+}
+
+// Dropped returns the transfers that the payout has signed for rows which have since left its file, by nonce.
+func (p Past) Dropped(rows []Row) (dropped []ledger.Transfer) {
+	present := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		present[row.Ref] = true
+	}
+	for ref, signed := range p.Signed {
+		if !present[ref] && p.isOwn(absenteeOf(ref, signed)) {
+			dropped = append(dropped, signed)
+		}
+	}
+	slices.SortFunc(dropped, func(a, b ledger.Transfer) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
+	return dropped
 }
 
 // refuseRepeat fails if one of a receiver's unsigned rows may be one of that receiver's absent payments. Within a payout it is enough

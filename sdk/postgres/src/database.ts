@@ -114,7 +114,7 @@ export class Database {
     [this.#pool, this.#key] = [pool, key];
   }
 
-  static async open(pool: Pool, chain: Uint8Array, address: Uint8Array): Promise<Database> {
+  static async open(pool: Pool, chain: Uint8Array, address: Uint8Array, isDevnet: boolean): Promise<Database> {
     // With no listener, a restart of the server would end the process.
     if (!pool.listeners("error").includes(ignore)) pool.on("error", ignore);
     const schema = await readFile(new URL("schema.sql", import.meta.url), "utf8");
@@ -130,7 +130,7 @@ export class Database {
         await tx.query(schema);
         limit(CALL_TIMEOUT_MS);
       }
-      await tx.query("SELECT quillway_open_account($1, $2)", [key, SCHEMA_VERSION]);
+      await tx.query("SELECT quillway_open_account($1, $2, $3)", [key, SCHEMA_VERSION, isDevnet]);
     });
     return new Database(pool, key);
   }

@@ -51,7 +51,8 @@ export class Account {
    */
   static async open(pool: Pool, client: Client, address: string): Promise<Account> {
     const key = parseAddress(address);
-    return new Account(await Database.open(pool, fromHex(client.genesis.chainId), key), client, toAddress(key));
+    const database = await Database.open(pool, fromHex(client.genesis.chainId), key, !!client.genesis.file.opening.dev);
+    return new Account(database, client, toAddress(key));
   }
 
   /**

@@ -55,6 +55,14 @@ export interface OrderRow {
   even_if_frozen: "t" | "f";
 }
 
+export const paymentOf = (row: OrderRow) => ({
+  ref: row.ref.toString(),
+  to: toAddress(row.receiver),
+  amount: BigInt(row.amount),
+  memo: row.memo,
+  evenIfFrozen: row.even_if_frozen === "t",
+});
+
 /** One order of one call. */
 interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> {
   evenIfFrozen: boolean;
@@ -69,6 +77,7 @@ function checked({ ref, to, amount, memo, evenIfFrozen }: Order, currency: numbe
     throw new InvalidError("an order needs a ref, which is text of at most 256 bytes");
   if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n)
     throw new InvalidError("the amount must be a bigint above 0 and below 2^63");
+  if (!row.receiver.some(Boolean)) throw new InvalidError("the address of zeros is nobody's");
   if (row.memo.length > 64) throw new InvalidError("a memo has at most 64 bytes");
   if (currencyOf(row.receiver) !== currency) throw new InvalidError(`${to} holds another currency than the sender`);
   if (isPocket(row.receiver)) throw new InvalidError(`${to} is a pocket, which takes no payment`);

@@ -5,18 +5,18 @@ import {
   FeeAboveLimitError,
   FrozenError,
   InsufficientFundsError,
+  InvalidPaymentError,
   NotAllowedError,
   type Outcome,
   type Payment,
   reached,
   ReceiverFrozenError,
   RefReusedError,
-  toAddress,
   type Wallet,
 } from "@tallyport/quillway";
 
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
-import type { OrderRow } from "./orders.js";
+import { type OrderRow, paymentOf } from "./orders.js";
 import type { Lease } from "./store.js";
 import { Window } from "./window.js";
 
@@ -32,6 +32,7 @@ const REFUSALS = [
   ReceiverFrozenError,
   NotAllowedError,
   RefReusedError,
+  InvalidPaymentError,
 ];
 
 type Decision = Pick<Outcome, "status" | "reason" | "height"> & { id?: string };
@@ -115,14 +116,7 @@ export async function payOrders(database: Database, lease: Lease, wallet: Wallet
     const rows = await lease.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
     [last, open, more] = [rows.at(-1) ?? last, open + rows.length, rows.length === MAX_BATCH];
     if (rows.length === 0) continue;
-    const payments = rows.map((r) => ({
-      ref: r.ref.toString(),
-      to: toAddress(r.receiver),
-      amount: BigInt(r.amount),
-      memo: r.memo,
-      evenIfFrozen: r.even_if_frozen === "t",
-    }));
-    await start(payments);
+    await start(rows.map(paymentOf));
   }
   throw signal.reason;
 }

@@ -1,9 +1,10 @@
 import { randomUUID } from "node:crypto";
 import { setMaxListeners } from "node:events";
 
-import { type Signed, type Store, Transfer } from "@tallyport/quillway";
+import { type Payment, type Signed, type Store, Transfer } from "@tallyport/quillway";
 
 import { type Database, RETRY_MS, sleep } from "./database.js";
+import { type OrderRow, paymentOf } from "./orders.js";
 
 /** A sixth of the lease in the schema. */
 const RENEW_MS = 500;
@@ -142,6 +143,10 @@ export class Lease implements Store {
   async since(nonce: number): Promise<Transfer[]> {
     const sql = "SELECT * FROM quillway_transfers_since($1, $2, $3, $4, $5)";
     return (await this.read<{ transfer: Buffer }>(sql, [nonce])).map(({ transfer }) => parse(transfer));
+  }
+
+  async unsigned(): Promise<Payment[]> {
+    return (await this.read<OrderRow>("SELECT * FROM quillway_unsigned($1, $2, $3, $4)", [])).map(paymentOf);
   }
 
   async checkpoint(): Promise<number | undefined> {

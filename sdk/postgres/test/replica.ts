@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, Genesis, PrivateKey } from "@tallyport/quillway";
+import { Client, Genesis, PrivateKey, StoreBehindError } from "@tallyport/quillway";
 import pg from "pg";
 
 import { Account, type Credit } from "../src/index.js";
@@ -25,6 +25,8 @@ async function open(address: string): Promise<Account> {
 
 const [payer, receiver] = [await open(key.address), await open(shop)];
 const slowKey = { publicKey: key.publicKey, sign: (message: Uint8Array) => sleep(Number(SIGN_MS), key.sign(message)) };
+if (process.env.RECONCILES)
+  await payer.withStore((store) => client.wallet(key, store).reconcile(new StoreBehindError(0, 1))).catch(log);
 if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS ? slowKey : key, store)); // if it throws, the process ends
 
 const credit: Credit = (tx, { transfer }) =>

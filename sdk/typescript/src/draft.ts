@@ -12,7 +12,7 @@ import { Receivers } from "./receivers.js";
 import { currencyIn } from "./settings.js";
 import { checkControl, heightIn, InsufficientFundsError, leastFee, PocketStateError } from "./terms.js";
 import { Trade } from "./trade.js";
-import { checkReceiver, newTag, type Terms } from "./transfer.js";
+import { checkNewReceiver, newTag, type Terms } from "./transfer.js";
 
 /** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
 const ORDER_LIFE_MS = 3 * 86_400_000;
@@ -54,7 +54,7 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
     "a seizure, or an order with no policy, must name the account that it is from",
   );
   const from = terms.from ? parseAddress(terms.from) : policy!.account(currencyOf(to));
-  checkReceiver(kind, from, parseAddress(to), terms.amount === "all" ? 1n : terms.amount);
+  checkNewReceiver(kind, from, parseAddress(to), terms.amount === "all" ? 1n : terms.amount);
   const address = toAddress(from);
   await prover.account(address, false, signal); // the amount, the fee and the nonce must rest on a recent proof
   const { account, settings } = await prover.accountAndSettings(address, genesis.settings, "absent", signal);

@@ -53,6 +53,7 @@ export {
   ForeignStoreError,
   type Hold,
   MayBeStoredError,
+  InvalidPaymentError,
   NoStoreError,
   type Payment,
   RefReusedError,

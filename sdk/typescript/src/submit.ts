@@ -173,7 +173,7 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
 async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number, signal: AbortSignal): Promise<void> {
   const blocks = new Map<string | number | undefined, Outcome[]>();
   for (const o of outcomes)
-    if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, finalHeight))
+    if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, saidAnchored.has(o) ? o.height : finalHeight))
       addTo(blocks, o.receipt ? o.id : o.height, o); // an outcome that has a receipt needs a new one of its own
   const read = new Map<string | undefined, Receipt>();
   const raise = (o: Outcome, receipt?: Receipt) => receipt && !reached(o.status, receipt.status) && confirm(o, receipt);

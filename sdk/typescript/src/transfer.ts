@@ -294,6 +294,12 @@ export function checkReceiver(kind: TransferKind | undefined, from: Uint8Array, 
   );
 }
 
+/** `checkReceiver` for what is yet to be signed. The rules allow the address of zeros, but its money is lost. */
+export function checkNewReceiver(kind: TransferKind | undefined, from: Uint8Array, to: Uint8Array, amount = 1n): void {
+  demand(to.some(Boolean), "the address of zeros is nobody's");
+  checkReceiver(kind, from, to, amount);
+}
+
 /** The bytes that each key signs. */
 export const messageOf = (chainId: string, unsigned: Uint8Array) => tagged("transfer", chainBytes(chainId), unsigned);
 

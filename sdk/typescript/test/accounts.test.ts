@@ -166,6 +166,25 @@ test("orders share the next round, though the calls before them have timed out",
   assert.deepEqual([heads.map(({ nonce }) => nonce), (await store.find("f"))!.nonce], [[13], 19]);
 });
 
+test("a wallet signs nothing to the address of zeros", async (t) => {
+  const { client, settle } = start(t, { gateway: having(0) });
+  await assert.rejects(
+    settle(client.wallet(payer).send({ ...order, to: "00".repeat(32) }, { timeoutMs: 1000 })),
+    /nobody's/,
+  );
+});
+
+test("each call pays what its object held when it was made", async (t) => {
+  const { client, settle } = start(t, { gateway: having(0) });
+  const [wallet, reused] = [client.wallet(payer), { ...order, memo: Buffer.of(0) }];
+  const calls = [1, 2, 3].map((i) => {
+    [reused.amount, reused.memo[0]] = [BigInt(i), i];
+    return wallet.send(reused, { timeoutMs: 1000 });
+  });
+  const sent = (await settle(Promise.all(calls))).map(({ transfer }) => `${transfer.amount}:${transfer.memo[0]}`);
+  assert.deepEqual(sent, ["1:1", "2:2", "3:3"]);
+});
+
 test("an exchange passes only once it has at most 15 blocks left", async (t) => {
   let gateway = having(2);
   const { client, pass, settle } = start(t, { gateway: (request) => gateway(request) });

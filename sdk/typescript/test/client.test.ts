@@ -401,6 +401,13 @@ describe("a client", () => {
     );
   });
 
+  promise("keeps a repeated payment final through a restart that saved nothing", async (me, to) => {
+    const config = { gateways: [gateways[0]!], genesis, base: baseNode(devnet.base), patienceMs: 30_000 };
+    const transfers = [devnet.sign(me, { to, amount: 5n, nonce: 0 })];
+    await new Client(config).submit(transfers, { wait: "final", timeoutMs: PATIENCE_MS });
+    assert.equal((await new Client(config).submit(transfers, { timeoutMs: PATIENCE_MS }))[0]!.status, "final");
+  });
+
   promise("asks another gateway for a final receipt whose base headers are denied", async (me, to) => {
     const node = baseNode(devnet.base);
     let denials = 0;

@@ -1,0 +1,88 @@
+package wallets_test
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// throughTricks returns a client with a gateway for each trick.
+func throughTricks(network *clienttest.Network, tricks ...clienttest.Trick) *client.Client {
+	config := client.Config{Genesis: network.Genesis, HTTP: network.HTTP()}
+	for _, trick := range tricks {
+		config.Gateways = append(config.Gateways, network.Gateway(trick).URL)
+	}
+	return must(client.New(config))
+}
+
+// endOfIncoming returns the error with which Incoming ends, within a minute.
+func endOfIncoming(t *testing.T, c *client.Client, account ledger.Key, from client.Cursor) (err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, failure := range c.Incoming(ctx, account, from, client.Confirmed) {
+		err = failure
+	}
+	return err
+}
+
+func TestAnOpenWalletPaysNoFeeThatHasJustBeenLowered(t *testing.T) {
+	if knownbug.Expect(t, "it paid the former fee") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		network := clienttest.New(nil)
+		network.SetPrices(500, 0)
+		wallet := throughTricks(network, nil).NewWallet(ledger.DevKey(0), nil)
+		require.NoError(t, wallet.Prepare(t.Context()))
+		network.SetPrices(1, 0)
+		paid := must(wallet.Send(t.Context(), client.Payment{To: dev(1), Amount: 5}, plainly))
+		require.EqualValues(t, 1, paid.Transfer.Fee(), "it paid the former fee")
+	})
+}
+
+func TestAHoleThatHidesAPaymentIsReportedWhileAGatewayIsDead(t *testing.T) {
+	if knownbug.Expect(t, "no hole was reported") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		network, stall := clienttest.New(nil), ledger.Key{7}
+		for nonce := range uint64(2) {
+			network.Seal(ledger.Payment{To: stall, Amount: 5, Nonce: nonce}.Sign(network.Genesis.ChainID(), ledger.DevKey(0)))
+		}
+		lost := api.NewProblem(api.CodeUnavailable, "it has a hole")
+		lost.Hole = &api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}
+		holed := func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			from, _ := strconv.Atoi(request.URL.Query().Get("from_height"))
+			return strings.HasSuffix(request.URL.Path, "/receipts") && from <= 1 && clienttest.Saying(map[string]any{"/receipts": lost})(w, request, honest)
+		}
+		dead := func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+			w.WriteHeader(http.StatusBadGateway)
+			return true
+		}
+		var hole *client.HoleError
+		require.ErrorAs(t, endOfIncoming(t, throughTricks(network, holed), stall, client.Cursor{}), &hole)
+		require.ErrorAs(t, endOfIncoming(t, throughTricks(network, holed, dead), stall, client.Cursor{}), &hole, "no hole was reported")
+	})
+}
+
+func TestACursorOfALongerChainIsRefused(t *testing.T) {
+	if knownbug.Expect(t, "it waited in silence") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		err := endOfIncoming(t, throughTricks(clienttest.New(nil), nil), dev(1), client.Cursor{Height: 1_000_000})
+		require.NotErrorIs(t, err, context.DeadlineExceeded, "it waited in silence")
+	})
+}
