@@ -494,6 +494,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [banks-6](bug-72e50e95-banks-6.md) | Two accounts that started at once both paid a file's two copies. |
 | [banks-7](bug-72e50e95-banks-7.md) | Replicas spent a batch's last money on heads. |
 | [blocks-1](bug-72e50e95-blocks-1.md) | After an outage, payments from shared accounts kept blocks tiny for a minute. |
+| [chain-4](bug-72e50e95-chain-4.md) | Slow clocks on 37.5% of the weight, with 25% down, stopped the chain. |
+| [chain-7](bug-72e50e95-chain-7.md) | A dead signer's slow reading stayed with the producers for good. |
+| [chain-8](bug-72e50e95-chain-8.md) | A stopped signer's fast reading helped to date the chain an hour ahead. |
+| [chunks](bug-72e50e95-chunks.md) | Honest producers' chunks did not add up. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |
 | [clients-3](bug-72e50e95-clients-3.md) | After a rise of the reserve, a wallet was stranded for good. |

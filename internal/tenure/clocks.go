@@ -60,22 +60,15 @@ func (m *Machine) onClock(from ledger.Key, c *Clock) {
 	}
 }
 
-// forgetFastClock follows a new connection. The peer may have restarted, and would then never take its reading back.
-func (m *Machine) forgetFastClock(peer ledger.Key) {
-	if r := m.clocks[peer]; r.said.After(r.heardAt) {
-		delete(m.clocks, peer)
-	}
-}
-
 func overSixtyPercent(weight, total uint64) bool { return 10*weight > 6*total }
 func moreThanMayLie(weight, total uint64) bool   { return 10*weight >= 4*total }
 
 // clockOffset returns the latest time that enough of the weight has reached, as an offset from this node's
-// clock. A signer that has reported nothing is taken to agree with that clock.
+// clock. A signer that has reported nothing is taken to agree with that clock. So is one that is out of reach, if it counts.
 //
 // A signer forgets old readings, or one from a clock that was once ahead could help liars for good. A producer keeps them,
 // since signers say no more once its dates suit them.
-func (m *Machine) clockOffset(enough func(weight, total uint64) bool) time.Duration {
+func (m *Machine) clockOffset(enough func(weight, total uint64) bool, absentCount bool) time.Duration {
 	if len(m.clocks) == 0 {
 		return 0
 	}
@@ -86,8 +79,11 @@ func (m *Machine) clockOffset(enough func(weight, total uint64) bool) time.Durat
 	set := m.signers()
 	clocks := make([]clock, len(set.Signers))
 	for i, s := range set.Signers {
-		clocks[i].weight = s.Weight
-		if r, heard := m.clocks[s.Key]; heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
+		present := m.reaches(s.Key)
+		if present || absentCount {
+			clocks[i].weight = s.Weight
+		}
+		if r, heard := m.clocks[s.Key]; present && heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
 			clocks[i].offset = r.said.Add(m.now.Sub(r.heardAt)).Sub(m.now)
 		}
 	}
@@ -106,10 +102,10 @@ func (m *Machine) datingOffset() time.Duration {
 	if m.role != Producer {
 		return 0
 	}
-	return m.clockOffset(overSixtyPercent)
+	return min(m.clockOffset(overSixtyPercent, true), m.clockOffset(moreThanMayLie, false)) // the absent cannot convince slow signers
 }
 
 // latestHonestTime is a time that this node's clock, or some honest signer's, has reached.
 func (m *Machine) latestHonestTime() time.Time {
-	return m.now.Add(max(0, m.clockOffset(moreThanMayLie)))
+	return m.now.Add(max(0, m.clockOffset(moreThanMayLie, false)))
 }

@@ -86,14 +86,18 @@ func TestASignerReportsItsClockOnlyForADateThatIsFarFromItOrWhenAsked(t *testing
 	}
 }
 
+func withWeights(weights ...uint64) func(*subject) {
+	return func(s *subject) {
+		s.signers = ledgertest.NewSigners(0, weights...)
+		genesis, keys := s.signers.Genesis(), s.config.Crypto.(tenure.Keys)
+		keys.ChainID = genesis.ChainID()
+		s.chainID, s.config.Tip, s.config.Crypto = keys.ChainID, genesis.Tip(), keys
+	}
+}
+
 func TestLessThanFortyPercentCannotMakeASignerAcceptALaterDate(t *testing.T) {
 	for fast, pledged := range map[uint64]bool{39: false, 40: true} {
-		s := activeSigner(t, func(s *subject) {
-			s.signers = ledgertest.NewSigners(0, 30, 20, fast-20, 70-fast)
-			genesis, keys := s.signers.Genesis(), s.config.Crypto.(tenure.Keys)
-			keys.ChainID = genesis.ChainID()
-			s.chainID, s.config.Tip, s.config.Crypto = keys.ChainID, genesis.Tip(), keys
-		})
+		s := activeSigner(t, withWeights(30, 20, fast-20, 70-fast))
 		s.hearsClocks(time.Hour, 1, 2)
 		head := s.dated(0, s.now.Add(time.Hour))
 		s.offer(s.proposal(0, head, nil))
@@ -144,4 +148,26 @@ func TestASignerTakesItsReadingBackWhenItsClockIsSetThoughTheLastDateSuitedIt(t 
 	s = activeSigner(t)
 	s.step(tenure.Resumed{Nonce: ledger.Hash{9}})
 	require.Empty(t, sent[*tenure.Clock](s), "nobody holds a reading of this one")
+}
+
+func TestTheClockOfASignerThatHasGoneHelpsNoLaterDate(t *testing.T) {
+	s := activeSigner(t)
+	s.hearsClocks(time.Hour, 1, 2)
+	s.step(tenure.Disconnected{Peer: s.signer(1)})
+	head := s.dated(0, s.now.Add(time.Hour))
+	s.offer(s.proposal(0, head, nil))
+	require.False(t, s.voted(ledger.KindPledge, head))
+}
+
+// Signer 0 was slow and has gone, and signer 1 is slow.
+func TestAProducerDatesByTheSignersThatItReaches(t *testing.T) {
+	for right, dated := range map[uint64]time.Duration{40: 0, 39: -time.Minute} {
+		s := newSubject(t, tenure.Producer, withWeights(25, 75-right, 20, right-20), withTipAhead(-time.Hour))
+		s.comeBack()
+		s.hearsClocks(-time.Minute, 0, 1)
+		s.step(tenure.Disconnected{Peer: s.signer(0)})
+		s.askForTurn(0, 1, 2, 3)
+		s.wait(blockInterval)
+		require.Equal(t, dated, asked[tenure.Seal](s)[0].ClockOffset, right)
+	}
 }

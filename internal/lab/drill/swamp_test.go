@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
 // swampedSigners has the links that operators are told to provide. The liar dies, so all who follow it are honest.
@@ -41,6 +42,7 @@ func TestAProducersJunkDoesNotOutlastItsTurn(t *testing.T) {
 	}
 	d := swampedSigners()
 	devnettest.Simulate(t, func(t *testing.T) {
+		wan.Simulated().LimitUnsent() // a node cannot take back what its kernel holds
 		config := simulated(t, d, 1)
 		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
 		require.Empty(t, keepsThePromises(t, d, config).Missed)

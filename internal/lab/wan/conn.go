@@ -13,7 +13,9 @@ import (
 const (
 	// windowBytes is how much may be on its way before Write waits, as with Linux's send buffer.
 	windowBytes = 4 << 20
-	packetBytes = 1448
+	// limitedWindowBytes is the same under Memory.LimitUnsent: a write that waits, and a round trip's share of a busy uplink.
+	limitedWindowBytes = 256 << 10
+	packetBytes        = 1448
 	// minRetransmit is what Linux adds to the round trip before it sends a packet again.
 	minRetransmit = 200 * time.Millisecond
 	// lingerLimit is how long a closed connection goes on trying to deliver.
@@ -90,9 +92,16 @@ func (c *conn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func window() int {
+	if m := Simulated(); m != nil && m.limitsUnsent.Load() {
+		return limitedWindowBytes
+	}
+	return windowBytes
+}
+
 // awaitRoom is called with c.mu held, and lets go of it while it waits.
 func (c *conn) awaitRoom() error {
-	for c.err == nil && c.bytes >= windowBytes {
+	for c.err == nil && c.bytes >= window() {
 		var expired <-chan time.Time
 		if !c.deadline.IsZero() {
 			expired = time.After(time.Until(c.deadline))

@@ -36,7 +36,13 @@ type Memory struct {
 	hosts     []*Host
 	strangers map[netip.Addr]*Host
 	lab       *Host
+
+	limitsUnsent atomic.Bool
 }
+
+// LimitUnsent makes the nodes' connections hold little that their links have yet to carry. That is what peer.TCP asks of
+// Linux, with TCP_NOTSENT_LOWAT. Without it each takes megabytes, as on other systems.
+func (m *Memory) LimitUnsent() { m.limitsUnsent.Store(true) }
 
 // NewMemory returns a network with no hosts yet.
 func NewMemory() *Memory {

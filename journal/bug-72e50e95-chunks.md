@@ -1,0 +1,28 @@
+# Honest producers' chunks did not add up
+
+**Found by** the last full-size runs before 72e50e95, in which nodes logged that 91 times. With 30% of the weight frozen, wallets also waited 31 and 7.4 s, against 3.2 s before. Carrying streams over was the suspect for both.
+
+The line now has a `why`. These are the causes that are known:
+
+- **A carried block was sealed before its producer had read what nodes hold,** if the order to seal was already waiting. Nobody was then supplied. A model that reviewed the design found that.
+  The builder now heeds the holdings as soon as it has carried. `TestAProducerHeedsWhatNodesHoldThoughItMustSealAtOnce`, in internal/blocks, shows it.
+- **The last producer's junk was still in the signers' sockets.** That made `TestAProducersJunkDoesNotOutlastItsTurn` fail in one run of 60. We first blamed carrying here too, but every line said that chunks were missing.
+  A node asks Linux to hold only 128 KiB unsent, while the lab's connections held 4.25 MiB each. In four runs, honest blocks were fetched whole for 5 to 6 s after the liar's turn. With 512 KiB, only the first one was.
+  So that test's network now holds as little. No real link has been tried.
+
+## No regression with 60 signers
+
+`bench/country --plan frozen --signers 60 --rate 5000 --accounts 100000 --connections 20` ran on one machine of 32 cores with no IFMA, for each version in turn. These are the p99s of the worst 30 s. Every audit was clean.
+
+| Scene | 7b93f157 | With the fix |
+|---|---|---|
+| 30% frozen | 2.96, 2.90 and 2.88 s | 2.88, 2.85 and 2.85 s |
+
+That says nothing certain of 200 signers at 30,000 a second.
+
+## What is left
+
+These were read, and not run. Each costs a fetch, and no wrong verdict.
+
+- A node whose report of its holdings is late or lost is not supplied. Nor is an unlisted gateway, which makes none.
+- Under a slack of 1.07 s, a node gives a stream up before it has asked for a lost chunk.
