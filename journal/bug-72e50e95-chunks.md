@@ -7,7 +7,7 @@ The line now has a `why`. These are the causes that are known:
 - **A carried block was sealed before its producer had read what nodes hold,** if the order to seal was already waiting. Nobody was then supplied. A model that reviewed the design found that.
   The builder now heeds the holdings as soon as it has carried. `TestAProducerHeedsWhatNodesHoldThoughItMustSealAtOnce`, in internal/blocks, shows it.
 - **The last producer's junk was still in the signers' sockets.** That made `TestAProducersJunkDoesNotOutlastItsTurn` fail in one run of 60. We first blamed carrying here too, but every line said that chunks were missing.
-  A node asks Linux to hold only 128 KiB unsent, while the lab's connections held 4.25 MiB each. In four runs, honest blocks were fetched whole for 5 to 6 s after the liar's turn. With 512 KiB, only the first one was.
+  A node asks Linux to hold only 128 KiB unsent, while the lab's connections held 4.25 MiB each. In four runs, honest blocks were fetched whole for 5 to 6 s after the liar's turn. With 512 KiB, only the first one was, in each of 29 runs.
   So that test's network now holds as little. No real link has been tried.
 
 ## No regression with 60 signers
@@ -17,7 +17,9 @@ The line now has a `why`. These are the causes that are known:
 | Scene | 7b93f157 | With the fix |
 |---|---|---|
 | 30% frozen | 2.96, 2.90 and 2.88 s | 2.88, 2.85 and 2.85 s |
+| Two blocks, in a partition (`--plan equivocation`) | 9.66, 7.07 and 7.13 s | 6.27, 5.54 and 5.57 s |
 
+Neither logged the line while frozen. In the partition 7b93f157 logged it 94 to 103 times, and the new code 103 to 140 times, always for missing chunks.
 That says nothing certain of 200 signers at 30,000 a second.
 
 ## What is left

@@ -44,16 +44,17 @@ func TestWithoutABaseNodeAFastClockStopsNoBlocksAndExcusesNoneThatAreOld(t *test
 		minedAt uint64                            // the node's height when it sees the base block of the election
 		goesOn  bool
 	}{
-		"the clock is fast":      {steady, elected - 1, true},
-		"the blocks are delayed": {func(uint64) time.Duration { return trust + time.Minute }, 10, false},
-		"the clock is fast, and then blocks fall behind": {func(h uint64) time.Duration {
-			return time.Hour + time.Duration(max(h, cutOff)-cutOff)*time.Second
-		}, elected - 1, false},
-		"a winner held dates back, and then blocks fall behind": {func(h uint64) time.Duration {
+		"the clock is fast":                             {steady, elected - 1, true},
+		"the blocks are delayed":                        {func(uint64) time.Duration { return trust + time.Minute }, 10, false},
+		"the clock is fast, and the blocks are delayed": {steady, 10, false},
+		"a winner held dates back, and the blocks are delayed": {func(h uint64) time.Duration {
 			if h < elected+3 {
 				return time.Hour
 			}
-			return time.Duration(h-elected) * time.Second
+			return trust + time.Minute
+		}, 10, false},
+		"the clock is fast, and then blocks fall behind": {func(h uint64) time.Duration {
+			return time.Hour + time.Duration(max(h, cutOff)-cutOff)*time.Second
 		}, elected - 1, false},
 		"the dates catch up, and then blocks fall behind": {func(h uint64) time.Duration {
 			if h < cutOff {
