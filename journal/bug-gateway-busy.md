@@ -39,3 +39,4 @@ Those attackers are 5,200 customers who pay their fees, so this is now among the
 
 **Tests.** `TestAttackersWithAsManyAccountsAsACarrierBetweenThemDoNotSlowItsWallets` and `TestOnlyItsOperatorCanTellACarrierFromAddressesThatEachHaveAsManyAccounts`. In the second all 27 wait alike, and a carrier that is listed with twice the weight that it would earn waits under 250 ms.
 A listed weight replaces the earned one, and does not add to it.
+`TestAttackersWhoEachHaveAsManyAccountsAsACarrierDoNotSlowItsWallets` holds an unlisted carrier to the promised 3 s, and is expected to fail.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,10 +78,16 @@ func (g *gatherer) submit(batch *gathering) {
 		g.open = nil
 	}
 	g.mu.Unlock()
-	if mine {
-		batch.errs = g.outbox.SubmitFrom(context.Background(), batch.transfers, batch.from)
-		batch.checked.Fire()
+	if !mine {
+		return
 	}
+	defer func() {
+		if batch.errs == nil { // a panic in one request's handler must not leave the others waiting
+			batch.errs = slices.Repeat([]error{errFailed}, len(batch.transfers))
+		}
+		batch.checked.Fire()
+	}()
+	batch.errs = g.outbox.SubmitFrom(context.Background(), batch.transfers, batch.from)
 }
 
 // suspects has the time until which each client is suspected of forging. Clients that share a slot

@@ -140,7 +140,9 @@ func TestNobodyIsConvictedOfSigningTheGatewaysOwnBlock(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()
 	s.seal()
-	require.Empty(t, s.describeRival(finality.Rival{Anchor: s.blocks.Tip().Anchor()}).Convicted)
+	evidence, err := s.describeRival(finality.Rival{Anchor: s.blocks.Tip().Anchor()})
+	require.NoError(t, err)
+	require.Empty(t, evidence.Convicted)
 }
 
 func TestAHaltedGatewayDoesNotAnswerATokenFromAnOlderState(t *testing.T) {

@@ -23,6 +23,7 @@ var (
 	errCatchingUp = api.NewProblem(api.CodeCatchingUp, "this gateway is catching up with the chain; try again, or ask another")
 	errHalted     = api.NewProblem(api.CodeHalted, "an alarm has halted this gateway, so it serves only what is final; /v1/status, asked with no token, says why")
 	errStopping   = api.NewProblem(api.CodeUnavailable, "this gateway is stopping; try again, or ask another")
+	errFailed     = api.NewProblem(api.CodeUnavailable, "this gateway failed on the request; ask another")
 	errOverloaded = api.NewProblem(api.CodeOverloaded, "this gateway is doing all it can; try again, or ask another")
 )
 

@@ -104,7 +104,7 @@ func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
 	case front.TooSlow:
 		refusal = api.NewProblem(api.CodeUnavailable, "the request's body took too long to arrive; try again")
 	case front.Failed:
-		refusal = api.NewProblem(api.CodeUnavailable, "this gateway failed on the request; ask another")
+		refusal = errFailed
 	}
 	req := request{Gateway: (*Gateway)(h), raw: r}
 	return req.refuse(refusal).Response
@@ -145,6 +145,7 @@ func (req *request) complete(response front.Response) front.Response {
 	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
 	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(tokenSentWith(req.raw), showsNothing)})
 	if req.stale != nil && !showsNothing {
+		req.stale.Height = max(req.stale.Height, req.chain.Tip().Height) // a block may have come before the answer was read
 		header = append(header, front.Field{Name: staleField, Value: req.stale.String()})
 	}
 	// A cache on the way would serve an old balance whatever the token. The explorer's files have a rule of their own.

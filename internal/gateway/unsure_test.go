@@ -16,8 +16,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// everyRead fills in each GET of the API's description, by its operation, with what the block that the site lacks has changed.
-func (s lapsed) everyRead() map[string]string {
+// everyRead fills in each GET of the API's description, by its operation, with what a transfer to key(1) in block 2 has changed.
+func (s *site) everyRead(transfer ledger.Transfer) map[string]string {
 	type operation struct {
 		OperationID string
 		Parameters  []struct {
@@ -25,7 +25,7 @@ func (s lapsed) everyRead() map[string]string {
 			Required bool
 		}
 	}
-	fill, reads := strings.NewReplacer("{address}", key(1).String(), "{id}", s.id(s.unknown), "{height}", "2"), map[string]string{}
+	fill, reads := strings.NewReplacer("{address}", key(1).String(), "{id}", s.id(transfer), "{height}", "2"), map[string]string{}
 	for path, methods := range as[struct {
 		Paths map[string]map[string]operation
 	}](s.get("/openapi.json")).Paths {
@@ -48,7 +48,7 @@ func TestNoRouteAnswersForABlockThatTheGatewayMayLack(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"behind", "cut off", "restarted"} {
 		s := newLapsed(t, state == "cut off")
-		reads := s.everyRead()
+		reads := s.everyRead(s.unknown)
 		// No block changes the first two, and the others tell only what this gateway has seen.
 		for _, id := range []string{"getGenesis", "getOpening", "listEvidence", "listHandOffs"} {
 			require.Contains(t, reads, id)
@@ -195,4 +195,34 @@ func TestAnEmptyBatchHasNoResults(t *testing.T) {
 	for _, query := range []string{"", longWait, longWait + "&proof=true"} {
 		require.JSONEq(t, `{"results":[]}`, string(s.post("/v1/transfers/batch"+query, map[string][]string{"transfers": {}}).body))
 	}
+}
+
+func TestASwitchIsNotCalledBadlySignedByAGatewayThatIsOneBlockBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.open()
+	s.cutOff()
+	w.switchSigners()
+	w.switchSigners()
+	offer := api.SwitchRequest{Switch: raw(w.chain.Tip().Switch)}
+	require.Equal(t, api.CodeBadSignature, s.post("/v1/signers/switch", offer).Code, "signers vouch that its epoch has not come")
+	s.vouchedAt.Store(new(time.Now()))
+	require.Equal(t, api.CodeBehind, s.post("/v1/signers/switch", offer).Code)
+}
+
+func TestAStaleAnswersMarkIsNotOlderThanTheAnswer(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	req := s.newRequest(new(front.Request))
+	req.stale = new(api.Stale)
+	s.seal()
+	require.Contains(t, req.reply(api.Account{Height: 1}, nil).Header, front.Field{Name: staleField, Value: api.Stale{Height: 1}.String()})
+}
+
+func TestAPanicInTheOutboxLeavesNoGatheredTransferWaiting(t *testing.T) {
+	t.Parallel()
+	batch := &gathering{transfers: []ledger.Transfer{newWorld(t).pay(0, 1, 0)}}
+	broken := &gatherer{open: batch}
+	require.Panics(t, func() { broken.submit(batch) })
+	require.Equal(t, []error{errFailed}, batch.errs)
 }

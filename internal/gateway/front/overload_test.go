@@ -360,6 +360,15 @@ func TestAttackersWithAsManyAccountsAsACarrierBetweenThemDoNotSlowItsWallets(t *
 	})
 }
 
+func TestAttackersWhoEachHaveAsManyAccountsAsACarrierDoNotSlowItsWallets(t *testing.T) {
+	if knownbug.Expect(t, "the carrier's wallets waited") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, longestWaits(1, ownAccounts(200))[0], 3*time.Second, "the carrier's wallets waited")
+	})
+}
+
 // The 27 addresses differ in nothing that a gateway can see, and together ask for more than there is. So whichever of them a
 // rule left waiting might be the carrier. All that it can do is to treat them alike, until the operator says which that is.
 func TestOnlyItsOperatorCanTellACarrierFromAddressesThatEachHaveAsManyAccounts(t *testing.T) {
