@@ -169,6 +169,9 @@ func TestEveryRouteOfADamagedGatewayIsRightOrSaysToAskAgain(t *testing.T) {
 	} {
 		for _, folder := range []string{"chain/bodies", "chain/heads", "chain", "base", ""} {
 			t.Run(harm+" "+folder, func(t *testing.T) {
+				if testing.Short() && folder != "base" {
+					t.Skip("each mines hundreds of base blocks")
+				}
 				t.Parallel()
 				disk := &failingDisk{FS: vfs.NewMem(), below: folder, spoil: spoil}
 				p := newPast(t, disk)

@@ -19,14 +19,18 @@ func (req *request) mayHaveShownMore(l *lookup) bool {
 }
 
 // tokenSuffices is false with no token, and at a gateway whose base chain lags, which may have given that token itself.
-func (req *request) tokenSuffices() bool { return req.hasToken && !req.standing().BaseLags }
+func (req *request) tokenSuffices() bool {
+	view := req.standing()
+	return req.hasToken && !view.BaseLags && !view.BaseLost
+}
 
 // awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if signers show it
 // to have a higher status, if its status may have risen during a cut, or if it would be pending while they have blocks that the
 // gateway could not fetch in time.
 //
-// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here.
-func (req *request) awaitSettledTransfers(lookups []*lookup) {
+// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here. One signer's word
+// counts only for blocks up to the height at which the request began, so that a liar holds up no new payment.
+func (req *request) awaitSettledTransfers(lookups []*lookup, height uint64) {
 	mayRise := func(l *lookup) bool { return l.open() || req.mayHaveShownMore(l) }
 	if req.tokenSuffices() || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
 		return
@@ -44,7 +48,7 @@ func (req *request) awaitSettledTransfers(lookups []*lookup) {
 	for _, l := range lookups {
 		req.advance(l)
 		inDoubt := req.hasHigherStatusElsewhere(l) || !heard && req.now().cutOff && req.mayHaveShownMore(l)
-		if l.refusal == nil && inDoubt {
+		if l.refusal == nil && (inDoubt || req.mayHaveChangedUnseen(l, height)) {
 			if err := req.require(standing.Need{Statuses: blockOf(l)}, time.Until(givesUp)); err != nil {
 				l.refusal = problem(err)
 			}
@@ -59,6 +63,11 @@ func (req *request) awaitSettledTransfers(lookups []*lookup) {
 func (req *request) hasHigherStatusElsewhere(l *lookup) bool {
 	s := req.now()
 	return l.entry != nil && (req.standing().HasHigherStatus(blockOf(l), s.progress()) || req.hasYetToPublish(s, blockOf(l)))
+}
+
+func (req *request) mayHaveChangedUnseen(l *lookup, upTo uint64) bool {
+	return l.entry != nil && l.entry.Place.Height() <= upTo &&
+		req.standing().MayHaveChangedUnseen(time.Now(), standing.Need{Statuses: blockOf(l)}, req.now().progress())
 }
 
 func blockOf(l *lookup) standing.Heights {

@@ -279,7 +279,7 @@ func outboxRefusal(err error, settings *ledger.Settings, t ledger.Transfer) *api
 func (s *submission) wait(lookups []*lookup) front.Result {
 	s.reconsider(lookups, s.height)
 	return s.await(s.goal, lookups, func() (any, error) {
-		s.awaitSettledTransfers(lookups)
+		s.awaitSettledTransfers(lookups, s.height)
 		if len(lookups) > 0 {
 			s.countWallet(lookups[0])
 		}

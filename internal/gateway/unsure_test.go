@@ -154,6 +154,9 @@ func TestAStreamEndsIfThereMayBeNewsThatItsGatewayLacks(t *testing.T) {
 		"cut off":                   {"", func(s *site) { s.isolate(true) }, false},
 		"not vouched for":           {"", func(s *site) { s.unsure.Store(true) }, false},
 		"its base node is lost":     {"", func(s *site) { s.baseLate.Store(true); moreIsFinal(s) }, false},
+		"so is most signers'":       {"", func(s *site) { s.baseLost.Store(true); s.claimed.Store(1) }, false},
+		"so is half the network":    {"", func(s *site) { s.baseLost.Store(true); s.level.Store(true); s.unsure.Store(true) }, false},
+		"so is everybody's":         {"", func(s *site) { s.baseLost.Store(true) }, true},
 		"a base block is late":      {"", moreIsFinal, true},
 		"old news will do":          {"?allow_stale=true", func(s *site) { s.isolate(true) }, true},
 		"no gateway has any news":   {"", func(s *site) { s.level.Store(true); s.unsure.Store(true) }, true},
@@ -225,4 +228,65 @@ func TestAPanicInTheOutboxLeavesNoGatheredTransferWaiting(t *testing.T) {
 	broken := &gatherer{open: batch}
 	require.Panics(t, func() { broken.submit(batch) })
 	require.Equal(t, []error{errFailed}, batch.errs)
+}
+
+func TestAGatewayWithNoBaseNodeGivesNoStatusThatMayHaveRisenElsewhere(t *testing.T) {
+	t.Parallel()
+	for why, doubt := range map[string]func(*site){
+		"one signer has more": func(s *site) { s.claimed.Store(1) },
+		"no quorum is heard":  func(s *site) { s.level.Store(true); s.unsure.Store(true) },
+	} {
+		s := newWorld(t).open()
+		paid := s.pay(0, 1, 0)
+		s.seal(paid)
+		s.settle().baseLost.Store(true)
+		transfer := "/v1/transfers/" + s.id(paid)
+		paths := []string{transfer, transfer + "/receipt", "/v1/blocks/1", "/v1/accounts/" + key(1).String() + "/transfers?to_height=1"}
+		for _, path := range paths {
+			require.Empty(t, s.get(path).Code, "the base chain may have stopped for all")
+		}
+		doubt(s)
+		own := s.get("/healthz").seen
+		require.Equal(t, api.CodeBehind, s.send(paid, "", own).Code, why)
+		for _, path := range paths {
+			require.Equal(t, api.CodeBehind, s.get(path, own).Code, "%s: %s", why, path)
+			require.Equal(t, api.CodeBehind, s.get(path).Code, "%s: %s", why, path)
+			require.NotEmpty(t, s.get(allowingStale(path)).header.Get(api.StaleHeader), "%s: %s", why, path)
+		}
+		require.Equal(t, api.CodeBehind, s.send(paid, "").Code, why)
+		require.Empty(t, s.get("/readyz").Code, why)
+	}
+}
+
+func TestOneLiarHoldsUpNoNewPaymentWhileTheBaseNodeIsDown(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.baseLost.Store(true)
+	s.claimed.Store(chain.MaxHeight)
+	fresh := s.pay(0, 1, 0)
+	reply := later(func() answer { return s.send(fresh, longWait) })
+	s.awaitWaiters(1)
+	s.seal(fresh)
+	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+	balance := s.get("/v1/accounts/" + key(1).String())
+	require.Empty(t, balance.Code)
+	require.Equal(t, api.CodeBehind, s.send(fresh, "", balance.seen).Code, "this gateway's own token excuses nothing")
+}
+
+func TestAGatewayThatLagsOnTheBaseChainShowsNoAnchorThatSignersHaveLost(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	paid := s.pay(0, 1, 0)
+	s.seal(paid)
+	s.anchor(1)
+	s.settle().eventually(func() bool { return s.now().status(1) == api.Anchored })
+	s.anchored.Store(1)
+	s.baseLate.Store(true)
+	shown := s.about(paid, "")
+	require.Equal(t, api.Anchored, as[api.Transfer](shown).Status)
+	require.False(t, s.saysNoNewsAfter("", func(s *site) { s.anchored.Store(0) }))
+	for _, seen := range []string{"", shown.seen} {
+		require.Equal(t, api.CodeBehind, s.about(paid, "?wait=anchored", seen).Code)
+		require.Equal(t, api.CodeBehind, s.send(paid, "", seen).Code)
+	}
 }

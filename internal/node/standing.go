@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/allowance"
+	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/ledger"
@@ -87,6 +88,7 @@ func (n *Node) gatewayFacts() standing.GatewayFacts {
 	return standing.GatewayFacts{
 		Facts: facts, InOffice: n.tracker.InOffice(facts.Tip), AnchorAbove: n.tracker.View().HasAnchorAbove(facts.Tip.Height),
 		Connected: n.network.Connected(), Waits: n.waits(),
+		BaseLost: n.base.Failing() != nil || time.Since(n.base.ReadAt()) > base.MaxTipWait+standing.MaxStaleness,
 	}
 }
 

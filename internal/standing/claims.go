@@ -105,6 +105,17 @@ func (t tally) progress() Progress {
 	}
 }
 
+// statusesBeyond returns the most that any signer calls anchored and final, of those that have read beyond a base height.
+func (t tally) statusesBeyond(base uint64) (most Progress) {
+	for _, list := range t.claims {
+		if last := len(list) - 1; last >= 0 && list[last].Base > base {
+			most.Anchored, most.Final = max(most.Anchored, list[last].Anchored), max(most.Final, list[last].Final)
+			most.Base = max(most.Base, list[last].Base)
+		}
+	}
+	return most
+}
+
 // quorumIsLongAhead reports whether a quorum has had a block above the tip for maxLag.
 func (t tally) quorumIsLongAhead(now time.Time) bool {
 	var ahead uint64

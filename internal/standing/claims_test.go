@@ -191,3 +191,21 @@ func TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock(t *testing.T) {
 	r.commit(1)
 	require.False(t, r.view.Lagging)
 }
+
+func TestOneSignersStatusesCountOnlyAtAGatewayThatCannotLookForItself(t *testing.T) {
+	r := newRig(t, 25, 75)
+	r.commit(5)
+	r.sayAll(vouching(5))
+	r.say(Report{Progress: Progress{Height: 5, Anchored: 4, Final: 3, Base: 9}}, 0)
+	verdictOn := func(height uint64) Verdict {
+		came := r.now
+		r.run(time.Second)
+		return r.view.Judge(r.now, Need{Came: came, Statuses: Heights{height, height}}, Progress{Height: 5})
+	}
+	require.Equal(t, Met, verdictOn(3), "its own base node shows that this is a lie")
+	r.facts.BaseLost = true
+	require.Equal(t, []Verdict{Outdated, Outdated, Met}, []Verdict{verdictOn(3), verdictOn(4), verdictOn(5)})
+	require.Equal(t, Ready, r.view.Unready(r.now), "or a liar could take every gateway out of service")
+	r.facts.BaseLost = false
+	require.Equal(t, Met, verdictOn(3))
+}

@@ -142,6 +142,9 @@ func (m *Machine) weigh(now time.Time) {
 		m.baseLateSince = now
 	}
 	v.BaseLags = !m.baseLateSince.IsZero() && now.Sub(m.baseLateSince) > maxLag
+	if v.BaseLost, v.Claimed = f.BaseLost, (Progress{}); f.BaseLost {
+		v.Claimed = said.statusesBeyond(f.Base)
+	}
 
 	// Two quorums share more weight than may lie. So if a block above the tip had been confirmed, one of those who vouch
 	// would have signed it, and would say so. That holds only for signers in office: retired keys can vouch for anything.
