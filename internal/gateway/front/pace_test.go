@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -189,4 +190,30 @@ func TestALingerOutlastsAReplyThatTheKernelStillHolds(t *testing.T) {
 	require.NoError(t, err)
 	c.endLinger()
 	require.Zero(t, s.Usage().Connections)
+}
+
+func TestARefusalOfTheHeadOrOfAChunkOutlastsASlowBody(t *testing.T) {
+	const chunked = "POST / HTTP/1.1\r\nHost: g\r\nTransfer-Encoding: chunked\r\n\r\n"
+	for start, reason := range map[string]Reason{
+		get("/", strings.Repeat("A: b\r\n", 200)+"A: b"):                  TooLarge,
+		get("/", "Content-Length : 14"):                                   Malformed,
+		chunked + "x\r\n":                                                 Malformed,
+		chunked + "500000\r\n" + strings.Repeat("y", 5<<20) + "\r\nx\r\n": TooLarge,
+	} {
+		inSimulatedTime(t, func(t *testing.T, s *site, conn net.Conn) {
+			_, err := io.WriteString(conn, start)
+			require.NoError(t, err)
+			kernel := bufio.NewReader(conn)
+			_, err = kernel.Peek(1)
+			require.NoError(t, err)
+			for range 14 {
+				time.Sleep(time.Second)
+				_, err := io.WriteString(conn, "y")
+				require.NoError(t, err)
+			}
+			require.EqualValues(t, reason, s.read(kernel))
+			time.Sleep(3 * time.Second)
+			require.Zero(t, s.Usage(), "it has had its time")
+		})
+	}
 }
