@@ -128,6 +128,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
 | [Running as a service](services.md) | Whole blocks, and a queue of webhooks on disk; orders in PostgreSQL, and one payer at a time. |
 | [Replicas check the database](replicas-check-the-database.md) | Each statement checks all that it relies on; refs are bytes. |
+| [Replicas after a restore](replicas-after-a-restore.md) | A new cursor credits no old history by itself; an order in doubt waits to be sent again. |
 | [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
 | [Trying to steal money](stealing-money.md) | What a thief, rogue roles and a lying gateway could do under rule version 2: seven faults, none on the chain. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |
@@ -486,6 +487,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [ageing-1](bug-72e50e95-ageing-1.md) | A long backlog was never credited at a gateway with no history. |
 | [ageing-2](bug-72e50e95-ageing-2.md) | With quick blocks, `notify --wait final` fell behind without end. |
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
+| [admins-11](bug-72e50e95-admins-11.md) | Open: TypeScript's `history` rounds a huge `valid_until`. |
+| [order-positions](bug-72e50e95-order-positions.md) | After logical replication, a payer could overlook new orders. |
+| [shops-3](bug-72e50e95-shops-3.md) | A replica that started before a dump was loaded credited every deposit again. |
+| [shops-7](bug-72e50e95-shops-7.md) | A rejected order was paid after a failover or a restore. |
+| [shops-13](bug-72e50e95-shops-13.md) | After a restore, `Receive` credited the skipped history. |
 | [banks-1](bug-72e50e95-banks-1.md) | The replicas' tables could not be upgraded in a database that publishes all its tables. |
 | [banks-2](bug-72e50e95-banks-2.md) | A key that took a second stopped the replicas for good. |
 | [banks-3](bug-72e50e95-banks-3.md) | An export that repeated a paid invoice was refused if another row had an empty ref. |

@@ -47,6 +47,8 @@ type Account struct {
 	client  *client.Client
 	address ledger.Key
 	key     []byte // the chain's id and the address, by which every statement names the account
+	// mayHaveSkipped says, by name, whether a cursor was first seen beyond the beginning, or has been given to Skip.
+	mayHaveSkipped sync.Map
 
 	mu       sync.Mutex
 	waiters  map[*waiter]bool

@@ -185,6 +185,7 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 		if o, w.placed = found[w.Ref]; !w.placed {
 			continue
 		}
+		w.placed = o.position > 0 // or else it is in doubt, and waits to be placed again
 		if o.To != w.To || o.Amount != w.Amount || !bytes.Equal(o.Memo, w.Memo) {
 			err := fmt.Errorf("%w: %q was to %s, with the amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Amount, o.Memo)
 			o.Result = Result{Status: client.Rejected, Reason: err.Error(), Err: err}

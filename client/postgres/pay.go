@@ -19,6 +19,8 @@ const (
 	maxOpenOrders = 1 << 16
 	// stallAfter is how long a payer may decide nothing before it gives another replica a try, whose links or signer may work.
 	stallAfter = 30 * time.Second
+	// rereadEvery is how often a payer with no open order reads from the start. Logical replication has positions begin again.
+	rereadEvery = time.Second
 )
 
 var (
@@ -73,7 +75,10 @@ func (p *payer) run() error {
 	defer p.paying.Wait()
 	p.paying.Go(p.endIfStalled)
 	var last placedOrder
-	for more := true; more || sleep(p.ctx, pollEvery); {
+	for more, rereadAt := true, time.Now(); more || sleep(p.ctx, pollEvery); {
+		if p.open.Load() == 0 && time.Since(rereadAt) > rereadEvery {
+			last, rereadAt = placedOrder{}, time.Now()
+		}
 		var payments []client.Payment
 		args := p.inTerm(last.position, []byte(last.Ref), min(maxBatch, maxOpenOrders-p.open.Load()))
 		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {

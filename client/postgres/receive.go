@@ -17,7 +17,6 @@ const (
 	commitAfter = time.Second
 	// checkCursorEvery is how soon a Receive with nothing to do notices that credits were lost.
 	checkCursorEvery = 5 * time.Second
-	checkCursor      = "SELECT quillway_check_cursor($1, $2, $3, $4)"
 )
 
 // Receive credits each payment to the account exactly once, in the chain's order, however many replicas run it under one
@@ -25,11 +24,13 @@ const (
 // change nothing outside it. Other replicas wait for it, so the server ends it if it is idle for 5 s.
 //
 // Receive runs until the context ends or something fails, with the errors of Client.Incoming too. Then call it again.
+// A restore may have lost the cursor, so a new one credits no history that is over an hour old until a person allows it.
 func (a *Account) Receive(ctx context.Context, name string, wait client.Status, credit func(context.Context, pgx.Tx, *client.Receipt) error) error {
 	known, err := a.withCursor(ctx, name, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) { return at, nil })
 	if err != nil {
 		return err
 	}
+	a.mayHaveSkipped.LoadOrStore(name, known != client.Cursor{})
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -60,7 +61,7 @@ func (a *Account) Receive(ctx context.Context, name string, wait client.Status, 
 				}
 				batch = append(batch, first)
 			case <-time.After(checkCursorEvery):
-				err = a.exec(ctx, checkCursor, []byte(name), known.Height, known.Index)
+				err = a.exec(ctx, "SELECT quillway_check_cursor($1, $2, $3, $4)", []byte(name), known.Height, known.Index)
 				continue
 			}
 		}
@@ -85,7 +86,8 @@ func (a *Account) creditSome(ctx context.Context, name string, known client.Curs
 	credit func(context.Context, pgx.Tx, *client.Receipt) error,
 ) (client.Cursor, error) {
 	return a.withCursor(ctx, name, func(ctx context.Context, tx pgx.Tx, at client.Cursor) (client.Cursor, error) {
-		check := statement{sql: checkCursor, args: []any{a.key, []byte(name), known.Height, known.Index}}
+		const sql = "SELECT quillway_check_credit($1, $2, $3, $4, $5)"
+		check := statement{sql: sql, args: []any{a.key, []byte(name), known.Height, known.Index, batch[0].Time.UnixMilli()}}
 		if err := check.run(ctx, tx.Conn()); err != nil {
 			return at, err
 		}
@@ -111,6 +113,9 @@ func (a *Account) Skip(ctx context.Context, name string, to client.Cursor) error
 		}
 		return to, nil
 	})
+	if err == nil && to != (client.Cursor{}) {
+		a.mayHaveSkipped.Store(name, true)
+	}
 	return err
 }
 
@@ -134,9 +139,10 @@ func (a *Account) withCursor(ctx context.Context, name string, work func(context
 
 func (a *Account) lockCursor(ctx context.Context, tx pgx.Tx, name string) (c client.Cursor, _ error) {
 	const sql = `SELECT height, index, balance IS NOT NULL, coalesce(balance, 0), coalesce(nonce, 0),
-		coalesce(gap_height, 0), coalesce(gap_balance, 0), coalesce(gap_nonce, 0) FROM quillway_lock_cursor($1, $2)`
+		coalesce(gap_height, 0), coalesce(gap_balance, 0), coalesce(gap_nonce, 0) FROM quillway_lock_cursor($1, $2, $3)`
 	into := []any{&c.Height, &c.Index, &c.Known, &c.Balance, &c.Nonce, &c.Gap.Height, &c.Gap.Balance, &c.Gap.Nonce}
-	err := statement{sql: sql, args: []any{a.key, []byte(name)}, into: into}.run(ctx, tx.Conn())
+	skipped, _ := a.mayHaveSkipped.Load(name)
+	err := statement{sql: sql, args: []any{a.key, []byte(name), skipped == true}, into: into}.run(ctx, tx.Conn())
 	return c, err
 }
 

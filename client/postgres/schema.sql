@@ -19,6 +19,9 @@ CREATE TABLE IF NOT EXISTS quillway_accounts (
   checkpoint bigint, -- the wallet's
   UNIQUE (chain, address)
 );
+-- Ids start at random, so that a dump which is loaded over these tables gives its rows to none of their accounts.
+SELECT setval(ids, (1e6 + random() * 1e9)::integer) FROM pg_get_serial_sequence('quillway_accounts', 'id') AS ids
+  WHERE NOT EXISTS (SELECT FROM quillway_accounts);
 
 CREATE TABLE IF NOT EXISTS quillway_orders (
   account integer,
@@ -33,6 +36,7 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   height bigint NOT NULL DEFAULT 0,
   even_if_frozen boolean NOT NULL DEFAULT false,
   alias bytea, -- a second ref, where upgrade.sql could not tell which was meant
+  origin text NOT NULL DEFAULT '', -- the part of quillway_origin that stays the same as long as no commit can have been lost
   PRIMARY KEY (account, ref)
 );
 CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
@@ -62,6 +66,7 @@ CREATE TABLE IF NOT EXISTS quillway_cursors (
   gap_height bigint,
   gap_balance bigint,
   gap_nonce bigint,
+  not_before timestamptz, -- if its first deposit is older, that may have been credited or skipped under a cursor that is lost
   PRIMARY KEY (account, name)
 );
 
@@ -81,6 +86,32 @@ BEGIN
     RAISE 'Quillway''s tables are of a later release than this replica; upgrade it';
   END IF;
   RETURN (SELECT id FROM quillway_accounts WHERE chain = substr(the_key, 1, 32) AND address = substr(the_key, 33));
+END $$;
+
+-- Changes when the orders are loaded from a dump or moved, and in its last part when a standby is promoted.
+CREATE OR REPLACE FUNCTION quillway_origin(with_timeline boolean) RETURNS text LANGUAGE sql AS $$
+  SELECT format('%s/%s/%s', system_identifier, 'quillway_orders'::regclass::oid,
+    CASE WHEN with_timeline THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END) FROM pg_control_system()
+$$;
+
+-- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
+CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o quillway_orders, the_origin text DEFAULT quillway_origin(true)) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF o.status <> 'pending' OR starts_with(the_origin, o.origin) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM quillway_transfers WHERE account = o.account AND ref = o.ref);
+END $$;
+
+-- psql loads what it can of a dump, so its accounts may have been refused while its other rows and the service's credits were not.
+CREATE OR REPLACE FUNCTION quillway_check_whole() RETURNS void LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+BEGIN
+  IF EXISTS (
+    SELECT FROM unnest((SELECT ARRAY[min(account), max(account)] FROM quillway_cursors) || (SELECT ARRAY[min(account), max(account)] FROM quillway_orders)) AS used
+    WHERE used IS NOT NULL AND NOT EXISTS (SELECT FROM quillway_accounts WHERE id = used OFFSET 0)
+  ) THEN
+    RAISE 'there are orders or cursors of an account that quillway_accounts lacks, as when a dump is loaded after a replica has made the tables; stop all replicas, and load it again into an empty database';
+  END IF;
 END $$;
 
 -- Adds the account if it is new, or a restore has lost it. Each ON CONFLICT in this file names its columns, so that it fails
@@ -127,6 +158,7 @@ BEGIN
   IF the_version <> quillway_version() THEN
     RAISE 'Quillway''s tables have version %, and this replica knows version %; upgrade it', quillway_version(), the_version;
   END IF;
+  PERFORM quillway_check_whole();
   FOR other IN SELECT relnamespace FROM pg_class WHERE relname = 'quillway_accounts' AND relkind = 'r' AND oid <> 'quillway_accounts'::regclass LOOP
     BEGIN
       EXECUTE format('SELECT EXISTS (SELECT FROM %s.quillway_accounts WHERE chain = $1 AND address = $2)', other)
@@ -229,10 +261,18 @@ CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers
   RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_add_account(the_key);
+  the_origin text := quillway_origin(true);
+  lasting text := quillway_origin(current_setting('synchronous_standby_names') = '');
+  again bytea;
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account), quillway_await_standby(the_account);
-  INSERT INTO quillway_orders (account, ref, receiver, amount, memo, even_if_frozen)
-    SELECT the_account, * FROM unnest(refs, receivers, amounts, memos, evens_if_frozen) AS given (ref)
+  FOR again IN SELECT o.ref FROM unnest(refs, receivers, amounts, memos) AS given (ref, receiver, amount, memo), quillway_order(the_account, given.ref) AS o
+    WHERE (o.receiver, o.amount, o.memo) = (given.receiver, given.amount, given.memo) AND quillway_is_in_doubt(o, the_origin)
+  LOOP
+    UPDATE quillway_orders SET origin = lasting, position = DEFAULT WHERE account = the_account AND ref = again;
+  END LOOP;
+  INSERT INTO quillway_orders (account, origin, ref, receiver, amount, memo, even_if_frozen)
+    SELECT the_account, lasting, * FROM unnest(refs, receivers, amounts, memos, evens_if_frozen) AS given (ref)
     WHERE NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND alias = given.ref OFFSET 0)
     ON CONFLICT (account, ref) DO NOTHING;
 END $$;
@@ -244,17 +284,21 @@ BEGIN
   RETURN coalesce((SELECT decided FROM quillway_accounts WHERE id = the_account), 0);
 END $$;
 
--- A rejection is given only once the standby has it, or a failover would open the order again.
+-- A rejection is given only once the standby has it, or a failover would open the order again. An order in doubt has the position 0.
 CREATE OR REPLACE FUNCTION quillway_find_orders(the_key bytea, refs bytea[]) RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
+  the_origin text := quillway_origin(true);
   placed quillway_orders;
   any_rejected boolean := false;
 BEGIN
-  FOR placed IN SELECT account, wanted, position, receiver, amount, memo, status, reason, transfer_id, height, even_if_frozen, alias
+  FOR placed IN SELECT account, wanted, position, receiver, amount, memo, status, reason, transfer_id, height, even_if_frozen, alias, origin
     FROM unnest(refs) AS wanted, quillway_order(the_account, wanted)
   LOOP
     any_rejected := any_rejected OR placed.status = 'rejected';
+    IF quillway_is_in_doubt(placed, the_origin) THEN
+      placed.position := 0;
+    END IF;
     RETURN NEXT placed;
   END LOOP;
   PERFORM quillway_await_standby(the_account) WHERE any_rejected;
@@ -283,11 +327,13 @@ CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_sa
   RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+  the_origin text := quillway_origin(true);
 BEGIN
   IF after > 0 AND NOT EXISTS (SELECT FROM quillway_order(the_account, after_ref) WHERE position = after) THEN
     RAISE 'the database has lost orders that this replica had read';
   END IF;
-  RETURN QUERY SELECT * FROM quillway_orders WHERE account = the_account AND status = 'pending' AND position > after ORDER BY position LIMIT most;
+  RETURN QUERY SELECT * FROM quillway_orders AS o
+    WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin) ORDER BY position LIMIT most;
   IF FOUND THEN
     PERFORM quillway_await_standby(the_account);
   END IF;
@@ -306,20 +352,29 @@ END $$;
 CREATE OR REPLACE FUNCTION quillway_awaits_opener(the_key bytea, the_ref bytea) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
+  the_origin text := quillway_origin(true);
   small quillway_orders;
 BEGIN
   SELECT * INTO small FROM quillway_order(the_account, the_ref);
-  RETURN EXISTS (SELECT FROM quillway_orders
-    WHERE account = the_account AND status = 'pending' AND position < small.position AND receiver = small.receiver AND amount > small.amount);
+  RETURN EXISTS (SELECT FROM quillway_orders AS o
+    WHERE account = the_account AND status = 'pending' AND position < small.position AND receiver = small.receiver AND amount > small.amount
+      AND NOT quillway_is_in_doubt(o, the_origin));
 END $$;
 
 -- Locks a cursor until the transaction ends, which the server sees to if its replica stalls for 5 s.
-CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
+--
+-- A missing cursor is either new or lost. It passes for new if the account's deposits began within the hour, unless the replica
+-- has known it and cannot tell where it began, or the service's own tables are missing too.
+CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea, may_have_skipped boolean) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_add_account(the_key);
 BEGIN
   PERFORM set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true);
-  INSERT INTO quillway_cursors (account, name) VALUES (the_account, the_name) ON CONFLICT (account, name) DO NOTHING;
+  INSERT INTO quillway_cursors (account, name, not_before)
+    SELECT the_account, the_name, CASE WHEN may_have_skipped THEN 'infinity'
+      WHEN EXISTS (SELECT FROM pg_tables WHERE schemaname !~ '^(pg_|information_schema$)' AND tablename !~ '^quillway_') THEN now() - interval '1 hour'
+      ELSE now() END
+    WHERE NOT EXISTS (SELECT FROM quillway_cursors WHERE account = the_account AND name = the_name) ON CONFLICT (account, name) DO NOTHING;
   RETURN QUERY SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
 END $$;
 
@@ -331,6 +386,20 @@ BEGIN
   PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) >= (the_height, the_index);
   IF NOT FOUND THEN
     RAISE 'the cursor has gone back, as after a restore from a backup; receive again to credit what was lost';
+  END IF;
+END $$;
+
+-- Fails unless a cursor that has reached a place may go on to a deposit with this date, in Unix milliseconds.
+CREATE OR REPLACE FUNCTION quillway_check_credit(the_key bytea, the_name bytea, the_height bigint, the_index bigint, dated bigint)
+  RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM quillway_check_whole(), quillway_check_cursor(the_key, the_name, the_height, the_index);
+  PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) = (0, 0) AND to_timestamp(dated / 1000.0) < not_before;
+  IF FOUND THEN
+    RAISE 'this cursor is new, and the account has older deposits, which may have been credited before. If a dump is yet to be loaded, stop all replicas and load it into an empty database. Otherwise skip to where crediting should begin, or to credit them all run: %',
+      format('UPDATE quillway_cursors SET not_before = NULL WHERE account = %s AND name = decode(%L, ''hex'')', the_account, encode(the_name, 'hex'));
   END IF;
 END $$;
 

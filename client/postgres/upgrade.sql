@@ -88,9 +88,9 @@ BEGIN
   ALTER TABLE quillway_orders
     ALTER ref TYPE bytea USING convert_to(ref, getdatabaseencoding()),
     ALTER reason DROP DEFAULT, ALTER reason TYPE bytea USING convert_to(reason, getdatabaseencoding()), ALTER reason SET DEFAULT '',
-    ADD even_if_frozen boolean NOT NULL DEFAULT false, ADD alias bytea;
+    ADD even_if_frozen boolean NOT NULL DEFAULT false, ADD alias bytea, ADD origin text NOT NULL DEFAULT '';
   ALTER TABLE quillway_transfers ALTER ref TYPE bytea USING convert_to(ref, getdatabaseencoding()), ADD alias bytea;
-  ALTER TABLE quillway_cursors ALTER name TYPE bytea USING convert_to(name, getdatabaseencoding());
+  ALTER TABLE quillway_cursors ALTER name TYPE bytea USING convert_to(name, getdatabaseencoding()), ADD not_before timestamptz;
 
   DECLARE
     r record;

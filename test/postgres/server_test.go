@@ -22,7 +22,8 @@ func TestAnAccountThatGetsAnothersIDAfterARestorePaysNoneOfItsOrders(t *testing.
 		w.sends("a", 1, "confirmed")
 		chain, address := p.Genesis.ChainID(), dev(other)
 		p.exec(fmt.Sprintf(`TRUNCATE quillway_accounts, quillway_orders, quillway_transfers RESTART IDENTITY;
-			INSERT INTO quillway_accounts (chain, address) VALUES ('\x%x', '\x%x')`, chain[:], address[:]))
+			INSERT INTO quillway_accounts (id, chain, address) OVERRIDING SYSTEM VALUE VALUES (%s, '\x%x', '\x%x')`,
+			must(p.text("SELECT account FROM quillway_orders")), chain[:], address[:]))
 		bo := p.open(other)
 		p.background(func(ctx context.Context) error {
 			return bo.Pay(ctx, func(s client.Store) *client.Wallet { return p.client.NewWallet(ledger.DevKey(other), s) })

@@ -109,6 +109,8 @@ export class Database {
   readonly #pool: Pool;
   /** The chain's id and the address, by which every statement names the account. */
   readonly #key: Buffer;
+  /** By name, whether a cursor was first seen beyond the beginning, or has been given to `skip`. */
+  readonly mayHaveSkipped = new Map<string, boolean>();
 
   private constructor(pool: Pool, key: Buffer) {
     [this.#pool, this.#key] = [pool, key];

@@ -104,6 +104,7 @@ export class Account {
    * nothing outside it. Other replicas wait for it, so the server ends it if it is idle for 5 s.
    *
    * It runs until the signal aborts or something fails, with the errors of `Client.incoming` too. Then call it again.
+   * A restore may have lost the cursor, so a new one credits no history that is over an hour old until a person allows it.
    */
   async receive(name: string, credit: Credit, { wait, signal }: { wait?: Paid; signal?: AbortSignal } = {}) {
     const ending = new AbortController();

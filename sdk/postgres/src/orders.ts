@@ -162,7 +162,7 @@ export class Orders {
     for (const waiter of waiters) {
       const row = found.get(waiter.ref.toString());
       const result = row && resultOf(row, waiter);
-      waiter.placed = row !== undefined;
+      waiter.placed = Number(row?.position) > 0; // or else it is lost or in doubt, and waits to be placed again
       if (result && result.status !== "pending" && this.#waiters.delete(waiter)) waiter.answer(result);
     }
   }

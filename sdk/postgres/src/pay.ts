@@ -24,6 +24,8 @@ import { Window } from "./window.js";
 const MAX_OPEN_ORDERS = 1 << 14;
 /** How long a payer may decide nothing before it gives another replica a try, whose links or signer may work. */
 const STALL_MS = 30_000;
+/** How often a payer with no open order reads from the start. Logical replication has positions begin again. */
+const REREAD_MS = 1000;
 const REFUSALS = [
   InsufficientFundsError,
   FeeAboveLimitError,
@@ -42,6 +44,7 @@ export async function payOrders(database: Database, lease: Lease, wallet: Wallet
   const { signal } = lease;
   let [open, movedAt] = [0, performance.now()];
   let last: OrderRow | undefined;
+  let rereadAt = performance.now();
   const window = new Window();
   lease.onSaved = (records, signingMs) => window.noteSaved(records, signingMs);
 
@@ -111,6 +114,7 @@ export async function payOrders(database: Database, lease: Lease, wallet: Wallet
 
   void endIfStalled();
   for (let more = true; !signal.aborted && (more || (await sleep(POLL_MS, signal)));) {
+    if (open === 0 && performance.now() - rereadAt > REREAD_MS) [last, rereadAt] = [undefined, performance.now()];
     const most = Math.min(MAX_BATCH, MAX_OPEN_ORDERS - open);
     const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
     const rows = await lease.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);

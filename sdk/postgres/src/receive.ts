@@ -15,6 +15,7 @@ export type Deposit = Receipt & { next: Cursor };
 export type Credit = (tx: PoolClient, deposit: Deposit) => Promise<unknown>;
 
 const isBefore = (a: Cursor, b: Cursor) => (a.height - b.height || a.index - b.index) < 0;
+const hasBegun = (at: Cursor) => isBefore({ height: 0, index: 0 }, at);
 
 /** Locks a cursor while work runs, and saves the one that work returns, if any. It resolves with where the cursor then is. */
 function withCursor(
@@ -23,8 +24,9 @@ function withCursor(
   work: (at: Cursor, tx: PoolClient) => Promise<Cursor | undefined>,
 ): Promise<Cursor> {
   return database.transact(async (tx) => {
-    const sql = "SELECT * FROM quillway_lock_cursor($1, $2)";
-    const row = (await database.query<Record<string, string | null>>(sql, [Buffer.from(name)], tx))[0]!;
+    const sql = "SELECT * FROM quillway_lock_cursor($1, $2, $3)";
+    const wanted = [Buffer.from(name), database.mayHaveSkipped.get(name) ?? false];
+    const row = (await database.query<Record<string, string | null>>(sql, wanted, tx))[0]!;
     const at: Cursor = { height: Number(row.height), index: Number(row.index) };
     if (row.balance) [at.balance, at.nonce] = [row.balance, Number(row.nonce)];
     if (row.gap_balance)
@@ -48,6 +50,7 @@ function withCursor(
 
 export async function skip(database: Database, name: string, to: Cursor): Promise<void> {
   await withCursor(database, name, async (at) => (isBefore(to, at) ? undefined : to));
+  if (hasBegun(to)) database.mayHaveSkipped.set(name, true);
 }
 
 /** Waits for a promise, and runs a check every so often meanwhile. It fails if the check does. */
@@ -84,13 +87,14 @@ export async function receive(
   credit: Credit,
 ): Promise<void> {
   let known = await withCursor(database, name, async () => undefined);
-  const check = (tx?: PoolClient) =>
-    database.query("SELECT quillway_check_cursor($1, $2, $3, $4)", [Buffer.from(name), known.height, known.index], tx);
+  if (!database.mayHaveSkipped.has(name)) database.mayHaveSkipped.set(name, hasBegun(known));
+  const reached = () => [Buffer.from(name), known.height, known.index];
+  const check = () => database.query("SELECT quillway_check_cursor($1, $2, $3, $4)", reached());
   for await (const batch of batches(incoming(known), check)) {
     // Another replica may have credited some of them, or all.
     while (isBefore(known, batch.at(-1)!.next)) {
       known = await withCursor(database, name, async (at, tx) => {
-        await check(tx);
+        await database.query("SELECT quillway_check_credit($1, $2, $3, $4, $5)", [...reached(), batch[0]!.timeMs], tx);
         const began = performance.now();
         let to: Cursor | undefined;
         for (const deposit of batch.filter(({ next }) => isBefore(at, next))) {
