@@ -92,3 +92,20 @@ func (a *Archive) IsChecking() bool {
 	defer a.failingMu.Unlock()
 	return !a.counted.Load() || !a.recalled.Load() || slices.ContainsFunc(a.catalog.Load().runs, unaudited) || a.failedReads.hasDoubt() || a.damage.hasDoubt()
 }
+
+// WholeBelow returns the height below which the bucket is known to have every block that is not given up. Unlike Sought,
+// it counts damage under a merged index, and knows of nothing while IsChecking.
+func (a *Archive) WholeBelow() uint64 {
+	if a.IsChecking() {
+		return 0
+	}
+	below, givenUp := a.Through()+1, a.givenUp()
+	a.damage.mu.Lock()
+	defer a.damage.mu.Unlock()
+	for it := range a.damage.items {
+		if it.count == 1 && !givenUp.Covers(it.heights()) {
+			below = min(below, it.firstHeight())
+		}
+	}
+	return below
+}

@@ -112,3 +112,20 @@ func TestOneRoundOfTheScrubMendsEachObjectAndRaisesTheAlarmForDamage(t *testing.
 		})
 	}
 }
+
+func TestABucketIsWholeOnlyAsFarAsItHasBeenLookedAtAndFoundSound(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := newBucket()
+		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
+		require.NoError(t, in.Put(t.Context(), in.named(span{2, 1}.folder() + "/blocks")[0], nil))
+		require.Zero(t, x.WholeBelow(), "before it has looked")
+		require.NoError(t, x.drain((&census{Archive: x.Archive}).step))
+		x.repair(noPeers{})
+		require.EqualValues(t, 2*SegmentBlocks, x.WholeBelow())
+		x.config.Lost = append(x.config.Lost, span{2, 1}.heights())
+		require.EqualValues(t, 4*SegmentBlocks, x.WholeBelow())
+		x.config.Lost = nil
+		x.repair(x.disk.story)
+		require.EqualValues(t, 4*SegmentBlocks, x.WholeBelow())
+	})
+}

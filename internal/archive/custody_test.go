@@ -416,3 +416,29 @@ func TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed(t *testing.T) {
 		})
 	}
 }
+
+// A slowName takes too long over each read of the bucket's name, until some time.
+type slowName struct {
+	*testBucket
+	until time.Time
+}
+
+func (b slowName) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == nameObject && time.Now().Before(b.until) {
+		time.Sleep(nameLife)
+	}
+	return b.testBucket.Get(ctx, name, offset, length)
+}
+
+func TestABucketTooSlowToVouchForRaisesAnAlarm(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x := tell(1, 1).open(t, slowName{newBucket(), time.Now().Add(time.Minute)}, "a").run(noPeers{})
+		time.Sleep(failureGrace)
+		require.Empty(t, x.config.Alarms.List())
+		time.Sleep(2 * failureGrace)
+		require.Len(t, x.config.Alarms.List(), 1)
+		require.Contains(t, x.config.Alarms.List()[0].Detail, "signers drop no block")
+		time.Sleep(time.Minute)
+		require.Empty(t, x.config.Alarms.List())
+	})
+}

@@ -18,6 +18,8 @@ type Archive interface {
 	Through() uint64
 	// Sought is its holes that the operator has not given up.
 	Sought() chain.Coverage
+	// WholeBelow is the height below which it has looked for every block, and found no damage that is not given up.
+	WholeBelow() uint64
 	// Custody says which bucket it vouches that the blocks from a height up to through are in, but for the holes.
 	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes chain.Coverage)
 	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
