@@ -714,6 +714,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [record-5](bug-72e50e95-record-5.md) | Open: one dead keeper stops old histories at a gateway with no history. |
 | [admins-7](bug-72e50e95-admins-7.md) | `submit` let a keeper go while the one that stayed knew that it lacked blocks. |
 | [admins-10](bug-72e50e95-admins-10.md) | A keeper with a slow bucket vouched for nothing, with no alarm. |
+| [Suspicions about storage](suspicions-about-storage.md) | What came of each. |
 | [storage-16](bug-72e50e95-storage-16.md) | Nodes that had each lost a different block waited for each other for ever. |
 | [suspects](bug-72e50e95-suspects.md) | The doctor and the API called a producer a suspect for an outage of signers. |
 | [upkeep-1](bug-72e50e95-upkeep-1.md) | A forced change to signers that nobody could dial stopped payments. |

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/bits"
+	"path"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -18,7 +20,7 @@ import (
 
 func peaksName(height uint64) string { return fmt.Sprintf("switches/%012d", height) }
 
-// writePeaks writes the peaks before each change of signers in a segment, largest first.
+// writePeaks writes the peaks before each change of signers in a segment, largest first, unless the bucket has them.
 func (a *Archive) writePeaks(ctx context.Context, heads []ledger.Signed) error {
 	leaves := make([]ledger.Hash, len(heads))
 	for i := range heads {
@@ -33,7 +35,12 @@ func (a *Archive) writePeaks(ctx context.Context, heads []ledger.Signed) error {
 			peak := ledger.MerkleRoot(rest[:size])
 			data, rest = append(data, peak[:]...), rest[size:]
 		}
-		if err := a.put(ctx, peaksName(heads[i].Height), data); err != nil {
+		name := peaksName(heads[i].Height)
+		if found, _ := a.get(ctx, name, 0, int64(len(data))); bytes.Equal(found, data) {
+			if err := a.bucket.Sync(ctx, path.Dir(name)); err != nil { // its writer may have been killed
+				return err
+			}
+		} else if err := a.put(ctx, name, data); err != nil {
 			return err
 		}
 	}

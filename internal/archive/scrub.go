@@ -168,7 +168,10 @@ func (a *Archive) verify(ctx context.Context, it item) (err error) {
 	case it.count == 1:
 		table, missing := a.newTableChecker(), a.damage.get(it).missing
 		table.off = table.off || missing != 0 || !run.sound // a copied segment gets its files once it has been audited
-		_, err = a.verifyWithTable(ctx, it.first, missing, table)
+		var m *manifest
+		if m, err = a.verifyWithTable(ctx, it.first, missing, table); err == nil && a.mayWrite() {
+			err = a.writePeaks(ctx, m.heads())
+		}
 	case it.part == noPart:
 		_, err = a.readManifest(ctx, it.span, 0)
 	default:
