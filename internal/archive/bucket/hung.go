@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -37,6 +38,7 @@ type lane struct {
 	users, hung int
 	pause       time.Duration
 	closedUntil time.Time
+	hungSince   time.Time
 }
 
 type lanes struct {
@@ -108,11 +110,21 @@ func (all *lanes) countHung(k kind, l *lane, more int) {
 	defer all.mu.Unlock()
 	all.hung, all.hungBytes, l.hung = all.hung+more, all.hungBytes+more*k.heldBytes, l.hung+more
 	if l.hung == 0 {
-		l.pause, l.closedUntil = 0, time.Time{}
+		l.pause, l.closedUntil, l.hungSince = 0, time.Time{}, time.Time{}
 	} else if more > 0 && !time.Now().Before(l.closedUntil) {
 		l.pause = max(firstPause, 4*l.pause)
-		l.closedUntil = time.Now().Add(l.pause)
+		l.closedUntil, l.hungSince = time.Now().Add(l.pause), cmp.Or(l.hungSince, time.Now())
 	}
+}
+
+// hungFor returns how long some request of a kind has been hung.
+func (all *lanes) hungFor(k kind) time.Duration {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if l := all.inUse[k]; l != nil && l.hung > 0 {
+		return time.Since(l.hungSince)
+	}
+	return 0
 }
 
 // forget gives later requests of a kind a new lane.

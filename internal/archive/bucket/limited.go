@@ -2,9 +2,12 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const (
@@ -70,9 +73,14 @@ func (l *Limited) Get(ctx context.Context, name string, offset, length int64) ([
 	return within(ctx, l, reading(name), timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
 }
 
-// GetPatiently is Get, but waits long enough to hear why a server fails.
+// GetPatiently is Get, but waits long enough to hear why a server fails. An earlier read that is overdue gets as long.
 func (l *Limited) GetPatiently(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return within(ctx, l, reading(name), verdictTime+timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
+	for began := time.Now(); ; {
+		data, err := within(ctx, l, reading(name), verdictTime+timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
+		if !errors.Is(err, ErrHung) || l.lanes.hungFor(reading(name)) >= verdictTime || time.Since(began) >= verdictTime || !wait.For(ctx, time.Second) {
+			return data, err
+		}
+	}
 }
 
 // Sync implements Bucket.

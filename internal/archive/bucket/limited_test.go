@@ -77,6 +77,20 @@ func TestRequestsThatNeverReturnDoNotStopADiskThatIsMountedAgain(t *testing.T) {
 	})
 }
 
+func TestAPatientReadHearsTheVerdictThoughAnEarlierOneIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := folderThat(func(errorfs.Op) error {
+			wait.For(t.Context(), 13*time.Second)
+			return errorfs.ErrInjected
+		})
+		_, err := in.Get(t.Context(), "name", 0, 1)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		synctest.Wait()
+		_, err = in.GetPatiently(t.Context(), "name", 0, 1)
+		require.ErrorIs(t, err, ErrUnreadable)
+	})
+}
+
 // A narrowLink echoes a request's body, and takes a second for each 32 KiB either way.
 type narrowLink struct {
 	io.Reader
