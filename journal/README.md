@@ -484,6 +484,14 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 | Bug | |
 |---|---|
+| [admins-1](bug-72e50e95-admins-1.md) | Run as root, two more commands left nodes that could not start. |
+| [admins-2](bug-72e50e95-admins-2.md) | A founding currency's circulation was unknown for good. |
+| [admins-3](bug-72e50e95-admins-3.md) | The last balances did not ask for an announced newcomer. |
+| [admins-4](bug-72e50e95-admins-4.md) | The last balances ignored a copy of a signer's votes. |
+| [admins-5](bug-72e50e95-admins-5.md) | The founders' file was refused for a note. |
+| [admins-6](bug-72e50e95-admins-6.md) | A free currency with no money blocked every change. |
+| [admins-8](bug-72e50e95-admins-8.md) | An empty gateway's tip passed for its old disk. |
+| [admins-9](bug-72e50e95-admins-9.md) | The last balances left out a block that an unlisted gateway had confirmed. |
 | [ageing-1](bug-72e50e95-ageing-1.md) | A long backlog was never credited at a gateway with no history. |
 | [ageing-2](bug-72e50e95-ageing-2.md) | With quick blocks, `notify --wait final` fell behind without end. |
 | [audit-lost-base](bug-72e50e95-audit-lost-base.md) | After the base role had lost its data, the audit accused honest nodes. |
@@ -504,6 +512,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [chain-7](bug-72e50e95-chain-7.md) | A dead signer's slow reading stayed with the producers for good. |
 | [chain-8](bug-72e50e95-chain-8.md) | A stopped signer's fast reading helped to date the chain an hour ahead. |
 | [chunks](bug-72e50e95-chunks.md) | Honest producers' chunks did not add up. |
+| [chain-5](bug-72e50e95-chain-5.md) | After dates were ahead, a receipt that was buried after its signers retired still verifies. |
+| [chain-6](bug-72e50e95-chain-6.md) | A change never came if `submit` ended before its notice was signed. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |
 | [clients-3](bug-72e50e95-clients-3.md) | After a rise of the reserve, a wallet was stranded for good. |

@@ -23,8 +23,8 @@ A tip has the height of the node's accounts, and the highest height that it know
 The anchors are judged by the nodes' own tracker. A second reader would have to repeat its rules for junk and for retired keys.
 
 Comparing heights is not enough. A producer makes a certificate, the gateway beside it confirms the block, and their site is lost before anybody else hears. Every survivor is then one block short, and they all agree.
-But a signer signs only a block that is decided, and saves it first. So if a gateway is lost, the last block that a surviving signer signed is counted. Its root has no certificate, but the block is executed again on accounts that have one.
-If no gateway is lost, that block is left out: no wallet was told of it, and none could get a receipt for it.
+But a signer signs only a block that is decided, and saves it first. So the last block that a surviving signer signed is counted. Its root has no certificate, but the block is executed again on accounts that have one.
+At first it was left out unless a listed gateway was lost, which [missed unlisted ones](bug-72e50e95-admins-9.md).
 
 If the lost signers had 70% of the weight, they could go on alone. Nothing that survives can show such blocks but an anchor or a wallet's receipt.
 

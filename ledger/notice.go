@@ -61,6 +61,15 @@ func Tie(notice, change *Switch) (tiedNotice, tiedChange *Switch) {
 	return mark(Switch{Epoch: notice.Epoch, Settings: notice.Settings}), mark(untied)
 }
 
+// AwaitsOwnNotice reports whether the present signers have approved a change that is tied to a notice which has yet to come.
+func (t *Tip) AwaitsOwnNotice(change *Switch) bool {
+	if change.Epoch != t.NextEpochNumber()+2 || change.Verify(t.Genesis.ChainID(), change.Epoch-1, t.Signers) != nil {
+		return false
+	}
+	id := change.Settings.Additions().NoticeID
+	return id != Hash{} && id != t.Settings.Additions().NoticeID
+}
+
 // checkNotice fails if a switch does not follow the notice that it needs. Only a notice may bring a new NoticeID.
 func (t *Tip) checkNotice(change *Switch) error {
 	if t.NoticeFor(change) != nil {

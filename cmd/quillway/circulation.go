@@ -59,7 +59,7 @@ status is 2.`,
 			_ = table.Flush() // a builder takes everything
 			err := show(cmd, f.asJSON, map[string]any{"currencies": reports}, "%s", &text)
 			if err == nil && slices.ContainsFunc(reports, func(r circulationReport) bool { return r.Circulating == nil }) {
-				err = exitError{errors.New("no gateway that answered knows an account that may hold money; ask others"), exitUndecided}
+				err = exitError{errors.New("no gateway that answered knows an account that may hold money; ask others. If an issuer has never been paid, pay it once"), exitUndecided}
 			}
 			return err
 		}),

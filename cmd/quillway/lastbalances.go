@@ -37,6 +37,9 @@ func withStoppedNode(cmd *cobra.Command, use func(*service.Stopped) error) error
 	if err != nil {
 		return err
 	}
+	if err := checkOwner(config); err != nil {
+		return err
+	}
 	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	node, err := service.OpenStopped(config, service.ThisRelease(version()), log)
 	if err != nil {

@@ -84,6 +84,11 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 				return show(cmd, network.asJSON, map[string]any{"epoch": proposal.Notice.Epoch, "height": block.Height},
 					"The notice in block %d is final. Run this without --notice-only to put the change into effect.\n", block.Height)
 			}
+			if proposal.Notice != nil { // a gateway holds it until the notice is in a block, however soon this command ends
+				if err := c.OfferSwitch(ctx, changes[1]); err != nil {
+					fmt.Fprintf(cmd.ErrOrStderr(), "No gateway has taken the change yet (%v). If this command ends before it is in effect, run it again.\n", err)
+				}
+			}
 			for _, change := range changes {
 				if block, err = submitSwitch(ctx, c, proposal, change); err != nil {
 					return err

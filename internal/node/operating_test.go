@@ -75,3 +75,17 @@ func TestAGatewayGetsAnOldHeadAndItsPathFromASigner(t *testing.T) {
 		require.NoError(t, ledger.CheckMerklePath(top.History, ledger.LeafHash(hash[:]), 2, 5, path))
 	})
 }
+
+func TestAChangeThatIsOfferedBeforeItsNoticeTakesEffectByItself(t *testing.T) {
+	forEachNewcomer(t, func(a *admission) {
+		notice, change := ledger.Tie(a.notice, a.change)
+		require.NoError(a.t, a.gateway.OfferSwitch(a.keys.Approve(a.genesis.ChainID(), 2, change.Signers, change.Settings)))
+		a.gateway.stop()
+		a.gateway.start()
+		a.notice = a.keys.Approve(a.genesis.ChainID(), 1, nil, notice.Settings)
+		a.until("the gateway is back", a.gateway.caughtUp)
+		a.giveNotice()
+		a.mine(ledger.FinalDepth + 1)
+		a.until("the newcomer is a member", func() bool { return a.epoch() == 2 })
+	})
+}

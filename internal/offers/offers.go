@@ -100,6 +100,7 @@ type Book struct {
 
 	mu       sync.Mutex
 	list     []*offer
+	early    []*offer    // see holdEarly
 	included *offer      // at a producer: the one that its builder has
 	failedOn ledger.Hash // the tip on which its turn last ended while its builder had a switch that needs vouching
 	resumeAt time.Time   // if that one had failed before: until when it includes none that has failed
@@ -133,6 +134,9 @@ func (b *Book) findOffer(hash ledger.Hash) *offer {
 func (b *Book) Offer(change *ledger.Switch) error {
 	tip := b.Chain.Tip()
 	if tip.TookEffect(change) {
+		return nil
+	}
+	if b.holdEarly(tip, change) {
 		return nil
 	}
 	if err := tip.CheckSwitch(change); err != nil {

@@ -19,7 +19,7 @@ const saveOffersEvery = 500 * time.Millisecond
 type savedOffers []ledger.Switch
 
 // Code implements codec.Value.
-func (s *savedOffers) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Switch)(s), MaxHeld) }
+func (s *savedOffers) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Switch)(s), 2*MaxHeld) }
 
 // Keep keeps the offers through a restart, since a switch may wait for longer than any node runs.
 // Other nodes hold them too, so a disk that fails or is full here stops nothing.
@@ -37,7 +37,8 @@ func (b *Book) Keep(ctx context.Context) error {
 	}
 	for running := true; running; {
 		running = wait.For(ctx, saveOffersEvery)
-		if held := b.lookAtOffers(); !slices.Equal(held, saved) && b.writeOffers(path, held) == nil {
+		early := b.offerEarly()
+		if held := append(b.lookAtOffers(), early...); !slices.Equal(held, saved) && b.writeOffers(path, held) == nil {
 			saved = held
 		}
 	}

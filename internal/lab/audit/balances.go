@@ -84,12 +84,15 @@ func (a *auditor) mayBeBehind() error {
 		}
 	}
 	unheard := slices.IndexFunc(c.settings.Gateways, func(m ledger.Member) bool { return !heard[m.Key.String()] })
+	joining := slices.DeleteFunc(c.settings.Additions().Joining, func(key ledger.Key) bool { return heard[key.String()] })
 	switch {
 	case len(c.silent) > 0:
 		return fmt.Errorf("%s does not answer, and may have later blocks", c.silent[0])
 	case unheard >= 0:
 		listed := c.settings.Gateways[unheard]
 		return fmt.Errorf("the listed gateway %q (%s) may have later blocks, and none of --gateways gives that key in its status", listed.Name, listed.Key.Short())
+	case len(joining) > 0:
+		return fmt.Errorf("a notice announces the node %s, which may have joined and have later blocks, and none of --gateways gives that key in its status", joining[0].Short())
 	case a.laterAnchor > 0:
 		return fmt.Errorf("the base chain holds an anchor of block %d, and the gateways' chains end at %d", a.laterAnchor, c.height())
 	}

@@ -31,7 +31,8 @@ type Stopped struct {
 	Key   ledger.Key // zero if the key file is lost
 	Chain *chain.Chain
 	// Signed is the last block that a signer has signed. It is zero for other roles, and if the votes are lost.
-	Signed finality.Block
+	Signed    finality.Block
+	VotesLost bool
 
 	service *service
 	base    *base.Follower
@@ -118,6 +119,7 @@ func (n *Stopped) readVotes() error {
 	}
 	n.closers = append(n.closers, lock)
 	if n.Signed.Height, n.Signed.Hash, err = guard.Last(vfs.Default, n.service.config.Votes); errors.Is(err, register.ErrLost) {
+		n.VotesLost = true
 		return nil
 	}
 	return err

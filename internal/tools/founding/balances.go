@@ -39,6 +39,8 @@ type Balances struct {
 	Unit     sheet.Unit
 	Totals   []string // what the founder expects each currency's rows to add up to; may be empty
 	Progress Progress // may be nil
+	// IsFounded says that the rows will be compared with the root in a genesis, so no note can hide one.
+	IsFounded bool
 }
 
 // convert reads the CSV, and replaces the balances file at out if accept agrees to the opening, and to the
@@ -83,7 +85,7 @@ func (b Balances) Read(ctx context.Context, settings *ledger.Settings, open func
 }
 
 func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *table) error {
-	t.account = b.accountsUnder(settings)
+	t.account, t.isFounded = b.accountsUnder(settings), b.IsFounded
 	file, err := os.Open(b.CSV)
 	if err != nil {
 		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)

@@ -90,6 +90,8 @@ func batchesOf(ctx context.Context, reader *sheet.Reader, account accountReader)
 
 // A table passes rows to open, and remembers which line each came from.
 type table struct {
+	isFounded bool // see Balances
+
 	open      func(ledger.Key, ledger.Account) error
 	expect    func([]ledger.Key) // hears of keys a little before open does; may be nil
 	account   accountReader
@@ -119,6 +121,9 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 	reader, err := sheet.NewReader(buffered, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"}, sheet.Column{"state"})
 	if err != nil {
 		return err
+	}
+	if t.isFounded {
+		reader.SkipAllMarked()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

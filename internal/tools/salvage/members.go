@@ -51,6 +51,9 @@ func (all *members) add(signers *ledger.SignerSet, settings *ledger.Settings) {
 	for _, p := range settings.Standing {
 		add(member{service.Producer, p.Name, p.Key})
 	}
+	for _, key := range settings.Additions().Joining { // a block that no survivor has may have made it a member
+		add(member{role: "newcomer", key: key})
+	}
 }
 
 // of names the node of a tip, which need not be a member.
@@ -75,14 +78,14 @@ func (all members) named(texts []string) (found members, err error) {
 	return found, nil
 }
 
-// checkHeard fails unless each member has a tip or is lost. A disk that knows of no block has been replaced, so its tip
-// says nothing of what the member once had.
+// checkHeard fails unless each member has a tip or is lost. A disk that has no block and no vote has been replaced, so its tip
+// says nothing of what the member once had. Nor does that of a signer with no votes say what it signed.
 func (all members) checkHeard(tips []Tip, lost members) error {
 	missing := slices.DeleteFunc(slices.Clone(all), func(m member) bool {
-		return slices.Contains(lost, m) || slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key && t.CertifiedHeight > 0 })
+		return slices.Contains(lost, m) || slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key && max(t.Height, t.SignedHeight) > 0 && !t.VotesLost })
 	})
 	if len(missing) > 0 {
-		return fmt.Errorf("these members may have later blocks: %s. Give the tip of each, or name it with --lost if its disk is gone for good", missing)
+		return fmt.Errorf("these members may have later blocks: %s. Give the tip of each, or name it with --lost if its disk or its votes are gone for good", missing)
 	}
 	return nil
 }

@@ -69,13 +69,10 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 		return 0, err
 	}
 	// A block that a signer has signed is the only one that its height can have. Its certificate may have reached no
-	// survivor, and yet a gateway that is lost may have confirmed it.
+	// survivor, and yet a gateway that is lost may have confirmed it. Nobody need know of that gateway, if it was unlisted.
 	var wanted uint64
-	gatewayLost := slices.ContainsFunc(lost, func(m member) bool { return m.role == service.Gateway })
 	for _, t := range tips {
-		if wanted = max(wanted, t.CertifiedHeight); gatewayLost {
-			wanted = max(wanted, t.SignedHeight)
-		}
+		wanted = max(wanted, t.CertifiedHeight, t.SignedHeight)
 	}
 	reach := func(t Tip) uint64 {
 		if t.HoldsSigned && t.Height < wanted {

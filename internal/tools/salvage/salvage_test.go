@@ -66,6 +66,7 @@ func (r *ruin) survivor(name string, height uint64) survivor {
 	}}
 	genesis, err := json.Marshal(r.Genesis)
 	require.NoError(r.t, errors.Join(err, os.WriteFile(s.config.Genesis, genesis, 0o600)))
+	require.NoError(r.t, errors.Join(os.MkdirAll(s.config.Votes, 0o700), guard.Create(vfs.Default, s.config.Votes)))
 	return s.with(func(c *chain.Chain) { r.Tell(c, height) })
 }
 
@@ -82,7 +83,6 @@ func (s survivor) holding(height uint64) survivor {
 }
 
 func (s survivor) havingSigned(height uint64) survivor {
-	require.NoError(s.t, errors.Join(os.MkdirAll(s.config.Votes, 0o700), guard.Create(vfs.Default, s.config.Votes)))
 	g, err := guard.Open(vfs.Default, s.config.Votes, s.Genesis.ChainID(), s.Signers[0].Secrets[0])
 	require.NoError(s.t, err)
 	_, err = g.Sign(height, s.Hash(height))
@@ -184,10 +184,10 @@ func TestAnAnchorOfALaterBlockShowsThatEveryDiskIsBehind(t *testing.T) {
 func TestADiskThatHasLostBlocksOrGoneBackIsRefused(t *testing.T) {
 	r := newRuin(t)
 	survey := Survey{Tips: tips(r.survivor(gateway, 5)), Lost: []string{bo, producer}}
-	r.survivor(ana, 5).havingSigned(9).refuses("reached block 8", survey)
+	r.survivor(ana, 5).havingSigned(9).refuses("reached block 9", survey)
 	onlyVotes := r.survivor(bo, 0).havingSigned(9)
 	require.NoError(t, os.RemoveAll(onlyVotes.config.Data))
-	r.survivor(ana, 5).refuses("reached block 8", Survey{Tips: tips(onlyVotes, r.survivor(gateway, 5)), Lost: []string{producer}})
+	r.survivor(ana, 5).refuses("reached block 9", Survey{Tips: tips(onlyVotes, r.survivor(gateway, 5)), Lost: []string{producer}})
 
 	damaged := r.survivor(ana, 10)
 	bodies := filepath.Join(damaged.config.Data, "chain", "bodies", "000000000000.log")
@@ -204,9 +204,9 @@ func TestABlockThatOnlyALostGatewayMayHaveConfirmedIsCounted(t *testing.T) {
 	signer.writes(8, survey)
 	other.refuses("Run this command there", survey)
 
-	t.Log("If the gateway survived without it, no wallet was told of it, unless an anchor shows its certificate.")
+	t.Log("If the listed gateway survived without it, an unlisted one may still have confirmed it.")
 	survey = Survey{Tips: tips(other, r.survivor(gateway, 7)), Lost: []string{bo}}
-	signer.writes(7, survey)
+	signer.writes(8, survey)
 	r.post(r.Anchor(8))
 	signer.writes(8, survey)
 	r.post(r.Anchor(10))
@@ -294,4 +294,34 @@ func TestAnAnchorThatTheBaseChainDroppedStillShowsALaterBlock(t *testing.T) {
 	t.Log("An ordinary reorg is no reason to refuse.")
 	early.withNewBase(3)
 	early.writes(7, survey)
+}
+
+func TestACopyOfASignersVotesCountsAndLostOnesMustBeOwnedUpTo(t *testing.T) {
+	r := newRuin(t)
+	s, survey := r.survivor(ana, 7).holding(8).havingSigned(8), Survey{Lost: []string{bo, producer, gateway}}
+	copied := filepath.Join(t.TempDir(), "votes")
+	require.NoError(t, os.CopyFS(copied, os.DirFS(s.config.Votes)))
+	s.config.Votes = copied
+	s.writes(8, survey)
+	require.NoError(t, os.RemoveAll(copied))
+	s.refuses(`signer "signer-0-0"`, survey)
+	survey.Lost = append(survey.Lost, ana)
+	s.writes(7, survey)
+}
+
+func TestAnEmptyDiskThatHasReadAnAnchorIsStillNotItsMembersOldOne(t *testing.T) {
+	r := newRuin(t)
+	empty, lost := r.survivor(gateway, 0), []string{bo, producer}
+	empty.refuses("may have later blocks", Survey{})
+	survey := Survey{Tips: tips(empty), Lost: lost}
+	require.Positive(t, survey.Tips[0].CertifiedHeight)
+	r.survivor(ana, 7).refuses(`gateway "gateway"`, survey)
+}
+
+func TestANodeThatANoticeAnnouncesMustBeHeardOrLost(t *testing.T) {
+	var all members
+	all.add(nil, &ledger.Settings{More: ledger.Additions{Joining: []ledger.Key{{7}}}.More()})
+	require.ErrorContains(t, all.checkHeard(nil, nil), "newcomer "+ledger.Key{7}.Short())
+	lost, err := all.named([]string{ledger.Key{7}.Short()})
+	require.NoError(t, errors.Join(err, all.checkHeard(nil, lost)))
 }

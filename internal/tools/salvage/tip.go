@@ -28,6 +28,7 @@ type Tip struct {
 	SignedHeight uint64      `json:"signed_height"`
 	SignedHash   ledger.Hash `json:"signed_hash"`
 	HoldsSigned  bool        `json:"holds_signed"`
+	VotesLost    bool        `json:"votes_lost,omitempty"`
 }
 
 // ParseTip reads what Bytes wrote.
@@ -92,7 +93,7 @@ func examine(node *service.Stopped) (*disk, error) {
 	}
 	d.tip = Tip{
 		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash, CertifiedHeight: certified,
-		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, HoldsSigned: d.signed != nil,
+		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, HoldsSigned: d.signed != nil, VotesLost: node.VotesLost,
 	}
 	return d, nil
 }

@@ -29,6 +29,7 @@ type noteEraser struct {
 	unended bool // the present line's end has not been seen
 	inRow   bool // a row has begun, so a further line is inside its quotes
 	inNote  bool
+	anyMark bool  // see SkipAllMarked
 	erased  []int // the lines of the notes that hold an address
 	// textIsFirst says that the header puts a column of free text first, so that a row could begin with # and a space.
 	textIsFirst bool
@@ -60,7 +61,7 @@ func isFailure(err error) bool {
 
 func (e *noteEraser) beginLine() {
 	e.line++
-	e.inNote = !e.inRow && e.rest[0] == '#' && note.Match(e.rest)
+	e.inNote = !e.inRow && e.rest[0] == '#' && (e.anyMark || note.Match(e.rest))
 	if e.inNote && bytes.ContainsRune(bytes.TrimSpace(e.rest), '\r') {
 		e.inNote = false // rows may follow it, in a file whose line ends are refused
 	}
@@ -72,6 +73,9 @@ func (e *noteEraser) beginLine() {
 	}
 	e.inRow = e.inRow || len(bytes.TrimSpace(e.rest)) > 0
 }
+
+// SkipAllMarked makes a note of every line that begins with #. It is for a caller that would notice any missing row.
+func (r *Reader) SkipAllMarked() { r.notes.anyMark = true }
 
 // checkNotes judges the notes that were passed since the last row. Under memo,address the line "# 4471,ADDRESS" may be the row
 // of case number 4471, or a row that somebody has set aside.

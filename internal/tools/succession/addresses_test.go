@@ -24,3 +24,12 @@ func TestOneChangeRecordsTheNewAddressesOfEveryRole(t *testing.T) {
 		require.Error(t, err, wrong)
 	}
 }
+
+func TestAFreeCurrencyWithNoMoneyYetBlocksNoOtherChange(t *testing.T) {
+	genesis := withSupply(founders.Genesis())
+	genesis.Settings.RuleVersion = 2
+	genesis.Settings.SetKeepers(nil)
+	genesis.Settings.SetCurrencies(ledger.Currencies{{Code: "USD", Supply: genesis.Opening.Supply}, {Code: "POINTS"}})
+	_, err := Propose(genesis, nil, Edits{Addresses: map[string]string{founders.Set.Signers[0].Name: "new:1"}})
+	require.NoError(t, err)
+}

@@ -112,6 +112,9 @@ func (p *Proposal) checkSettings() error {
 		return err
 	}
 	for _, c := range p.Settings.CurrenciesOn(p.opening) {
+		if slices.Contains(p.CurrentSettings.CurrenciesOn(p.opening), c) && c.MinFee == 0 && c.Reserve == 0 {
+			continue // a genesis may list a free currency that has no money yet
+		}
 		if c.MinFee >= c.Supply || c.Reserve >= c.Supply-c.MinFee {
 			return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %s", c.Format(c.Supply))
 		}

@@ -54,8 +54,8 @@ func Create(disk vfs.FS, path string, capacityBytes int, value []byte) error {
 
 // Open returns the register at path and its value, which is then surely on disk.
 func Open(disk vfs.FS, path string, capacityBytes int) (*Register, []byte, error) {
-	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("%s %w: it is missing", path, ErrLost)
+	if err := checkPresent(disk, path); err != nil {
+		return nil, nil, err
 	}
 	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -72,24 +72,52 @@ func Open(disk vfs.FS, path string, capacityBytes int) (*Register, []byte, error
 	return r, value, nil
 }
 
+func checkPresent(disk vfs.FS, path string) error {
+	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s %w: it is missing", path, ErrLost)
+	}
+	return nil
+}
+
+// Peek returns the value at path, and writes nothing. It reads a copy too, so a newer value may exist elsewhere.
+func Peek(disk vfs.FS, path string, capacityBytes int) ([]byte, error) {
+	if err := checkPresent(disk, path); err != nil {
+		return nil, err
+	}
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	_, value, err := (&Register{file: file, path: path, layout: layout{capacityBytes}}).read()
+	return value, errors.Join(err, file.Close())
+}
+
 func (r *Register) load() ([]byte, error) {
-	image := make([]byte, r.layout.fileBytes())
-	if n, err := r.file.ReadAt(image, 0); n < len(image) {
-		if errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("%s %w: it is cut short", r.path, ErrLost)
-		}
-		return nil, fmt.Errorf("read %s (if the disk can never read it, delete the folder votes, or a gateway's data/witness): %w", r.path, err)
+	recorded, value, err := r.read()
+	if err != nil {
+		return nil, err
 	}
-	found, ok := r.layout.read(image)
-	if !ok {
-		return nil, fmt.Errorf("%s %w: it is damaged", r.path, ErrLost)
-	}
-	recorded, value := cutOrigin(found.content)
 	if recorded.differs(r.origin) {
 		return nil, fmt.Errorf("%s %w: it is a copy, and the original may be newer", r.path, ErrLost)
 	}
-	r.serial, r.spare = found.serial, 1-found.side
 	return value, nil
+}
+
+func (r *Register) read() (recorded origin, value []byte, _ error) {
+	image := make([]byte, r.layout.fileBytes())
+	if n, err := r.file.ReadAt(image, 0); n < len(image) {
+		if errors.Is(err, io.EOF) {
+			return recorded, nil, fmt.Errorf("%s %w: it is cut short", r.path, ErrLost)
+		}
+		return recorded, nil, fmt.Errorf("read %s (if the disk can never read it, delete the folder votes, or a gateway's data/witness): %w", r.path, err)
+	}
+	found, ok := r.layout.read(image)
+	if !ok {
+		return recorded, nil, fmt.Errorf("%s %w: it is damaged", r.path, ErrLost)
+	}
+	recorded, value = cutOrigin(found.content)
+	r.serial, r.spare = found.serial, 1-found.side
+	return recorded, value, nil
 }
 
 // mend writes every sector afresh. The value may come from a save that never

@@ -1,0 +1,23 @@
+#!/bin/bash
+# After all clocks were ahead, does verify take a receipt that became final only after its signers retired?
+source "$(dirname "$0")/../lib.sh"
+source "$here/scene.sh"
+scene <<'PYTHON'
+from net import *
+net = Net('--base-interval', '5s', '--block-interval', '500ms', signers=5, clocks=True)
+net.start(); g = net.gateways[0]
+if not CONTROL:
+    for n in net.signers + net.producers: n.set_clock(3600)
+    time.sleep(10)
+    for n in net.nodes: n.set_clock(0)
+    time.sleep(8)
+paid = net.pay(g, 1, seconds=90, wait='anchored')
+json.dump(http(f'{g.url}/v1/transfers/{paid["id"]}/receipt'), open(net.dir + '/r', 'w'))
+net.change('--remove', 'signer-4')
+status = http(f'{g.url}/v1/transfers/{paid["id"]}').get('status')
+status == 'anchored' or no_scene(f'at the switch it is {status}')
+h = g.height(); need(150, 'finality', lambda: g.state().get('final_height', 0) >= h)
+net.run('signers', 'export', '--out', 'list')
+out = net.run('verify', 'r', '--signers', 'list', '--base', net.base_url); say(out.stdout)
+holds('it is refused') if out.returncode else broken('verify takes a receipt that was not final before its signers retired')
+PYTHON
