@@ -11,3 +11,5 @@
 **Test.** `TestAnAnchorThatTheBaseChainDroppedStillShowsALaterBlock`, `TestABaseRoleThatHasOvertakenItsLostBlocksCannotVouchEither`.
 
 **Cost.** The commands read the whole copy. A loss from long ago demands the flag too, since dates that could excuse it may be wrong. An anchor that no survivor read cannot be known.
+
+**A second look,** by a model that tried to break this fix. The flag also skipped a base chain that was running, so the new advice could lose a final payment. It now only excuses a failure to read. Test: `TestABaseChainThatRunsIsReadEvenIfTheFoundersWouldDoWithout`.

@@ -11,3 +11,5 @@
 **Test.** `TestNoRoleTakesASettingThatItWouldIgnore`.
 
 **Cost.** Such a config must be mended before the upgrade.
+
+**A second look,** by a model that tried to break this fix. The guide says to set `base.simulator_key` on every node, so the base role now takes its own key there, and refuses only another.

@@ -11,3 +11,5 @@
 **Test.** `TestAnOutageOfSignersMakesNobodyASuspect`, `TestASignerChargesNoProducerWithAnOutageOfOtherSigners`.
 
 **Cost.** A producer that does fail then is excused. Only a gateway notices signers that keep their links and cannot vote.
+
+**A second look,** by a model that tried to break this fix. Signers that were themselves paused saw no outage. A node now counts its own pause as one. Test: `TestANodeThatWasPausedChargesNobodyWithTheNextHandOff`.

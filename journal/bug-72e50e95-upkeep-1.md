@@ -11,3 +11,5 @@
 **Test.** `TestASignerDialsAListedGatewayThatHasNotDialledIt`.
 
 **Cost.** Every signer keeps dialling a dead gateway, as producers do.
+
+**A second look,** by a model that tried to break this fix. A gateway that the signer's config named with no address, or an old one, was still not dialled. It is now, and the same test shows it.

@@ -11,3 +11,5 @@
 **Test.** `TestDatesComeBackAfterAClockThatWasAheadAndNeverFollowOneThatIsBehind`.
 
 **Cost.** A clock that is set back into the last gap between blocks passes for a leap. A receipt whose six base blocks include a misdated one may still have to be fetched again.
+
+**A second look,** by a model that tried to break this fix. Dates stay ahead after two leaps, or one that lasted longer than its size. That is open. Any earlier gap could be taken for the leap, but then an old outage would excuse a clock that is behind, and so a forged receipt.

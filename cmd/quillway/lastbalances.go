@@ -115,7 +115,7 @@ an anchor may show a later block.`,
 	// These three let founders go on without what is gone for good; they save no time. They are off because each can leave a
 	// confirmed payment out. Turn one on only when the command's refusal names it. See journal/last-balances.md.
 	flags.StringSliceVar(&survey.Lost, "lost", nil, "the names or keys of the `MEMBERS` whose disks are gone for good, or were replaced")
-	flags.BoolVar(&survey.WithoutBase, "without-base", false, "the base chain is gone for good, so go by the nodes' copies of it")
+	flags.BoolVar(&survey.WithoutBase, "without-base", false, "some or all of the base chain is gone for good, so go by what can be read")
 	flags.Uint64Var(&survey.GiveUpAfter, "give-up-after", 0, "accept the loss of the payments after this `block`, which no disk has")
 	return command
 }

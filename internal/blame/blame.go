@@ -60,6 +60,7 @@ type Record struct {
 	failures []*tally              // oldest first
 	early    map[ledger.Key]Report // each signer's last, if this node has yet to see that hand-off
 	outage   outage                // the last
+	awakeAt  time.Time
 }
 
 // tally is a failure, and the weight of the signers that have reported each thing about it.

@@ -123,3 +123,13 @@ func TestAnOutageOfSignersMakesNobodyASuspect(t *testing.T) {
 		require.Equal(t, missing != nil, s.Producers[0].Causes["no_quorum"] == 3)
 	}
 }
+
+func TestANodeThatWasPausedChargesNobodyWithTheNextHandOff(t *testing.T) {
+	for pause, missing := range map[time.Duration]int{time.Second: 0, 8 * time.Second: 1} {
+		var r blame.Record
+		r.Awake(start, light)
+		r.Awake(start.Add(pause), light)
+		r.Saw(start.Add(pause), tip, blame.Report{Next: rung(1), Producer: producer})
+		require.Len(t, r.Failures(start)[0].Missing, missing)
+	}
+}

@@ -42,6 +42,17 @@ func (r *Record) Miss(now time.Time, signers *ledger.SignerSet, missing []int) {
 	}
 }
 
+// Awake is for a node to call every second. One that was paused cannot tell who else was, so that counts as an outage.
+func (r *Record) Awake(now time.Time, self ledger.Key) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lasts := r.outage.missing != nil && r.outage.ended.IsZero()
+	if !lasts && !r.awakeAt.IsZero() && now.Sub(r.awakeAt) > shortestOutage {
+		r.outage = outage{r.awakeAt, now, []string{self.Short()}}
+	}
+	r.awakeAt = now
+}
+
 // explaining returns the signers whose absence may have caused a hand-off that comes now.
 func (o outage) explaining(now time.Time) []string {
 	if end := cmp.Or(o.ended, now); end.Sub(o.began) < shortestOutage || now.Sub(end) > aftermath {

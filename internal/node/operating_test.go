@@ -59,6 +59,9 @@ func TestASignerDialsAListedGatewayThatHasNotDialledIt(t *testing.T) {
 		script.Network = network
 		c.signers[0].wantMembers()
 		require.Contains(t, network.members, peer.Member{Key: c.gateway.key(), Fallback: "gateway:1"})
+		c.signers[0].Node.config.Peers = []peer.Member{{Key: c.gateway.key()}}
+		c.signers[0].wantMembers()
+		require.Contains(t, network.members, peer.Member{Key: c.gateway.key(), Fallback: "gateway:1"}, "its config names it with no address")
 	})
 }
 

@@ -22,17 +22,15 @@ import (
 type Survey struct {
 	Tips        []Tip
 	Lost        []string // the names or keys of members whose disks are gone
-	WithoutBase bool     // the base chain is gone too, so the nodes' copies of it must do
+	WithoutBase bool     // some or all of the base chain is gone too, so what can be read of it must do
 	GiveUpAfter uint64   // unless 0, the block after which they accept the loss of those that no disk has
 }
 
 // Write writes the last balances as package closing does, and returns the settings that were last in force. It writes
 // nothing if the node's disk may be behind.
 func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Writer) (*ledger.Settings, error) {
-	if !survey.WithoutBase {
-		if err := node.ReadBase(ctx); err != nil {
-			return nil, fmt.Errorf("the base chain may hold anchors of later blocks, and cannot be read: %w; start its node, or give --without-base if it is gone for good", err)
-		}
+	if err := node.ReadBase(ctx); err != nil && (!survey.WithoutBase || ctx.Err() != nil) {
+		return nil, fmt.Errorf("the base chain may hold anchors of later blocks, and cannot be read whole: %w; have its node running, and give --without-base only for what is gone for good", err)
 	}
 	d, err := examine(node)
 	if err != nil {

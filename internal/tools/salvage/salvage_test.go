@@ -325,3 +325,9 @@ func TestANodeThatANoticeAnnouncesMustBeHeardOrLost(t *testing.T) {
 	lost, err := all.named([]string{ledger.Key{7}.Short()})
 	require.NoError(t, errors.Join(err, all.checkHeard(nil, lost)))
 }
+
+func TestABaseChainThatRunsIsReadEvenIfTheFoundersWouldDoWithout(t *testing.T) {
+	r := newRuin(t)
+	r.post(r.Anchor(9))
+	r.survivor(gateway, 7).refuses("reached block 9", Survey{Lost: []string{ana, bo, producer}, WithoutBase: true})
+}
