@@ -12,4 +12,4 @@
 
 **Cost.** Such a config must be mended before the upgrade.
 
-**A second look,** by a model that tried to break this fix. The guide says to set `base.simulator_key` on every node, so the base role now takes its own key there, and refuses only another.
+**A second look,** by a model that tried to break this fix. The guide says to set `base.simulator_key` on every node, so the base role now takes its own key there, and refuses only another. It also takes `base.source`, which every devnet on Bitcoin has there.

@@ -129,6 +129,7 @@ func TestANodeThatWasPausedChargesNobodyWithTheNextHandOff(t *testing.T) {
 		var r blame.Record
 		r.Awake(start, light)
 		r.Awake(start.Add(pause), light)
+		r.Miss(start.Add(pause), tip.Signers, []int{2}) // it finds its old links broken
 		r.Saw(start.Add(pause), tip, blame.Report{Next: rung(1), Producer: producer})
 		require.Len(t, r.Failures(start)[0].Missing, missing)
 	}

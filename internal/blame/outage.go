@@ -35,6 +35,8 @@ func (r *Record) Miss(now time.Time, signers *ledger.SignerSet, missing []int) {
 	switch o := &r.outage; {
 	case signers.IsQuorum(left):
 		o.ended = cmp.Or(o.ended, now)
+	case !o.ended.IsZero() && o.explaining(now) != nil: // links often break again just after one
+		o.ended = time.Time{}
 	case o.missing == nil || !o.ended.IsZero():
 		*o = outage{began: now, missing: names}
 	case len(names) > len(o.missing):

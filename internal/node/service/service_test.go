@@ -114,12 +114,12 @@ func TestNoRoleTakesASettingThatItWouldIgnore(t *testing.T) {
 	const base = "role = 'base'\ngenesis = 'genesis.json'\ndata = 'data'\napi = ':1'\n"
 	const signer = anyNode + "role = 'signer'\nvotes = 'votes'\nlisten = ':1'\n"
 	key := "'" + ledger.Key{7}.String() + "'"
-	_, err := parseConfig([]byte(base+"base.simulator_key = "+key), "/srv")
+	_, err := parseConfig([]byte(base+"base.source = 'simchain'\nbase.simulator_key = "+key), "/srv")
 	require.NoError(t, err, "the role compares that with its own key when it starts")
 	for settings, advice := range map[string]string{
 		base + "trace_blocks = 5":             "no use for the setting trace_blocks",
 		base + "signature_check = 'auto'":     "no use for the setting signature_check",
-		base + "base.source = 'simchain'":     "no use for the setting base",
+		base + "base.cookie = 'cookie'":       "no use for the setting base",
 		base + "[[peers]]\nkey = " + key:      "no use for the setting peers",
 		signer + "archive.create = true":      "no use for the setting archive",
 		signer + "[[peers]]\naddress = 'a:1'": "needs a key",
