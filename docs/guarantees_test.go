@@ -1,10 +1,14 @@
 package docs_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,5 +25,42 @@ func TestTheTestsThatTheGuaranteesNameExist(t *testing.T) {
 	}
 	for _, name := range matches(read(t, "docs/reference/promises.md"), "`((?:Test|Fuzz)\\w+)`") {
 		require.True(t, strings.Contains(tests.String(), "func "+name), "%s is gone", name)
+	}
+}
+
+type promise struct{ id, words, checks, mark string }
+
+func promises(t *testing.T) (all []promise) {
+	for _, row := range matches(read(t, "docs/reference/promises.md"), `(?m)^\| ([PFDE]\d+ \| .*) \|$`) {
+		cells := strings.Split(row, " | ")
+		require.Len(t, cells, 4, row)
+		all = append(all, promise{cells[0], cells[1], cells[2], cells[3]})
+	}
+	require.NotEmpty(t, all)
+	return all
+}
+
+func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
+	var words []byte
+	for _, p := range promises(t) {
+		words = fmt.Appendln(words, p.id, p.words)
+	}
+	require.Equal(t, "8fdc21e64254a897e621ddb12ece9f494193a790c6c641866bf749770bf1cc93", fmt.Sprintf("%x", sha256.Sum256(words)))
+}
+
+func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {
+	for _, p := range promises(t) {
+		assert.Regexp(t, "`(Test|Fuzz|make |test/outside/)|[Dd]rills? `", p.checks, p.id)
+	}
+}
+
+func TestAPromiseWithAKnownExceptionIsMarkedAsBroken(t *testing.T) {
+	qualified := matches(read(t, "docs/guarantees.md"), `(?m)^\| ([PFDE]\d[^|]*)\|`)
+	named := matches(read(t, "docs/known-issues.md")+strings.Join(qualified, ""), `\b([PFDE]\d+)\b`)
+	require.NotEmpty(t, qualified)
+	for _, p := range promises(t) {
+		if slices.Contains(named, p.id) {
+			assert.Contains(t, p.mark, "**broken**", "mark %s in docs/reference/promises.md", p.id)
+		}
 	}
 }
