@@ -750,6 +750,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [shops-15](bug-72e50e95-shops-15.md) | A Python client that was killed left no trace of its payment. |
 | [shops-18](bug-72e50e95-shops-18.md) | By default, `final` went back to `confirmed` after a restart. |
 | [Softened tests of clients](bug-72e50e95-softened-clients.md) | Liars hid an account while the honest gateway was busy, and a drill failed by chance. |
+| [tills-6](bug-72e50e95-tills-6.md) | An address that was added during an upgrade was lost at the restart. |
+| [tills-7](bug-72e50e95-tills-7.md) | In an upgraded folder, mending a url handed the address over. |
+| [tills-8](bug-72e50e95-tills-8.md) | Mending a url gave a removed address back to an earlier holder. |
+| [tills-9](bug-72e50e95-tills-9.md) | One gateway's wrong date closed `notify add`. |
+| [tills-10](bug-72e50e95-tills-10.md) | TypeScript's orders shared a memo. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |
 | [wallets-2](bug-72e50e95-wallets-2.md) | The guide's repair of a damaged last line erased a whole payout. |

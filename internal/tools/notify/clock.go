@@ -127,14 +127,34 @@ func (in inbox) putIfClockIsRight(ctx context.Context, web *http.Client, change 
 	return in.put(change)
 }
 
-// askClock returns nil if the newest block shows the clock to be right, errWrongClock, or else why it cannot tell.
+// askClock returns nil if any gateway shows the clock to be right, or else errWrongClock if any shows it to be wrong, or else why none can tell.
 func (in inbox) askClock(ctx context.Context, web *http.Client) error {
 	var noted network
 	data, err := in.readFile(networkName)
 	if err := cmp.Or(err, json.Unmarshal(data, &noted)); err != nil {
 		return err
 	}
-	c, err := client.New(client.Config{Gateways: noted.Gateways, Genesis: noted.Genesis, HTTP: web, Patience: askClockFor / 4})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(noted.Gateways))
+	for _, gateway := range noted.Gateways {
+		go func() {
+			answers <- askGatewayForClock(ctx, client.Config{Gateways: []string{gateway}, Genesis: noted.Genesis, HTTP: web, Patience: askClockFor / 4})
+		}()
+	}
+	err = errors.New("no gateway is noted")
+	for range noted.Gateways {
+		if answer := <-answers; answer == nil {
+			return nil
+		} else if !errors.Is(err, errWrongClock) {
+			err = answer
+		}
+	}
+	return err
+}
+
+func askGatewayForClock(ctx context.Context, config client.Config) error {
+	c, err := client.New(config)
 	if err != nil {
 		return err
 	}

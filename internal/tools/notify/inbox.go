@@ -65,6 +65,9 @@ func (list List) removals() *pebble.Batch {
 	var change pebble.Batch
 	for account := range list.accounts.rows {
 		_ = change.Delete(accountKey(account), nil)
+		for _, prefix := range conditionalPrefixes { // or applyStored could bring the account back
+			_ = change.Delete(append([]byte{prefix}, account[:]...), nil)
+		}
 	}
 	return &change
 }

@@ -32,7 +32,7 @@ var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that 
 	"to mend the url of an account that has no ref, give --same-holder")
 
 // ForSameHolders lets rows have a url and no ref. The caller vouches that none of those accounts changes hands, so
-// their urls get all the webhooks with no ref, and a row with an earlier holder's ref only mends that holder's url.
+// their urls get all the webhooks with no ref, and a row with any ref but the last holder's only mends that ref's url.
 func (list List) ForSameHolders() List {
 	list.cannotAdd, list.sameHolders = nil, true
 	return list

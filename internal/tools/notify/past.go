@@ -20,6 +20,9 @@ type period struct {
 	until  time.Time
 }
 
+// An undated period has no blocks. It only keeps the url of a holder from before the folder kept periods.
+func (p period) isUndated() bool { return p.until.UnixMilli() == 0 }
+
 func pastKey(account ledger.Key) []byte { return append([]byte{pastPrefix}, account[:]...) }
 
 func (p period) encode() []byte {
@@ -51,15 +54,28 @@ func (q *queue) pastOf(account ledger.Key) ([]period, error) {
 	return past, errors.Join(err, it.Close())
 }
 
-// mendURL gives a listing to the periods that had its ref, and reports whether there are any.
-func mendURL(batch *pebble.Batch, account ledger.Key, past []period, l listing) (found bool) {
+// wouldChangeHands reports whether an account's last holder, if it has had one, has another ref.
+func wouldChangeHands(periods []period, ref string) bool {
+	for _, p := range slices.Backward(periods) {
+		if p.listed && !p.isUndated() {
+			return p.ref != ref
+		}
+	}
+	return false
+}
+
+// mendURL gives a listing to the periods that had its ref, or else to a new one that is undated.
+func mendURL(batch *pebble.Batch, account ledger.Key, past []period, l listing) {
+	hasRef := func(p period) bool { return p.listed && p.ref == l.ref }
+	if !slices.ContainsFunc(past, hasRef) {
+		past = append(past, period{l, true, time.UnixMilli(0)})
+	}
 	for i, p := range past {
-		if p.listed && p.ref == l.ref {
-			p.listing, found = l, true
+		if hasRef(p) {
+			p.listing = l
 			_ = batch.Set(binary.BigEndian.AppendUint64(pastKey(account), uint64(i)), p.encode(), nil) // only an indexed batch can fail
 		}
 	}
-	return found
 }
 
 // periodAt picks the period of a block's date. The last of the periods is the present one.
@@ -96,7 +112,7 @@ func (n *notifier) periodOf(account ledger.Key, date time.Time) (present period,
 		return present, holder{account: account}, nil
 	}
 	periods, err := n.queue.pastOf(account)
-	periods = append(periods, present)
+	periods = append(slices.DeleteFunc(periods, period.isUndated), present)
 	then := periodAt(periods, date)
 	since := slices.IndexFunc(periods, func(p period) bool { return p.listed == then.listed && p.ref == then.ref })
 	return then, holder{account, uint32(since)}, err

@@ -28,7 +28,10 @@ const (
 	mendPrefix  = 'm'
 )
 
-var stateKey = []byte("state")
+var (
+	stateKey            = []byte("state")
+	conditionalPrefixes = []byte{mendPrefix, ifNewPrefix}
+)
 
 // A queue is the folder: a Pebble database with the state, each listing under 'a' | account, each earlier period under
 // 'p' | account | number:u64, and each webhook under 'w' | account | number:u64, and then holder.since:u32 unless that is 0.
@@ -152,10 +155,33 @@ func (q *queue) under(prefix byte) (*pebble.Iterator, error) {
 
 // load reads every listing, and when each account last changed.
 func (q *queue) load(into *accounts) error {
-	return errors.Join(
+	err := errors.Join(
 		q.each(accountPrefix, func(key, value []byte) { into.set(ledger.Key(key), decodeListing(value)) }),
-		q.each(pastPrefix, func(key, value []byte) { into.changedAt[ledger.Key(key)] = decodePeriod(value).until.UnixMilli() }),
+		q.each(pastPrefix, func(key, value []byte) {
+			if p := decodePeriod(value); !p.isUndated() {
+				into.changedAt[ledger.Key(key)] = p.until.UnixMilli()
+			}
+		}),
 	)
+	for _, prefix := range conditionalPrefixes {
+		if err == nil {
+			err = q.applyStored(prefix, into)
+		}
+	}
+	return err
+}
+
+// applyStored applies the rows that a notifier of 72e50e95 saved just as they came. A crash repeats that, which does no harm.
+func (q *queue) applyStored(prefix byte, to *accounts) error {
+	var change pebble.Batch
+	err := q.each(prefix, func(key, value []byte) { _ = change.Set(append([]byte{prefix}, key...), value, nil) })
+	if err != nil || change.Empty() {
+		return err
+	}
+	if err := q.apply(change.Repr(), time.Now(), to); err != nil {
+		return err
+	}
+	return q.db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync)
 }
 
 // apply makes a change from the inbox, in memory and on disk, and saves the periods that it ends.
@@ -183,7 +209,8 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 			continue
 		}
 		past, err := readPast(it, account)
-		if err == nil && key[0] == mendPrefix && ended.listed && ended.ref != l.ref && mendURL(batch, account, past, l) {
+		if err == nil && key[0] == mendPrefix && wouldChangeHands(append(past, ended), l.ref) {
+			mendURL(batch, account, past, l)
 			continue
 		}
 		// An account's first listing has no start, so that a replay can tell of its history.

@@ -12,7 +12,7 @@ import { Receivers } from "./receivers.js";
 import { currencyIn } from "./settings.js";
 import { checkControl, heightIn, InsufficientFundsError, leastFee, PocketStateError } from "./terms.js";
 import { Trade } from "./trade.js";
-import { checkNewReceiver, newTag, type Terms } from "./transfer.js";
+import { checkNewReceiver, copyMemo, newTag, type Terms } from "./transfer.js";
 
 /** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
 const ORDER_LIFE_MS = 3 * 86_400_000;
@@ -47,7 +47,7 @@ function withPocket(terms: OrderTerms): OrderTerms & { to: string } {
 }
 
 export async function draftOrder(prover: Prover, given: OrderTerms, signal: AbortSignal): Promise<Order> {
-  const terms = withPocket(given);
+  const terms = { ...withPocket(given), memo: copyMemo(given.memo) };
   const [{ kind, policy, to }, { genesis }] = [terms, prover];
   demand(
     terms.from || (policy && kind !== "seize"),

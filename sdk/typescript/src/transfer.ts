@@ -100,6 +100,10 @@ export function newTags(count: number): Uint8Array[] {
 export const memoBytes = ({ memo = "" }: Pick<Terms, "memo">): Uint8Array =>
   typeof memo === "string" ? utf8(memo) : memo;
 
+/** A Buffer's own `slice` would share the bytes. */
+export const copyMemo = (memo: Terms["memo"]): Terms["memo"] =>
+  memo && typeof memo !== "string" ? Uint8Array.prototype.slice.call(memo) : memo;
+
 export function bodyOf(from: Uint8Array, terms: Body, link?: Uint8Array): Uint8Array {
   const memo = memoBytes(terms);
   demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);

@@ -185,6 +185,14 @@ test("each call pays what its object held when it was made", async (t) => {
   assert.deepEqual(sent, ["1:1", "2:2", "3:3"]);
 });
 
+test("each order has the memo that its buffer held when it was drafted", async (t) => {
+  const { client, settle } = start(t, { gateway: having(0) });
+  const memo = Buffer.of(0);
+  const calls = [1, 2, 3].map((i) => client.order({ ...order, from: payer.address, memo: memo.fill(i) }));
+  const memos = (await settle(Promise.all(calls))).map((drafted) => drafted.memo[0]);
+  assert.deepEqual(memos, [1, 2, 3]);
+});
+
 test("an exchange passes only once it has at most 15 blocks left", async (t) => {
   let gateway = having(2);
   const { client, pass, settle } = start(t, { gateway: (request) => gateway(request) });

@@ -1,0 +1,138 @@
+package notify
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A folder is a notifier's accounts and their past, with no network. Its dates are hours.
+type folder struct {
+	*testing.T
+	*notifier
+}
+
+func newFolder(t *testing.T) folder {
+	f := folder{t, &notifier{queue: must(openQueue("/state", ledger.Hash{}, vfs.NewMem()))}}
+	t.Cleanup(func() { require.NoError(t, f.queue.close()) })
+	f.restart()
+	return f
+}
+
+func atHour(hour int64) time.Time { return time.Unix(hour*3600, 0) }
+
+func (f folder) restart() {
+	f.accounts = newAccounts("http://usual")
+	require.NoError(f, f.queue.load(f.accounts))
+}
+
+func (f folder) change(hour int64, change *pebble.Batch) {
+	require.NoError(f, f.queue.apply(change.Repr(), atHour(hour), f.accounts))
+}
+
+// store takes a change as 72e50e95 did.
+func (f folder) store(change *pebble.Batch) {
+	batch := f.queue.db.NewBatch()
+	defer batch.Close()
+	require.NoError(f, batch.SetRepr(change.Repr()))
+	require.NoError(f, batch.Commit(pebble.Sync))
+}
+
+func (f folder) refAt(hour int64, account ledger.Key) string {
+	p, _, err := f.periodOf(account, atHour(hour))
+	require.NoError(f, err)
+	if !p.listed {
+		return "nobody"
+	}
+	return p.ref
+}
+
+func (f folder) urlFor(ref string) string {
+	return must((&courier{queue: f.queue, accounts: f.accounts}).urlFor(dev(1), ref))
+}
+
+func mending(ref, url string) *pebble.Batch {
+	return listOf("%s,%s,%s", dev(1), ref, url).ForSameHolders().additions()
+}
+
+func TestMendingARefThatTheFolderDoesNotKnowHandsNothingOver(t *testing.T) {
+	f := newFolder(t)
+	f.change(1, listOf("%s,bo,http://bo", dev(1)).additions())
+	f.change(2, mending("ana", "http://typo"))
+	f.change(3, mending("ana", "http://ana"))
+	f.change(4, mending("", "http://none"))
+	require.Equal(t, "bo", f.refAt(5, dev(1)))
+	f.change(6, mending("bo", "http://moved"))
+	for range 2 {
+		for hour := range int64(8) {
+			p, h, err := f.periodOf(dev(1), atHour(hour))
+			require.NoError(t, err)
+			require.Equal(t, "bo", p.ref)
+			require.Equal(t, holder{account: dev(1)}, h)
+		}
+		require.Equal(t, "http://ana", f.urlFor("ana"))
+		require.Equal(t, "http://moved", f.urlFor("bo"))
+		f.restart()
+	}
+}
+
+func TestMendingBringsARemovedAccountBackOnlyForItsLastHolder(t *testing.T) {
+	f := newFolder(t)
+	f.change(1, listOf("%s,ana", dev(1)).additions())
+	f.change(2, listOf("%s,bo", dev(1)).additions())
+	f.change(3, listOf("%s", dev(1)).removals())
+	for _, ref := range []string{"ana", "unknown", "unknown"} {
+		f.change(4, mending(ref, "http://"+ref))
+		require.Equal(t, "nobody", f.refAt(4, dev(1)))
+	}
+	f.restart()
+	f.accounts.forgetRemoved(atHour(2))
+	require.Equal(t, "bo", f.refAt(2, dev(1)))
+	require.Equal(t, "nobody", f.refAt(4, dev(1)))
+	f.change(5, mending("bo", "http://bo"))
+	require.Equal(t, "bo", f.refAt(6, dev(1)))
+	require.Equal(t, "http://ana", f.urlFor("ana"))
+}
+
+func TestWhatAnOlderNotifierStoredUnreadIsAppliedOnce(t *testing.T) {
+	f := newFolder(t)
+	unended := func(i uint64) *pebble.Batch { return must(ReadList(strings.NewReader(dev(i).String()))).additions() }
+	f.store(listOf("%s,ana,http://typo", dev(1)).additions())
+	f.store(mending("ana", "http://ana"))
+	f.store(unended(1))
+	f.store(unended(2))
+	f.store(unended(3))
+	f.store(listOf("%s,di", dev(4)).ForSameHolders().additions())
+	f.store(listOf("%s\n%s", dev(3), dev(4)).removals())
+	for range 2 {
+		f.restart()
+		require.Contains(t, f.accounts.rows, dev(2))
+		require.Len(t, f.accounts.rows, 2)
+		require.Equal(t, "http://ana", f.urlFor("ana"))
+	}
+	f.change(1, mending("ana", "http://moved"))
+	f.change(1, listOf("%s", dev(2)).removals())
+	f.restart()
+	require.Len(t, f.accounts.rows, 1)
+	require.Equal(t, "http://moved", f.urlFor("ana"))
+}
+
+func TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved(t *testing.T) {
+	if knownbug.Expect(t, "the account is back") {
+		return
+	}
+	f := newFolder(t)
+	f.store(listOf("%s,ana", dev(1)).additions())
+	f.store(listOf("%s,bo", dev(1)).additions())
+	f.store(listOf("%s", dev(1)).removals())
+	f.restart()
+	f.change(1, mending("ana", "http://ana"))
+	require.Equal(t, "nobody", f.refAt(2, dev(1)), "the account is back")
+}

@@ -1,0 +1,12 @@
+# Mending a url gave a removed address back to an earlier holder
+
+- **Found by** a model that tried to break the fixes, and wrote none of them.
+- **How it showed:** Ana, then Bo, then `remove`. Her url was mended with `--same-holder`, and his late deposit was told as hers.
+- **Cause:** The fix of [shops-10](bug-72e50e95-shops-10.md) covered only listed accounts.
+- **Fix:** The row is compared with the last holder, whether or not the account is still listed.
+- **Test:** `TestMendingBringsARemovedAccountBackOnlyForItsLastHolder`.
+- **Cost:** None.
+
+## What is left
+
+An account that 72e50e95 removed has no record, and so looks new. Its waiting webhooks do not say who held it last. To list no unknown account would silently miss the deposits of a new one, which the flag must take if it has a url and no ref. `TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved` is expected to fail.
