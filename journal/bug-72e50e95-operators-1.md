@@ -6,4 +6,4 @@
 - **Fix:** It withdraws the claim that it finds, and renames the bucket. A listed gateway of any release then claims its own bucket again. After 18 s with no claim, it writes. If a claim comes, it notes that in the object `shares-KEY`, and keeps out for good. An address in the claim would not do: two machines can use one path.
 - **Test:** `TestAGatewayThatIsNotListedArchivesIntoACopyOfAListedOnesBucket` and `TestAGatewayThatIsNotListedKeepsOutOfASharedBucketEvenWhileTheListedOneIsAway`.
 - **Cost:** Such a gateway archives nothing for 18 s after each start.
-- **What is left:** A bucket whose listed gateways are all down looks just like a copy. If an unlisted gateway first starts on one then, they refuse its manifests when they return, with an alarm that names the key to trust. Nothing is lost.
+- **What failed:** A bucket whose listed gateways were all down looked just like a copy. [They must now answer too](bug-72e50e95-buckets-3.md).

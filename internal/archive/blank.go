@@ -51,6 +51,8 @@ func (c *catalog) unindexed() chain.Coverage {
 
 // A footing is what the chain knew of the history tree after a blank. It is saved, since the chain drops its old heads.
 type footing struct {
+	start uint64        // of the blank
+	below ledger.Hash   // the root of the segments before it, which had been checked
 	end   uint64        // of the blank
 	roots []ledger.Hash // of the next segments, whose heads the chain fetched after it had skipped them
 	peaks []ledger.Hash // of all the segments up to the last of those, smallest first
@@ -58,6 +60,8 @@ type footing struct {
 
 // Code implements codec.Value.
 func (f *footing) Code(c *codec.Codec) {
+	c.U64(&f.start)
+	f.below.Code(c)
 	c.U64(&f.end)
 	codec.List(c, &f.roots, maxSpan)
 	codec.List(c, &f.peaks, bits.UintSize)
@@ -108,6 +112,12 @@ func (c *catalog) blankStart() uint64 {
 	return c.checked
 }
 
+// rootBelow returns that of the catalog's first segments.
+func (c *catalog) rootBelow(end uint64) ledger.Hash {
+	root, _ := tlog.TreeHash(int64(end), c) // ReadHashes never fails
+	return ledger.Hash(root)
+}
+
 // addBlank takes the catalog to the end of a blank, unless it is there already.
 func (a *Archive) addBlank(f *footing) {
 	a.catalogMu.Lock()
@@ -115,6 +125,9 @@ func (a *Archive) addBlank(f *footing) {
 	c := *a.catalog.Load()
 	if f.end <= c.segments() {
 		return
+	}
+	if f.start <= c.segments() && c.rootBelow(f.start) == f.below { // the chain may have dropped the head that checked them
+		c.checked = max(c.checked, f.start)
 	}
 	c.runs = slices.DeleteFunc(slices.Clone(c.runs), func(run *manifest) bool { return run.end() > c.blankStart() })
 	first := c.segments()
@@ -169,6 +182,7 @@ func (s *sealer) passBlank(ctx context.Context) error {
 	if f == nil {
 		return err
 	}
+	f.start, f.below = c.blankStart(), c.rootBelow(c.blankStart())
 	if err := s.put(ctx, s.blankName(), s.signNote(blankTag, f)); err != nil {
 		return err
 	}

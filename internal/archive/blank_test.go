@@ -125,6 +125,12 @@ func TestSegmentsThatWereCheckedBeforeABlankAreStillServed(t *testing.T) {
 		time.Sleep(20 * time.Minute)
 		require.Equal(t, []uint64{4}, x.lost())
 		require.Empty(t, x.config.Alarms.List())
+
+		restarted := x.emptied().run(noPeers{})
+		time.Sleep(time.Minute)
+		require.Equal(t, []uint64{4}, restarted.lost())
+		require.Nil(t, restarted.MissingBelow(s.last()))
+		require.Empty(t, restarted.config.Alarms.List())
 	})
 }
 

@@ -442,3 +442,45 @@ func TestABucketTooSlowToVouchForRaisesAnAlarm(t *testing.T) {
 		require.Empty(t, x.config.Alarms.List())
 	})
 }
+
+func TestAGatewayVouchesSoonAfterEachHangOfItsBucketsName(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := &hangingFile{testBucket: newBucket(), end: t.Context().Done()}
+		x := tell(2, 1).open(t, in, "a").run(noPeers{})
+		for _, lasts := range []time.Duration{3 * time.Second, 2 * time.Minute, 3 * time.Second} {
+			time.Sleep(10 * time.Minute)
+			in.names.Store(nameObject, true)
+			time.Sleep(lasts)
+			in.names.Delete(nameObject)
+			time.Sleep(40 * time.Second)
+			name, _, _ := x.Custody(1, 8)
+			require.NotZero(t, name, "after a hang of %v", lasts)
+			require.Nil(t, x.MissingBelow(SegmentBlocks))
+			require.Empty(t, x.config.Alarms.List())
+		}
+	})
+}
+
+func TestABucketThatNeitherGivesItsNameNorTakesANewOneIsDown(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in, began := newBucket(), time.Now()
+		isDead := func() bool { return time.Since(began)/time.Minute == 1 }
+		in.onRead = func(_ string, data []byte) ([]byte, error) {
+			if isDead() {
+				return nil, nil // as a folder's read ends where its disk fails
+			}
+			return data, nil
+		}
+		in.onPut = func(string) (bool, error) {
+			if isDead() {
+				return false, errorfs.ErrInjected
+			}
+			return false, nil
+		}
+		x := tell(2, 1).open(t, in, "a").run(noPeers{})
+		time.Sleep(time.Minute + 2*failureGrace)
+		require.NotNil(t, x.MissingBelow(SegmentBlocks))
+		time.Sleep(time.Minute)
+		require.Nil(t, x.MissingBelow(SegmentBlocks))
+	})
+}

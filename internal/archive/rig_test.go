@@ -123,9 +123,14 @@ var errNobodyHasIt = errors.New("no peer has it")
 
 type noPeers struct{}
 
+// BucketOf has every gateway answer, with a bucket that no site uses.
+func (*story) BucketOf(context.Context, ledger.Key) (ledger.Hash, bool) { return ledger.Hash{1}, true }
+
 func (noPeers) FetchHeads(context.Context, uint64, uint64, func([]ledger.Signed) bool) ([]ledger.Signed, error) {
 	return nil, errNobodyHasIt
 }
+
+func (noPeers) BucketOf(context.Context, ledger.Key) (ledger.Hash, bool) { return ledger.Hash{}, false }
 
 func (noPeers) FetchBody(context.Context, *ledger.Head) (*ledger.Block, error) {
 	return nil, errNobodyHasIt

@@ -6,7 +6,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
 )
+
+// answeringPeers have no blocks, but say which bucket they use.
+type answeringPeers struct {
+	noPeers
+	name func() ledger.Hash
+}
+
+func (p answeringPeers) BucketOf(context.Context, ledger.Key) (ledger.Hash, bool) {
+	return p.name(), true
+}
 
 func TestAGatewayThatIsNotListedArchivesIntoACopyOfAListedOnesBucket(t *testing.T) {
 	far(t, func(t *testing.T) {
@@ -14,7 +26,7 @@ func TestAGatewayThatIsNotListedArchivesIntoACopyOfAListedOnesBucket(t *testing.
 		(&story{s.genesis, s.blocks[:2*SegmentBlocks+1]}).open(t, copied, "a").settle()
 		partner := s.open(t, copied, "b")
 		partner.disk.notFinal.Store(2 * SegmentBlocks)
-		partner.run(noPeers{})
+		partner.run(answeringPeers{name: func() ledger.Hash { return ledger.Hash{1} }})
 		for second := range 120 {
 			if second == 60 { // its operator copies the bucket again
 				require.NoError(t, copied.Put(t.Context(), listedObject, []byte{claimMade}))
@@ -43,5 +55,30 @@ func TestAGatewayThatIsNotListedKeepsOutOfASharedBucketEvenWhileTheListedOneIsAw
 			require.Equal(t, listed.Through(), unlisted.Through())
 			require.Contains(t, unlisted.config.Alarms.List()[0].Detail, "have it listed")
 		}
+	})
+}
+
+func TestAnUnclaimedBucketIsNoCopyUntilTheListedGatewaysNameOthers(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(8, 1).listing("a"), newBucket()
+		listed := (&story{s.genesis, s.blocks[:2*SegmentBlocks+1]}).open(t, in, "a").settle()
+		requireKeepsOut := func(x *site) {
+			time.Sleep(2 * time.Minute)
+			require.Equal(t, listed.Through(), x.Through())
+			require.Contains(t, x.config.Alarms.List()[0].Detail, "the listed gateway a has not said")
+		}
+		requireKeepsOut(s.open(t, in, "b").run(noPeers{}))
+
+		x, moves := s.open(t, in, "c"), time.Now().Add(3*time.Minute)
+		requireKeepsOut(x.run(answeringPeers{name: func() ledger.Hash {
+			if time.Now().After(moves) {
+				return ledger.Hash{1}
+			}
+			name, _, _ := x.Custody(s.last(), 0)
+			return name
+		}}))
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, s.last(), x.Through())
+		require.Empty(t, x.config.Alarms.List())
 	})
 }

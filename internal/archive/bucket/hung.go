@@ -16,10 +16,17 @@ const (
 	// firstPause is how long a hung request is not repeated. It may never return, though its disk has been mounted again.
 	// Each repeat makes the pause four times as long.
 	firstPause = 5 * time.Minute
+	// Without its name a gateway is not ready, and vouches for nothing. So that is asked for again after namePause, or after
+	// the time that it has hung over namePauseDivisor, if that is longer. A month's hang then keeps about a hundred threads.
+	namePause        = 5 * time.Second
+	namePauseDivisor = 8
 	// maxHung and maxHungBytes bound the threads and the data that a hung mount can keep.
 	maxHung      = 1024
 	maxHungBytes = 256 << 20
 )
+
+// NameObject identifies a bucket, and is read all the time to learn whether the bucket is up.
+const NameObject = "name"
 
 // ErrHung means that a request was not made, because the same one or too many others have never returned.
 var ErrHung = errors.New("the bucket hangs; check its server or its mount")
@@ -31,6 +38,14 @@ type kind struct {
 }
 
 func reading(name string) kind { return kind{verb: "get", name: name} }
+
+// pause returns how long a hung request is not repeated, given the last pause and how long its lane has hung.
+func (k kind) pause(last, hungFor time.Duration) time.Duration {
+	if k.name == NameObject {
+		return max(namePause, hungFor/namePauseDivisor)
+	}
+	return max(firstPause, 4*last)
+}
 
 // A lane has the requests of one kind.
 type lane struct {
@@ -64,12 +79,15 @@ func (all *lanes) enter(ctx context.Context, k kind, overdue, done <-chan struct
 		select {
 		case <-done:
 			<-l.slots
+			if k.name == NameObject && all.hungFor(k) > 0 {
+				all.forget(k) // that hang is over, and must not lengthen the pauses of the next
+			}
 		case <-overdue:
 			all.countHung(k, l, 1)
 			defer all.countHung(k, l, -1)
 			select { // those who wait for the slot would hang too
 			case <-done:
-			case <-time.After(firstPause):
+			case <-time.After(k.pause(0, 0)):
 			}
 			<-l.slots
 			<-done
@@ -112,8 +130,9 @@ func (all *lanes) countHung(k kind, l *lane, more int) {
 	if l.hung == 0 {
 		l.pause, l.closedUntil, l.hungSince = 0, time.Time{}, time.Time{}
 	} else if more > 0 && !time.Now().Before(l.closedUntil) {
-		l.pause = max(firstPause, 4*l.pause)
-		l.closedUntil, l.hungSince = time.Now().Add(l.pause), cmp.Or(l.hungSince, time.Now())
+		l.hungSince = cmp.Or(l.hungSince, time.Now())
+		l.pause = k.pause(l.pause, time.Since(l.hungSince))
+		l.closedUntil = time.Now().Add(l.pause)
 	}
 }
 
