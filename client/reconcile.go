@@ -162,6 +162,7 @@ type OrderStore interface {
 }
 
 // checkWaitingOrders fails if a missing transfer that the caller has not named may have paid an order that a restore has brought back.
+// It also fails if such an order is named with a transfer of other terms, since it would then be rejected.
 func (w *Wallet) checkWaitingOrders(ctx context.Context, behind *StoreBehindError, paid []Record) error {
 	store, keepsOrders := w.store.(OrderStore)
 	if !keepsOrders {
@@ -170,13 +171,15 @@ func (w *Wallet) checkWaitingOrders(ctx context.Context, behind *StoreBehindErro
 	w.mu.Lock()
 	orders, err := store.Unsigned()
 	w.mu.Unlock()
-	refs, nonces, waiting := map[string]bool{}, map[uint64]bool{}, map[ledger.Key][]Payment{}
+	named, nonces, waiting := map[string]ledger.Transfer{}, map[uint64]bool{}, map[ledger.Key][]Payment{}
 	for _, r := range paid {
-		refs[r.Ref], nonces[r.Transfer.Nonce()] = true, true
+		named[r.Ref], nonces[r.Transfer.Nonce()] = r.Transfer, true
 	}
 	for _, p := range orders {
-		if !refs[p.Ref] {
+		if t := named[p.Ref]; t == nil {
 			waiting[p.To] = append(waiting[p.To], p)
+		} else if !p.wasSignedAs(t) {
+			return fmt.Errorf("the waiting order %q differs from the transfer that is named for it; name the right one, or delete the order if it reuses a paid ref", p.Ref)
 		}
 	}
 	if err != nil || len(waiting) == 0 {

@@ -743,6 +743,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [shops-5](bug-72e50e95-shops-5.md) | A ref that was paid whole was paid again cut short. |
 | [shops-6](bug-72e50e95-shops-6.md) | A list that was cut after its first address erased that account's ref. |
 | [shops-9](bug-72e50e95-shops-9.md) | On a refounded network, replicas paid a paid ref again. |
+| [tills-3](bug-72e50e95-tills-3.md) | A new network paid a ref again that a reconcile had named. |
+| [tills-4](bug-72e50e95-tills-4.md) | An order that only a trial network had paid was told as confirmed. |
+| [tills-12](bug-72e50e95-tills-12.md) | A restore under a running replica began a new network's account afresh. |
+| [tills-13](bug-72e50e95-tills-13.md) | A reconcile with two refs swapped had paid orders told as rejected. |
 | [shops-10](bug-72e50e95-shops-10.md) | Mending an earlier holder's url took the address from its present holder. |
 | [shops-11](bug-72e50e95-shops-11.md) | TypeScript confirmed payments that it never made. |
 | [shops-12](bug-72e50e95-shops-12.md) | TypeScript paid the address of zeros. |

@@ -130,26 +130,65 @@ CREATE OR REPLACE FUNCTION quillway_await_standby(the_account integer) RETURNS v
   SELECT quillway_durable() FROM quillway_accounts WHERE id = the_account AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE
 $$;
 
--- Adds an account with the orders that its address has had decided on other networks. A person runs it.
-CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea) RETURNS void LANGUAGE plpgsql AS $$
+-- Gives a replica its account. It adds none whose address has refs on another network: if this one was founded from its balances,
+-- those are still paid.
+CREATE OR REPLACE FUNCTION quillway_need_account(the_key bytea) RETURNS integer LANGUAGE plpgsql AS $$
+BEGIN
+  IF quillway_account(the_key) IS NULL THEN
+    PERFORM FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32)
+      AND (EXISTS (SELECT FROM quillway_orders WHERE account = id) OR EXISTS (SELECT FROM quillway_transfers WHERE account = id AND ref IS NOT NULL));
+    IF FOUND THEN
+      RAISE USING MESSAGE = (
+        SELECT format('this address has orders on another network, which could be paid again here. Its chain ids so far, latest first, are %s. '
+            'If this network goes on from one of them, run this with that id last: SELECT quillway_carry_over(decode(%L, ''hex''), %L); '
+            'if not, run SELECT quillway_add_account(decode(%2$L, ''hex''))',
+          string_agg(encode(chain, 'hex'), ', ' ORDER BY id DESC), encode(the_key, 'hex'), (array_agg(encode(chain, 'hex') ORDER BY id DESC))[1])
+        FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32));
+    END IF;
+  END IF;
+  RETURN quillway_add_account(the_key);
+END $$;
+
+-- The refs that a reconcile has named, or that were paid through the store itself. It leaves out those that wallets make for their own use.
+CREATE OR REPLACE FUNCTION quillway_unordered(the_account integer) RETURNS SETOF quillway_transfers LANGUAGE sql STABLE AS $$
+  SELECT * FROM quillway_transfers AS t WHERE account = the_account AND encode(ref, 'escape') !~ '^instead of [0-9a-f]{64}$'
+    AND NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND ref = t.ref)
+$$;
+
+-- Gives each such ref a pending order, with the terms that its transfer's bytes have. A person runs it.
+CREATE OR REPLACE FUNCTION quillway_list_as_orders(the_account integer) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable();
+  INSERT INTO quillway_orders (account, ref, alias, receiver, amount, memo)
+    SELECT account, ref, alias, substr(transfer, 34, 32), ('x' || encode(substr(transfer, 66, 8), 'hex'))::bit(64)::bigint, substr(transfer, 99, get_byte(transfer, 97))
+    FROM quillway_unordered(the_account)
+$$;
+
+-- Adds an account with the orders that its address has had decided on one other network. A person runs it.
+CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_add_account(the_key);
-  earlier integer[] := ARRAY(SELECT id FROM quillway_accounts WHERE address = substr(the_key, 33) AND id <> the_account);
+  earlier integer := quillway_account(decode(earlier_chain, 'hex') || substr(the_key, 33));
   doubtful bytea;
 BEGIN
-  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = ANY (earlier) AND status = 'pending' LIMIT 1;
+  IF earlier IS NULL OR earlier = the_account THEN
+    RAISE 'this address has no account on another network with the chain id %', earlier_chain;
+  END IF;
+  SELECT ref INTO doubtful FROM quillway_unordered(earlier) LIMIT 1;
+  IF FOUND THEN
+    RAISE 'the ref "%" has a transfer on the earlier network and no order, as after a reconcile. Run SELECT quillway_list_as_orders(%); then carry over again',
+      encode(doubtful, 'escape'), earlier;
+  END IF;
+  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = earlier AND status = 'pending' LIMIT 1;
   IF FOUND THEN
     RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
       encode(doubtful, 'escape');
   END IF;
   INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
-    SELECT DISTINCT ON (ref) the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias
-    FROM quillway_orders WHERE account = ANY (earlier) AND status <> 'pending' ORDER BY ref, status <> 'confirmed'
+    SELECT the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias FROM quillway_orders WHERE account = earlier AND status <> 'pending'
     ON CONFLICT (account, ref) DO NOTHING;
 END $$;
 
--- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits. Also refuses a new
--- one whose address has orders on another network: if this one was founded from its balances, those are still paid.
+-- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits.
 CREATE OR REPLACE FUNCTION quillway_open_account(the_key bytea, the_version integer, is_devnet boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   other regnamespace;
@@ -170,18 +209,13 @@ BEGIN
       RAISE 'the schema % has this account too, so it would be paid and credited twice; keep it in one schema, and give all its replicas that search_path', other;
     END IF;
   END LOOP;
-  IF NOT is_devnet AND quillway_account(the_key) IS NULL
-    AND EXISTS (SELECT FROM quillway_accounts JOIN quillway_orders ON account = id WHERE address = substr(the_key, 33)) THEN
-    RAISE 'this address has orders on another network, which could be paid again here. If this network goes on from that one, run %; if not, run %',
-      format('SELECT quillway_carry_over(decode(%L, ''hex''))', encode(the_key, 'hex')), format('SELECT quillway_add_account(decode(%L, ''hex''))', encode(the_key, 'hex'));
-  END IF;
-  PERFORM quillway_add_account(the_key);
+  PERFORM CASE WHEN is_devnet THEN quillway_add_account(the_key) ELSE quillway_need_account(the_key) END;
 END $$;
 
 -- Gives a row if the lease was free. One that ends too far ahead was given before the clock went back. Terms keep any claim safe.
 CREATE OR REPLACE FUNCTION quillway_claim_lease(the_key bytea, the_term text) RETURNS SETOF quillway_accounts LANGUAGE plpgsql AS $$
 DECLARE
-  the_account integer := quillway_add_account(the_key);
+  the_account integer := quillway_need_account(the_key);
 BEGIN
   RETURN QUERY UPDATE quillway_accounts SET term = the_term, leased_until = clock_timestamp() + interval '3 s'
     WHERE id = the_account AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING *;
@@ -230,9 +264,13 @@ CREATE OR REPLACE FUNCTION quillway_save(the_key bytea, the_term text, was_saved
   nonces bigint[], refs bytea[], transfers bytea[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_hold(the_key, the_term, was_saved, was_decided, the_checkpoint);
+  closed quillway_orders;
 BEGIN
-  IF EXISTS (SELECT FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) WHERE status = 'rejected') THEN
+  SELECT o.* INTO closed FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) AS o WHERE status <> 'pending' LIMIT 1;
+  IF closed.status = 'rejected' THEN
     RAISE 'an order that was rejected cannot be paid; use a new ref';
+  ELSIF FOUND THEN
+    RAISE 'the order "%" is paid already, perhaps on an earlier network', encode(closed.ref, 'escape');
   END IF;
   INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer
     FROM unnest(nonces, refs, transfers) WITH ORDINALITY AS records (nonce, ref, transfer, place);
@@ -260,7 +298,7 @@ END $$;
 CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers bytea[], amounts bigint[], memos bytea[], evens_if_frozen boolean[])
   RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
-  the_account integer := quillway_add_account(the_key);
+  the_account integer := quillway_need_account(the_key);
   the_origin text := quillway_origin(true);
   lasting text := quillway_origin(current_setting('synchronous_standby_names') = '');
   again bytea;
@@ -367,7 +405,7 @@ END $$;
 -- has known it and cannot tell where it began, or the service's own tables are missing too.
 CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea, may_have_skipped boolean) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
 DECLARE
-  the_account integer := quillway_add_account(the_key);
+  the_account integer := quillway_need_account(the_key);
 BEGIN
   PERFORM set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true);
   INSERT INTO quillway_cursors (account, name, not_before)

@@ -115,10 +115,31 @@ func TestNoStoreIsReconciledWhileAWaitingOrderMayBePaid(t *testing.T) {
 	})
 }
 
+func TestAWaitingOrderIsReconciledOnlyWithATransferOfItsTerms(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.Seal(p.sign(0, ""))
+		p.place([]postgres.Order{order("wage", 1), order("rent", 20)})
+		// A twin places orders only after it has tried to reconcile.
+		reconcile := func(ref string) *twin {
+			w := p.startTwin(language, "KEYLESS=1", "RECONCILES=1", "NAMES="+ref)
+			w.orders <- "after-" + ref + " 100\n"
+			p.await("SELECT count(*) = 1 FROM quillway_orders WHERE ref = 'after-" + ref + "'")
+			return w
+		}
+		mistaken := reconcile("rent")
+		require.Equal(p, "0", must(p.text("SELECT count(*) FROM quillway_transfers")))
+		mistaken.awaitLog(`the waiting order "rent" differs`)
+
+		reconcile("wage")
+		p.pay(p.open(payer))
+		p.await("SELECT count(*) = 4 FROM quillway_orders WHERE status = 'confirmed'")
+		require.EqualValues(p, 221, p.received())
+	})
+}
+
 func TestRefsThatWerePaidOnAnEarlierNetworkAreNotPaidAgain(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {
 		p.place([]postgres.Order{{Ref: "wage", To: dev(shop), Amount: 50, Memo: []byte("wage")}})
-		const durably = "SET LOCAL synchronous_commit = on; "
 		p.exec(durably + "UPDATE quillway_accounts SET chain = sha256(chain); INSERT INTO quillway_transfers SELECT account, 0, 1, ref, '' FROM quillway_orders")
 		twin := p.startTwin(language)
 		twin.awaitLog("has orders on another network")

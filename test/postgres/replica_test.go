@@ -50,7 +50,7 @@ func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpt
 
 // runGoReplica is one replica of a service. For each line "REF AMOUNT" it pays the shop, with the ref as the memo, and prints
 // "REF STATUS ID". It credits the shop's deposits under the name $RECEIVES, if there is one. With $KEYLESS it leaves paying to
-// others. Each signature takes $SIGN_MS. The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, and names no ref.
+// others. Each signature takes $SIGN_MS. The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, for the ref $NAMES or none.
 // sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
@@ -73,7 +73,12 @@ func runGoReplica() {
 	paying, receiving, to := open(dev(payer)), open(dev(shop)), dev(shop)
 	if os.Getenv("RECONCILES") != "" {
 		log.Print(paying.WithStore(ctx, func(ctx context.Context, store client.Store) error {
-			return c.NewWallet(key, store).Reconcile(ctx, &client.StoreBehindError{End: 1}, nil)
+			wallet, behind := c.NewWallet(key, store), &client.StoreBehindError{End: 1}
+			var paid []client.Record
+			if ref := os.Getenv("NAMES"); ref != "" {
+				paid = []client.Record{{Ref: ref, Transfer: must(wallet.Missing(ctx, behind))[0].Transfer}}
+			}
+			return wallet.Reconcile(ctx, behind, paid)
 		}))
 	}
 	go func() {

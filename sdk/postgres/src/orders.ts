@@ -89,6 +89,7 @@ function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
     const reason = `the ref "${row.ref}" already names a payment of ${row.amount} to ${toAddress(row.receiver)}`;
     return { status: "rejected", reason, error: new RefReusedError(reason) };
   }
+  if (row.status === "confirmed" && !row.transfer_id) return { status: row.status }; // a person has decided it
   if (row.status === "confirmed") return { status: row.status, id: row.transfer_id, height: Number(row.height) };
   return { status: row.status, reason: row.reason.toString() };
 }

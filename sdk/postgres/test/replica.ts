@@ -26,7 +26,13 @@ async function open(address: string): Promise<Account> {
 const [payer, receiver] = [await open(key.address), await open(shop)];
 const slowKey = { publicKey: key.publicKey, sign: (message: Uint8Array) => sleep(Number(SIGN_MS), key.sign(message)) };
 if (process.env.RECONCILES)
-  await payer.withStore((store) => client.wallet(key, store).reconcile(new StoreBehindError(0, 1))).catch(log);
+  await payer
+    .withStore(async (store) => {
+      const [wallet, behind, ref] = [client.wallet(key, store), new StoreBehindError(0, 1), process.env.NAMES];
+      const paid = ref ? [{ ref, transfer: (await wallet.missing(behind)).missing[0]!.transfer }] : [];
+      await wallet.reconcile(behind, paid);
+    })
+    .catch(log);
 if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS ? slowKey : key, store)); // if it throws, the process ends
 
 const credit: Credit = (tx, { transfer }) =>

@@ -1,0 +1,9 @@
+# A restore under a running replica began a new network's account afresh
+
+- **Found by** a model that tested the clients and connectors, and wrote none of them.
+- **How it showed:** The backup was from before the refounding. The replica made the account again, so no later `Open` asked about carrying over. One ref of 5000 paid 10000.
+- **Cause:** Only `Open` asked, while three other statements also add a missing account.
+- **Fix:** All four ask, through `quillway_need_account`.
+- **Test:** `TestNoStatementOfARunningReplicaBeginsAfreshOnANewNetwork`.
+- **Cost:** Only `Open` knows that a network is a devnet, so after such a restore a devnet's replica must be started again.
+- **What is left:** If the backup also lacks the earlier network's last payments, the new chain cannot show that, and their refs are not carried over. This was reasoned, and not played.

@@ -1,0 +1,111 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/postgres"
+)
+
+const durably = "SET LOCAL synchronous_commit = on; "
+
+// leaveNetwork gives the present network's accounts to an earlier one, whose chain id it returns.
+func (p *paper) leaveNetwork(digit string) string {
+	chain, earlier := p.Genesis.ChainID(), strings.Repeat(digit, 64)
+	p.exec(fmt.Sprintf(`UPDATE quillway_accounts SET chain = '\x%s' WHERE chain = '\x%x'`, earlier, chain[:]))
+	return earlier
+}
+
+// advice returns the call of a function that an error names.
+func (p *paper) advice(err error, function string) string {
+	p.Helper()
+	require.ErrorContains(p, err, function)
+	return regexp.MustCompile(`SELECT ` + function + `\((\([^)]*\)|[^()])*\)`).FindString(err.Error())
+}
+
+func (p *paper) adviceOfOpen(function string) string {
+	p.Helper()
+	_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
+	return p.advice(err, function)
+}
+
+func TestOrdersAreCarriedOverFromOneNetworkAlone(t *testing.T) {
+	p := onPaper(t)
+	p.open(payer)
+	p.leave("trial", 50)
+	trial := p.leaveNetwork("a")
+	p.exec(p.adviceOfOpen("quillway_add_account"))
+	p.leave("wage", 5)
+	latest := p.leaveNetwork("b")
+	p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'")
+
+	_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
+	carryOver := p.advice(err, "quillway_carry_over")
+	p.exec(carryOver)
+	a := p.open(payer)
+	p.pay(a)
+	for ref, amount := range map[string]uint64{"trial": 50, "wage": 5} {
+		require.Equal(t, client.Confirmed, must(a.Send(p.ctx, postgres.Order{Ref: ref, To: dev(shop), Amount: amount, Memo: []byte(ref)})).Status)
+	}
+	require.EqualValues(t, 50, p.received())
+
+	require.ErrorContains(t, err, trial, "a person can choose the other")
+	_, err = p.pool.Exec(p.ctx, strings.Replace(carryOver, latest, "cc", 1))
+	require.ErrorContains(t, err, "no account on another network")
+}
+
+func TestARefWithNoOrderStaysPaidOnANewNetwork(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		lost := p.sign(0, "named")
+		p.Seal(lost)
+		payByHand := func(ctx context.Context, store client.Store) error {
+			_, err := p.wallet(store).SendAll(ctx, []client.Payment{{Ref: "by-hand", To: dev(shop), Amount: 300, Memo: []byte("by-hand")}}, client.Options{})
+			return err
+		}
+		require.NoError(p, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
+			return p.wallet(store).Reconcile(ctx, &client.StoreBehindError{End: 1}, []client.Record{{Ref: "named", Transfer: lost}})
+		}))
+		require.NoError(p, p.open(payer).WithStore(p.ctx, payByHand))
+		p.leaveNetwork("a")
+
+		carryOver := p.adviceOfOpen("quillway_carry_over")
+		_, err := p.pool.Exec(p.ctx, carryOver)
+		p.exec(p.advice(err, "quillway_list_as_orders"))
+		_, err = p.pool.Exec(p.ctx, carryOver)
+		require.ErrorContains(p, err, "is still pending")
+		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'; " + carryOver)
+		w := p.startTwin(language, "KEYLESS=1")
+		w.sends("named", 1, "confirmed")
+		w.sends("by-hand", 300, "confirmed")
+		require.ErrorContains(p, p.open(payer).WithStore(p.ctx, func(_ context.Context, store client.Store) error {
+			return store.Save([]client.Record{{Ref: "named", Transfer: lost}})
+		}), "is paid already")
+	})
+}
+
+// A restore can take the account from under a replica that has opened it.
+func TestNoStatementOfARunningReplicaBeginsAfreshOnANewNetwork(t *testing.T) {
+	p := onPaper(t)
+	p.open(payer)
+	p.leave("wage", 5)
+	p.leaveNetwork("a")
+	chain, address := p.Genesis.ChainID(), dev(payer)
+	key := slices.Concat(chain[:], address[:])
+	statements := []string{"SELECT quillway_claim_lease($1, 'term')", "SELECT quillway_place($1, '{}', '{}', '{}', '{}', '{}')", "SELECT quillway_lock_cursor($1, 'shop', false)"}
+	for _, sql := range statements {
+		_, err := p.pool.Exec(p.ctx, sql, key)
+		require.ErrorContains(t, err, "has orders on another network", sql)
+	}
+	p.exec(p.adviceOfOpen("quillway_carry_over"))
+	for _, sql := range statements {
+		_, err := p.pool.Exec(p.ctx, sql, key)
+		require.NoError(t, err, sql)
+	}
+}
