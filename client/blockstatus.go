@@ -35,8 +35,8 @@ func (c *Client) settleHeader(ctx context.Context, header *ledger.Header, goal S
 			return err
 		}
 		began := time.Now()
-		_, err := call(ctx, c, r, func(reply *api.BlockSettlement) (err error) {
-			status, err = c.checkSettlement(ctx, header, reply.Settlement)
+		_, err := callChecking(ctx, c, r, func(reply *api.BlockSettlement, s stamp) (err error) {
+			status, err = c.checkSettlement(ctx, s.gateway, header, reply.Settlement)
 			return err
 		})
 		if err != nil || !status.Reached(goal) {
@@ -47,7 +47,7 @@ func (c *Client) settleHeader(ctx context.Context, header *ledger.Header, goal S
 }
 
 // checkSettlement returns the status that the base chain bears out.
-func (c *Client) checkSettlement(ctx context.Context, header *ledger.Header, text string) (Status, error) {
+func (c *Client) checkSettlement(ctx context.Context, gateway string, header *ledger.Header, text string) (Status, error) {
 	if text == "" {
 		return Confirmed, nil
 	}
@@ -68,6 +68,11 @@ func (c *Client) checkSettlement(ctx context.Context, header *ledger.Header, tex
 	if err != nil {
 		return Confirmed, err
 	}
-	err = proven.CheckBase(ctx, c.config.Base)
-	return Status(proven.Status()), err
+	if err := proven.CheckBase(ctx, c.config.Base); err != nil {
+		return Confirmed, err
+	}
+	if err := c.admitFinal(ctx, gateway, proven, cmp.Or(settlement.Anchored, header)); err != nil {
+		return Confirmed, err
+	}
+	return Status(proven.Status()), nil
 }

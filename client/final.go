@@ -94,25 +94,78 @@ func (c *Client) provenFinal() finalBlock {
 	return final.believedBy(c.verifier)
 }
 
-// noteChecked records that the caller is given a receipt, with the status that the base chain has borne out.
-func (c *Client) noteChecked(receipt *Receipt) {
-	c.noteShown(Status(receipt.Status()), receipt.Height)
-	if receipt.Depth < ledger.FinalDepth {
-		return
+// admitFinal takes what the base chain has borne out of a gateway's proof, whose anchor is of top. The base chain buries a rival's
+// anchor too, so final stands only if that gateway shows top to be on one chain with the kept block. The higher is then kept.
+// A gateway with a hole may be unable to, and its proof then counts as anchored.
+func (c *Client) admitFinal(ctx context.Context, gateway string, proven *ledger.Proven, top *ledger.Header) error {
+	if proven.Depth < ledger.FinalDepth {
+		return nil
 	}
-	top := receipt.Proof.Top()
-	if top.Height <= c.provenFinal().Height {
-		return
+	block := finalBlock{top.Height, top.Hash(), top.History, signersAt(c.verifier, top.Height)}
+	for {
+		kept := c.provenFinal()
+		switch err := c.checkOneChain(ctx, gateway, kept, block); {
+		case isUnavailable(err):
+			_ = c.report(ctx, gateway, fmt.Errorf("it has no path between block %d and final block %d: %w", block.Height, kept.Height, err))
+			proven.Depth, proven.DeepAt = 1, proven.BaseBlocks[0]
+			return nil
+		case err != nil:
+			//nolint:errorlint // a path's refusal must not pass for the proof's
+			return fmt.Errorf("its block %d is not shown to be on one chain with block %d, which is final: %v", block.Height, kept.Height, err)
+		case block.Height <= kept.Height || c.raiseFinal(kept, block):
+			return nil
+		}
 	}
+}
+
+// checkOneChain proves that the higher of two blocks has the lower in its history, and all of the lower's history before it.
+// Without the latter, liars could sign a history that has both a final block and a rival of its parent.
+func (c *Client) checkOneChain(ctx context.Context, gateway string, low, high finalBlock) error {
+	if low.Height > high.Height {
+		low, high = high, low
+	}
+	if low.Height == 0 || low.Hash == high.Hash {
+		return nil
+	} else if low.Height == high.Height {
+		return errors.New("they are rivals")
+	}
+	var reply api.BlockPath
+	if err := c.ask(ctx, gateway, pathRequest(low.Height, high.Height), &reply); err != nil {
+		return err
+	}
+	path, err := parsePath(&reply)
+	if err != nil {
+		return err
+	}
+	return ledger.CheckMerkleGrowth(low.History, high.History, ledger.LeafHash(low.Hash[:]), low.Height, high.Height, path)
+}
+
+// raiseFinal keeps a block in place of another, unless that has been replaced meanwhile.
+func (c *Client) raiseFinal(kept, block finalBlock) bool {
 	c.savingFinal.Lock()
 	defer c.savingFinal.Unlock()
-	if top.Height > c.provenFinal().Height {
-		block := finalBlock{top.Height, top.Hash(), top.History, signersAt(c.verifier, top.Height)}
-		c.config.saveFinal(block) // first, so that no call shows what a crash would take back
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.final = block
+	if c.provenFinal() != kept {
+		return false
 	}
+	c.config.saveFinal(block) // first, so that no call shows what a crash would take back
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.final = block
+	return true
+}
+
+func pathRequest(height, to uint64) request {
+	return request{path: fmt.Sprintf("/v1/blocks/%d/path?to=%d", height, to), tokenless: true, goal: decision.Fetch}.allowingStale()
+}
+
+func parsePath(reply *api.BlockPath) ([]ledger.Hash, error) {
+	path := make([]ledger.Hash, len(reply.Path))
+	for i, text := range reply.Path {
+		if err := path[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	return path, nil
 }
 
 // checkUnderFinal proves that a block is the highest final one, or in its history. The height alone would not do: signers who
@@ -126,13 +179,10 @@ func (c *Client) checkUnderFinal(ctx context.Context, height uint64, hash ledger
 	if height >= final.Height {
 		return rival
 	}
-	r := request{path: fmt.Sprintf("/v1/blocks/%d/path?to=%d", height, final.Height), tokenless: true, goal: decision.Fetch}
-	_, err := call(ctx, c, r, func(reply *api.BlockPath) error {
-		path := make([]ledger.Hash, len(reply.Path))
-		for i, text := range reply.Path {
-			if err := path[i].UnmarshalText([]byte(text)); err != nil {
-				return err
-			}
+	_, err := call(ctx, c, pathRequest(height, final.Height), func(reply *api.BlockPath) error {
+		path, err := parsePath(reply)
+		if err != nil {
+			return err
 		}
 		if ledger.CheckMerklePath(final.History, ledger.LeafHash(hash[:]), height, final.Height, path) != nil {
 			return rival

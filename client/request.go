@@ -90,6 +90,7 @@ func (r request) waiting(wait Status, hold time.Duration) request {
 
 // A stamp is what is known, apart from its body, of the state that a reply is from.
 type stamp struct {
+	gateway string
 	askedAt time.Time
 	token   string
 	stale   *api.Stale // nil if the gateway claims that the signers vouch for it
@@ -113,6 +114,7 @@ func (c *Client) ask(ctx context.Context, gateway string, r request, reply any) 
 // askStamped keeps the reply's token. It holds a proof back until the client has heard from every gateway who the signers are.
 func (c *Client) askStamped(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
 	s, err := c.exchangeFitting(ctx, gateway, r, reply)
+	s.gateway = gateway
 	c.keepToken(s.token)
 	if err == nil && r.proves {
 		err = c.survey.await(ctx, time.Since(s.askedAt)-r.extra)

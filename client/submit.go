@@ -260,16 +260,20 @@ func explain(outcomes []*Outcome, err error) {
 // settle waits for the confirmed transfers to reach a status. It fetches one receipt for each block, since
 // all of a block's transfers have the same status.
 func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
-	blocks := map[uint64][]*Outcome{}
+	blocks := map[ledger.Hash][]*Outcome{}
 	for _, o := range outcomes {
 		if o.Paid() && !o.Status.Reached(goal) {
-			blocks[o.Height] = append(blocks[o.Height], o)
+			blocks[o.BlockHash] = append(blocks[o.BlockHash], o)
 		}
 	}
+	var strays []*Outcome
 	for _, block := range blocks {
 		for misses := 0; ctx.Err() == nil && c.verifier.Err() == nil && !block[0].Status.Reached(goal); misses++ {
 			began := time.Now()
 			if receipt, err := c.receipt(ctx, block[0].ID, goal, request{tokenless: true}); err == nil {
+				if receipt.BlockHash != block[0].BlockHash { // signers have signed two chains, and this block may lack the rest
+					block, strays = block[:1], append(strays, block[1:]...)
+				}
 				for _, o := range block {
 					o.confirm(receipt)
 				}
@@ -278,6 +282,9 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 				c.moveOn(ctx, began, misses)
 			}
 		}
+	}
+	if len(strays) > 0 {
+		c.settle(ctx, strays, goal)
 	}
 }
 

@@ -594,6 +594,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [chain-1](bug-72e50e95-chain-1.md) | In a partition into halves, a gateway took `final` back. |
 | [chain-9](bug-72e50e95-chain-9.md) | A gateway with no base node said `anchored` after a reorg. |
 | [changes-6](bug-72e50e95-changes-6.md) | A refusal of the head or of a chunk was lost behind a slow body. |
+| [rival](bug-72e50e95-rival.md) | Clients called a rival of a proven final block final. |
 | [evidence](bug-72e50e95-evidence.md) | A damaged gateway's evidence convicted nobody. [Other suspicions about gateways](suspicions-about-gateways.md) have a page. |
 | [explorer-1](bug-72e50e95-explorer-1.md) | A gateway that had been paused blamed a healthy producer. |
 | [explorer-2](bug-72e50e95-explorer-2.md) | A reorg shrank as it left the picture. |

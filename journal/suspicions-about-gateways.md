@@ -35,9 +35,6 @@ Empty filters, a number in a batch, and the token of a refused stream had been m
 | A receipt that became final just before its signers retired can be refused, if miners dated blocks ahead. | The verdict is `retired`, and the receipt can be fetched again. Any allowance would be as long a time for retired keys to forge one. |
 | Once, btcd counted five confirmations for a final anchor, in the middle of a reorg. | It was not tried again. |
 
-## Open: a rival's anchor passes for final
+## A rival's anchor passed for final
 
-A client takes any certified block whose anchor is six deep for final, even beside another that it has proven final. Whoever holds 70% of the keys can post such an anchor, and show it through a gateway of its own.
-`TestARivalOfAFinalBlockIsNotFinalThoughItsAnchorIsBuried` shows it in Go, and is expected to fail. The TypeScript client has the same logic.
-
-With a path demanded for every receipt below the kept block, that test passes. That is a part of a fix: `Incoming`, `Blocks` and bundles need the same, and a higher block needs a path from the kept one. A client that has kept nothing cannot tell which anchor came first.
+That lead has [its own page](bug-72e50e95-rival.md).

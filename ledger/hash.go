@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -88,6 +89,30 @@ func CheckMerklePath(root, leaf Hash, index, count uint64, path []Hash) error {
 		proof[i] = tlog.Hash(sibling)
 	}
 	return tlog.CheckRecord(proof, int64(count), tlog.Hash(root), int64(index), tlog.Hash(leaf))
+}
+
+// CheckMerkleGrowth is CheckMerklePath, and also checks that earlier is the root of the leaves before that one, of which there
+// must be some. The path's left siblings cover just those.
+func CheckMerkleGrowth(earlier, root, leaf Hash, index, count uint64, path []Hash) error {
+	if err := CheckMerklePath(root, leaf, index, count, path); err != nil {
+		return err
+	}
+	var left []Hash // from the top down
+	at, size := int(index), int(count)
+	for _, sibling := range slices.Backward(path) {
+		if split := leftSize(size); at < split {
+			size = split
+		} else {
+			left, at, size = append(left, sibling), at-split, size-split
+		}
+	}
+	for i := len(left) - 2; i >= 0; i-- {
+		left[i] = Hash(tlog.NodeHash(tlog.Hash(left[i]), tlog.Hash(left[i+1])))
+	}
+	if len(left) == 0 || left[0] != earlier {
+		return fmt.Errorf("the first %d leaves are not those of the earlier tree", index)
+	}
+	return nil
 }
 
 // leftSize is the largest power of two below n.

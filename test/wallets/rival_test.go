@@ -13,7 +13,6 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -44,9 +43,6 @@ func buryingAnchors(genesis *ledger.Genesis) clienttest.Trick {
 
 // The base chain takes any anchor, so a rival's is buried as deep as the one that came first.
 func TestARivalOfAFinalBlockIsNotFinalThoughItsAnchorIsBuried(t *testing.T) {
-	if knownbug.Expect(t, "the rival passed for final") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

@@ -2,6 +2,7 @@
 
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
+import { UnlinkedError } from "./final.js";
 import { BUNDLE_TRANSFERS, compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
 import { reached } from "./outcome.js";
 import { BaseNodeError, type Prover } from "./prover.js";
@@ -18,13 +19,13 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
   async function* stocked(due: Entry[]): AsyncGenerator<Receipt[]> {
     try {
       for (let at = 0, blocks; (blocks = audit.stock.take(due.slice(at, at + BUNDLE_TRANSFERS))).length > 0;)
-        for await (const receipts of prover.settle(blocks, signal)) {
+        for await (const receipts of prover.settle(blocks, gateways.preferred, signal)) {
           if (!reached(receipts[0]!.status, wait)) return;
           at += receipts.length;
           yield receipts;
         }
     } catch (error) {
-      if (!(error instanceof BaseNodeError)) throw error; // the feed reports a failure that lasts
+      if (!(error instanceof BaseNodeError || error instanceof UnlinkedError)) throw error; // the feed reports a failure that lasts
     }
   }
 

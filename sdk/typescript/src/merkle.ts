@@ -21,15 +21,27 @@ export function merkleRoot(leaves: Uint8Array[]): Uint8Array {
   return nodeHash(merkleRoot(leaves.slice(0, split)), merkleRoot(leaves.slice(split)));
 }
 
-/** Whether leaf is number index of the count leaves under root. The path runs from the bottom up. */
-export function onPath(root: Uint8Array, leaf: Uint8Array, index: number, count: number, path: Uint8Array[]): boolean {
-  if (index >= count || !Number.isSafeInteger(count)) return false;
+/** For each step of a leaf's path, from the bottom up, whether it comes from the right. */
+function sidesOf(index: number, count: number): boolean[] {
   const isRight: boolean[] = [];
   while (count > 1) {
     const split = leftSize(count);
     isRight.unshift(index >= split);
     [index, count] = index >= split ? [index - split, count - split] : [index, split];
   }
+  return isRight;
+}
+
+/** The root of the leaves before number index, which is not 0, given its checked path. The left siblings cover just those. */
+export function rootBefore(index: number, count: number, path: Uint8Array[]): Uint8Array {
+  const isRight = sidesOf(index, count);
+  return path.filter((_, i) => isRight[i]).reduce((node, sibling) => nodeHash(sibling, node));
+}
+
+/** Whether leaf is number index of the count leaves under root. The path runs from the bottom up. */
+export function onPath(root: Uint8Array, leaf: Uint8Array, index: number, count: number, path: Uint8Array[]): boolean {
+  if (index >= count || !Number.isSafeInteger(count)) return false;
+  const isRight = sidesOf(index, count);
   const top = path.reduce((node, sibling, i) => (isRight[i] ? nodeHash(sibling, node) : nodeHash(node, sibling)), leaf);
   return path.length === isRight.length && equal(top, root);
 }

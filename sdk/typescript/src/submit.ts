@@ -149,13 +149,16 @@ async function decide(
 
 /** Waits for the confirmed transfers to reach a status. One receipt speaks for a whole block. */
 async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: AbortSignal): Promise<void> {
-  const blocks = new Map<number | undefined, Outcome[]>();
-  for (const o of outcomes) if (reached(o.status) && !reached(o.status, wait)) addTo(blocks, o.height, o);
-  for (const block of blocks.values()) {
+  const blocks = new Map<string | undefined, Outcome[]>();
+  for (const o of outcomes) if (reached(o.status) && !reached(o.status, wait)) addTo(blocks, o.blockHash, o);
+  const groups = [...blocks.values()];
+  for (const block of groups) {
     for (let misses = 0; !signal.aborted; misses++) {
       const began = performance.now();
       try {
         const receipt = await prover.receipt(block[0]!.id, { wait, tokenless: true }, signal);
+        // If signers have signed two chains, this block may lack the rest.
+        if (receipt.blockHash !== block[0]!.blockHash && block.length > 1) groups.push(block.splice(1));
         for (const outcome of block) confirm(outcome, receipt);
         if (reached(receipt.status, wait)) break;
       } catch (error) {

@@ -1,6 +1,7 @@
 // These share one healthy devnet. Each has an account of its own, and its own gateway to blame.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
@@ -362,6 +363,27 @@ describe("a client", () => {
       String(url).includes("/path?") ? Response.json({ path: [] }) : fetch(url, init);
     const misled = new Client({ ...config, signerCache, fetch: pathless });
     assert.equal((await misled.submit([older.transfer], { timeoutMs: 3000 }))[0]!.status, "pending");
+  });
+
+  promise("calls nothing final that is not on one chain with its final block", async (me, to) => {
+    const config = { gateways: [gateways[0]!], genesis, base: baseNode(devnet.base), patienceMs: 30_000 };
+    const { id } = await new Client(config)
+      .wallet(me)
+      .send({ to, amount: 5n }, { wait: "final", timeoutMs: PATIENCE_MS });
+    // The cache has another block 1, so the devnet's chain is the rival.
+    const block = Buffer.alloc(8 + 3 * 32).fill(1, 7, 40);
+    const saved = Buffer.concat([block, createHash("sha256").update(genesis.chainId, "hex").update(block).digest()]);
+    const save = async () => {};
+    const signerCache = { load: async () => undefined, save, final: { load: async () => saved, save } };
+    for (const read of [
+      (client: Client, signal: AbortSignal) => client.receipt(id, { wait: "final", signal }),
+      (client: Client, signal: AbortSignal) => client.incoming(to, { wait: "final", signal }).next(),
+    ]) {
+      const refused = new AbortController();
+      const onError = (error: unknown) => String(error).includes("on one chain") && refused.abort();
+      const given = await read(new Client({ ...config, signerCache, onError }), refused.signal).catch(() => undefined);
+      assert(refused.signal.aborted && (!given || ("done" in given && given.done)));
+    }
   });
 
   promise("looks below one gateway's hole though another has no history", async (me, to) => {
