@@ -14,4 +14,14 @@ The last two rows are shorter than their targets ask, and show no loss beyond th
 
 So a lone payment waits no longer, and a payout waits one more block, for the head of its [round](rounds.md). It also pays that head's fee.
 
+After the next fixes, the calm, the surge and the ceiling ran again in the same way. These are the p99 of each run, in order.
+
+| | 72e50e95 | 4cf510a2 |
+|---|---|---|
+| Calm | 2,079, 2,039 and 2,045 ms | 2,042, 2,047 and 2,038 ms |
+| Surge | 2,724, 2,486 and 2,695 ms | 2,478, 2,554 and **19,350 ms** |
+| Ceiling | 4,977, 2,654 and 10,609 ms | 2,652, 2,550 and 2,820 ms |
+
+Every audit was clean. In the bad surge 592,260 reads failed, and the load itself was 9 s late. In that third round both versions waited about 200 core-seconds for the host's processors, against 6 to 37 before. So starved cores may be the cause, but no trace shows it. The fix of [gateway-6](bug-72e50e95-gateway-6.md), which gives a connection its streams back, is the first thing to rule out.
+
 Each bug's own page names its other costs, which were not timed. The largest are that a cold start waits for the base node, and that adding a member takes about seven base blocks.

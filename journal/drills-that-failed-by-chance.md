@@ -1,6 +1,6 @@
 # Drills that failed by chance
 
-Each of these failed once, on 32 cores at a load average of 100 to 200.
+Each of these failed now and then, on 32 busy cores.
 
 | Test | What it said | Cause | Change |
 |---|---|---|---|
@@ -10,3 +10,8 @@ Each of these failed once, on 32 cores at a load average of 100 to 200.
 | `owed`, `hostile-anchors` | A gateway raised `archive_failing`. | In two separate networks, a write to the folder bucket passed its 10 s within half a second, and both alarms ended 5 s later. So the shared disk stalled, and the alarm was true. | None. |
 | `abuse` | A newcomer was not served through the proxy, and a gateway raised `archive_failing`. | Not traced. | None. |
 | `TestAProducersJunkDoesNotOutlastItsTurn` | Two hand-offs after the liar had gone. | [The lab's sockets held the junk](bug-72e50e95-chunks.md). | They hold about as little as a node asks of Linux. |
+| `TestABundleNamesNoHoleThatOnlyAProofMeets` | A bundle was served that should have been refused. | From reading: the archive's tasks ran while the test deleted a segment, and could keep or save its heads. The proof was then right. | The tasks stop meanwhile, and the test checks that the heads are lost. |
+| `TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall` | The first outlook was not empty. | It was empty only if the payment went into block 1, since a rate takes two blocks. | The test waits for a rate, and demands the right cause. |
+| `TestAnAuditFindsTheSameWithItsPastOnDisk` | 31 wrong balances, and not 32. | The audit drew its sample with replacement, and could miss an account. | It draws each account at most once. |
+| `lost-segment`, `abuse` | `archive_failing`, at a load average over 400. | Two networks raised it within a second of each other, twice, though no probed sync took over 1.7 s. Not traced. | None. |
+| `overload` | Wallets were refused 307 times, at the same load. | Not traced. Sleeps ran 3.9 s late. | None. |

@@ -135,11 +135,15 @@ func (v *versionIndex) at(position accountPosition, height uint64) (holding, boo
 
 // draw returns up to so many accounts that have changed. Up to half are from among the versions on disk.
 func (v *versionIndex) draw(count int) (drawn []accountPosition) {
-	runs := slices.Concat(v.older.runs[:]...)
-	for len(runs) > 0 && len(drawn) < count/2 {
-		firsts := runs[rand.IntN(len(runs))].firsts
-		drawn = append(drawn, accountPosition(binary.BigEndian.Uint64(firsts[rand.IntN(len(firsts))][:])))
+	for _, run := range slices.Concat(v.older.runs[:]...) {
+		for _, first := range run.firsts {
+			drawn = append(drawn, accountPosition(binary.BigEndian.Uint64(first[:])))
+		}
 	}
+	slices.Sort(drawn)
+	drawn = slices.Compact(drawn)
+	rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+	drawn = drawn[:min(len(drawn), count/2)]
 	for position := range v.recent.all() {
 		if drawn = append(drawn, position); len(drawn) == count {
 			break
