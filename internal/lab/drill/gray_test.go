@@ -7,13 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestBalancesCanBeReadThoughEveryGatewaysDiskCrawls(t *testing.T) {
+	withCrawlingDisks(t, "gateway")
+}
+
+// Its waits vary widely from run to run.
+func TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay(t *testing.T) {
+	knownbug.Rare(t)
+	withCrawlingDisks(t, "signer")
+}
+
+// withCrawlingDisks gives every node of a role syncs of 3 s, and demands that wallets wait under a minute.
+func withCrawlingDisks(t *testing.T, role string) {
 	if testing.Short() {
 		t.Skip("plays three minutes")
 	}
-	d := &Drill{Name: "crawling-disks", Script: func(r *Run) { r.slowDisks(r.all("gateway"), 3000, time.Minute) }}
+	d := &Drill{Name: "crawling-disks", Script: func(r *Run) { r.slowDisks(r.all(role), 3000, time.Minute) }}
 	devnettest.Simulate(t, func(t *testing.T) {
 		config := simulated(t, d, 1)
 		config.Load.Traffic.Rate, config.Load.Traffic.ReadRate = 2, 1
