@@ -760,6 +760,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-8](bug-72e50e95-tills-8.md) | Mending a url gave a removed address back to an earlier holder. |
 | [tills-9](bug-72e50e95-tills-9.md) | One gateway's wrong date closed `notify add`. |
 | [tills-10](bug-72e50e95-tills-10.md) | TypeScript's orders shared a memo. |
+| [Tests that got easier](tests-that-got-easier.md) | Which old demands are back, what they had hidden, and which tests are still looser. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |
 | [wallets-2](bug-72e50e95-wallets-2.md) | The guide's repair of a damaged last line erased a whole payout. |

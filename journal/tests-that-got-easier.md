@@ -10,7 +10,7 @@ The drill `overload`, a gateway's word, the slow link, the carrier and [three te
 | The attack `worst-of-one`, which had been given 10 s | **Restored.** It is among the others again, with their 9 s, and takes 8.5 s. That is one replay: no new search was run, so the known issues keep 9.3 s. |
 | Five saved attacks that were written over | **Restored,** as `*-earlier.json`. All are within their limits. |
 | The saved attacks under rule version 1 | **Restored, and it had hidden a regression.** 37 of 39 are within their old limits. `outsiders-3` and `outsiders-4` take 7.8 s, against 7 s. The likely cause is that version 1 [no longer passes bidders over](ring.md). No fix was tried. A test of the 7 s is expected to fail, and both are held to 8 s meanwhile. Three hostile standing producers reach 25.6 s, within the old 29 s, which the known issues had stopped saying. |
-| `TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay` | **Restored, outside CI,** since its p99 once ranged from 32 to 152 s. `QUILLWAY_SHOW_KNOWN_BUGS=1` runs it. It passed 3 of 3 runs, which is too few to trust. |
+| `TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay` | **Restored, outside CI,** since its p99 once ranged from 32 to 152 s. `QUILLWAY_SHOW_KNOWN_BUGS=1` runs it. It passed three runs of three, at 23.8 s, which is too few to trust. |
 
 ## The replaced drill `shipped-clients`
 
@@ -42,4 +42,4 @@ None of these was restored, for lack of time.
 ## Limits that had left the known issues
 
 We compared each version of that page from 82e19f7 to 72e50e95 with today's. Most rows that went have a fix in this journal, or a test that now passes. These had no fix, or only part of one, and are back:
-a gateway that does not say `cut_off`, a `send` that outlasts its timeout, the thinnest links, crawling disks at every signer, and hostile producers under rule version 1. Only the last was played again.
+a `send` that outlasts its timeout, the thinnest links, crawling disks at every signer, and hostile producers under rule version 1. Only the last was played again.

@@ -14,7 +14,7 @@ func TestBalancesCanBeReadThoughEveryGatewaysDiskCrawls(t *testing.T) {
 	withCrawlingDisks(t, "gateway")
 }
 
-// Its waits vary widely from run to run.
+// Its waits can vary widely with the scheduling.
 func TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay(t *testing.T) {
 	knownbug.Rare(t)
 	withCrawlingDisks(t, "signer")
