@@ -56,6 +56,12 @@ func TestWithoutABaseNodeAFastClockStopsNoBlocksAndExcusesNoneThatAreOld(t *test
 		"the clock is fast, and then blocks fall behind": {func(h uint64) time.Duration {
 			return time.Hour + time.Duration(max(h, cutOff)-cutOff)*time.Second
 		}, elected - 1, false},
+		"a winner held dates back, and then blocks fall behind": {func(h uint64) time.Duration {
+			if h < elected+3 {
+				return time.Hour
+			}
+			return time.Duration(h-elected) * time.Second
+		}, elected - 1, false},
 		"the dates catch up, and then blocks fall behind": {func(h uint64) time.Duration {
 			if h < cutOff {
 				return time.Hour
