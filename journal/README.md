@@ -509,6 +509,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [banks-7](bug-72e50e95-banks-7.md) | Replicas spent a batch's last money on heads. |
 | [blocks-1](bug-72e50e95-blocks-1.md) | After an outage, payments from shared accounts kept blocks tiny for a minute. |
 | [chain-4](bug-72e50e95-chain-4.md) | Slow clocks on 37.5% of the weight, with 25% down, stopped the chain. |
+| [statuses-3](bug-72e50e95-statuses-3.md) | With slow producers, stopping a right signer made dates old. |
 | [chain-7](bug-72e50e95-chain-7.md) | A dead signer's slow reading stayed with the producers for good. |
 | [chain-8](bug-72e50e95-chain-8.md) | A stopped signer's fast reading helped to date the chain an hour ahead. |
 | [chunks](bug-72e50e95-chunks.md) | Honest producers' chunks did not add up. |

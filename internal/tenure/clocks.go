@@ -64,7 +64,8 @@ func overSixtyPercent(weight, total uint64) bool { return 10*weight > 6*total }
 func moreThanMayLie(weight, total uint64) bool   { return 10*weight >= 4*total }
 
 // clockOffset returns the latest time that enough of the weight has reached, as an offset from this node's
-// clock. A signer that has reported nothing is taken to agree with that clock. So is one that is out of reach, if it counts.
+// clock. A signer that has reported nothing is taken to agree with that clock. One that is out of reach, if it counts,
+// has still reached what it reported, but holds no date back.
 //
 // A signer forgets old readings, or one from a clock that was once ahead could help liars for good. A producer keeps them,
 // since signers say no more once its dates suit them.
@@ -83,8 +84,11 @@ func (m *Machine) clockOffset(enough func(weight, total uint64) bool, absentCoun
 		if present || absentCount {
 			clocks[i].weight = s.Weight
 		}
-		if r, heard := m.clocks[s.Key]; present && heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
+		if r, heard := m.clocks[s.Key]; heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
 			clocks[i].offset = r.said.Add(m.now.Sub(r.heardAt)).Sub(m.now)
+		}
+		if !present {
+			clocks[i].offset = max(0, clocks[i].offset)
 		}
 	}
 	slices.SortFunc(clocks, func(a, b clock) int { return cmp.Compare(b.offset, a.offset) })

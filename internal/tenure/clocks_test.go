@@ -171,3 +171,16 @@ func TestAProducerDatesByTheSignersThatItReaches(t *testing.T) {
 		require.Equal(t, dated, asked[tenure.Seal](s)[0].ClockOffset, right)
 	}
 }
+
+// The producer and signer 1 are an hour slow. Signer 0 was right and has gone.
+func TestASlowProducerKeepsRightDatesWhenARightSignerGoes(t *testing.T) {
+	for right, dated := range map[uint64]time.Duration{40: time.Hour, 39: 0} {
+		s := newSubject(t, tenure.Producer, withWeights(25, 75-right, 20, right-20), withTipAhead(-time.Hour))
+		s.comeBack()
+		s.hearsClocks(time.Hour, 0, 2, 3)
+		s.step(tenure.Disconnected{Peer: s.signer(0)})
+		s.askForTurn(0, 1, 2, 3)
+		s.wait(blockInterval)
+		require.Equal(t, dated, asked[tenure.Seal](s)[0].ClockOffset, right)
+	}
+}

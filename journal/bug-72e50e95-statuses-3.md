@@ -1,0 +1,16 @@
+# With slow producers, stopping a right signer made dates old
+
+**Found by** a model that tested the fixes of statuses and dates, and wrote none of them. The fix of [chain-4](bug-72e50e95-chain-4.md) caused it.
+
+**How it showed.** The producers and one signer of four were an hour slow. When another signer stopped, dates stood still and wallets refused them.
+
+**Cause.** The producer dropped the stopped signer's reading, and took it to agree with its own slow clock.
+
+**Fix.** Toward the 60%, a signer that has gone has still reached what it reported. 40% within reach must have reached the date too.
+We did not count the absent as having reached every date: a fast half could then lead a right producer ahead.
+
+**Test.** `TestASlowProducerKeepsRightDatesWhenARightSignerGoes`, in internal/tenure.
+
+**Cost.** A signer that stops while it is fast counts toward the 60% too. A producer cannot tell the two cases apart.
+
+**What is left.** A slow producer that starts after the signer stopped has no reading of it, and gives old dates. It sees what a right producer sees beside a fast half.
