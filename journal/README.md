@@ -761,6 +761,21 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-8](bug-72e50e95-tills-8.md) | Mending a url gave a removed address back to an earlier holder. |
 | [tills-9](bug-72e50e95-tills-9.md) | One gateway's wrong date closed `notify add`. |
 | [tills-10](bug-72e50e95-tills-10.md) | TypeScript's orders shared a memo. |
+| [shops-8](bug-72e50e95-shops-8.md) | Open: `Incoming` waits in silence with another network's cursor. |
+| [shops-16](bug-72e50e95-shops-16.md) | Open: an order that is drafted again after a timeout is paid twice. |
+| [shops-17](bug-72e50e95-shops-17.md) | Open: two payouts that are joined in one file pay one again. |
+| [shops-19](bug-72e50e95-shops-19.md) | Open: one hung gateway makes `notify` fall behind quick blocks. |
+| [tills-1](bug-72e50e95-tills-1.md) | Open: the `cancel` that a payout advises is refused. |
+| [tills-2](bug-72e50e95-tills-2.md) | Open: a renamed payout pays a row that was made a note. |
+| [tills-14](bug-72e50e95-tills-14.md) | Open: a restore pays an order of an earlier release that was rejected. |
+| [tills-15](bug-72e50e95-tills-15.md) | Open: a restore of data alone pays an order that was rejected. |
+| [tills-16](bug-72e50e95-tills-16.md) | Open: a restore from before `Skip` credits what was skipped. |
+| [tills-17](bug-72e50e95-tills-17.md) | Open: a paid row is told as not paid. |
+| [statuses-1](bug-72e50e95-statuses-1.md) | Open: a gateway whose base node is stuck takes `final` back. |
+| [statuses-2](bug-72e50e95-statuses-2.md) | Open: slow clocks stop the chain while a quarter needs snapshots. |
+| [statuses-4](bug-72e50e95-statuses-4.md) | Open: a gateway that wakes calls a final payment confirmed. |
+| [statuses-5](bug-72e50e95-statuses-5.md) | Open: `quillway status` reports an outage while payments work. |
+| [statuses-6](bug-72e50e95-statuses-6.md) | Open: a gateway says `anchored` after a reorg. |
 | [Tests that got easier](tests-that-got-easier.md) | Which old demands are back, what they had hidden, and which tests are still looser. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |
