@@ -4,4 +4,4 @@
 - **How it shows:** After a refounding it gives no deposit and no error until the new chain is as long as the old.
 - **Cause,** by reading: A cursor names no chain, and one beyond the tip is waited for.
 - **Fix:** None has been tried.
-- **Test:** One in `client` is expected to fail.
+- **Test:** `TestACursorOfALongerChainIsRefused` is expected to fail.

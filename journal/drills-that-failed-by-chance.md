@@ -15,3 +15,4 @@ Each of these failed now and then, on 32 busy cores.
 | `TestAnAuditFindsTheSameWithItsPastOnDisk` | 31 wrong balances, and not 32. | The audit drew its sample with replacement, and could miss an account. | It draws each account at most once. |
 | `lost-segment`, `abuse` | `archive_failing`, at a load average over 400. | Two networks raised it within a second of each other, twice, though no probed sync took over 1.7 s. Not traced. | None. |
 | `overload` | Wallets were refused 307 times, at the same load. | Not traced. Sleeps ran 3.9 s late. | None. |
+| `TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo` | The link was not slow. | It began with 4 MiB of credit, so a snapshot needed 214 s, and not over four minutes. | It begins with none. Every demand stays. |

@@ -57,6 +57,7 @@ func TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo(t *testing.T) {
 				w.honest.Grow(blocksApart - 1)
 				server, n := w.snapshotter(w.honest.Height()).start(), w.holder(w.honest, 0)
 				link := &thinLink{pace: rate.NewLimiter(bytesPerSecond, 4<<20)}
+				link.pace.AllowN(time.Now(), link.pace.Burst()) // with that head start it would need under four minutes
 				honest := lacks(server.respond, kindRun, 1)
 				for _, signer := range w.honest.Genesis.Signers.Signers {
 					if n.linkAs(signer.Key, link.to(honest)); signer.Weight == 3 {
