@@ -22,6 +22,15 @@ After the next fixes, the calm, the surge and the ceiling ran again in the same 
 | Surge | 2,724, 2,486 and 2,695 ms | 2,478, 2,554 and **19,350 ms** |
 | Ceiling | 4,977, 2,654 and 10,609 ms | 2,652, 2,550 and 2,820 ms |
 
-Every audit was clean. In the bad surge 592,260 reads failed, and the load itself was 9 s late. In that third round both versions waited about 200 core-seconds for the host's processors, against 6 to 37 before. So starved cores may be the cause, but no trace shows it. The fix of [gateway-6](bug-72e50e95-gateway-6.md), which gives a connection its streams back, is the first thing to rule out.
+Every audit was clean. In the bad surge 592,260 reads failed, and the load itself was 9 s late. In that third round both versions waited about 200 core-seconds for the host's processors, against 6 to 37 before.
+
+We suspected the fix of [gateway-6](bug-72e50e95-gateway-6.md), which gives a connection its streams back. So the surge ran five more times for each version, alternately, on all 32 cores and then, with `taskset`, on 16.
+
+| The surge's p99 | 72e50e95 | 523b46c4 |
+|---|---|---|
+| 32 cores | 2,953, 2,421, 2,410, 2,386 and 2,445 ms | 2,431, 2,437, 2,746, 2,447 and 2,435 ms |
+| 16 cores | **10,576**, 4,383, **12,730**, 2,712 and 3,138 ms | 2,716, 2,808, 2,796, 3,006 and 2,668 ms |
+
+Every audit was clean. Short of cores, 72e50e95 failed as the bad surge did: about 800,000 reads were shed, and the load was over 4 s late. So that failure needs none of the fixes, and the newer code did not show it in ten runs. The bad run itself left no trace, so its cause is inferred.
 
 Each bug's own page names its other costs, which were not timed. The largest are that a cold start waits for the base node, and that adding a member takes about seven base blocks.
