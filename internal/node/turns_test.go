@@ -30,8 +30,11 @@ func TestOperatorsSeeWhoComplainedAndNotWhatAMandateClaims(t *testing.T) {
 		next := &ledger.Mandate{Turn: ledger.Turn{Attempt: 1000}, Ranking: ledger.Ranking{{}}, Cause: ledger.CauseEquivocated}
 		producer, gateway, n := ledger.Key{2}, c.gateway.key(), c.signers[0]
 		last := func(h *host) blame.Report { return h.FailedTurns()[len(h.FailedTurns())-1].Report }
+		synctest.Wait()
+		unseen := c.gateway.metrics.turns.WithLabelValues("unseen")
+		atTheStart := valueOf(t, unseen) // a producer resigns until it has caught up, and the gateway may not have seen why
 		c.gateway.ended(tenure.Ended{Next: next, Producer: producer})
-		require.EqualValues(t, 1, valueOf(t, c.gateway.metrics.turns.WithLabelValues("unseen")))
+		require.EqualValues(t, 1, valueOf(t, unseen)-atTheStart)
 
 		seen := blame.Report{Next: next.Turn, Producer: producer, Cause: ledger.CauseBacklog, Gateways: []ledger.Key{gateway}}
 		for i, believed := range []bool{false, true} { // a quarter of the weight may lie
