@@ -39,6 +39,23 @@ None of these was restored, for lack of time.
 | Three planted bugs | That the simulator and the pockets' fuzzer catch them. Direct tests do. |
 | `make test` | The heavy packages' short tests. CI runs them, and so does `make test-short`. |
 
+## Tests of 72e50e95 that are gone
+
+A model that wrote neither version read each of these beside its successor. None was run for this.
+
+| Gone | Its successor | Verdict |
+|---|---|---|
+| `TestAProducerDistrustsItsClockForOneTurnAtATime` | `TestAProducerThatWasOnceMisdatedMakesUpForALaterOutage` | The mechanism is gone. The successor demands its purpose: one bad turn does not spoil later dates. |
+| `TestAProducerThatDistrustsItsClockDoesNotMakeUpForOldDates` | `TestAProducerWhoseClockIsAheadDoesNotMakeUpForOldDates` | The same demands. The producer now learns of its clock from signers. |
+| `TestASealThatIsPutOffMovesItsDateUnlessTheClockIsInDoubt` | `TestASealThatIsPutOffMovesItsDateByTheSignersClocks` | Stricter: it demands the exact date. |
+| `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsAQuorumOfOthers` | `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsOtherWitnesses` | Stricter about forks, and looser about stops: the signer now waits for a liar. The known issues have that price. |
+| `TestAStoreCutShortByACrashKeepsItsWholeLines` | `TestAStoreCutShortByACrashKeepsItsWholeSaves` | Five cuts, where there was one. A torn save now goes whole. |
+| `TestAnOpeningBalanceThatCannotBeProvenIsNotFound` | `TestAnOpeningBalanceIsNotFoundOnlyIfTheGenesisLacksTheAccount` | The old one demanded a wrong `not_found`. Its other cases stay. |
+| `TestOnlyAGatewayMakesAKeyThatIsMissing` | `TestNoRoleMakesAKeyThatIsMissing` | The old one demanded the bug. |
+| `TestOnlyAServersOwnFailureMakesAnObjectUnreadable` | `TestOnlyAServersOwnFailureOrRefusalMakesAnObjectUnreadable` | The old one demanded that a 403 be overlooked. Its other cases stay. |
+| `TestOnlyNewKeepersAreRefusedForTheirBuckets` | `TestEveryChangeOfKeepersIsJudgedByTheirBuckets` | Two cases that were let through are now refused. |
+| `TestFloodsLeaveAProducerOwingAllThatItDid` | The drill `overload` | The drill now plays the same three parts, in the same order. |
+
 ## Limits that had left the known issues
 
 We compared each version of that page from 82e19f7 to 72e50e95 with today's. Most rows that went have a fix in this journal, or a test that now passes. These had no fix, or only part of one, and are back:
