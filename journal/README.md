@@ -771,11 +771,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-15](bug-72e50e95-tills-15.md) | Open: a restore of data alone pays an order that was rejected. |
 | [tills-16](bug-72e50e95-tills-16.md) | Open: a restore from before `Skip` credits what was skipped. |
 | [tills-17](bug-72e50e95-tills-17.md) | Open: a paid row is told as not paid. |
-| [statuses-1](bug-72e50e95-statuses-1.md) | Open: a gateway whose base node is stuck takes `final` back. |
+| [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
 | [statuses-2](bug-72e50e95-statuses-2.md) | Open: slow clocks stop the chain while a quarter needs snapshots. |
-| [statuses-4](bug-72e50e95-statuses-4.md) | Open: a gateway that wakes calls a final payment confirmed. |
-| [statuses-5](bug-72e50e95-statuses-5.md) | Open: `quillway status` reports an outage while payments work. |
-| [statuses-6](bug-72e50e95-statuses-6.md) | Open: a gateway says `anchored` after a reorg. |
+| [statuses-4](bug-72e50e95-statuses-4.md) | A gateway that woke called a final payment confirmed. |
+| [statuses-5](bug-72e50e95-statuses-5.md) | `quillway status` reported an outage while payments worked. |
+| [statuses-6](bug-72e50e95-statuses-6.md) | A gateway said `anchored` after a reorg. |
 | [Tests that got easier](tests-that-got-easier.md) | Which old demands are back, what they had hidden, and which tests are still looser. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |

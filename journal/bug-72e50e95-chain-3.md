@@ -8,8 +8,10 @@
 
 **Fix.** While that node fails, or has been silent for 7.5 s, one signer's higher status is enough for `behind`, and ends streams. The gateway stays ready, and confirms new payments, or one liar could stop all payments whenever the base chain is down.
 
-**What is left.** If no signer that the gateway hears has the base chain, it cannot tell that from a base chain that has stopped for all. To refuse then would take every receipt away in each outage of the base node. Asking the other gateways would narrow this, and was not tried.
+**That fix was too narrow.** It named the cases in which to refuse, and a tester found three more: statuses-1, -4 and -6. It also missed a partition that leaves only another gateway with the base chain. The rule now names the one case in which to answer: a quorum and every other listed gateway say that the status cannot have changed (`internal/standing/blind.go`). Gateways already answered such questions, so no frame changed.
 
-**Test.** `TestOneSignersStatusesCountOnlyAtAGatewayThatCannotLookForItself`, `TestAGatewayWithNoBaseNodeGivesNoStatusThatMayHaveRisenElsewhere`, `TestOneLiarHoldsUpNoNewPaymentWhileTheBaseNodeIsDown`.
+**What is left.** An unlisted gateway may be the only node with the base chain. To the others that is a base chain that has stopped for all. Refusing then too would be the simplest rule, but every outage of the base node would take away all new receipts, histories and streams.
 
-**Cost.** While a gateway's base node is down, one lying signer can make it refuse statuses below `final`, for transfers that are sent again too.
+**Test.** `TestABlindGatewayGivesAStatusOnlyWhileEverybodySaysThatItStands`, `TestOneSignersStatusesCountOnlyAtAGatewayThatCannotLookForItself`, `TestAGatewayWithNoBaseNodeGivesNoStatusThatMayHaveRisenElsewhere`, `TestOneLiarHoldsUpNoNewPaymentWhileTheBaseNodeIsDown`.
+
+**Cost.** While a gateway's base node is down, one liar, or one listed gateway that is down, can make it refuse statuses below `final`, for transfers that are sent again too.

@@ -1,7 +1,10 @@
-# Open: a gateway whose base node is stuck takes `final` back
+# A gateway whose base node was stuck took `final` back
 
 - **Found by** a model that tested the gateways' statuses and the clocks, and wrote none of them.
-- **How it shows:** It says `anchored` of a payment that another gateway called final.
-- **Cause,** by reading: `BaseLost` covers only a base node that fails or is silent.
-- **Fix:** None has been tried.
-- **Test:** `make open-bugs BUG=statuses-1`.
+- **How it showed:** It shared a base node that had lost its peers with three of four signers. Twenty base intervals after another gateway said `final`, it said `anchored`.
+- **Cause:** A base node counted as lost only if it failed or was silent.
+- **Fix:** It also counts as lost once its tip is six intervals old, as it does for signers. A simulator that signs its tips is exempt.
+- **Test:** `TestAGatewayWhoseBaseNodeHasLongStoodStillTakesItForLost`.
+- **Cost:** While the base chain is that slow, the costs of [chain-3](bug-72e50e95-chain-3.md) apply.
+
+**Open: the first six intervals.** `TestOneSignersBaseBlockShowsThatABaseNodeIsStuck` is expected to fail. Until then the one signer that has read further looks like a liar beside a slow base chain. A shorter limit would let a liar deny statuses more often: a Bitcoin tip is over one interval old 37% of the time, over two 14%, and over six 0.25%. Signers could prove their word with the next base header. That needs a new frame, and was not built.

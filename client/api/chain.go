@@ -16,7 +16,7 @@ type Status struct {
 	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus three quarters of the slack."`
 	Halted            bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
 	CutOff            bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
-	BaseLags          bool    `json:"base_lags,omitempty" doc:"The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another."`
+	BaseLags          bool    `json:"base_lags,omitempty" doc:"Others have read more of the base chain, or may have, so more may be anchored and final than this gateway shows. Ask another."`
 	MissingSigners    []int   `json:"missing_signers,omitempty" nullable:"false" doc:"The indexes of the signers that have not told this gateway for 4 s that they can vote. Nothing proves it."`
 	Alarms            []Alarm `json:"alarms" nullable:"false" doc:"Empty while all is well."`
 	Gateway           string  `json:"gateway,omitempty" doc:"This gateway's key, by which the settings may list it. Nothing proves it."`

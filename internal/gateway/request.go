@@ -73,6 +73,7 @@ type request struct {
 
 	allowStale bool       // its client takes an answer that too few signers vouch for
 	stale      *api.Stale // is set if it gets one
+	outdated   bool       // only for its statuses: the signers vouch for the gateway's blocks
 
 	wantsBytes bool // its client takes a proof as api.AttachedType
 

@@ -18,19 +18,16 @@ func (req *request) mayHaveShownMore(l *lookup) bool {
 	return !req.tokenSuffices() && l.entry != nil && l.entry.Place.Height() > req.now().finalHeight()
 }
 
-// tokenSuffices is false with no token, and at a gateway whose base chain lags, which may have given that token itself.
-func (req *request) tokenSuffices() bool {
-	view := req.standing()
-	return req.hasToken && !view.BaseLags && !view.BaseLost
-}
+// tokenSuffices is false with no token, and at a gateway that is not reading the base chain, which may have given that token itself.
+func (req *request) tokenSuffices() bool { return req.hasToken && !req.standing().Blind }
 
 // awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if signers show it
 // to have a higher status, if its status may have risen during a cut, or if it would be pending while they have blocks that the
 // gateway could not fetch in time.
 //
-// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here. One signer's word
-// counts only for blocks up to the height at which the request began, so that a liar holds up no new payment.
-func (req *request) awaitSettledTransfers(lookups []*lookup, height uint64) {
+// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here. A blind gateway doubts
+// only the blocks up to old, which may have been confirmed before the request came, so that a liar holds up no new payment.
+func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	mayRise := func(l *lookup) bool { return l.open() || req.mayHaveShownMore(l) }
 	if req.tokenSuffices() || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
 		return
@@ -48,7 +45,7 @@ func (req *request) awaitSettledTransfers(lookups []*lookup, height uint64) {
 	for _, l := range lookups {
 		req.advance(l)
 		inDoubt := req.hasHigherStatusElsewhere(l) || !heard && req.now().cutOff && req.mayHaveShownMore(l)
-		if l.refusal == nil && (inDoubt || req.mayHaveChangedUnseen(l, height)) {
+		if l.refusal == nil && (inDoubt || req.mayHaveChangedUnseen(l, old)) {
 			if err := req.require(standing.Need{Statuses: blockOf(l)}, time.Until(givesUp)); err != nil {
 				l.refusal = problem(err)
 			}
@@ -67,7 +64,7 @@ func (req *request) hasHigherStatusElsewhere(l *lookup) bool {
 
 func (req *request) mayHaveChangedUnseen(l *lookup, upTo uint64) bool {
 	return l.entry != nil && l.entry.Place.Height() <= upTo &&
-		req.standing().MayHaveChangedUnseen(time.Now(), standing.Need{Statuses: blockOf(l)}, req.now().progress())
+		req.standing().MayHaveChangedUnseen(time.Now(), standing.Need{Came: req.raw.Began, HasToken: req.hasToken, Statuses: blockOf(l)}, req.now().progress())
 }
 
 func blockOf(l *lookup) standing.Heights {

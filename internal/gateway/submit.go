@@ -49,6 +49,7 @@ type submission struct {
 	takesShort   bool // api.ShortReceiptType
 	knownSigners string
 	height       uint64 // of the chain when the request came
+	old          uint64 // no higher block had been confirmed by then, but for the last moments
 }
 
 func (req *request) submit(_ string, query url.Values) front.Result {
@@ -79,7 +80,10 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 			return s.refuse(errOverloaded)
 		}
 	}
-	s.height = s.chain.Tip().Height
+	current := s.standing().Current(s.raw.Began)
+	if s.height, s.old = s.chain.Tip().Height, chain.MaxHeight; current {
+		s.old = s.height
+	}
 	switch l := s.parse(lone); {
 	case !l.open() || l.isLeg() || !s.resolveInMemory(l):
 	case l.open():
@@ -279,7 +283,7 @@ func outboxRefusal(err error, settings *ledger.Settings, t ledger.Transfer) *api
 func (s *submission) wait(lookups []*lookup) front.Result {
 	s.reconsider(lookups, s.height)
 	return s.await(s.goal, lookups, func() (any, error) {
-		s.awaitSettledTransfers(lookups, s.height)
+		s.awaitSettledTransfers(lookups, s.old)
 		if len(lookups) > 0 {
 			s.countWallet(lookups[0])
 		}

@@ -280,13 +280,38 @@ func TestAGatewayThatLagsOnTheBaseChainShowsNoAnchorThatSignersHaveLost(t *testi
 	s.seal(paid)
 	s.anchor(1)
 	s.settle().eventually(func() bool { return s.now().status(1) == api.Anchored })
-	s.anchored.Store(1)
-	s.baseLate.Store(true)
 	shown := s.about(paid, "")
 	require.Equal(t, api.Anchored, as[api.Transfer](shown).Status)
-	require.False(t, s.saysNoNewsAfter("", func(s *site) { s.anchored.Store(0) }))
+	require.False(t, s.saysNoNewsAfter("", func(s *site) { s.baseLate.Store(true) }))
 	for _, seen := range []string{"", shown.seen} {
 		require.Equal(t, api.CodeBehind, s.about(paid, "?wait=anchored", seen).Code)
 		require.Equal(t, api.CodeBehind, s.send(paid, "", seen).Code)
 	}
+}
+
+func TestABlockThatAGatewayFetchesAsItWakesIsNotTakenForANewOne(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.baseLost.Store(true)
+	s.claimed.Store(1)
+	s.vouchedAt.Store(new(time.Now().Add(-time.Hour)))
+	paid := s.pay(0, 1, 0)
+	reply := later(func() answer { return s.send(paid, longWait) })
+	s.awaitWaiters(1)
+	s.vouchedAt.Store(nil)
+	s.seal(paid)
+	require.Equal(t, api.CodeBehind, reply().Code)
+}
+
+func TestTheStatusTellsALostBaseNodeFromAnOutageOfSigners(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.seal()
+	s.settle().baseLost.Store(true)
+	baseLags := func() bool { return as[api.Status](s.get(allowingStale("/v1/status"))).BaseLags }
+	require.False(t, baseLags(), "nobody has read further")
+	s.claimed.Store(1)
+	require.True(t, baseLags())
+	s.unsure.Store(true)
+	require.False(t, baseLags(), "that no quorum vouches matters more")
 }

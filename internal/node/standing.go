@@ -87,9 +87,16 @@ func (n *Node) gatewayFacts() standing.GatewayFacts {
 	facts := n.facts()
 	return standing.GatewayFacts{
 		Facts: facts, InOffice: n.tracker.InOffice(facts.Tip), AnchorAbove: n.tracker.View().HasAnchorAbove(facts.Tip.Height),
-		Connected: n.network.Connected(), Waits: n.waits(),
-		BaseLost: n.base.Failing() != nil || time.Since(n.base.ReadAt()) > base.MaxTipWait+standing.MaxStaleness,
+		Connected: n.network.Connected(), Waits: n.waits(), BaseLost: n.hasLostBase(facts.Tip),
 	}
+}
+
+// hasLostBase reports whether the base node fails, is silent, or has stood still as one does that has lost its peers.
+// A simulator that signs its tips has no peers to lose.
+func (n *Node) hasLostBase(tip *ledger.Tip) bool {
+	mayLag := n.base.MayLag() || tip.Settings.Additions().Simulator == ledger.Key{}
+	return n.base.Failing() != nil || time.Since(n.base.ReadAt()) > base.MaxTipWait+standing.MaxStaleness ||
+		mayLag && n.base.TipAge() > ledger.FinalDepth*tip.Genesis.BaseInterval()
 }
 
 func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {

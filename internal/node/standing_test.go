@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -265,4 +266,49 @@ func TestAGatewayThatRestartsAnswersOnlyOnceItHasReadTheBaseChain(t *testing.T) 
 		down.Store(false)
 		c.confirm(1)
 	})
+}
+
+// A stuckSource is a base node that has lost its peers. It answers, but always with one tip.
+type stuckSource struct {
+	base.Source
+	height uint64
+	tip    ledger.Hash
+}
+
+func (s stuckSource) Tip(_ context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	if known == s.tip {
+		time.Sleep(time.Second)
+	}
+	return s.height, s.tip, nil
+}
+
+// noticesAStuckBaseNode reports whether a gateway does so within some base intervals, if most of the weight shares that node.
+func noticesAStuckBaseNode(t *testing.T, intervals time.Duration) (noticed bool) {
+	synctest.Test(t, func(t *testing.T) {
+		const baseInterval = 3 * time.Second
+		c := newClusterWith(t, func(g *ledger.Genesis) { g.Base.IntervalMillis = uint64(baseInterval.Milliseconds()) }, 25, 75)
+		end, source := time.Now().Add(intervals*baseInterval), c.gateway.config.Source
+		height, tip, err := source.Tip(t.Context(), ledger.Hash{})
+		require.NoError(t, err)
+		c.gateway.config.Source, c.signers[1].config.Source = stuckSource{source, height, tip}, stuckSource{source, height, tip}
+		c.start()
+		c.confirm(0)
+		require.NoError(t, c.baseChain.Mine(t.Context()))
+		time.Sleep(time.Until(end))
+		view, _ := c.gateway.Standing()
+		noticed = view.Blind
+	})
+	return noticed
+}
+
+func TestAGatewayWhoseBaseNodeHasLongStoodStillTakesItForLost(t *testing.T) {
+	require.True(t, noticesAStuckBaseNode(t, ledger.FinalDepth+1))
+}
+
+func TestOneSignersBaseBlockShowsThatABaseNodeIsStuck(t *testing.T) {
+	const symptom = "the gateway still trusts its base node"
+	if knownbug.Expect(t, symptom) {
+		return
+	}
+	require.True(t, noticesAStuckBaseNode(t, 3), symptom)
 }

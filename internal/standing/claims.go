@@ -23,12 +23,20 @@ type claim struct {
 func (c claim) isCoveredBy(tip *ledger.Tip) bool { return max(c.Height, c.signed) <= tip.Height }
 
 // claims has for each signer, oldest first, the last claim that the gateway's tip covers and those that it does not.
+// Other gateways' claims are there too, but only the last of each is read.
 type claims map[ledger.Key][]claim
 
-// hasAnswered reports whether a signer has answered a question that was asked at a time or later.
-func (c claims) hasAnswered(signer ledger.Key, askedAt time.Time) bool {
-	list := c[signer]
-	return len(list) > 0 && !list[len(list)-1].last.Before(askedAt)
+// last returns a member's newest claim, or the zero claim.
+func (c claims) last(member ledger.Key) (none claim) {
+	if list := c[member]; len(list) > 0 {
+		return list[len(list)-1]
+	}
+	return none
+}
+
+// hasAnswered reports whether a member has answered a question that was asked at a time or later.
+func (c claims) hasAnswered(member ledger.Key, askedAt time.Time) bool {
+	return !c.last(member).last.Before(askedAt)
 }
 
 func (c claims) add(signer ledger.Key, report Report, askedAt, now time.Time) {
@@ -103,17 +111,6 @@ func (t tally) progress() Progress {
 		Final:    reached(func(c claim) uint64 { return c.Final }),
 		Base:     reached(func(c claim) uint64 { return c.Base }),
 	}
-}
-
-// statusesBeyond returns the most that any signer calls anchored and final, of those that have read beyond a base height.
-func (t tally) statusesBeyond(base uint64) (most Progress) {
-	for _, list := range t.claims {
-		if last := len(list) - 1; last >= 0 && list[last].Base > base {
-			most.Anchored, most.Final = max(most.Anchored, list[last].Anchored), max(most.Final, list[last].Final)
-			most.Base = max(most.Base, list[last].Base)
-		}
-	}
-	return most
 }
 
 // quorumIsLongAhead reports whether a quorum has had a block above the tip for maxLag.

@@ -42,7 +42,7 @@ type GatewayFacts struct {
 	Facts
 	InOffice    bool         // the base chain shows that the tip's signers have not retired
 	AnchorAbove bool         // the base chain has the certificate of a block above the tip
-	BaseLost    bool         // its base node fails, or is silent
+	BaseLost    bool         // its base node fails, is silent, or seems to have lost its peers
 	Connected   []ledger.Key // members first, and then strangers, oldest link first
 	Waits
 }

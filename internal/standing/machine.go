@@ -54,6 +54,7 @@ type Machine struct {
 
 	tickAt        time.Time // when the next tick is due
 	staleTicks    int       // since the gateway was last current
+	blindTicks    int       // since it last could read the base chain
 	weighedAt     time.Time
 	unweighed     bool      // an answer has come since
 	baseLateSince time.Time // zero unless signers have read more of the base chain
@@ -80,6 +81,7 @@ func (m *Machine) Wake() time.Time {
 		wake = earlier(wake, m.relay.askedAt.Add(gap))
 	}
 	readsWait := m.view.VouchedAt.Before(m.survey.wantedAt) || !m.view.Current(m.weighedAt)
+	readsWait = readsWait || m.view.Blind && m.view.ComparedAt.Before(m.survey.wantedAt)
 	if m.unweighed && readsWait {
 		wake = earlier(wake, m.weighedAt.Add(weighGap))
 	}
@@ -90,6 +92,9 @@ func (m *Machine) Wake() time.Time {
 func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 	if !facts.BlockAt.Equal(m.facts.BlockAt) && !facts.KeptWaiting { // a block has come, and it leaves nothing behind
 		m.reach.cutOff = false
+	}
+	if facts.Base != m.facts.Base {
+		m.view.Doubted = 0
 	}
 	m.facts = facts
 	before := m.view.Elsewhere
@@ -104,6 +109,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 		m.findRoute(now, calm)
 		m.view.Missing = m.missing(now)
 		m.staleTicks++
+		m.blindTicks++
 	}
 	out.Sends = append(out.Sends, m.askForReads(now)...)
 	out.Sends = append(out.Sends, m.askForOthers(now)...)
@@ -142,9 +148,7 @@ func (m *Machine) weigh(now time.Time) {
 		m.baseLateSince = now
 	}
 	v.BaseLags = !m.baseLateSince.IsZero() && now.Sub(m.baseLateSince) > maxLag
-	if v.BaseLost, v.Claimed = f.BaseLost, (Progress{}); f.BaseLost {
-		v.Claimed = said.statusesBeyond(f.Base)
-	}
+	m.compare(now)
 
 	// Two quorums share more weight than may lie. So if a block above the tip had been confirmed, one of those who vouch
 	// would have signed it, and would say so. That holds only for signers in office: retired keys can vouch for anything.

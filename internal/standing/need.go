@@ -43,8 +43,8 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 		return Unheard
 	}
 	switch vouched := !v.VouchedAt.Before(need.Came); {
-	// A token excuses only a base block that is a moment late. A gateway whose base chain lags may have given that token itself.
-	case v.HasHigherStatus(need.Statuses, shown) && (v.BaseLags || !need.HasToken):
+	// A token excuses only a base block that is a moment late. A blind gateway may have given that token itself.
+	case v.HasHigherStatus(need.Statuses, shown) && !need.HasToken:
 		return Outdated
 	case v.MayHaveChangedUnseen(now, need, shown):
 		return Outdated
@@ -66,21 +66,6 @@ func (v *View) IsFreshFor(now time.Time, need Need) bool {
 // HasHigherStatus reports whether more signers than may lie give one of some blocks a higher status than the gateway shows.
 func (v *View) HasHigherStatus(of Heights, shown Progress) bool {
 	return shown.Lacks(of, v.Elsewhere)
-}
-
-// MayHaveChangedUnseen reports whether a gateway that is not reading the base chain must doubt a status: one signer gives a higher
-// one, or those who have read further lack its anchor, or no quorum is heard. If a quorum has no more, the base chain has probably
-// stopped for all. A token does not help, since the gateway may have given it itself.
-func (v *View) MayHaveChangedUnseen(now time.Time, need Need, shown Progress) bool {
-	if v.BaseLost && !v.IsFreshFor(now, need) {
-		return shown.Lacks(need.Statuses, Progress{Final: shown.Height})
-	}
-	further := v.Claimed
-	if v.BaseLags {
-		further = v.Elsewhere
-	}
-	further.Final = max(further.Final, shown.Final)
-	return shown.Lacks(need.Statuses, v.Claimed) || v.MissesBase() && further.Lacks(need.Statuses, shown)
 }
 
 // Lacks reports whether another's progress gives one of some blocks a higher status.

@@ -35,7 +35,7 @@ func TestTheRuleForReads(t *testing.T) {
 		"a block is anchored everywhere":        {further, block(16), Met},
 		"a block is anchored only elsewhere":    {further, block(25), Outdated},
 		"a token waits for no base block":       {further, statusesWithToken, Met},
-		"but excuses no lost base node":         {View{VouchedAt: after, Elsewhere: further.Elsewhere, BaseLags: true}, statusesWithToken, Outdated},
+		"but excuses no lost base node":         {View{VouchedAt: after, Elsewhere: further.Elsewhere, Blindness: Blindness{Blind: true, ComparedAt: after, Doubted: 25}}, statusesWithToken, Outdated},
 		"a block is anchored nowhere":           {further, block(26), Met},
 	} {
 		c.need.Came = came

@@ -82,6 +82,7 @@ func (m *Machine) askAtTick(now time.Time, calm bool) []Send {
 }
 
 // ask begins a round, for all the signers or for none, and for each other signer or known gateway that is due.
+// A blind gateway asks the other gateways whenever it asks the signers.
 func (m *Machine) ask(now time.Time, allSigners bool, isDue func(peer ledger.Key, signer bool) bool) (sends []Send) {
 	s, tip := &m.survey, m.facts.Tip
 	var asked, gateways, helpers []ledger.Key
@@ -91,7 +92,7 @@ func (m *Machine) ask(now time.Time, allSigners bool, isDue func(peer ledger.Key
 		if gateway {
 			gateways = append(gateways, peer)
 		}
-		if signer && allSigners || (signer || gateway) && isDue(peer, signer) {
+		if (signer || gateway && m.view.Blind) && allSigners || (signer || gateway) && isDue(peer, signer) {
 			asked = append(asked, peer)
 		}
 	}
@@ -152,6 +153,10 @@ func (m *Machine) hear(now time.Time, from ledger.Key, a *Answer) {
 	_, signer := m.facts.Tip.Signers.Index(author)
 	if a.Signed == nil && (signer || m.config.Knows(m.facts.Tip, from)) {
 		m.reach.reports[from] = heardReport{a.Report, now}
+		if !signer && !m.claims.hasAnswered(from, r.askedAt) {
+			m.claims.add(from, a.Report, r.askedAt, now)
+			m.unweighed = true
+		}
 	}
 	if a.Signed == nil && signer && !a.CatchingUp {
 		m.survey.heardAt[from] = now

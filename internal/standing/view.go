@@ -21,16 +21,13 @@ type View struct {
 
 	// Elsewhere is what more signers than may lie say that they have. Anchored is 0 unless they also have more of the base chain.
 	Elsewhere Progress
-	// Claimed is the most that any one signer with more of the base chain calls anchored and final. A liar can choose it,
-	// so it is zero unless BaseLost, when the gateway cannot look for itself.
-	Claimed Progress
+	Blindness
 
 	Lapsed   bool       // it is not current, and has asked the signers in vain, so a read need not wait for them
 	PassedBy bool       // blocks come though it is not current, so other gateways probably are
 	CutOff   bool       // the chain may well be going on without the gateway, so its wallets should pay elsewhere
 	Lagging  bool       // it is CutOff because it takes blocks in more slowly than they come
 	BaseLags bool       // signers have long had more of the base chain, as when the gateway's base node is down
-	BaseLost bool       // its base node fails, or is silent. So may most signers', and then it does not seem to lag.
 	Missing  Signers    // of the tip's set, those that do not answer or cannot vote
 	Detour   ledger.Key // another gateway that is to get this one's transfers, if any
 }
@@ -43,9 +40,6 @@ func (v *View) Current(now time.Time) bool { return isWithin(now, v.VouchedAt, M
 func (v *View) Unvouched(now time.Time) bool {
 	return !v.Current(now) && (v.PassedBy || !v.isLevel(now))
 }
-
-// MissesBase reports whether there are base blocks that the gateway is not about to read, by the word of any signer.
-func (v *View) MissesBase() bool { return v.Claimed != Progress{} || v.BaseLags }
 
 // isLevel reports whether the chain waits for signers that have no more than the gateway.
 func (v *View) isLevel(now time.Time) bool { return isWithin(now, v.LevelAt, MaxStaleness) }

@@ -1126,7 +1126,7 @@ export interface components {
             backlog_ms: number;
             /** @description The tip of the base chain's heaviest fork. */
             base: components["schemas"]["BaseTip"];
-            /** @description The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another. */
+            /** @description Others have read more of the base chain, or may have, so more may be anchored and final than this gateway shows. Ask another. */
             base_lags?: boolean;
             /**
              * Format: int64
