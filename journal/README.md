@@ -513,7 +513,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [chain-7](bug-72e50e95-chain-7.md) | A dead signer's slow reading stayed with the producers for good. |
 | [chain-8](bug-72e50e95-chain-8.md) | A stopped signer's fast reading helped to date the chain an hour ahead. |
 | [chunks](bug-72e50e95-chunks.md) | Honest producers' chunks did not add up. |
-| [chain-5](bug-72e50e95-chain-5.md) | After dates were ahead, a receipt that was buried after its signers retired still verifies. |
+| [chain-5](bug-72e50e95-chain-5.md) | After dates were ahead, a receipt that was buried after its signers retired still verified. |
 | [chain-6](bug-72e50e95-chain-6.md) | A change never came if `submit` ended before its notice was signed. |
 | [clients-1](bug-72e50e95-clients-1.md) | A restored file store paid a confirmed ref again. |
 | [clients-2](bug-72e50e95-clients-2.md) | One lost payment stranded all later ones, if deadlines were short. |

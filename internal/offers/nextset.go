@@ -26,7 +26,7 @@ const (
 // couldSign reports whether those that an offer waits for say, now, that they could go on after the switch. Their word
 // is enough: they have been approved, and could as well stop a moment later.
 func (b *Book) couldSign(ctx context.Context, o *offer) bool {
-	if o.adds && !b.noticeIsFinal() {
+	if o.adds && !b.noticeIsFinal() || o.change.Signers != nil && isDatedAhead(b.Chain.Tip()) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, nextSetPatience)
@@ -41,6 +41,12 @@ func (b *Book) couldSign(ctx context.Context, o *offer) bool {
 		}
 	}
 	return o.next == nil || b.enoughAreReady(ctx, o.next.Signers, o.change, o.next.IsQuorum)
+}
+
+// isDatedAhead reports whether signers who retired now would have time to bury a forged anchor before their last block's date.
+// Wallets believe them about whatever was final by that date.
+func isDatedAhead(tip *ledger.Tip) bool {
+	return time.Until(tip.Time()) > max(ledger.FinalDepth*tip.Genesis.BaseInterval(), 2*tenure.DefaultTiming.Drift)
 }
 
 // noticeIsFinal reports whether the switch that named those who are joining is final. It goes by the depth on the present

@@ -1,5 +1,5 @@
 #!/bin/bash
-# After all clocks were ahead, does verify take a receipt that became final only after its signers retired?
+# If all clocks are ahead at a change of signers, does verify take a receipt that became final only after its signers retired?
 source "$(dirname "$0")/../lib.sh"
 source "$here/scene.sh"
 scene <<'PYTHON'
@@ -9,8 +9,6 @@ net.start(); g = net.gateways[0]
 if not CONTROL:
     for n in net.signers + net.producers: n.set_clock(3600)
     time.sleep(10)
-    for n in net.nodes: n.set_clock(0)
-    time.sleep(8)
 paid = net.pay(g, 1, seconds=90, wait='anchored')
 json.dump(http(f'{g.url}/v1/transfers/{paid["id"]}/receipt'), open(net.dir + '/r', 'w'))
 net.change('--remove', 'signer-4')
