@@ -6,8 +6,10 @@
 
 **Cause.** Gateways deny that account, and nothing proves that an account is absent.
 
-**Fix.** Given up. Believing the denial while the supply is the genesis's made the script hold. But lying gateways could then count a founding issuer's money as circulating, which `TestMoney` caught. The error now says to pay the issuer once.
+**Fix.** `genesis` gives such an issuer an empty account, whose balance can be proven. Checking a genesis against its rows takes one with that account or without.
 
-**Test.** None fails, since `unknown` is true.
+**What failed.** Believing the denial while the supply is the genesis's made the script hold. But lying gateways could then count a founding issuer's money as circulating, which `TestMoney` caught. Accounts are in no order, so a proof of absence would be the whole state.
 
-**Cost.** It is open.
+**Test.** `TestAnIssuerWithNoRowIsFoundedWithAnAccount`.
+
+**Cost.** A network that is already founded still gets `unknown`, which is true, and an error that says to pay the issuer once. An earlier release cannot check such a new genesis against its rows.

@@ -45,7 +45,8 @@ type Balances struct {
 
 // convert reads the CSV, and replaces the balances file at out if accept agrees to the opening, and to the
 // currencies with the supplies that the rows add up to.
-func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out string, accept func(*table, ledger.Opening, ledger.Currencies) error) error {
+func (b Balances) convert(ctx context.Context, genesis *ledger.Genesis, out string, accept func(*table, ledger.Opening, ledger.Currencies) error) error {
+	settings := &genesis.Settings
 	var expectedRows uint64
 	if info, err := os.Stat(b.CSV); err == nil {
 		expectedRows = uint64(info.Size()) / shortestRowBytes
@@ -60,6 +61,11 @@ func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out st
 		t := &table{open: builder.Open, expect: builder.Expect}
 		if err := b.readInto(ctx, settings, t); err != nil {
 			return err
+		}
+		if !b.IsFounded || genesis.Opening.Accounts > t.rows { // a genesis need not have these accounts
+			if err := openIssuers(builder, settings.Currencies()); err != nil {
+				return err
+			}
 		}
 		var written int64
 		opening, err := builder.Finish(writerFunc(func(piece []byte) (int, error) {
@@ -77,6 +83,20 @@ func (b Balances) convert(ctx context.Context, settings *ledger.Settings, out st
 		}
 		return accept(t, opening, currencies)
 	})
+}
+
+// openIssuers gives an empty account to each issuer that has no row, of a further currency that has money. No proof can show
+// that an account is absent, so nothing else could prove how much of that money circulates.
+func openIssuers(builder *accounts.Builder, currencies ledger.Currencies) error {
+	for number, c := range currencies {
+		if number == 0 || c.Issuer == (ledger.Key{}) || builder.Supply(uint8(number)) == 0 {
+			continue
+		}
+		if err := builder.Add(c.Issuer, 0); err != nil && !errors.As(err, new(*accounts.DuplicateError)) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Read calls open with each row. Its error names the lines that could not be read, or that open refused.

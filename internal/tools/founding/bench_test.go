@@ -47,7 +47,7 @@ func BenchmarkFounding(b *testing.B) {
 				b.ReportMetric(time.Since(began).Seconds(), "reading-s")
 			}
 		}}
-		require.NoError(b, balances.convert(b.Context(), new(ledger.Settings), filepath.Join(b.TempDir(), BalancesFile), func(_ *table, opening ledger.Opening, _ ledger.Currencies) error {
+		require.NoError(b, balances.convert(b.Context(), new(ledger.Genesis), filepath.Join(b.TempDir(), BalancesFile), func(_ *table, opening ledger.Opening, _ ledger.Currencies) error {
 			require.Equal(b, *benchRows, opening.Accounts)
 			return nil
 		}))

@@ -44,3 +44,22 @@ func TestEachSupplyOfAGenesisIsTheSumOfItsRows(t *testing.T) {
 	require.NoError(t, found(first, t.TempDir(), rows(t, "A,5\n"+ledger.DevPesos(0).Address().Address()+",7\n")))
 	require.EqualValues(t, 12, first.Opening.Supply, "the first rules know no mark")
 }
+
+func TestAnIssuerWithNoRowIsFoundedWithAnAccount(t *testing.T) {
+	dir, issuer := t.TempDir(), ledger.DevIssuer(ledger.DevMXN).Address()
+	currencies := []string{"USD,decimals=2,min-fee=0.01,reserve=0", "MXN,decimals=3,min-fee=0,reserve=1MXN,issuer=mint"}
+	descriptors := Descriptors{Nodes: smallest(t), Currencies: succession.CurrencyEdits{
+		Texts: currencies, Account: func(string, uint8) (ledger.Key, error) { return issuer, nil },
+	}}
+	text, genesis := fmt.Sprintf("A,5.00\n%s,7 MXN\n", ledger.DevPesos(0).Address().Address()), settings()
+	require.NoError(t, Found(t.Context(), genesis, descriptors, rows(t, text), dir))
+	require.EqualValues(t, 3, genesis.Opening.Accounts)
+	require.NoError(t, Check(t.Context(), genesis, rows(t, text), t.TempDir()))
+	require.NoError(t, Check(t.Context(), genesis, rows(t, text+issuer.Address()+",0 MXN\n"), t.TempDir()))
+
+	without := settings()
+	currencies[1] = "MXN,decimals=3,min-fee=0,reserve=1MXN"
+	require.NoError(t, Found(t.Context(), without, descriptors, rows(t, text), t.TempDir()))
+	genesis.Opening = without.Opening
+	require.NoError(t, Check(t.Context(), genesis, rows(t, text), t.TempDir()), "a genesis without that account is still of these rows")
+}

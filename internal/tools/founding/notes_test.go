@@ -15,7 +15,7 @@ func TestAnyNoteIsSkippedInTheFileThatANetworkWasFoundedFrom(t *testing.T) {
 	dir, genesis := t.TempDir(), ledgertest.NewSigners(0, 1).Genesis()
 	balances, row := Balances{CSV: filepath.Join(dir, "balances.csv")}, ledger.KeyOf(ledger.DevKey(0)).Address()+",5\n"
 	found := func() error {
-		return balances.convert(t.Context(), &genesis.Settings, filepath.Join(dir, BalancesFile), func(_ *table, got ledger.Opening, _ ledger.Currencies) error {
+		return balances.convert(t.Context(), genesis, filepath.Join(dir, BalancesFile), func(_ *table, got ledger.Opening, _ ledger.Currencies) error {
 			genesis.Opening = got
 			return nil
 		})
