@@ -9,8 +9,8 @@
 **Fix.** An empty parameter is `malformed`, unless it says what the client has already, as a cursor does. The clients pass an empty memo on, and send none if they are given none.
 To give the transfers with no memo would have been as true to the reference. But the TypeScript client sent `memo=` for no filter, and its users would have lost rows in silence.
 
-The first fix refused that too, and so broke `history` in every released TypeScript app. Those clients always begin with `memo`, `order`, `cursor` and `limit`, in that order, which no other shipped client does. In just that query an empty memo is still no filter.
+For a while the gateway made an exception for the exact query of the released TypeScript client, so that its `history` went on working. That kept the bug for just those apps, since they send the same bytes for `memo: ""` as for no memo. No rule can answer the one and refuse the other, so the exception is gone.
 
-**Tests.** `TestAnEmptyParameterIsNotTakenForAnAbsentOne` and `TestATypeScriptClientThatSpellsOutItsDefaultsGetsItsHistory`.
+**Test.** `TestAnEmptyParameterIsNotTakenForAnAbsentOne`.
 
-**Cost.** One special case in the gateway. An earlier TypeScript client sends the same bytes for `memo: ""` as for no memo, so only an upgrade of that client mends its case.
+**Cost.** In a TypeScript client of 72e50e95, `history` with no memo fails with `malformed` until that client is upgraded. Its other calls do not send the parameter.

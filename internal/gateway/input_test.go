@@ -19,6 +19,7 @@ func TestAnEmptyParameterIsNotTakenForAnAbsentOne(t *testing.T) {
 	for _, rest := range []string{"/transfers?memo=", "/transfers?memo", "/transfers?since=", "/transfers?to_height=", "/receipts?incoming=", "/receipts?status=", "?proof="} {
 		require.Equal(t, api.CodeMalformed, s.settle().get(account+rest).Code, rest)
 	}
+	require.Equal(t, api.CodeMalformed, s.get(account+"/transfers?memo=&order=newest&cursor=&limit=100").Code)
 	require.Equal(t, api.CodeMalformed, s.send(s.pay(0, 1, 1), "?wait=").Code)
 	require.Len(t, as[api.History](s.get(account+"/transfers?cursor=")).Transfers, 1, "the first page has no cursor")
 
@@ -26,19 +27,6 @@ func TestAnEmptyParameterIsNotTakenForAnAbsentOne(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.History(t.Context(), key(1), client.HistoryQuery{Memo: []byte("")})
 	require.ErrorContains(t, err, "is empty")
-}
-
-func TestATypeScriptClientThatSpellsOutItsDefaultsGetsItsHistory(t *testing.T) {
-	t.Parallel()
-	s := newWorld(t).open()
-	s.seal(s.pay(0, 1, 0, memo("order-1")))
-	path := "/v1/accounts/" + key(1).String() + "/transfers?"
-	for _, query := range []string{"memo=&order=newest&cursor=&limit=100", "memo=&order=oldest&cursor=&limit=5&to_height=1"} {
-		require.Len(t, as[api.History](s.settle().get(path+query)).Transfers, 1, query)
-	}
-	for _, query := range []string{"order=newest&cursor=&limit=100&memo=", "cursor=&limit=100&memo=&order=oldest", "memo=&order=newest&limit=100"} {
-		require.Equal(t, api.CodeMalformed, s.get(path+query).Code, query)
-	}
 }
 
 func TestAnItemThatIsNoTransferCostsABatchNoOtherResult(t *testing.T) {

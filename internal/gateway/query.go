@@ -3,10 +3,8 @@ package gateway
 import (
 	"cmp"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -17,18 +15,11 @@ import (
 // mayBeEmpty are the parameters that say what a client has already, which at first is nothing.
 var mayBeEmpty = []string{"cursor", "last_event_id", "known_signers", "known_settings"}
 
-// noMemoFilter matches how TypeScript apps in the field ask for a whole history: with these four parameters first, in this order.
-// In any other query, an empty memo is a filter whose value has gone missing.
-var noMemoFilter = regexp.MustCompile(`^memo=&order=\w+&cursor=[^&]*&limit=`)
-
 // parseQuery refuses a query that an operation would partly ignore. The reply would be the answer
 // to another question, such as today's balance for ?height=10.
 func parseQuery(op *huma.Operation, rawQuery string) (url.Values, *api.Problem) {
 	if rawQuery == "" {
 		return nil, nil
-	}
-	if noMemoFilter.MatchString(rawQuery) {
-		rawQuery = strings.TrimPrefix(rawQuery, "memo=&")
 	}
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
