@@ -724,6 +724,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [no-hard-links](bug-72e50e95-no-hard-links.md) | On a disk with no hard links, a node stopped at its second snapshot. |
 | [chased-snapshots](bug-72e50e95-chased-snapshots.md) | An empty node chased the snapshots of a quick chain. |
 | [record-5](bug-72e50e95-record-5.md) | Open: one dead keeper stops old histories at a gateway with no history. |
+| [record-6](bug-72e50e95-record-6.md) | Open: without a quorum, running gateways refuse plain reads. |
 | [admins-7](bug-72e50e95-admins-7.md) | `submit` let a keeper go while the one that stayed knew that it lacked blocks. |
 | [admins-10](bug-72e50e95-admins-10.md) | A keeper with a slow bucket vouched for nothing, with no alarm. |
 | [Suspicions about storage](suspicions-about-storage.md) | What came of each. |
