@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -139,6 +140,9 @@ func (k *Blocks) Begin(block *ledger.Block) {
 			if block.Height > k.height && k.hasRoom(block) {
 				k.fill(block)
 			}
+			if errors.Is(k.failed, syscall.ENOSPC) || errors.Is(k.failed, syscall.EDQUOT) { // the disk is sound, and may have room again for the lock
+				k.ahead, k.failed = ledger.Hash{}, nil
+			}
 			<-k.turn
 		}()
 	default: // Keep will copy it
@@ -154,7 +158,7 @@ func (k *Blocks) fill(block *ledger.Block) {
 	}
 }
 
-// Keep copies the block of a new lock. It also fails if a copy that Begin started has.
+// Keep copies the block of a new lock. It also fails if a copy that Begin started has, unless for want of room.
 func (k *Blocks) Keep(block *ledger.Block) error {
 	defer k.takeTurn()()
 	if k.fill(block); k.failed == nil {

@@ -2,6 +2,7 @@ package locked
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,4 +78,20 @@ func TestAFailedCopyAheadFailsTheNextLock(t *testing.T) {
 	require.NoError(t, k.Close())
 	failing.Off()
 	require.ErrorContains(t, k.Keep(largeBlock(1, 0)), errorfs.ErrInjected.Error())
+}
+
+func TestACopyAheadThatFoundNoRoomFailsNoLockOnceThereIsRoom(t *testing.T) {
+	full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+	k, block := Open(errorfs.Wrap(vfs.NewMem(), full), "/", nil), largeBlock(1, 0)
+	full.On()
+	k.Begin(block)
+	require.NoError(t, k.Close())
+	full.Off()
+	require.NoError(t, k.Keep(block))
+	require.NotNil(t, k.Find(block.Hash()))
 }
