@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -244,4 +245,33 @@ func TestWhatWasStreamedSinceTheLastRestartIsOfferedToAFetch(t *testing.T) {
 	c.Follow(block.Turn, block.Height)
 	c.stream(block, Payload(false, all))
 	require.Empty(t, c.Streamed(&block.Header), "a signed block's chunks stay in memory")
+}
+
+// A restart is one byte, and a stream may have thousands.
+func TestRestartsCostNoRoomForAWholeBlockEach(t *testing.T) {
+	story := storyOf(t)
+	tip, history, draft := story.Chain().Next()
+	transfers := make([]ledger.Transfer, 4096)
+	for i := range transfers {
+		payment := ledger.Payment{To: ledger.Key{1, byte(i), byte(i >> 8)}, Amount: 1, Nonce: uint64(i)}
+		transfers[i] = payment.Sign(story.Genesis.ChainID(), ledger.DevKey(0))
+		require.NoError(t, draft.Apply(transfers[i]))
+	}
+	large := story.Signers[0].Next(tip, transfers...)
+	root, err := draft.Finish(large.Producer)
+	require.NoError(t, err)
+	story.Add(0, func(b *ledger.Block) { *b = *large; b.StateRoot, b.History = root, history })
+
+	s := &assembly{chain: story.Chain(), id: relay.Stream{Height: 2}}
+	allocated := func(bodies int) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range bodies {
+			s.execute(new(body))
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	first := allocated(1)
+	require.Less(t, allocated(1000), 100*first)
 }
