@@ -20,6 +20,9 @@ const (
 	AnswersPerSecond = 125
 	// BurstSeconds of either may go at once.
 	BurstSeconds = 4
+	// strangersParts bounds peers that the chain does not name. Each has one part in so many of an allowance for itself, so that
+	// a crowd cannot silence it, and all share so many whole ones.
+	strangersParts = 16
 	// maxAllowances is more than a node has links, for each kind of reply.
 	maxAllowances = 4096
 )
@@ -33,36 +36,53 @@ const (
 	queryReply                  // an answer or an abstention
 	AnswerToGateway             // to its question
 	AnswerToSigner              // which has no use for one
+	kinds
 )
 
 type allowanceKey struct {
-	to   ledger.Key
-	kind Kind
+	to     ledger.Key
+	kind   Kind
+	member bool
 }
 
 // A Table has what is left of each peer's allowances. It is safe for concurrent use.
 type Table struct {
-	left *lru.Cache[allowanceKey, *rate.Limiter]
+	left      *lru.Cache[allowanceKey, *rate.Limiter]
+	strangers [kinds]*rate.Limiter
+	isMember  func(ledger.Key) bool
 }
 
 // New returns a table in which every allowance is whole.
-func New() Table {
+func New(isMember func(ledger.Key) bool) Table {
 	left, _ := lru.New[allowanceKey, *rate.Limiter](maxAllowances) // only a size of zero is an error
-	return Table{left}
+	table := Table{left: left, isMember: isMember}
+	for kind := range kinds {
+		table.strangers[kind] = kind.limiter(strangersParts)
+	}
+	return table
+}
+
+func (k Kind) limiter(allowances float64) *rate.Limiter {
+	perSecond := allowances * RepliesPerSecond
+	if k == AnswerToGateway {
+		perSecond = allowances * AnswersPerSecond
+	}
+	return rate.NewLimiter(rate.Limit(perSecond), int(BurstSeconds*perSecond))
 }
 
 // Spend reports whether a peer may have one more reply.
 func (a Table) Spend(to ledger.Key, kind Kind) bool {
-	limiter, known := a.left.Get(allowanceKey{to, kind})
+	key := allowanceKey{to, kind, a.isMember(to)}
+	own, known := a.left.Get(key)
 	if !known {
-		perSecond := RepliesPerSecond
-		if kind == AnswerToGateway {
-			perSecond = AnswersPerSecond
+		allowances := 1.0
+		if !key.member {
+			allowances /= strangersParts
 		}
-		limiter = rate.NewLimiter(rate.Limit(perSecond), BurstSeconds*perSecond)
-		a.left.Add(allowanceKey{to, kind}, limiter)
+		own = kind.limiter(allowances)
+		a.left.Add(key, own)
 	}
-	return limiter.Allow()
+	return own.Allow() || !key.member && a.strangers[kind].Allow()
 }
 
 // Permit reports whether an effect may be carried out. It may, unless it is one reply too many to the sender of its cause.

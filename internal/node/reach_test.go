@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/standing"
@@ -172,4 +173,49 @@ func TestWaitingWalletsAreWokenWhenTheirGatewayIsCutOff(t *testing.T) {
 func (h *host) cutOff() bool {
 	view, _ := h.Standing()
 	return view.CutOff
+}
+
+// A wall keeps a node and one peer from having a link.
+type wall struct {
+	peer.Network
+	peer.Handler
+	beyond ledger.Key
+}
+
+func (w *wall) Connected() []ledger.Key {
+	return slices.DeleteFunc(w.Network.Connected(), func(key ledger.Key) bool { return key == w.beyond })
+}
+
+func (w *wall) Up(key ledger.Key) {
+	if key != w.beyond {
+		w.Handler.Up(key)
+	}
+}
+
+func (w *wall) Receive(from ledger.Key, frame []byte) {
+	if from != w.beyond {
+		w.Handler.Receive(from, frame)
+	}
+}
+
+func TestASignerThatNoListedGatewayReachesDoesNotCountAsReady(t *testing.T) {
+	if knownbug.Expect(t, "it counts as ready") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		shut := c.signers[0]
+		for h, other := range map[*host]*host{shut: c.gateway, c.gateway: shut} {
+			h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+				w := &wall{Handler: handler, beyond: other.key()}
+				w.Network = c.plug(h.key(), w)
+				return w, nil
+			}
+		}
+		c.start()
+		c.confirm(0)
+		c.until("it has caught up", shut.caughtUp)
+		c.awaitBlocks(10)
+		require.NotEqual(t, standing.Ready, new(shut.Condition()).Unfit(shut.voteKey), "it counts as ready")
+	})
 }

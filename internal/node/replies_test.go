@@ -70,3 +70,46 @@ func TestAPeerThatKeepsAskingDrawsFewRepliesAndIsStillAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdOfStrangersDrawsFewRepliesAndEachIsStillAnswered(t *testing.T) {
+	const strangers, burst = 128, allowance.BurstSeconds * allowance.RepliesPerSecond
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		signer := c.signers[0]
+		signer.start()
+		draws := func(key ledger.Key) int {
+			p := &pest{kind: tenure.Encode(&tenure.Answer{})[0]}
+			link := c.plug(key, p)
+			defer link.Close()
+			for range burst {
+				link.Send(signer.key(), peer.Votes, tenure.Encode(&tenure.Query{}))
+			}
+			synctest.Wait()
+			return int(p.count.Load())
+		}
+		var all int
+		for i := range byte(strangers) {
+			drawn := draws(ledger.Key{1, i})
+			require.Positive(t, drawn)
+			all += drawn
+		}
+		require.LessOrEqual(t, all, 32*burst)
+		require.Equal(t, burst, draws(c.gateway.key()), "a member keeps all of its allowance")
+	})
+}
+
+// Slow signers may need its word that a date is right.
+func TestASignerThatWaitsForASnapshotTellsItsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterWith(t, func(g *ledger.Genesis) { g.Opening.Dev = nil }, 1, 1)
+		empty := c.signers[0]
+		empty.start()
+		p := &pest{kind: tenure.FrameClock}
+		link := c.plug(c.signers[1].key(), p)
+		defer link.Close()
+		link.Send(empty.key(), peer.Votes, tenure.Encode(&tenure.Clock{}))
+		synctest.Wait()
+		require.True(t, empty.Chain().NeedsSnapshot())
+		require.EqualValues(t, 1, p.count.Load())
+	})
+}

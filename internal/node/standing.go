@@ -47,7 +47,7 @@ func (c Config) standing() standing.Config {
 
 func (n *Node) openStanding() {
 	s := &n.surveyor
-	s.answers = allowance.New()
+	s.answers = allowance.New(n.isMember)
 	s.published.Store(&publishedView{replaced: make(chan struct{})})
 	if n.config.Role == Gateway {
 		s.readWaits, s.dueSooner = make(chan struct{}, 1), make(chan struct{}, 1)

@@ -64,12 +64,12 @@ func overSixtyPercent(weight, total uint64) bool { return 10*weight > 6*total }
 func moreThanMayLie(weight, total uint64) bool   { return 10*weight >= 4*total }
 
 // clockOffset returns the latest time that enough of the weight has reached, as an offset from this node's
-// clock. A signer that has reported nothing is taken to agree with that clock. One that is out of reach, if it counts,
+// clock. A signer that has reported nothing is taken to have the offset unheard. One that is out of reach, if it counts,
 // has still reached what it reported, but holds no date back.
 //
 // A signer forgets old readings, or one from a clock that was once ahead could help liars for good. A producer keeps them,
 // since signers say no more once its dates suit them.
-func (m *Machine) clockOffset(enough func(weight, total uint64) bool, absentCount bool) time.Duration {
+func (m *Machine) clockOffset(enough func(weight, total uint64) bool, absentCount bool, unheard time.Duration) time.Duration {
 	if len(m.clocks) == 0 {
 		return 0
 	}
@@ -84,6 +84,7 @@ func (m *Machine) clockOffset(enough func(weight, total uint64) bool, absentCoun
 		if present || absentCount {
 			clocks[i].weight = s.Weight
 		}
+		clocks[i].offset = unheard
 		if r, heard := m.clocks[s.Key]; heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
 			clocks[i].offset = r.said.Add(m.now.Sub(r.heardAt)).Sub(m.now)
 		}
@@ -106,10 +107,27 @@ func (m *Machine) datingOffset() time.Duration {
 	if m.role != Producer {
 		return 0
 	}
-	return min(m.clockOffset(overSixtyPercent, true), m.clockOffset(moreThanMayLie, false)) // the absent cannot convince slow signers
+	var unheard time.Duration
+	if m.doubtsSilence() {
+		unheard = min(0, m.clockOffset(func(weight, _ uint64) bool { return m.signers().IsQuorum(weight) }, true, 0))
+	}
+	return min(m.clockOffset(overSixtyPercent, true, 0), m.clockOffset(moreThanMayLie, false, unheard)) // the absent cannot convince slow signers
+}
+
+// doubtsSilence reports whether signers that have reported nothing may be mute, and so convince no slow signer. That is after a
+// lap with no block, and then for as long as a quorum has reported without them. If they are only content, an old date has them report.
+func (m *Machine) doubtsSilence() bool {
+	set := m.signers()
+	var heard uint64
+	for key := range m.clocks {
+		if i, member := set.Index(key); member && m.reaches(key) {
+			heard += set.Signers[i].Weight
+		}
+	}
+	return set.IsQuorum(heard) || m.inForce() && m.lapFailed()
 }
 
 // latestHonestTime is a time that this node's clock, or some honest signer's, has reached.
 func (m *Machine) latestHonestTime() time.Time {
-	return m.now.Add(max(0, m.clockOffset(moreThanMayLie, false)))
+	return m.now.Add(max(0, m.clockOffset(moreThanMayLie, false, 0)))
 }

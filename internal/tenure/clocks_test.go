@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -182,5 +183,30 @@ func TestASlowProducerKeepsRightDatesWhenARightSignerGoes(t *testing.T) {
 		s.askForTurn(0, 1, 2, 3)
 		s.wait(blockInterval)
 		require.Equal(t, dated, asked[tenure.Seal](s)[0].ClockOffset, right)
+	}
+}
+
+// The producer and signer 1 are an hour slow. Signer 0, which is right, went before the producer started.
+func TestASlowProducerThatStartsWhileARightSignerIsDownGivesRightDates(t *testing.T) {
+	if knownbug.Expect(t, "the date is old") {
+		return
+	}
+	s := newSubject(t, tenure.Producer, withTipAhead(-time.Hour))
+	s.comeBack()
+	s.step(tenure.Disconnected{Peer: s.signer(0)})
+	s.hearsClocks(time.Hour, 2, 3)
+	s.askForTurn(0, 1, 2, 3)
+	s.wait(blockInterval)
+	require.Equal(t, time.Hour, asked[tenure.Seal](s)[0].ClockOffset, "the date is old")
+}
+
+func TestAfterAFailedLapOnlyOverThirtyPercentHoldADateBack(t *testing.T) {
+	for slow, dated := range map[uint64]time.Duration{30: 0, 31: -time.Minute} {
+		s := newSubject(t, tenure.Producer, withWeights(25, slow, 50-slow, 25), withTipAhead(-time.Hour))
+		s.comeBack()
+		s.hearsClocks(-time.Minute, 1)
+		s.askForTurn(uint32(2*len(s.config.Tip.Genesis.Ranking)), 0, 1, 2, 3)
+		s.wait(blockInterval)
+		require.Equal(t, dated, asked[tenure.Seal](s)[0].ClockOffset, slow)
 	}
 }

@@ -43,6 +43,13 @@ func (m *Machine) noteElection(next *ledger.Mandate) {
 	}
 }
 
+// reopenElection follows a switch block, whose turn the new epoch takes up. A winner that had taken over from that turn is owed its own again.
+func (m *Machine) reopenElection() {
+	if m.mandate != nil && m.mandate.Turn.Elected() && m.mandate.Turn.After(m.tip.Turn) {
+		m.elections.last = m.tip.Turn.OnRung(0)
+	}
+}
+
 // noteBase follows a new tip. Signers then ask for an election together, just after a block, so that its winner has
 // a whole interval for the next one.
 //

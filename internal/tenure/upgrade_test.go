@@ -86,3 +86,19 @@ func TestTheRingBeginsWithTheSwitchToVersionTwo(t *testing.T) {
 		require.False(t, last.After(first))
 	}
 }
+
+// The new epoch takes up the turn in which its switch block was sealed, which may be older than the one in which it was signed.
+func TestAWinnerThatGetsAnEarlierTurnsSwitchSignedKeepsItsTenure(t *testing.T) {
+	ousted := nextElection
+	ousted.Attempt++
+	for acting, returns := range map[ledger.Turn]bool{nextElection: true, ousted: false} {
+		s := activeSigner(t)
+		head := s.block(0)
+		head.SetSwitch(s.signers.Approve(s.chainID, 1, nil, s.config.Tip.Settings))
+		s.step(tenure.BaseMoved{Turn: nextElection, Ranking: s.mandate(0).Ranking})
+		s.hear(s.signer(1), &tenure.Status{Mandate: s.mandateOf(acting)})
+		s.effects = nil
+		s.advance(head)
+		require.Equal(t, returns, slices.ContainsFunc(sent[*tenure.Ready](s), func(r *tenure.Ready) bool { return r.Turn == nextElection }))
+	}
+}

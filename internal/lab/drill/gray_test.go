@@ -42,7 +42,10 @@ func TestBlocksAreSignedThoughEverySignersDiskCrawls(t *testing.T) {
 	d := &Drill{Name: "crawling-signers", Script: func(r *Run) {
 		r.Steady()
 		began, slow := time.Now(), r.Inject("slow_disk nodes=%s delay_ms=%d", r.all("signer"), sync.Milliseconds())
+		r.SleepUntil(began.Add(15 * sync)) // by when the signers know their disks, and a block has come
+		before := r.handOffsForTime()
 		r.SleepUntil(began.Add(30 * sync))
+		r.Require(r.handOffsForTime() == before, "producers still lose turns to the signers' disks")
 		r.Time("longest_gap", r.watch.longestGap(began), 12*sync)
 		r.Heal(slow)
 	}}
@@ -51,4 +54,11 @@ func TestBlocksAreSignedThoughEverySignersDiskCrawls(t *testing.T) {
 		config.Load.Traffic.Rate, config.Load.Traffic.ReadRate = 1, 1
 		require.Empty(t, keepsThePromises(t, d, config).Missed)
 	})
+}
+
+func (r *Run) handOffsForTime() (count float64) {
+	for _, cause := range []string{"backlog", "stuck", "late", "silent"} {
+		count += r.counter(r.node(r.named("signer")[0]).URL, `quillway_turns_total{cause="`+cause+`"}`)
+	}
+	return count
 }

@@ -60,3 +60,22 @@ func TestASoleProducerWithAWrongClockDatesItsBlocksByTheSigners(t *testing.T) {
 		}
 	}
 }
+
+// Three signers of eight are slow. Without the last two, the right ones are too few to convince them.
+func TestMuteSignersDoNotLetSlowClocksStopTheChain(t *testing.T) {
+	s := newScript(t, equal(8))
+	for _, slow := range s.signers[:3] {
+		slow.crash()
+		slow.skew = -time.Hour
+	}
+	s.eachOf(groupOf(s.signers[:3]...), (*node).start)
+	s.blocksFlow(3)
+	mute := groupOf(s.signers[6:]...)
+	heal := s.sever(cut{mute, ^mute, allTraffic &^ connections})
+	s.runFor(2 * time.Minute) // in which the slow ones forget their readings
+	require.Less(t, s.blocksFlow(30), 2*interval)
+
+	heal()
+	s.blocksFlow(10)
+	s.requireTrueDates(10)
+}
