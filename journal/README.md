@@ -773,10 +773,19 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-16](bug-72e50e95-tills-16.md) | Open: a restore from before `Skip` credits what was skipped. |
 | [tills-17](bug-72e50e95-tills-17.md) | Open: a paid row is told as not paid. |
 | [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
-| [statuses-2](bug-72e50e95-statuses-2.md) | Open: slow clocks stop the chain while a quarter needs snapshots. |
 | [statuses-4](bug-72e50e95-statuses-4.md) | A gateway that woke called a final payment confirmed. |
 | [statuses-5](bug-72e50e95-statuses-5.md) | `quillway status` reported an outage while payments worked. |
 | [statuses-6](bug-72e50e95-statuses-6.md) | A gateway said `anchored` after a reorg. |
+| [statuses-2](bug-72e50e95-statuses-2.md) | Slow clocks stopped the chain while a quarter was connected and mute. |
+| [chain-2](bug-72e50e95-chain-2.md) | Old disks did not wait for a gateway whose unlisting was waiting. |
+| [small-coin](bug-72e50e95-small-coin.md) | A stranger's small coin stopped a producer's bids. |
+| [copy-ahead](bug-72e50e95-copy-ahead.md) | A signer stopped for want of room after it had been given some. |
+| [crowd-of-strangers](bug-72e50e95-crowd-of-strangers.md) | Each stranger could draw as many short replies as a member. |
+| [restarts](bug-72e50e95-restarts.md) | Each restart of a stream cost every node a block's worth of memory. |
+| [winner-at-a-switch](bug-72e50e95-winner-at-a-switch.md) | A switch could cost a winner its tenure. |
+| [held-election](bug-72e50e95-held-election.md) | Under rule version 1, hostile bidders made wallets wait 7.8 s. |
+| [crawling-disks](bug-72e50e95-crawling-disks.md) | While every signer's disk crawled, each block cost a hand-off. |
+| [Suspicions about the rules](suspicions-about-the-rules.md) | What came of each. |
 | [Tests that got easier](tests-that-got-easier.md) | Which old demands are back, what they had hidden, and which tests are still looser. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |
 | [wallets-1](bug-72e50e95-wallets-1.md) | With rounds, overlapping calls with short deadlines fell behind. |

@@ -14,3 +14,4 @@ We did not count the absent as having reached every date: a fast half could then
 **Cost.** A signer that stops while it is fast counts toward the 60% too. A producer cannot tell the two cases apart.
 
 **What is left.** A slow producer that starts after the signer stopped has no reading of it, and gives old dates. It sees what a right producer sees beside a fast half.
+A tip that is dated ahead of its clock does not tell them apart either: after dates had once been 10 s ahead, a fast half could lead it ahead by any amount, for good. `TestASlowProducerThatStartsWhileARightSignerIsDownGivesRightDates` is expected to fail.

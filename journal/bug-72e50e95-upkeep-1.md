@@ -13,3 +13,5 @@
 **Cost.** Every signer keeps dialling a dead gateway, as producers do.
 
 **A second look,** by a model that tried to break this fix. A gateway that the signer's config named with no address, or an old one, was still not dialled. It is now, and the same test shows it.
+
+**What is left.** If neither side can be dialled, the signer still counts as ready. It cannot tell that from gateways that are all dead, when it must count as ready for the change that replaces them. And its `Condition` has no room for a new field that earlier nodes would accept. `TestASignerThatNoListedGatewayReachesDoesNotCountAsReady` is expected to fail.

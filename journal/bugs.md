@@ -195,7 +195,6 @@ and the guarantees list [the targets that are still missed](cases.md#open-bugs-a
 These come from reading the code, unless they say otherwise. None has been reproduced, or has a test.
 
 - A small row that is added to a payout whose opening row has expired may hold up its account. That would be a stop, and no wrong answer: the row stays `pending`.
-- A stranger's small coin may stop the bids of a producer that has one coin.
 - Seen once each on a machine short of processor time, and not traced: 11.8 s with no payment through an unlisted gateway, 20 s to resume after a signer moved, and 16 s to resume with 22 signers.
 
 Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:

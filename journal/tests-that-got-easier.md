@@ -9,7 +9,7 @@ The drill `overload`, a gateway's word, the slow link, the carrier and [three te
 |---|---|
 | The attack `worst-of-one`, which had been given 10 s | **Restored.** It is among the others again, with their 9 s, and takes 8.5 s. That is one replay: no new search was run, so the known issues keep 9.3 s. |
 | Five saved attacks that were written over | **Restored,** as `*-earlier.json`. All are within their limits. |
-| The saved attacks under rule version 1 | **Restored, and it had hidden a regression.** 37 of 39 are within their old limits. `outsiders-3` and `outsiders-4` take 7.8 s, against 7 s. The likely cause is that version 1 [no longer passes bidders over](ring.md). No fix was tried. A test of the 7 s is expected to fail, and both are held to 8 s meanwhile. Three hostile standing producers reach 25.6 s, within the old 29 s, which the known issues had stopped saying. |
+| The saved attacks under rule version 1 | **Restored, and it had hidden a regression.** 37 of 39 are within their old limits. `outsiders-3` and `outsiders-4` take 7.8 s, against 7 s. That is [now fixed](bug-72e50e95-held-election.md). Three hostile standing producers reach 25.6 s, within the old 29 s, which the known issues had stopped saying. |
 | `TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay` | **Restored, outside CI,** since its p99 once ranged from 32 to 152 s. `QUILLWAY_SHOW_KNOWN_BUGS=1` runs it. It passed three runs of three, at 23.8 s, which is too few to trust. |
 
 ## The replaced drill `shipped-clients`
