@@ -785,6 +785,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [winner-at-a-switch](bug-72e50e95-winner-at-a-switch.md) | A switch could cost a winner its tenure. |
 | [held-election](bug-72e50e95-held-election.md) | Under rule version 1, hostile bidders made wallets wait 7.8 s. |
 | [crawling-disks](bug-72e50e95-crawling-disks.md) | While every signer's disk crawled, each block cost a hand-off. |
+| [ledger-1](bug-72e50e95-ledger-1.md) | A full signer that was behind did not help to replace a dead keeper. |
+| [ledger-2](bug-72e50e95-ledger-2.md) | A full signer never saw a notice become final. |
+| [ledger-3](bug-72e50e95-ledger-3.md) | A full signer's doctor blamed finality. |
 | [Suspicions about the rules](suspicions-about-the-rules.md) | What came of each. |
 | [Tests that got easier](tests-that-got-easier.md) | Which old demands are back, what they had hidden, and which tests are still looser. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |

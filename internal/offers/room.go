@@ -7,12 +7,23 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// GatewaysChange reports whether an approved change of the listed gateways waits for nothing but a block. A signer that
+// GatewaysChange reports whether an approved change of the listed gateways, or a notice, waits for nothing but a block. A signer that
 // is too far behind to ask the next gateways must suppose so, since the change may need its vote.
 func (b *Book) GatewaysChange() bool {
 	return slices.ContainsFunc(b.lookAtOffers(), func(o *offer) bool {
-		return o.next == nil && b.relistsGateways(o.change) && (!o.waits() || o.answered.Load() || !b.asks())
+		return o.next == nil && (b.relistsGateways(o.change) || b.isNotice(o.change)) && (!o.waits() || o.answered.Load() || !b.asks() || b.missesFinality(o))
 	})
+}
+
+// missesFinality reports whether an offer's notice may be final by an anchor that this signer is behind, and so cannot count.
+func (b *Book) missesFinality(o *offer) bool {
+	return o.adds && !b.noticeIsFinal() && b.Tracker.View().HasAnchorAbove(b.Chain.Tip().Height)
+}
+
+// isNotice reports whether a switch names other nodes as joining. It does not say in which role, so one may replace a dead gateway.
+func (b *Book) isNotice(change *ledger.Switch) bool {
+	joining := change.Settings.Additions().Joining
+	return len(joining) > 0 && !slices.Equal(joining, b.Chain.Tip().Settings.Additions().Joining)
 }
 
 // relistsGateways reports whether a switch changes the listed gateways, or which of them the signers keep blocks for.

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A replacement is a filling cluster under the rules of notices, whose dead gateway is to give way to a new one.
+type replacement struct {
+	admission
+	leave func(signer int, freeBytes uint64)
+}
+
+func newReplacement(t *testing.T) *replacement {
+	c, leave, _ := newFilling(t, func(c *cluster) {
+		c.genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+		c.genesis.Settings.SetKeepers(nil)
+	})
+	next := c.genesis.Settings
+	next.Gateways = ledger.Members{next.Gateways[0], {Name: "new", Key: ledger.Key{0xfe}}}
+	next.SetKeepers(nil)
+	change := c.keys.Approve(c.genesis.ChainID(), 2, nil, &next)
+	notice := c.keys.Approve(c.genesis.ChainID(), 1, nil, c.genesis.Tip().NoticeFor(change).Settings)
+	return &replacement{admission{cluster: c, notice: notice, change: change}, leave}
+}
+
+func (c *cluster) leaveBehind(h *host) {
+	c.until("the others are some way on", func() bool { return c.gateway.Chain().Tip().Height >= h.Chain().Tip().Height+3 })
+}
+
+func TestASignerThatFilledFirstHelpsWithTheNoticeOfADeadGatewaysReplacement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplacement(t)
+		r.leave(0, fullBytes)
+		r.leaveBehind(r.signers[0])
+		r.leave(1, lowBytes)
+		r.signers[3].stop()
+		r.giveNotice()
+	})
+}
+
+// The notice's anchor names a later block, which the full signer lacks.
+func TestAFullSignerThatIsJustBehindSeesANoticeBecomeFinal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplacement(t)
+		r.giveNotice()
+		r.leave(0, fullBytes)
+		r.leaveBehind(r.signers[0])
+		r.signers[3].stop()
+		postAnchor(t, r.baseChain, r.gateway.Chain().Tip().Anchor())
+		r.mine(ledger.FinalDepth)
+		r.admit()
+	})
+}
+
+func TestAFullSignerDoesNotBlameFinalityForTheAnchorsThatItIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(c *cluster) { c.genesis.Base.IntervalMillis = 1000 })
+		full := c.signers[0]
+		c.awaitBlocks(3) // since a rate takes two
+		leave(0, fullBytes)
+		c.leaveBehind(full)
+		postAnchor(t, c.baseChain, c.gateway.Chain().Tip().Anchor())
+		c.mine(ledger.FinalDepth)
+		require.Greater(t, c.gateway.Tracker().View().FinalHeight, full.Chain().Tip().Height)
+		require.Greater(t, full.Lag(full.Tracker().View().FinalHeight), stalledBaseIntervals*time.Second)
+		require.NotContains(t, full.DiskOutlook().Cause, "not becoming final")
+	})
+}
