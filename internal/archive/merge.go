@@ -59,6 +59,9 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 	if found, err := m.adopt(ctx, whole); found || err != nil {
 		return found, err
 	}
+	if !m.mayWrite() {
+		return false, errUnlisted
+	}
 	if m.begun == nil {
 		m.begun = map[span]*runs.Merge{}
 	}

@@ -148,8 +148,7 @@ type disk struct {
 }
 
 func (d *disk) Tip() *ledger.Tip {
-	tip := d.genesis.Tip()
-	return &ledger.Tip{Signed: ledger.Signed{Head: d.blocks[len(d.blocks)-1].Head}, Settings: tip.Settings, Genesis: d.genesis}
+	return &ledger.Tip{Signed: ledger.Signed{Head: d.blocks[len(d.blocks)-1].Head}, Settings: &d.genesis.Settings, Genesis: d.genesis}
 }
 func (d *disk) Final() uint64        { return d.Tip().Height - d.notFinal.Load() }
 func (d *disk) Switches() []uint64   { return nil }

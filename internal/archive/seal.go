@@ -111,7 +111,10 @@ func packers() int { return max(1, runtime.GOMAXPROCS(0)/coresPerPacker) }
 // they go several at a time. A busy one takes all the cores that can be spared, and 52 bytes of memory for each transfer.
 func (s *sealer) together(next, due uint64) (count uint64) {
 	for transfers := 0; count < min(due-next, uint64(packers())) && transfers < aheadTransfers; count++ {
-		heads, _ := s.headsOnDisk(next + count) // sealing the segment reports any error
+		heads, err := s.headsOnDisk(next + count)
+		if err != nil { // sealing the segment reports it, and the catalog could take no later one
+			return count + 1
+		}
 		for i := range heads {
 			transfers += int(heads[i].Count)
 		}
@@ -199,6 +202,9 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 // seal writes a segment, which is partial if the source lacks some of it. The manifest comes last, so a crash
 // before it leaves only objects that the next try writes again.
 func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (*manifest, error) {
+	if !a.mayWrite() { // put would say so only once the work was done
+		return nil, errUnlisted
+	}
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}, sound: true}
 	noteReadBack := a.beginReading(m.first)
 	pages, table := &pageWriter{uploader: a.newUploader(objectsAtOnce), manifest: m}, a.newParquetWriter()
