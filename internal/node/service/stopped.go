@@ -21,6 +21,7 @@ import (
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/votes/guard"
+	"github.com/tallyport/quillway/internal/votes/locked"
 	"github.com/tallyport/quillway/internal/votes/register"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -30,8 +31,9 @@ type Stopped struct {
 	Role  Role
 	Key   ledger.Key // zero if the key file is lost
 	Chain *chain.Chain
-	// Signed is the last block that a signer has signed. It is zero for other roles, and if the votes are lost.
-	Signed    finality.Block
+	// Signed is the last block that a signer has signed. It is zero for other roles, and if the votes cannot be read.
+	Signed finality.Block
+	// VotesLost says that a signer may have signed more: its votes are missing, damaged, or a copy of unknown age.
 	VotesLost bool
 
 	service *service
@@ -118,11 +120,16 @@ func (n *Stopped) readVotes() error {
 		return err
 	}
 	n.closers = append(n.closers, lock)
-	if n.Signed.Height, n.Signed.Hash, err = guard.Last(vfs.Default, n.service.config.Votes); errors.Is(err, register.ErrLost) {
+	if n.Signed.Height, n.Signed.Hash, n.VotesLost, err = guard.Last(vfs.Default, n.service.config.Votes); errors.Is(err, register.ErrLost) {
 		n.VotesLost = true
 		return nil
 	}
 	return err
+}
+
+// SignedCopy returns the copy of the Signed block that a signer keeps beside its votes, or nil.
+func (n *Stopped) SignedCopy() *ledger.Block {
+	return locked.Open(vfs.Default, n.service.config.Votes, nil).Find(n.Signed.Hash)
 }
 
 // ReadBase brings the node's copy of the base chain up to date.

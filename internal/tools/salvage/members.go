@@ -79,13 +79,14 @@ func (all members) named(texts []string) (found members, err error) {
 }
 
 // checkHeard fails unless each member has a tip or is lost. A disk that has no block and no vote has been replaced, so its tip
-// says nothing of what the member once had. Nor does that of a signer with no votes say what it signed.
+// says nothing of what the member once had. Nor does that of a signer with no votes, or copied ones, say what it last signed.
 func (all members) checkHeard(tips []Tip, lost members) error {
 	missing := slices.DeleteFunc(slices.Clone(all), func(m member) bool {
 		return slices.Contains(lost, m) || slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key && max(t.Height, t.SignedHeight) > 0 && !t.VotesLost })
 	})
 	if len(missing) > 0 {
-		return fmt.Errorf("these members may have later blocks: %s. Give the tip of each, or name it with --lost if its disk or its votes are gone for good", missing)
+		return fmt.Errorf("these members may have later blocks: %s. Give the tip of each, or name it with --lost if its disk or its votes are gone for good. "+
+			"A copy of a signer's votes may be old: make its tip from the original, or else name it too", missing)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Wri
 	if err := node.ReadBase(ctx); err != nil && (!survey.WithoutBase || ctx.Err() != nil) {
 		return nil, fmt.Errorf("the base chain may hold anchors of later blocks, and cannot be read whole: %w; have its node running, and give --without-base only for what is gone for good", err)
 	}
-	d, err := examine(node)
+	d, err := examine(node, survey.Tips)
 	if err != nil {
 		return nil, err
 	}
@@ -68,12 +68,13 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 	}
 	// A block that a signer has signed is the only one that its height can have. Its certificate may have reached no
 	// survivor, and yet a gateway that is lost may have confirmed it. Nobody need know of that gateway, if it was unlisted.
-	var wanted uint64
+	var wanted, certified uint64
 	for _, t := range tips {
 		wanted = max(wanted, t.CertifiedHeight, t.SignedHeight)
+		certified = max(certified, t.CertifiedHeight)
 	}
 	reach := func(t Tip) uint64 {
-		if t.HoldsSigned && t.Height < wanted {
+		if t.HoldsSigned || t.Height > 0 && carrier(tips, t.Height+1) != nil {
 			return t.Height + 1
 		}
 		return t.Height
@@ -96,6 +97,8 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 	case survey.GiveUpAfter != 0 && survey.GiveUpAfter != last:
 		return 0, fmt.Errorf("--give-up-after names block %d, but this disk ends at block %d", survey.GiveUpAfter, last)
 	case survey.GiveUpAfter != 0:
+	case wanted > max(last, certified):
+		return 0, fmt.Errorf("this disk ends at block %d, but a signer's votes show that the chain may have reached block %d. "+advice, last, wanted, last)
 	case wanted > last:
 		return 0, fmt.Errorf("this disk ends at block %d, but heads, anchors or votes show that the chain reached block %d or more. "+advice, last, wanted, last)
 	case !d.allAnchors && !d.anchors.HasAnchorAbove(d.tip.Height):
@@ -120,7 +123,8 @@ func (d *disk) checkOneChain(all members, tips []Tip) error {
 			return fmt.Errorf("comparing the tip of %s: %w", all.of(t), err)
 		case ours != t.Hash:
 			return fmt.Errorf("%s has another block %d than this node; %s", all.of(t), t.Height, advice)
-		case t.HoldsSigned && d.tip.HoldsSigned && t.Height == d.tip.Height && t.SignedHash != d.tip.SignedHash:
+		}
+		if d.signed != nil && t.SignedHeight == d.signed.Height && t.SignedHash != d.signed.Hash() {
 			return fmt.Errorf("%s has signed another block %d than this node; %s", all.of(t), t.SignedHeight, advice)
 		}
 	}

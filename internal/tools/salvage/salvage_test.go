@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,9 @@ import (
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/votes/guard"
+	"github.com/tallyport/quillway/internal/votes/locked"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -302,7 +305,8 @@ func TestACopyOfASignersVotesCountsAndLostOnesMustBeOwnedUpTo(t *testing.T) {
 	copied := filepath.Join(t.TempDir(), "votes")
 	require.NoError(t, os.CopyFS(copied, os.DirFS(s.config.Votes)))
 	s.config.Votes = copied
-	s.writes(8, survey)
+	s.refuses(`signer "signer-0-0"`, survey)
+	s.writes(8, Survey{Lost: []string{ana, bo, producer, gateway}})
 	require.NoError(t, os.RemoveAll(copied))
 	s.refuses(`signer "signer-0-0"`, survey)
 	survey.Lost = append(survey.Lost, ana)
@@ -330,4 +334,42 @@ func TestABaseChainThatRunsIsReadEvenIfTheFoundersWouldDoWithout(t *testing.T) {
 	r := newRuin(t)
 	r.post(r.Anchor(9))
 	r.survivor(gateway, 7).refuses("reached block 9", Survey{Lost: []string{ana, bo, producer}, WithoutBase: true})
+}
+
+func TestAnOldCopyOfASignersVotesDoesNotPassForTheLast(t *testing.T) {
+	r := newRuin(t)
+	s, backup := r.survivor(ana, 7).havingSigned(7), filepath.Join(t.TempDir(), "votes")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(s.config.Votes)))
+	s.holding(8).havingSigned(8).config.Votes = backup
+	r.survivor(producer, 7).refuses(`signer "signer-0-0"`, Survey{Tips: tips(s), Lost: []string{bo, gateway}})
+}
+
+func TestABlockThatIsOnlyInASignersVotesIsCounted(t *testing.T) {
+	r := newRuin(t)
+	onlyVotes := r.survivor(bo, 0).havingSigned(8)
+	require.NoError(t, locked.Open(vfs.Default, onlyVotes.config.Votes, nil).Keep(r.Blocks[8]))
+	require.NoError(t, os.RemoveAll(onlyVotes.config.Data))
+	newest, behind := r.survivor(gateway, 7), r.survivor(ana, 6).holding(7).havingSigned(7)
+	survey := Survey{Tips: tips(onlyVotes, newest, behind), Lost: []string{producer}}
+	behind.refuses("Run this command there", survey)
+	r.post(r.Anchor(8))
+	newest.writes(8, survey)
+
+	survey.Tips[0].SignedHash[0]++
+	newest.refuses("is not the one that it signed", survey)
+
+	forged := *r.Blocks[8]
+	forged.Transfers = []ledger.Transfer{slices.Clone(forged.Transfers[0])}
+	forged.Transfers[0][len(forged.Transfers[0])-2]++
+	forged.TransferRoot = ledger.TransferRoot(forged.Transfers)
+	survey.Tips[0].SignedHash, survey.Tips[0].SignedBlock = forged.Hash(), codec.Encode(&forged)
+	newest.refuses("its payer did not sign", survey)
+}
+
+func TestASignatureAloneShowsOnlyThatABlockMayHaveBeenConfirmed(t *testing.T) {
+	r := newRuin(t)
+	s, survey := r.survivor(ana, 7).havingSigned(8), Survey{Lost: []string{bo, producer, gateway}}
+	s.refuses("the chain may have reached block 8", survey)
+	r.post(r.Anchor(8))
+	s.refuses("the chain reached block 8", survey)
 }

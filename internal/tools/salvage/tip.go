@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A Tip is what one stopped node's disk says about the end of the chain. Its file form is JSON. It is not signed, since
-// a false one can only cause a refusal, or hide what its own node knows.
+// a false one can only cause a refusal, hide what its own node knows, or add one valid block of transfers that their payers signed.
 type Tip struct {
 	ChainID ledger.Hash  `json:"chain_id"`
 	Role    service.Role `json:"role"`
@@ -29,6 +32,8 @@ type Tip struct {
 	SignedHash   ledger.Hash `json:"signed_hash"`
 	HoldsSigned  bool        `json:"holds_signed"`
 	VotesLost    bool        `json:"votes_lost,omitempty"`
+	// SignedBlock is that block, if the votes have it and the disk lacks the accounts before it. Another disk may have those.
+	SignedBlock []byte `json:"signed_block,omitempty"`
 }
 
 // ParseTip reads what Bytes wrote.
@@ -51,27 +56,76 @@ func (t Tip) Bytes() []byte {
 type disk struct {
 	*service.Stopped
 	tip        Tip
-	signed     *ledger.Block // if tip.HoldsSigned
+	signed     *ledger.Block // the one after the tip, if some signer has signed it
 	anchors    *finality.View
 	allAnchors bool // none is left that could not be matched with the chain
 }
 
 // TipOf reads a stopped node's disk. It uses no network.
 func TipOf(node *service.Stopped) (Tip, error) {
-	d, err := examine(node)
+	d, err := examine(node, nil)
 	if err != nil {
 		return Tip{}, err
 	}
 	return d.tip, nil
 }
 
-func examine(node *service.Stopped) (*disk, error) {
-	d, last := &disk{Stopped: node}, node.Chain.Tip()
-	var following []ledger.Head
-	if node.Signed.Height == last.Height+1 {
-		if d.signed = node.Chain.Held(node.Signed.Hash); d.signed != nil {
-			following = append(following, d.signed.Head)
+// carrier returns a tip that has the block at a height, or nil.
+func carrier(tips []Tip, height uint64) *Tip {
+	if i := slices.IndexFunc(tips, func(t Tip) bool { return t.SignedBlock != nil && t.SignedHeight == height }); i >= 0 {
+		return &tips[i]
+	}
+	return nil
+}
+
+// findNext looks for a signed block that follows the disk's last: on the disk, in its votes, and then in other tips.
+func (d *disk) findNext(others []Tip) error {
+	if d.tip.SignedHeight == d.tip.Height+1 {
+		if d.signed = d.Chain.Held(d.tip.SignedHash); d.signed != nil {
+			d.tip.HoldsSigned = true
+			return nil
 		}
+	}
+	if d.tip.SignedHeight > d.tip.Height {
+		if block := d.SignedCopy(); block != nil {
+			d.tip.SignedBlock = codec.Encode(block)
+		}
+	}
+	if from := carrier(append([]Tip{d.tip}, others...), d.tip.Height+1); from != nil && !d.Chain.NeedsSnapshot() {
+		if err := d.hold(from); err != nil {
+			return fmt.Errorf("the block in the tip of signer %s: %w", from.Node.Short(), err)
+		}
+	}
+	return nil
+}
+
+// hold checks a tip's block as a signer would, since anybody may have written that file.
+func (d *disk) hold(from *Tip) error {
+	block := new(ledger.Block)
+	if codec.Decode(from.SignedBlock, block) != nil || block.Hash() != from.SignedHash {
+		return errors.New("it is not the one that it signed; make that tip again")
+	}
+	for _, t := range block.Transfers {
+		if !t.Verify(d.tip.ChainID) {
+			return errors.New("it has a transfer that its payer did not sign")
+		}
+	}
+	d.signed = block
+	return d.Chain.Hold(block, nil)
+}
+
+func examine(node *service.Stopped, others []Tip) (*disk, error) {
+	last := node.Chain.Tip()
+	d := &disk{Stopped: node, tip: Tip{
+		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash,
+		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost,
+	}}
+	if err := d.findNext(others); err != nil {
+		return nil, err
+	}
+	var following []ledger.Head
+	if d.signed != nil {
+		following = append(following, d.signed.Head)
 	}
 	reached, err := node.Chain.Reached()
 	if err != nil {
@@ -91,9 +145,6 @@ func examine(node *service.Stopped) (*disk, error) {
 	if reached != nil {
 		certified = max(certified, reached.Height)
 	}
-	d.tip = Tip{
-		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash, CertifiedHeight: certified,
-		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, HoldsSigned: d.signed != nil, VotesLost: node.VotesLost,
-	}
+	d.tip.CertifiedHeight = certified
 	return d, nil
 }

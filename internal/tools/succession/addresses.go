@@ -3,6 +3,9 @@ package succession
 import (
 	"fmt"
 	"net"
+	"net/netip"
+	"regexp"
+	"strings"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -10,10 +13,20 @@ import (
 // CheckDialable refuses what cannot be a member's address.
 func CheckDialable(address string) error {
 	host, port, err := net.SplitHostPort(address)
-	if _, unknown := net.LookupPort("tcp", port); err != nil || unknown != nil || host == "" || port == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
+	if number, unknown := net.LookupPort("tcp", port); err != nil || unknown != nil || number == 0 || !isHost(host) {
 		return fmt.Errorf("the address must be a host:port that other machines can dial, not %q", address)
 	}
 	return nil
+}
+
+var hostName = regexp.MustCompile(`^\w[\w-]{0,62}(\.\w[\w-]{0,62})*\.?$`)
+
+// isHost takes one machine's IP address, or a name. Digits and dots alone are a mistyped address.
+func isHost(host string) bool {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return !ip.WithZone("").Unmap().IsUnspecified() && !ip.IsMulticast()
+	}
+	return hostName.MatchString(host) && strings.Trim(host, "0123456789.") != ""
 }
 
 // move gives a member a new address. A name that a signer has means that signer, whoever else has it.

@@ -33,3 +33,15 @@ func TestAFreeCurrencyWithNoMoneyYetBlocksNoOtherChange(t *testing.T) {
 	_, err := Propose(genesis, nil, Edits{Addresses: map[string]string{founders.Set.Signers[0].Name: "new:1"}})
 	require.NoError(t, err)
 }
+
+func TestAnAddressNeedsAHostAndAPortThatCanBeDialled(t *testing.T) {
+	for _, good := range []string{"s1.example.com:7000", "example.com.:1", "signer_1:65535", "10.0.0.1:80", "[2001:db8::1]:80", "[fe80::1%eth0]:80", "0a1b:80"} {
+		require.NoError(t, CheckDialable(good))
+	}
+	for _, bad := range []string{
+		"a b:1", " a:1", "a:00", "a:+0", "a:-", "a:65536", "a:", "a,b:1", "a/b:1", "me@a:1", "a..b:1", ".:1", "-a:1", "10.0.0.256:1", "10.0.1:1", "0:1",
+		"0.0.0.0:1", "[::]:1", "[::ffff:0.0.0.0]:1", "224.0.0.1:1", "[a:b]:1",
+	} {
+		require.Error(t, CheckDialable(bad), bad)
+	}
+}

@@ -11,14 +11,14 @@ import (
 )
 
 // Last returns the last block that a stopped signer has signed. It reads a copy too, since nothing is signed by it.
-func Last(disk vfs.FS, dir string) (height uint64, hash ledger.Hash, err error) {
+func Last(disk vfs.FS, dir string) (height uint64, hash ledger.Hash, isCopy bool, err error) {
 	path := disk.PathJoin(dir, fileName)
-	mark, err := register.Peek(disk, path, markBytes)
+	mark, isCopy, err := register.Peek(disk, path, markBytes)
 	if err != nil {
-		return 0, hash, err
+		return 0, hash, false, err
 	}
 	if len(mark) != markBytes {
-		return 0, hash, fmt.Errorf("%s %w: it is not a guard's file", path, register.ErrLost)
+		return 0, hash, false, fmt.Errorf("%s %w: it is not a guard's file", path, register.ErrLost)
 	}
-	return binary.BigEndian.Uint64(mark), ledger.Hash(mark[8:]), nil
+	return binary.BigEndian.Uint64(mark), ledger.Hash(mark[8:]), isCopy, nil
 }

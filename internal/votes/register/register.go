@@ -79,17 +79,17 @@ func checkPresent(disk vfs.FS, path string) error {
 	return nil
 }
 
-// Peek returns the value at path, and writes nothing. It reads a copy too, so a newer value may exist elsewhere.
-func Peek(disk vfs.FS, path string, capacityBytes int) ([]byte, error) {
+// Peek returns the value at path, and writes nothing. It reads a copy too, whose original may have a newer value.
+func Peek(disk vfs.FS, path string, capacityBytes int) (value []byte, isCopy bool, _ error) {
 	if err := checkPresent(disk, path); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	file, err := disk.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	_, value, err := (&Register{file: file, path: path, layout: layout{capacityBytes}}).read()
-	return value, errors.Join(err, file.Close())
+	recorded, value, err := (&Register{file: file, path: path, layout: layout{capacityBytes}}).read()
+	return value, recorded.differs(originOf(file)), errors.Join(err, file.Close())
 }
 
 func (r *Register) load() ([]byte, error) {
