@@ -768,9 +768,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [shops-19](bug-72e50e95-shops-19.md) | Open: one hung gateway makes `notify` fall behind quick blocks. |
 | [tills-1](bug-72e50e95-tills-1.md) | Open: the `cancel` that a payout advises is refused. |
 | [tills-2](bug-72e50e95-tills-2.md) | Open: a renamed payout pays a row that was made a note. |
-| [tills-14](bug-72e50e95-tills-14.md) | Open: a restore pays an order of an earlier release that was rejected. |
-| [tills-15](bug-72e50e95-tills-15.md) | Open: a restore of data alone pays an order that was rejected. |
-| [tills-16](bug-72e50e95-tills-16.md) | Open: a restore from before `Skip` credits what was skipped. |
+| [tills-14](bug-72e50e95-tills-14.md) | A restore paid an order of an earlier release that was rejected. |
+| [tills-15](bug-72e50e95-tills-15.md) | A restore of data alone paid an order that was rejected. |
+| [tills-16](bug-72e50e95-tills-16.md) | A restore from before `Skip` credited what was skipped. |
 | [tills-17](bug-72e50e95-tills-17.md) | Open: a paid row is told as not paid. |
 | [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
 | [statuses-4](bug-72e50e95-statuses-4.md) | A gateway that woke called a final payment confirmed. |

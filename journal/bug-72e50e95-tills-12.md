@@ -6,4 +6,4 @@
 - **Fix:** All four ask, through `quillway_need_account`.
 - **Test:** `TestNoStatementOfARunningReplicaBeginsAfreshOnANewNetwork`.
 - **Cost:** Only `Open` knows that a network is a devnet, so after such a restore a devnet's replica must be started again.
-- **What is left:** If the backup also lacks the earlier network's last payments, the new chain cannot show that, and their refs are not carried over. This was reasoned, and not played.
+- **A backup that also lacks the earlier network's last payments** had their refs paid again. `quillway_carry_over` now [refuses restored tables](replicas-after-a-restore.md#a-restore-that-no-chain-can-check) until a person has made them whole. `TestRestoredTablesAreCarriedOverOnlyOnceAPersonHasMadeThemWhole` shows that.

@@ -1,7 +1,8 @@
-# Open: a restore from before `Skip` credits what was skipped
+# A restore from before `Skip` credited what was skipped
 
 - **Found by** a model that tested the clients and connectors, and wrote none of them.
-- **How it shows:** Deposits of 5,108 were credited as 10,108.
-- **Cause,** by reading: Only a missing cursor is guarded, and this one had begun.
-- **Fix:** None has been tried.
-- **Test:** `make open-bugs BUG=tills-16`.
+- **How it showed:** Deposits of 5,108 were credited as 10,108.
+- **Cause:** Only a missing cursor was guarded, and this one had begun.
+- **Fix:** A cursor lists the ranges that it has skipped. [Replicas remember the list](replicas-after-a-restore.md#a-lost-skip), and put it back after a restore. `Receive` credits up to the first skipped deposit, and fails there until `Skip` is repeated.
+- **Test:** `TestARestoredCursorCreditsUpToEachLostSkipAndNoFurther`, `TestAReplicaRemembersItsOwnSkip`.
+- **Cost:** Each commit of credits carries the list: about 50 bytes for every `Skip` that has moved the cursor.

@@ -18,8 +18,34 @@ To a replica that has just started, a lost cursor looks like a new one.
 - **Stop for a person.** Every planned move would then stop all payments.
 - **Chosen:** treat it as if its placing had been lost too. A caller that still waits places it again by itself, and one that got `pending` is already told to.
 
+## Telling a copy from the original
+
+[tills-14](bug-72e50e95-tills-14.md) and [tills-15](bug-72e50e95-tills-15.md) were restores that the table's oid did not show.
+
+- **The table's file, in place of its oid.** That shows `TRUNCATE` and not `DELETE`, and `VACUUM FULL` would raise a false doubt.
+- **At an upgrade, trust rows that are younger than their primary key,** since a dump makes the key last. That misses a load of data alone.
+- **Chosen:** a row names the transaction that wrote it, and is believed only while its `xmin` agrees. Any load writes rows anew, while vacuums and crashes keep `xmin`. A row that names none is not believed.
+
+## A lost skip
+
+- **Count skips, and refuse a cursor that has too few.** To repeat the `Skip` would then also pass over the deposits between the backup and the skip, whose credits are lost.
+- **Repeat the skip unasked.** The restore may also have lost a credit by hand, which a person must make again.
+- **Stop every restored cursor for a person.** Every restore or move would then stop all credits, though most services never skip, and a restore of files would still pass.
+- **Chosen:** replicas remember the ranges, put them back, and stop at the first deposit in one.
+
+## A restore that no chain can check
+
+On a new network, no nonce shows that the tables lack the earlier network's last payments.
+
+- **Have `quillway_carry_over` take the account's last nonce.** That is exact, but the last balances have no nonces, and the earlier gateways are gone.
+- **Chosen:** it demands one transfer that was saved in these very tables, since a wallet checks its store against the chain first. Otherwise a person adds the lost refs, and says so.
+
 ## What is left
 
+In each case the tables, the chain and the replicas' memory are just as they would be had the lost commit never been made. Replicas must go on in that history, so they go on in this one.
+
+- A lost `Skip` is not noticed if a replica that never knew of it credits first. `TestASkipThatNobodyRemembersIsNotCredited` is expected to fail.
+- A new network pays lost refs again if the backup has no order of the address, or is one of files that passes as below. `TestABackupFromBeforeTheFirstOrderIsNoticedOnANewNetwork` is expected to fail.
 - In an account's first hour of deposits, a replica that starts after the restore takes a lost cursor for new, if the service has tables there.
 - A lost rejection is paid if its ref is sent again.
 - It is also paid after a restore of the server's files that keeps the timeline. If `synchronous_standby_names` was set, that goes for any restore of files, and for the promotion of a standby that was not the synchronous one.

@@ -32,7 +32,7 @@ var (
 var Schema = upgradeSQL + schemaSQL
 
 const (
-	schemaVersion = 2
+	schemaVersion = 3
 	pollEvery     = 25 * time.Millisecond
 	retryEvery    = 250 * time.Millisecond
 	maxBatch      = 4096
@@ -54,6 +54,7 @@ type Account struct {
 	waiters  map[*waiter]bool
 	entered  uint64 // counts waiters
 	watching bool
+	skips    map[string]string // by a cursor's name, as quillway_share_skips gives them
 }
 
 // Open returns an account. It refuses one that another schema of the database has too. The pool stays the caller's, to use and to close.
@@ -65,18 +66,21 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 			WHERE proname = 'quillway_version' AND nspname = ANY (current_schemas(false)))`
 	)
 	chainID := c.Genesis().ChainID()
-	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}}
+	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}, skips: map[string]string{}}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limit := time.AfterFunc(transactionTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer limit.Stop()
 	err := a.transact(ctx, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, lock)
-		var found bool
+		var found, isUpToDate bool
 		if err == nil {
 			err = statement{sql: find, into: []any{&found}}.run(ctx, tx.Conn())
 		}
-		if err == nil && !found {
+		if err == nil && found {
+			err = statement{sql: "SELECT quillway_version() >= $1", args: []any{schemaVersion}, into: []any{&isUpToDate}}.run(ctx, tx.Conn())
+		}
+		if err == nil && !isUpToDate {
 			limit.Stop() // an upgrade takes as long as the tables need
 			_, err = tx.Exec(ctx, Schema)
 			limit.Reset(transactionTimeout)

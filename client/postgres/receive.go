@@ -19,14 +19,23 @@ const (
 	checkCursorEvery = 5 * time.Second
 )
 
+// A move is why a cursor goes on.
+type move bool
+
+const (
+	crediting move = false
+	skipping  move = true
+)
+
 // Receive credits each payment to the account exactly once, in the chain's order, however many replicas run it under one
 // name. It calls credit in the transaction that moves the name's cursor. That transaction may yet fail, so credit must
 // change nothing outside it. Other replicas wait for it, so the server ends it if it is idle for 5 s.
 //
 // Receive runs until the context ends or something fails, with the errors of Client.Incoming too. Then call it again.
 // A restore may have lost the cursor, so a new one credits no history that is over an hour old until a person allows it.
+// If a restore has lost a Skip that a running replica knows of, Receive fails at the first skipped deposit until Skip is repeated.
 func (a *Account) Receive(ctx context.Context, name string, wait client.Status, credit func(context.Context, pgx.Tx, *client.Receipt) error) error {
-	known, err := a.withCursor(ctx, name, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) { return at, nil })
+	known, err := a.withCursor(ctx, name, crediting, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) { return at, nil })
 	if err != nil {
 		return err
 	}
@@ -61,7 +70,7 @@ func (a *Account) Receive(ctx context.Context, name string, wait client.Status, 
 				}
 				batch = append(batch, first)
 			case <-time.After(checkCursorEvery):
-				err = a.exec(ctx, "SELECT quillway_check_cursor($1, $2, $3, $4)", []byte(name), known.Height, known.Index)
+				err = a.checkCursor(ctx, name, known)
 				continue
 			}
 		}
@@ -76,6 +85,29 @@ func (a *Account) Receive(ctx context.Context, name string, wait client.Status, 
 	return err
 }
 
+func (a *Account) checkCursor(ctx context.Context, name string, known client.Cursor) error {
+	const sql = "SELECT quillway_share_skips($1, $2, $5) FROM quillway_check_cursor($1, $2, $3, $4)"
+	var skips string
+	err := a.query(ctx, sql, []any{[]byte(name), known.Height, known.Index, a.knownSkips(name)}, []any{&skips}, nil)
+	a.rememberSkips(name, skips)
+	return err
+}
+
+func (a *Account) knownSkips(name string) string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.skips[name]
+}
+
+// rememberSkips keeps the longest list. Lists only grow, and replies may come out of order.
+func (a *Account) rememberSkips(name, skips string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(skips) > len(a.skips[name]) {
+		a.skips[name] = skips
+	}
+}
+
 // after drops the receipts that a cursor has passed.
 func after(at client.Cursor, batch []*client.Receipt) []*client.Receipt {
 	return slices.DeleteFunc(slices.Clone(batch), func(r *client.Receipt) bool { return !isBefore(at, r.Next()) })
@@ -85,14 +117,22 @@ func after(at client.Cursor, batch []*client.Receipt) []*client.Receipt {
 func (a *Account) creditSome(ctx context.Context, name string, known client.Cursor, batch []*client.Receipt,
 	credit func(context.Context, pgx.Tx, *client.Receipt) error,
 ) (client.Cursor, error) {
-	return a.withCursor(ctx, name, func(ctx context.Context, tx pgx.Tx, at client.Cursor) (client.Cursor, error) {
-		const sql = "SELECT quillway_check_credit($1, $2, $3, $4, $5)"
-		check := statement{sql: sql, args: []any{a.key, []byte(name), known.Height, known.Index, batch[0].Time.UnixMilli()}}
+	return a.withCursor(ctx, name, crediting, func(ctx context.Context, tx pgx.Tx, at client.Cursor) (client.Cursor, error) {
+		due, allowed := after(at, batch), 0
+		heights, indexes := make([]uint64, len(due)), make([]uint64, len(due))
+		for i, receipt := range due {
+			heights[i], indexes[i] = receipt.Next().Height, uint64(receipt.Next().Index)
+		}
+		check := statement{
+			sql:  "SELECT quillway_check_credit($1, $2, $3, $4, $5, $6, $7)",
+			args: []any{a.key, []byte(name), known.Height, known.Index, batch[0].Time.UnixMilli(), heights, indexes},
+			into: []any{&allowed},
+		}
 		if err := check.run(ctx, tx.Conn()); err != nil {
 			return at, err
 		}
 		began := time.Now()
-		for _, receipt := range after(at, batch) {
+		for _, receipt := range due[:allowed] {
 			if err := credit(ctx, tx, receipt); err != nil {
 				return at, err
 			}
@@ -107,7 +147,7 @@ func (a *Account) creditSome(ctx context.Context, name string, known client.Curs
 // Skip moves a cursor, unless that is beyond the place, and credits nothing on the way. Give it client.Account.Next to start
 // from today's balance, or client.HoleError.Next to accept a gap. Then call Receive again.
 func (a *Account) Skip(ctx context.Context, name string, to client.Cursor) error {
-	_, err := a.withCursor(ctx, name, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) {
+	_, err := a.withCursor(ctx, name, skipping, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) {
 		if isBefore(to, at) {
 			return at, nil
 		}
@@ -120,10 +160,13 @@ func (a *Account) Skip(ctx context.Context, name string, to client.Cursor) error
 }
 
 // withCursor locks a cursor while work runs, and moves it to the place that work returns.
-func (a *Account) withCursor(ctx context.Context, name string, work func(context.Context, pgx.Tx, client.Cursor) (client.Cursor, error)) (client.Cursor, error) {
+func (a *Account) withCursor(ctx context.Context, name string, why move,
+	work func(context.Context, pgx.Tx, client.Cursor) (client.Cursor, error),
+) (client.Cursor, error) {
 	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
 	defer cancel()
 	var to client.Cursor
+	var skips string
 	err := a.transact(ctx, func(tx pgx.Tx) error {
 		at, err := a.lockCursor(ctx, tx, name)
 		if err != nil {
@@ -132,29 +175,36 @@ func (a *Account) withCursor(ctx context.Context, name string, work func(context
 		if to, err = work(ctx, tx, at); err != nil || to == at {
 			return err
 		}
-		return a.moveCursor(ctx, tx, name, to)
+		skips, err = a.moveCursor(ctx, tx, name, to, why)
+		return err
 	})
+	if err == nil {
+		a.rememberSkips(name, skips)
+	}
 	return to, err
 }
 
 func (a *Account) lockCursor(ctx context.Context, tx pgx.Tx, name string) (c client.Cursor, _ error) {
 	const sql = `SELECT height, index, balance IS NOT NULL, coalesce(balance, 0), coalesce(nonce, 0),
-		coalesce(gap_height, 0), coalesce(gap_balance, 0), coalesce(gap_nonce, 0) FROM quillway_lock_cursor($1, $2, $3)`
-	into := []any{&c.Height, &c.Index, &c.Known, &c.Balance, &c.Nonce, &c.Gap.Height, &c.Gap.Balance, &c.Gap.Nonce}
+		coalesce(gap_height, 0), coalesce(gap_balance, 0), coalesce(gap_nonce, 0), quillway_share_skips($1, $2, $4) FROM quillway_lock_cursor($1, $2, $3)`
+	var skips string
+	into := []any{&c.Height, &c.Index, &c.Known, &c.Balance, &c.Nonce, &c.Gap.Height, &c.Gap.Balance, &c.Gap.Nonce, &skips}
 	skipped, _ := a.mayHaveSkipped.Load(name)
-	err := statement{sql: sql, args: []any{a.key, []byte(name), skipped == true}, into: into}.run(ctx, tx.Conn())
+	err := statement{sql: sql, args: []any{a.key, []byte(name), skipped == true, a.knownSkips(name)}, into: into}.run(ctx, tx.Conn())
+	a.rememberSkips(name, skips)
 	return c, err
 }
 
-func (a *Account) moveCursor(ctx context.Context, tx pgx.Tx, name string, c client.Cursor) error {
-	args := []any{a.key, []byte(name), c.Height, c.Index, nil, nil, nil, nil, nil}
+func (a *Account) moveCursor(ctx context.Context, tx pgx.Tx, name string, c client.Cursor, why move) (skips string, _ error) {
+	args := []any{a.key, []byte(name), c.Height, c.Index, nil, nil, nil, nil, nil, why == skipping}
 	if c.Known {
 		copy(args[4:], []any{c.Balance, c.Nonce})
 	}
 	if c.Gap.Height > 0 {
 		copy(args[6:], []any{c.Gap.Height, c.Gap.Balance, c.Gap.Nonce})
 	}
-	return statement{sql: "SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9)", args: args}.run(ctx, tx.Conn())
+	err := statement{sql: "SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)", args: args, into: []any{&skips}}.run(ctx, tx.Conn())
+	return skips, err
 }
 
 func isBefore(a, b client.Cursor) bool {

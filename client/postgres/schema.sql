@@ -36,7 +36,7 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   height bigint NOT NULL DEFAULT 0,
   even_if_frozen boolean NOT NULL DEFAULT false,
   alias bytea, -- a second ref, where upgrade.sql could not tell which was meant
-  origin text NOT NULL DEFAULT '', -- the part of quillway_origin that stays the same as long as no commit can have been lost
+  origin text NOT NULL DEFAULT '', -- from quillway_stamp, when it was placed
   PRIMARY KEY (account, ref)
 );
 CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
@@ -50,6 +50,7 @@ CREATE TABLE IF NOT EXISTS quillway_transfers (
   ref bytea,
   transfer bytea NOT NULL,
   alias bytea,
+  origin text, -- from quillway_stamp, in the last transfer of each save
   PRIMARY KEY (account, nonce, position),
   UNIQUE (account, ref)
 );
@@ -67,6 +68,7 @@ CREATE TABLE IF NOT EXISTS quillway_cursors (
   gap_balance bigint,
   gap_nonce bigint,
   not_before timestamptz, -- if its first deposit is older, that may have been credited or skipped under a cursor that is lost
+  skips numrange[] NOT NULL DEFAULT '{}', -- the places that it has been moved over with no credit
   PRIMARY KEY (account, name)
 );
 
@@ -88,16 +90,28 @@ BEGIN
   RETURN (SELECT id FROM quillway_accounts WHERE chain = substr(the_key, 1, 32) AND address = substr(the_key, 33));
 END $$;
 
--- Changes when the orders are loaded from a dump or moved, and in its last part when a standby is promoted.
+-- Changes when the orders are moved to another table or cluster, and in its last part when a standby is promoted.
 CREATE OR REPLACE FUNCTION quillway_origin(with_timeline boolean) RETURNS text LANGUAGE sql AS $$
   SELECT format('%s/%s/%s', system_identifier, 'quillway_orders'::regclass::oid,
     CASE WHEN with_timeline THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END) FROM pg_control_system()
 $$;
 
+-- Names this transaction, and the part of quillway_origin that stays the same as long as no commit can have been lost.
+CREATE OR REPLACE FUNCTION quillway_stamp() RETURNS text LANGUAGE sql AS $$
+  SELECT format('%s@%s', txid_current() % 4294967296, quillway_origin(current_setting('synchronous_standby_names') = ''))
+$$;
+
+-- Says whether a row is where it was written. A copy, however it was loaded, has another xmin than the transaction that it names.
+CREATE OR REPLACE FUNCTION quillway_is_original(its_xmin xid, stamp text, the_origin text) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT starts_with(format('%s@%s', its_xmin, the_origin), nullif(stamp, ''))
+$$;
+
 -- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
 CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o quillway_orders, the_origin text DEFAULT quillway_origin(true)) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF o.status <> 'pending' OR starts_with(the_origin, o.origin) THEN
+  IF o.status <> 'pending' THEN
+    RETURN false;
+  ELSIF (SELECT quillway_is_original(xmin, origin, the_origin) FROM quillway_orders WHERE account = o.account AND ref = o.ref) THEN
     RETURN false;
   END IF;
   RETURN NOT EXISTS (SELECT FROM quillway_transfers WHERE account = o.account AND ref = o.ref);
@@ -164,10 +178,14 @@ CREATE OR REPLACE FUNCTION quillway_list_as_orders(the_account integer) RETURNS 
 $$;
 
 -- Adds an account with the orders that its address has had decided on one other network. A person runs it.
-CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text) RETURNS void LANGUAGE plpgsql AS $$
+--
+-- The new chain cannot show what a restore has lost. But a wallet checks its store against the chain before it saves a transfer,
+-- so one that was saved in these very tables shows that they were whole.
+CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text, lacks_nothing boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_add_account(the_key);
   earlier integer := quillway_account(decode(earlier_chain, 'hex') || substr(the_key, 33));
+  the_origin text := quillway_origin(true);
   doubtful bytea;
 BEGIN
   IF earlier IS NULL OR earlier = the_account THEN
@@ -182,6 +200,13 @@ BEGIN
   IF FOUND THEN
     RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
       encode(doubtful, 'escape');
+  END IF;
+  IF lacks_nothing IS NOT TRUE AND NOT coalesce(
+    (SELECT bool_or(quillway_is_original(xmin, origin, the_origin) IS TRUE) FROM quillway_transfers WHERE account = earlier),
+    NOT EXISTS (SELECT FROM quillway_orders AS o WHERE account = earlier AND quillway_is_in_doubt(o, the_origin))
+  ) THEN
+    RAISE 'these tables have been restored, moved or upgraded since they last paid on the earlier network, so they may lack refs that it paid. From your own records, give each such ref a confirmed row in quillway_orders, with the account %. Then run %',
+      earlier, format('SELECT quillway_carry_over(decode(%L, ''hex''), %L, lacks_nothing => true)', encode(the_key, 'hex'), earlier_chain);
   END IF;
   INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
     SELECT the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias FROM quillway_orders WHERE account = earlier AND status <> 'pending'
@@ -272,7 +297,8 @@ BEGIN
   ELSIF FOUND THEN
     RAISE 'the order "%" is paid already, perhaps on an earlier network', encode(closed.ref, 'escape');
   END IF;
-  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer
+  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer, NULL,
+      CASE WHEN place = cardinality(transfers) THEN quillway_stamp() END
     FROM unnest(nonces, refs, transfers) WITH ORDINALITY AS records (nonce, ref, transfer, place);
   UPDATE quillway_accounts SET saved = was_saved + cardinality(transfers) WHERE id = the_account;
 END $$;
@@ -300,7 +326,7 @@ CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers
 DECLARE
   the_account integer := quillway_need_account(the_key);
   the_origin text := quillway_origin(true);
-  lasting text := quillway_origin(current_setting('synchronous_standby_names') = '');
+  lasting text := quillway_stamp();
   again bytea;
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account), quillway_await_standby(the_account);
@@ -327,16 +353,17 @@ CREATE OR REPLACE FUNCTION quillway_find_orders(the_key bytea, refs bytea[]) RET
 DECLARE
   the_account integer := quillway_account(the_key);
   the_origin text := quillway_origin(true);
+  found_as record;
   placed quillway_orders;
   any_rejected boolean := false;
 BEGIN
-  FOR placed IN SELECT account, wanted, position, receiver, amount, memo, status, reason, transfer_id, height, even_if_frozen, alias, origin
-    FROM unnest(refs) AS wanted, quillway_order(the_account, wanted)
-  LOOP
+  FOR found_as IN SELECT wanted, o FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) AS o LOOP
+    placed := found_as.o;
     any_rejected := any_rejected OR placed.status = 'rejected';
     IF quillway_is_in_doubt(placed, the_origin) THEN
       placed.position := 0;
     END IF;
+    placed.ref := found_as.wanted;
     RETURN NEXT placed;
   END LOOP;
   PERFORM quillway_await_standby(the_account) WHERE any_rejected;
@@ -416,6 +443,24 @@ BEGIN
   RETURN QUERY SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
 END $$;
 
+-- A cursor's place as one number. A deposit's place is that of the cursor just after it.
+CREATE OR REPLACE FUNCTION quillway_place_of(height bigint, index bigint) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT height * 1e19 + index';
+
+-- The chain does not show a skip, so replicas remember a cursor's. This puts back any that a restore has lost, and gives them all.
+CREATE OR REPLACE FUNCTION quillway_share_skips(the_key bytea, the_name bytea, remembered text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+  seen numrange[] := nullif(remembered, '');
+  kept numrange[] := (SELECT skips FROM quillway_cursors WHERE account = the_account AND name = the_name);
+BEGIN
+  IF NOT kept @> seen THEN
+    PERFORM quillway_durable();
+    UPDATE quillway_cursors SET skips = skips || ARRAY(SELECT unnest(seen) EXCEPT SELECT unnest(skips))
+      WHERE account = the_account AND name = the_name RETURNING skips INTO kept;
+  END IF;
+  RETURN coalesce(kept, '{}');
+END $$;
+
 -- Fails if a cursor is before a place that it had reached. To go on would pass over the payments whose credits were lost.
 CREATE OR REPLACE FUNCTION quillway_check_cursor(the_key bytea, the_name bytea, the_height bigint, the_index bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -427,27 +472,42 @@ BEGIN
   END IF;
 END $$;
 
--- Fails unless a cursor that has reached a place may go on to a deposit with this date, in Unix milliseconds.
-CREATE OR REPLACE FUNCTION quillway_check_credit(the_key bytea, the_name bytea, the_height bigint, the_index bigint, dated bigint)
-  RETURNS void LANGUAGE plpgsql STABLE AS $$
+-- Says how many of the next deposits a cursor that has reached a place may credit, and fails if it may not credit the first.
+-- It takes their places, and the date of the first in Unix milliseconds.
+CREATE OR REPLACE FUNCTION quillway_check_credit(the_key bytea, the_name bytea, the_height bigint, the_index bigint, dated bigint, heights bigint[], indexes bigint[])
+  RETURNS integer LANGUAGE plpgsql STABLE AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
+  the_row text := format('account = %s AND name = decode(%L, ''hex'')', the_account, encode(the_name, 'hex'));
+  skipped record;
 BEGIN
   PERFORM quillway_check_whole(), quillway_check_cursor(the_key, the_name, the_height, the_index);
   PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) = (0, 0) AND to_timestamp(dated / 1000.0) < not_before;
   IF FOUND THEN
     RAISE 'this cursor is new, and the account has older deposits, which may have been credited before. If a dump is yet to be loaded, stop all replicas and load it into an empty database. Otherwise skip to where crediting should begin, or to credit them all run: %',
-      format('UPDATE quillway_cursors SET not_before = NULL WHERE account = %s AND name = decode(%L, ''hex'')', the_account, encode(the_name, 'hex'));
+      'UPDATE quillway_cursors SET not_before = NULL WHERE ' || the_row;
   END IF;
+  SELECT number, upper(skip) AS until INTO skipped
+    FROM quillway_cursors, unnest(skips) AS skip, unnest(heights, indexes) WITH ORDINALITY AS deposit (height, index, number)
+    WHERE account = the_account AND name = the_name AND upper(skip) > quillway_place_of(the_height, the_index)
+      AND skip @> quillway_place_of(deposit.height, deposit.index) ORDER BY number, until DESC LIMIT 1;
+  IF skipped.number = 1 THEN
+    RAISE 'the next deposit was skipped, and a restore has lost that. See that it has lost nothing which you credited by hand, and skip again to height %, index %. Or, to credit all that was skipped, stop all replicas and run: %',
+      div(skipped.until, 1e19), mod(skipped.until, 1e19), 'UPDATE quillway_cursors SET skips = DEFAULT WHERE ' || the_row;
+  END IF;
+  RETURN coalesce(skipped.number - 1, cardinality(heights));
 END $$;
 
-CREATE OR REPLACE FUNCTION quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint) RETURNS void LANGUAGE sql AS $$
+-- Gives the cursor's skips.
+CREATE OR REPLACE FUNCTION quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint, is_skip boolean) RETURNS text LANGUAGE sql AS $$
   SELECT quillway_durable();
-  UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9)
-    WHERE account = (SELECT quillway_account($1)) AND name = $2
+  UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9),
+    skips = skips || ARRAY(
+      SELECT numrange(quillway_place_of(height, index), quillway_place_of($3, $4), '(]') WHERE is_skip AND (height, index) < ($3, $4) EXCEPT SELECT unnest(skips))
+    WHERE account = (SELECT quillway_account($1)) AND name = $2 RETURNING skips::text
 $$;
 
 -- It comes last, since the packages take it to mean that all the rest is there.
-CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 2';
+CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 3';
 
 SELECT set_config('search_path', path, true) FROM current_setting('quillway.search_path', true) AS path WHERE path <> '';

@@ -74,17 +74,17 @@ func (a *Account) withLease(ctx context.Context, work func(*store) error) error 
 func (s *store) claim() error {
 	for {
 		var claimed bool
-		var saved, decided int64
+		var saved, decided, version int64
 		var checkpoint *uint64
-		const sql = "SELECT saved, decided, checkpoint FROM quillway_claim_lease($1, $2)"
-		err := s.account.query(s.ctx, sql, []any{s.term}, []any{&saved, &decided, &checkpoint}, func() error {
+		const sql = "SELECT saved, decided, checkpoint, quillway_version() FROM quillway_claim_lease($1, $2)"
+		err := s.account.query(s.ctx, sql, []any{s.term}, []any{&saved, &decided, &checkpoint, &version}, func() error {
 			claimed = true
 			s.saved.Store(saved)
 			s.decided.Store(decided)
 			s.checkpoint.Store(checkpoint)
 			return nil
 		})
-		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFunction {
+		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFunction || claimed && version < schemaVersion {
 			return errOtherSchema
 		} else if err != nil || claimed {
 			return err

@@ -1,4 +1,4 @@
--- Brings the tables of version 1, if there are any, to the form that schema.sql expects. Run both in one transaction.
+-- Brings the tables of version 1 or 2, if there are any, to the form that schema.sql expects. Run both in one transaction.
 --
 -- Version 1 kept refs and names as text. Its TypeScript package had the server convert them to the database's encoding, while its
 -- Go package passed UTF-8 off as the connection's own. So in WIN1252 one ref may have two rows, and one row may stand for two refs.
@@ -21,14 +21,20 @@ BEGIN
     BEGIN
       LOCK quillway_accounts, quillway_orders, quillway_transfers, quillway_cursors;
       EXIT;
-    EXCEPTION WHEN deadlock_detected THEN -- with a replica of version 1, which can now finish its statement
+    EXCEPTION WHEN deadlock_detected THEN -- with an older replica, which can now finish its statement
     END;
   END LOOP;
   IF to_regproc('quillway_version') IS NOT NULL THEN
-    IF quillway_version() > 2 THEN
+    IF quillway_version() > 3 THEN
       RAISE 'Quillway''s tables are of a later release than this script';
     END IF;
   END IF;
+
+  -- Both versions need this. Their orders name no transaction, so those that are unsigned are in doubt: they may be a dump's.
+  ALTER TABLE quillway_cursors ADD IF NOT EXISTS not_before timestamptz, ADD IF NOT EXISTS skips numrange[] NOT NULL DEFAULT '{}';
+  ALTER TABLE quillway_transfers ADD IF NOT EXISTS alias bytea, ADD IF NOT EXISTS origin text;
+  DROP FUNCTION IF EXISTS quillway_carry_over(bytea, text), quillway_check_credit(bytea, bytea, bigint, bigint, bigint),
+    quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint);
   IF pg_typeof((NULL::quillway_orders).ref) = 'bytea'::regtype THEN
     RETURN;
   END IF;
@@ -89,8 +95,8 @@ BEGIN
     ALTER ref TYPE bytea USING convert_to(ref, getdatabaseencoding()),
     ALTER reason DROP DEFAULT, ALTER reason TYPE bytea USING convert_to(reason, getdatabaseencoding()), ALTER reason SET DEFAULT '',
     ADD even_if_frozen boolean NOT NULL DEFAULT false, ADD alias bytea, ADD origin text NOT NULL DEFAULT '';
-  ALTER TABLE quillway_transfers ALTER ref TYPE bytea USING convert_to(ref, getdatabaseencoding()), ADD alias bytea;
-  ALTER TABLE quillway_cursors ALTER name TYPE bytea USING convert_to(name, getdatabaseencoding()), ADD not_before timestamptz;
+  ALTER TABLE quillway_transfers ALTER ref TYPE bytea USING convert_to(ref, getdatabaseencoding());
+  ALTER TABLE quillway_cursors ALTER name TYPE bytea USING convert_to(name, getdatabaseencoding());
 
   DECLARE
     r record;

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/postgres"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 const durably = "SET LOCAL synchronous_commit = on; "
@@ -19,7 +20,7 @@ const durably = "SET LOCAL synchronous_commit = on; "
 // leaveNetwork gives the present network's accounts to an earlier one, whose chain id it returns.
 func (p *paper) leaveNetwork(digit string) string {
 	chain, earlier := p.Genesis.ChainID(), strings.Repeat(digit, 64)
-	p.exec(fmt.Sprintf(`UPDATE quillway_accounts SET chain = '\x%s' WHERE chain = '\x%x'`, earlier, chain[:]))
+	p.exec(fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; UPDATE quillway_accounts SET chain = '\x%s' WHERE chain = '\x%x'`, earlier, chain[:]))
 	return earlier
 }
 
@@ -108,4 +109,68 @@ func TestNoStatementOfARunningReplicaBeginsAfreshOnANewNetwork(t *testing.T) {
 		_, err := p.pool.Exec(p.ctx, sql, key)
 		require.NoError(t, err, sql)
 	}
+}
+
+// payOnce has an order confirmed by a payer that then stops.
+func (p *paper) payOnce(ref string, amount uint64) {
+	a := p.open(payer)
+	_, stop := p.pay(a)
+	defer stop()
+	require.Equal(p, client.Confirmed, must(a.Send(p.ctx, order(ref, amount))).Status)
+}
+
+func TestRestoredTablesAreCarriedOverOnlyOnceAPersonHasMadeThemWhole(t *testing.T) {
+	t.Parallel()
+	for name, beforeTheBackup := range map[string]func(*paper){
+		"with a transfer": func(p *paper) { p.payOnce("early", 1) },
+		"with none":       func(p *paper) { p.leave("early", 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := onPaper(t)
+			beforeTheBackup(p)
+			dump := p.dump()
+			p.payOnce("wage", 50)
+			p.await("SELECT every(status = 'confirmed') FROM quillway_orders")
+			p.moveTo("UTF8")
+			p.load(dump)
+			p.leaveNetwork("a")
+
+			_, err := p.pool.Exec(p.ctx, p.adviceOfOpen("quillway_carry_over"))
+			require.ErrorContains(t, err, "may lack refs")
+			p.adviceOfOpen("quillway_carry_over")
+			to := dev(shop)
+			p.exec(fmt.Sprintf(durably+`INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status)
+				SELECT id, 'wage', '\x%x', 50, '', 'confirmed' FROM quillway_accounts`, to[:]))
+			p.exec(p.advice(err, "quillway_carry_over"))
+			require.Equal(t, client.Confirmed, must(p.open(payer).Send(p.ctx, order("wage", 50))).Status)
+			require.EqualValues(t, 51, p.received())
+		})
+	}
+}
+
+func TestRestoredTablesThatHavePaidSinceAreCarriedOver(t *testing.T) {
+	p := onPaper(t)
+	p.payOnce("early", 1)
+	dump := p.dump()
+	p.moveTo("UTF8")
+	p.load(dump)
+	p.payOnce("wage", 50)
+	p.leaveNetwork("a")
+	p.exec(p.adviceOfOpen("quillway_carry_over"))
+	require.Equal(t, client.Confirmed, must(p.open(payer).Send(p.ctx, order("early", 1))).Status)
+}
+
+func TestABackupFromBeforeTheFirstOrderIsNoticedOnANewNetwork(t *testing.T) {
+	const symptom = "the paid ref is open again"
+	if needsServer(t); knownbug.Expect(t, symptom) {
+		return
+	}
+	p := onPaper(t)
+	dump := p.dump()
+	p.payOnce("wage", 50)
+	p.moveTo("UTF8")
+	p.load(dump)
+	p.leaveNetwork("a")
+	_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
+	require.Error(t, err, symptom)
 }

@@ -91,7 +91,7 @@ func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
 		_, err := p.open(payer).Send(p.ctx, postgres.Order{Ref: "zeros", Amount: 1})
 		require.ErrorContains(p, err, "names no receiver")
 		p.place([]postgres.Order{order("zeros", 1), {Ref: "head", To: dev(payer), Amount: 1, Memo: []byte("round to 7")}})
-		p.exec("SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET receiver = decode(repeat('00', 32), 'hex') WHERE ref = 'zeros'")
+		p.exec("SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET receiver = decode(repeat('00', 32), 'hex'), origin = quillway_stamp() WHERE ref = 'zeros'")
 		p.startTwin(language).sends("sound", 5, "confirmed")
 		p.await("SELECT count(*) = 2 FROM quillway_orders WHERE status = 'rejected'")
 	})
@@ -140,7 +140,7 @@ func TestAWaitingOrderIsReconciledOnlyWithATransferOfItsTerms(t *testing.T) {
 func TestRefsThatWerePaidOnAnEarlierNetworkAreNotPaidAgain(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {
 		p.place([]postgres.Order{{Ref: "wage", To: dev(shop), Amount: 50, Memo: []byte("wage")}})
-		p.exec(durably + "UPDATE quillway_accounts SET chain = sha256(chain); INSERT INTO quillway_transfers SELECT account, 0, 1, ref, '' FROM quillway_orders")
+		p.exec(durably + "UPDATE quillway_accounts SET chain = sha256(chain); INSERT INTO quillway_transfers SELECT account, 0, 1, ref, '', NULL, quillway_stamp() FROM quillway_orders")
 		twin := p.startTwin(language)
 		twin.awaitLog("has orders on another network")
 		_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))

@@ -2,6 +2,8 @@ package postgres_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"regexp"
@@ -9,13 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/postgres"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	labpostgres "github.com/tallyport/quillway/internal/lab/postgres"
 )
 
-func (p *paper) dump() []byte {
-	return must(exec.CommandContext(p.ctx, must(labpostgres.Program("pg_dump")), p.url).Output())
+func (p *paper) dump(options ...string) []byte {
+	return must(exec.CommandContext(p.ctx, must(labpostgres.Program("pg_dump")), append(options, p.url)...).Output())
 }
 
 // load goes on after errors, as psql does by default.
@@ -94,6 +100,84 @@ func TestARestoreFromBeforeSkipCreditsNothingThatWasSkipped(t *testing.T) {
 	})
 }
 
+// skipAll moves the shop's cursor past every deposit so far.
+func (p *paper) skipAll() client.Cursor {
+	to := must(p.client.Account(p.ctx, dev(shop))).Next()
+	require.NoError(p, p.open(shop).Skip(p.ctx, "shop", to))
+	return to
+}
+
+// backUpCredits returns a function that puts the cursors and the credits back as they are now.
+func (p *paper) backUpCredits() (restore func()) {
+	p.exec("CREATE TABLE old_cursors AS TABLE quillway_cursors; CREATE TABLE old_credits AS TABLE credits")
+	return func() {
+		p.exec(durably + "TRUNCATE quillway_cursors, credits; INSERT INTO quillway_cursors TABLE old_cursors; INSERT INTO credits TABLE old_credits")
+	}
+}
+
+func TestARestoredCursorCreditsUpToEachLostSkipAndNoFurther(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.Seal(p.sign(0, "a"))
+		_, stop := p.receive(creditMemo)
+		p.credited("a")
+		restore := p.backUpCredits()
+		p.Seal(p.sign(1, "b"))
+		p.credited("ab")
+		stop()
+		p.Seal(p.sign(2, "y"))
+		first := p.skipAll()
+		p.Seal(p.sign(3, "c"))
+		_, stop = p.receive(creditMemo)
+		p.credited("abc")
+		stop()
+		p.Seal(p.sign(4, "z"))
+		second := p.skipAll()
+		w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
+		p.Seal(p.sign(5, "d"))
+		p.credited("abcd")
+
+		restore()
+		p.Seal(p.sign(6, "e"))
+		stopsAt := func(skipped client.Cursor, memos string) {
+			p.credited(memos)
+			w.refusesToCredit(fmt.Sprintf("skip again to height %d, index %d", skipped.Height, skipped.Index), fmt.Sprint(len(memos)))
+		}
+		stopsAt(first, "ab")
+		w.kill()
+		w = p.startTwin(language, "KEYLESS=1", "RECEIVES=shop") // it knows only what the other has put back
+		require.NoError(p, p.open(shop).Skip(p.ctx, "shop", first))
+		stopsAt(second, "abc")
+		require.NoError(p, p.open(shop).Skip(p.ctx, "shop", second))
+		p.credited("abcde")
+	})
+}
+
+// receiveAfterLosingASkip runs Receive until it fails, or credits anything.
+func (p *paper) receiveAfterLosingASkip(receiver func(skipper *postgres.Account) *postgres.Account) error {
+	p.Seal(p.sign(0, "y"))
+	p.skipAll()
+	restore, skipper := p.backUpCredits(), p.open(shop)
+	p.Seal(p.sign(1, "z"))
+	require.NoError(p, skipper.Skip(p.ctx, "shop", must(p.client.Account(p.ctx, dev(shop))).Next()))
+	restore()
+	return receiver(skipper).Receive(p.ctx, "shop", client.Confirmed, func(context.Context, pgx.Tx, *client.Receipt) error {
+		return errors.New("a skipped deposit was credited")
+	})
+}
+
+func TestAReplicaRemembersItsOwnSkip(t *testing.T) {
+	err := onPaper(t).receiveAfterLosingASkip(func(skipper *postgres.Account) *postgres.Account { return skipper })
+	require.ErrorContains(t, err, "skip again")
+}
+
+func TestASkipThatNobodyRemembersIsNotCredited(t *testing.T) {
+	if needsServer(t); knownbug.Expect(t, "a skipped deposit was credited") {
+		return
+	}
+	p := onPaper(t)
+	require.ErrorContains(t, p.receiveAfterLosingASkip(func(*postgres.Account) *postgres.Account { return p.open(shop) }), "skip again")
+}
+
 // paysOnlyWhatIsSentAgain takes a database in which the orders "rejected" of 1 and "left" of 10 are pending.
 func (w *twin) paysOnlyWhatIsSentAgain() {
 	p := w.paper
@@ -114,6 +198,33 @@ func TestAnOrderThatWasRejectedAfterABackupIsNotPaidByTheRestore(t *testing.T) {
 		p.load(dump)
 		p.startTwin(language, "KEYLESS=1").paysOnlyWhatIsSentAgain()
 	})
+}
+
+func TestAnOrderThatIsLoadedIntoItsOwnTableIsNotPaidByTheRestore(t *testing.T) {
+	t.Parallel()
+	for _, empty := range []string{"TRUNCATE", "DELETE FROM"} {
+		t.Run(empty, func(t *testing.T) {
+			inBothLanguages(t, func(p *paper, language string) {
+				p.leave("rejected", 1)
+				p.leave("left", 10)
+				dump := p.dump("--data-only", "--table=quillway_orders")
+				p.exec(empty + " quillway_orders")
+				p.load(append([]byte("SET synchronous_commit = on;\n"), dump...))
+				p.startTwin(language, "KEYLESS=1").paysOnlyWhatIsSentAgain()
+			})
+		})
+	}
+}
+
+func TestUpkeepAndACrashPutNoOrderInDoubt(t *testing.T) {
+	p := onPaper(t)
+	p.leave("left", 10)
+	for _, upkeep := range []string{"VACUUM FREEZE", "VACUUM FULL", "REINDEX TABLE"} {
+		p.exec(upkeep + " quillway_orders")
+	}
+	p.crash()
+	p.pay(p.open(payer))
+	p.await("SELECT status = 'confirmed' FROM quillway_orders")
 }
 
 func newAsynchronousPair(paper *paper) *pair {

@@ -47,6 +47,11 @@ func needs(t testing.TB, missing error) {
 	require.NoError(t, missing)
 }
 
+func needsServer(t testing.TB) {
+	_, err := labpostgres.Program("postgres")
+	needs(t, err)
+}
+
 // A database is a server of the test's own.
 type database struct {
 	testing.TB
@@ -72,8 +77,7 @@ func (d *database) connect(url string) {
 
 // newDatabase sets the two defaults that are most dangerous to a store. Its table credits takes a ref any number of times.
 func newDatabase(t testing.TB) *database {
-	_, err := labpostgres.Program("postgres")
-	needs(t, err)
+	needsServer(t)
 	dir := devnettest.Folder(t)
 	server, err := labpostgres.Start(t.Context(), dir, freePort(t),
 		"synchronous_commit=off", "wal_writer_delay=10s", "default_transaction_isolation=repeatable read")

@@ -19,6 +19,11 @@ import (
 //go:embed testdata/version1.sql
 var version1 string
 
+// version2 is the schema of the release 523b46c4, unchanged.
+//
+//go:embed testdata/version2.sql
+var version2 string
+
 // An elder fills the tables of version 1 through that version's own functions. The payer has the id 1, and the shop 2.
 type elder struct {
 	*paper
@@ -91,7 +96,7 @@ func TestTheTablesOfVersion1AreUpgradedWhole(t *testing.T) {
 		e.order(language, "c", "placed")
 
 		w := p.startTwin(language, "RECEIVES=dépôts")
-		p.credited("abc")
+		p.credited("ab") // "c" waits to be sent again, since these tables may be a dump's
 		for _, ref := range []string{`café\x41`, "a", "b", "c", "d"} {
 			w.sends(ref, 1, "confirmed")
 		}
@@ -109,6 +114,60 @@ func TestTheTablesOfVersion1AreUpgradedWhole(t *testing.T) {
 		require.Equal(p, fresh, must(p.text(catalogue)), "after a second run")
 		w.sends("e", 1, "confirmed")
 		p.credited("abcde")
+	})
+}
+
+func TestTheTablesOfVersion2AreUpgradedWhole(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		fresh := must(p.text(catalogue))
+		p.moveTo("UTF8")
+		p.exec(version2)
+		for _, ref := range []string{"paid", "dear", "a", "b"} {
+			p.leave(ref, 1)
+		}
+		chain, from, to, paid := p.Genesis.ChainID(), dev(payer), dev(shop), p.sign(0, "paid")
+		height := p.Seal(paid)
+		at := must(p.client.Account(p.ctx, to)).Next()
+		p.exec(fmt.Sprintf(`SELECT quillway_claim_lease('\x%x%x', 'old');
+			SELECT quillway_save('\x%[1]x%x', 'old', 0, 0, 0, '{0,1}', '{paid,a}', ARRAY['\x%x', '\x%x']::bytea[]);
+			SELECT quillway_decide('\x%[1]x%x', 'old', 2, 0, 1, '{paid,dear}', '{confirmed,rejected}', '{"",dear}', '{%[5]v,""}', '{%d,0}')`,
+			chain[:], from[:], []byte(paid), []byte(p.sign(1, "a")), paid.ID(chain), height))
+		p.exec(fmt.Sprintf(`SELECT quillway_lock_cursor('\x%x%x', 'shop', false);
+			SELECT quillway_move_cursor('\x%[1]x%x', 'shop', %d, %d, %d, %d, NULL, NULL, NULL)`, chain[:], to[:], at.Height, at.Index, at.Balance, at.Nonce))
+
+		w := p.startTwin(language, "RECEIVES=shop")
+		p.credited("a")
+		for _, ref := range []string{"paid", "a", "b", "c"} {
+			w.sends(ref, 1, "confirmed")
+		}
+		w.sends("dear", 1, "rejected")
+		p.credited("abc")
+		require.EqualValues(p, 4, p.received())
+		require.Equal(p, fresh, must(p.text(catalogue)))
+	})
+}
+
+func TestAnOrderThatWasRejectedAfterABackupOfVersion1IsNotPaidByTheRestore(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		e := newElder(p, "UTF8")
+		e.order(language, "rejected", "placed")
+		e.order(language, "left", "placed")
+		p.exec("UPDATE quillway_orders SET amount = 10 WHERE ref = 'left'")
+		dump := p.dump()
+		p.moveTo("LATIN1")
+		p.load(dump)
+		p.startTwin(language, "KEYLESS=1").paysOnlyWhatIsSentAgain()
+	})
+}
+
+// Version 2 has every function that a payer calls, and would have it pay orders that are in doubt.
+func TestAPayerStopsIfARestoreBringsVersion2Back(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		w := p.startTwin(language)
+		w.sends("a", 1, "confirmed")
+		p.exec(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; UPDATE quillway_accounts SET term = NULL, leased_until = '-infinity';
+			CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 2'`)
+		w.awaitLog("no longer has this release's tables")
 	})
 }
 

@@ -9,7 +9,7 @@ import pg, { type Pool, type PoolClient } from "pg";
 export const CALL_TIMEOUT_MS = 15_000;
 const TRANSACTION_TIMEOUT_MS = 60_000;
 const CANCEL_TIMEOUT_MS = 1000;
-const SCHEMA_VERSION = 2;
+export const SCHEMA_VERSION = 3;
 export const POLL_MS = 25;
 export const RETRY_MS = 250;
 export const MAX_BATCH = 4096;
@@ -111,6 +111,8 @@ export class Database {
   readonly #key: Buffer;
   /** By name, whether a cursor was first seen beyond the beginning, or has been given to `skip`. */
   readonly mayHaveSkipped = new Map<string, boolean>();
+  /** By a cursor's name, as `quillway_share_skips` gives them. */
+  readonly skips = new Map<string, string>();
 
   private constructor(pool: Pool, key: Buffer) {
     [this.#pool, this.#key] = [pool, key];
@@ -127,7 +129,8 @@ export class Database {
         SELECT pg_advisory_xact_lock(hashtext('quillway_open'))`);
       const found = await tx.query(`SELECT FROM pg_proc JOIN pg_namespace AS n ON n.oid = pronamespace
         WHERE proname = 'quillway_version' AND nspname = ANY (current_schemas(false))`);
-      if (found.rowCount === 0) {
+      const upToDate = "SELECT WHERE quillway_version() >= $1";
+      if (found.rowCount === 0 || (await tx.query(upToDate, [SCHEMA_VERSION])).rowCount === 0) {
         limit(); // an upgrade takes as long as the tables need
         await tx.query(schema);
         limit(CALL_TIMEOUT_MS);

@@ -13,20 +13,30 @@ const CHECK_CURSOR_MS = 5000;
 
 export type Deposit = Receipt & { next: Cursor };
 export type Credit = (tx: PoolClient, deposit: Deposit) => Promise<unknown>;
+type Row = Record<string, string | null>;
 
 const isBefore = (a: Cursor, b: Cursor) => (a.height - b.height || a.index - b.index) < 0;
 const hasBegun = (at: Cursor) => isBefore({ height: 0, index: 0 }, at);
 
+/** Keeps the longest list. Lists only grow, and replies may come out of order. */
+function rememberSkips(database: Database, name: string, row?: Row): void {
+  const skips = row?.shared ?? "";
+  if (skips.length > (database.skips.get(name)?.length ?? 0)) database.skips.set(name, skips);
+}
+
 /** Locks a cursor while work runs, and saves the one that work returns, if any. It resolves with where the cursor then is. */
-function withCursor(
+async function withCursor(
   database: Database,
   name: string,
+  why: "crediting" | "skipping",
   work: (at: Cursor, tx: PoolClient) => Promise<Cursor | undefined>,
 ): Promise<Cursor> {
-  return database.transact(async (tx) => {
-    const sql = "SELECT * FROM quillway_lock_cursor($1, $2, $3)";
-    const wanted = [Buffer.from(name), database.mayHaveSkipped.get(name) ?? false];
-    const row = (await database.query<Record<string, string | null>>(sql, wanted, tx))[0]!;
+  let moved: Row | undefined;
+  const reached = await database.transact(async (tx) => {
+    const sql = "SELECT *, quillway_share_skips($1, $2, $4) AS shared FROM quillway_lock_cursor($1, $2, $3)";
+    const wanted = [Buffer.from(name), database.mayHaveSkipped.get(name) ?? false, database.skips.get(name)];
+    const row = (await database.query<Row>(sql, wanted, tx))[0]!;
+    rememberSkips(database, name, row);
     const at: Cursor = { height: Number(row.height), index: Number(row.index) };
     if (row.balance) [at.balance, at.nonce] = [row.balance, Number(row.nonce)];
     if (row.gap_balance)
@@ -42,14 +52,18 @@ function withCursor(
       to.gap?.height,
       to.gap?.balance,
       to.gap?.nonce,
+      why === "skipping",
     ];
-    await database.query("SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9)", values, tx);
+    const move = "SELECT quillway_move_cursor($1, $2, $3, $4, $5, $6, $7, $8, $9, $10) AS shared";
+    [moved] = await database.query<Row>(move, values, tx);
     return to;
   });
+  rememberSkips(database, name, moved);
+  return reached;
 }
 
 export async function skip(database: Database, name: string, to: Cursor): Promise<void> {
-  await withCursor(database, name, async (at) => (isBefore(to, at) ? undefined : to));
+  await withCursor(database, name, "skipping", async (at) => (isBefore(to, at) ? undefined : to));
   if (hasBegun(to)) database.mayHaveSkipped.set(name, true);
 }
 
@@ -86,18 +100,24 @@ export async function receive(
   incoming: (from: Cursor) => AsyncIterator<Deposit>,
   credit: Credit,
 ): Promise<void> {
-  let known = await withCursor(database, name, async () => undefined);
+  let known = await withCursor(database, name, "crediting", async () => undefined);
   if (!database.mayHaveSkipped.has(name)) database.mayHaveSkipped.set(name, hasBegun(known));
   const reached = () => [Buffer.from(name), known.height, known.index];
-  const check = () => database.query("SELECT quillway_check_cursor($1, $2, $3, $4)", reached());
+  const check = async () => {
+    const sql = "SELECT quillway_share_skips($1, $2, $5) AS shared FROM quillway_check_cursor($1, $2, $3, $4)";
+    rememberSkips(database, name, (await database.query<Row>(sql, [...reached(), database.skips.get(name)]))[0]);
+  };
   for await (const batch of batches(incoming(known), check)) {
     // Another replica may have credited some of them, or all.
     while (isBefore(known, batch.at(-1)!.next)) {
-      known = await withCursor(database, name, async (at, tx) => {
-        await database.query("SELECT quillway_check_credit($1, $2, $3, $4, $5)", [...reached(), batch[0]!.timeMs], tx);
+      known = await withCursor(database, name, "crediting", async (at, tx) => {
+        const due = batch.filter(({ next }) => isBefore(at, next));
+        const places = [due.map(({ next }) => next.height), due.map(({ next }) => next.index)];
+        const sql = "SELECT quillway_check_credit($1, $2, $3, $4, $5, $6, $7) AS allowed";
+        const [row] = await database.query<Row>(sql, [...reached(), batch[0]!.timeMs, ...places], tx);
         const began = performance.now();
         let to: Cursor | undefined;
-        for (const deposit of batch.filter(({ next }) => isBefore(at, next))) {
+        for (const deposit of due.slice(0, Number(row!.allowed))) {
           await credit(tx, deposit);
           to = deposit.next;
           if (performance.now() - began > COMMIT_AFTER_MS) break;

@@ -3,7 +3,7 @@ import { setMaxListeners } from "node:events";
 
 import { type Payment, type Signed, type Store, Transfer } from "@tallyport/quillway";
 
-import { type Database, RETRY_MS, sleep } from "./database.js";
+import { type Database, RETRY_MS, SCHEMA_VERSION, sleep } from "./database.js";
 import { type OrderRow, paymentOf } from "./orders.js";
 
 /** A sixth of the lease in the schema. */
@@ -68,13 +68,14 @@ export class Lease implements Store {
   async #claim(signal?: AbortSignal): Promise<void> {
     for (; ; await sleep(RETRY_MS, signal)) {
       signal?.throwIfAborted();
-      type Row = { saved: string; decided: string; checkpoint: string | null };
+      type Row = { saved: string; decided: string; checkpoint: string | null; version: string };
       const [row] = await this.#database
-        .query<Row>("SELECT * FROM quillway_claim_lease($1, $2)", [this.#term])
+        .query<Row>("SELECT *, quillway_version() AS version FROM quillway_claim_lease($1, $2)", [this.#term])
         .catch((error) => {
           throw error.code === UNDEFINED_FUNCTION ? new OtherSchemaError() : error;
         });
       if (!row) continue;
+      if (Number(row.version) < SCHEMA_VERSION) throw new OtherSchemaError();
       [this.#saved, this.#decided] = [Number(row.saved), Number(row.decided)];
       this.#checkpoint = row.checkpoint ? Number(row.checkpoint) : undefined;
       return;

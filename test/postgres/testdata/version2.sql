@@ -1,0 +1,453 @@
+-- What the replicas of a service share. The Go package and the TypeScript package both run this file, after upgrade.sql.
+--
+-- Any replica places orders. One at a time holds the account's lease, and pays them with an ordinary wallet. Every write of
+-- that replica names its term, so none can be committed once another has the lease. But for a cursor's, each lock lasts for
+-- one statement with a short result, so a replica that freezes keeps none.
+--
+-- Two statements of one replica may reach different servers, through a pooler, a failover or a restore. So each statement
+-- checks what it relies on. It names its account by key, which is the chain's id and then the address, since a restore can give
+-- an account's id to another. Refs, names and reasons are UTF-8 in bytea, which no encoding of a database or connection alters.
+
+CREATE TABLE IF NOT EXISTS quillway_accounts (
+  id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+  chain bytea NOT NULL,
+  address bytea NOT NULL,
+  term text, -- random, and new for each claim of the lease
+  leased_until timestamptz NOT NULL DEFAULT '-infinity',
+  saved bigint NOT NULL DEFAULT 0, -- counts its transfers
+  decided bigint NOT NULL DEFAULT 0, -- rises whenever orders are decided
+  checkpoint bigint, -- the wallet's
+  UNIQUE (chain, address)
+);
+-- Ids start at random, so that a dump which is loaded over these tables gives its rows to none of their accounts.
+SELECT setval(ids, (1e6 + random() * 1e9)::integer) FROM pg_get_serial_sequence('quillway_accounts', 'id') AS ids
+  WHERE NOT EXISTS (SELECT FROM quillway_accounts);
+
+CREATE TABLE IF NOT EXISTS quillway_orders (
+  account integer,
+  ref bytea,
+  position bigint GENERATED ALWAYS AS IDENTITY, -- an account's rise in the order of their commits
+  receiver bytea NOT NULL,
+  amount bigint NOT NULL,
+  memo bytea NOT NULL,
+  status text NOT NULL DEFAULT 'pending', -- and then confirmed or rejected, for good
+  reason bytea NOT NULL DEFAULT '',
+  transfer_id text NOT NULL DEFAULT '',
+  height bigint NOT NULL DEFAULT 0,
+  even_if_frozen boolean NOT NULL DEFAULT false,
+  alias bytea, -- a second ref, where upgrade.sql could not tell which was meant
+  origin text NOT NULL DEFAULT '', -- the part of quillway_origin that stays the same as long as no commit can have been lost
+  PRIMARY KEY (account, ref)
+);
+CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
+CREATE INDEX IF NOT EXISTS quillway_orders_account_alias_idx ON quillway_orders (account, alias) WHERE alias IS NOT NULL;
+
+-- The wallet's store: all that the account has signed.
+CREATE TABLE IF NOT EXISTS quillway_transfers (
+  account integer,
+  nonce bigint,
+  position bigint,
+  ref bytea,
+  transfer bytea NOT NULL,
+  alias bytea,
+  PRIMARY KEY (account, nonce, position),
+  UNIQUE (account, ref)
+);
+CREATE INDEX IF NOT EXISTS quillway_transfers_account_alias_idx ON quillway_transfers (account, alias) WHERE alias IS NOT NULL;
+
+-- Every payment to the account before a cursor has been credited. The balances and nonces are null where they are not known.
+CREATE TABLE IF NOT EXISTS quillway_cursors (
+  account integer,
+  name bytea,
+  height bigint NOT NULL DEFAULT 0,
+  index bigint NOT NULL DEFAULT 0,
+  balance bigint,
+  nonce bigint,
+  gap_height bigint,
+  gap_balance bigint,
+  gap_nonce bigint,
+  not_before timestamptz, -- if its first deposit is older, that may have been credited or skipped under a cursor that is lost
+  PRIMARY KEY (account, name)
+);
+
+-- Has this transaction survive a crash or a failover, whatever the server's default is. A warning is the only sign of a cancelled
+-- wait for the standby, so both packages take one for a failure.
+CREATE OR REPLACE FUNCTION quillway_durable() RETURNS void LANGUAGE sql AS $$
+  SELECT set_config('client_min_messages', 'warning', true);
+  SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'
+$$;
+
+-- Gives null for an account that the database lacks. It fails on a standby, whose answers may be stale.
+CREATE OR REPLACE FUNCTION quillway_account(the_key bytea) RETURNS integer LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF current_setting('transaction_read_only')::boolean THEN
+    RAISE read_only_sql_transaction USING MESSAGE = 'this server is read-only, and replicas need the primary';
+  ELSIF length(the_key) <= 32 THEN
+    RAISE 'Quillway''s tables are of a later release than this replica; upgrade it';
+  END IF;
+  RETURN (SELECT id FROM quillway_accounts WHERE chain = substr(the_key, 1, 32) AND address = substr(the_key, 33));
+END $$;
+
+-- Changes when the orders are loaded from a dump or moved, and in its last part when a standby is promoted.
+CREATE OR REPLACE FUNCTION quillway_origin(with_timeline boolean) RETURNS text LANGUAGE sql AS $$
+  SELECT format('%s/%s/%s', system_identifier, 'quillway_orders'::regclass::oid,
+    CASE WHEN with_timeline THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END) FROM pg_control_system()
+$$;
+
+-- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
+CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o quillway_orders, the_origin text DEFAULT quillway_origin(true)) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF o.status <> 'pending' OR starts_with(the_origin, o.origin) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM quillway_transfers WHERE account = o.account AND ref = o.ref);
+END $$;
+
+-- psql loads what it can of a dump, so its accounts may have been refused while its other rows and the service's credits were not.
+CREATE OR REPLACE FUNCTION quillway_check_whole() RETURNS void LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+BEGIN
+  IF EXISTS (
+    SELECT FROM unnest((SELECT ARRAY[min(account), max(account)] FROM quillway_cursors) || (SELECT ARRAY[min(account), max(account)] FROM quillway_orders)) AS used
+    WHERE used IS NOT NULL AND NOT EXISTS (SELECT FROM quillway_accounts WHERE id = used OFFSET 0)
+  ) THEN
+    RAISE 'there are orders or cursors of an account that quillway_accounts lacks, as when a dump is loaded after a replica has made the tables; stop all replicas, and load it again into an empty database';
+  END IF;
+END $$;
+
+-- Adds the account if it is new, or a restore has lost it. Each ON CONFLICT in this file names its columns, so that it fails
+-- while a dump is being restored: the indexes come after the last row.
+CREATE OR REPLACE FUNCTION quillway_add_account(the_key bytea) RETURNS integer LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM quillway_durable();
+  INSERT INTO quillway_accounts (chain, address) SELECT substr(the_key, 1, 32), substr(the_key, 33) WHERE quillway_account(the_key) IS NULL
+    ON CONFLICT (chain, address) DO NOTHING;
+  RETURN quillway_account(the_key);
+END $$;
+
+-- A commit that the standby lacks can be read once its wait is cancelled, or the server has restarted. Locking a row is a write,
+-- so this transaction will end only when the standby has all that it has read.
+CREATE OR REPLACE FUNCTION quillway_await_standby(the_account integer) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable() FROM quillway_accounts WHERE id = the_account AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE
+$$;
+
+-- Gives a replica its account. It adds none whose address has refs on another network: if this one was founded from its balances,
+-- those are still paid.
+CREATE OR REPLACE FUNCTION quillway_need_account(the_key bytea) RETURNS integer LANGUAGE plpgsql AS $$
+BEGIN
+  IF quillway_account(the_key) IS NULL THEN
+    PERFORM FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32)
+      AND (EXISTS (SELECT FROM quillway_orders WHERE account = id) OR EXISTS (SELECT FROM quillway_transfers WHERE account = id AND ref IS NOT NULL));
+    IF FOUND THEN
+      RAISE USING MESSAGE = (
+        SELECT format('this address has orders on another network, which could be paid again here. Its chain ids so far, latest first, are %s. '
+            'If this network goes on from one of them, run this with that id last: SELECT quillway_carry_over(decode(%L, ''hex''), %L); '
+            'if not, run SELECT quillway_add_account(decode(%2$L, ''hex''))',
+          string_agg(encode(chain, 'hex'), ', ' ORDER BY id DESC), encode(the_key, 'hex'), (array_agg(encode(chain, 'hex') ORDER BY id DESC))[1])
+        FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32));
+    END IF;
+  END IF;
+  RETURN quillway_add_account(the_key);
+END $$;
+
+-- The refs that a reconcile has named, or that were paid through the store itself. It leaves out those that wallets make for their own use.
+CREATE OR REPLACE FUNCTION quillway_unordered(the_account integer) RETURNS SETOF quillway_transfers LANGUAGE sql STABLE AS $$
+  SELECT * FROM quillway_transfers AS t WHERE account = the_account AND encode(ref, 'escape') !~ '^instead of [0-9a-f]{64}$'
+    AND NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND ref = t.ref)
+$$;
+
+-- Gives each such ref a pending order, with the terms that its transfer's bytes have. A person runs it.
+CREATE OR REPLACE FUNCTION quillway_list_as_orders(the_account integer) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable();
+  INSERT INTO quillway_orders (account, ref, alias, receiver, amount, memo)
+    SELECT account, ref, alias, substr(transfer, 34, 32), ('x' || encode(substr(transfer, 66, 8), 'hex'))::bit(64)::bigint, substr(transfer, 99, get_byte(transfer, 97))
+    FROM quillway_unordered(the_account)
+$$;
+
+-- Adds an account with the orders that its address has had decided on one other network. A person runs it.
+CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_add_account(the_key);
+  earlier integer := quillway_account(decode(earlier_chain, 'hex') || substr(the_key, 33));
+  doubtful bytea;
+BEGIN
+  IF earlier IS NULL OR earlier = the_account THEN
+    RAISE 'this address has no account on another network with the chain id %', earlier_chain;
+  END IF;
+  SELECT ref INTO doubtful FROM quillway_unordered(earlier) LIMIT 1;
+  IF FOUND THEN
+    RAISE 'the ref "%" has a transfer on the earlier network and no order, as after a reconcile. Run SELECT quillway_list_as_orders(%); then carry over again',
+      encode(doubtful, 'escape'), earlier;
+  END IF;
+  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = earlier AND status = 'pending' LIMIT 1;
+  IF FOUND THEN
+    RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
+      encode(doubtful, 'escape');
+  END IF;
+  INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
+    SELECT the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias FROM quillway_orders WHERE account = earlier AND status <> 'pending'
+    ON CONFLICT (account, ref) DO NOTHING;
+END $$;
+
+-- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits.
+CREATE OR REPLACE FUNCTION quillway_open_account(the_key bytea, the_version integer, is_devnet boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  other regnamespace;
+  is_there boolean;
+BEGIN
+  IF the_version <> quillway_version() THEN
+    RAISE 'Quillway''s tables have version %, and this replica knows version %; upgrade it', quillway_version(), the_version;
+  END IF;
+  PERFORM quillway_check_whole();
+  FOR other IN SELECT relnamespace FROM pg_class WHERE relname = 'quillway_accounts' AND relkind = 'r' AND oid <> 'quillway_accounts'::regclass LOOP
+    BEGIN
+      EXECUTE format('SELECT EXISTS (SELECT FROM %s.quillway_accounts WHERE chain = $1 AND address = $2)', other)
+        INTO is_there USING substr(the_key, 1, 32), substr(the_key, 33);
+    EXCEPTION WHEN insufficient_privilege THEN
+      RAISE 'the schema % may have this account too; give all its replicas one search_path, or let this role read %.quillway_accounts', other, other;
+    END;
+    IF is_there THEN
+      RAISE 'the schema % has this account too, so it would be paid and credited twice; keep it in one schema, and give all its replicas that search_path', other;
+    END IF;
+  END LOOP;
+  PERFORM CASE WHEN is_devnet THEN quillway_add_account(the_key) ELSE quillway_need_account(the_key) END;
+END $$;
+
+-- Gives a row if the lease was free. One that ends too far ahead was given before the clock went back. Terms keep any claim safe.
+CREATE OR REPLACE FUNCTION quillway_claim_lease(the_key bytea, the_term text) RETURNS SETOF quillway_accounts LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_need_account(the_key);
+BEGIN
+  RETURN QUERY UPDATE quillway_accounts SET term = the_term, leased_until = clock_timestamp() + interval '3 s'
+    WHERE id = the_account AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING *;
+END $$;
+
+-- Gives the account. It fails if the term is over, or if this server lacks something that the term has written.
+CREATE OR REPLACE FUNCTION quillway_in_term(the_key bytea, the_term text, was_saved bigint, was_decided bigint) RETURNS integer LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM FROM quillway_accounts WHERE id = the_account AND term = the_term AND saved >= was_saved AND decided >= was_decided;
+  IF NOT FOUND THEN
+    RAISE 'this replica no longer has the account''s lease';
+  END IF;
+  RETURN the_account;
+END $$;
+
+-- Renews the lease, and gives the account. A term writes one statement at a time, so here its counts must be exact.
+CREATE OR REPLACE FUNCTION quillway_hold(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_checkpoint bigint)
+  RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM quillway_durable();
+  UPDATE quillway_accounts SET leased_until = clock_timestamp() + interval '3 s', checkpoint = the_checkpoint
+    WHERE id = the_account AND term = the_term AND saved = was_saved AND decided = was_decided;
+  IF NOT FOUND THEN
+    RAISE 'this replica no longer has the account''s lease';
+  END IF;
+  RETURN the_account;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_release(the_key bytea, the_term text) RETURNS void LANGUAGE sql AS $$
+  UPDATE quillway_accounts SET term = NULL, leased_until = '-infinity' WHERE id = (SELECT quillway_account(the_key)) AND term = the_term
+$$;
+
+-- The loops, the limits and the settings below keep the planner to one probe of an index for each ref. A new table's statistics
+-- would have it read the whole table, for a minute in which that may grow by 300,000 rows.
+
+CREATE OR REPLACE FUNCTION quillway_order(the_account integer, the_ref bytea) RETURNS SETOF quillway_orders LANGUAGE sql STABLE AS $$
+  SELECT * FROM quillway_orders WHERE account = the_account AND ref = the_ref
+  UNION ALL SELECT * FROM quillway_orders WHERE account = the_account AND alias = the_ref LIMIT 1
+$$;
+
+CREATE OR REPLACE FUNCTION quillway_save(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_checkpoint bigint,
+  nonces bigint[], refs bytea[], transfers bytea[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_hold(the_key, the_term, was_saved, was_decided, the_checkpoint);
+  closed quillway_orders;
+BEGIN
+  SELECT o.* INTO closed FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) AS o WHERE status <> 'pending' LIMIT 1;
+  IF closed.status = 'rejected' THEN
+    RAISE 'an order that was rejected cannot be paid; use a new ref';
+  ELSIF FOUND THEN
+    RAISE 'the order "%" is paid already, perhaps on an earlier network', encode(closed.ref, 'escape');
+  END IF;
+  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer
+    FROM unnest(nonces, refs, transfers) WITH ORDINALITY AS records (nonce, ref, transfer, place);
+  UPDATE quillway_accounts SET saved = was_saved + cardinality(transfers) WHERE id = the_account;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_decide(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_checkpoint bigint,
+  refs bytea[], statuses text[], reasons bytea[], ids text[], heights bigint[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_hold(the_key, the_term, was_saved, was_decided, the_checkpoint);
+  result record;
+BEGIN
+  FOR result IN SELECT * FROM unnest(refs, statuses, reasons, ids, heights) AS results (ref, status, reason, id, height) LOOP
+    -- To ask for 'pending' would let the planner read the index of all pending orders.
+    UPDATE quillway_orders SET status = result.status, reason = result.reason, transfer_id = result.id, height = result.height
+      WHERE account = the_account AND ref = result.ref AND status NOT IN ('confirmed', 'rejected');
+    IF NOT FOUND THEN
+      RAISE 'the order "%" is not pending on this server', encode(result.ref, 'escape');
+    END IF;
+  END LOOP;
+  UPDATE quillway_accounts SET decided = decided + 1 WHERE id = the_account;
+END $$;
+
+-- A ref keeps its first order. A caller who is refused for that relies on the first, so the standby must have it.
+CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers bytea[], amounts bigint[], memos bytea[], evens_if_frozen boolean[])
+  RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_need_account(the_key);
+  the_origin text := quillway_origin(true);
+  lasting text := quillway_origin(current_setting('synchronous_standby_names') = '');
+  again bytea;
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account), quillway_await_standby(the_account);
+  FOR again IN SELECT o.ref FROM unnest(refs, receivers, amounts, memos) AS given (ref, receiver, amount, memo), quillway_order(the_account, given.ref) AS o
+    WHERE (o.receiver, o.amount, o.memo) = (given.receiver, given.amount, given.memo) AND quillway_is_in_doubt(o, the_origin)
+  LOOP
+    UPDATE quillway_orders SET origin = lasting, position = DEFAULT WHERE account = the_account AND ref = again;
+  END LOOP;
+  INSERT INTO quillway_orders (account, origin, ref, receiver, amount, memo, even_if_frozen)
+    SELECT the_account, lasting, * FROM unnest(refs, receivers, amounts, memos, evens_if_frozen) AS given (ref)
+    WHERE NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND alias = given.ref OFFSET 0)
+    ON CONFLICT (account, ref) DO NOTHING;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_decided(the_key bytea) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  RETURN coalesce((SELECT decided FROM quillway_accounts WHERE id = the_account), 0);
+END $$;
+
+-- A rejection is given only once the standby has it, or a failover would open the order again. An order in doubt has the position 0.
+CREATE OR REPLACE FUNCTION quillway_find_orders(the_key bytea, refs bytea[]) RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+  the_origin text := quillway_origin(true);
+  placed quillway_orders;
+  any_rejected boolean := false;
+BEGIN
+  FOR placed IN SELECT account, wanted, position, receiver, amount, memo, status, reason, transfer_id, height, even_if_frozen, alias, origin
+    FROM unnest(refs) AS wanted, quillway_order(the_account, wanted)
+  LOOP
+    any_rejected := any_rejected OR placed.status = 'rejected';
+    IF quillway_is_in_doubt(placed, the_origin) THEN
+      placed.position := 0;
+    END IF;
+    RETURN NEXT placed;
+  END LOOP;
+  PERFORM quillway_await_standby(the_account) WHERE any_rejected;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_find_transfers(the_key bytea, the_term text, was_saved bigint, was_decided bigint, refs bytea[])
+  RETURNS TABLE (ref bytea, transfer bytea) LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  RETURN QUERY SELECT wanted, one.transfer FROM unnest(refs) AS wanted, LATERAL (
+    SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND t.ref = wanted
+    UNION ALL SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND alias = wanted LIMIT 1) AS one;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_transfers_since(the_key bytea, the_term text, was_saved bigint, was_decided bigint, the_nonce bigint)
+  RETURNS TABLE (transfer bytea) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  RETURN QUERY SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND nonce >= the_nonce ORDER BY position;
+END $$;
+
+-- Gives the orders after the last that the term has read. It fails if that one is lost, since new orders may then come before it.
+CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
+  RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+  the_origin text := quillway_origin(true);
+BEGIN
+  IF after > 0 AND NOT EXISTS (SELECT FROM quillway_order(the_account, after_ref) WHERE position = after) THEN
+    RAISE 'the database has lost orders that this replica had read';
+  END IF;
+  RETURN QUERY SELECT * FROM quillway_orders AS o
+    WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin) ORDER BY position LIMIT most;
+  IF FOUND THEN
+    PERFORM quillway_await_standby(the_account);
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_unsigned(the_key bytea, the_term text, was_saved bigint, was_decided bigint)
+  RETURNS SETOF quillway_orders LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
+BEGIN
+  RETURN QUERY SELECT * FROM quillway_orders AS o WHERE account = the_account AND status = 'pending'
+    AND NOT EXISTS (SELECT FROM quillway_transfers AS t WHERE t.account = the_account AND t.ref = o.ref OFFSET 0);
+END $$;
+
+-- Says whether an order that is too small to open its receiver comes after a larger one that is still pending.
+CREATE OR REPLACE FUNCTION quillway_awaits_opener(the_key bytea, the_ref bytea) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+  the_origin text := quillway_origin(true);
+  small quillway_orders;
+BEGIN
+  SELECT * INTO small FROM quillway_order(the_account, the_ref);
+  RETURN EXISTS (SELECT FROM quillway_orders AS o
+    WHERE account = the_account AND status = 'pending' AND position < small.position AND receiver = small.receiver AND amount > small.amount
+      AND NOT quillway_is_in_doubt(o, the_origin));
+END $$;
+
+-- Locks a cursor until the transaction ends, which the server sees to if its replica stalls for 5 s.
+--
+-- A missing cursor is either new or lost. It passes for new if the account's deposits began within the hour, unless the replica
+-- has known it and cannot tell where it began, or the service's own tables are missing too.
+CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea, may_have_skipped boolean) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_need_account(the_key);
+BEGIN
+  PERFORM set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true);
+  INSERT INTO quillway_cursors (account, name, not_before)
+    SELECT the_account, the_name, CASE WHEN may_have_skipped THEN 'infinity'
+      WHEN EXISTS (SELECT FROM pg_tables WHERE schemaname !~ '^(pg_|information_schema$)' AND tablename !~ '^quillway_') THEN now() - interval '1 hour'
+      ELSE now() END
+    WHERE NOT EXISTS (SELECT FROM quillway_cursors WHERE account = the_account AND name = the_name) ON CONFLICT (account, name) DO NOTHING;
+  RETURN QUERY SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
+END $$;
+
+-- Fails if a cursor is before a place that it had reached. To go on would pass over the payments whose credits were lost.
+CREATE OR REPLACE FUNCTION quillway_check_cursor(the_key bytea, the_name bytea, the_height bigint, the_index bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) >= (the_height, the_index);
+  IF NOT FOUND THEN
+    RAISE 'the cursor has gone back, as after a restore from a backup; receive again to credit what was lost';
+  END IF;
+END $$;
+
+-- Fails unless a cursor that has reached a place may go on to a deposit with this date, in Unix milliseconds.
+CREATE OR REPLACE FUNCTION quillway_check_credit(the_key bytea, the_name bytea, the_height bigint, the_index bigint, dated bigint)
+  RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_account integer := quillway_account(the_key);
+BEGIN
+  PERFORM quillway_check_whole(), quillway_check_cursor(the_key, the_name, the_height, the_index);
+  PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) = (0, 0) AND to_timestamp(dated / 1000.0) < not_before;
+  IF FOUND THEN
+    RAISE 'this cursor is new, and the account has older deposits, which may have been credited before. If a dump is yet to be loaded, stop all replicas and load it into an empty database. Otherwise skip to where crediting should begin, or to credit them all run: %',
+      format('UPDATE quillway_cursors SET not_before = NULL WHERE account = %s AND name = decode(%L, ''hex'')', the_account, encode(the_name, 'hex'));
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable();
+  UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9)
+    WHERE account = (SELECT quillway_account($1)) AND name = $2
+$$;
+
+-- It comes last, since the packages take it to mean that all the rest is there.
+CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 2';
+
+SELECT set_config('search_path', path, true) FROM current_setting('quillway.search_path', true) AS path WHERE path <> '';
