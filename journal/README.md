@@ -773,6 +773,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-16](bug-72e50e95-tills-16.md) | A restore from before `Skip` credited what was skipped. |
 | [tills-17](bug-72e50e95-tills-17.md) | Open: a paid row is told as not paid. |
 | [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
+| [apps-3](bug-72e50e95-apps-3.md) | After a refounding, the earlier network's last deposits were never credited. |
+| [apps-5](bug-72e50e95-apps-5.md) | One mistaken order had a paid one told as rejected. |
 | [statuses-4](bug-72e50e95-statuses-4.md) | A gateway that woke called a final payment confirmed. |
 | [statuses-5](bug-72e50e95-statuses-5.md) | `quillway status` reported an outage while payments worked. |
 | [statuses-6](bug-72e50e95-statuses-6.md) | A gateway said `anchored` after a reorg. |

@@ -144,16 +144,18 @@ CREATE OR REPLACE FUNCTION quillway_await_standby(the_account integer) RETURNS v
   SELECT quillway_durable() FROM quillway_accounts WHERE id = the_account AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE
 $$;
 
--- Gives a replica its account. It adds none whose address has refs on another network: if this one was founded from its balances,
--- those are still paid.
+-- Gives a replica its account. It adds none whose address has refs or cursors on another network: if this one was founded from its
+-- balances, those refs are still paid, and deposits beyond those cursors are still owed.
 CREATE OR REPLACE FUNCTION quillway_need_account(the_key bytea) RETURNS integer LANGUAGE plpgsql AS $$
 BEGIN
   IF quillway_account(the_key) IS NULL THEN
     PERFORM FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32)
-      AND (EXISTS (SELECT FROM quillway_orders WHERE account = id) OR EXISTS (SELECT FROM quillway_transfers WHERE account = id AND ref IS NOT NULL));
+      AND (EXISTS (SELECT FROM quillway_orders WHERE account = id) OR EXISTS (SELECT FROM quillway_transfers WHERE account = id AND ref IS NOT NULL)
+        OR EXISTS (SELECT FROM quillway_cursors WHERE account = id));
     IF FOUND THEN
       RAISE USING MESSAGE = (
-        SELECT format('this address has orders on another network, which could be paid again here. Its chain ids so far, latest first, are %s. '
+        SELECT format('this address has orders on another network, which could be paid again here, or a cursor, which may have missed deposits there. '
+            'Its chain ids so far, latest first, are %s. '
             'If this network goes on from one of them, run this with that id last: SELECT quillway_carry_over(decode(%L, ''hex''), %L); '
             'if not, run SELECT quillway_add_account(decode(%2$L, ''hex''))',
           string_agg(encode(chain, 'hex'), ', ' ORDER BY id DESC), encode(the_key, 'hex'), (array_agg(encode(chain, 'hex') ORDER BY id DESC))[1])
@@ -169,24 +171,36 @@ CREATE OR REPLACE FUNCTION quillway_unordered(the_account integer) RETURNS SETOF
     AND NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND ref = t.ref)
 $$;
 
--- Gives each such ref a pending order, with the terms that its transfer's bytes have. A person runs it.
+-- Reads an order's terms from a transfer's bytes.
+CREATE OR REPLACE FUNCTION quillway_terms(transfer bytea) RETURNS TABLE (receiver bytea, amount bigint, memo bytea) LANGUAGE sql IMMUTABLE AS $$
+  SELECT substr(transfer, 34, 32), ('x' || encode(substr(transfer, 66, 8), 'hex'))::bit(64)::bigint, substr(transfer, 99, get_byte(transfer, 97))
+$$;
+
+-- Earlier versions let an order with other terms take a ref that had only a transfer. The true order can be placed once that is gone.
+SELECT quillway_durable();
+DELETE FROM quillway_orders AS o USING quillway_transfers AS t WHERE (t.account, t.ref) = (o.account, o.ref) AND status <> 'confirmed'
+  AND (o.receiver, o.amount, o.memo) <> (SELECT * FROM quillway_terms(transfer));
+
+-- Gives each ref of quillway_unordered a pending order. A person runs it.
 CREATE OR REPLACE FUNCTION quillway_list_as_orders(the_account integer) RETURNS void LANGUAGE sql AS $$
   SELECT quillway_durable();
   INSERT INTO quillway_orders (account, ref, alias, receiver, amount, memo)
-    SELECT account, ref, alias, substr(transfer, 34, 32), ('x' || encode(substr(transfer, 66, 8), 'hex'))::bit(64)::bigint, substr(transfer, 99, get_byte(transfer, 97))
-    FROM quillway_unordered(the_account)
+    SELECT account, ref, alias, terms.* FROM quillway_unordered(the_account), quillway_terms(transfer) AS terms
 $$;
 
 -- Adds an account with the orders that its address has had decided on one other network. A person runs it.
 --
 -- The new chain cannot show what a restore has lost. But a wallet checks its store against the chain before it saves a transfer,
 -- so one that was saved in these very tables shows that they were whole.
-CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text, lacks_nothing boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text, lacks_nothing boolean DEFAULT false, all_is_credited boolean DEFAULT false)
+  RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_add_account(the_key);
   earlier integer := quillway_account(decode(earlier_chain, 'hex') || substr(the_key, 33));
   the_origin text := quillway_origin(true);
+  again text := format('SELECT quillway_carry_over(decode(%L, ''hex''), %L, lacks_nothing => %%s, all_is_credited => %%s)', encode(the_key, 'hex'), earlier_chain);
   doubtful bytea;
+  cursors text;
 BEGIN
   IF earlier IS NULL OR earlier = the_account THEN
     RAISE 'this address has no account on another network with the chain id %', earlier_chain;
@@ -206,7 +220,13 @@ BEGIN
     NOT EXISTS (SELECT FROM quillway_orders AS o WHERE account = earlier AND quillway_is_in_doubt(o, the_origin))
   ) THEN
     RAISE 'these tables have been restored, moved or upgraded since they last paid on the earlier network, so they may lack refs that it paid. From your own records, give each such ref a confirmed row in quillway_orders, with the account %. Then run %',
-      earlier, format('SELECT quillway_carry_over(decode(%L, ''hex''), %L, lacks_nothing => true)', encode(the_key, 'hex'), earlier_chain);
+      earlier, format(again, 'true', all_is_credited::text);
+  END IF;
+  SELECT string_agg(format('"%s" at height %s, index %s, with the balance %s', encode(name, 'escape'), height, index, coalesce(balance::text, 'unknown')), ', and ')
+    INTO cursors FROM quillway_cursors WHERE account = earlier;
+  IF all_is_credited IS NOT TRUE AND cursors IS NOT NULL THEN
+    RAISE 'crediting on the earlier network stopped for %. Any later deposit is in this network''s opening balance, and no replica will credit it. Compare the balances, and credit those by hand. Then run %',
+      cursors, format(again, lacks_nothing::text, 'true');
   END IF;
   INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
     SELECT the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias FROM quillway_orders WHERE account = earlier AND status <> 'pending'
@@ -320,7 +340,7 @@ BEGIN
   UPDATE quillway_accounts SET decided = decided + 1 WHERE id = the_account;
 END $$;
 
--- A ref keeps its first order. A caller who is refused for that relies on the first, so the standby must have it.
+-- A ref keeps its first order, or else the terms of its transfer. A caller who is refused for that relies on those, so the standby must have them.
 CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers bytea[], amounts bigint[], memos bytea[], evens_if_frozen boolean[])
   RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
@@ -335,6 +355,11 @@ BEGIN
   LOOP
     UPDATE quillway_orders SET origin = lasting, position = DEFAULT WHERE account = the_account AND ref = again;
   END LOOP;
+  INSERT INTO quillway_orders (account, ref, alias, receiver, amount, memo)
+    SELECT account, ref, alias, terms.* FROM unnest(refs) AS wanted, LATERAL (
+      SELECT * FROM quillway_transfers WHERE account = the_account AND ref = wanted
+      UNION ALL SELECT * FROM quillway_transfers WHERE account = the_account AND alias = wanted LIMIT 1) AS one, quillway_terms(transfer) AS terms
+    ON CONFLICT (account, ref) DO NOTHING;
   INSERT INTO quillway_orders (account, origin, ref, receiver, amount, memo, even_if_frozen)
     SELECT the_account, lasting, * FROM unnest(refs, receivers, amounts, memos, evens_if_frozen) AS given (ref)
     WHERE NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND alias = given.ref OFFSET 0)

@@ -174,3 +174,18 @@ func TestABackupFromBeforeTheFirstOrderIsNoticedOnANewNetwork(t *testing.T) {
 	_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
 	require.Error(t, err, symptom)
 }
+
+func TestAReceiverGoesOnOnANewNetworkOnlyOnceTheLastDepositsAreAccountedFor(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.Seal()
+		at := p.skipAll()
+		p.leaveNetwork("a")
+		_, err := postgres.Open(p.ctx, p.pool, p.client, dev(shop))
+		_, err = p.pool.Exec(p.ctx, p.advice(err, "quillway_carry_over"))
+		require.ErrorContains(p, err, fmt.Sprintf(`"shop" at height %d, index 0, with the balance %d`, at.Height, at.Balance))
+		p.startTwin(language, "KEYLESS=1", "RECEIVES=shop").awaitLog("may have missed deposits")
+		p.exec(p.advice(err, "quillway_carry_over"))
+		p.Seal(p.sign(0, "a"))
+		p.credited("a")
+	})
+}

@@ -153,3 +153,20 @@ func TestRefsThatWerePaidOnAnEarlierNetworkAreNotPaidAgain(t *testing.T) {
 		require.EqualValues(p, 5, p.received())
 	})
 }
+
+func TestAMistakenOrderDoesNotTakeARefThatHasOnlyATransfer(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.Seal(p.sign(0, "wage"))
+		w := p.startTwin(language, "RECONCILES=1", "NAMES=wage")
+		w.orders <- "wage 2\n"
+		mistaken := w.answer()
+		w.sends("wage", 1, "confirmed")
+		require.Equal(p, "wage error", mistaken)
+
+		p.Log("An upgrade frees a ref that was so taken.")
+		p.exec(durably + "UPDATE quillway_orders SET amount = 2, status = 'rejected'")
+		p.exec(postgres.Schema)
+		w.sends("wage", 1, "confirmed")
+		require.EqualValues(p, 1, p.received())
+	})
+}
