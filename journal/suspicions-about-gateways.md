@@ -16,6 +16,7 @@ None of these was shown on real processes, but for the second.
 | A gateway that was one block behind called the next epoch's switch `bad_signature`, for good. | It asks the signers first, as for `not_found`. `TestASwitchIsNotCalledBadlySignedByAGatewayThatIsOneBlockBehind` |
 | `Quillway-Stale` named a height one below its answer's. | The height is read as the reply leaves. `TestAStaleAnswersMarkIsNotOlderThanTheAnswer` |
 | A panic in the outbox would leave up to 255 other requests waiting. | They get `unavailable`. No input is known to panic, and the outbox would still be left as it was. `TestAPanicInTheOutboxLeavesNoGatheredTransferWaiting` |
+| A wait by id forgot `Prefer: wait`. | It is read before the wait. `TestAWaitForAnIDStillPrefersToWaitForTheSigners` |
 
 Empty filters, a number in a batch, and the token of a refused stream had been mended already.
 
@@ -23,7 +24,6 @@ Empty filters, a number in a batch, and the token of a refused stream had been m
 
 | Lead | Why |
 |---|---|
-| A wait by id forgets `Prefer: wait`. | It then ends with `behind`, which is true. A hold counts from the request's start, so the wait has mostly used it up. |
 | At its timeout, a pending transfer's receipt is `not_found`. | There is no receipt then, and the detail says `pending`. |
 | Marked addresses share seven of the eight bytes by which streams find them. | Each candidate is compared in full, so it costs only time. |
 | A damaged head ends the search for the last election at a start. | That only shortens a first wait for the base node. Each read still weighs its token, or the signers' statuses. |
@@ -33,7 +33,14 @@ Empty filters, a number in a batch, and the token of a refused stream had been m
 | After a reorg nine deep, less was final. | The promises assume none of six. |
 | `verify` passes a JSON reply that says `final`, whatever the base node says. `receipt --wait final` with no base node exits with 0. | Both print only the status that is proven. A base node that is behind looks just like made-up headers. |
 | A receipt that became final just before its signers retired can be refused, if miners dated blocks ahead. | The verdict is `retired`, and the receipt can be fetched again. Any allowance would be as long a time for retired keys to forge one. |
+| Once in 30 runs, a gateway refused connections after a pause. | It was not a crash in 84 pauses of 3 to 36 s on real processes, each with 20 payments sent again as it woke. Gateways did end, of SIGHUP, when the script ran on after its shell had gone. The kernel sends that to an orphaned process group with a stopped member. That fits the report, whose log was lost. |
 | Once, btcd counted five confirmations for a final anchor, in the middle of a reorg. | It was not tried again. |
+
+## Open: a gateway that is cut off takes its own token
+
+[It refuses](bug-72e50e95-core-1.md) a status below `final` to a client with no token. But most of its replies give a token, with which that client gets the status, marked only by `Quillway-Stale`. It takes a working base node, since a blind gateway refuses anyway. `TestAGatewayThatIsCutOffGivesANewClientNoTokenThatBuysAnOldStatus` is expected to fail.
+
+Two fixes were built: to give a new client no token, and to give it one that stops at the final height. With either, an older gateway takes the token, which `TestANewClientGetsNoTokenThatBuysAnOldBalance` caught. To refuse whatever the token would take new receipts from every wallet when the signers are down, which D81 promises. A fix needs a mark in the token, which every client must carry on.
 
 ## A rival's anchor passed for final
 

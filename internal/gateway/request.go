@@ -69,7 +69,8 @@ type request struct {
 	askedAt  time.Time // zero unless it has waited for the signers in a cohort
 	sentOn   bool      // its wait ended early because the gateway was cut off
 
-	interrupted *api.Problem // why its wait ended before its timeout, if it did
+	preferred   time.Duration // what its Prefer header said, before a wait dropped that
+	interrupted *api.Problem  // why its wait ended before its timeout, if it did
 
 	allowStale bool       // its client takes an answer that too few signers vouch for
 	stale      *api.Stale // is set if it gets one

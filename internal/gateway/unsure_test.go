@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -314,4 +315,33 @@ func TestTheStatusTellsALostBaseNodeFromAnOutageOfSigners(t *testing.T) {
 	require.True(t, baseLags())
 	s.unsure.Store(true)
 	require.False(t, baseLags(), "that no quorum vouches matters more")
+}
+
+func TestAGatewayThatIsCutOffGivesANewClientNoTokenThatBuysAnOldStatus(t *testing.T) {
+	t.Parallel()
+	const symptom = "its own token lifted its refusal"
+	if knownbug.Expect(t, symptom) {
+		return
+	}
+	s := newWorld(t).open()
+	paid := s.pay(0, 1, 0)
+	s.seal(paid)
+	earlier := s.settle().about(paid, "").seen
+	s.isolate(true)
+	for _, reply := range []answer{s.get("/healthz"), s.get("/v1/blocks/soon"), s.send(s.pay(2, 1, 0), "")} {
+		require.Equal(t, api.CodeBehind, s.about(paid, "", reply.seen).Code, symptom)
+	}
+	for _, seen := range []string{earlier, s.get(allowingStale("/v1/status")).seen} {
+		require.Empty(t, s.about(paid, "", seen).Code)
+	}
+}
+
+func TestAWaitForAnIDStillPrefersToWaitForTheSigners(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.unsure.Store(true)
+	began := time.Now()
+	_, body := s.getWith("/v1/transfers/"+s.id(s.pay(0, 1, 0))+"?wait=confirmed&timeout=100ms", "Prefer", "wait=2")
+	require.Contains(t, body, api.CodeBehind)
+	require.GreaterOrEqual(t, time.Since(began), 2*time.Second)
 }
