@@ -790,6 +790,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [ledger-1](bug-72e50e95-ledger-1.md) | A full signer that was behind did not help to replace a dead keeper. |
 | [ledger-2](bug-72e50e95-ledger-2.md) | A full signer never saw a notice become final. |
 | [ledger-3](bug-72e50e95-ledger-3.md) | A full signer's doctor blamed finality. |
+| [ledger-4](bug-72e50e95-ledger-4.md) | A signer that filled while no anchor landed never dropped a block. |
 | [Suspicions about the rules](suspicions-about-the-rules.md) | What came of each. |
 | [Tests that got easier](tests-that-got-easier.md) | Which old demands are back, what they had hidden, and which tests are still looser. |
 | [upkeep-10](bug-72e50e95-upkeep-10.md) | A rolling restart stopped payments beside a signer that nobody could dial. |

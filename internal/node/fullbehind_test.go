@@ -72,3 +72,21 @@ func TestAFullSignerDoesNotBlameFinalityForTheAnchorsThatItIsBehind(t *testing.T
 		require.NotContains(t, full.DiskOutlook().Cause, "not becoming final")
 	})
 }
+
+// No anchor landed while it filled, so the first names a block that it has no room for.
+func TestAFullSignerMayDropBlocksThatAreFinalByAnAnchorAboveItsTip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(*cluster) {})
+		full := c.signers[0]
+		c.awaitBlocks(3) // beyond the block that the producer's own anchor names
+		leave(0, fullBytes)
+		c.leaveBehind(full)
+		postAnchor(t, c.baseChain, c.gateway.Chain().Tip().Anchor())
+		c.mine(ledger.FinalDepth - 2)
+		stopped := full.Chain().Tip().Height
+		require.EqualValues(t, ledger.FinalDepth-1, c.gateway.Tracker().View().Depth(stopped))
+		require.Zero(t, full.Chain().Final())
+		c.mine(1)
+		c.until("it may drop its blocks", func() bool { return full.Chain().Final() == stopped })
+	})
+}
