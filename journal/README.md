@@ -486,6 +486,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 |---|---|
 | [admins-1](bug-72e50e95-admins-1.md) | Run as root, two more commands left nodes that could not start. |
 | [admins-2](bug-72e50e95-admins-2.md) | A founding currency's circulation was unknown for good. |
+| [apps-1](bug-72e50e95-apps-1.md) | Open: a hole with no heads ends `final` for a wallet whose kept block is in it. |
+| [apps-2](bug-72e50e95-apps-2.md) | A bucket's outage stopped `final` for new payments. |
 | [admins-3](bug-72e50e95-admins-3.md) | The last balances did not ask for an announced newcomer. |
 | [admins-4](bug-72e50e95-admins-4.md) | The last balances ignored a copy of a signer's votes. |
 | [admins-5](bug-72e50e95-admins-5.md) | The founders' file was refused for a note. |

@@ -20,7 +20,7 @@ func (req *request) blockPath(in *blockPathInput) (reply api.BlockPath, err erro
 	if in.To > s.shownHeight() {
 		return reply, errHalted
 	}
-	path, err := req.history.HistoryPath(in.Height, in.To)
+	path, err := req.history.HistoryPathFromAnyone(in.Height, in.To)
 	reply.Path = make([]string, len(path))
 	for i, hash := range path {
 		reply.Path[i] = hash.String()

@@ -118,3 +118,31 @@ func TestAGatewayWithNoHistoryAnswersFromAKeepersBucket(t *testing.T) {
 	}
 	require.Equal(t, api.CodeUnavailable, s.about(w.pay(9, 8, 0), "").Code, "it denied a transfer on a keeper's word")
 }
+
+func TestAKeeperBorrowsAPathThatItsBucketCannotGive(t *testing.T) {
+	t.Parallel()
+	const snapshot, path = 64, "/v1/blocks/5/path?to=64"
+	w := newWorld(t)
+	keeps := func(p *parts) {
+		options := archive.Options{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
+		p.archive = archive.New(archive.Config{Options: options, Genesis: w.genesis, Chain: p.blocks, Key: ledgertest.Key("gateway"), Alarms: p.alarms})
+	}
+	other := w.openWith(vfs.NewMem(), keeps)
+	for range snapshot - 1 {
+		w.seal()
+	}
+	w.mine(1) // a chain that skips heads needs a mandate among the rest
+	w.seal()
+	onANewDisk := func(lender *site) *site {
+		disk := vfs.NewMem()
+		fresh := w.openChain(disk)
+		chaintest.Jump(t, fresh, w.chain, snapshot/2, snapshot)
+		require.NoError(t, fresh.Close())
+		return w.openWith(disk, func(p *parts) { keeps(p); p.keeper = lender }).settle()
+	}
+	require.Equal(t, api.CodeUnavailable, onANewDisk(nil).get(path).Code)
+	s := onANewDisk(other.settle())
+	var got answer
+	w.eventually(func() bool { got = s.get(path); return got.Code == "" }) // a loan has a time limit
+	require.Equal(t, as[api.BlockPath](other.get(path)), as[api.BlockPath](got))
+}

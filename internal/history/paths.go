@@ -163,6 +163,24 @@ func (r *Reader) HistoryPath(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	return path, err
 }
 
+// HistoryPathFromAnyone is HistoryPath, but borrows a path that this gateway's own archive cannot give. Wallets need one from
+// their last final block, however old, before they call a new payment final. Lend must not use it, or two keepers would ask each other.
+func (r *Reader) HistoryPathFromAnyone(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	path, err := r.HistoryPath(height, inHeaderAt)
+	if err == nil || r.others == nil {
+		return path, err
+	}
+	lent, unlent := fromArchive(r, height, func(ctx context.Context) ([]ledger.Hash, error) {
+		ctx, cancel := context.WithTimeout(ctx, BucketPatience/2) // so that the wallet still hears the refusal in time
+		defer cancel()
+		return r.others.ProveHistory(ctx, height, inHeaderAt)
+	})
+	if unlent != nil {
+		return nil, err
+	}
+	return lent, nil
+}
+
 // proveHistory returns the path from a block to the history root in a later header.
 func (r *Reader) proveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	path, err := r.chain.ProveHistory(height, inHeaderAt)

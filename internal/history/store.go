@@ -57,6 +57,7 @@ type Store struct {
 	index   *index.Index
 	archive *archive.Archive // may be nil
 	older   olderBlocks      // the archive, or else the keepers, or else nil
+	others  *borrowed        // the other keepers, at one that has an archive; may be nil
 	loans   *fair.Queue
 	gap     func() chain.Span
 
@@ -84,6 +85,9 @@ func Open(config Config) (*Store, error) {
 	}
 	if s.archive != nil {
 		s.older, s.loans = s.archive, fair.NewQueue(loansAtOnce)
+		if config.Keepers != nil {
+			s.others = s.borrowFrom(config.Keepers)
+		}
 	} else if config.Keepers != nil {
 		s.older = s.borrowFrom(config.Keepers)
 	}
