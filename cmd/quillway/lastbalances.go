@@ -57,7 +57,7 @@ func newTipCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return withStoppedNode(cmd, func(node *service.Stopped) error {
-				tip, err := salvage.TipOf(node)
+				tip, err := salvage.TipOf(cmd.Context(), node)
 				if err != nil {
 					return err
 				}

@@ -84,10 +84,8 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 				return show(cmd, network.asJSON, map[string]any{"epoch": proposal.Notice.Epoch, "height": block.Height},
 					"The notice in block %d is final. Run this without --notice-only to put the change into effect.\n", block.Height)
 			}
-			if proposal.Notice != nil { // a gateway holds it until the notice is in a block, however soon this command ends
-				if err := c.OfferSwitch(ctx, changes[1]); err != nil {
-					fmt.Fprintf(cmd.ErrOrStderr(), "No gateway has taken the change yet (%v). If this command ends before it is in effect, run it again.\n", err)
-				}
+			if err := prepareChange(ctx, cmd, c, proposal, changes, force); err != nil {
+				return err
 			}
 			for _, change := range changes {
 				if block, err = submitSwitch(ctx, c, proposal, change); err != nil {
@@ -107,6 +105,26 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 	command.Flags().BoolVar(&noticeOnly, "notice-only", false, "give only the notice of the new members, and wait until it is final")
 	network.bind(command, 2*time.Minute)
 	return command
+}
+
+// prepareChange sees to a change that follows a notice. A gateway holds it until the notice is in a block, however soon this
+// command ends. But one that lets a keeper go is held back, since the next keepers may fail while the notice becomes final.
+func prepareChange(ctx context.Context, cmd *cobra.Command, c *client.Client, proposal *succession.Proposal, changes []*ledger.Switch, force bool) error {
+	switch {
+	case proposal.Notice == nil:
+	case proposal.MovesHistory() && !force:
+		if _, err := giveNotice(ctx, c, proposal, changes[0]); err != nil {
+			return err
+		}
+		if err := checkReady(ctx, c, proposal); err != nil {
+			return fmt.Errorf("the notice is final, but beyond that %w", err)
+		}
+	default:
+		if err := c.OfferSwitch(ctx, changes[1]); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "No gateway has taken the change yet (%v). If this command ends before it is in effect, run it again.\n", err)
+		}
+	}
+	return nil
 }
 
 // checkReady asks the nodes that a proposal names.

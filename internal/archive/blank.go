@@ -104,6 +104,16 @@ func (c *catalog) setRoot(segment uint64, root ledger.Hash) {
 	}
 }
 
+// nodeOverBlank looks for a node of the history tree that the footing lacks, since a larger peak hides those under it.
+func (a *Archive) nodeOverBlank(c *catalog, level int, n uint64) (tlog.Hash, error) {
+	if a.config.Peak != nil {
+		if root, known := a.config.Peak(level, n); known {
+			return tlog.Hash(root), nil
+		}
+	}
+	return tlog.Hash{}, a.hole(c.blank.blankHeights())
+}
+
 // blankStart is where a new blank would begin. Segments that could not be checked are part of it.
 func (c *catalog) blankStart() uint64 {
 	if c.blank != nil {

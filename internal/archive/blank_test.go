@@ -146,3 +146,23 @@ func TestTransfersInABlankDoNotLeaveTheDisk(t *testing.T) {
 		require.Contains(t, x.config.Alarms.List()[0].Detail, "cannot be archived")
 	})
 }
+
+func TestAKeeperThatSkippedFarPastABlankProvesTheBlocksInBetween(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s := tell(10, 3)
+		x := s.afterLoss(t, newBucket(), 9*SegmentBlocks, chain.Span{First: 1, Last: oldestHead - 1})
+		x.config.Peak = func(level int, n uint64) (ledger.Hash, bool) {
+			var leaves []ledger.Hash
+			for _, b := range s.blocks[n<<level : (n+1)<<level] {
+				hash := b.Hash()
+				leaves = append(leaves, ledger.LeafHash(hash[:]))
+			}
+			return ledger.MerkleRoot(leaves), n%2 == 0
+		}
+		x.run(noPeers{})
+		time.Sleep(time.Minute)
+		for height := uint64(oldestHead); height < s.last(); height += SegmentBlocks {
+			require.NoError(t, x.proveHistory(height))
+		}
+	})
+}

@@ -11,19 +11,31 @@ import (
 // censusInterval has a gateway look for each segment of a year's history every two days.
 const censusInterval = 10 * time.Second
 
+// A quick round stays fresh for freshRounds times as long as it took, and at least for leastFresh. Any peer can ask for one,
+// so this bounds their share of the time.
+const (
+	freshRounds = 8
+	leastFresh  = 3 * time.Second
+)
+
 // A census looks for the objects of every segment, and reads next to nothing of them. A start reads only a few
 // manifests, so a bucket that was copied in part would seem whole until the scrub came by, months later. The first
-// round goes as fast as the bucket answers, and later ones slowly.
+// round goes as fast as the bucket answers, and later ones slowly, unless Recount asks for another.
 type census struct {
 	*Archive
 	next   uint64
 	looked time.Time
+	began  time.Time // zero unless this round is a quick one
 }
 
 func (s *census) step(ctx context.Context) (worked bool, err error) {
 	c := s.catalog.Load()
-	if !c.known || c.checked < c.segments() || s.counted.Load() && time.Since(s.looked) < s.perSegment(censusInterval) {
+	isQuick := !s.counted.Load() || s.recount.Load()
+	if !c.known || c.checked < c.segments() || !isQuick && time.Since(s.looked) < s.perSegment(censusInterval) {
 		return false, nil
+	}
+	if isQuick && s.began.IsZero() {
+		s.next, s.began = 0, time.Now()
 	}
 	count := min(readsAtOnce, max(c.checked, s.next)-s.next)
 	_, errs := inParallel(int(count), func(i int) (struct{}, error) { return struct{}{}, s.count(ctx, s.next+uint64(i)) })
@@ -33,9 +45,24 @@ func (s *census) step(ctx context.Context) (worked bool, err error) {
 	s.next, s.looked = s.next+count, time.Now()
 	if s.next >= c.checked {
 		s.next = 0
+		if isQuick {
+			s.freshUntil.Store(new(time.Now().Add(max(leastFresh, freshRounds*time.Since(s.began)))))
+			s.recount.Store(false)
+			s.began = time.Time{}
+		}
 		s.counted.Store(true)
 	}
 	return true, nil
+}
+
+// Recount reports whether a quick round of the census has lately ended, and asks for one if none has. A slow round takes
+// days, which is too old a word on which to give another copy up.
+func (a *Archive) Recount() (isFresh bool) {
+	if until := a.freshUntil.Load(); until != nil && time.Now().Before(*until) {
+		return true
+	}
+	a.recount.Store(true)
+	return false
 }
 
 // count gives a segment to the repairer if its manifest is damaged, or if an object that it should have is not there.

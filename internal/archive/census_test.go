@@ -129,3 +129,37 @@ func TestABucketIsWholeOnlyAsFarAsItHasBeenLookedAtAndFoundSound(t *testing.T) {
 		require.EqualValues(t, 4*SegmentBlocks, x.WholeBelow())
 	})
 }
+
+func TestARecountFindsWhatWasLostSinceTheLastRound(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := newBucket()
+		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
+		counter := &census{Archive: x.Archive}
+		require.NoError(t, x.drain(counter.step))
+		require.True(t, x.Recount())
+		reads := in.reads.Load()
+		require.NoError(t, x.drain(counter.step))
+		require.Equal(t, reads, in.reads.Load(), "a fresh round is not repeated")
+
+		time.Sleep(time.Minute)
+		require.NoError(t, in.Put(t.Context(), in.named(span{1, 1}.folder() + "/blocks")[0], nil))
+		counter.next, counter.looked = 3, time.Now() // a slow round has passed that segment
+		require.False(t, x.Recount())
+		require.NoError(t, x.drain(counter.step))
+		require.True(t, x.Recount())
+		x.repair(noPeers{})
+		require.EqualValues(t, SegmentBlocks, x.WholeBelow())
+	})
+}
+
+func TestTheCensusFindsAFileForSQLThatIsCutShort(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := newBucket()
+		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
+		object := in.named("transfers/")[0]
+		sound := in.harm(t, object, halved)
+		require.NoError(t, x.drain((&census{Archive: x.Archive}).step))
+		x.repair(noPeers{})
+		require.Equal(t, sound, in.contents(t, object))
+	})
+}

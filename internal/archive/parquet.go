@@ -130,10 +130,13 @@ func (a *Archive) checkTableFile(ctx context.Context, name string, want []byte) 
 	return a.put(ctx, name, want)
 }
 
+// parquetMagic ends every Parquet file.
+const parquetMagic = "PAR1"
+
 // footerOf returns the part of a Parquet file that describes the rest, or nil if it does not end as one does.
 func footerOf(file []byte) []byte {
 	const lengthBytes = 4
-	rest, whole := bytes.CutSuffix(file, []byte("PAR1"))
+	rest, whole := bytes.CutSuffix(file, []byte(parquetMagic))
 	end := len(rest) - lengthBytes
 	if !whole || end < 0 {
 		return nil
@@ -162,11 +165,13 @@ func tableFiles(m *manifest) (names []string) {
 	return names
 }
 
-// findTable fails with ErrDamaged if one of a whole segment's files is missing or empty.
+// findTable fails with ErrDamaged if one of a whole segment's files is missing or cut short.
 func (a *Archive) findTable(ctx context.Context, m *manifest) error {
 	for _, name := range tableFiles(m) {
-		if _, err := a.getExactly(ctx, name, 0, 1); err != nil {
+		if end, err := a.get(ctx, name, -int64(len(parquetMagic)), int64(len(parquetMagic))); err != nil {
 			return err
+		} else if string(end) != parquetMagic {
+			return damaged(name)
 		}
 	}
 	return nil

@@ -20,6 +20,8 @@ type Archive interface {
 	Sought() chain.Coverage
 	// WholeBelow is the height below which it has looked for every block, and found no damage that is not given up.
 	WholeBelow() uint64
+	// Recount reports whether it has looked lately. If not, it begins to.
+	Recount() (isFresh bool)
 	// Custody says which bucket it vouches that the blocks from a height up to through are in, but for the holes.
 	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes chain.Coverage)
 	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)

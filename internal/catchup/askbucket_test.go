@@ -14,6 +14,7 @@ type damagedArchive struct{ Archive }
 
 func (damagedArchive) Through() uint64        { return 255 }
 func (damagedArchive) WholeBelow() uint64     { return 64 }
+func (damagedArchive) Recount() bool          { return true }
 func (damagedArchive) Sought() chain.Coverage { return nil }
 
 func (damagedArchive) Custody(uint64, int) (ledger.Hash, uint64, chain.Coverage) {
@@ -27,4 +28,14 @@ func TestAKeeperThatIsAskedAboutItsBucketOwnsUpToDamage(t *testing.T) {
 	bucket, err := AskBucket(t.Context(), n, n.link(keeper.respond))
 	require.NoError(t, err)
 	require.EqualValues(t, 64, bucket.Archived)
+}
+
+type uncountedArchive struct{ damagedArchive }
+
+func (uncountedArchive) Recount() bool { return false }
+
+func TestAKeeperThatHasNotLookedAtItsBucketLatelyCallsNoneOfItWhole(t *testing.T) {
+	keeper := &Syncer{archive: uncountedArchive{}}
+	require.Zero(t, keeper.custody(chain.MaxHeight).archived)
+	require.EqualValues(t, 256, keeper.custody(1).archived, "signers need no recount")
 }

@@ -17,7 +17,7 @@ var ErrUnreadable = errors.New("the bucket's server cannot read it")
 type Bucket interface {
 	// Put replaces an object in one step, and returns once that would survive a power loss.
 	Put(ctx context.Context, name string, data []byte) error
-	// Get returns an object's bytes from an offset: length of them, or fewer if it ends.
+	// Get returns an object's bytes from an offset: length of them, or fewer if it ends. An offset of minus length gives its last bytes.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// Sync returns once what Get shows of a folder would survive a power loss. A Put that failed may show too.
 	Sync(ctx context.Context, folder string) error

@@ -110,7 +110,11 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 // Get implements Bucket.
 func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+length-1); err != nil {
+	first, last := offset, offset+length-1
+	if offset < 0 {
+		first, last = 0, offset
+	}
+	if err := options.SetRange(first, last); err != nil {
 		return nil, err
 	}
 	body, info, header, err := s.core.GetObject(ctx, s.name, path.Join(s.prefix, name), options)
@@ -126,6 +130,9 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 	}
 	defer body.Close()
 	if header.Get("Content-Range") == "" { // the server has ignored the range, as HTTP allows
+		if offset < 0 {
+			return lastBytes(body, int(length))
+		}
 		if _, err := io.Copy(io.Discard, io.LimitReader(body, offset)); err != nil {
 			return nil, err
 		}
@@ -133,6 +140,17 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 	data := bytes.NewBuffer(make([]byte, 0, max(0, min(info.Size, length))+bytes.MinRead))
 	_, err = data.ReadFrom(io.LimitReader(body, length))
 	return data.Bytes(), err
+}
+
+func lastBytes(body io.Reader, count int) ([]byte, error) {
+	const stepBytes = 64 << 10
+	var kept bytes.Buffer
+	for {
+		n, err := kept.ReadFrom(io.LimitReader(body, stepBytes))
+		if kept.Next(max(0, kept.Len()-count)); n == 0 || err != nil {
+			return kept.Bytes(), err
+		}
+	}
 }
 
 // isVerdict reports whether a status says that the server cannot or will not give an object, as when that has moved to cold

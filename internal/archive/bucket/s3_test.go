@@ -103,7 +103,7 @@ func TestAServerThatIgnoresARangeGivesTheSameBytes(t *testing.T) {
 		t.Cleanup(server.Close)
 		s, err := bucket.OpenS3("s3://history?region=here&endpoint=" + server.URL)
 		require.NoError(t, err)
-		for offset, want := range map[int64]string{0: "0123", 3: "3456", 8: "89", 10: "", 20: ""} {
+		for offset, want := range map[int64]string{0: "0123", 3: "3456", 8: "89", 10: "", 20: "", -4: "6789"} {
 			got, err := s.Get(t.Context(), "object", offset, 4)
 			require.NoError(t, err)
 			require.Equal(t, want, string(got))

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -35,8 +36,11 @@ type Stopped struct {
 	Signed finality.Block
 	// VotesLost says that a signer may have signed more: its votes are missing, damaged, or a copy of unknown age.
 	VotesLost bool
+	// WentBack is set by ReplayBucket if the disk lacks the block after the bucket's last, which whoever wrote that one had.
+	WentBack bool
 
 	service *service
+	secret  ed25519.PrivateKey // nil if the key file is lost
 	base    *base.Follower
 	closers []io.Closer
 
@@ -106,7 +110,7 @@ func (n *Stopped) readKey() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err == nil {
-		n.Key = keys.Key()
+		n.Key, n.secret = keys.Key(), keys.Node
 	}
 	return err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -69,7 +71,18 @@ func (s *service) shortages() map[string]string {
 	if open, limit := openFiles(); open > limit-limit/10 {
 		short["files"] = fmt.Sprintf("This process has %d files and sockets open, and may have %d. Raise its limit (LimitNOFILE, under systemd).", open, limit)
 	}
+	if s.lacksBalances() {
+		short["balances"] = "This gateway has no balances.bin, so it proves no opening balance, and could not replay its bucket. Copy that file from another node."
+	}
 	return short
+}
+
+func (s *service) lacksBalances() bool {
+	if s.config.Role != Gateway || s.config.Balances == "" || s.genesis.Opening.Dev != nil {
+		return false
+	}
+	_, err := s.env.FS.Stat(s.config.Balances)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *service) shortageList() []string { return slices.Sorted(maps.Values(s.shortages())) }

@@ -82,7 +82,9 @@ func (all members) named(texts []string) (found members, err error) {
 // says nothing of what the member once had. Nor does that of a signer with no votes, or copied ones, say what it last signed.
 func (all members) checkHeard(tips []Tip, lost members) error {
 	missing := slices.DeleteFunc(slices.Clone(all), func(m member) bool {
-		return slices.Contains(lost, m) || slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key && max(t.Height, t.SignedHeight) > 0 && !t.VotesLost })
+		return slices.Contains(lost, m) || slices.ContainsFunc(tips, func(t Tip) bool {
+			return t.Node == m.key && max(t.Height, t.SignedHeight) > 0 && !t.VotesLost && !t.WentBack
+		})
 	})
 	if len(missing) > 0 {
 		return fmt.Errorf("these members may have later blocks: %s. Give the tip of each, or name it with --lost if its disk or its votes are gone for good. "+

@@ -32,7 +32,7 @@ func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Wri
 	if err := node.ReadBase(ctx); err != nil && (!survey.WithoutBase || ctx.Err() != nil) {
 		return nil, fmt.Errorf("the base chain may hold anchors of later blocks, and cannot be read whole: %w; have its node running, and give --without-base only for what is gone for good", err)
 	}
-	d, err := examine(node, survey.Tips)
+	d, err := examine(ctx, node, survey.Tips)
 	if err != nil {
 		return nil, err
 	}

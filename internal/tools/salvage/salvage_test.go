@@ -103,7 +103,7 @@ func (s survivor) open() *service.Stopped {
 func tips(survivors ...survivor) (tips []Tip) {
 	for _, s := range survivors {
 		node := s.open()
-		tip, err := TipOf(node)
+		tip, err := TipOf(s.t.Context(), node)
 		require.NoError(s.t, errors.Join(err, node.Close()))
 		tip, err = ParseTip(tip.Bytes())
 		require.NoError(s.t, err)

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,7 +33,9 @@ type Tip struct {
 	SignedHash   ledger.Hash `json:"signed_hash"`
 	HoldsSigned  bool        `json:"holds_signed"`
 	VotesLost    bool        `json:"votes_lost,omitempty"`
-	// SignedBlock is that block, if the votes have it and the disk lacks the accounts before it. Another disk may have those.
+	// WentBack says that a gateway's disk was behind its bucket, and so may not be the one that it last ran on.
+	WentBack bool `json:"went_back,omitempty"`
+	// SignedBlock is the block at SignedHeight, if the votes have it and the disk lacks the accounts before it. Another disk may have those.
 	SignedBlock []byte `json:"signed_block,omitempty"`
 }
 
@@ -61,9 +64,9 @@ type disk struct {
 	allAnchors bool // none is left that could not be matched with the chain
 }
 
-// TipOf reads a stopped node's disk. It uses no network.
-func TipOf(node *service.Stopped) (Tip, error) {
-	d, err := examine(node, nil)
+// TipOf reads a stopped node's disk, once that has every block of the node's bucket. It talks to no other node.
+func TipOf(ctx context.Context, node *service.Stopped) (Tip, error) {
+	d, err := examine(ctx, node, nil)
 	if err != nil {
 		return Tip{}, err
 	}
@@ -114,11 +117,14 @@ func (d *disk) hold(from *Tip) error {
 	return d.Chain.Hold(block, nil)
 }
 
-func examine(node *service.Stopped, others []Tip) (*disk, error) {
+func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, error) {
+	if err := node.ReplayBucket(ctx); err != nil {
+		return nil, err
+	}
 	last := node.Chain.Tip()
 	d := &disk{Stopped: node, tip: Tip{
 		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash,
-		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost,
+		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost, WentBack: node.WentBack,
 	}}
 	if err := d.findNext(others); err != nil {
 		return nil, err

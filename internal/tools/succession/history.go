@@ -32,6 +32,12 @@ func (p *Proposal) heirs() (_ ledger.Members, copies int) {
 	return next, ledger.MinKeepers
 }
 
+// MovesHistory reports whether the proposal lets a gateway go on which old history depends.
+func (p *Proposal) MovesHistory() bool {
+	heirs, _ := p.heirs()
+	return len(heirs) > 0
+}
+
 func (r *Roll) askArchived(ctx context.Context, network peer.Network, key ledger.Key) error {
 	bucket, err := catchup.AskBucket(ctx, network, key)
 	if err == nil {
@@ -62,8 +68,10 @@ func (r *Roll) historyErr() error {
 			lacking = append(lacking, Printable(m.Name)+" does not answer")
 		case bucket.Name == ledger.Hash{}:
 			lacking = append(lacking, Printable(m.Name)+" vouches for no bucket")
+		case bucket.Archived == 0:
+			lacking = append(lacking, Printable(m.Name)+" is still looking through its bucket, so try again")
 		case bucket.Archived < dropped:
-			lacking = append(lacking, fmt.Sprintf("%s lacks block %d", Printable(m.Name), max(bucket.Archived, 1)))
+			lacking = append(lacking, fmt.Sprintf("%s lacks block %d", Printable(m.Name), bucket.Archived))
 		case whole[bucket.Name]:
 			lacking = append(lacking, Printable(m.Name)+" shares another's bucket")
 		default:
