@@ -489,6 +489,21 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [apps-1](bug-72e50e95-apps-1.md) | Open: a hole with no heads ends `final` for a wallet whose kept block is in it. |
 | [apps-2](bug-72e50e95-apps-2.md) | A bucket's outage stopped `final` for new payments. |
 | [admins-3](bug-72e50e95-admins-3.md) | The last balances did not ask for an announced newcomer. |
+| [runbooks-1](bug-72e50e95-runbooks-1.md) | The last balances left out a block that only a signer's votes held. |
+| [runbooks-2](bug-72e50e95-runbooks-2.md) | Final payments that only the buckets held were left out of the last balances. |
+| [runbooks-3](bug-72e50e95-runbooks-3.md) | The doctor passed a bucket with a Parquet file that was cut short. |
+| [runbooks-4](bug-72e50e95-runbooks-4.md) | A keeper was let go on a census that could be days old. |
+| [runbooks-5](bug-72e50e95-runbooks-5.md) | New keepers were checked only before their notice. |
+| [copied-votes](bug-72e50e95-copied-votes.md) | The last balances took an old copy of a signer's votes for its last word. |
+| [bad-addresses](bug-72e50e95-bad-addresses.md) | A member could be given an address that nobody can dial. |
+| [no-balances](bug-72e50e95-no-balances.md) | Nothing warned of a gateway with no opening balances. |
+| [sealing-in-vain](bug-72e50e95-sealing-in-vain.md) | A gateway sealed the same segments four times a second, and threw them away. |
+| [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
+| [changes-1](bug-72e50e95-changes-1.md) | A base role's config that followed the guide stopped it after an upgrade. |
+| [changes-2](bug-72e50e95-changes-2.md) | With `--without-base`, the last balances left out a final payment. |
+| [changes-3](bug-72e50e95-changes-3.md) | Open: final receipts can stop verifying after the base role's clock was long ahead. |
+| [changes-4](bug-72e50e95-changes-4.md) | A signer did not dial a gateway that its config named with no address. |
+| [changes-5](bug-72e50e95-changes-5.md) | Signers that had been paused advised removing a healthy producer. |
 | [admins-4](bug-72e50e95-admins-4.md) | The last balances ignored a copy of a signer's votes. |
 | [admins-5](bug-72e50e95-admins-5.md) | The founders' file was refused for a note. |
 | [admins-6](bug-72e50e95-admins-6.md) | A free currency with no money blocked every change. |

@@ -7,3 +7,4 @@
 - **Test:** `TestAGatewayVouchesSoonAfterEachHangOfItsBucketsName`.
 - **Cost:** By calculation, a month's hang keeps about a hundred threads.
 - **What is left:** Other objects keep the long pause. If a hang catches the next segment's write, archiving waits that long.
+- **Tried since:** A first pause of 20 s cured that, but one hung object then kept more than the five threads and buffers that `TestWhatHungRequestsKeepIsBounded` allows. Pauses that grow faster would keep that bound, and make a long hang cost hours more. `TestAWriteThatNeverReturnedIsRepeatedWithinAMinute` is expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -164,5 +165,19 @@ func TestAKeeperThatSkippedFarPastABlankProvesTheBlocksInBetween(t *testing.T) {
 		for height := uint64(oldestHead); height < s.last(); height += SegmentBlocks {
 			require.NoError(t, x.proveHistory(height))
 		}
+	})
+}
+
+func TestAGatewayWithANewDiskServesTheSegmentsBelowLostHeads(t *testing.T) {
+	if knownbug.Expect(t, "the archive waits for the lost heads") {
+		return
+	}
+	far(t, func(t *testing.T) {
+		s, in := tell(7, 3), newBucket()
+		(&story{s.genesis, s.blocks[:4*SegmentBlocks+1]}).open(t, in, "a").settle()
+		x := s.afterLoss(t, in, 0, chain.Span{First: 4 * SegmentBlocks, Last: oldestHead - 1}).run(noPeers{})
+		time.Sleep(time.Minute)
+		require.Equal(t, s.last(), x.Through(), "the archive waits for the lost heads")
+		require.Equal(t, []uint64{4}, x.lost())
 	})
 }
