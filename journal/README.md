@@ -496,7 +496,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [runbooks-5](bug-72e50e95-runbooks-5.md) | New keepers were checked only before their notice. |
 | [copied-votes](bug-72e50e95-copied-votes.md) | The last balances took an old copy of a signer's votes for its last word. |
 | [bad-addresses](bug-72e50e95-bad-addresses.md) | A member could be given an address that nobody can dial. |
-| [no-balances](bug-72e50e95-no-balances.md) | Nothing warned of a gateway with no opening balances. |
+| [runbooks-6](bug-72e50e95-runbooks-6.md) | Nothing warned of a gateway with no opening balances. |
 | [sealing-in-vain](bug-72e50e95-sealing-in-vain.md) | A gateway sealed the same segments four times a second, and threw them away. |
 | [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
 | [changes-1](bug-72e50e95-changes-1.md) | A base role's config that followed the guide stopped it after an upgrade. |

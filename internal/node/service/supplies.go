@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -17,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
@@ -72,17 +71,23 @@ func (s *service) shortages() map[string]string {
 		short["files"] = fmt.Sprintf("This process has %d files and sockets open, and may have %d. Raise its limit (LimitNOFILE, under systemd).", open, limit)
 	}
 	if s.lacksBalances() {
-		short["balances"] = "This gateway has no balances.bin, so it proves no opening balance, and could not replay its bucket. Copy that file from another node."
+		short["balances"] = "This gateway has no sound balances.bin, which it needs to prove opening balances and to replay its bucket. Copy that file from another node."
 	}
 	return short
 }
 
+// lacksBalances reads the file's last piece, which shows one that is cut short or another network's.
 func (s *service) lacksBalances() bool {
 	if s.config.Role != Gateway || s.config.Balances == "" || s.genesis.Opening.Dev != nil {
 		return false
 	}
-	_, err := s.env.FS.Stat(s.config.Balances)
-	return errors.Is(err, fs.ErrNotExist)
+	file, err := s.env.FS.Open(s.config.Balances)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	_, _, err = accounts.ReadPiece(file, accounts.Pieces(s.genesis.Opening.Accounts)-1, s.genesis.Opening.Root)
+	return err != nil
 }
 
 func (s *service) shortageList() []string { return slices.Sorted(maps.Values(s.shortages())) }
