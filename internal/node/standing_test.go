@@ -120,6 +120,7 @@ func TestAGatewayStaysCurrentThroughAHandOffWithThirtyPercentDown(t *testing.T) 
 		c := newCluster(t, 30, 35, 35)
 		c.start()
 		c.confirm(0)
+		c.until("the gateway is current", c.gateway.current)
 		c.signers[0].stop()
 		c.producer.stop()
 		c.stays("no producer leads", c.gateway.current)
@@ -223,6 +224,7 @@ func TestSignersWhoMayHaveRetiredCannotVouchForAGateway(t *testing.T) {
 		c.gateway.config.Source = downSource{c.gateway.config.Source, down}
 		c.start()
 		c.confirm(0)
+		c.until("the gateway is current", c.gateway.current)
 		c.producer.stop()
 		c.stays("all vouch for it", c.gateway.current)
 
