@@ -22,6 +22,8 @@ type Account struct {
 	Frozen                 bool                 // its owner cannot send, though it can be paid
 	Unadmitted             bool                 // it is Frozen only because it was born so, and an admission would end that
 	Deadline               uint64               // of a pocket: the last height at which its takers can send
+
+	chainID ledger.Hash
 }
 
 // ErrUnknownAccount matches every *UnknownAccountError.
@@ -133,6 +135,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 		return Account{}, err
 	}
 	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted, Deadline: held.Deadline}
+	account.chainID = c.config.Genesis.ChainID()
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
 	c.held.Store(proof.Held())
 	c.noteExists(key)

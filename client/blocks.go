@@ -19,7 +19,7 @@ const (
 	maxTransfersAtOnce = 1 << 17
 )
 
-// ErrOtherChain ends Blocks if a proven block does not follow the one before it.
+// ErrOtherChain ends Blocks if a proven block does not follow the one before it, and Incoming if its cursor is of another network.
 var ErrOtherChain = errors.New("either the cursor is from another network, or signers have signed two chains")
 
 // A BlockCursor is the place before the block at Height. Store all of it. The zero value is the start of the chain.
@@ -95,8 +95,9 @@ func (f *blockFeed) run(ctx context.Context) error {
 
 // advance yields the next blocks, if there are any.
 func (f *blockFeed) advance(ctx context.Context) error {
-	began := time.Now()
+	began, gateway := time.Now(), f.client.preferred.Load()
 	blocks, err := f.headers(ctx)
+	metTheTip := err != nil
 	for len(blocks) > 0 {
 		count, transfers := 1, blocks[0].Count
 		for ; count < len(blocks) && transfers+blocks[count].Count <= maxTransfersAtOnce; count++ {
@@ -104,8 +105,9 @@ func (f *blockFeed) advance(ctx context.Context) error {
 		}
 		filled, err := f.fill(ctx, blocks[:count])
 		// A gateway that gives true answers, but more slowly than blocks are made, would keep the feed behind for ever.
-		if time.Since(began) > time.Duration(count)*f.interval {
-			f.client.preferred.Add(1)
+		// The delay may be another's, if the calls have changed gateways meanwhile, or have asked them all for a block to come.
+		if !metTheTip && time.Since(began) > time.Duration(count)*f.interval {
+			f.client.preferred.CompareAndSwap(gateway, gateway+1)
 		}
 		if err := f.giveAll(ctx, blocks[:filled]); err != nil {
 			return err
@@ -114,7 +116,7 @@ func (f *blockFeed) advance(ctx context.Context) error {
 			return err
 		}
 		clear(blocks[:count])
-		blocks, began = blocks[count:], time.Now()
+		blocks, began, gateway = blocks[count:], time.Now(), f.client.preferred.Load()
 	}
 	return err
 }

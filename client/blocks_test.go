@@ -154,6 +154,29 @@ func TestTheFeedOfBlocksCatchesUpOverALongLinkAndLeavesAGatewayThatCrawls(t *tes
 	})
 }
 
+func TestTheFeedOfBlocksDoesNotKeepGoingBackToAGatewayThatHangs(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetSettings(func(s *ledger.Settings) {
+			s.RuleVersion = ledger.NewestRuleVersion
+			s.SetPace(ledger.Pace{IntervalMillis: 100})
+		})
+		for range 300 {
+			r.Seal()
+		}
+		want := r.threeDeposits()
+		r.Stalled = true
+		time.Sleep(time.Hour)
+		slowOnce := r.Gateway(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			if request.URL.Path == "/v1/blocks/20" {
+				time.Sleep(2 * time.Second)
+			}
+			return false
+		})
+		told, _, _ := r.activity(r.connect(slowOnce, r.Gateway(always(hanging))), client.BlockCursor{}, shop)
+		require.Equal(r, want, told)
+	})
+}
+
 func TestOnlyAPaymentFromAnotherInTheAccountsCurrencyIsADeposit(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.Seal(r.sign(0, ledger.Payment{To: court.Address(), Amount: 777})) // before pesos exist

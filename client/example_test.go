@@ -91,9 +91,11 @@ func ExampleClient_Incoming() {
 	for receipt, err := range c.Incoming(ctx, shop, cursor, client.Confirmed) {
 		if err == nil {
 			// In one transaction: add the credit, and save the cursor.
-			fmt.Printf("%d for %s; go on from %+v\n", receipt.Transfer.Amount(), receipt.Transfer.Memo(), receipt.Next())
+			cursor = receipt.Next()
+			fmt.Printf("%d for %s; go on from block %d, index %d, with the balance %d\n",
+				receipt.Transfer.Amount(), receipt.Transfer.Memo(), cursor.Height, cursor.Index, cursor.Balance)
 		}
 		break // a real service stays in the loop
 	}
-	// Output: 250 for invoice 77; go on from {Height:1 Index:1 Known:true Balance:1000250 Nonce:0 Gap:{Height:0 Balance:0 Nonce:0}}
+	// Output: 250 for invoice 77; go on from block 1, index 1, with the balance 1000250
 }

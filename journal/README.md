@@ -782,7 +782,12 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [shops-8](bug-72e50e95-shops-8.md) | Open: `Incoming` waits in silence with another network's cursor. |
 | [shops-16](bug-72e50e95-shops-16.md) | Open: an order that is drafted again after a timeout is paid twice. |
 | [shops-17](bug-72e50e95-shops-17.md) | Open: two payouts that are joined in one file pay one again. |
-| [shops-19](bug-72e50e95-shops-19.md) | Open: one hung gateway makes `notify` fall behind quick blocks. |
+| [shops-19](bug-72e50e95-shops-19.md) | One hung gateway made `notify` fall behind quick blocks. |
+| [apps-4](bug-72e50e95-apps-4.md) | A url that had been mended still got the webhook. |
+| [apps-8](bug-72e50e95-apps-8.md) | An upgrade's restart brought a replaced url back. |
+| [apps-7 and apps-9](bug-72e50e95-apps-9.md) | After a refounding, `notify` passed over deposits on both networks. |
+| [A foreign cursor](bug-72e50e95-foreign-cursor.md) | `Incoming` took an earlier network's cursor. |
+| [Suspicions about the connectors](suspicions-about-connectors.md) | What became of the leads about replicas and `notify`. |
 | [tills-1](bug-72e50e95-tills-1.md) | Open: the `cancel` that a payout advises is refused. |
 | [tills-2](bug-72e50e95-tills-2.md) | Open: a renamed payout pays a row that was made a note. |
 | [tills-14](bug-72e50e95-tills-14.md) | A restore paid an order of an earlier release that was rejected. |

@@ -1,7 +1,8 @@
-# Open: one hung gateway makes `notify` fall behind quick blocks
+# One hung gateway made `notify` fall behind quick blocks
 
 - **Found by** a model that tested the clients and connectors, and wrote none of them.
-- **How it shows:** With blocks of 100 ms the delay grows without end. With 2 s it stays near 4 s.
-- **Cause,** by reading: Each batch of 16 blocks can wait 4 s for that gateway.
-- **Fix:** None has been tried.
-- **Test:** `make open-bugs BUG=shops-19`.
+- **How it showed:** With blocks of 100 ms the delay grew without end.
+- **Cause:** After a slow batch the feed moved to the next gateway. The batch had been slow for waiting on the hung one, and had left it, so the feed went back there.
+- **Fix:** The feed moves only if the delay was the present gateway's. To skip gateways that lately hung would have let a liar hold blocks back after one hiccup of the honest gateway.
+- **Test:** `TestTheFeedOfBlocksDoesNotKeepGoingBackToAGatewayThatHangs`.
+- **Cost:** None. A hung gateway still delays each webhook by about 4 s.

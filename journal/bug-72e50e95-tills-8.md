@@ -9,4 +9,6 @@
 
 ## What is left
 
-An account that 72e50e95 removed has no record, and so looks new. Its waiting webhooks do not say who held it last. To list no unknown account would silently miss the deposits of a new one, which the flag must take if it has a url and no ref. `TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved` is expected to fail.
+An account that 72e50e95 removed has no record. If webhooks wait for it, they show that it was listed, though not who held it last. So it stays removed, and the log says so: `TestMendingLeavesOutARemovedAccountThatOnlyItsWebhooksShow`.
+
+If none waits, the folder has just the keys that it would have had the account never been listed. To list no unknown account would silently miss the deposits of a new one, which the flag must take if it has a url and no ref. `TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved` is expected to fail.

@@ -210,7 +210,7 @@ BEGIN
     RAISE 'the ref "%" has a transfer on the earlier network and no order, as after a reconcile. Run SELECT quillway_list_as_orders(%); then carry over again',
       encode(doubtful, 'escape'), earlier;
   END IF;
-  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = earlier AND status = 'pending' LIMIT 1;
+  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = earlier AND status NOT IN ('confirmed', 'rejected') LIMIT 1;
   IF FOUND THEN
     RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
       encode(doubtful, 'escape');

@@ -81,6 +81,8 @@ func TestARefWithNoOrderStaysPaidOnANewNetwork(t *testing.T) {
 		p.exec(p.advice(err, "quillway_list_as_orders"))
 		_, err = p.pool.Exec(p.ctx, carryOver)
 		require.ErrorContains(p, err, "is still pending")
+		_, err = p.pool.Exec(p.ctx, durably+"UPDATE quillway_orders SET status = 'paid'; "+carryOver)
+		require.ErrorContains(p, err, "is still pending", "no replica knows that status")
 		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'; " + carryOver)
 		w := p.startTwin(language, "KEYLESS=1")
 		w.sends("named", 1, "confirmed")

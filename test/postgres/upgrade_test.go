@@ -160,6 +160,20 @@ func TestAnOrderThatWasRejectedAfterABackupOfVersion1IsNotPaidByTheRestore(t *te
 	})
 }
 
+func TestADumpOfVersion2ReplacesUpgradedTables(t *testing.T) {
+	p := onPaper(t)
+	p.moveTo("UTF8")
+	p.exec(version2)
+	p.leave("rejected", 1)
+	p.leave("left", 10)
+	dump := p.dump("--clean", "--if-exists")
+	p.open(payer)
+	fresh := must(p.text(catalogue))
+	p.load(append([]byte("\\set ON_ERROR_STOP on\n"), dump...))
+	p.startTwin("Go", "KEYLESS=1").paysOnlyWhatIsSentAgain()
+	require.Equal(t, fresh, must(p.text(catalogue)))
+}
+
 // Version 2 has every function that a payer calls, and would have it pay orders that are in doubt.
 func TestAPayerStopsIfARestoreBringsVersion2Back(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {

@@ -9,7 +9,7 @@ import (
 
 // accounts are those that are watched. Their rows hold no pointers, so the collector need not read millions.
 //
-// One goroutine changes them, and may read them freely. Others call only lookUp, urlIn and urlOf.
+// Whoever holds notifier.listing may change them, and read them freely. Others call only lookUp, urlIn and urlOf.
 type accounts struct {
 	usualURL string
 

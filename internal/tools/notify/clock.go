@@ -11,95 +11,23 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	// wrongClockName is that of a file in the inbox, which is there while this machine's clock and the chain's disagree.
-	wrongClockName = "wrong-clock"
-	// networkName is that of another, which lets add and remove ask the notifier's gateways, since it may be stopped.
+	// networkName is that of a file in the inbox, which lets add and remove ask the notifier's gateways, since it may be stopped.
 	networkName = "network"
-	// askClockFor is the most that they wait for a block that tells the time.
-	askClockFor = 5 * time.Second
+	// askClockFor is the most that they wait for a block that tells the time. Once one agrees, other gateways have objectWithin.
+	askClockFor  = 5 * time.Second
+	objectWithin = time.Second
 )
 
-var errWrongClock = fmt.Errorf("this machine's clock was found over %s from the chain's, so a change could give deposits to the wrong ref; "+
-	"set the clock, and try again once a gateway has a new block", clockSlack/2)
-
-func isAboutNow(date time.Time) bool { return time.Since(date).Abs() < clockSlack/2 }
-
-// watchClock closes the inbox while a change would get a wrong date, and so give deposits to the wrong holder. To correct the date
-// instead would let a gateway choose it, by passing an old block off as the newest.
-//
-// Only a block that has just come tells the time. One that stays the newest grows old on every clock.
-func (n *notifier) watchClock(ctx context.Context) error {
-	var tip tipWatch
-	var lastTaken time.Time
-	for wait.For(ctx, n.courier.tick) {
-		date := time.UnixMilli(n.lastBlockMillis.Load())
-		isNew := date.After(lastTaken)
-		if lastTaken = date; !isAboutNow(date) { // the notifier may only be behind
-			status, err := n.Client.Status(ctx)
-			if err != nil || !tip.hasJustRisen(status.Height, time.Now()) {
-				continue
-			}
-			date = time.UnixMilli(int64(status.TimeMs))
-		} else if !isNew {
-			continue
-		}
-		isWrong, wasWrong := !isAboutNow(date), n.inbox().checkClock() != nil
-		if isWrong == wasWrong {
-			continue
-		}
-		if err := n.inbox().markClock(isWrong); err != nil {
-			return err
-		}
-		if isWrong {
-			n.Log.Error("this machine's clock disagrees with the newest block's date, so add and remove are refused; set the clock", "ahead", time.Since(date).Round(time.Second))
-		} else {
-			n.Log.Info("this machine's clock agrees with the chain's again")
-		}
-	}
-	return ctx.Err()
-}
-
-// A tipWatch has the greatest height that gateways have reported, and the time of the last report.
-type tipWatch struct {
-	height uint64
-	seenAt time.Time
-}
-
-func (w *tipWatch) hasJustRisen(height uint64, now time.Time) bool {
-	risen := height > w.height && now.Sub(w.seenAt) < clockSlack/4
-	w.height, w.seenAt = max(w.height, height), now
-	return risen
-}
-
-func (in inbox) markClock(isWrong bool) error {
-	if !isWrong {
-		return in.disk.RemoveAll(in.path(wrongClockName))
-	}
-	file, err := in.disk.Create(in.path(wrongClockName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
-func (in inbox) checkClock() error {
-	_, err := in.disk.Stat(in.path(wrongClockName))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	}
-	return errWrongClock
-}
+var (
+	errSlowClock = fmt.Errorf("this machine's clock is over %s behind the chain's", clockSlack/2)
+	errNoTime    = errors.New("none of the notifier's gateways proves a block that is recent by this machine's clock")
+)
 
 // A network is what the file networkName holds.
 type network struct {
@@ -115,57 +43,75 @@ func (in inbox) noteNetwork(config client.Config) error {
 	return in.write(networkName+".draft", networkName, data)
 }
 
-// putIfClockIsRight goes by what the notifier last found only if no gateway can tell. Web may be nil.
+// putIfClockIsRight takes a change whose date matters only if the chain bears the clock out. To correct the date instead would let a
+// gateway choose it, by passing an old block off as the newest. Before a notifier's first run there is nobody to ask. Web may be nil.
 func (in inbox) putIfClockIsRight(ctx context.Context, web *http.Client, change *pebble.Batch) error {
-	err := in.askClock(ctx, web)
-	if err != nil && !errors.Is(err, errWrongClock) {
-		err = in.checkClock()
+	data, err := in.readFile(networkName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return in.put(change)
 	}
-	if err != nil {
-		return err
+	var noted network
+	if err := cmp.Or(err, json.Unmarshal(data, &noted)); err != nil {
+		return fmt.Errorf("%s cannot be read; restart the notifier, which writes it: %w", in.path(networkName), err)
+	}
+	if doubt := noted.askClock(ctx, web); doubt != nil {
+		if err := in.checkNeedsNoDate(change); err != nil {
+			return fmt.Errorf("%w, and %w. A wrong date could give deposits to the wrong ref, so nothing was changed; "+
+				"set the clock, or try again once blocks come", doubt, err)
+		}
 	}
 	return in.put(change)
 }
 
-// askClock returns nil if any gateway shows the clock to be right, or else errWrongClock if any shows it to be wrong, or else why none can tell.
-func (in inbox) askClock(ctx context.Context, web *http.Client) error {
-	var noted network
-	data, err := in.readFile(networkName)
-	if err := cmp.Or(err, json.Unmarshal(data, &noted)); err != nil {
-		return err
-	}
+// askClock goes by the newest block that any gateway proves. A liar can show an old block, but cannot make a new one.
+func (n network) askClock(ctx context.Context, web *http.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan error, len(noted.Gateways))
-	for _, gateway := range noted.Gateways {
+	answers := make(chan error)
+	for _, gateway := range n.Gateways {
 		go func() {
-			answers <- askGatewayForClock(ctx, client.Config{Gateways: []string{gateway}, Genesis: noted.Genesis, HTTP: web, Patience: askClockFor / 4})
+			answers <- askGatewayForClock(ctx, client.Config{Gateways: []string{gateway}, Genesis: n.Genesis, HTTP: web})
 		}()
 	}
-	err = errors.New("no gateway is noted")
-	for range noted.Gateways {
-		if answer := <-answers; answer == nil {
-			return nil
-		} else if !errors.Is(err, errWrongClock) {
-			err = answer
+	var agreed, isSlow bool
+	for range n.Gateways {
+		answer := <-answers
+		if isSlow = isSlow || errors.Is(answer, errSlowClock); isSlow {
+			cancel()
+		} else if answer == nil && !agreed {
+			agreed = true
+			time.AfterFunc(objectWithin, cancel)
 		}
 	}
-	return err
+	switch {
+	case isSlow:
+		return errSlowClock
+	case !agreed:
+		return errNoTime
+	}
+	return nil
 }
+
+func isAhead(date time.Time) bool { return time.Until(date) > clockSlack/2 }
 
 func askGatewayForClock(ctx context.Context, config client.Config) error {
 	c, err := client.New(config)
 	if err != nil {
 		return err
 	}
-	for tip := new(tipWatch); ; wait.For(ctx, askClockFor/20) {
-		switch status, err := c.Status(ctx); {
-		case err != nil:
-			return err
-		case isAboutNow(time.UnixMilli(int64(status.TimeMs))):
-			return nil
-		case tip.hasJustRisen(status.Height, time.Now()):
-			return errWrongClock
-		}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
 	}
+	if !isAhead(time.UnixMilli(int64(status.TimeMs))) {
+		_, err := c.Tip(ctx) // which takes no old proof
+		return err
+	}
+	for block, err := range c.Blocks(ctx, client.BlockCursor{Height: status.Height}, client.Confirmed) {
+		if err == nil && isAhead(block.Time()) {
+			return errSlowClock
+		}
+		break
+	}
+	return errNoTime
 }

@@ -140,8 +140,8 @@ func (c *courier) schedule(l *line) {
 	}
 }
 
-// run wakes the lines that have rested. It fails only if the queue does.
-func (c *courier) run(ctx context.Context) error {
+// run wakes the lines that have rested, once it has taken any changes of their urls. It fails only if the folder does.
+func (c *courier) run(ctx context.Context, takeChanges func() error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var workers sync.WaitGroup
@@ -155,6 +155,10 @@ func (c *courier) run(ctx context.Context) error {
 	}
 	c.mu.Unlock()
 	for c.wake(); wait.For(ctx, c.tick); {
+		if err := takeChanges(); err != nil {
+			fail(err)
+			break
+		}
 		c.wake()
 	}
 	c.mu.Lock()

@@ -65,7 +65,7 @@ func TestAnyNumberOfHangingAccountsAreRetriedOnTime(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		require.ErrorIs(t, c.run(ctx), context.DeadlineExceeded)
+		require.ErrorIs(t, c.run(ctx, func() error { return nil }), context.DeadlineExceeded)
 		require.LessOrEqual(t, endpoint.longest, requestTimeout+firstRetry<<maxDoublings, "a retry was late")
 	})
 }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -33,6 +35,9 @@ func HasFolder(dir string) bool {
 func (list List) AddTo(dir string) error {
 	if list.cannotAdd != nil {
 		return list.cannotAdd
+	}
+	if list.sameHolders && (inbox{vfs.Default, dir}).hasOlderNotifier() {
+		return errors.New("the notifier is of an earlier release, which would not mend a url, or is still starting; restart it on this one, and try again")
 	}
 	return putInto(dir, list.additions())
 }
@@ -72,7 +77,31 @@ func (list List) removals() *pebble.Batch {
 	return &change
 }
 
-// An inbox is where other processes leave changes of the accounts, since only the notifier may open its database. A change
+// A changeRow is what a change says of one account.
+type changeRow struct {
+	listing
+	account ledger.Key
+	prefix  byte
+	listed  bool
+}
+
+func eachRow(change []byte, visit func(changeRow) error) error {
+	var batch pebble.Batch
+	if err := batch.SetRepr(change); err != nil {
+		return err
+	}
+	for reader := batch.Reader(); ; {
+		kind, key, value, ok, err := reader.Next()
+		if ok {
+			err = visit(changeRow{decodeListing(value), ledger.Key(key[1:]), key[0], kind == pebble.InternalKeyKindSet})
+		}
+		if !ok || err != nil {
+			return err
+		}
+	}
+}
+
+// An inbox is where other processes leave changes of the accounts, since only the notifier may write to its database. A change
 // is a batch for that database, and its CRC-32. It gets its name only once it is whole.
 type inbox struct {
 	disk vfs.FS
@@ -80,6 +109,17 @@ type inbox struct {
 }
 
 func (in inbox) path(name string) string { return in.disk.PathJoin(in.dir, inboxName, name) }
+
+// hasOlderNotifier reports whether one has the folder open that has noted no network.
+func (in inbox) hasOlderNotifier() bool {
+	name := in.disk.PathJoin(in.dir, "LOCK") // Pebble's
+	_, neverOpened := in.disk.Stat(name)
+	if _, unnoted := in.disk.Stat(in.path(networkName)); unnoted == nil || neverOpened != nil {
+		return false
+	}
+	lock, err := in.disk.Lock(name)
+	return err != nil || lock.Close() != nil
+}
 
 // waiting returns the changes' names, oldest first.
 func (in inbox) waiting() ([]string, error) {

@@ -20,7 +20,7 @@ type folder struct {
 }
 
 func newFolder(t *testing.T) folder {
-	f := folder{t, &notifier{queue: must(openQueue("/state", ledger.Hash{}, vfs.NewMem()))}}
+	f := folder{t, &notifier{queue: must(openQueue("/state", ledger.Hash{}, "", vfs.NewMem()))}}
 	t.Cleanup(func() { require.NoError(t, f.queue.close()) })
 	f.restart()
 	return f
@@ -122,6 +122,34 @@ func TestWhatAnOlderNotifierStoredUnreadIsAppliedOnce(t *testing.T) {
 	f.restart()
 	require.Len(t, f.accounts.rows, 1)
 	require.Equal(t, "http://moved", f.urlFor("ana"))
+}
+
+func TestNoMendIsLeftToANotifierThatWouldStoreItUnread(t *testing.T) {
+	dir, list := t.TempDir(), listOf("%s,ana,http://ana", dev(1))
+	older := must(openQueue(dir, ledger.Hash{}, "", vfs.Default))
+	require.NoError(t, list.AddTo(dir))
+	require.ErrorContains(t, list.ForSameHolders().AddTo(dir), "restart it")
+	require.NoError(t, older.close())
+	require.NoError(t, list.ForSameHolders().AddTo(dir))
+}
+
+func TestMendingLeavesOutARemovedAccountThatOnlyItsWebhooksShow(t *testing.T) {
+	f := newFolder(t)
+	var told []ledger.Key
+	f.queue.onLeftOut = func(account ledger.Key) { told = append(told, account) }
+	require.NoError(t, f.queue.add([]webhook{{holder: holder{account: dev(1)}, message: []byte("ana's")}}, f.queue.state))
+	for range 2 {
+		f.change(1, mending("ana", "http://ana"))
+		require.Equal(t, "nobody", f.refAt(2, dev(1)))
+	}
+	require.Equal(t, []ledger.Key{dev(1), dev(1)}, told)
+	for i := uint64(2); i < 10; i++ {
+		f.change(1, listOf("%s,,http://new", dev(i)).ForSameHolders().additions())
+		require.Contains(t, f.accounts.rows, dev(i))
+	}
+	f.change(3, listOf("%s,bo", dev(1)).additions())
+	require.Equal(t, "bo", f.refAt(2, dev(1)), "a first listing has no start")
+	require.Equal(t, "http://ana", f.urlFor("ana"))
 }
 
 func TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -40,6 +41,8 @@ type Config struct {
 	Types       []client.ActivityType // nil for all
 	Concurrency int                   // of requests to one endpoint
 	Log         *slog.Logger
+	// CarryOver is the short id of an earlier network. A folder of that one goes on from this one's first block.
+	CarryOver string
 
 	tuning
 }
@@ -51,16 +54,20 @@ type notifier struct {
 	courier  *courier
 	accounts *accounts
 
-	lastBlockMillis atomic.Int64 // the date of the last block that was taken
+	// listing is held to change the accounts, and to read them freely.
+	listing sync.Mutex
 }
 
 // Run delivers webhooks until the context ends, or something fails that no waiting could mend.
 func Run(ctx context.Context, config Config) (err error) {
 	n := &notifier{Config: config, accounts: newAccounts(config.URL)}
-	if n.queue, err = openQueue(n.Dir, n.Client.Genesis().ChainID(), n.disk); err != nil {
+	if n.queue, err = openQueue(n.Dir, n.Client.Genesis().ChainID(), n.CarryOver, n.disk); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.queue.close()) }()
+	n.queue.onLeftOut = func(account ledger.Key) {
+		n.Log.Warn("an account stays removed, since its last holder is not known; to watch it again, add it without --same-holder", "account", account.Address())
+	}
 	if err := n.queue.load(n.accounts); err != nil {
 		return err
 	}
@@ -80,16 +87,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := n.queue.scan(n.courier.restore); err != nil {
 		return err
 	}
+	n.Log.Info("watching", "accounts", len(n.accounts.rows), "from_block", n.queue.state.Next.Height, "waiting", n.courier.waiting.Load())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.courier.run(ctx) })
+	group.Go(func() error { return n.courier.run(ctx, n.takeChanges) })
 	group.Go(func() error { return n.follow(ctx) })
-	group.Go(func() error { return n.watchClock(ctx) })
 	return group.Wait()
 }
 
 // follow queues each block's webhooks. It never passes a block that it has not got.
 func (n *notifier) follow(ctx context.Context) error {
-	n.Log.Info("watching", "accounts", len(n.accounts.rows), "from_block", n.queue.state.Next.Height, "waiting", n.courier.waiting.Load())
 	for reportedAt := time.Now(); ; {
 		for block, err := range n.Client.Blocks(ctx, n.queue.state.Next, n.Wait) {
 			if hole, ok := errors.AsType[*client.HoleError](err); ok {
@@ -105,7 +111,9 @@ func (n *notifier) follow(ctx context.Context) error {
 			}
 			if time.Since(reportedAt) >= reportEvery {
 				reportedAt = time.Now()
+				n.listing.Lock()
 				n.accounts.forgetRemoved(block.Time())
+				n.listing.Unlock()
 				n.Log.Info("progress", "block", block.Height, "behind", time.Since(block.Time()).Round(time.Second), "waiting", n.courier.waiting.Load())
 			}
 		}
@@ -117,7 +125,9 @@ func (n *notifier) take(block *client.Block) error {
 	if err := n.takeChanges(); err != nil {
 		return err
 	}
+	n.listing.Lock()
 	webhooks, err := n.compose(block)
+	n.listing.Unlock()
 	if err != nil {
 		return err
 	}
@@ -128,13 +138,14 @@ func (n *notifier) take(block *client.Block) error {
 		return err
 	}
 	n.courier.release(webhooks)
-	n.lastBlockMillis.Store(block.Time().UnixMilli())
 	return nil
 }
 
 func (n *notifier) inbox() inbox { return inbox{cmp.Or(n.disk, vfs.Default), n.Dir} }
 
 func (n *notifier) takeChanges() error {
+	n.listing.Lock()
+	defer n.listing.Unlock()
 	changes, err := n.inbox().empty(func(change []byte, putAt time.Time) error { return n.queue.apply(change, putAt, n.accounts) })
 	if changes > 0 {
 		n.Log.Info("the accounts have changed", "accounts", len(n.accounts.rows))

@@ -460,13 +460,36 @@ func TestAHoleIsPassedOnlyOnRequestAndOnlyOnce(t *testing.T) {
 
 func TestAFolderServesOneNotifierOfOneChain(t *testing.T) {
 	disk := vfs.NewMem()
-	q := must(openQueue("state", ledger.Hash{1}, disk))
+	q := must(openQueue("state", ledger.Hash{1}, "", disk))
 	require.NoError(t, q.add(nil, q.state))
-	_, err := openQueue("state", ledger.Hash{1}, disk)
+	_, err := openQueue("state", ledger.Hash{1}, "", disk)
 	require.ErrorContains(t, err, "another notifier")
 	require.NoError(t, q.close())
-	_, err = openQueue("state", ledger.Hash{2}, disk)
+	_, err = openQueue("state", ledger.Hash{2}, "", disk)
 	require.ErrorContains(t, err, "choose another folder")
+}
+
+func TestAFolderIsCarriedToANewNetworkWithItsAccountsAndWhatWaits(t *testing.T) {
+	f := newFirm(t)
+	f.From = 0
+	f.play(refusing("ana"))
+	f.pay([]uint64{1}, 1)
+	stop := f.start()
+	f.awaitLog("answered 500")
+	stop()
+	q, earlier := must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk)), ledger.Hash{1}
+	require.NoError(t, q.add(nil, state{ChainID: earlier, Next: client.BlockCursor{Height: 900, Parent: earlier}}))
+	require.NoError(t, q.close())
+
+	f.Network, f.nonce = clienttest.New(nil), 0
+	f.gateway = f.Gateway(nil)
+	f.payAt(-time.Hour, 2)
+	f.Client = f.newClient()
+	require.ErrorContains(t, Run(t.Context(), f.Config), "from block 900 on, and give --carry-over "+earlier.Short())
+	f.CarryOver = earlier.Short()
+	f.play(nil)
+	f.start()
+	f.gets("ana", 1, 2)
 }
 
 func TestSignaturesAreThoseOfStandardWebhooks(t *testing.T) {

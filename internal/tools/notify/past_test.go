@@ -1,11 +1,9 @@
 package notify
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
-	"github.com/tallyport/quillway/ledger"
 )
 
 // redate makes the last change one that was put so long from now.
@@ -139,124 +135,17 @@ func TestARowWithAURLAndNoRefCanBeRemovedButNotAdded(t *testing.T) {
 	require.NoError(t, listOf("%s\n%s,bo,https://shop.example/hooks", dev(1), dev(2)).AddTo(dir))
 }
 
-// add gives an account to cy, as the command would.
-func (f *firm) add(ctx context.Context, account ledger.Key) error {
-	return inbox{f.disk, f.Dir}.putIfClockIsRight(ctx, f.HTTP(), listOf("%s,cy", account).additions())
-}
-
-// addUnasked is add once no gateway has told the time.
-func (f *firm) addUnasked(account ledger.Key) error {
-	ctx, cancel := context.WithCancel(f.Context())
-	cancel()
-	return f.add(ctx, account)
-}
-
-func TestNoChangeIsTakenWhileTheClockDisagreesWithTheChain(t *testing.T) {
-	f := newFirm(t)
-	in := inbox{f.disk, f.Dir}
-	handOver := func() error { return f.addUnasked(dev(1)) }
-	f.Stalled = true
-	f.payAt(-5*time.Minute, 1)
-	stop := f.start()
-	f.gets("ana", 1)
-	stop()
-	stop = f.start() // past the first block, whose date is right
-	f.Skew = -5 * time.Minute
-	f.await(func() bool { f.Seal(); return in.checkClock() != nil })
-	stop()
-	f.Skew = 0
-	require.ErrorContains(t, handOver(), "set the clock")
-
-	f.pay(both, 2)
-	f.start()
-	f.await(func() bool { return in.checkClock() == nil })
-	f.gets("ana", 1, 2)
-	require.NoError(t, handOver())
-	f.payAt(time.Second, 3)
-	f.gets("cy", 3)
-}
-
-func TestAChainThatStandsStillClosesNoInbox(t *testing.T) {
+func TestAMendedURLGetsWhatWaitsThoughNoBlockComes(t *testing.T) {
 	f := newFirm(t)
 	f.Stalled = true
-	f.payAt(-5*time.Minute, 1)
-	var polls atomic.Int64
-	f.gateway.Play(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		if request.URL.Path == "/v1/status" {
-			polls.Add(1)
-		}
-		return false
+	f.play(func(w http.ResponseWriter, request *http.Request, p payload) bool {
+		return request.URL.Path != "/mended" && refusing("ana")(w, request, p)
 	})
-	stop := f.start()
-	f.await(func() bool { return polls.Load() > 10 })
-	stop()
-	require.NoError(t, f.addUnasked(dev(3)))
-	require.NotContains(t, f.logged.String(), "set the clock")
-}
-
-func TestOnlyABlockThatWasSeenToComeTellsTheTime(t *testing.T) {
-	var tip tipWatch
-	now := time.Now()
-	require.False(t, tip.hasJustRisen(7, now), "the first may be of any age")
-	require.False(t, tip.hasJustRisen(6, now))
-	require.False(t, tip.hasJustRisen(7, now), "gateways only differ")
-	require.True(t, tip.hasJustRisen(8, now.Add(time.Second)))
-	require.False(t, tip.hasJustRisen(9, now.Add(time.Minute)), "it may have come a minute ago")
-}
-
-func TestAClockThatGoesWrongWhileTheNotifierIsStoppedGivesNoDepositTheWrongRef(t *testing.T) {
-	f := newFirm(t)
-	f.Stalled = true
-	f.payAt(-10*time.Minute, 1)
-	stop := f.start()
-	f.gets("ana", 1)
-	stop()
-	var skew atomic.Int64
-	var sealing sync.Mutex
-	f.gateway.Play(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		sealing.Lock()
-		defer sealing.Unlock()
-		if request.URL.Path == "/v1/status" {
-			f.Skew = time.Duration(skew.Load())
-			f.Seal()
-		}
-		return false
-	})
-	in := inbox{f.disk, f.Dir}
-	skew.Store(int64(-5 * time.Minute))
-	require.NoError(t, in.markClock(false))
-	require.ErrorIs(t, f.add(t.Context(), dev(1)), errWrongClock)
-	require.Empty(t, must(in.waiting()))
-
-	t.Log("A clock that has been set is not refused for what the notifier last found.")
-	skew.Store(0)
-	require.NoError(t, in.markClock(true))
-	require.NoError(t, f.add(t.Context(), dev(1)))
-	require.Len(t, must(in.waiting()), 1)
-}
-
-func TestAClockThatGoesWrongInAnOutageGivesNoDepositTheWrongRef(t *testing.T) {
-	if knownbug.Expect(t, "the earlier holder was told") {
-		return
-	}
-	f := newFirm(t)
-	require.NoError(t, f.addUnasked(dev(1)))
-	f.payAt(-3*time.Minute, 1) // two minutes later, if the clock is five ahead
+	f.pay(both, 1)
 	f.start()
-	var told []uint64
-	f.await(func() bool { told = f.taken["ana"]; return len(f.taken) == 2 })
-	require.Empty(t, told, "the earlier holder was told")
-}
-
-func TestANewAccountIsTakenWhileBlocksHaveWrongDates(t *testing.T) {
-	if knownbug.Expect(t, "set the clock") {
-		return
-	}
-	f := newFirm(t)
-	f.Stalled, f.Skew = true, -5*time.Minute
-	f.gateway.Play(func(http.ResponseWriter, *http.Request, http.Handler) bool { f.Seal(); return false })
-	require.NoError(t, inbox{f.disk, f.Dir}.noteNetwork(f.newClient().Config()))
-	require.NoError(t, f.add(t.Context(), dev(3)))
+	f.awaitLog("answered 500")
+	f.list("%s,ana,%s/mended", dev(1), f.URL)
+	f.gets("ana", 1)
 }
 
 func TestAMendedURLGetsWhatWaits(t *testing.T) {
@@ -326,7 +215,7 @@ func TestAFromBeyondTheNewestBlockIsRefusedAndMovesNothing(t *testing.T) {
 
 // begin runs a start as far as the choice of its first block.
 func (f *firm) begin() error {
-	n := &notifier{Config: f.Config, queue: must(openQueue(f.Dir, f.Genesis.ChainID(), f.disk))}
+	n := &notifier{Config: f.Config, queue: must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk))}
 	defer func() { require.NoError(f, n.queue.close()) }()
 	n.Client = f.newClient()
 	return n.begin(f.Context())

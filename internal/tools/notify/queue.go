@@ -38,6 +38,8 @@ var (
 type queue struct {
 	db    *pebble.DB
 	state state // only the follower uses it
+	// onLeftOut, if set, is told of an account that a mend does not list, though that may be for its last holder.
+	onLeftOut func(ledger.Key)
 	// recent has the messages of the last blocks that had any, the newest first. Most are sent before they leave it.
 	recent atomic.Pointer[[2]map[place][]byte]
 }
@@ -58,7 +60,8 @@ type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
 
-func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
+// openQueue refuses a folder of another chain, unless that is the one to carry over from.
+func openQueue(dir string, chainID ledger.Hash, carryOver string, disk vfs.FS) (*queue, error) {
 	options := &pebble.Options{
 		FS: disk, FormatMajorVersion: pebble.FormatWALSyncChunks, MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, Logger: quiet{pebble.DefaultLogger},
 	}
@@ -75,8 +78,12 @@ func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
 	if err == nil {
 		err = json.Unmarshal(saved, &q.state)
 	}
-	if q.state.ChainID != chainID {
-		err = fmt.Errorf("%s is of chain %s, not of %s; choose another folder", dir, q.state.ChainID.Short(), chainID.Short())
+	if q.state.ChainID != chainID && q.state.ChainID.Short() == carryOver {
+		q.state.ChainID, q.state.Next = chainID, client.BlockCursor{Height: 1}
+	} else if q.state.ChainID != chainID {
+		err = fmt.Errorf("%s is of chain %s, not of %s. If this network was founded from that one's last balances, credit by hand its deposits from block %d on, "+
+			"and give --carry-over %[2]s. Otherwise choose another folder, with --from 1 if the addresses were handed out before",
+			dir, q.state.ChainID.Short(), chainID.Short(), q.state.Next.Height)
 	}
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return nil, errors.Join(err, db.Close())
@@ -191,44 +198,56 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, it.Close()) }()
-	var listings pebble.Batch
 	batch := q.db.NewBatch()
 	defer batch.Close()
-	if err := listings.SetRepr(change); err != nil {
-		return err
-	}
-	for reader := listings.Reader(); ; {
-		kind, key, value, ok, err := reader.Next()
+	err = eachRow(change, func(r changeRow) error {
+		ended := period{until: date}
+		if ended.listing, ended.listed = to.listingOf(r.account); ended.listing == r.listing && ended.listed == r.listed || ended.listed && r.prefix == ifNewPrefix {
+			return nil
+		}
+		past, err := readPast(it, r.account)
 		if err != nil {
 			return err
-		} else if !ok {
-			return batch.Commit(pebble.Sync)
 		}
-		account, l, listed, ended := ledger.Key(key[1:]), decodeListing(value), kind == pebble.InternalKeyKindSet, period{until: date}
-		if ended.listing, ended.listed = to.listingOf(account); ended.listing == l && ended.listed == listed || ended.listed && key[0] == ifNewPrefix {
-			continue
+		isKnown := ended.listed || slices.ContainsFunc(past, func(p period) bool { return !p.isUndated() })
+		if r.prefix == mendPrefix {
+			onlyMends := wouldChangeHands(append(past, ended), r.ref)
+			if !isKnown { // 72e50e95 kept nothing of an account that it removed, but for its webhooks
+				if onlyMends, err = q.owes(r.account); onlyMends && q.onLeftOut != nil {
+					q.onLeftOut(r.account)
+				}
+			}
+			if onlyMends || err != nil {
+				mendURL(batch, r.account, past, r.listing)
+				return err
+			}
 		}
-		past, err := readPast(it, account)
-		if err == nil && key[0] == mendPrefix && wouldChangeHands(append(past, ended), l.ref) {
-			mendURL(batch, account, past, l)
-			continue
+		// An account's first listing has no start, so that a replay can tell of its history. Only an indexed batch can fail.
+		if isKnown {
+			to.changedAt[r.account] = date.UnixMilli()
+			_ = batch.Set(binary.BigEndian.AppendUint64(pastKey(r.account), uint64(len(past))), ended.encode(), nil)
 		}
-		// An account's first listing has no start, so that a replay can tell of its history.
-		if err == nil && (ended.listed || past != nil) {
-			to.changedAt[account] = date.UnixMilli()
-			err = batch.Set(binary.BigEndian.AppendUint64(pastKey(account), uint64(len(past))), ended.encode(), nil)
+		if !r.listed {
+			to.remove(r.account)
+			return batch.Delete(accountKey(r.account), nil)
 		}
-		switch {
-		case err != nil:
-			return err
-		case listed:
-			to.set(account, l)
-			_ = batch.Set(accountKey(account), value, nil) // only an indexed batch can fail
-		default:
-			to.remove(account)
-			_ = batch.Delete(accountKey(account), nil)
-		}
+		to.set(r.account, r.listing)
+		return batch.Set(accountKey(r.account), r.encode(), nil)
+	})
+	if err != nil {
+		return err
 	}
+	return batch.Commit(pebble.Sync)
+}
+
+// owes reports whether an account has webhooks that wait.
+func (q *queue) owes(account ledger.Key) (bool, error) {
+	it, err := q.under(webhookPrefix)
+	if err != nil {
+		return false, err
+	}
+	found := it.SeekGE(keyOf(holder{account: account}, 0)) && ledger.Key(it.Key()[1:]) == account
+	return found, it.Close()
 }
 
 // scan visits every webhook, each holder's in order.

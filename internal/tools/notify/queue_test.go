@@ -29,10 +29,10 @@ func TestAStartOnAFullDiskEndsWithOneError(t *testing.T) {
 	const inChild = "QUILLWAY_FULL_DISK"
 	if os.Getenv(inChild) != "" {
 		disk := vfs.NewMem()
-		q := must(openQueue("/state", ledger.Hash{}, disk))
+		q := must(openQueue("/state", ledger.Hash{}, "", disk))
 		require.NoError(t, q.add(nil, q.state))
 		require.NoError(t, q.close())
-		must(openQueue("/state", ledger.Hash{}, fullDisk{disk}))
+		must(openQueue("/state", ledger.Hash{}, "", fullDisk{disk}))
 		return
 	}
 	t.Parallel()

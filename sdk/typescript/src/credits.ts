@@ -3,14 +3,20 @@
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
 import { UnlinkedError } from "./final.js";
-import { BUNDLE_TRANSFERS, compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
+import { BUNDLE_TRANSFERS, compare, type Cursor, farther, Feed, HoleError, OtherChainError } from "./incoming.js";
 import { reached } from "./outcome.js";
 import { BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
 
+/** How far the chain's dates may be ahead of the clock before a cursor is taken for another network's. */
+const CURSOR_SLACK_MS = 60_000;
+
 /** An audit finds the payments once they are confirmed. If they must have a higher status than they had, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
   const [{ gateways, cadence }, count] = [prover, prover.gateways.urls.length];
+  const [chain_id, beganMs] = [prover.genesis.chainId, Date.now()];
+  if ((from.chain_id ?? chain_id) !== chain_id)
+    throw new OtherChainError(`the cursor is of chain ${from.chain_id}, and not of ${chain_id}`);
   const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait);
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];
@@ -46,13 +52,24 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
 
   for (;;) {
     const latest = await prover.accountIfKnown(address, signal);
+    // A balance was known only after its block was made, so a block that is newer than this call cannot come before that one.
+    if (
+      latest &&
+      isKnown(from) &&
+      !from.chain_id &&
+      from.height > latest.height + 1 &&
+      latest.header.timeMs - beganMs > CURSOR_SLACK_MS
+    )
+      throw new OtherChainError(
+        `the cursor is at block ${from.height}, and this network has reached only ${latest.height}`,
+      );
     if (latest && audit.at.height === 0) await begin(latest);
     while (latest && compare(audit.at, latest.next) < 0) {
       const entries = await audit.next(latest, signal).catch(async (error) => {
         const { height, index } = farther(from, audit.at);
         if (error instanceof HoleError) {
           const gap = { height: latest.height + 1, balance: String(latest.balance), nonce: latest.nonce };
-          error.next = { height, index, gap };
+          error.next = { height, index, gap, chain_id };
         }
         if (!(error instanceof CursorError && isKnown(from))) throw error;
         [from, audit.wantedFrom] = [{ height, index }, height]; // its balance was mistyped
@@ -62,7 +79,7 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
       const due = entries.filter((entry) => isCredit(entry) && compare(entry.next, from) > 0);
       let given = 0;
       for await (const receipt of due.length > 0 ? receiptsOf(due) : []) {
-        yield Object.assign(receipt, { next: due[given++]!.next });
+        yield Object.assign(receipt, { next: { ...due[given++]!.next, chain_id } });
         creditedAt = performance.now();
       }
       // What lies before the cursor is not read twice.

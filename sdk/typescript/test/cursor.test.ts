@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { type Cursor, OtherChainError, PrivateKey } from "../src/index.js";
+import { PATIENCE_MS, startDevnet } from "./devnet.js";
+
+test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--producers", "1");
+  t.after(() => devnet.stop());
+  const [client, { address }] = [devnet.connect(), PrivateKey.generate()];
+  const payer = client.wallet(PrivateKey.dev(0));
+  const firstPaid = async (from?: Cursor) => {
+    for await (const receipt of client.incoming(address, { from })) return receipt;
+    throw new Error("it has ended");
+  };
+  await payer.send({ to: address, amount: 1n });
+  const cursors = [(await firstPaid()).next, (await client.account(address)).next];
+  await payer.send({ to: address, amount: 2n });
+  for (const cursor of cursors) {
+    assert.equal(cursor.chain_id, devnet.genesis.chainId);
+    await assert.rejects(firstPaid({ ...cursor, chain_id: "ab".repeat(32) }), OtherChainError);
+    for (const chain_id of [cursor.chain_id, undefined])
+      assert.equal((await firstPaid({ ...cursor, chain_id })).transfer.amount, 2n);
+  }
+
+  // An earlier release's cursor names no network. This call seems to have begun ten minutes ago.
+  const earlier = Date.now() - 600_000;
+  const clock = t.mock.method(Date, "now", () => earlier);
+  const beyond = firstPaid({ height: 9_000_000, index: 0, balance: "1", nonce: 0 });
+  clock.mock.restore();
+  await assert.rejects(beyond, OtherChainError);
+});
