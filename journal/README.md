@@ -771,7 +771,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [shops-11](bug-72e50e95-shops-11.md) | TypeScript confirmed payments that it never made. |
 | [shops-12](bug-72e50e95-shops-12.md) | TypeScript paid the address of zeros. |
 | [shops-14](bug-72e50e95-shops-14.md) | A row that was made a note was paid all the same. |
-| [shops-15](bug-72e50e95-shops-15.md) | A Python client that was killed left no trace of its payment. |
+| [shops-15](bug-72e50e95-shops-15.md) | The Python client paid again after a kill or a lost answer. |
 | [shops-18](bug-72e50e95-shops-18.md) | By default, `final` went back to `confirmed` after a restart. |
 | [Softened tests of clients](bug-72e50e95-softened-clients.md) | Liars hid an account while the honest gateway was busy, and a drill failed by chance. |
 | [tills-6](bug-72e50e95-tills-6.md) | An address that was added during an upgrade was lost at the restart. |
@@ -780,20 +780,21 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-9](bug-72e50e95-tills-9.md) | One gateway's wrong date closed `notify add`. |
 | [tills-10](bug-72e50e95-tills-10.md) | TypeScript's orders shared a memo. |
 | [shops-8](bug-72e50e95-shops-8.md) | Open: `Incoming` waits in silence with another network's cursor. |
-| [shops-16](bug-72e50e95-shops-16.md) | Open: an order that is drafted again after a timeout is paid twice. |
-| [shops-17](bug-72e50e95-shops-17.md) | Open: two payouts that are joined in one file pay one again. |
+| [shops-16](bug-72e50e95-shops-16.md) | An order that was drafted again after a timeout was paid twice. |
+| [shops-17](bug-72e50e95-shops-17.md) | Two payouts that were joined in one file paid one again. |
 | [shops-19](bug-72e50e95-shops-19.md) | One hung gateway made `notify` fall behind quick blocks. |
 | [apps-4](bug-72e50e95-apps-4.md) | A url that had been mended still got the webhook. |
 | [apps-8](bug-72e50e95-apps-8.md) | An upgrade's restart brought a replaced url back. |
 | [apps-7 and apps-9](bug-72e50e95-apps-9.md) | After a refounding, `notify` passed over deposits on both networks. |
 | [A foreign cursor](bug-72e50e95-foreign-cursor.md) | `Incoming` took an earlier network's cursor. |
 | [Suspicions about the connectors](suspicions-about-connectors.md) | What became of the leads about replicas and `notify`. |
-| [tills-1](bug-72e50e95-tills-1.md) | Open: the `cancel` that a payout advises is refused. |
-| [tills-2](bug-72e50e95-tills-2.md) | Open: a renamed payout pays a row that was made a note. |
+| [tills-1](bug-72e50e95-tills-1.md) | The `cancel` that a payout advised was refused. |
+| [tills-2](bug-72e50e95-tills-2.md) | A renamed payout paid a row that was made a note. |
 | [tills-14](bug-72e50e95-tills-14.md) | A restore paid an order of an earlier release that was rejected. |
 | [tills-15](bug-72e50e95-tills-15.md) | A restore of data alone paid an order that was rejected. |
 | [tills-16](bug-72e50e95-tills-16.md) | A restore from before `Skip` credited what was skipped. |
-| [tills-17](bug-72e50e95-tills-17.md) | Open: a paid row is told as not paid. |
+| [tills-17](bug-72e50e95-tills-17.md) | A paid row was told as not paid. |
+| [killed-wait](bug-72e50e95-killed-wait.md) | After a `send` was killed in its wait, a second payment passed for its retry. |
 | [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
 | [apps-3](bug-72e50e95-apps-3.md) | After a refounding, the earlier network's last deposits were never credited. |
 | [apps-5](bug-72e50e95-apps-5.md) | One mistaken order had a paid one told as rejected. |

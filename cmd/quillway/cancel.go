@@ -122,6 +122,10 @@ func (p *payer) openPayments(ctx context.Context, c *client.Client) ([]ledger.Tr
 	if err != nil {
 		return nil, err
 	}
+	return p.openAfter(account)
+}
+
+func (p *payer) openAfter(account client.Account) ([]ledger.Transfer, error) {
 	signed, err := p.store.Since(account.Nonce)
 	seen := map[string]bool{}
 	return slices.DeleteFunc(signed, func(t ledger.Transfer) bool {

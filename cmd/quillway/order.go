@@ -51,11 +51,18 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 }
 
 func (f *sendFlags) saveOrder(ctx context.Context, cmd *cobra.Command, c *client.Client, order orderFile) error {
+	tracked := track(order)
+	if !order.preview()[0].Kind().ByFreezer() { // which moves no money
+		if err := tracked.refuseRedraft(cmd.Flags().Changed("nonce")); err != nil {
+			return err
+		}
+	}
 	if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", f.order)
 	} else if err != nil {
 		return err
 	}
+	warnIfUnnoted(cmd, tracked.drafted())
 	return showOrder(cmd, f.asJSON, order, currenciesOf(ctx, c), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", f.order))
 }
 
@@ -259,6 +266,8 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 					return err
 				}
 			}
+			tracked := track(order)
+			warnIfUnnoted(cmd, tracked.submitting())
 			outcomes, err := c.Submit(ctx, transfers, client.Options{Wait: wait})
 			if err != nil {
 				return err
@@ -271,6 +280,7 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			if err != nil {
 				return exitError{err, exitUndecided}
 			}
+			tracked.end(outcomes[0], wait)
 			if o := outcomes[0]; o.Status == client.Pending && aboutFee.MatchString(o.Reason) {
 				if len(outcomes) > 1 {
 					return exitError{errors.New("the least fee has changed; run this again until it is rejected, and then write a new exchange"), exitUndecided}

@@ -27,6 +27,14 @@ type source struct {
 
 func (s source) shown() currencyReport { return reportCurrency(s.amounts.Number, s.amounts.Currency) }
 
+// asFrom is the --from that names this account in a command with no receiver.
+func (s source) asFrom() string {
+	if s.amounts.Number == 0 {
+		return s.name
+	}
+	return s.name + "@" + s.amounts.Currency.Code
+}
+
 // optionalAmount reads the value of a flag, which is 0 if it is empty.
 func (s source) optionalAmount(flag, text string) (uint64, error) {
 	amount, err := sheet.Amount(cmp.Or(text, "0"), s.amounts.Currency, s.amounts.Unit)

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -42,6 +43,11 @@ func TestAFirmsCommands(t *testing.T) {
 		"take no second payment for a retry":                secondOrRetry,
 		"take no second payment for a killed run's retry":   secondAfterAKill,
 		"pay no signed row that has left its file":          droppedRow,
+		"pay no such row from a renamed copy":               droppedFromACopy,
+		"say that a note was paid as a row":                 paidNote,
+		"pay a new payout while another is pending":         besideAPendingPayout,
+		"draft no order again that may be paid":             redraftedOrder,
+		"take no second payment for a killed wait's retry":  secondAfterAKilledWait,
 		"give no statement of a period yet to begin":        earlyStatement,
 		"call no order safe to pay for its transfer's sake": rejectedStatus,
 	} {
@@ -179,6 +185,83 @@ func droppedRow(s *shell) {
 	s.quillway(0, "cancel --all --from dev:51")
 	s.quillway(0, send)
 	require.Equal(s, s.account("dev:52").Balance+100, s.account("dev:53").Balance)
+}
+
+func droppedFromACopy(s *shell) {
+	const send = "send --from dev:60 --valid-for 0 --csv "
+	right, wrong := s.address("dev:61")+",1.00,,inv-1\n", s.address("dev:62")+",50.00,,inv-2\n"
+	before := s.account("dev:62").Balance
+	s.write("pay.csv", right+wrong)
+	s.cutShort(os.Kill, false, send+"pay.csv")
+	for _, mended := range []string{right, right, s.address("dev:62") + ",5.00,,inv-3\n"} {
+		s.write("mended.csv", mended)
+		require.Contains(s, s.quillway(1, send+"mended.csv"), "is still pending and would be paid")
+	}
+	s.write("mended.csv", right+"# "+wrong)
+	refusal := s.quillway(1, send+"mended.csv")
+	require.Contains(s, refusal, "line 2: an earlier run signed 50.00 USD")
+	s.quillway(0, regexp.MustCompile("`quillway (cancel.*?)`").FindStringSubmatch(refusal)[1])
+	require.Contains(s, s.quillway(exitRejected, send+"mended.csv"), "line 2 is a note, and is not paid")
+	require.Equal(s, before, s.account("dev:62").Balance)
+}
+
+func paidNote(s *shell) {
+	const send = "send --from dev:63 --csv pay.csv --ref "
+	rows := []string{s.address("dev:1") + ",50.00,,\n", s.address("dev:1") + ",60.00,,inv-1\n", s.address("dev:64") + ",1.00,,\n"}
+	s.write("pay.csv", strings.Join(rows, ""))
+	s.quillway(0, send+"january")
+	s.write("pay.csv", "# "+strings.Join(rows, ""))
+	require.Contains(s, s.quillway(0, send+"january"), "line 1 is a note, but an earlier run signed a row for its receiver. 50.00 USD HAS been paid")
+	s.write("pay.csv", "# "+rows[0]+"# "+rows[1]+rows[2])
+	require.Regexp(s, "line 1 is a note, and is not paid.\nline 2 .* 60.00 USD HAS been paid", s.quillway(0, send+"february"))
+}
+
+func besideAPendingPayout(s *shell) {
+	const send = "send --from dev:65 --valid-for 0 --csv "
+	s.write("rent.csv", s.address("dev:69")+",1.00\n")
+	s.write("wages.csv", s.address("dev:66")+",2.00\n")
+	s.cutShort(os.Kill, false, send+"rent.csv")
+	s.quillway(0, send+"wages.csv")
+	require.Equal(s, s.account("dev:69").Balance+100, s.account("dev:66").Balance)
+}
+
+func redraftedOrder(s *shell) {
+	const draft = "send dev:1 1.00 --from dev:67 --order "
+	sign := func(file, flags string) {
+		var drafted struct{ ID string }
+		s.json(0, draft+file+flags, &drafted)
+		s.quillway(0, fmt.Sprintf("order sign %s --key dev:67 --id %s --out %[1]s.signed", file, drafted.ID))
+	}
+	sign("lost", "")
+	sign("first", "")
+	_, end := s.startHeld("order submit first.signed"+neverFinal, waitsForFinal)
+	status, output := end(true)
+	require.Equal(s, exitUndecided, status, output)
+	require.Contains(s, s.quillway(1, draft+"second"), "add --nonce 1")
+	s.quillway(0, "order submit first.signed")
+	sign("second", "")
+
+	own := s.env
+	s.env = append(slices.Clip(own), "HOME="+s.TempDir())
+	s.quillway(0, "order submit second.signed")
+	s.env = own
+	require.Contains(s, s.quillway(1, draft+"third"), "add --nonce 2")
+	s.quillway(0, draft+"other --memo other")
+	sign("third", " --nonce 2")
+	s.quillway(0, "order submit third.signed")
+	s.quillway(0, draft+"fourth")
+}
+
+func secondAfterAKilledWait(s *shell) {
+	const send = "send dev:1 1.00 --from dev:68"
+	home, left := s.TempDir(), s.TempDir()
+	s.env = append(s.env, "QUILLWAY_HOME="+home)
+	_, end := s.startHeld(send+neverFinal, waitsForFinal)
+	require.NoError(s, os.CopyFS(left, os.DirFS(home))) // as a kill would leave it
+	end(true)
+	s.env = append(s.env, "QUILLWAY_HOME="+left)
+	s.quillway(0, "send dev:1 2.00 --from dev:68")
+	require.Contains(s, s.quillway(1, send+neverFinal+" --timeout 1m"), "a retry or a second payment")
 }
 
 func TestASendWithNoRefKeepsNoOtherOutWhileItWaits(t *testing.T) {

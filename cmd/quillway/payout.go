@@ -26,7 +26,8 @@ type payoutReport struct {
 	Total         uint64      `json:"total,string"`
 	TotalToSign   uint64      `json:"total_to_sign,string"` // of the rows that no earlier run signed
 	DryRun        bool        `json:"dry_run,omitempty"`
-	Notes         []int       `json:"notes,omitempty"` // the lines of those that hold an address
+	Notes         []int       `json:"notes,omitempty"`        // the lines of those that hold an address
+	SignedNotes   []rowReport `json:"signed_notes,omitempty"` // what earlier runs paid, or may have, for those
 	Rows          []rowReport `json:"rows,omitempty"`
 	currencyReport
 }
@@ -37,16 +38,13 @@ type rowReport struct {
 }
 
 func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, file []byte, terms client.Payment) error {
-	read, err := f.readPayout(p, file)
+	read, err := f.readPayout(p, file, func(read payoutFile) error { return p.refuseOpen(ctx, read, f.dryRun) })
 	if err != nil {
 		return err
 	}
-	if err := p.refuseOpen(ctx, read.Dropped(read.Rows), f.dryRun); err != nil {
-		return fmt.Errorf("%s: %w", f.csv, err)
-	}
-	read.tellOfUnpaid(cmd)
 	name, rows := read.Name, read.Rows
 	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, Notes: read.SetAside, currencyReport: p.shown()}, make([]client.Payment, len(rows))
+	report.SignedNotes = p.tellOfUnpaid(ctx, cmd, read)
 	var unsigned []payout.Row
 	for i, row := range rows {
 		payments[i] = row.Payment
@@ -106,27 +104,6 @@ func (p *payer) proveAccount(ctx context.Context) error {
 	return err
 }
 
-// refuseOpen fails if a row that has left the file can still be paid, since the wallet would send it with the rest.
-func (p *payer) refuseOpen(ctx context.Context, dropped []ledger.Transfer, isDryRun bool) error {
-	if len(dropped) == 0 {
-		return nil
-	}
-	if isOffline := isDryRun && cmp.Or(p.unproven, p.proveAccount(ctx)) != nil; isOffline { // it goes on to say so
-		return nil
-	}
-	account, err := p.client.Account(ctx, p.Key())
-	if err != nil {
-		return err
-	}
-	for _, t := range dropped {
-		if t.Nonce() >= account.Nonce && !t.ExpiredAt(account.Height+1) {
-			return fmt.Errorf("this payout has signed %s to %s, which is no longer a row, but is still pending and would be paid with the rest. Nothing was sent. "+
-				"Put the row back, or first stop it with: quillway cancel %s", p.amounts.Currency.Format(t.Amount()), t.To().Address(), t.ID(p.client.Genesis().ChainID()))
-		}
-	}
-	return nil
-}
-
 // rehearse makes the checks of the chain that a payout would make before it signs these rows.
 func (f *sendFlags) rehearse(ctx context.Context, p *payer, rows []payout.Row) error {
 	err := p.CheckStore(ctx) // or rows that are paid would count as yet to pay
@@ -160,8 +137,8 @@ type payoutFile struct {
 }
 
 // readPayout reads a file, and compares it with what its payout has signed. With no --ref, it recognises a file that was
-// run before by its contents, or else by its name.
-func (f *sendFlags) readPayout(p *payer, data []byte) (read payoutFile, err error) {
+// run before by its contents, or else by its name. A file that fails one of the further checks is not noted as the payout's.
+func (f *sendFlags) readPayout(p *payer, data []byte, checks ...func(payoutFile) error) (read payoutFile, err error) {
 	_, err = p.folder.Payout(f.ref, filepath.Base(f.csv), data, func(name string) error {
 		roster, err := p.folder.Roster(name)
 		if err != nil {
@@ -171,9 +148,18 @@ func (f *sendFlags) readPayout(p *payer, data []byte) (read payoutFile, err erro
 		if err != nil {
 			return err
 		}
-		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", Signed: p.store.ByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
+		isKnown, err := p.folder.HasTaken(name, data)
+		if err != nil {
+			return err
+		}
+		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", KnowsFile: isKnown || f.onlyMatches, Signed: p.store.ByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
 		if err := f.checkPayout(p, data, &read); err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
+		}
+		for _, check := range checks {
+			if err := check(read); err != nil {
+				return fmt.Errorf("%s: %w", f.csv, err)
+			}
 		}
 		if f.dryRun {
 			return errDryRun
@@ -206,18 +192,6 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile) (err er
 		return err
 	}
 	return read.Compare(read.Rows, p.amounts.Currency)
-}
-
-// tellOfUnpaid names the lines that look like rows, but that this payout will never pay.
-func (read payoutFile) tellOfUnpaid(cmd *cobra.Command) {
-	for _, line := range read.SetAside {
-		cmd.PrintErrf("line %d is a note, and is not paid.\n", line)
-	}
-	for _, row := range read.Rows {
-		if read.IsAnothers(row) {
-			cmd.PrintErrf("line %d: the ref %q was signed outside this payout, and is not paid again.\n", row.Line, row.Ref)
-		}
-	}
 }
 
 // errDryRun keeps a dry run from noting which payout its file belongs to, since later runs would go by that.

@@ -81,6 +81,24 @@ func TestAnEmptyRefCellCastsNoDoubtOnTheOtherRefs(t *testing.T) {
 	}
 }
 
+func TestTwoPayoutsThatAreJoinedPayNeitherAgain(t *testing.T) {
+	c := newClerk(t, 0)
+	c.pays(1, "north", "ANN,5")
+	c.pays(2, "south", "BOB,7,004471\nBOB,8,,inv-1")
+	for _, row := range []string{"BOB,7,004471", "BOB,7,4471", `BOB,7,004471,"new-ref"`, "BOB,8"} {
+		for range 2 {
+			c.stops(`line 2 is new to the payout "north"`, "north", "ANN,5\n"+row)
+		}
+	}
+	c.pays(3, "north", "ANN,5\nBOB,7,bonus\nBOB,9\nBOB,8,,inv-2")
+
+	const next = "ANN,5\nBOB,7,004471"
+	_, records, err := c.read("pay.csv", "february", payees.Replace(next))
+	require.NoError(t, err)
+	require.NoError(t, c.payer.store.Save(records[:1])) // as reconcile does
+	c.pays(1, "february", next)
+}
+
 func TestANewExportUnderTheOldNameMustBeNamed(t *testing.T) {
 	c := newClerk(t, 0)
 	c.pays(2, "", "ANN,5\nBOB,7")

@@ -192,12 +192,8 @@ func describeMissing(missing []client.Outcome, refs []string, unread string, cur
 
 // adviseReconciling says how to go on if a command has stopped because the key's record is behind its account.
 func (s source) adviseReconciling(err error) error {
-	key := s.name
-	if s.amounts.Number != 0 {
-		key += "@" + s.amounts.Currency.Code
-	}
 	if _, isBehind := errors.AsType[*client.StoreBehindError](err); isBehind {
-		return fmt.Errorf("%w. Nothing was paid. `quillway reconcile --from %s` lists those payments, and says how to go on", err, key)
+		return fmt.Errorf("%w. Nothing was paid. `quillway reconcile --from %s` lists those payments, and says how to go on", err, s.asFrom())
 	}
 	return err
 }

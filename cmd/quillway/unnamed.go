@@ -54,7 +54,15 @@ func (p *payer) isRetry(ctx context.Context, last *keyring.Ending, wait client.S
 	return err == nil && !outcome.Paid()
 }
 
-// end is given only an outcome that is pending, or has been printed.
+// awaits notes that the payment is made, in case the run is killed while it waits for more.
+func (o *unnamedOrder) awaits(outcome client.Outcome, wait client.Status) error {
+	if !outcome.Paid() || outcome.Status.Reached(wait) {
+		return nil
+	}
+	return o.end(outcome, wait)
+}
+
+// end is given only an outcome that is short of its status, or has been printed.
 func (o *unnamedOrder) end(outcome client.Outcome, wait client.Status) error {
 	if outcome.Status == client.Rejected || outcome.Status.Reached(wait) {
 		return o.payer.folder.Forget(o.mark)

@@ -57,6 +57,7 @@ func python(t *testing.T) string {
 		source, library := run(t, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/supranational/blst"), filepath.Join(t.TempDir(), "libblst.so")
 		run(t, "cc", "-O1", "-shared", "-fPIC", "-fno-builtin", "-D__BLST_PORTABLE__", "-o", library, source+"/src/server.c", source+"/build/assembly.S")
 		t.Setenv("LIBBLST", library)
+		t.Setenv("QUILLWAY_HOME", t.TempDir())
 		t.Setenv("PYTHONDONTWRITEBYTECODE", "1")
 		return python
 	}
@@ -206,6 +207,11 @@ func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {
 // payThrough has the client pay 250 through a gateway on paper that plays a trick. It first runs a statement, and returns the exit
 // status and the output.
 func payThrough(t *testing.T, python string, network *clienttest.Network, setUp string, trick clienttest.Trick) (int, string) {
+	return payAt(t, t.TempDir(), python, network, setUp, trick)
+}
+
+// payAt is payThrough with a folder for its records.
+func payAt(t *testing.T, home, python string, network *clienttest.Network, setUp string, trick clienttest.Trick) (int, string) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.URL.Path = strings.Replace(r.URL.Path, ledger.KeyOf(ledger.DevKey(1)).Address(), ledger.KeyOf(ledger.DevKey(1)).String(), 1)
 		if !trick(w, r, network) {
@@ -219,7 +225,7 @@ func payThrough(t *testing.T, python string, network *clienttest.Network, setUp 
 	defer cancel()
 	script := fmt.Sprintf("import os, sys, quillway; %s; quillway.main(sys.argv[1:])", setUp)
 	pay := exec.CommandContext(ctx, python, "-c", script, "/dev/stdin", gateway.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
-	pay.Stdin = bytes.NewReader(genesis)
+	pay.Stdin, pay.Env = bytes.NewReader(genesis), append(os.Environ(), "QUILLWAY_HOME="+home)
 	output, _ := pay.CombinedOutput() // the exit status tells
 	return pay.ProcessState.ExitCode(), string(output)
 }
@@ -283,6 +289,30 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 		})
 		require.Contains(t, output, "taken too long")
 	})
+}
+
+func TestThePythonClientPaysOnceThoughARunIsCutShort(t *testing.T) {
+	const killedAfter = "quillway.Network.receipt = lambda *_: os.kill(os.getpid(), 9)"
+	python, network, home := python(t), clienttest.New(nil), t.TempDir()
+	pay := func(setUp string, replies map[string]any, wantStatus int, wantPaid uint64) string {
+		status, output := payAt(t, home, python, network, setUp, clienttest.Saying(replies))
+		paid, _ := network.Account(ledger.Key{7})
+		require.Equal(t, []any{wantStatus, wantPaid}, []any{status, paid}, output)
+		return output
+	}
+	pay(killedAfter, nil, -1, 250)
+	pay("pass", map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}, 2, 250)
+	pay("pass", map[string]any{"": api.Account{}}, 2, 250)
+	pay("pass", nil, 0, 250)
+	pay("pass", nil, 0, 500)
+
+	pay(killedAfter, nil, -1, 750)
+	require.Contains(t, pay("quillway.RETRY_WITHIN_SECONDS = 0", nil, 2, 750), "a retry or a second payment")
+	network.Seal(ledger.Payment{To: ledger.Key{8}, Amount: 1, Nonce: 3}.Sign(network.Genesis.ChainID(), ledger.DevKey(1)))
+	record := regexp.MustCompile(`remove (\S+\w)`).FindStringSubmatch(pay("pass", nil, 2, 750))
+	require.NoError(t, os.Remove(record[1]))
+	pay("pass", nil, 0, 1000)
+	require.Contains(t, pay("sys.argv[-1] = str(2**62)", nil, 1, 1000), "does not cover")
 }
 
 func TestThePagesExampleIsOneOfTheVectors(t *testing.T) {

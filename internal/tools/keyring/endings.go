@@ -8,12 +8,12 @@ import (
 	"time"
 )
 
-// An Ending says how the last run of an order with an invented ref ended, if it gave up waiting. A run that is killed leaves the one that it began with.
+// An Ending says how the last run of an order with an invented ref ended, if it gave up waiting. A run that is killed leaves one too.
 type Ending struct {
 	Ref    string    `json:"ref"`
 	Wait   string    `json:"wait"`
 	At     time.Time `json:"at"`
-	IsPaid bool      `json:"paid"` // the run said so
+	IsPaid bool      `json:"paid"` // the run saw that
 	Refs   int       `json:"refs"` // how many the account had signed
 }
 

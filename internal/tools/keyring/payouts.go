@@ -80,6 +80,12 @@ func (a Account) hasRun(payout string) (bool, error) {
 	return false, err
 }
 
+// HasTaken reports whether Payout has noted a file with these contents as a payout's.
+func (a Account) HasTaken(payout string, contents []byte) (bool, error) {
+	names, err := payoutsIn(a.refPath(contents))
+	return slices.Contains(names, payout), err
+}
+
 // Enrol durably adds refs to a payout's roster. It must come before any of them is signed.
 func (a Account) Enrol(payout string, r Roster, refs []string) error {
 	return r.saveWith(a.rosterPath(payout), refs...)

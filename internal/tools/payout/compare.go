@@ -18,6 +18,8 @@ import (
 type Past struct {
 	Name    string
 	IsGiven bool // the user gave the name; otherwise it is a guess from the file
+	// KnowsFile says that the payout has taken this very file before, so that no row is new to it.
+	KnowsFile bool
 	// Signed is all that the account has signed, by ref.
 	Signed map[string]ledger.Transfer
 	// Elsewhere is what the wallet has signed from its other accounts, and on other networks.
@@ -59,12 +61,13 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 			absent[t.To()] = append(absent[t.To()], absenteeOf(ref, t))
 		}
 	}
+	compared := map[ledger.Key]bool{}
 	for _, row := range rows {
-		if others := absent[row.To]; others != nil && unsigned[row.To] != nil {
+		if others := absent[row.To]; others != nil && !compared[row.To] {
 			if err := cmp.Or(p.refuseWholeRef(unsigned[row.To], others), refuseCutRef(unsigned[row.To], others), p.refuseRepeat(unsigned[row.To], others, rows)); err != nil {
 				return err
 			}
-			delete(absent, row.To)
+			compared[row.To] = true
 		}
 	}
 	if err := p.refuseGuess(rows, inFile, currency); err != nil {
@@ -75,7 +78,7 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
-	return nil
+	return p.refuseJoined(unsigned, absent)
 }
 
 // refuseGuess fails if the payout's name is a guess, and the file lacks a row that the payout has signed. It may then be a new
@@ -154,21 +157,6 @@ func refuseCutRef(unsigned []Row, absent []absentee) error {
 		}
 	}
 	return nil
-}
-
-// Dropped returns the transfers that the payout has signed for rows which have since left its file, by nonce.
-func (p Past) Dropped(rows []Row) (dropped []ledger.Transfer) {
-	present := make(map[string]bool, len(rows))
-	for _, row := range rows {
-		present[row.Ref] = true
-	}
-	for ref, signed := range p.Signed {
-		if !present[ref] && p.isOwn(absenteeOf(ref, signed)) {
-			dropped = append(dropped, signed)
-		}
-	}
-	slices.SortFunc(dropped, func(a, b ledger.Transfer) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
-	return dropped
 }
 
 // refuseRepeat fails if one of a receiver's unsigned rows may be one of that receiver's absent payments. Within a payout it is enough

@@ -34,6 +34,7 @@ type Row struct {
 type File struct {
 	Rows     []Row
 	SetAside []int // the lines of notes that hold an address
+	notes    map[ledger.Key][]note
 	amounts  Amounts
 	total    uint64
 	// doubt is the first row that could be read in another way, with another total, and point the first that is such as 1.200.
@@ -185,6 +186,7 @@ func (f *File) read(data []byte) error {
 		f.noteDoubt(&sheet.RowError{Line: line, Err: errors.New("it has no line end, so the file may be cut short. If it is whole, end that line")})
 	}
 	f.SetAside, f.point = reader.SetAside(), doubtOfPoint(f.Rows, reader.Separator(), f.amounts)
+	f.notes = notesByAddress(data, f.SetAside)
 	return checkRefsAfterMemos(f.Rows, reader.HasHeader(), reader.Separator())
 }
 

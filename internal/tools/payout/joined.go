@@ -1,0 +1,68 @@
+package payout
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// refuseJoined fails if a payout that has begun gains a row which equals a payment from outside it, as when two payouts are joined in
+// one file. A payout's first file may hold such rows, or no salary could be paid in its second month.
+func (p Past) refuseJoined(unsigned map[ledger.Key][]Row, absent map[ledger.Key][]absentee) error {
+	if p.KnowsFile || !p.hasBegun() {
+		return nil
+	}
+	var lines []int
+	for to, others := range absent {
+		lines = append(lines, linesEqualTo(others, unsigned[to])...)
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	slices.Sort(lines)
+	more := ""
+	if len(lines) > 1 {
+		more = fmt.Sprintf(" So may the lines %v.", lines[1:])
+	}
+	return fmt.Errorf("line %d is new to the payout %q, and may repeat an equal payment from outside it.%s Nothing was sent. If such a row was paid there, take it out. "+
+		"If not, move it to a file of its own, with a new --ref", lines[0], p.Name, more)
+}
+
+func (p Past) hasBegun() bool {
+	for ref, t := range p.Signed {
+		if p.isOwn(absenteeOf(ref, t)) {
+			return true
+		}
+	}
+	return false
+}
+
+// linesEqualTo finds those of a receiver's rows that have the amount and memo of one of its payments, however a spreadsheet spells
+// the memo. Two refs that the user chose say that the payments are two.
+func linesEqualTo(payments []absentee, rows []Row) (lines []int) {
+	type kind struct {
+		amount   uint64
+		numbered bool
+	}
+	memos := map[kind]*spellings{}
+	for _, a := range payments {
+		key := kind{a.Amount(), a.numbered}
+		if memos[key] == nil {
+			memos[key] = new(spellings)
+		}
+		memos[key].add(string(a.Memo()), 0)
+	}
+	has := func(row Row, numbered bool) (found bool) {
+		if signed := memos[kind{row.Amount, numbered}]; signed != nil {
+			_, found = signed.find(string(row.Memo))
+		}
+		return found
+	}
+	for _, row := range rows {
+		if has(row, true) || row.numbered && has(row, false) {
+			lines = append(lines, row.Line)
+		}
+	}
+	return lines
+}
