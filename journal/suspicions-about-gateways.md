@@ -14,7 +14,7 @@ None of these was shown on real processes, but for the second.
 | Lead | Fix and test |
 |---|---|
 | A gateway that was one block behind called the next epoch's switch `bad_signature`, for good. | It asks the signers first, as for `not_found`. `TestASwitchIsNotCalledBadlySignedByAGatewayThatIsOneBlockBehind` |
-| `Quillway-Stale` named a height one below its answer's. | The height is read as the reply leaves. `TestAStaleAnswersMarkIsNotOlderThanTheAnswer` |
+| `Quillway-Stale` named a height one below its answer's. | The height was then read as the reply left, which caused [ledger-5](bug-72e50e95-ledger-5.md). |
 | A panic in the outbox would leave up to 255 other requests waiting. | They get `unavailable`. No input is known to panic, and the outbox would still be left as it was. `TestAPanicInTheOutboxLeavesNoGatheredTransferWaiting` |
 | A wait by id forgot `Prefer: wait`. | It is read before the wait. `TestAWaitForAnIDStillPrefersToWaitForTheSigners` |
 

@@ -137,6 +137,7 @@ func (req *request) balance(q balanceQuery, room *balanceRoom) (proven, error) {
 	if s := req.now(); s.view.Halted && reply.Height > s.finalHeight() {
 		return proven{}, errHalted
 	}
+	req.readAt(reply.Height)
 	var err error
 	reply.Currency, err = req.currencyAfter(q.key, reply.Height)
 	return answer, err

@@ -203,5 +203,9 @@ func (req *request) anchorsOf(height uint64) (*state, error) {
 
 // bothChains is blocks, with as much of the base chain as the client has seen.
 func (req *request) bothChains() (*state, error) {
-	return req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
+	s, err := req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
+	if err == nil {
+		req.readAt(s.tip.Height)
+	}
+	return s, err
 }

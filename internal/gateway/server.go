@@ -145,7 +145,6 @@ func (req *request) complete(response front.Response) front.Response {
 	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
 	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(tokenSentWith(req.raw), showsNothing)})
 	if req.stale != nil && !showsNothing {
-		req.stale.Height = max(req.stale.Height, req.chain.Tip().Height) // a block may have come before the answer was read
 		header = append(header, front.Field{Name: staleField, Value: req.stale.String()})
 	}
 	// A cache on the way would serve an old balance whatever the token. The explorer's files have a rule of their own.

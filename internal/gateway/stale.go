@@ -32,3 +32,10 @@ func describeStale(op *huma.Operation) {
 		}
 	}
 }
+
+// readAt has a stale answer's mark name the height at which the answer is read. Blocks may come before that, and after.
+func (req *request) readAt(height uint64) {
+	if req.stale != nil {
+		req.stale.Height = height
+	}
+}

@@ -214,13 +214,22 @@ func TestASwitchIsNotCalledBadlySignedByAGatewayThatIsOneBlockBehind(t *testing.
 	require.Equal(t, api.CodeBehind, s.post("/v1/signers/switch", offer).Code)
 }
 
-func TestAStaleAnswersMarkIsNotOlderThanTheAnswer(t *testing.T) {
+func TestAStaleAnswersMarkIsNotOlderThanTheAnswerNorNewer(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
-	req := s.newRequest(new(front.Request))
-	req.stale = new(api.Stale)
-	s.seal()
-	require.Contains(t, req.reply(api.Account{Height: 1}, nil).Header, front.Field{Name: staleField, Value: api.Stale{Height: 1}.String()})
+	for name, read := range map[string]func(*request) (any, error){
+		"a balance":  func(req *request) (any, error) { return req.balance(balanceQuery{key: key(1)}, new(balanceRoom)) },
+		"the status": func(req *request) (any, error) { return req.status(nil) },
+	} {
+		s := newWorld(t).open()
+		req := s.newRequest(new(front.Request))
+		req.stale, req.hasToken = new(api.Stale), true
+		s.seal()
+		s.settle()
+		answer, err := read(req)
+		require.NoError(t, err)
+		s.seal()
+		require.Contains(t, req.reply(answer, nil).Header, front.Field{Name: staleField, Value: api.Stale{Height: 1}.String()}, name)
+	}
 }
 
 func TestAPanicInTheOutboxLeavesNoGatheredTransferWaiting(t *testing.T) {
