@@ -6,3 +6,4 @@
 - **Fix:** It also reads the copy in `votes`. If that node lacks the accounts, its tip carries the block to one that has them. A tip is not signed, so the block is checked as a signer would check it, with each payer's signature.
 - **Test:** `TestABlockThatIsOnlyInASignersVotesIsCounted`.
 - **Cost:** Such a tip is as large as its block, and earlier releases refuse it. Only one block is added in this way. If every disk is two behind, the tool still refuses.
+- **A sibling:** A block that only a producer or gateway held was given up too, though a vote or an anchor named it. It now counts: `TestABlockThatOnlyAProducerHoldsIsCountedIfAVoteOrAnAnchorNamesIt`. If only a vote names it, no tip shows who holds it, so the guide says to try each newest disk.

@@ -9,6 +9,12 @@ A model that wrote none of the code listed these from reading it.
 | A loss that spares a bucket's newest segment goes unseen, and SQL totals can be low after a copy. | Fixed with [storage-3](bug-72e50e95-storage-3.md) and [storage-2](bug-72e50e95-storage-2.md). The files of a day with a hole still carry no sign of it. |
 | Lost heads stop an archive, and a hanging file a bucket. | Fixed: [storage-14](bug-72e50e95-storage-14.md), [storage-9](bug-72e50e95-storage-9.md). |
 | A gateway that was unlisted for lying is still in the default `archive.trust`. | True by reading, and not run. Its old manifests must still count. It needs the bucket's credentials, with which it could also delete the bucket. It can cost answers, but not change one. Not changed. |
+| The doctor says that nothing is lost, and that blocks go on by themselves, while a rival chain has halted the signers. | True, and fixed: `TestHaltedSignersAreNotSaidToComeBackWithNothingLost`. |
+| `genesis --bitcoin-url` keeps the simulator's interval of 20 s for good. | True, and fixed: it demands the interval, as the guide did. `TestAGenesisOnBitcoinDoesNotTakeTheSimulatorsInterval`. |
+| The guide to the last balances would open a closed currency. | It names `closed=yes`. |
+| A history that reaches lost heads ends as if it were whole. | No. A tester followed the cursor on real processes, and got `unavailable`. |
+| `submit` lets a keeper go that has blocks which the others have given up. | True by reading, and not run. Their operators have declared those lost, and their repairers still fetch them from any peer that runs. Not changed. |
+| A quiet spell after a burst hides a dead keeper. | By reading, only until the signers hold enough blocks for the bound that ignores their size. Not run. |
 
 ## What a liar can make a slow link carry
 

@@ -169,6 +169,7 @@ func (s *sealer) recallBlank(ctx context.Context) error {
 
 // passBlank goes on to the oldest heads that have come, if no more are coming and the blocks before those are given up.
 func (s *sealer) passBlank(ctx context.Context) error {
+	s.checkByPeaks()
 	c := s.catalog.Load()
 	lost, isGivenUp := s.givenUp().Around(c.blankStart() * SegmentBlocks)
 	end := min((lost.Last+1)/SegmentBlocks, s.Due()/SegmentBlocks)
@@ -199,6 +200,29 @@ func (s *sealer) passBlank(ctx context.Context) error {
 	s.addBlank(f)
 	s.log.Warn("no peer has given the heads of some blocks in archive.lost, so the archive goes on without them", "from", end*SegmentBlocks)
 	return s.check()
+}
+
+// checkByPeaks checks the oldest segments, as far as Config.Peak can, if the head after the last may be lost for good.
+func (a *Archive) checkByPeaks() {
+	a.catalogMu.Lock()
+	defer a.catalogMu.Unlock()
+	c := *a.catalog.Load()
+	if a.config.Peak == nil || len(a.config.Lost) == 0 || c.blank != nil {
+		return
+	}
+	for end := uint64(0); end < c.segments(); {
+		level := bits.Len64(c.segments()-end) - 1
+		n := end >> level
+		if end += 1 << level; end <= c.checked {
+			continue
+		}
+		root, known := a.config.Peak(level+segmentLevel, n)
+		if !known || tlog.Hash(root) != c.tree[tlog.StoredHashIndex(level, int64(n))] {
+			break
+		}
+		c.checked = end
+	}
+	a.catalog.Store(&c)
 }
 
 // footingAt returns nil until the chain has got far enough. It has the peaks only from its first head on.

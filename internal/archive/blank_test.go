@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -152,14 +151,7 @@ func TestAKeeperThatSkippedFarPastABlankProvesTheBlocksInBetween(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s := tell(10, 3)
 		x := s.afterLoss(t, newBucket(), 9*SegmentBlocks, chain.Span{First: 1, Last: oldestHead - 1})
-		x.config.Peak = func(level int, n uint64) (ledger.Hash, bool) {
-			var leaves []ledger.Hash
-			for _, b := range s.blocks[n<<level : (n+1)<<level] {
-				hash := b.Hash()
-				leaves = append(leaves, ledger.LeafHash(hash[:]))
-			}
-			return ledger.MerkleRoot(leaves), n%2 == 0
-		}
+		x.config.Peak = s.peak
 		x.run(noPeers{})
 		time.Sleep(time.Minute)
 		for height := uint64(oldestHead); height < s.last(); height += SegmentBlocks {
@@ -168,16 +160,29 @@ func TestAKeeperThatSkippedFarPastABlankProvesTheBlocksInBetween(t *testing.T) {
 	})
 }
 
-func TestAGatewayWithANewDiskServesTheSegmentsBelowLostHeads(t *testing.T) {
-	if knownbug.Expect(t, "the archive waits for the lost heads") {
-		return
+func (s *story) peak(level int, n uint64) (ledger.Hash, bool) {
+	var leaves []ledger.Hash
+	for _, b := range s.blocks[n<<level : (n+1)<<level] {
+		hash := b.Hash()
+		leaves = append(leaves, ledger.LeafHash(hash[:]))
 	}
+	return ledger.MerkleRoot(leaves), n%2 == 0
+}
+
+func TestAGatewayWithANewDiskServesTheSegmentsBelowLostHeads(t *testing.T) {
 	far(t, func(t *testing.T) {
-		s, in := tell(7, 3), newBucket()
-		(&story{s.genesis, s.blocks[:4*SegmentBlocks+1]}).open(t, in, "a").settle()
-		x := s.afterLoss(t, in, 0, chain.Span{First: 4 * SegmentBlocks, Last: oldestHead - 1}).run(noPeers{})
+		s := tell(7, 3)
+		rebuilt := func(wrote *story) *site {
+			in := newBucket()
+			(&story{s.genesis, wrote.blocks[:3*SegmentBlocks+1]}).open(t, in, "a").settle()
+			x := s.afterLoss(t, in, 0, chain.Span{First: 3 * SegmentBlocks, Last: oldestHead - 1})
+			x.config.Peak = s.peak
+			return x.run(noPeers{})
+		}
+		x, ofAnotherChain := rebuilt(s), rebuilt(tell(3, 4))
 		time.Sleep(time.Minute)
-		require.Equal(t, s.last(), x.Through(), "the archive waits for the lost heads")
-		require.Equal(t, []uint64{4}, x.lost())
+		require.Equal(t, s.last(), x.Through())
+		require.Equal(t, []uint64{3, 4}, x.lost())
+		require.Zero(t, ofAnotherChain.Through())
 	})
 }

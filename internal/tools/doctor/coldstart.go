@@ -15,6 +15,9 @@ import (
 
 // whoMustComeBack foresees a cold start. The signers named would make a quorum with those that are ready.
 func (r *Report) whoMustComeBack(c *service.Checkup, quorum []string) string {
+	if r.blocks(weightWhere(c, func(s *standing.Condition) bool { return s.Halted })) {
+		return `Over 30% of the weight is in signers that are halted until their operators act; see "Alarms" in the operators' guide.`
+	}
 	if r.blocks(weightWhere(c, func(s *standing.Condition) bool { return s.Phase == tenure.Active })) {
 		return "Nothing is lost, and blocks go on by themselves when enough signers are back. These would be enough: " + some(quorum) + "."
 	}

@@ -373,3 +373,15 @@ func TestASignatureAloneShowsOnlyThatABlockMayHaveBeenConfirmed(t *testing.T) {
 	r.post(r.Anchor(8))
 	s.refuses("the chain reached block 8", survey)
 }
+
+func TestABlockThatOnlyAProducerHoldsIsCountedIfAVoteOrAnAnchorNamesIt(t *testing.T) {
+	r := newRuin(t)
+	holder, lost := r.survivor(producer, 7).holding(8), []string{bo, gateway}
+	holder.writes(7, Survey{Tips: tips(r.survivor(ana, 7)), Lost: lost})
+	holder.writes(8, Survey{Tips: tips(r.survivor(ana, 7).havingSigned(8)), Lost: lost})
+
+	r.post(r.Anchor(8))
+	signer := r.survivor(ana, 7)
+	holder.writes(8, Survey{Tips: tips(signer), Lost: lost})
+	signer.refuses("Run this command there", Survey{Tips: tips(holder), Lost: lost})
+}

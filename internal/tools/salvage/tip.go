@@ -28,7 +28,8 @@ type Tip struct {
 	Hash   ledger.Hash `json:"hash"`
 	// CertifiedHeight is the highest that the disk knows to have a certificate, from its heads, anchors and votes.
 	CertifiedHeight uint64 `json:"certified_height"`
-	// SignedHeight is the last at which a signer has signed. HoldsSigned says that this block follows Height, and is on the disk.
+	// SignedHeight is the last at which a signer has signed. HoldsSigned says that the disk has the block after Height, and
+	// that a signer has signed it or an anchor names it.
 	SignedHeight uint64      `json:"signed_height"`
 	SignedHash   ledger.Hash `json:"signed_hash"`
 	HoldsSigned  bool        `json:"holds_signed"`
@@ -83,8 +84,8 @@ func carrier(tips []Tip, height uint64) *Tip {
 
 // findNext looks for a signed block that follows the disk's last: on the disk, in its votes, and then in other tips.
 func (d *disk) findNext(others []Tip) error {
-	if d.tip.SignedHeight == d.tip.Height+1 {
-		if d.signed = d.Chain.Held(d.tip.SignedHash); d.signed != nil {
+	for _, t := range append([]Tip{d.tip}, others...) {
+		if d.signed = d.Chain.Held(t.SignedHash); d.signed != nil {
 			d.tip.HoldsSigned = true
 			return nil
 		}
@@ -117,6 +118,24 @@ func (d *disk) hold(from *Tip) error {
 	return d.Chain.Hold(block, nil)
 }
 
+// judgeAnchors also finds a block that the disk holds, and whose only certificate is in an anchor.
+func (d *disk) judgeAnchors() (err error) {
+	if d.signed != nil {
+		d.anchors, d.allAnchors, err = d.JudgeAnchors([]ledger.Head{d.signed.Head})
+		return err
+	}
+	if d.anchors, d.allAnchors, err = d.JudgeAnchors(nil); err != nil {
+		return err
+	}
+	for _, want := range d.anchors.Wanted {
+		if d.signed = d.Chain.Held(want.Hash); d.signed != nil {
+			d.tip.HoldsSigned = true
+			return d.judgeAnchors()
+		}
+	}
+	return nil
+}
+
 func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, error) {
 	if err := node.ReplayBucket(ctx); err != nil {
 		return nil, err
@@ -129,15 +148,11 @@ func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, e
 	if err := d.findNext(others); err != nil {
 		return nil, err
 	}
-	var following []ledger.Head
-	if d.signed != nil {
-		following = append(following, d.signed.Head)
-	}
 	reached, err := node.Chain.Reached()
 	if err != nil {
 		return nil, err
 	}
-	if d.anchors, d.allAnchors, err = node.JudgeAnchors(following); err != nil {
+	if err := d.judgeAnchors(); err != nil {
 		return nil, err
 	}
 	anchored := sort.Search(math.MaxInt, func(height int) bool { return !d.anchors.HasAnchorAbove(uint64(height)) })
