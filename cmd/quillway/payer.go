@@ -54,6 +54,7 @@ type payer struct {
 	guarded guardedStore
 	// These narrow what signedElsewhere looks at.
 	separateRefs, separateNetwork bool
+	isRecordChecked               bool // see refuseUnchecked
 }
 
 // confirm sends payments, and returns once each is confirmed or rejected, or the context ends. The rest of options.Wait is left to await,

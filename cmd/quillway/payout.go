@@ -77,7 +77,7 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		return show(cmd, f.asJSON, &report, "%s", report.plan()+nothingSent)
 	}
 	cmd.PrintErr(report.plan())
-	outcomes, err := p.confirm(ctx, payments, func() error { return p.checkAgain(read) }, client.Options{Wait: f.wait, Progress: func(decided, total int) {
+	outcomes, err := p.confirm(ctx, payments, func() error { return cmp.Or(p.checkAgain(read), p.refuseUnchecked()) }, client.Options{Wait: f.wait, Progress: func(decided, total int) {
 		cmd.PrintErrf("  %d of %d done\n", decided, total)
 	}})
 	if err != nil {

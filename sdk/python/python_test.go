@@ -313,6 +313,10 @@ func TestThePythonClientPaysOnceThoughARunIsCutShort(t *testing.T) {
 	require.NoError(t, os.Remove(record[1]))
 	pay("pass", nil, 0, 1000)
 	require.Contains(t, pay("sys.argv[-1] = str(2**62)", nil, 1, 1000), "does not cover")
+
+	pay(killedAfter, nil, -1, 1250)
+	network = clienttest.New(nil, ledger.Key{9})
+	require.Contains(t, pay("pass", nil, 1, 0), "on another network")
 }
 
 func TestThePagesExampleIsOneOfTheVectors(t *testing.T) {

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
+)
+
+// onOtherNetworks runs a check on what the account has signed on each network that this one may have been founded from.
+func (p *payer) onOtherNetworks(check func(keyring.Account, []client.Record) error) error {
+	if p.separateNetwork {
+		return nil
+	}
+	others, err := p.folder.Others()
+	for _, other := range others {
+		if other.Address() != p.folder.Address() {
+			continue
+		}
+		records, err := client.ReadFileStore(other.StorePath())
+		if err != nil {
+			return fmt.Errorf("this wallet may have made the same payment on the network %s: %w. If it has not, add --separate-network", other.Chain(), err)
+		}
+		if err := check(other, records); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// refuseUnfinished fails if a payment that is new here was signed on another network, by a run that did not finish.
+func (o *unnamedOrder) refuseUnfinished() error {
+	if signed, _ := o.payer.store.Find(o.ref); signed != nil {
+		return nil
+	}
+	return o.payer.onOtherNetworks(func(other keyring.Account, records []client.Record) error {
+		ref, err := other.GivenRef(o.mark)
+		if ref == "" || !slices.ContainsFunc(records, func(r client.Record) bool { return r.Ref == ref }) {
+			return err
+		}
+		return fmt.Errorf("an earlier run signed an equal payment on the network %s, and did not finish. If it was paid there, it is in this network's opening balances. "+
+			"Nothing was sent. To pay anew, add a new --ref; or if that network was only a trial, --separate-network", other.Chain())
+	})
+}
+
+// refuseUnchecked fails before the first ref of an account that has been on another network, until a person has compared the record
+// with their books. Nonces begin again on a new network, so nothing here can show that the record is from a backup.
+func (p *payer) refuseUnchecked() error {
+	if p.isRecordChecked || len(p.store.ByRef()) > 0 {
+		return nil
+	}
+	return p.onOtherNetworks(func(other keyring.Account, records []client.Record) error {
+		end := "has no ref"
+		for _, r := range slices.Backward(records) {
+			if r.Ref != "" {
+				end = fmt.Sprintf("ends with the ref %.160q", r.Ref)
+				break
+			}
+		}
+		return fmt.Errorf("this is the account's first payment here, and its record of the network %s %s. If that record is from a backup, later refs would be paid again. "+
+			"Nothing was sent. Take any that were paid there out of your files and queues, and then add --record-checked, once. "+
+			"If that network was only a trial, add --separate-network", other.Chain(), end)
+	})
+}

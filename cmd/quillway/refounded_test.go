@@ -1,0 +1,57 @@
+package main
+
+import (
+	"io"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
+	home, network := t.TempDir(), clienttest.New(nil)
+	t.Setenv("QUILLWAY_HOME", home)
+	send := func(f sendFlags, amount uint64, out io.Writer) error {
+		gateway := httptest.NewServer(network)
+		defer gateway.Close()
+		c, err := client.New(client.Config{Gateways: []string{gateway.URL}, Genesis: network.Genesis})
+		require.NoError(t, err)
+		f.from, f.wait, f.maxFee = "dev:1", client.Confirmed, "100"
+		p, err := f.openNamed(t.Context(), c)
+		require.NoError(t, err)
+		defer p.store.Close()
+		f.narrowChecks(p)
+		cmd, payment := new(cobra.Command), client.Payment{Ref: f.ref, To: ledger.Key{1}, Amount: amount, EvenIfFrozen: true}
+		cmd.SetOut(out)
+		cmd.SetErr(io.Discard)
+		if f.csv != "" {
+			return f.sendFile(t.Context(), cmd, p, []byte(payees.Replace("BOB,9\n")), payment)
+		}
+		return f.sendOne(t.Context(), cmd, p, payment)
+	}
+	_, closed := io.Pipe()
+	require.NoError(t, closed.Close())
+	require.ErrorContains(t, send(sendFlags{}, 5, closed), "closed pipe")
+	require.NoError(t, send(sendFlags{}, 6, io.Discard))
+	require.NoError(t, send(sendFlags{ref: "rent"}, 7, io.Discard))
+
+	require.NoError(t, os.Rename(filepath.Join(home, "chains", network.Genesis.ChainID().String()), filepath.Join(home, "chains", ledger.Hash{1}.String())))
+	network = clienttest.New(nil)
+	for _, f := range []sendFlags{{ref: "wage"}, {}, {csv: "pay.csv"}} {
+		require.ErrorContains(t, send(f, 6, io.Discard), `ends with the ref "rent"`)
+	}
+	require.ErrorContains(t, send(sendFlags{ref: "rent", recordChecked: true}, 7, io.Discard), "has signed the ref")
+	require.NoError(t, send(sendFlags{ref: "wage", recordChecked: true}, 8, io.Discard))
+	require.ErrorContains(t, send(sendFlags{}, 5, io.Discard), "did not finish")
+	require.NoError(t, send(sendFlags{}, 6, io.Discard))
+	require.NoError(t, send(sendFlags{separateNetwork: true}, 5, io.Discard))
+	paid, _ := network.Account(ledger.Key{1})
+	require.EqualValues(t, 8+6+5, paid)
+}
