@@ -91,9 +91,15 @@ func newPast(t *testing.T, disk vfs.FS) past {
 	w.mine(400)
 	p.settle().stop()
 	p.site = w.openWith(disk, func(p *parts) { p.lies = []ledger.Mandate{lie} }).settle()
-	p.eventually(func() bool { return p.now().view.FinalHeight == 2 })
+	p.eventually(p.hasJudgedThePast)
 	p.stopBase()
 	return p
+}
+
+// hasJudgedThePast goes by the alarm too, which comes last. A site that restarts has the final height from its disk at once.
+func (s *site) hasJudgedThePast() bool {
+	view := s.now().view
+	return view.FinalHeight == 2 && len(view.Alarms) == 1 && view.Alarms[0].Kind == finality.FinalityLags
 }
 
 // streamed returns the events up to the first that says what is final, or up to the stream's end.
@@ -115,7 +121,7 @@ func (s *site) streamed(path string) (events []string) {
 func (p past) walk() (refused int) {
 	sound := p.openWith(vfs.NewMem(), func(n *parts) { n.lies = p.lies }).settle()
 	sound.eventually(func() bool {
-		return sound.now().view.FinalHeight == 2 && sound.now().tip.Height == p.blocks.Tip().Height
+		return sound.hasJudgedThePast() && sound.now().tip.Height == p.blocks.Tip().Height
 	})
 	sound.stopBase()
 	reads := p.everyRead(p.transfer)
