@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -142,6 +143,33 @@ func TestAnOldProofThatHidesTheMissingTransfersHasNoRefCalledRejected(t *testing
 			require.Len(r, must(wallet.Missing(r.minute(), behind)), 1)
 			require.NoError(r, wallet.Reconcile(r.minute(), behind, []client.Record{{Ref: "rent", Transfer: rent.Transfer}}))
 			require.Equal(r, rent.ID, r.pays(d.start(r.honest), payments[0]).ID)
+		})
+	}
+}
+
+func TestAnExpiredRefIsRejectedOnlyOnceTheStoreIsProvenWhole(t *testing.T) {
+	for wasPaid, want := range map[bool]client.Status{true: client.Pending, false: client.Rejected} {
+		onPaper(t, func(r *rig) {
+			d, orders := r.device(), invoices(0, 1)
+			until := r.Seal() + 20
+			orders[0].ValidUntil, orders[1].ValidUntil = until, until
+			must(d.start(r.Gateway(losingPosts)).SendAll(r.within(time.Second), orders, client.Options{}))
+			if wasPaid {
+				r.pays(r.wallet(r.honest), invoice(0))
+			}
+			for range until {
+				r.Seal()
+			}
+			busy := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				refuses := request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/transfers")
+				if refuses {
+					refusing(api.CodeOverloaded, "")(w, request)
+				}
+				return refuses
+			})
+			outcome := must(d.start(busy).SendAll(r.minute(), orders, client.Options{}))[0]
+			require.Equal(r, want, outcome.Status, outcome.Reason)
+			require.Contains(r, outcome.Reason, "expired")
 		})
 	}
 }

@@ -348,7 +348,7 @@ func (w *Wallet) saveCheckpoint() {
 	t.saved, t.savedAt = t.checked, time.Now()
 }
 
-// withholdRejections leaves a rejected payment pending while the store is behind. Rejected would mean that it
+// withholdRejections leaves a rejected payment pending until the store is proven whole. Rejected would mean that it
 // is safe to pay again, and one of the missing transfers may have paid this very order.
 func (w *Wallet) withholdRejections(ctx context.Context, outcomes []Outcome) {
 	w.mu.Lock()
@@ -363,7 +363,7 @@ func (w *Wallet) withholdRejections(ctx context.Context, outcomes []Outcome) {
 		case err == nil || o.Status != Rejected:
 		case o.Reason == api.CodeNonceUsed:
 			outcomes[i].Status, outcomes[i].Reason = Pending, "another transfer has used its nonce, and "+err.Error()
-		case isStoreBehind(err):
+		default:
 			outcomes[i].Status, outcomes[i].Reason = Pending, "it has expired, but "+err.Error()
 		}
 	}

@@ -86,6 +86,16 @@ type freezeList struct {
 	payer    *payer
 	outcomes []client.Outcome
 	refusal  error
+	// cancelled counts the freezer's own payments that had to make way.
+	cancelled int
+}
+
+// confirm does not wait for a reconciliation. The list has no refs, but the payments that come before it in the store may have.
+func (l *freezeList) confirm(ctx context.Context, wait client.Status) {
+	if l.cancelled, l.refusal = l.payer.ResolveHeldBack(ctx); l.refusal == nil {
+		l.payer.ShareKey()
+		l.outcomes, l.refusal = l.payer.confirm(ctx, l.payments, nil, client.Options{Wait: wait})
+	}
 }
 
 // setFreezes opens every currency's wallet before it sends anything. It gives no refs: to freeze twice costs only a fee,
@@ -138,7 +148,6 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 			return err
 		}
 		defer list.payer.store.Close()
-		list.payer.ShareKey() // with no refs nothing can be paid twice, and a freeze must not wait for a reconciliation
 		lists = append(lists, list)
 	}
 	return f.sendFreezes(ctx, cmd, c, kind, lists, count)
@@ -175,7 +184,7 @@ func confirmFreezes(ctx context.Context, lists []freezeList, wait client.Status)
 		list := &lists[i]
 		sending.Go(func() {
 			defer list.payer.store.Close()
-			list.outcomes, list.refusal = list.payer.confirm(ctx, list.payments, nil, client.Options{Wait: wait})
+			list.confirm(ctx, wait)
 		})
 	}
 	sending.Wait()
@@ -197,6 +206,10 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 		if f.dryRun {
 			text += fmt.Sprintf("It would %s %d accounts in %s.\n", kind, len(list.rows), currency.Code)
 			continue
+		}
+		if list.cancelled > 0 {
+			cmd.PrintErrf("This wallet's record of the freezer's account lacks payments, so it cancels those that waited there (%d); see `quillway reconcile --from %s@%s`.\n",
+				list.cancelled, list.payer.name, currency.Code)
 		}
 		outcomes, err := list.outcomes, list.refusal
 		await(ctx, c, outcomes, f.wait)

@@ -126,6 +126,22 @@ describe("a store that is behind its account", { concurrency: true }, () => {
     });
   });
 
+  it("calls no expired order rejected if the check does not end", slow, async () => {
+    const [me, store, rent] = [PrivateKey.dev(78), new CheckpointStore(), { ...newOrder("rent"), validUntil: 1 }];
+    const head = devnet.sign(me, { to: me.address, amount: 1n, nonce: 0, memo: "round to 1" });
+    await store.save([{ ref: "rent", transfer: devnet.sign(me, { ...rent, nonce: 1 }) }, { transfer: head }]);
+    await running("unchecked", 78, (lost) => lost.send({ ref: "rent", to: rent.to, amount: rent.amount }));
+    const deadline = new AbortController();
+    const hurried: typeof fetch = (url, init) => {
+      if (String(url).includes("/transfers")) deadline.abort();
+      return fetch(url, init);
+    };
+    const client = new Client({ gateways: devnet.gateways, genesis: devnet.genesis, token, fetch: hurried });
+    const outcome = await client.wallet(me, store).send(rent, { signal: deadline.signal, timeoutMs: PATIENCE_MS });
+    assert.equal(outcome.status, "pending");
+    assert.match(outcome.reason!, /it has expired, but/);
+  });
+
   it("is not passed because a gateway claims a hole", slow, async () => {
     const rent = newOrder("rent");
     await running("holed", 5, async (wallet) => {

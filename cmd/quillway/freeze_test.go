@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A paperFreezer is the first account of a network in simulated time, and its store.
+type paperFreezer struct {
+	*testing.T
+	*clienttest.Network
+	path string
+}
+
+func asFreezer(t *testing.T, test func(*paperFreezer)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &paperFreezer{t, clienttest.New(nil), filepath.Join(t.TempDir(), "store")}
+		f.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
+			list[0].Code, list[0].Freezer = "USD", ledger.KeyOf(ledger.DevKey(0))
+			return list
+		})
+		test(f)
+	})
+}
+
+func (f *paperFreezer) minute() context.Context {
+	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+	f.Cleanup(cancel)
+	return ctx
+}
+
+func (f *paperFreezer) open(trick clienttest.Trick) *payer {
+	c, err := client.New(client.Config{Gateways: []string{f.Gateway(trick).URL}, Genesis: f.Genesis, HTTP: f.HTTP()})
+	require.NoError(f, err)
+	store, err := client.OpenFileStore(f.Context(), f.path)
+	require.NoError(f, err)
+	return &payer{Wallet: c.NewWallet(ledger.DevKey(0), store), client: c, store: store}
+}
+
+// leavePending stores payments that no gateway gets.
+func (f *paperFreezer) leavePending(payments []client.Payment) {
+	p := f.open(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		if request.Method == http.MethodPost {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+		return request.Method == http.MethodPost
+	})
+	_, err := p.SendAll(f.minute(), payments, client.Options{})
+	require.NoError(f, err)
+	require.NoError(f, p.store.Close())
+}
+
+// freezes returns how many payments the freeze cancelled.
+func (f *paperFreezer) freezes(trick clienttest.Trick) int {
+	lists := []freezeList{{payer: f.open(trick), payments: []client.Payment{{Kind: ledger.Freeze, To: ledger.KeyOf(ledger.DevKey(1))}}}}
+	confirmFreezes(f.minute(), lists, client.Confirmed)
+	require.NoError(f, lists[0].refusal)
+	require.Equal(f, client.Confirmed, lists[0].outcomes[0].Status, lists[0].outcomes[0].Reason)
+	return lists[0].cancelled
+}
+
+func TestAFreezeSendsOnlyThosePaymentsAlongThatCannotHaveBeenPaid(t *testing.T) {
+	wages := []client.Payment{{Ref: "ann", To: ledger.Key{1, 1}, Amount: 500}, {Ref: "bob", To: ledger.Key{1, 2}, Amount: 100}}
+	for lostPayment, want := range map[string][3]int{"has won": {500, 0, 2}, "wins meanwhile": {500, 0, 2}, "loses": {500, 100, 0}} {
+		asFreezer(t, func(f *paperFreezer) {
+			lost := ledger.Payment{To: wages[0].To, Amount: 500}.Sign(f.Genesis.ChainID(), ledger.DevKey(0))
+			f.leavePending(wages)
+			if lostPayment == "has won" {
+				f.Seal(lost)
+			}
+			cancelled := f.freezes(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				if lostPayment == "wins meanwhile" && request.Method == http.MethodPost {
+					f.Seal(lost)
+				}
+				return false
+			})
+			require.Zero(f, f.freezes(nil))
+			ann, _ := f.Account(wages[0].To)
+			bob, _ := f.Account(wages[1].To)
+			require.Equal(f, want, [3]int{int(ann), int(bob), cancelled}, lostPayment)
+
+			p := f.open(nil)
+			defer p.store.Close()
+			if cancelled > 0 {
+				var behind *client.StoreBehindError
+				require.ErrorAs(f, p.CheckStore(f.minute()), &behind)
+				require.NoError(f, p.Reconcile(f.minute(), behind, []client.Record{{Ref: "ann", Transfer: lost}}))
+			}
+			outcome, err := p.Send(f.minute(), wages[0], client.Options{})
+			require.NoError(f, err)
+			require.Equal(f, client.Confirmed, outcome.Status, lostPayment)
+		})
+	}
+}
