@@ -9,12 +9,14 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/payout"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // toAdmit leaves out the accounts that can send, which saves their fees, and fails if an admission would leave one
 // frozen. Safety does not rest on it: whatever a gateway says, the rules let no admission undo a freeze.
-func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed []payout.Row, err error) {
-	canSend := make([]bool, len(rows))
+// It also returns the blocks whose proofs it left accounts out for.
+func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed []payout.Row, shownBy []*ledger.Header, err error) {
+	canSendAt := make([]*ledger.Header, len(rows))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
 	for i, row := range rows {
@@ -25,18 +27,33 @@ func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed [
 				return nil
 			case err == nil && account.Frozen && !account.Unadmitted:
 				return fmt.Errorf("%s has been frozen or seized, so nobody was admitted; leave it out, or release it with `quillway unfreeze`", row.To.Address())
+			case !account.Frozen && (account.Balance > 0 || account.Nonce > 0): // an empty record has yet to be opened
+				canSendAt[i] = new(account.Proof.Header)
 			}
-			canSend[i] = !account.Frozen && (account.Balance > 0 || account.Nonce > 0) // an empty record has yet to be opened
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for i, row := range rows {
-		if !canSend[i] {
-			needed = append(needed, row)
+	seen := map[ledger.Hash]bool{}
+	for i, header := range canSendAt {
+		if header == nil {
+			needed = append(needed, rows[i])
+		} else if hash := header.Hash(); !seen[hash] {
+			seen[hash], shownBy = true, append(shownBy, header)
 		}
 	}
-	return needed, nil
+	return needed, shownBy, nil
+}
+
+// awaitAdmitted waits for the blocks that toAdmit went by, since a proof of an account shows only that its admission is confirmed.
+func awaitAdmitted(ctx context.Context, c *client.Client, shownBy []*ledger.Header, wait client.Status) error {
+	for _, header := range shownBy {
+		if err := c.AwaitBlock(ctx, header, wait); err != nil {
+			return exitError{fmt.Errorf("block %d shows who can send already, but is not %s yet (%w); give a longer --timeout, "+
+				"or wait for the earlier admission with `quillway receipt ID --wait %[2]s`", header.Height, wait, err), exitUndecided}
+		}
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ func TestAdmitReleasesNoThiefThoughItsOnlyGatewayLies(t *testing.T) {
 	admit := func(trick clienttest.Trick) error {
 		c, err := client.New(client.Config{Gateways: []string{network.Gateway(trick).URL}, Genesis: network.Genesis, HTTP: network.HTTP()})
 		require.NoError(t, err)
-		_, err = toAdmit(t.Context(), c, []payout.Row{{Payment: client.Payment{To: thief}}})
+		_, _, err = toAdmit(t.Context(), c, []payout.Row{{Payment: client.Payment{To: thief}}})
 		return err
 	}
 	require.ErrorContains(t, admit(nil), "has been frozen")

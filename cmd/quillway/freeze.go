@@ -110,9 +110,12 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 	if err != nil {
 		return err
 	}
-	count := len(rows)
+	if err := c.Await(ctx, nil, f.wait); err != nil && !f.dryRun && f.order == "" {
+		return err // that status could never be proven
+	}
+	count, shownBy := len(rows), []*ledger.Header{}
 	if kind == ledger.Admit {
-		if rows, err = toAdmit(ctx, c, rows); err != nil {
+		if rows, shownBy, err = toAdmit(ctx, c, rows); err != nil {
 			return err
 		} else if len(rows) == 0 && f.order != "" {
 			return errors.New("it can send already, so no order was written")
@@ -150,7 +153,10 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		defer list.payer.store.Close()
 		lists = append(lists, list)
 	}
-	return f.sendFreezes(ctx, cmd, c, kind, lists, count)
+	if err := f.sendFreezes(ctx, cmd, c, kind, lists, count); err != nil || f.dryRun {
+		return err
+	}
+	return awaitAdmitted(ctx, c, shownBy, f.wait)
 }
 
 func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.Row, error) {
@@ -199,6 +205,12 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 	if !f.dryRun {
 		confirmFreezes(ctx, lists, f.wait)
 	}
+	isLongWait := f.wait.Reached(client.Anchored)
+	if isLongWait { // takers could empty the pockets meanwhile
+		for _, list := range lists {
+			tellOfPockets(ctx, cmd, c, list.outcomes)
+		}
+	}
 	needless := count // those whom admit has left out, since they can send
 	for _, list := range lists {
 		needless -= len(list.rows)
@@ -223,8 +235,10 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 			if err := showOutcome(cmd, f.asJSON, outcomes[0], currency); err != nil {
 				return exitError{err, exitUndecided}
 			}
-			tellOfPockets(ctx, cmd, c, outcomes)
-			return verdict(f.wait, outcomes[0])
+			if !isLongWait {
+				tellOfPockets(ctx, cmd, c, outcomes)
+			}
+			return freezeVerdict(f.wait, outcomes)
 		}
 		for i, o := range outcomes {
 			report.Rows, all = append(report.Rows, rowReport{list.rows[i].Line, reportOutcome(o, currency)}), append(all, o)
@@ -237,11 +251,36 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 	}
 	report.Done += needless
 	err := errors.Join(refused, show(cmd, f.asJSON, report, "%s%d of %d done.\n", text, report.Done, count))
-	tellOfPockets(ctx, cmd, c, all)
+	if !isLongWait {
+		tellOfPockets(ctx, cmd, c, all)
+	}
 	if err != nil && len(all) > 0 {
 		return exitError{err, exitUndecided}
 	}
-	return cmp.Or(err, verdict(f.wait, all...))
+	return cmp.Or(err, freezeVerdict(f.wait, all))
+}
+
+// freezeVerdict is verdict for transfers with no refs. To run the command again would not follow them, but send others and wait for those.
+func freezeVerdict(goal client.Status, outcomes []client.Outcome) error {
+	var last *client.Outcome
+	for i, o := range outcomes {
+		switch {
+		case o.Status == client.Pending && aboutFee.MatchString(o.Reason):
+			return exitError{errors.New("a fee is too low for now; run the same command again, with --max-fee to raise it, which costs only the fees"), exitUndecided}
+		case o.Status == client.Pending:
+			return exitError{errors.New("not confirmed yet; run the same command again, which costs only the fees"), exitUndecided}
+		case o.Paid() && !o.Status.Reached(goal) && (last == nil || o.Height > last.Height):
+			last = &outcomes[i]
+		}
+	}
+	if last == nil {
+		return verdict(goal, outcomes...)
+	}
+	advice := fmt.Sprintf("not %s yet; carry on with `quillway receipt %s --wait %[1]s`, since this command would begin anew", goal, last.ID)
+	if slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Rejected }) {
+		advice = "send the rejected rows again. The others are " + advice
+	}
+	return exitError{errors.New(advice), exitUndecided}
 }
 
 func newSeizeCommand() *cobra.Command {

@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
@@ -39,9 +41,14 @@ func (f *paperFreezer) minute() context.Context {
 	return ctx
 }
 
-func (f *paperFreezer) open(trick clienttest.Trick) *payer {
-	c, err := client.New(client.Config{Gateways: []string{f.Gateway(trick).URL}, Genesis: f.Genesis, HTTP: f.HTTP()})
+func (f *paperFreezer) connect(trick clienttest.Trick) *client.Client {
+	c, err := client.New(client.Config{Gateways: []string{f.Gateway(trick).URL}, Genesis: f.Genesis, HTTP: f.HTTP(), Base: ledger.Checkpoints{}})
 	require.NoError(f, err)
+	return c
+}
+
+func (f *paperFreezer) open(trick clienttest.Trick) *payer {
+	c := f.connect(trick)
 	store, err := client.OpenFileStore(f.Context(), f.path)
 	require.NoError(f, err)
 	return &payer{Wallet: c.NewWallet(ledger.DevKey(0), store), client: c, store: store}
@@ -60,9 +67,13 @@ func (f *paperFreezer) leavePending(payments []client.Payment) {
 	require.NoError(f, p.store.Close())
 }
 
+func (f *paperFreezer) lists(trick clienttest.Trick) []freezeList {
+	return []freezeList{{payer: f.open(trick), payments: []client.Payment{{Kind: ledger.Freeze, To: ledger.KeyOf(ledger.DevKey(1))}}}}
+}
+
 // freezes returns how many payments the freeze cancelled.
 func (f *paperFreezer) freezes(trick clienttest.Trick) int {
-	lists := []freezeList{{payer: f.open(trick), payments: []client.Payment{{Kind: ledger.Freeze, To: ledger.KeyOf(ledger.DevKey(1))}}}}
+	lists := f.lists(trick)
 	confirmFreezes(f.minute(), lists, client.Confirmed)
 	require.NoError(f, lists[0].refusal)
 	require.Equal(f, client.Confirmed, lists[0].outcomes[0].Status, lists[0].outcomes[0].Reason)
@@ -101,4 +112,39 @@ func TestAFreezeSendsOnlyThosePaymentsAlongThatCannotHaveBeenPaid(t *testing.T) 
 			require.Equal(f, client.Confirmed, outcome.Status, lostPayment)
 		})
 	}
+}
+
+func quietCommand() *cobra.Command {
+	cmd := new(cobra.Command)
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	return cmd
+}
+
+func (f *paperFreezer) isUndecided(err error, advice string) {
+	var exit exitError
+	require.ErrorAs(f, err, &exit)
+	require.Equal(f, exitUndecided, exit.status)
+	require.ErrorContains(f, err, advice)
+	require.NotContains(f, err.Error(), "same command")
+}
+
+func TestAdmitWaitsForTheStatusOfThoseWhoCanSendAlready(t *testing.T) {
+	t.Setenv("QUILLWAY_HOME", t.TempDir())
+	asFreezer(t, func(f *paperFreezer) {
+		admit := func(wait client.Status) error {
+			flags := sendFlags{networkFlags: networkFlags{timeout: time.Minute}, wait: wait}
+			return flags.setFreezes(f.minute(), quietCommand(), f.connect(nil), ledger.Admit, []string{"dev:1"})
+		}
+		require.NoError(f, admit(client.Confirmed))
+		f.isUndecided(admit(client.Final), "not final yet")
+	})
+}
+
+func TestAFreezeThatIsNotFinalYetSaysHowToFollowIt(t *testing.T) {
+	asFreezer(t, func(f *paperFreezer) {
+		flags, lists := sendFlags{wait: client.Final}, f.lists(nil)
+		err := flags.sendFreezes(f.minute(), quietCommand(), lists[0].payer.client, ledger.Freeze, lists, 1)
+		f.isUndecided(err, "`quillway receipt "+lists[0].outcomes[0].ID.String()+" --wait final`")
+	})
 }

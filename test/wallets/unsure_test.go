@@ -205,6 +205,13 @@ func (r *rig) everyQuestion() map[string]question {
 			}
 			return nil, errUndecided
 		},
+		"AwaitBlock": func(ctx context.Context, c *client.Client) (any, error) {
+			receipt, err := c.Receipt(ctx, paid.ID, "")
+			if err != nil {
+				return nil, err
+			}
+			return "final", c.AwaitBlock(ctx, &receipt.Proof.Header, client.Final)
+		},
 		"NewOrder": func(ctx context.Context, c *client.Client) (any, error) {
 			order, err := c.NewOrder(ctx, client.Draft{From: dev(0), Payment: client.Payment{To: dev(1), Amount: 1}})
 			return summed(err, func() any { return fmt.Sprint(order.Preview().Nonce(), order.Preview().Fee()) })
@@ -256,6 +263,11 @@ func (r *rig) everyQuestion() map[string]question {
 				return behind.End, nil
 			}
 			return "whole", err
+		},
+		"ResolveHeldBack": func(ctx context.Context, c *client.Client) (any, error) {
+			open := client.Record{Ref: "tea", Transfer: ledger.Payment{To: dev(1), Amount: 2, Nonce: 1}.Sign(c.Genesis().ChainID(), ledger.DevKey(0))}
+			cancelled, err := c.NewWallet(ledger.DevKey(0), &lastingStore{append(slices.Clone(kept.records), open)}).ResolveHeldBack(ctx)
+			return fmt.Sprint(cancelled, " cancelled"), err
 		},
 		"Missing": func(ctx context.Context, c *client.Client) (any, error) {
 			outcomes, err := restored(c).Missing(ctx, lost)
