@@ -162,6 +162,8 @@ func TestALongListLetsOtherReadsGoFirst(t *testing.T) {
 		})
 		g.mux.HandleFunc("GET /quick", func(http.ResponseWriter, *http.Request) { readsBefore.Store(reads.Load()) })
 	}).settle()
+	s.seal() // old blocks leave memory only at a block that comes after they were indexed
+	s.settle()
 	defer later(func() answer { return s.get("/parked") })()
 	defer close(unpark)
 	s.eventually(func() bool { return parked.Load() == 1 })
