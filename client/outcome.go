@@ -49,7 +49,7 @@ type Outcome struct {
 	// node is down, this receipt may lack its anchor; that of Client.Receipt has it.
 	Receipt *Receipt
 
-	saidAnchored bool // by a gateway, during a call
+	mayBeAnchored bool // during a call: a gateway says so, or an earlier call signed it
 }
 
 // Paid reports whether the transfer is confirmed, anchored or final.

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/lab/knownbug" //nolint:depguard // only a test needs it
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -47,6 +48,27 @@ func TestARepeatedTransferStaysFinalThroughARestartThatSavedNothing(t *testing.T
 			return anchors(w, request, honest) || saysSo(w, request, honest)
 		}))
 		require.Equal(r, client.Final, r.submit(c, transfer).Status)
+	})
+}
+
+func TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		store, rent := r.store(), client.Payment{Ref: "rent", To: shop, Amount: 5}
+		for _, want := range []client.Status{client.Confirmed, client.Final} { // a new payment asks for no receipt
+			wallet := r.withBase(holdsAll, r.Gateway(r.finalReceipts())).NewWallet(ledger.DevKey(0), store)
+			require.Equal(r, want, r.send(wallet, rent).Status)
+		}
+	})
+}
+
+func TestASubmittedTransferStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge(t *testing.T) {
+	if knownbug.Expect(t, "it took final back") {
+		return
+	}
+	onPaper(t, func(r *rig) {
+		transfer := r.paying(0, 0)
+		r.Seal(transfer)
+		require.Equal(r, client.Final, r.submit(r.afterRestart(r.finalReceipts()), transfer).Status, "it took final back")
 	})
 }
 

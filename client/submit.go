@@ -129,10 +129,10 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal S
 	send(all)
 	// A new payment never waits for these two: its block is above all that had been proven when the call began, is dated
 	// since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
-	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.Time.Before(began) && !o.saidAnchored })
+	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.Time.Before(began) && !o.mayBeAnchored })
 	c.recheck(ctx, repeated)
 	for _, o := range all {
-		o.saidAnchored = false // callers may compare outcomes
+		o.mayBeAnchored = false // callers may compare outcomes
 	}
 	c.keepFinal(ctx, repeated...)
 	joinLegs(all)
@@ -215,7 +215,7 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 	blocks, senders := map[uint64][]*Outcome{}, map[ledger.Key][]*Outcome{}
 	for i, result := range a.results {
 		o := batch[i]
-		o.saidAnchored = Status(result.Status).Reached(Anchored)
+		o.mayBeAnchored = Status(result.Status).Reached(Anchored)
 		switch status := Status(result.Status); {
 		case a.receipts[o.ID] != nil:
 			o.confirm(a.receipts[o.ID])
@@ -297,7 +297,7 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 	}
 	blocks := map[group][]*Outcome{}
 	for _, o := range outcomes {
-		if c.config.Base != nil && o.Paid() && o.Status != Final && (o.saidAnchored || c.mayHaveShownAnchored(o.Height)) {
+		if c.config.Base != nil && o.Paid() && o.Status != Final && (o.mayBeAnchored || c.mayHaveShownAnchored(o.Height)) {
 			g := group{o.Height, o.Receipt}
 			blocks[g] = append(blocks[g], o)
 		}

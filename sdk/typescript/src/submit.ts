@@ -15,8 +15,8 @@ import type { Paid, Receipt } from "./verifier.js";
 /** A larger payout keeps no receipts, which would take a kilobyte each. */
 const MAX_KEPT_RECEIPTS = 100;
 
-/** The outcomes that a gateway has called anchored or final. */
-const saidAnchored = new WeakSet<Outcome>();
+/** The outcomes that a gateway has called anchored or final, or that an earlier call signed. */
+export const mayBeAnchored = new WeakSet<Outcome>();
 
 /**
  * Has `send` decide the transfers, which it gets in the order for sending, and then waits for those confirmed to settle.
@@ -37,7 +37,7 @@ export async function pursue(
   // since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
   const highest = Math.max(proven, await finalHeight);
   const repeated = outcomes.filter(
-    (o) => reached(o.status) && (o.height! <= highest || o.timeMs! < beganMs || saidAnchored.has(o)),
+    (o) => reached(o.status) && (o.height! <= highest || o.timeMs! < beganMs || mayBeAnchored.has(o)),
   );
   await recheck(prover, repeated, await finalHeight, signal);
   await prover.final.keep(repeated, signal);
@@ -125,7 +125,7 @@ async function decide(
   const [blocks, senders] = [new Map<number | undefined, Outcome[]>(), new Map<string, Outcome[]>()];
   for (const [i, { status, height, code, reason, detail, waiting_for }] of results.entries()) {
     const outcome = batch[i]!;
-    if (reached(status, "anchored")) saidAnchored.add(outcome);
+    if (reached(status, "anchored")) mayBeAnchored.add(outcome);
     const receipt = receipts.get(outcome.id);
     if (receipt) {
       confirm(outcome, receipt);
@@ -176,7 +176,7 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
 async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number, signal: AbortSignal): Promise<void> {
   const blocks = new Map<string | number | undefined, Outcome[]>();
   for (const o of outcomes)
-    if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, saidAnchored.has(o) ? o.height : finalHeight))
+    if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, mayBeAnchored.has(o) ? o.height : finalHeight))
       addTo(blocks, o.receipt ? o.id : o.height, o); // an outcome that has a receipt needs a new one of its own
   const read = new Map<string | undefined, Receipt>();
   const raise = (o: Outcome, receipt?: Receipt) => receipt && !reached(o.status, receipt.status) && confirm(o, receipt);

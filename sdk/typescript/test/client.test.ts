@@ -430,6 +430,28 @@ describe("a client", () => {
     assert.equal((await new Client(config).submit(transfers, { timeoutMs: PATIENCE_MS }))[0]!.status, "final");
   });
 
+  promise("keeps a ref final through a restart, though its post is called confirmed", async (me, to) => {
+    const config = { gateways: [gateways[0]!], genesis, base: baseNode(devnet.base), patienceMs: 30_000 };
+    const [store, rent] = [new MemoryStore(), { ref: "rent", to, amount: 5n }];
+    const send = (client: Client, wait: "confirmed" | "final") => {
+      const wallet = client.wallet(me, store);
+      wallet.sharesKey = true;
+      return wallet.send(rent, { wait, timeoutMs: PATIENCE_MS });
+    };
+    assert.equal((await send(new Client(config), "final")).status, "final");
+    const modest: typeof fetch = async (url, init) => {
+      const reply = await fetch(url, init);
+      if (init?.method !== "POST") return reply;
+      const headers = new Headers(reply.headers);
+      headers.delete("content-length");
+      const text = Buffer.from(await reply.arrayBuffer())
+        .toString("latin1")
+        .replace(/"(anchored|final)"/, '"confirmed"');
+      return new Response(Buffer.from(text, "latin1"), { status: reply.status, headers });
+    };
+    assert.equal((await send(new Client({ ...config, fetch: modest }), "confirmed")).status, "final");
+  });
+
   promise("asks another gateway for a final receipt whose base headers are denied", async (me, to) => {
     const node = baseNode(devnet.base);
     let denials = 0;
