@@ -44,6 +44,7 @@ func TestAFirmsCommands(t *testing.T) {
 		"take no second payment for a killed run's retry":   secondAfterAKill,
 		"pay no signed row that has left its file":          droppedRow,
 		"pay no such row from a renamed copy":               droppedFromACopy,
+		"pay no such row under the file's former name":      droppedUnderAFormerName,
 		"say that a note was paid as a row":                 paidNote,
 		"pay a new payout while another is pending":         besideAPendingPayout,
 		"draft no order again that may be paid":             redraftedOrder,
@@ -205,6 +206,18 @@ func droppedFromACopy(s *shell) {
 	require.Equal(s, before, s.account("dev:62").Balance)
 }
 
+func droppedUnderAFormerName(s *shell) {
+	const send = "send --from dev:79 --valid-for 0 --csv "
+	right := s.address("dev:1") + ",1.00,,inv-1\n"
+	s.write("pay.csv", right)
+	s.quillway(0, send+"pay.csv")
+	s.write("new.csv", right+s.address("dev:2")+",50.00,,inv-2\n")
+	s.cutShort(os.Kill, false, send+"new.csv")
+	require.Contains(s, s.quillway(1, send+"pay.csv"), "is still pending and would be paid")
+	s.quillway(0, send+"new.csv")
+	s.quillway(0, send+"pay.csv")
+}
+
 func paidNote(s *shell) {
 	const send = "send --from dev:63 --csv pay.csv --ref "
 	rows := []string{s.address("dev:1") + ",50.00,,\n", s.address("dev:1") + ",60.00,,inv-1\n", s.address("dev:64") + ",1.00,,\n"}
@@ -212,7 +225,7 @@ func paidNote(s *shell) {
 	s.quillway(0, send+"january")
 	s.write("pay.csv", "# "+strings.Join(rows, ""))
 	require.Contains(s, s.quillway(0, send+"january"), "line 1 is a note, but an earlier run signed a row for its receiver. 50.00 USD HAS been paid")
-	s.write("pay.csv", "# "+rows[0]+"# "+rows[1]+rows[2])
+	s.write("pay.csv", "# "+rows[0]+"# "+strings.TrimSpace(rows[1])+": disputed\n"+rows[2])
 	require.Regexp(s, "line 1 is a note, and is not paid.\nline 2 .* 60.00 USD HAS been paid", s.quillway(0, send+"february"))
 }
 

@@ -148,11 +148,12 @@ func (f *sendFlags) readPayout(p *payer, data []byte, checks ...func(payoutFile)
 		if err != nil {
 			return err
 		}
-		isKnown, err := p.folder.HasTaken(name, data)
+		mark := fmt.Appendf(nil, "reconciled %q %s", name, data)
+		reconciledAs, err := p.folder.GivenRef(mark)
 		if err != nil {
 			return err
 		}
-		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", KnowsFile: isKnown || f.onlyMatches, Signed: p.store.ByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
+		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", IsReconciled: reconciledAs != "" || f.onlyMatches, Signed: p.store.ByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
 		if err := f.checkPayout(p, data, &read); err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
 		}
@@ -163,6 +164,11 @@ func (f *sendFlags) readPayout(p *payer, data []byte, checks ...func(payoutFile)
 		}
 		if f.dryRun {
 			return errDryRun
+		}
+		if f.onlyMatches {
+			if _, err := p.folder.Ref(name, mark); err != nil {
+				return err
+			}
 		}
 		if ref := read.UnendedRef(); ref != "" && read.Signed[ref] == nil {
 			if err := p.folder.NoteUnended(unended, ref); err != nil {

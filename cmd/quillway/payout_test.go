@@ -96,6 +96,9 @@ func TestTwoPayoutsThatAreJoinedPayNeitherAgain(t *testing.T) {
 	_, records, err := c.read("pay.csv", "february", payees.Replace(next))
 	require.NoError(t, err)
 	require.NoError(t, c.payer.store.Save(records[:1])) // as reconcile does
+	c.stops("line 2 is new", "february", next)          // a run that noted the file may have been refused
+	_, err = (&sendFlags{csv: "pay.csv", ref: "february", onlyMatches: true}).readPayout(c.payer, []byte(payees.Replace(next+"\n")))
+	require.NoError(t, err)
 	c.pays(1, "february", next)
 }
 

@@ -80,10 +80,24 @@ func (a Account) hasRun(payout string) (bool, error) {
 	return false, err
 }
 
-// HasTaken reports whether Payout has noted a file with these contents as a payout's.
-func (a Account) HasTaken(payout string, contents []byte) (bool, error) {
-	names, err := payoutsIn(a.refPath(contents))
-	return slices.Contains(names, payout), err
+// AreInOtherRosters reports whether any payout but this one has listed one of some refs.
+func (a Account) AreInOtherRosters(payout string, refs []string) (bool, error) {
+	own := a.rosterPath(payout)
+	files, err := os.ReadDir(filepath.Dir(own))
+	if len(refs) == 0 || errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for _, file := range files {
+		path := filepath.Join(filepath.Dir(own), file.Name())
+		if path == own || len(path) != len(own) { // every payout's name is a hash
+			continue
+		}
+		r, err := readRoster(path)
+		if err != nil || slices.ContainsFunc(refs, Roster{Refs: r.Refs}.MayHave) {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 // Enrol durably adds refs to a payout's roster. It must come before any of them is signed.

@@ -18,8 +18,9 @@ import (
 type Past struct {
 	Name    string
 	IsGiven bool // the user gave the name; otherwise it is a guess from the file
-	// KnowsFile says that the payout has taken this very file before, so that no row is new to it.
-	KnowsFile bool
+	// IsReconciled says that reconcile has taken this very file. Only that leaves a payout with some of a file's rows unsigned.
+	IsReconciled bool
+	SharesRefs   bool // another payout has had one of the file's refs
 	// Signed is all that the account has signed, by ref.
 	Signed map[string]ledger.Transfer
 	// Elsewhere is what the wallet has signed from its other accounts, and on other networks.

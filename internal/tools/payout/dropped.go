@@ -60,7 +60,7 @@ func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []ab
 // Dropped returns, by nonce, the open payments that may have left the file. The payout's own count always. All others count if the
 // file may be a mended copy under another name: it has another payout's ref, or a note or a new row for an open payment's receiver.
 func (p Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dropped) {
-	open, awaited, mayBeCopy := p.absentees(f, isOpen), map[ledger.Key]bool{}, false
+	open, awaited, mayBeCopy := p.absentees(f, isOpen), map[ledger.Key]bool{}, p.SharesRefs
 	for _, a := range open {
 		awaited[a.To()], mayBeCopy = true, mayBeCopy || f.notes[a.To()] != nil
 	}
@@ -91,11 +91,14 @@ func (p Past) SignedNotes(f *File) map[int][]ledger.Transfer {
 	return signed
 }
 
+// sequel matches what would make a ref the start of a longer one, or of an amount. Anything else may begin a remark.
+var sequel = regexp.MustCompile(`^(\pL|[-./_]?\pN)`)
+
 func (n note) hasCell(cell string) bool {
 	const edges = ",;\t\r\" #"
-	parts := strings.Split(n.text+" ", cell)
+	parts := strings.Split(n.text, cell)
 	for i, after := range parts[1:] {
-		if strings.TrimRight(parts[i], edges) != parts[i] && strings.TrimLeft(after, edges) != after {
+		if strings.TrimRight(parts[i], edges) != parts[i] && !sequel.MatchString(after) {
 			return true
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // refuseJoined fails if a payout that has begun gains a row which equals a payment from outside it, as when two payouts are joined in
 // one file. A payout's first file may hold such rows, or no salary could be paid in its second month.
 func (p Past) refuseJoined(unsigned map[ledger.Key][]Row, absent map[ledger.Key][]absentee) error {
-	if p.KnowsFile || !p.hasBegun() {
+	if p.IsReconciled || !p.hasBegun() {
 		return nil
 	}
 	var lines []int
