@@ -803,6 +803,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [killed-wait](bug-72e50e95-killed-wait.md) | After a `send` was killed in its wait, a second payment passed for its retry. |
 | [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
 | [apps-10](bug-72e50e95-apps-10.md) | `admit --wait final` succeeded for an admission that was only confirmed. |
+| [apps-11](bug-72e50e95-apps-11.md) | The Python client's payments never expired where there is a freezer. |
 | [apps-12](bug-72e50e95-apps-12.md) | `freeze --wait final` never ended if it was repeated as it advised. |
 | [apps-13](bug-72e50e95-apps-13.md) | `freeze` sent what a restored wallet held back, and a ref was paid twice. |
 | [apps-14](bug-72e50e95-apps-14.md) | A restored wallet called a paid ref rejected. |

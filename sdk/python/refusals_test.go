@@ -9,11 +9,14 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -56,4 +59,41 @@ func TestThePythonClientRefusesOldProofsAndFrozenReceivers(t *testing.T) {
 
 	require.Contains(t, pay(free, 0), "confirmed")
 	require.Contains(t, pay(frozen, 0, "--even-if-frozen"), "confirmed")
+}
+
+func TestThePythonClientsPaymentExpiresOnlyWhereItCouldBeFrozen(t *testing.T) {
+	python, network, home := python(t), clienttest.New(nil), t.TempDir()
+	pay := func(replies map[string]any, wantStatus int, wantPaid uint64) (validUntil uint64, output string) {
+		status, output := payAt(t, home, python, network, "pass", clienttest.Saying(replies))
+		paid, _ := network.Account(ledger.Key{7})
+		require.Equal(t, []any{wantStatus, wantPaid}, []any{status, paid}, output)
+		sent, err := hex.DecodeString(regexp.MustCompile(`Its bytes: (\w+)`).FindStringSubmatch(output)[1])
+		require.NoError(t, err)
+		return ledger.Transfer(sent).ValidUntil(), output
+	}
+	until, _ := pay(nil, 0, 250)
+	require.Zero(t, until)
+
+	network.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
+		list[0].Freezer = ledger.DevFreezer(0).Address()
+		return list
+	})
+	lost := map[string]any{"/v1/transfers": api.NewProblem(api.CodeNotFound, "no")}
+	before, lifetime := network.Seal(), uint64(client.DefaultLifetime/network.Genesis.BlockInterval())
+	until, _ = pay(lost, 2, 250)
+	require.GreaterOrEqual(t, until, before+lifetime)
+	require.Less(t, until, network.Seal()+lifetime)
+	pay(lost, 2, 250)
+	pass := func() {
+		for range lifetime {
+			network.Seal()
+		}
+	}
+	pass()
+	_, output := pay(nil, 1, 250)
+	require.Contains(t, output, "expired unpaid")
+
+	pay(map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}, 2, 500)
+	pass()
+	pay(nil, 0, 500)
 }
