@@ -786,6 +786,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [shops-19](bug-72e50e95-shops-19.md) | One hung gateway made `notify` fall behind quick blocks. |
 | [apps-4](bug-72e50e95-apps-4.md) | A url that had been mended still got the webhook. |
 | [apps-8](bug-72e50e95-apps-8.md) | An upgrade's restart brought a replaced url back. |
+| [books-1](bug-72e50e95-books-1.md) | A backup's waiting order was paid again on a new network. |
+| [books-2](bug-72e50e95-books-2.md) | Restored tables with no transfer were carried over unasked. |
 | [apps-7 and apps-9](bug-72e50e95-apps-9.md) | After a refounding, `notify` passed over deposits on both networks. |
 | [A foreign cursor](bug-72e50e95-foreign-cursor.md) | `Incoming` took an earlier network's cursor. |
 | [Suspicions about the connectors](suspicions-about-connectors.md) | What became of the leads about replicas and `notify`. |

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -147,6 +148,9 @@ func (a *Account) creditSome(ctx context.Context, name string, known client.Curs
 // Skip moves a cursor, unless that is beyond the place, and credits nothing on the way. Give it client.Account.Next to start
 // from today's balance, or client.HoleError.Next to accept a gap. Then call Receive again.
 func (a *Account) Skip(ctx context.Context, name string, to client.Cursor) error {
+	if id := a.client.Genesis().ChainID(); cmp.Or(to.ChainID, id) != id {
+		return client.ErrOtherChain
+	}
 	_, err := a.withCursor(ctx, name, skipping, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) {
 		if isBefore(to, at) {
 			return at, nil

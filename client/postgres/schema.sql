@@ -215,12 +215,19 @@ BEGIN
     RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
       encode(doubtful, 'escape');
   END IF;
-  IF lacks_nothing IS NOT TRUE AND NOT coalesce(
-    (SELECT bool_or(quillway_is_original(xmin, origin, the_origin) IS TRUE) FROM quillway_transfers WHERE account = earlier),
-    NOT EXISTS (SELECT FROM quillway_orders AS o WHERE account = earlier AND quillway_is_in_doubt(o, the_origin))
-  ) THEN
-    RAISE 'these tables have been restored, moved or upgraded since they last paid on the earlier network, so they may lack refs that it paid. From your own records, give each such ref a confirmed row in quillway_orders, with the account %. Then run %',
-      earlier, format(again, 'true', all_is_credited::text);
+  IF EXISTS (SELECT FROM quillway_orders WHERE account = earlier)
+    AND NOT EXISTS (SELECT FROM quillway_transfers WHERE account = earlier AND quillway_is_original(xmin, origin, the_origin))
+  THEN
+    IF lacks_nothing IS NOT TRUE THEN
+      RAISE 'these tables have paid nothing on the earlier network since they were made, restored, moved or upgraded, so they may lack refs that it paid. From your own records, give each such ref a confirmed row in quillway_orders, with the account %. Then run %',
+        earlier, format(again, 'true', all_is_credited::text);
+    END IF;
+    SELECT ref INTO doubtful FROM quillway_orders
+      WHERE account = earlier AND status NOT IN ('confirmed', 'rejected') AND quillway_is_original(xmin, origin, the_origin) IS NOT TRUE LIMIT 1;
+    IF FOUND THEN
+      RAISE 'the order "%" is pending, and may have been paid after a backup was made; in quillway_orders, set the status of each such order of the account % to confirmed or rejected, or delete it if it was never decided',
+        encode(doubtful, 'escape'), earlier;
+    END IF;
   END IF;
   SELECT string_agg(format('"%s" at height %s, index %s, with the balance %s', encode(name, 'escape'), height, index, coalesce(balance::text, 'unknown')), ', and ')
     INTO cursors FROM quillway_cursors WHERE account = earlier;

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/postgres"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const durably = "SET LOCAL synchronous_commit = on; "
@@ -37,6 +38,13 @@ func (p *paper) adviceOfOpen(function string) string {
 	return p.advice(err, function)
 }
 
+// carryOverWhole says of tables with no transfer that they lack nothing.
+func (p *paper) carryOverWhole(statement string) {
+	_, err := p.pool.Exec(p.ctx, statement)
+	require.ErrorContains(p, err, "may lack refs")
+	p.exec(p.advice(err, "quillway_carry_over"))
+}
+
 func TestOrdersAreCarriedOverFromOneNetworkAlone(t *testing.T) {
 	p := onPaper(t)
 	p.open(payer)
@@ -49,7 +57,7 @@ func TestOrdersAreCarriedOverFromOneNetworkAlone(t *testing.T) {
 
 	_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
 	carryOver := p.advice(err, "quillway_carry_over")
-	p.exec(carryOver)
+	p.carryOverWhole(carryOver)
 	a := p.open(payer)
 	p.pay(a)
 	for ref, amount := range map[string]uint64{"trial": 50, "wage": 5} {
@@ -106,7 +114,7 @@ func TestNoStatementOfARunningReplicaBeginsAfreshOnANewNetwork(t *testing.T) {
 		_, err := p.pool.Exec(p.ctx, sql, key)
 		require.ErrorContains(t, err, "has orders on another network", sql)
 	}
-	p.exec(p.adviceOfOpen("quillway_carry_over"))
+	p.carryOverWhole(p.adviceOfOpen("quillway_carry_over"))
 	for _, sql := range statements {
 		_, err := p.pool.Exec(p.ctx, sql, key)
 		require.NoError(t, err, sql)
@@ -126,6 +134,10 @@ func TestRestoredTablesAreCarriedOverOnlyOnceAPersonHasMadeThemWhole(t *testing.
 	for name, beforeTheBackup := range map[string]func(*paper){
 		"with a transfer": func(p *paper) { p.payOnce("early", 1) },
 		"with none":       func(p *paper) { p.leave("early", 1) },
+		"with only a decided order": func(p *paper) {
+			p.leave("early", 1)
+			p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := onPaper(t)
@@ -133,6 +145,7 @@ func TestRestoredTablesAreCarriedOverOnlyOnceAPersonHasMadeThemWhole(t *testing.
 			dump := p.dump()
 			p.payOnce("wage", 50)
 			p.await("SELECT every(status = 'confirmed') FROM quillway_orders")
+			paid := p.received()
 			p.moveTo("UTF8")
 			p.load(dump)
 			p.leaveNetwork("a")
@@ -143,9 +156,15 @@ func TestRestoredTablesAreCarriedOverOnlyOnceAPersonHasMadeThemWhole(t *testing.
 			to := dev(shop)
 			p.exec(fmt.Sprintf(durably+`INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status)
 				SELECT id, 'wage', '\x%x', 50, '', 'confirmed' FROM quillway_accounts`, to[:]))
-			p.exec(p.advice(err, "quillway_carry_over"))
+			again := p.advice(err, "quillway_carry_over")
+			if name == "with none" {
+				_, err = p.pool.Exec(p.ctx, again)
+				require.ErrorContains(t, err, `the order "early"`)
+				p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'")
+			}
+			p.exec(again)
 			require.Equal(t, client.Confirmed, must(p.open(payer).Send(p.ctx, order("wage", 50))).Status)
-			require.EqualValues(t, 51, p.received())
+			require.Equal(t, paid, p.received())
 		})
 	}
 }
@@ -190,4 +209,12 @@ func TestAReceiverGoesOnOnANewNetworkOnlyOnceTheLastDepositsAreAccountedFor(t *t
 		p.Seal(p.sign(0, "a"))
 		p.credited("a")
 	})
+}
+
+func TestNoCursorIsSkippedToAPlaceOnAnotherNetwork(t *testing.T) {
+	p := onPaper(t)
+	require.ErrorIs(t, p.open(shop).Skip(p.ctx, "shop", client.Cursor{Height: 900, ChainID: ledger.Hash{1}}), client.ErrOtherChain)
+	p.receive(creditMemo)
+	p.Seal(p.sign(0, "a"))
+	p.credited("a")
 }

@@ -8,6 +8,7 @@ import {
   type Deadline,
   fromHex,
   InvalidError,
+  OtherChainError,
   type Paid,
   parseAddress,
   type Store,
@@ -118,7 +119,9 @@ export class Account {
    * Moves a cursor, unless that is beyond the place, and credits nothing on the way. Give it an account's `next` to start
    * from today's balance, or a `HoleError`'s `next` to accept a gap. Then call `receive` again.
    */
-  skip(name: string, to: Cursor): Promise<void> {
+  async skip(name: string, to: Cursor): Promise<void> {
+    const { chainId } = this.#client.genesis;
+    if ((to.chain_id ?? chainId) !== chainId) throw new OtherChainError("the cursor is of another network");
     return skip(this.#database, name, to);
   }
 }
