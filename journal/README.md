@@ -788,6 +788,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [apps-8](bug-72e50e95-apps-8.md) | An upgrade's restart brought a replaced url back. |
 | [books-1](bug-72e50e95-books-1.md) | A backup's waiting order was paid again on a new network. |
 | [books-2](bug-72e50e95-books-2.md) | Restored tables with no transfer were carried over unasked. |
+| [books-3](bug-72e50e95-books-3.md) | A url that was mended on a slow clock moved a hand-over back. |
 | [apps-7 and apps-9](bug-72e50e95-apps-9.md) | After a refounding, `notify` passed over deposits on both networks. |
 | [A foreign cursor](bug-72e50e95-foreign-cursor.md) | `Incoming` took an earlier network's cursor. |
 | [Suspicions about the connectors](suspicions-about-connectors.md) | What became of the leads about replicas and `notify`. |

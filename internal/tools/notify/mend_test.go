@@ -124,6 +124,24 @@ func TestWhatAnOlderNotifierStoredUnreadIsAppliedOnce(t *testing.T) {
 	require.Equal(t, "http://moved", f.urlFor("ana"))
 }
 
+func TestAChangeThatKeepsTheHolderMovesNoHandOverWhateverItsDate(t *testing.T) {
+	for _, wrongHour := range []int64{2, 20} {
+		for _, wasRemoved := range []bool{false, true} {
+			f := newFolder(t)
+			f.change(1, listOf("%s,ana", dev(1)).additions())
+			f.change(5, listOf("%s,bo", dev(1)).additions())
+			if wasRemoved {
+				f.change(6, listOf("%s", dev(1)).removals())
+			}
+			f.change(wrongHour, listOf("%s,bo,http://moved", dev(1)).additions())
+			f.change(9, listOf("%s,cy", dev(1)).additions())
+			for hour, ref := range map[int64]string{4: "ana", 5: "bo", 8: "bo", 9: "cy", 21: "cy"} {
+				require.Equal(t, ref, f.refAt(hour, dev(1)), "at hour %d, after a change dated %d", hour, wrongHour)
+			}
+		}
+	}
+}
+
 func TestNoMendIsLeftToANotifierThatWouldStoreItUnread(t *testing.T) {
 	dir, list := t.TempDir(), listOf("%s,ana,http://ana", dev(1))
 	older := must(openQueue(dir, ledger.Hash{}, "", vfs.Default))

@@ -222,9 +222,16 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 				return err
 			}
 		}
+		if r.listed && !wouldChangeHands(append(past, ended), r.ref) { // its date may be a wrong clock's, and must move no hand-over back
+			for _, p := range past {
+				if p.until.After(ended.until) {
+					ended.until = p.until
+				}
+			}
+		}
 		// An account's first listing has no start, so that a replay can tell of its history. Only an indexed batch can fail.
 		if isKnown {
-			to.changedAt[r.account] = date.UnixMilli()
+			to.changedAt[r.account] = ended.until.UnixMilli()
 			_ = batch.Set(binary.BigEndian.AppendUint64(pastKey(r.account), uint64(len(past))), ended.encode(), nil)
 		}
 		if !r.listed {
