@@ -654,6 +654,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [leads-5](bug-72e50e95-leads-5.md) | The last balances lacked a confirmed payment if a gateway was away. |
 | [leads-6](bug-72e50e95-leads-6.md) | `notify --from` above the tip hid later deposits. |
 | [ledger-5](bug-72e50e95-ledger-5.md) | `Quillway-Stale` named a block that the balance beside it lacked. |
+| [nodes-1](bug-72e50e95-nodes-1.md) | The audit refused the CSV that a network was founded from. |
+| [nodes-2](bug-72e50e95-nodes-2.md) | One slow clock kept a dead signer from being removed. |
+| [nodes-3](bug-72e50e95-nodes-3.md) | Open: with the base chain down, one stopped gateway takes all new receipts away. |
 | [login-1](bug-72e50e95-login-1.md) | A connection that ended at its login crashed a TypeScript replica. |
 | [lost-anchors](bug-72e50e95-lost-anchors.md) | The last balances could miss anchors that the base role had lost. |
 | [money-1](bug-72e50e95-money-1.md) | A gateway that lacked blocks refused confirmed transfers as `frozen`, `not_frozen` or `not_open`. |

@@ -26,11 +26,14 @@ const (
 // couldSign reports whether those that an offer waits for say, now, that they could go on after the switch. Their word
 // is enough: they have been approved, and could as well stop a moment later.
 func (b *Book) couldSign(ctx context.Context, o *offer) bool {
-	if o.adds && !b.noticeIsFinal() || o.change.Signers != nil && isDatedAhead(b.Chain.Tip()) {
+	if o.adds && !b.noticeIsFinal() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, nextSetPatience)
 	defer cancel()
+	if o.change.Signers != nil && b.isDatedAhead(ctx) {
+		return false
+	}
 	for _, members := range o.oneOf {
 		asked := make([]ledger.Signer, len(members))
 		for i, m := range members {
@@ -45,8 +48,20 @@ func (b *Book) couldSign(ctx context.Context, o *offer) bool {
 
 // isDatedAhead reports whether signers who retired now would have time to bury a forged anchor before their last block's date.
 // Wallets believe them about whatever was final by that date.
-func isDatedAhead(tip *ledger.Tip) bool {
-	return time.Until(tip.Time()) > max(ledger.FinalDepth*tip.Genesis.BaseInterval(), 2*tenure.DefaultTiming.Drift)
+//
+// This signer's clock may be slow, so it gives way to those of 40% of the weight, as it does when it votes on a date.
+func (b *Book) isDatedAhead(ctx context.Context) bool {
+	tip := b.Chain.Tip()
+	safeFrom := tip.Time().Add(-max(ledger.FinalDepth*tip.Genesis.BaseInterval(), 2*tenure.DefaultTiming.Drift))
+	hasReached := func(ctx context.Context, signer ledger.Signer) bool {
+		if signer.Key == b.Roll.Self {
+			return false
+		}
+		c, err := rollcall.AskCondition(ctx, b.Network, signer.Key)
+		return err == nil && int64(c.TimeMillis) >= safeFrom.UnixMilli()
+	}
+	return time.Now().Before(safeFrom) &&
+		!holdsOfEnough(ctx, tip.Signers.Signers, hasReached, func(weight uint64) bool { return 10*weight >= 4*tip.Signers.Total() })
 }
 
 // noticeIsFinal reports whether the switch that named those who are joining is final. It goes by the depth on the present
@@ -56,15 +71,19 @@ func (b *Book) noticeIsFinal() bool {
 	return len(switches) == 0 || b.Tracker.View().Depth(switches[len(switches)-1]) >= ledger.FinalDepth
 }
 
-// enoughAreReady asks all at once, and stops waiting when the weight of those that are ready is enough.
 func (b *Book) enoughAreReady(ctx context.Context, asked []ledger.Signer, change *ledger.Switch, enough func(weight uint64) bool) bool {
+	return holdsOfEnough(ctx, asked, func(ctx context.Context, signer ledger.Signer) bool { return b.IsReadyFor(ctx, signer, change) }, enough)
+}
+
+// holdsOfEnough asks all at once, and stops waiting when the weight of those of whom something holds is enough.
+func holdsOfEnough(ctx context.Context, asked []ledger.Signer, holds func(context.Context, ledger.Signer) bool, enough func(weight uint64) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var weight atomic.Uint64
 	var asking sync.WaitGroup
 	for _, signer := range asked {
 		asking.Go(func() {
-			if b.IsReadyFor(ctx, signer, change) && enough(weight.Add(signer.Weight)) {
+			if holds(ctx, signer) && enough(weight.Add(signer.Weight)) {
 				cancel()
 			}
 		})

@@ -17,6 +17,8 @@ type Blindness struct {
 	Blind bool
 	// ComparedAt is when every other listed gateway had said how far it has read.
 	ComparedAt time.Time
+	// Slowest is the listed gateway that said so longest ago.
+	Slowest ledger.Key
 	// Doubted is the highest block whose status may have changed in base blocks that somebody else has read.
 	Doubted uint64
 	// LongBlind says that the others have had time to answer, and its base node to come back after a pause.
@@ -34,6 +36,11 @@ func (v *View) MayHaveChangedUnseen(now time.Time, need Need, shown Progress) bo
 		doubted = shown.Height
 	}
 	return shown.Lacks(need.Statuses, Progress{Final: doubted})
+}
+
+// WaitsFor reports whether a listed gateway's silence makes this one refuse every status below final.
+func (b Blindness) WaitsFor(now time.Time, gateway ledger.Key) bool {
+	return b.LongBlind && b.Slowest == gateway && !isWithin(now, b.ComparedAt, MaxStaleness)
 }
 
 // compare works out the view's Blindness.
@@ -58,8 +65,8 @@ func (m *Machine) compare(now time.Time) {
 		heed(named)
 	}
 	for _, gateway := range f.Tip.Settings.Gateways {
-		if gateway.Key != m.config.Self {
-			v.ComparedAt = earlier(v.ComparedAt, heed(gateway.Key).last)
+		if said := heed(gateway.Key); gateway.Key != m.config.Self && said.last.Before(v.ComparedAt) {
+			v.ComparedAt, v.Slowest = said.last, gateway.Key
 		}
 	}
 }

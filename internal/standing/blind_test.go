@@ -88,4 +88,7 @@ func TestABlindGatewayAsksTheOtherGatewaysForAReadWithNoToken(t *testing.T) {
 	came = r.now
 	r.timeTo(vouched)
 	require.False(t, isMet(came))
+	require.False(t, r.view.WaitsFor(r.now, helper))
+	r.run(MaxStaleness)
+	require.True(t, r.view.WaitsFor(r.now, helper))
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -51,6 +52,8 @@ type Checkup struct {
 	BaseFaults   []string      `json:"base_faults,omitempty"` // in its Bitcoin node's settings
 	BaseAge      time.Duration `json:"base_age_ns"`
 	BaseInterval time.Duration `json:"base_interval_ns"`
+	// UnheardGateway names a listed gateway without which this one, which is not reading the base chain, gives no status below final.
+	UnheardGateway string `json:"unheard_gateway,omitempty"`
 
 	Disk node.DiskOutlook `json:"disk,omitzero"`
 	// CheckingBucket says that a gateway has yet to find out whether its bucket is whole.
@@ -109,9 +112,18 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Complaints: slices.DeleteFunc(n.FailedTurns(), func(f blame.Failure) bool { return len(f.Gateways) == 0 }),
 		Unready:    own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,
 		BaseError: textOf(n.Base().Failing()), BaseAge: n.Base().TipAge(),
-		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx),
+		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx), UnheardGateway: unheardGateway(own.View, n.Chain().Tip().Settings.Gateways),
 		Disk: disk, CheckingBucket: checking, Blocks: n.Soundness(), Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
 	}
+}
+
+func unheardGateway(view *standing.View, listed ledger.Members) string {
+	for _, gateway := range listed {
+		if view != nil && view.WaitsFor(time.Now(), gateway.Key) {
+			return cmp.Or(gateway.Name, gateway.Key.String())
+		}
+	}
+	return ""
 }
 
 func (s *service) explainAbsence(members []rollcall.Member) {

@@ -59,13 +59,8 @@ func (b Balances) convert(ctx context.Context, genesis *ledger.Genesis, out stri
 	builder.OneCurrency = settings.RuleVersion == ledger.FirstRuleVersion
 	return WriteWhole(out, func(w io.Writer) error {
 		t := &table{open: builder.Open, expect: builder.Expect}
-		if err := b.readInto(ctx, settings, t); err != nil {
+		if err := b.readOpening(ctx, genesis, t); err != nil {
 			return err
-		}
-		if !b.IsFounded || genesis.Opening.Accounts > t.rows { // a genesis need not have these accounts
-			if err := openIssuers(builder, settings.Currencies()); err != nil {
-				return err
-			}
 		}
 		var written int64
 		opening, err := builder.Finish(writerFunc(func(piece []byte) (int, error) {
@@ -85,23 +80,38 @@ func (b Balances) convert(ctx context.Context, genesis *ledger.Genesis, out stri
 	})
 }
 
-// openIssuers gives an empty account to each issuer that has no row, of a further currency that has money. No proof can show
-// that an account is absent, so nothing else could prove how much of that money circulates.
-func openIssuers(builder *accounts.Builder, currencies ledger.Currencies) error {
-	for number, c := range currencies {
-		if number == 0 || c.Issuer == (ledger.Key{}) || builder.Supply(uint8(number)) == 0 {
-			continue
+// readOpening follows the rows with an empty account for each issuer that has no row, of a further currency that has money. No
+// proof can show that an account is absent, so nothing else could prove how much of that money circulates.
+func (b Balances) readOpening(ctx context.Context, genesis *ledger.Genesis, t *table) error {
+	currencies, open := genesis.Settings.Currencies(), t.open
+	hasMoney, hasIssuer := make([]bool, len(currencies)), make([]bool, len(currencies))
+	t.open = func(key ledger.Key, account ledger.Account) error {
+		if number := int(key.Currency()); 0 < number && number < len(currencies) {
+			hasMoney[number] = hasMoney[number] || account.Balance > 0
+			hasIssuer[number] = hasIssuer[number] || key == currencies[number].Issuer
 		}
-		if err := builder.Add(c.Issuer, 0); err != nil && !errors.As(err, new(*accounts.DuplicateError)) {
-			return err
+		return open(key, account)
+	}
+	if err := b.readInto(ctx, &genesis.Settings, t); err != nil {
+		return err
+	}
+	if b.IsFounded && genesis.Opening.Accounts <= t.rows { // a genesis need not have these accounts
+		return nil
+	}
+	for number, c := range currencies {
+		if hasMoney[number] && !hasIssuer[number] && c.Issuer != (ledger.Key{}) {
+			if err := open(c.Issuer, ledger.Account{}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// Read calls open with each row. Its error names the lines that could not be read, or that open refused.
-func (b Balances) Read(ctx context.Context, settings *ledger.Settings, open func(ledger.Key, ledger.Account) error) error {
-	return b.readInto(ctx, settings, &table{open: open})
+// ReadFounded calls open with each account of a genesis that was made from these rows.
+func (b Balances) ReadFounded(ctx context.Context, genesis *ledger.Genesis, open func(ledger.Key, ledger.Account) error) error {
+	b.IsFounded = true
+	return b.readOpening(ctx, genesis, &table{open: open})
 }
 
 func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *table) error {

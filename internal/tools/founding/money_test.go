@@ -56,6 +56,12 @@ func TestAnIssuerWithNoRowIsFoundedWithAnAccount(t *testing.T) {
 	require.EqualValues(t, 3, genesis.Opening.Accounts)
 	require.NoError(t, Check(t.Context(), genesis, rows(t, text), t.TempDir()))
 	require.NoError(t, Check(t.Context(), genesis, rows(t, text+issuer.Address()+",0 MXN\n"), t.TempDir()))
+	var read []ledger.Key
+	require.NoError(t, rows(t, text).ReadFounded(t.Context(), genesis, func(key ledger.Key, _ ledger.Account) error {
+		read = append(read, key)
+		return nil
+	}))
+	require.Equal(t, []ledger.Key{issuer}, read[2:], "an audit must start from the same accounts")
 
 	without := settings()
 	currencies[1] = "MXN,decimals=3,min-fee=0,reserve=1MXN"
