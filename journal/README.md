@@ -494,6 +494,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [runbooks-3](bug-72e50e95-runbooks-3.md) | The doctor passed a bucket with a Parquet file that was cut short. |
 | [runbooks-4](bug-72e50e95-runbooks-4.md) | A keeper was let go on a census that could be days old. |
 | [runbooks-5](bug-72e50e95-runbooks-5.md) | New keepers were checked only before their notice. |
+| [disks-1](bug-72e50e95-disks-1.md) | The last balances stopped at a damaged bucket unasked. |
+| [disks-2](bug-72e50e95-disks-2.md) | A proposal on an earlier notice let a keeper go unchecked. |
+| [disks-3](bug-72e50e95-disks-3.md) | A bucket's outage made a round of the census count for longer. |
 | [copied-votes](bug-72e50e95-copied-votes.md) | The last balances took an old copy of a signer's votes for its last word. |
 | [bad-addresses](bug-72e50e95-bad-addresses.md) | A member could be given an address that nobody can dial. |
 | [runbooks-6](bug-72e50e95-runbooks-6.md) | Nothing warned of a gateway with no opening balances. |

@@ -32,7 +32,8 @@ func TestAChangeThatLetsAKeeperGoIsNotOfferedUntilItIsCheckedAfterItsNotice(t *t
 	member := func(name string) ledger.Members {
 		return ledger.Members{{Name: name, Key: ledger.KeyOf(ledgertest.Key(name))}}
 	}
-	for _, force := range []bool{false, true} {
+	for _, how := range []string{"plain", "forced", "on an earlier proposal's notice"} {
+		force := how == "forced"
 		network := clienttest.New(nil)
 		network.SetSettings(func(s *ledger.Settings) {
 			s.RuleVersion, s.Gateways = ledger.NoticeRuleVersion, member("old")
@@ -60,6 +61,14 @@ func TestAChangeThatLetsAKeeperGoIsNotOfferedUntilItIsCheckedAfterItsNotice(t *t
 		network.SetSettings(func(s *ledger.Settings) { *s = *proposal.Notice.Settings })
 
 		changes := []*ledger.Switch{proposal.Notice, {Epoch: proposal.Epoch, Settings: proposal.Settings}}
+		if how == "on an earlier proposal's notice" {
+			_, switches, err = c.Signers(ctx)
+			require.NoError(t, err)
+			proposal, err = succession.Propose(network.Genesis, switches, succession.Edits{Settings: succession.SettingsEdits{Gateways: replaced}})
+			require.NoError(t, err)
+			require.Nil(t, proposal.Notice)
+			changes = changes[1:]
+		}
 		if err = prepareChange(ctx, new(cobra.Command), c, proposal, changes, force); force {
 			require.NoError(t, err)
 		} else {

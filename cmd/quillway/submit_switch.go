@@ -78,7 +78,7 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 				}
 			}
 			if noticeOnly {
-				if block, err = giveNotice(ctx, c, proposal, changes[0]); err != nil {
+				if block, err = giveNotice(ctx, c, proposal, changes); err != nil {
 					return err
 				}
 				return show(cmd, network.asJSON, map[string]any{"epoch": proposal.Notice.Epoch, "height": block.Height},
@@ -111,15 +111,14 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 // command ends. But one that lets a keeper go is held back, since the next keepers may fail while the notice becomes final.
 func prepareChange(ctx context.Context, cmd *cobra.Command, c *client.Client, proposal *succession.Proposal, changes []*ledger.Switch, force bool) error {
 	switch {
-	case proposal.Notice == nil:
-	case proposal.MovesHistory() && !force:
-		if _, err := giveNotice(ctx, c, proposal, changes[0]); err != nil {
+	case proposal.AwaitsNotice() && proposal.MovesHistory() && !force:
+		if _, err := giveNotice(ctx, c, proposal, changes); err != nil {
 			return err
 		}
 		if err := checkReady(ctx, c, proposal); err != nil {
 			return fmt.Errorf("the notice is final, but beyond that %w", err)
 		}
-	default:
+	case proposal.Notice != nil:
 		if err := c.OfferSwitch(ctx, changes[1]); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "No gateway has taken the change yet (%v). If this command ends before it is in effect, run it again.\n", err)
 		}
@@ -163,10 +162,14 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 }
 
 // giveNotice submits a proposal's notice, and returns once a gateway says that it is final. Signers check that for themselves.
-func giveNotice(ctx context.Context, c *client.Client, proposal *succession.Proposal, notice *ledger.Switch) (*ledger.Signed, error) {
-	block, err := submitSwitch(ctx, c, proposal, notice)
-	if err != nil {
-		return nil, err
+func giveNotice(ctx context.Context, c *client.Client, proposal *succession.Proposal, changes []*ledger.Switch) (block *ledger.Signed, err error) {
+	if proposal.Notice != nil {
+		block, err = submitSwitch(ctx, c, proposal, changes[0])
+	} else { // it rests on an earlier proposal's
+		block, err = switchBlock(ctx, c, proposal, proposal.Epoch-1)
+	}
+	if block == nil {
+		return nil, cmp.Or(err, errors.New("a gateway has not reached the notice's block; run this again"))
 	}
 	for wait.For(ctx, proposal.CurrentSettings.BlockInterval(c.Genesis())) {
 		if status, err := c.Status(ctx); err == nil && status.FinalHeight >= block.Height {

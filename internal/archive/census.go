@@ -12,7 +12,7 @@ import (
 const censusInterval = 10 * time.Second
 
 // A quick round stays fresh for freshRounds times as long as it took, and at least for leastFresh. Any peer can ask for one,
-// so this bounds their share of the time.
+// so this bounds their share of the time. An outage in a round only ages it.
 const (
 	freshRounds = 8
 	leastFresh  = 3 * time.Second
@@ -25,7 +25,8 @@ type census struct {
 	*Archive
 	next   uint64
 	looked time.Time
-	began  time.Time // zero unless this round is a quick one
+	began  time.Time     // zero unless this round is a quick one
+	took   time.Duration // by its steps that succeeded
 }
 
 func (s *census) step(ctx context.Context) (worked bool, err error) {
@@ -35,18 +36,19 @@ func (s *census) step(ctx context.Context) (worked bool, err error) {
 		return false, nil
 	}
 	if isQuick && s.began.IsZero() {
-		s.next, s.began = 0, time.Now()
+		s.next, s.began, s.took = 0, time.Now(), 0
 	}
+	stepBegan := time.Now()
 	count := min(readsAtOnce, max(c.checked, s.next)-s.next)
 	_, errs := inParallel(int(count), func(i int) (struct{}, error) { return struct{}{}, s.count(ctx, s.next+uint64(i)) })
 	if err := cmp.Or(errs...); err != nil {
 		return false, err
 	}
-	s.next, s.looked = s.next+count, time.Now()
+	s.next, s.looked, s.took = s.next+count, time.Now(), s.took+time.Since(stepBegan)
 	if s.next >= c.checked {
 		s.next = 0
 		if isQuick {
-			s.freshUntil.Store(new(time.Now().Add(max(leastFresh, freshRounds*time.Since(s.began)))))
+			s.freshUntil.Store(new(s.began.Add(s.took + max(leastFresh, freshRounds*s.took))))
 			s.recount.Store(false)
 			s.began = time.Time{}
 		}

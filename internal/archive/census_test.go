@@ -163,3 +163,19 @@ func TestTheCensusFindsAFileForSQLThatIsCutShort(t *testing.T) {
 		require.Equal(t, sound, in.contents(t, object))
 	})
 }
+
+func TestAnOutageDoesNotMakeARoundOfTheCensusCountForLonger(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := newBucket()
+		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
+		counter := &census{Archive: x.Archive}
+		in.onRead = func(string, []byte) ([]byte, error) { return nil, errNobodyHasIt }
+		require.Error(t, x.drain(counter.step))
+		time.Sleep(time.Hour)
+		in.onRead = nil
+		require.NoError(t, x.drain(counter.step))
+		require.False(t, x.Recount())
+		require.NoError(t, x.drain(counter.step))
+		require.True(t, x.Recount())
+	})
+}

@@ -16,7 +16,7 @@ var errBucketEnds = errors.New("the bucket cannot be replayed")
 
 // ReplayBucket adds to a stopped gateway's chain the later blocks that its bucket has. A running node would first wait for
 // the heads of every anchor, which a chain that has stopped for good may have lost. The bucket may be lost too, so its
-// failures are only logged: it has none but final blocks, whose anchors show that the disk is behind.
+// failures are only logged: BucketEnd and the blocks' anchors then show that the disk is behind.
 func (n *Stopped) ReplayBucket(ctx context.Context) error {
 	s := n.service
 	options, err := s.config.archiveOptions(s.env.FS)
@@ -40,6 +40,7 @@ func (n *Stopped) ReplayBucket(ctx context.Context) error {
 func (n *Stopped) replay(ctx context.Context, from *archive.Archive) error {
 	for { // the blocks may list more gateways, whose manifests then count
 		end, err := from.UncheckedEnd(ctx)
+		n.BucketEnd = max(n.BucketEnd, end)
 		n.WentBack = n.WentBack || end > n.Chain.Tip().Height
 		switch {
 		case err != nil:

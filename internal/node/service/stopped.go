@@ -36,8 +36,10 @@ type Stopped struct {
 	Signed finality.Block
 	// VotesLost says that a signer may have signed more: its votes are missing, damaged, or a copy of unknown age.
 	VotesLost bool
-	// WentBack is set by ReplayBucket if the disk lacks the block after the bucket's last, which whoever wrote that one had.
-	WentBack bool
+	// ReplayBucket sets these. BucketEnd is the block after the bucket's last, which whoever wrote that one had. WentBack
+	// says that the disk lacked it.
+	BucketEnd uint64
+	WentBack  bool
 
 	service *service
 	secret  ed25519.PrivateKey // nil if the key file is lost

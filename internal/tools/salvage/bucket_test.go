@@ -59,6 +59,9 @@ func TestFinalBlocksThatAreOnlyInABucketAreCounted(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(objects[0]))
 	keeper, survey = rebuilt()
+	r.server.Close()
+	survey = Survey{Tips: survey.Tips[:1], Lost: []string{ana, bo, producer, gateway}, WithoutBase: true}
+	keeper.refuses("reached block 128", survey)
 	survey.GiveUpAfter = 63
 	keeper.writes(63, survey)
 }

@@ -162,7 +162,7 @@ func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, e
 	if err != nil {
 		return nil, err
 	}
-	certified = max(certified, unjudged)
+	certified = max(certified, unjudged, node.BucketEnd)
 	if reached != nil {
 		certified = max(certified, reached.Height)
 	}
