@@ -13,7 +13,6 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug" //nolint:depguard // only a test needs it
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -61,14 +60,13 @@ func TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge(t *testing.T
 	})
 }
 
-func TestASubmittedTransferStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge(t *testing.T) {
-	if knownbug.Expect(t, "it took final back") {
-		return
-	}
+// This shows an open bug: the right status is Final. The client's tests may not import the mark for such a test.
+func TestKnownBugSubmitTakesFinalBackIfNeitherTheDateNorTheGatewayShowsATransfersAge(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		transfer := r.paying(0, 0)
 		r.Seal(transfer)
-		require.Equal(r, client.Final, r.submit(r.afterRestart(r.finalReceipts()), transfer).Status, "it took final back")
+		status := r.submit(r.afterRestart(r.finalReceipts()), transfer).Status
+		require.Equal(r, client.Confirmed, status, "if the bug is fixed, demand Final, and take it out of docs/known-issues.md")
 	})
 }
 
