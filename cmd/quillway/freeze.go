@@ -92,7 +92,10 @@ type freezeList struct {
 
 // confirm does not wait for a reconciliation. The list has no refs, but the payments that come before it in the store may have.
 func (l *freezeList) confirm(ctx context.Context, wait client.Status) {
-	if l.cancelled, l.refusal = l.payer.ResolveHeldBack(ctx); l.refusal == nil {
+	if !machineSharesKeys() { // a shared key's store is always behind
+		l.cancelled, l.refusal = l.payer.ResolveHeldBack(ctx)
+	}
+	if l.refusal == nil {
 		l.payer.ShareKey()
 		l.outcomes, l.refusal = l.payer.confirm(ctx, l.payments, nil, client.Options{Wait: wait})
 	}

@@ -148,3 +148,17 @@ func TestAFreezeThatIsNotFinalYetSaysHowToFollowIt(t *testing.T) {
 		f.isUndecided(err, "`quillway receipt "+lists[0].outcomes[0].ID.String()+" --wait final`")
 	})
 }
+
+func TestAFreezeCancelsNoPaymentOfASharedKey(t *testing.T) {
+	t.Setenv("QUILLWAY_SHARED_KEY", "1")
+	asFreezer(t, func(f *paperFreezer) {
+		wages := []client.Payment{{Ref: "ann", To: ledger.Key{1, 1}, Amount: 500}, {Ref: "bob", To: ledger.Key{1, 2}, Amount: 100}}
+		f.leavePending(wages)
+		f.Seal(ledger.Payment{To: ledger.Key{1, 3}, Amount: 7}.Sign(f.Genesis.ChainID(), ledger.DevKey(0))) // from another machine
+		require.Zero(f, f.freezes(nil))
+		for _, wage := range wages {
+			balance, _ := f.Account(wage.To)
+			require.Equal(f, wage.Amount, balance)
+		}
+	})
+}

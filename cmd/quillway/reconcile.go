@@ -19,9 +19,10 @@ import (
 type reconcileFlags struct {
 	networkFlags
 	payerFlags
-	paid, files, payouts, nonces []string
-	accept                       uint64
-	contents                     [][]byte // of the files
+	paid, files, payouts, nonces   []string
+	accept                         uint64
+	separateNetwork, recordChecked bool
+	contents                       [][]byte // of the files
 }
 
 func newReconcileCommand() *cobra.Command {
@@ -60,11 +61,13 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 				return err
 			}
 			defer p.store.Close()
+			p.separateNetwork, p.isRecordChecked = f.separateNetwork || c.Genesis().Opening.Dev != nil, f.recordChecked
 			return f.reconcile(ctx, cmd, p)
 		}),
 	}
 	f.bind(command, 5*time.Minute)
 	f.bindPayer(command, defaultKey, fromUsage)
+	bindRefounding(command, &f.separateNetwork, &f.recordChecked)
 	flags := command.Flags()
 	flags.Uint64Var(&f.accept, "accept", 0, "take the missing payments up to this `nonce` into the record; without it, nothing changes")
 	flags.StringArrayVar(&f.paid, "paid", nil, "a missing payment and the ref that it paid, as `ID=REF`; may be repeated")
@@ -147,6 +150,11 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	}
 	if len(f.files) > 0 && report.Unread != "" {
 		return fmt.Errorf("rows of the payout could be paid twice, since %s; try another operator's gateway", report.Unread)
+	}
+	if len(paid) > 0 { // once the store has a ref, `send` no longer asks
+		if err := p.refuseUnchecked(); err != nil {
+			return err
+		}
 	}
 	if err := f.notePayouts(p); err != nil {
 		return err

@@ -55,3 +55,35 @@ func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
 	paid, _ := network.Account(ledger.Key{1})
 	require.EqualValues(t, 8+6+5, paid)
 }
+
+func TestReconcileNotesNoFirstRefUntilTheEarlierNetworksRecordIsChecked(t *testing.T) {
+	home, network := t.TempDir(), clienttest.New(nil)
+	t.Setenv("QUILLWAY_HOME", home)
+	open := func() *payer {
+		gateway := httptest.NewServer(network)
+		t.Cleanup(gateway.Close)
+		c, err := client.New(client.Config{Gateways: []string{gateway.URL}, Genesis: network.Genesis})
+		require.NoError(t, err)
+		p, err := (&payerFlags{from: "dev:1"}).openNamed(t.Context(), c)
+		require.NoError(t, err)
+		return p
+	}
+	chain := network.Genesis.ChainID()
+	transfer := ledger.Payment{To: ledger.Key{1}, Amount: 5}.Sign(chain, ledger.DevKey(1))
+	p := open()
+	require.NoError(t, p.store.Save([]client.Record{{Ref: "first", Transfer: transfer}}))
+	require.NoError(t, p.store.Close())
+	require.NoError(t, os.Rename(filepath.Join(home, "chains", chain.String()), filepath.Join(home, "chains", ledger.Hash{1}.String())))
+
+	network.Seal(transfer)
+	p = open()
+	defer p.store.Close()
+	cmd, f := newReconcileCommand(), reconcileFlags{paid: []string{transfer.ID(chain).String() + "=rent"}}
+	cmd.SetOut(io.Discard)
+	require.NoError(t, cmd.Flags().Set("accept", "0"))
+	require.ErrorContains(t, f.reconcile(t.Context(), cmd, p), `ends with the ref "first"`)
+	require.Empty(t, p.store.ByRef())
+	p.isRecordChecked = true
+	require.NoError(t, f.reconcile(t.Context(), cmd, p))
+	require.Len(t, p.store.ByRef(), 1)
+}
