@@ -5,4 +5,4 @@
 - **Cause:** The fix of [runbooks-2](bug-72e50e95-runbooks-2.md) counted on anchors alone to show that the disk was behind.
 - **Fix:** The bucket's end counts as a height that the chain reached.
 - **Test:** `TestFinalBlocksThatAreOnlyInABucketAreCounted`.
-- **Cost:** None.
+- **Cost:** Last balances from a bucket alone need `--give-up-after`, even if it is whole.
