@@ -17,7 +17,11 @@ import (
 // errHangs has a checkingServer give no answer for as long as a reader waits.
 var errHangs = errors.New("it hangs")
 
-const largeReadBytes = 100
+const (
+	largeReadBytes = 100
+	// verdictDelay is how long a checkingServer takes to say that it cannot read an object.
+	verdictDelay = 13 * time.Second
+)
 
 // A checkingServer fails to read some objects until they are replaced, and says so only after a reader has given up.
 type checkingServer struct {
@@ -47,7 +51,7 @@ func (s *checkingServer) Get(ctx context.Context, name string, offset, length in
 		return nil, ctx.Err()
 	}
 	if err != nil {
-		time.Sleep(13 * time.Second)
+		time.Sleep(verdictDelay)
 		return nil, err
 	}
 	return s.testBucket.Get(ctx, name, offset, length)
@@ -159,6 +163,8 @@ func TestTheSoundPartOfAnObjectThatCountsAsLostIsStillRead(t *testing.T) {
 		x.examineFor(time.Minute)
 		_, err := x.get(t.Context(), name, 1, 1)
 		require.ErrorIs(t, err, ErrDamaged, "the server fails that part too")
+		// That read was left behind at its deadline, and no other of the object is made until it has returned.
+		time.Sleep(verdictDelay)
 		in.bad.Delete(name) // as if it failed only on the first byte
 		_, err = x.get(t.Context(), name, 0, 2)
 		require.ErrorIs(t, err, ErrDamaged)
