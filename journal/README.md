@@ -128,7 +128,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
 | [Running as a service](services.md) | Whole blocks, and a queue of webhooks on disk; orders in PostgreSQL, and one payer at a time. |
 | [Replicas check the database](replicas-check-the-database.md) | Each statement checks all that it relies on; refs are bytes. |
-| [Replicas after a restore](replicas-after-a-restore.md) | A new cursor credits no old history by itself; an order in doubt waits to be sent again. |
+| [Replicas after a restore](replicas-after-a-restore.md) | A new cursor credits no old history by itself, and a restored one nothing; an order in doubt waits to be sent again. |
 | [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
 | [Trying to steal money](stealing-money.md) | What a thief, rogue roles and a lying gateway could do under rule version 2: seven faults, none on the chain. |
 | [Breaking the fixes](breaking-the-fixes.md) | What a tester who wrote none of the fixes tried on real processes, and the five faults that it found. |
@@ -773,6 +773,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-3](bug-72e50e95-tills-3.md) | A new network paid a ref again that a reconcile had named. |
 | [tills-4](bug-72e50e95-tills-4.md) | An order that only a trial network had paid was told as confirmed. |
 | [tills-12](bug-72e50e95-tills-12.md) | A restore under a running replica began a new network's account afresh. |
+| [carry-over-unasked](bug-72e50e95-carry-over-unasked.md) | Tables that lacked paid refs were carried over unasked. |
 | [tills-13](bug-72e50e95-tills-13.md) | A reconcile with two refs swapped had paid orders told as rejected. |
 | [shops-10](bug-72e50e95-shops-10.md) | Mending an earlier holder's url took the address from its present holder. |
 | [shops-11](bug-72e50e95-shops-11.md) | TypeScript confirmed payments that it never made. |

@@ -30,22 +30,27 @@ To a replica that has just started, a lost cursor looks like a new one.
 
 - **Count skips, and refuse a cursor that has too few.** To repeat the `Skip` would then also pass over the deposits between the backup and the skip, whose credits are lost.
 - **Repeat the skip unasked.** The restore may also have lost a credit by hand, which a person must make again.
-- **Stop every restored cursor for a person.** Every restore or move would then stop all credits, though most services never skip, and a restore of files would still pass.
-- **Chosen:** replicas remember the ranges, put them back, and stop at the first deposit in one.
+- **Only have replicas remember the ranges,** put them back, and stop at the first deposit in one. That was the first fix. But the guide has all replicas stopped for a dump, and then none remembers. It stays, since it also notices restored files.
+- **Stop only at deposits that are older than the restore.** That rests on the database's clock, and a quiet rehearsal would pass where the real restore stops.
+- **Chosen:** every restored cursor stops for a person, though most services never skip. A cursor names the transaction that wrote it, as an order does. It outlasts a failover if the server has a synchronous standby, since that must need no person. A `Skip` does not end the stop, since a second one may be lost too. At an upgrade, a cursor is trusted if it is younger than its table's primary key.
 
 ## A restore that no chain can check
 
 On a new network, no nonce shows that the tables lack the earlier network's last payments.
 
 - **Have `quillway_carry_over` take the account's last nonce.** That is exact, but the last balances have no nonces, and the earlier gateways are gone.
-- **Chosen:** it demands one transfer that was saved in these very tables, since a wallet checks its store against the chain first. Otherwise a person adds the lost refs, and says so.
+- **Demand one transfer that was saved in these very tables,** since a wallet checks its store against the chain first. [That was wrong](bug-72e50e95-carry-over-unasked.md).
+- **Chosen:** it always asks. A person adds any lost refs, and says so.
 
 ## What is left
 
 In each case the tables, the chain and the replicas' memory are just as they would be had the lost commit never been made. Replicas must go on in that history, so they go on in this one.
 
-- A lost `Skip` is not noticed if a replica that never knew of it credits first. `TestASkipThatNobodyRemembersIsNotCredited` is expected to fail.
-- A new network pays lost refs again if the backup has no order of the address, or is one of files that passes as below. `TestABackupFromBeforeTheFirstOrderIsNoticedOnANewNetwork` is expected to fail.
-- In an account's first hour of deposits, a replica that starts after the restore takes a lost cursor for new, if the service has tables there.
-- A lost rejection is paid if its ref is sent again.
-- It is also paid after a restore of the server's files that keeps the timeline. If `synchronous_standby_names` was set, that goes for any restore of files, and for the promotion of a standby that was not the synchronous one.
+- **A lost rejection is paid if its ref is sent again.** No rule could refuse that and take a new order.
+
+The rest are open bugs, since a stricter rule or another format would prevent each. Their tests are expected to fail.
+
+- **Restored files** lose a rejection unnoticed if they keep the timeline. They lose a `Skip` unnoticed then too, or if the server had a synchronous standby, as does the promotion of another standby. To doubt every restart and failover would stop credits for a person after a plain crash. A table with no log was considered as a sign, but a crash empties it too, and a copy of a stopped server keeps it. So the guide has two statements that raise the doubt by hand. See `TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore` and `TestRestoredFilesCreditNothingSkippedThoughNobodyTellsOfTheRestore`.
+- **A load of data alone into an earlier release's tables** also hides a lost `Skip`. To doubt those cursors would stop every upgrade. No test shows this.
+- **In an account's first hour of deposits,** a replica that starts after the restore takes a lost cursor for new, if the service has tables there. Without the hour, every released program that is paid before its first start would stop. See `TestACursorThatIsLostInItsFirstHourCreditsNothingThatWasSkipped`.
+- **A new network** pays lost refs again if the backup has no account of the address, [as a wallet with no record does](bug-72e50e95-apps-15.md).

@@ -32,7 +32,7 @@ var (
 var Schema = upgradeSQL + schemaSQL
 
 const (
-	schemaVersion = 3
+	schemaVersion = 4
 	pollEvery     = 25 * time.Millisecond
 	retryEvery    = 250 * time.Millisecond
 	maxBatch      = 4096

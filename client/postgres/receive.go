@@ -34,7 +34,7 @@ const (
 //
 // Receive runs until the context ends or something fails, with the errors of Client.Incoming too. Then call it again.
 // A restore may have lost the cursor, so a new one credits no history that is over an hour old until a person allows it.
-// If a restore has lost a Skip that a running replica knows of, Receive fails at the first skipped deposit until Skip is repeated.
+// A restored cursor may lack a Skip, so it credits nothing until a person has run the statement in the error.
 func (a *Account) Receive(ctx context.Context, name string, wait client.Status, credit func(context.Context, pgx.Tx, *client.Receipt) error) error {
 	known, err := a.withCursor(ctx, name, crediting, func(_ context.Context, _ pgx.Tx, at client.Cursor) (client.Cursor, error) { return at, nil })
 	if err != nil {

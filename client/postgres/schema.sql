@@ -50,7 +50,6 @@ CREATE TABLE IF NOT EXISTS quillway_transfers (
   ref bytea,
   transfer bytea NOT NULL,
   alias bytea,
-  origin text, -- from quillway_stamp, in the last transfer of each save
   PRIMARY KEY (account, nonce, position),
   UNIQUE (account, ref)
 );
@@ -69,6 +68,7 @@ CREATE TABLE IF NOT EXISTS quillway_cursors (
   gap_nonce bigint,
   not_before timestamptz, -- if its first deposit is older, that may have been credited or skipped under a cursor that is lost
   skips numrange[] NOT NULL DEFAULT '{}', -- the places that it has been moved over with no credit
+  origin text NOT NULL DEFAULT '', -- from quillway_trust_cursor
   PRIMARY KEY (account, name)
 );
 
@@ -96,9 +96,9 @@ CREATE OR REPLACE FUNCTION quillway_origin(with_timeline boolean) RETURNS text L
     CASE WHEN with_timeline THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END) FROM pg_control_system()
 $$;
 
--- Names this transaction, and the part of quillway_origin that stays the same as long as no commit can have been lost.
+-- Names this transaction and this server. Any promotion counts, since a restore to a point in time looks like one that lost nothing.
 CREATE OR REPLACE FUNCTION quillway_stamp() RETURNS text LANGUAGE sql AS $$
-  SELECT format('%s@%s', txid_current() % 4294967296, quillway_origin(current_setting('synchronous_standby_names') = ''))
+  SELECT format('%s@%s', txid_current() % 4294967296, quillway_origin(true))
 $$;
 
 -- Says whether a row is where it was written. A copy, however it was loaded, has another xmin than the transaction that it names.
@@ -144,17 +144,15 @@ CREATE OR REPLACE FUNCTION quillway_await_standby(the_account integer) RETURNS v
   SELECT quillway_durable() FROM quillway_accounts WHERE id = the_account AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE
 $$;
 
--- Gives a replica its account. It adds none whose address has refs or cursors on another network: if this one was founded from its
--- balances, those refs are still paid, and deposits beyond those cursors are still owed.
+-- Gives a replica its account. It adds none whose address has one on another network: if this one was founded from its balances,
+-- its refs are still paid, even those that a restore has lost, and deposits beyond its cursors are still owed.
 CREATE OR REPLACE FUNCTION quillway_need_account(the_key bytea) RETURNS integer LANGUAGE plpgsql AS $$
 BEGIN
   IF quillway_account(the_key) IS NULL THEN
-    PERFORM FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32)
-      AND (EXISTS (SELECT FROM quillway_orders WHERE account = id) OR EXISTS (SELECT FROM quillway_transfers WHERE account = id AND ref IS NOT NULL)
-        OR EXISTS (SELECT FROM quillway_cursors WHERE account = id));
+    PERFORM FROM quillway_accounts WHERE address = substr(the_key, 33) AND chain <> substr(the_key, 1, 32);
     IF FOUND THEN
       RAISE USING MESSAGE = (
-        SELECT format('this address has orders on another network, which could be paid again here, or a cursor, which may have missed deposits there. '
+        SELECT format('this address is not new. If it has orders on another network, they could be paid again here, and a cursor may have missed deposits there. '
             'Its chain ids so far, latest first, are %s. '
             'If this network goes on from one of them, run this with that id last: SELECT quillway_carry_over(decode(%L, ''hex''), %L); '
             'if not, run SELECT quillway_add_account(decode(%2$L, ''hex''))',
@@ -190,8 +188,7 @@ $$;
 
 -- Adds an account with the orders that its address has had decided on one other network. A person runs it.
 --
--- The new chain cannot show what a restore has lost. But a wallet checks its store against the chain before it saves a transfer,
--- so one that was saved in these very tables shows that they were whole.
+-- The new chain cannot show what a restore has lost, and nothing in the tables shows that there was none. So it always asks.
 CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text, lacks_nothing boolean DEFAULT false, all_is_credited boolean DEFAULT false)
   RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -200,6 +197,7 @@ DECLARE
   the_origin text := quillway_origin(true);
   again text := format('SELECT quillway_carry_over(decode(%L, ''hex''), %L, lacks_nothing => %%s, all_is_credited => %%s)', encode(the_key, 'hex'), earlier_chain);
   doubtful bytea;
+  last_paid bytea;
   cursors text;
 BEGIN
   IF earlier IS NULL OR earlier = the_account THEN
@@ -215,19 +213,16 @@ BEGIN
     RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
       encode(doubtful, 'escape');
   END IF;
-  IF EXISTS (SELECT FROM quillway_orders WHERE account = earlier)
-    AND NOT EXISTS (SELECT FROM quillway_transfers WHERE account = earlier AND quillway_is_original(xmin, origin, the_origin))
-  THEN
-    IF lacks_nothing IS NOT TRUE THEN
-      RAISE 'these tables have paid nothing on the earlier network since they were made, restored, moved or upgraded, so they may lack refs that it paid. From your own records, give each such ref a confirmed row in quillway_orders, with the account %. Then run %',
-        earlier, format(again, 'true', all_is_credited::text);
-    END IF;
-    SELECT ref INTO doubtful FROM quillway_orders
-      WHERE account = earlier AND status NOT IN ('confirmed', 'rejected') AND quillway_is_original(xmin, origin, the_origin) IS NOT TRUE LIMIT 1;
-    IF FOUND THEN
-      RAISE 'the order "%" is pending, and may have been paid after a backup was made; in quillway_orders, set the status of each such order of the account % to confirmed or rejected, or delete it if it was never decided',
-        encode(doubtful, 'escape'), earlier;
-    END IF;
+  IF lacks_nothing IS NOT TRUE THEN
+    SELECT ref INTO last_paid FROM quillway_orders WHERE account = earlier AND status = 'confirmed' ORDER BY position DESC LIMIT 1;
+    RAISE 'if these tables were ever restored, they may lack refs that the earlier network paid, and %. Compare that with your own records, and give each ref that they lack a confirmed row in quillway_orders, with the account %. Then run %',
+      coalesce('the last that they have as paid is "' || encode(last_paid, 'escape') || '"', 'they have none as paid'), earlier, format(again, 'true', all_is_credited::text);
+  END IF;
+  SELECT ref INTO doubtful FROM quillway_orders
+    WHERE account = earlier AND status NOT IN ('confirmed', 'rejected') AND quillway_is_original(xmin, origin, the_origin) IS NOT TRUE LIMIT 1;
+  IF FOUND THEN
+    RAISE 'the order "%" is pending, and may have been paid after a backup was made; in quillway_orders, set the status of each such order of the account % to confirmed or rejected, or delete it if it was never decided',
+      encode(doubtful, 'escape'), earlier;
   END IF;
   SELECT string_agg(format('"%s" at height %s, index %s, with the balance %s', encode(name, 'escape'), height, index, coalesce(balance::text, 'unknown')), ', and ')
     INTO cursors FROM quillway_cursors WHERE account = earlier;
@@ -237,7 +232,7 @@ BEGIN
   END IF;
   INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
     SELECT the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias FROM quillway_orders WHERE account = earlier AND status <> 'pending'
-    ON CONFLICT (account, ref) DO NOTHING;
+    ORDER BY position ON CONFLICT (account, ref) DO NOTHING;
 END $$;
 
 -- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits.
@@ -324,8 +319,7 @@ BEGIN
   ELSIF FOUND THEN
     RAISE 'the order "%" is paid already, perhaps on an earlier network', encode(closed.ref, 'escape');
   END IF;
-  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer, NULL,
-      CASE WHEN place = cardinality(transfers) THEN quillway_stamp() END
+  INSERT INTO quillway_transfers SELECT the_account, nonce, was_saved + place, nullif(ref, ''), transfer
     FROM unnest(nonces, refs, transfers) WITH ORDINALITY AS records (nonce, ref, transfer, place);
   UPDATE quillway_accounts SET saved = was_saved + cardinality(transfers) WHERE id = the_account;
 END $$;
@@ -458,6 +452,16 @@ BEGIN
       AND NOT quillway_is_in_doubt(o, the_origin));
 END $$;
 
+-- Notes that a cursor lacks no Skip. That holds until its row is copied or changed by hand, or a standby is promoted that may lack
+-- commits. A person runs it after that. It writes the row first to learn its xmin, which under a savepoint is not the transaction's id.
+CREATE OR REPLACE FUNCTION quillway_trust_cursor(the_account integer, the_name bytea) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable();
+  UPDATE quillway_cursors SET origin = '' WHERE account = the_account AND name = the_name;
+  UPDATE quillway_cursors SET origin = format('%s@%s', xmin, quillway_origin(current_setting('synchronous_standby_names') = ''))
+    WHERE account = the_account AND name = the_name
+$$;
+SELECT quillway_trust_cursor(account, name) FROM quillway_cursors WHERE origin = 'upgraded';
+
 -- Locks a cursor until the transaction ends, which the server sees to if its replica stalls for 5 s.
 --
 -- A missing cursor is either new or lost. It passes for new if the account's deposits began within the hour, unless the replica
@@ -472,6 +476,9 @@ BEGIN
       WHEN EXISTS (SELECT FROM pg_tables WHERE schemaname !~ '^(pg_|information_schema$)' AND tablename !~ '^quillway_') THEN now() - interval '1 hour'
       ELSE now() END
     WHERE NOT EXISTS (SELECT FROM quillway_cursors WHERE account = the_account AND name = the_name) ON CONFLICT (account, name) DO NOTHING;
+  IF FOUND THEN
+    PERFORM quillway_trust_cursor(the_account, the_name);
+  END IF;
   RETURN QUERY SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
 END $$;
 
@@ -479,6 +486,7 @@ END $$;
 CREATE OR REPLACE FUNCTION quillway_place_of(height bigint, index bigint) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT height * 1e19 + index';
 
 -- The chain does not show a skip, so replicas remember a cursor's. This puts back any that a restore has lost, and gives them all.
+-- The cursor is then no longer trusted, since the restore may have lost others.
 CREATE OR REPLACE FUNCTION quillway_share_skips(the_key bytea, the_name bytea, remembered text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
@@ -494,13 +502,19 @@ BEGIN
 END $$;
 
 -- Fails if a cursor is before a place that it had reached. To go on would pass over the payments whose credits were lost.
+-- It also fails if the cursor may have come from a backup, since nothing shows whether a Skip came after that.
 CREATE OR REPLACE FUNCTION quillway_check_cursor(the_key bytea, the_name bytea, the_height bigint, the_index bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
+  kept record;
 BEGIN
-  PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) >= (the_height, the_index);
+  SELECT height, index, quillway_is_original(xmin, origin, quillway_origin(true)) AS is_trusted INTO kept
+    FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) >= (the_height, the_index);
   IF NOT FOUND THEN
     RAISE 'the cursor has gone back, as after a restore from a backup; receive again to credit what was lost';
+  ELSIF kept.is_trusted IS NOT TRUE THEN
+    RAISE 'this cursor was restored, moved or changed by hand, so it may lack a Skip. It is at height %, index %. If you have ever skipped to a later place, credit by hand the deposits up to there that were not skipped, and repeat that Skip. In any case, then run %',
+      kept.height, kept.index, format('SELECT quillway_trust_cursor(%s, decode(%L, ''hex''))', the_account, encode(the_name, 'hex'));
   END IF;
 END $$;
 
@@ -517,7 +531,7 @@ BEGIN
   PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) = (0, 0) AND to_timestamp(dated / 1000.0) < not_before;
   IF FOUND THEN
     RAISE 'this cursor is new, and the account has older deposits, which may have been credited before. If a dump is yet to be loaded, stop all replicas and load it into an empty database. Otherwise skip to where crediting should begin, or to credit them all run: %',
-      'UPDATE quillway_cursors SET not_before = NULL WHERE ' || the_row;
+      'UPDATE quillway_cursors SET not_before = NULL, origin = quillway_stamp() WHERE ' || the_row;
   END IF;
   SELECT number, upper(skip) AS until INTO skipped
     FROM quillway_cursors, unnest(skips) AS skip, unnest(heights, indexes) WITH ORDINALITY AS deposit (height, index, number)
@@ -525,21 +539,24 @@ BEGIN
       AND skip @> quillway_place_of(deposit.height, deposit.index) ORDER BY number, until DESC LIMIT 1;
   IF skipped.number = 1 THEN
     RAISE 'the next deposit was skipped, and a restore has lost that. See that it has lost nothing which you credited by hand, and skip again to height %, index %. Or, to credit all that was skipped, stop all replicas and run: %',
-      div(skipped.until, 1e19), mod(skipped.until, 1e19), 'UPDATE quillway_cursors SET skips = DEFAULT WHERE ' || the_row;
+      div(skipped.until, 1e19), mod(skipped.until, 1e19), 'UPDATE quillway_cursors SET skips = DEFAULT, origin = quillway_stamp() WHERE ' || the_row;
   END IF;
   RETURN coalesce(skipped.number - 1, cardinality(heights));
 END $$;
 
--- Gives the cursor's skips.
+-- Gives the cursor's skips. One that was not trusted stays so, since a person may have more Skips to repeat.
 CREATE OR REPLACE FUNCTION quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint, is_skip boolean) RETURNS text LANGUAGE sql AS $$
   SELECT quillway_durable();
   UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9),
     skips = skips || ARRAY(
-      SELECT numrange(quillway_place_of(height, index), quillway_place_of($3, $4), '(]') WHERE is_skip AND (height, index) < ($3, $4) EXCEPT SELECT unnest(skips))
-    WHERE account = (SELECT quillway_account($1)) AND name = $2 RETURNING skips::text
+      SELECT numrange(quillway_place_of(height, index), quillway_place_of($3, $4), '(]') WHERE is_skip AND (height, index) < ($3, $4) EXCEPT SELECT unnest(skips)),
+    origin = CASE WHEN quillway_is_original(xmin, origin, quillway_origin(true)) THEN origin ELSE '' END
+    WHERE account = (SELECT quillway_account($1)) AND name = $2;
+  SELECT quillway_trust_cursor(account, name) FROM quillway_cursors WHERE account = (SELECT quillway_account($1)) AND name = $2 AND origin <> '';
+  SELECT skips::text FROM quillway_cursors WHERE account = (SELECT quillway_account($1)) AND name = $2
 $$;
 
 -- It comes last, since the packages take it to mean that all the rest is there.
-CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 3';
+CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 4';
 
 SELECT set_config('search_path', path, true) FROM current_setting('quillway.search_path', true) AS path WHERE path <> '';

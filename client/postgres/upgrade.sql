@@ -1,4 +1,4 @@
--- Brings the tables of version 1 or 2, if there are any, to the form that schema.sql expects. Run both in one transaction.
+-- Brings the tables of versions 1 to 3, if there are any, to the form that schema.sql expects. Run both in one transaction.
 --
 -- Version 1 kept refs and names as text. Its TypeScript package had the server convert them to the database's encoding, while its
 -- Go package passed UTF-8 off as the connection's own. So in WIN1252 one ref may have two rows, and one row may stand for two refs.
@@ -25,14 +25,20 @@ BEGIN
     END;
   END LOOP;
   IF to_regproc('quillway_version') IS NOT NULL THEN
-    IF quillway_version() > 3 THEN
+    IF quillway_version() > 4 THEN
       RAISE 'Quillway''s tables are of a later release than this script';
     END IF;
   END IF;
 
-  -- Both versions need this. Their orders name no transaction, so those that are unsigned are in doubt: they may be a dump's.
+  -- Before version 3, orders name no transaction, so those that are unsigned are in doubt: they may be a dump's.
   ALTER TABLE quillway_cursors ADD IF NOT EXISTS not_before timestamptz, ADD IF NOT EXISTS skips numrange[] NOT NULL DEFAULT '{}';
-  ALTER TABLE quillway_transfers ADD IF NOT EXISTS alias bytea, ADD IF NOT EXISTS origin text;
+  ALTER TABLE quillway_transfers ADD IF NOT EXISTS alias bytea, DROP IF EXISTS origin;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'quillway_cursors'::regclass AND attname = 'origin') THEN
+    ALTER TABLE quillway_cursors ADD origin text NOT NULL DEFAULT '';
+    -- A dump makes the primary key after the rows, so a younger row is no dump's. schema.sql trusts those.
+    UPDATE quillway_cursors SET origin = 'upgraded'
+      WHERE age(xmin) < (SELECT age(k.xmin) FROM pg_constraint AS k WHERE conrelid = 'quillway_cursors'::regclass AND contype = 'p');
+  END IF;
   DROP FUNCTION IF EXISTS quillway_carry_over(bytea, text), quillway_check_credit(bytea, bytea, bigint, bigint, bigint),
     quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint);
   IF pg_typeof((NULL::quillway_orders).ref) = 'bytea'::regtype THEN
@@ -114,12 +120,12 @@ BEGIN
 
   -- A name goes on from the furthest cursor that it may have had, since all before that has been credited.
   INSERT INTO quillway_cursors
-    SELECT DISTINCT ON (c.account, reading) c.account, reading, height, index, balance, nonce, gap_height, gap_balance, gap_nonce
+    SELECT DISTINCT ON (c.account, reading) c.account, reading, height, index, balance, nonce, gap_height, gap_balance, gap_nonce, not_before, skips, origin
     FROM quillway_cursors AS c JOIN quillway_readings AS r ON NOT is_ref AND (r.account, bytes) = (c.account, name),
       unnest(ARRAY[meant, alias]) AS reading
     WHERE reading IS NOT NULL ORDER BY c.account, reading, height DESC, index DESC
-    ON CONFLICT (account, name) DO UPDATE SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) =
-      (excluded.height, excluded.index, excluded.balance, excluded.nonce, excluded.gap_height, excluded.gap_balance, excluded.gap_nonce);
+    ON CONFLICT (account, name) DO UPDATE SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce, origin) =
+      (excluded.height, excluded.index, excluded.balance, excluded.nonce, excluded.gap_height, excluded.gap_balance, excluded.gap_nonce, excluded.origin);
 
   DROP TABLE quillway_readings;
   DROP FUNCTION quillway_reading;

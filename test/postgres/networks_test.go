@@ -38,7 +38,7 @@ func (p *paper) adviceOfOpen(function string) string {
 	return p.advice(err, function)
 }
 
-// carryOverWhole says of tables with no transfer that they lack nothing.
+// carryOverWhole says of the tables that they lack nothing.
 func (p *paper) carryOverWhole(statement string) {
 	_, err := p.pool.Exec(p.ctx, statement)
 	require.ErrorContains(p, err, "may lack refs")
@@ -91,7 +91,8 @@ func TestARefWithNoOrderStaysPaidOnANewNetwork(t *testing.T) {
 		require.ErrorContains(p, err, "is still pending")
 		_, err = p.pool.Exec(p.ctx, durably+"UPDATE quillway_orders SET status = 'paid'; "+carryOver)
 		require.ErrorContains(p, err, "is still pending", "no replica knows that status")
-		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'; " + carryOver)
+		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed'")
+		p.carryOverWhole(carryOver)
 		w := p.startTwin(language, "KEYLESS=1")
 		w.sends("named", 1, "confirmed")
 		w.sends("by-hand", 300, "confirmed")
@@ -172,26 +173,67 @@ func TestRestoredTablesAreCarriedOverOnlyOnceAPersonHasMadeThemWhole(t *testing.
 func TestRestoredTablesThatHavePaidSinceAreCarriedOver(t *testing.T) {
 	p := onPaper(t)
 	p.payOnce("early", 1)
-	dump := p.dump()
-	p.moveTo("UTF8")
-	p.load(dump)
+	p.backUpByDump()()
 	p.payOnce("wage", 50)
 	p.leaveNetwork("a")
-	p.exec(p.adviceOfOpen("quillway_carry_over"))
+	p.carryOverWhole(p.adviceOfOpen("quillway_carry_over"))
 	require.Equal(t, client.Confirmed, must(p.open(payer).Send(p.ctx, order("early", 1))).Status)
 }
 
+func TestTablesThatSavedATransferWhileBehindAreNotCarriedOverUnasked(t *testing.T) {
+	t.Parallel()
+	for name, save := range map[string]func(context.Context, *paper, client.Store){
+		"a reconcile that fails after its fillers": func(ctx context.Context, p *paper, store client.Store) {
+			p.exec("ALTER TABLE quillway_transfers ADD CONSTRAINT no_mark CHECK (position('reconciled' IN transfer) = 0)")
+			require.ErrorContains(p, p.wallet(store).Reconcile(ctx, &client.StoreBehindError{First: 1, End: 3}, nil), "no_mark")
+		},
+		"a cancel": func(ctx context.Context, p *paper, store client.Store) {
+			must(p.wallet(store).Cancel(ctx, p.sign(3, "pending")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := onPaper(t)
+			p.payOnce("early", 1)
+			restore := p.backUpByDump()
+			p.payOnce("wage", 50)
+			p.Seal(ledger.Payment{To: dev(payer), Amount: 1, Nonce: 2, Memo: []byte("round to 3")}.Sign(p.Genesis.ChainID(), ledger.DevKey(payer)))
+			restore()
+			require.NoError(t, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
+				save(ctx, p, store)
+				return nil
+			}))
+			require.Equal(t, "1", must(p.text("SELECT count(*) FROM quillway_transfers WHERE nonce = 3")))
+			p.leaveNetwork("a")
+			_, err := p.pool.Exec(p.ctx, p.adviceOfOpen("quillway_carry_over"))
+			require.ErrorContains(t, err, "may lack refs")
+		})
+	}
+}
+
 func TestABackupFromBeforeTheFirstOrderIsNoticedOnANewNetwork(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		restore := p.backUpByDump()
+		p.payOnce("wage", 50)
+		restore()
+		p.leaveNetwork("a")
+		carryOver := p.adviceOfOpen("quillway_carry_over")
+		w := p.startTwin(language, "KEYLESS=1")
+		w.awaitLog("quillway_carry_over")
+		p.carryOverWhole(carryOver)
+		w.orders <- "new 1\n"
+		p.await("SELECT count(*) = 1 FROM quillway_orders")
+	})
+}
+
+func TestABackupFromBeforeTheFirstOpenIsNoticedOnANewNetwork(t *testing.T) {
 	const symptom = "the paid ref is open again"
 	if needsServer(t); knownbug.Expect(t, symptom) {
 		return
 	}
 	p := onPaper(t)
-	dump := p.dump()
 	p.payOnce("wage", 50)
-	p.moveTo("UTF8")
-	p.load(dump)
 	p.leaveNetwork("a")
+	p.moveTo("UTF8")
 	_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
 	require.Error(t, err, symptom)
 }
@@ -201,7 +243,10 @@ func TestAReceiverGoesOnOnANewNetworkOnlyOnceTheLastDepositsAreAccountedFor(t *t
 		p.Seal()
 		at := p.skipAll()
 		p.leaveNetwork("a")
+		p.exec(p.adviceOfOpen("quillway_add_account")) // the payer's, which a twin opens too
 		_, err := postgres.Open(p.ctx, p.pool, p.client, dev(shop))
+		_, err = p.pool.Exec(p.ctx, p.advice(err, "quillway_carry_over"))
+		require.ErrorContains(p, err, "may lack refs")
 		_, err = p.pool.Exec(p.ctx, p.advice(err, "quillway_carry_over"))
 		require.ErrorContains(p, err, fmt.Sprintf(`"shop" at height %d, index 0, with the balance %d`, at.Height, at.Balance))
 		p.startTwin(language, "KEYLESS=1", "RECEIVES=shop").awaitLog("may have missed deposits")

@@ -140,14 +140,15 @@ func TestAWaitingOrderIsReconciledOnlyWithATransferOfItsTerms(t *testing.T) {
 func TestRefsThatWerePaidOnAnEarlierNetworkAreNotPaidAgain(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {
 		p.place([]postgres.Order{{Ref: "wage", To: dev(shop), Amount: 50, Memo: []byte("wage")}})
-		p.exec(durably + "UPDATE quillway_accounts SET chain = sha256(chain); INSERT INTO quillway_transfers SELECT account, 0, 1, ref, '', NULL, quillway_stamp() FROM quillway_orders")
+		p.exec(durably + "UPDATE quillway_accounts SET chain = sha256(chain); INSERT INTO quillway_transfers SELECT account, 0, 1, ref, '' FROM quillway_orders")
 		twin := p.startTwin(language)
 		twin.awaitLog("has orders on another network")
 		_, err := postgres.Open(p.ctx, p.pool, p.client, dev(payer))
 		carryOver := regexp.MustCompile(`SELECT quillway_carry_over[^;]+`).FindString(err.Error())
 		_, err = p.pool.Exec(p.ctx, carryOver)
 		require.ErrorContains(p, err, "is still pending")
-		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed', transfer_id = repeat('01', 32); " + carryOver)
+		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed', transfer_id = repeat('01', 32)")
+		p.carryOverWhole(carryOver)
 		twin.sends("wage", 50, "confirmed")
 		twin.sends("new", 5, "confirmed")
 		require.EqualValues(p, 5, p.received())

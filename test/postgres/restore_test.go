@@ -138,6 +138,7 @@ func TestARestoredCursorCreditsUpToEachLostSkipAndNoFurther(t *testing.T) {
 
 		restore()
 		p.Seal(p.sign(6, "e"))
+		w.trustCursor("1") // for a person who has forgotten the skips
 		stopsAt := func(skipped client.Cursor, memos string) {
 			p.credited(memos)
 			w.refusesToCredit(fmt.Sprintf("skip again to height %d, index %d", skipped.Height, skipped.Index), fmt.Sprint(len(memos)))
@@ -152,30 +153,95 @@ func TestARestoredCursorCreditsUpToEachLostSkipAndNoFurther(t *testing.T) {
 	})
 }
 
-// receiveAfterLosingASkip runs Receive until it fails, or credits anything.
-func (p *paper) receiveAfterLosingASkip(receiver func(skipper *postgres.Account) *postgres.Account) error {
+// loseASkip restores a backup from before a Skip, and returns the replica that made the Skip.
+func (p *paper) loseASkip(backUp func() (restore func())) *postgres.Account {
 	p.Seal(p.sign(0, "y"))
 	p.skipAll()
-	restore, skipper := p.backUpCredits(), p.open(shop)
+	restore, skipper := backUp(), p.open(shop)
 	p.Seal(p.sign(1, "z"))
 	require.NoError(p, skipper.Skip(p.ctx, "shop", must(p.client.Account(p.ctx, dev(shop))).Next()))
 	restore()
-	return receiver(skipper).Receive(p.ctx, "shop", client.Confirmed, func(context.Context, pgx.Tx, *client.Receipt) error {
+	return skipper
+}
+
+// receiveNothing runs Receive until it fails, or credits anything.
+func (p *paper) receiveNothing(a *postgres.Account) error {
+	return a.Receive(p.ctx, "shop", client.Confirmed, func(context.Context, pgx.Tx, *client.Receipt) error {
 		return errors.New("a skipped deposit was credited")
 	})
 }
 
+// trustCursor runs the statement that a twin's error gives.
+func (w *twin) trustCursor(credits string) {
+	w.refusesToCredit("'hex'))", credits)
+	w.paper.exec(w.paper.advice(errors.New(w.log()), "quillway_trust_cursor"))
+}
+
 func TestAReplicaRemembersItsOwnSkip(t *testing.T) {
-	err := onPaper(t).receiveAfterLosingASkip(func(skipper *postgres.Account) *postgres.Account { return skipper })
-	require.ErrorContains(t, err, "skip again")
+	p := onPaper(t)
+	skipper := p.loseASkip(p.backUpFiles)
+	p.exec(p.advice(p.receiveNothing(skipper), "quillway_trust_cursor"))
+	require.ErrorContains(t, p.receiveNothing(skipper), "skip again to height")
+}
+
+// backUpByDump returns a function that loads a dump of now into an empty database.
+func (p *paper) backUpByDump() (restore func()) {
+	dump := p.dump()
+	return func() {
+		p.moveTo("UTF8")
+		p.load(dump)
+	}
 }
 
 func TestASkipThatNobodyRemembersIsNotCredited(t *testing.T) {
+	t.Parallel()
+	for name, backUp := range map[string]func(*paper) func(){"dump": (*paper).backUpByDump, "rows": (*paper).backUpCredits} {
+		t.Run(name, func(t *testing.T) {
+			inBothLanguages(t, func(p *paper, language string) {
+				p.loseASkip(func() func() { return backUp(p) })
+				p.skipAll()
+				p.Seal(p.sign(2, "x")) // of a second Skip that is lost
+				w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
+				w.refusesToCredit("may lack a Skip", "0")
+				p.skipAll()
+				w.trustCursor("0")
+				p.Seal(p.sign(3, "a"))
+				p.credited("a")
+				p.Seal(p.sign(4, "b"))
+				p.credited("ab")
+			})
+		})
+	}
+}
+
+func TestACursorThatIsLostInItsFirstHourCreditsNothingThatWasSkipped(t *testing.T) {
 	if needsServer(t); knownbug.Expect(t, "a skipped deposit was credited") {
 		return
 	}
 	p := onPaper(t)
-	require.ErrorContains(t, p.receiveAfterLosingASkip(func(*postgres.Account) *postgres.Account { return p.open(shop) }), "skip again")
+	restore := p.backUpByDump()
+	p.Seal(p.sign(0, "z"))
+	p.skipAll()
+	restore()
+	require.ErrorContains(t, p.receiveNothing(p.open(shop)), "this cursor is new")
+}
+
+// A row that is written under a savepoint has another xmin than its transaction's id.
+func TestSavepointsUpkeepAndACrashPutNoCursorInDoubt(t *testing.T) {
+	p := onPaper(t)
+	for i, upkeep := range []string{"VACUUM FREEZE quillway_cursors", "VACUUM FULL quillway_cursors", postgres.Schema, "SELECT"} {
+		p.Seal(p.sign(uint64(i), "abcd"[i:i+1]))
+		ended, stop := p.receive(func(ctx context.Context, tx pgx.Tx, r *client.Receipt) error {
+			return creditMemo(ctx, must(tx.Begin(ctx)), r)
+		})
+		require.Eventually(t, func() bool {
+			return len(ended) > 0 || must(p.text("SELECT count(*) FROM credits")) == fmt.Sprint(i+1)
+		}, patience, 10*time.Millisecond)
+		stop()
+		require.ErrorIs(t, <-ended, context.Canceled)
+		p.exec(upkeep)
+		p.crash()
+	}
 }
 
 // paysOnlyWhatIsSentAgain takes a database in which the orders "rejected" of 1 and "left" of 10 are pending.
@@ -247,6 +313,21 @@ func TestARejectionThatAnAsynchronousStandbyLacksIsNotPaid(t *testing.T) {
 		require.Equal(p, "rejected rejected", w.answer())
 		p.failOver()
 		w.paysOnlyWhatIsSentAgain()
+	})
+}
+
+// A restore to a point in time looks the same: a new timeline, of a server that had a synchronous standby.
+func TestARejectionIsNotPaidByAStandbyThatWasNoLongerSynchronous(t *testing.T) {
+	inBothLanguages(t, func(paper *paper, language string) {
+		p := newPair(paper)
+		p.pool.Reset() // new connections have the new setting
+		p.leave("rejected", 1)
+		p.leave("left", 10)
+		p.standby.await("SELECT count(*) = 2 FROM quillway_orders")
+		p.cutStandbyOff()
+		p.rejectOnPrimary()
+		p.failOver()
+		p.startTwin(language, "KEYLESS=1").paysOnlyWhatIsSentAgain()
 	})
 }
 

@@ -160,6 +160,20 @@ func TestAnOrderThatWasRejectedAfterABackupOfVersion1IsNotPaidByTheRestore(t *te
 	})
 }
 
+func TestASkipAfterABackupOfVersion1IsNotCreditedByTheRestore(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		e := newElder(p, "UTF8")
+		e.order(language, "y", "confirmed")
+		e.creditAll(language, "shop")
+		dump := p.dump()
+		e.order(language, "z", "confirmed")
+		p.skipAll()
+		p.moveTo("LATIN1")
+		p.load(dump)
+		p.startTwin(language, "KEYLESS=1", "RECEIVES=shop").refusesToCredit("may lack a Skip", "0")
+	})
+}
+
 func TestADumpOfVersion2ReplacesUpgradedTables(t *testing.T) {
 	p := onPaper(t)
 	p.moveTo("UTF8")

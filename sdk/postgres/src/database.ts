@@ -9,7 +9,7 @@ import pg, { type Pool, type PoolClient } from "pg";
 export const CALL_TIMEOUT_MS = 15_000;
 const TRANSACTION_TIMEOUT_MS = 60_000;
 const CANCEL_TIMEOUT_MS = 1000;
-export const SCHEMA_VERSION = 3;
+export const SCHEMA_VERSION = 4;
 export const POLL_MS = 25;
 export const RETRY_MS = 250;
 export const MAX_BATCH = 4096;

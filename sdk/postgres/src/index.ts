@@ -106,7 +106,7 @@ export class Account {
    *
    * It runs until the signal aborts or something fails, with the errors of `Client.incoming` too. Then call it again.
    * A restore may have lost the cursor, so a new one credits no history that is over an hour old until a person allows it.
-   * If a restore has lost a `skip` that a running replica knows of, it fails at the first skipped deposit until `skip` is repeated.
+   * A restored cursor may lack a `skip`, so it credits nothing until a person has run the statement in the error.
    */
   async receive(name: string, credit: Credit, { wait, signal }: { wait?: Paid; signal?: AbortSignal } = {}) {
     const ending = new AbortController();
