@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -53,7 +54,9 @@ func TestABusinessGoesOnFromWhatAnOldReleaseLeftHalfDone(t *testing.T) {
 	pocket, _, _ := strings.Cut(string(u.run(old.quillway, "pocket", "list", "dev:50@MXN")), " ")
 	u.run(old.quillway, "receipt", deposits[0], "-o", u.path("kept.receipt"))
 	u.run(old.quillway, u.payout(staff/3)...)
-	u.signWithoutSending(old, u.payout(2*staff/3))
+	u.killAsItPosts(func(ctx context.Context, gateway string) *exec.Cmd {
+		return u.command(ctx, old.quillway, append(u.payout(2*staff/3), "--gateways", gateway)...)
+	})
 	agent := ledger.DevPesos(52).Address().Address()
 	held, agentHad := u.account(pocket), u.account(agent).Balance
 
@@ -121,8 +124,8 @@ func (n *network) payout(rows uint64) []string {
 	return []string{"send", "--csv", n.write("payroll.csv", sheet.String()), "--from", "dev:43", "--ref", "january"}
 }
 
-// signWithoutSending kills a command as it posts its transfers, which are then in its store and nowhere else.
-func (n *network) signWithoutSending(r release, arguments []string) {
+// killAsItPosts kills a command as it posts its transfers, which are then in its store and nowhere else.
+func (n *network) killAsItPosts(command func(ctx context.Context, gateway string) *exec.Cmd) {
 	gateway, err := url.Parse(n.Gateways[0])
 	require.NoError(n, err)
 	ctx, kill := context.WithCancel(n.Context())
@@ -137,6 +140,6 @@ func (n *network) signWithoutSending(r release, arguments []string) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	defer proxy.Close()
-	output, _ := n.command(ctx, r.quillway, append(arguments, "--gateways", proxy.URL)...).CombinedOutput()
+	output, _ := command(ctx, proxy.URL).CombinedOutput()
 	require.Error(n, ctx.Err(), "nothing was posted: %s", output)
 }

@@ -17,10 +17,10 @@ const (
 )
 
 // A release is the program of one commit, and a user's wallet that was built with that commit's client.
-type release struct{ quillway, wallet string }
+type release struct{ source, quillway, wallet string }
 
 func today(t *testing.T) release {
-	r := release{devnettest.Program(t), filepath.Join(t.TempDir(), "wallet")}
+	r := release{repository, devnettest.Program(t), filepath.Join(t.TempDir(), "wallet")}
 	mustRun(t, "go", "build", "-o", r.wallet, "./"+walletSource)
 	return r
 }
@@ -41,7 +41,7 @@ func released(t *testing.T, commit string) release {
 	mustRun(t, "tar", "-C", dir, "-xf", filepath.Join(dir, "source.tar"))
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "cmd", "wallet"), os.DirFS(walletSource)))
 	mustRun(t, "go", "-C", dir, "build", "-buildvcs=false", "-o", "bin/", "./cmd/quillway", "./cmd/wallet")
-	return release{filepath.Join(dir, "bin", "quillway"), filepath.Join(dir, "bin", "wallet")}
+	return release{dir, filepath.Join(dir, "bin", "quillway"), filepath.Join(dir, "bin", "wallet")}
 }
 
 func mustRun(t *testing.T, program string, arguments ...string) {
