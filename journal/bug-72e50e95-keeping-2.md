@@ -13,7 +13,10 @@
 Say that `add` sees a newest block which is five minutes old by its clock, and no other comes. Either the clock is fast and the chain has just stopped, and every later block is Bo's. Or the clock is right and the gateway holds back five minutes of blocks, which are Ana's.
 The same blocks can follow in both cases. Dating a change by height is wrong in the second, and by the clock in the first. Refusing is right in both, and now [holds up only the changes that need a date](bug-72e50e95-later-2.md).
 
+## Before the first run
+
+A folder names no gateway until a notifier has run on it, and `add` used to believe the clock until then. It now asks the network that any wallet command would use. If there is none, it refuses a removal or a new holder, and says to start the notifier first. `TestAWrongClockBeforeTheFirstRunGivesNoDepositTheWrongRef` and `TestNotifyChangesAHolderBeforeItsFirstRunOnlyIfANetworkChecksTheClock` show that.
+
 ## What is left
 
-- Before a notifier's first run, `add` knows no gateway. To refuse then would forbid mending a mistyped list before the start. `TestAWrongClockBeforeTheFirstRunGivesNoDepositTheWrongRef` is expected to fail.
-- A liar can match a slow clock with an old block. Only another gateway can show a newer one, and it gets a second.
+A liar can match a slow clock with an old block. Only another gateway can show a newer one, and it gets a second. A longer wait would only move that limit, and to need every gateway would let a dead one stop all changes of holders. `TestALiarThatMatchesASlowClockHasNoAddressChangeHands` is expected to fail.

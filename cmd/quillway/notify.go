@@ -163,7 +163,14 @@ whether or not the notifier is running.`,
 			if sameHolder {
 				list = list.ForSameHolders()
 			}
-			if err := change(list, dir); err != nil {
+			if err = change(list, dir); errors.Is(err, notify.ErrNoNetwork) {
+				config, unknown := usualNetwork(cmd)
+				if unknown != nil {
+					return fmt.Errorf("%w. Start the notifier first, or name a network that answers in QUILLWAY_GATEWAYS and QUILLWAY_GENESIS", err)
+				}
+				err = change(list.Asking(config), dir)
+			}
+			if err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s accounts: %d\n", done, list.Len())
@@ -177,6 +184,13 @@ whether or not the notifier is running.`,
 	}
 	_ = command.MarkFlagRequired("state") // it exists
 	return command
+}
+
+// usualNetwork returns the network that a wallet command with no flags would use.
+func usualNetwork(cmd *cobra.Command) (client.Config, error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), 5*time.Second)
+	defer cancel()
+	return new(networkFlags).config(ctx, cmd)
 }
 
 // forService goes on telling of gateways' failures, and spares a sync of the commands' cache for every block.

@@ -144,3 +144,20 @@ func TestNotifyTellsOfARiseOfSupplyOnlyOnceItIsFinal(t *testing.T) {
 		t.Fatal("the rise was not told")
 	}
 }
+
+func TestNotifyChangesAHolderBeforeItsFirstRunOnlyIfANetworkChecksTheClock(t *testing.T) {
+	t.Parallel()
+	network, dir := devnettest.Start(t, devnet.Options{Signers: 1, Gateways: 1}), t.TempDir()
+	lost := &shell{t, network, dir, []string{"HOME=" + dir, "QUILLWAY_DIR=" + dir}}
+	known := &shell{t, network, dir, []string{"HOME=" + dir, "QUILLWAY_DIR=" + network.Dir}}
+	shop := ledger.KeyOf(ledger.DevKey(9)).Address()
+	lost.write("ana.csv", shop+",ana\n")
+	lost.write("bo.csv", shop+",bo\n")
+	lost.quillway(0, "notify add ana.csv --state state --create")
+	for _, change := range []string{"notify add bo.csv --state state", "notify remove bo.csv --state state"} {
+		require.Contains(t, lost.quillway(1, change), "Start the notifier first")
+		require.Eventually(t, func() bool { // a busy gateway may take longer than the command waits
+			return known.command(t.Context(), devnettest.Program(t), strings.Fields(change)...).Run() == nil
+		}, devnettest.Timeout, 10*time.Millisecond)
+	}
+}

@@ -25,6 +25,8 @@ const (
 )
 
 var (
+	// ErrNoNetwork refuses a change whose date matters, in a folder where no notifier has noted its gateways. See List.Asking.
+	ErrNoNetwork = errors.New("no notifier of this release has run on the folder, so no gateway is known that could check this machine's clock")
 	errSlowClock = fmt.Errorf("this machine's clock is over %s behind the chain's", clockSlack/2)
 	errNoTime    = errors.New("none of the notifier's gateways proves a block that is recent by this machine's clock")
 )
@@ -44,15 +46,21 @@ func (in inbox) noteNetwork(config client.Config) error {
 }
 
 // putIfClockIsRight takes a change whose date matters only if the chain bears the clock out. To correct the date instead would let a
-// gateway choose it, by passing an old block off as the newest. Before a notifier's first run there is nobody to ask. Web may be nil.
-func (in inbox) putIfClockIsRight(ctx context.Context, web *http.Client, change *pebble.Batch) error {
-	data, err := in.readFile(networkName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return in.put(change)
-	}
+// gateway choose it, by passing an old block off as the newest. Before a notifier's first run it asks the fallback. That and web may be nil.
+func (in inbox) putIfClockIsRight(ctx context.Context, web *http.Client, fallback *network, change *pebble.Batch) error {
 	var noted network
-	if err := cmp.Or(err, json.Unmarshal(data, &noted)); err != nil {
-		return fmt.Errorf("%s cannot be read; restart the notifier, which writes it: %w", in.path(networkName), err)
+	switch data, err := in.readFile(networkName); {
+	case !errors.Is(err, fs.ErrNotExist):
+		if err := cmp.Or(err, json.Unmarshal(data, &noted)); err != nil {
+			return fmt.Errorf("%s cannot be read; restart the notifier, which writes it: %w", in.path(networkName), err)
+		}
+	case fallback != nil:
+		noted = *fallback
+	default:
+		if err := in.checkNeedsNoDate(change); err != nil {
+			return fmt.Errorf("nothing was changed, since %w, and %w", err, ErrNoNetwork)
+		}
+		return in.put(change)
 	}
 	if doubt := noted.askClock(ctx, web); doubt != nil {
 		if err := in.checkNeedsNoDate(change); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -68,7 +69,7 @@ func TestAnAddressChangesHandsOnlyIfTheNewestProvenBlockAgreesWithTheClock(t *te
 				put := func(change *pebble.Batch) error {
 					ctx, cancel := context.WithTimeout(t.Context(), askClockFor)
 					defer cancel()
-					return in.putIfClockIsRight(ctx, chain.HTTP(), change)
+					return in.putIfClockIsRight(ctx, chain.HTTP(), nil, change)
 				}
 				require.NoError(t, put(listOf("%s,ana", dev(1)).additions()), "a new account needs no date: %v", c)
 				require.ErrorIs(t, put(listOf("%s,bo", dev(1)).additions()), c.want, c)
@@ -83,7 +84,7 @@ func TestAnAddressChangesHandsOnlyIfTheNewestProvenBlockAgreesWithTheClock(t *te
 func (f *firm) putUnasked(change *pebble.Batch) error {
 	ctx, cancel := context.WithCancel(f.Context())
 	cancel()
-	return inbox{f.disk, f.Dir}.putIfClockIsRight(ctx, f.HTTP(), change)
+	return inbox{f.disk, f.Dir}.putIfClockIsRight(ctx, f.HTTP(), nil, change)
 }
 
 func TestOnlyAChangeThatNeedsADateWaitsForTheTime(t *testing.T) {
@@ -101,7 +102,7 @@ func TestOnlyAChangeThatNeedsADateWaitsForTheTime(t *testing.T) {
 	}
 	f.payAt(-time.Second, 2)
 	f.pay([]uint64{3, 4}, 5)
-	require.NoError(t, inbox{f.disk, f.Dir}.putIfClockIsRight(t.Context(), f.HTTP(), listOf("%s,cy", dev(1)).additions()))
+	require.NoError(t, inbox{f.disk, f.Dir}.putIfClockIsRight(t.Context(), f.HTTP(), nil, listOf("%s,cy", dev(1)).additions()))
 	f.payAt(time.Second, 3)
 	f.start()
 	f.gets("ana", 1, 2)
@@ -128,14 +129,50 @@ func TestNoHolderIsOverlookedWhileTheNotifierMovesItsFiles(t *testing.T) {
 }
 
 func TestAWrongClockBeforeTheFirstRunGivesNoDepositTheWrongRef(t *testing.T) {
-	if knownbug.Expect(t, "the earlier holder was told") {
+	for skew, want := range map[time.Duration]error{0: nil, -5 * time.Minute: errNoTime, 5 * time.Minute: errSlowClock} {
+		synctest.Test(t, func(t *testing.T) {
+			chain, in := clienttest.New(nil), inbox{vfs.NewMem(), "/state"}
+			time.Sleep(time.Hour)
+			chain.Skew = skew
+			chain.Seal()
+			put := func(fallback *network, change *pebble.Batch) error {
+				ctx, cancel := context.WithTimeout(t.Context(), askClockFor)
+				defer cancel()
+				return in.putIfClockIsRight(ctx, chain.HTTP(), fallback, change)
+			}
+			require.NoError(t, put(nil, listOf("%s,ana", dev(1)).additions()))
+			require.NoError(t, put(nil, listOf("%s,ana,https://shop.example/moved\n%s,bo", dev(1), dev(2)).additions()))
+			for _, change := range []*pebble.Batch{listOf("%s,cy", dev(1)).additions(), listOf("%s", dev(2)).removals()} {
+				require.ErrorIs(t, put(nil, change), ErrNoNetwork)
+				require.ErrorIs(t, put(&network{[]string{chain.Gateway(nil).URL}, chain.Genesis}, change), want, skew)
+			}
+			require.Len(t, must(in.waiting()), map[bool]int{false: 2, true: 4}[want == nil])
+		})
+	}
+}
+
+func TestALiarThatMatchesASlowClockHasNoAddressChangeHands(t *testing.T) {
+	if knownbug.Expect(t, "the slow clock was believed") {
 		return
 	}
-	f := newFirm(t)
-	require.NoError(t, f.putUnasked(listOf("%s,cy", dev(1)).additions()))
-	f.payAt(-3*time.Minute, 1) // two minutes later, if the clock is five ahead
-	f.start()
-	var told []uint64
-	f.await(func() bool { told = f.taken["ana"]; return len(f.taken) == 2 })
-	require.Empty(t, told, "the earlier holder was told")
+	synctest.Test(t, func(t *testing.T) {
+		// The liar shows no block after this one, whose date is that of the slow clock.
+		chain, in := clienttest.New(nil), inbox{vfs.NewMem(), "/state"}
+		chain.Stalled = true
+		chain.Seal()
+		ahead := clienttest.New(nil)
+		ahead.Skew = 5 * time.Minute
+		ahead.Seal()
+		liar, honest := chain.Gateway(nil), chain.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			if wait.For(request.Context(), objectWithin) {
+				ahead.ServeHTTP(w, request)
+			}
+			return true
+		})
+		remove := func(gateways ...string) error {
+			return in.putIfClockIsRight(t.Context(), chain.HTTP(), &network{gateways, chain.Genesis}, listOf("%s", dev(1)).removals())
+		}
+		require.ErrorIs(t, remove(honest.URL), errSlowClock)
+		require.Error(t, remove(liar.URL, honest.URL), "the slow clock was believed")
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -39,16 +40,22 @@ func (list List) AddTo(dir string) error {
 	if list.sameHolders && (inbox{vfs.Default, dir}).hasOlderNotifier() {
 		return errors.New("the notifier is of an earlier release, which would not mend a url, or is still starting; restart it on this one, and try again")
 	}
-	return putInto(dir, list.additions())
+	return list.putInto(dir, list.additions())
 }
 
 // RemoveFrom undoes AddTo. Webhooks that the accounts are still owed wait until they are added again.
-func (list List) RemoveFrom(dir string) error { return putInto(dir, list.removals()) }
+func (list List) RemoveFrom(dir string) error { return list.putInto(dir, list.removals()) }
 
-func putInto(dir string, change *pebble.Batch) error {
+// Asking has a network's gateways check the clock, if the folder's notifier has noted none.
+func (list List) Asking(config client.Config) List {
+	list.fallback = &network{config.Gateways, config.Genesis}
+	return list
+}
+
+func (list List) putInto(dir string, change *pebble.Batch) error {
 	ctx, cancel := context.WithTimeout(context.Background(), askClockFor)
 	defer cancel()
-	return inbox{vfs.Default, dir}.putIfClockIsRight(ctx, nil, change)
+	return inbox{vfs.Default, dir}.putIfClockIsRight(ctx, nil, list.fallback, change)
 }
 
 func (list List) additions() *pebble.Batch {

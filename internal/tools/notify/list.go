@@ -25,7 +25,8 @@ type List struct {
 	cannotAdd   error // though they can be removed
 	sameHolders bool
 	// unended is a bare address at the very end of the file, whose ref and url may have been cut off.
-	unended *ledger.Key
+	unended  *ledger.Key
+	fallback *network
 }
 
 var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that tells a mended url from a new holder's; " +

@@ -3,6 +3,7 @@ package notify
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
 )
 
 // redate makes the last change one that was put so long from now.
@@ -131,7 +133,12 @@ func TestARowWithAURLAndNoRefCanBeRemovedButNotAdded(t *testing.T) {
 	list, dir := listOf("%s\n%s,,https://shop.example/hooks", dev(1), dev(2)), t.TempDir()
 	require.ErrorContains(t, list.AddTo(dir), "line 2: a row with a url needs a ref")
 	require.False(t, HasFolder(dir))
-	require.NoError(t, list.RemoveFrom(dir))
+	chain := clienttest.New(nil)
+	chain.Seal()
+	gateway := httptest.NewServer(chain)
+	defer gateway.Close()
+	list = list.Asking(client.Config{Gateways: []string{gateway.URL}, Genesis: chain.Genesis})
+	require.Eventually(t, func() bool { return list.RemoveFrom(dir) == nil }, time.Minute, time.Millisecond) // a busy machine may miss the 5 s
 	require.NoError(t, listOf("%s\n%s,bo,https://shop.example/hooks", dev(1), dev(2)).AddTo(dir))
 }
 

@@ -85,7 +85,9 @@ func (in inbox) peek(read func(*queue) error) error {
 	}
 	for range maxPeeks {
 		before, err := files()
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		db, failure := pebble.Open(in.dir, &pebble.Options{
