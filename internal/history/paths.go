@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/history/index"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -152,11 +154,15 @@ type historyPathCache [1024]atomic.Pointer[cachedPath]
 
 // HistoryPath is proveHistory, through a cache.
 func (r *Reader) HistoryPath(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	return r.historyPath(r.older, height, inHeaderAt)
+}
+
+func (r *Reader) historyPath(older olderBlocks, height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	slot := &r.historyPaths[height%uint64(len(r.historyPaths))]
 	if p := slot.Load(); p != nil && p.height == height && p.inHeaderAt == inHeaderAt {
 		return p.path, nil
 	}
-	path, err := r.proveHistory(height, inHeaderAt)
+	path, err := r.proveHistory(older, height, inHeaderAt)
 	if err == nil {
 		slot.Store(&cachedPath{height, inHeaderAt, path})
 	}
@@ -166,9 +172,12 @@ func (r *Reader) HistoryPath(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 // HistoryPathFromAnyone is HistoryPath, but borrows a path that this gateway's own archive cannot give. Wallets need one from
 // their last final block, however old, before they call a new payment final. Lend must not use it, or two keepers would ask each other.
 func (r *Reader) HistoryPathFromAnyone(height, inHeaderAt uint64) ([]ledger.Hash, error) {
-	path, err := r.HistoryPath(height, inHeaderAt)
-	if err == nil || r.others == nil {
-		return path, err
+	if r.others == nil {
+		return r.HistoryPath(height, inHeaderAt)
+	}
+	path, err := r.historyPath(hedged{r.older, r.others}, height, inHeaderAt)
+	if err == nil {
+		return path, nil
 	}
 	lent, unlent := fromArchive(r, height, func(ctx context.Context) ([]ledger.Hash, error) {
 		ctx, cancel := context.WithTimeout(ctx, BucketPatience/2) // so that the wallet still hears the refusal in time
@@ -181,14 +190,46 @@ func (r *Reader) HistoryPathFromAnyone(height, inHeaderAt uint64) ([]ledger.Hash
 	return lent, nil
 }
 
+// hedgeAfter is how long a keeper's own bucket has for a path, before the other keepers are asked too.
+const hedgeAfter = BucketPatience / 4
+
+// A hedged archive borrows a path for which its bucket is slow, since one that hangs would use up all of a request's time.
+type hedged struct {
+	olderBlocks
+	others *borrowed
+}
+
+func (h hedged) ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var lent []ledger.Hash
+	var borrowing sync.WaitGroup
+	borrowing.Go(func() {
+		if !wait.For(ctx, hedgeAfter) {
+			return
+		}
+		if path, err := h.others.ProveHistory(ctx, height, inHeaderAt); err == nil {
+			lent = path
+			cancel()
+		}
+	})
+	path, err := h.olderBlocks.ProveHistory(ctx, height, inHeaderAt)
+	cancel()
+	borrowing.Wait()
+	if lent != nil {
+		return lent, nil
+	}
+	return path, err
+}
+
 // proveHistory returns the path from a block to the history root in a later header.
-func (r *Reader) proveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+func (r *Reader) proveHistory(older olderBlocks, height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	path, err := r.chain.ProveHistory(height, inHeaderAt)
 	// A block a little above the archive may have been fetched after the heads around it were skipped.
 	const aboveBlocks = 1 << 14
-	if err != nil && r.older != nil && height <= r.archivedThrough()+aboveBlocks {
+	if err != nil && older != nil && height <= r.archivedThrough()+aboveBlocks {
 		return fromArchive(r, height, func(ctx context.Context) ([]ledger.Hash, error) {
-			return r.older.ProveHistory(ctx, height, inHeaderAt)
+			return older.ProveHistory(ctx, height, inHeaderAt)
 		})
 	}
 	return path, err
