@@ -59,6 +59,8 @@ type Checkup struct {
 	// CheckingBucket says that a gateway has yet to find out whether its bucket is whole.
 	CheckingBucket bool              `json:"checking_bucket,omitempty"`
 	Blocks         catchup.Soundness `json:"blocks,omitzero"`
+	// LacksBalances says that a gateway's config names a file of opening balances, and that the file is missing or unsound.
+	LacksBalances bool `json:"lacks_balances,omitempty"`
 
 	Signers   []rollcall.Member `json:"signers"`
 	Producers []rollcall.Member `json:"producers"`
@@ -100,8 +102,9 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	_, dropsLog := s.spool.Dropped()
 	var disk node.DiskOutlook
 	var shortages []string
+	var lacksBalances bool
 	if own.Stalled() != standing.DiskHung { // these read the disk, and the doctor must hear that it hangs
-		disk, shortages = n.DiskOutlook(), s.shortageList()
+		disk, shortages, lacksBalances = n.DiskOutlook(), s.shortageList(), s.lacksBalances()
 	}
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Data: s.config.Data, Condition: own.Condition,
@@ -110,7 +113,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		FailedTurns: n.FailedTurns(), Standing: n.Chain().Tip().Settings.Standing,
 		Complaints: slices.DeleteFunc(n.FailedTurns(), func(f blame.Failure) bool { return len(f.Gateways) == 0 }),
-		Unready:    own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages,
+		Unready:    own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages, LacksBalances: lacksBalances,
 		BaseError: textOf(n.Base().Failing()), BaseAge: n.Base().TipAge(),
 		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx), UnheardGateway: unheardGateway(own.View, n.Chain().Tip().Settings.Gateways),
 		Disk: disk, CheckingBucket: checking, Blocks: n.Soundness(), Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,

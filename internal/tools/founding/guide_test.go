@@ -106,6 +106,9 @@ func TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms(t *testing.T) {
 	require.Contains(t, ana.follow("On every machine that has the CSV."), descriptor.Key.String())
 	ana.signal(syscall.SIGTERM)
 	ana.start()
+	for _, m := range n.gateways {
+		n.giveMissedBalances(m)
+	}
 	for _, m := range n.nodes() {
 		m.hears(true, "Nobody is missing")
 	}
@@ -122,6 +125,12 @@ func TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms(t *testing.T) {
 	refused, err = ana.try(`sed -i.old 's/tallyport/other/' "$DIR/genesis.json"` + "\n" + step(t, "Start the node."))
 	require.Error(t, err)
 	require.Contains(t, refused, "check the setting genesis")
+}
+
+// giveMissedBalances waits until a running gateway lacks nothing but balances.bin, and gives it that file.
+func (n *network) giveMissedBalances(gateway *machine) {
+	gateway.hears(false, "Blocks are flowing, but this gateway cannot prove the opening balances")
+	send(gateway.t, n.founder.path("network", "balances.bin"), gateway.file("balances.bin"))
 }
 
 // requireQuiet lets the log say only what a test machine that is too busy would make true.

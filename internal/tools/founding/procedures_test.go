@@ -79,6 +79,9 @@ func TestANetworkFoundedByHandLosesNothingWhenEveryDiskIsReplacedAsTheGuideSays(
 			m.run(`mkdir history; touch history/quillway-history`)
 		}
 		m.start()
+		if slices.Contains(n.gateways, m) {
+			n.giveMissedBalances(m)
+		}
 		m.hears(true)
 		require.Regexp(t, fmt.Sprintf(`\b%d\b`, 507+250*i), n.pay(n.gateways[i%2]))
 	}
