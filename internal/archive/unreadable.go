@@ -186,8 +186,8 @@ func (a *Archive) servesRange(ctx context.Context, offset, length int64) bool {
 	if offset+length > maxProbeBytes {
 		return false
 	}
-	probe := make([]byte, offset+length)
-	_, _ = rand.Read(probe) // so that no compression makes it quicker than a real object
+	probe := make([]byte, max(offset, 0)+length) // a negative offset counts from the end
+	_, _ = rand.Read(probe)                      // so that no compression makes it quicker than a real object
 	if a.bucket.Put(ctx, probeObject, probe) != nil {
 		return false
 	}

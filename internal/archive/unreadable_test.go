@@ -103,6 +103,21 @@ func TestAnObjectOnWhichAServerHangsForEverIsMended(t *testing.T) {
 	t.Run("the newest manifest, at a restart", func(t *testing.T) { restartWithBadManifest(t, errHangs, 15*time.Minute) })
 }
 
+// The census reads only the end of such a file.
+func TestAFileForSQLOnWhichAServerHangsIsMendedThoughOnlyItsEndWasRead(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := &checkingServer{testBucket: newBucket()}
+		x := tell(fanOut, 42).open(t, in, "a").settle().emptied().settle()
+		name := in.named("transfers/")[0]
+		in.bad.Store(name, errHangs)
+		require.ErrorIs(t, x.drain((&census{Archive: x.Archive}).step), context.DeadlineExceeded)
+		x.examineFor(10 * time.Minute)
+		x.repair(noPeers{})
+		_, bad := in.bad.Load(name)
+		require.False(t, bad, "it was not written again")
+	})
+}
+
 // A hangingFile keeps every read of one object for good, until that is replaced.
 type hangingFile struct {
 	*testBucket

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 )
@@ -14,8 +15,9 @@ const (
 	// maxAlike requests of one kind are made at a time. The rest wait without a thread.
 	maxAlike = 16
 	// firstPause is how long a hung request is not repeated. It may never return, though its disk has been mounted again.
-	// Each repeat makes the pause four times as long.
-	firstPause = 5 * time.Minute
+	// Each repeat makes the pause pauseGrowth times as long.
+	firstPause  = 45 * time.Second
+	pauseGrowth = 5
 	// Without its name a gateway is not ready, and vouches for nothing. So that is asked for again after namePause, or after
 	// the time that it has hung over namePauseDivisor, if that is longer. A month's hang then keeps about a hundred threads.
 	namePause        = 5 * time.Second
@@ -44,7 +46,7 @@ func (k kind) pause(last, hungFor time.Duration) time.Duration {
 	if k.name == NameObject {
 		return max(namePause, hungFor/namePauseDivisor)
 	}
-	return max(firstPause, 4*last)
+	return max(firstPause, pauseGrowth*last)
 }
 
 // A lane has the requests of one kind.
@@ -80,7 +82,7 @@ func (all *lanes) enter(ctx context.Context, k kind, overdue, done <-chan struct
 		case <-done:
 			<-l.slots
 			if k.name == NameObject && all.hungFor(k) > 0 {
-				all.forget(k) // that hang is over, and must not lengthen the pauses of the next
+				all.forgetHung() // the mount is back, and that hang must not lengthen the pauses of the next
 			}
 		case <-overdue:
 			all.countHung(k, l, 1)
@@ -151,4 +153,11 @@ func (all *lanes) forget(k kind) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(all.inUse, k)
+}
+
+// forgetHung ends every pause. What still hangs goes on counting towards the bounds.
+func (all *lanes) forgetHung() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.inUse, func(_ kind, l *lane) bool { return l.hung > 0 })
 }
