@@ -502,6 +502,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [runbooks-6](bug-72e50e95-runbooks-6.md) | Nothing warned of a gateway with no opening balances. |
 | [sealing-in-vain](bug-72e50e95-sealing-in-vain.md) | A gateway sealed the same segments four times a second, and threw them away. |
 | [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
+| [A hung file for SQL](bug-72e50e95-hung-table.md) | A file for SQL on which a server hung was not written again. |
+| [A test that raced](bug-72e50e95-sound-part-test.md) | A test of a half-readable object failed by chance. |
 | [changes-1](bug-72e50e95-changes-1.md) | A base role's config that followed the guide stopped it after an upgrade. |
 | [changes-2](bug-72e50e95-changes-2.md) | With `--without-base`, the last balances left out a final payment. |
 | [changes-3](bug-72e50e95-changes-3.md) | Open: final receipts can stop verifying after the base role's clock was long ahead. |

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -254,19 +253,6 @@ func (a *Archive) forgetInBlank(it item) {
 		}
 	})
 }
-
-// checkBlank fails if the disk has transfers in a segment of the blank, since they may be the last copy.
-func (a *Archive) checkBlank(segment uint64) error {
-	for height := segment * SegmentBlocks; height < (segment+1)*SegmentBlocks; height++ {
-		if block, err := a.chain.Block(height); err == nil && block.Count > 0 || errors.Is(err, chain.ErrUnread) {
-			return fmt.Errorf("block %d cannot be archived without the heads before it; to give it up, stop this gateway, and move its "+
-				"file out of bodies: %w", height, errKeptOnDisk)
-		}
-	}
-	return nil
-}
-
-var errKeptOnDisk = errors.New("no later block leaves the disk")
 
 // A digger looks for the heads of the blank's last segment, and gives that to the repairer.
 type digger struct {

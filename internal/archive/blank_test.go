@@ -134,19 +134,6 @@ func TestSegmentsThatWereCheckedBeforeABlankAreStillServed(t *testing.T) {
 	})
 }
 
-func TestTransfersInABlankDoNotLeaveTheDisk(t *testing.T) {
-	far(t, func(t *testing.T) {
-		x := tell(9, 3).afterLoss(t, newBucket(), 0, chain.Span{First: 1, Last: oldestHead - 1})
-		x.disk.first.Store(oldestHead - 9)
-		x.disk.firstHead.Store(oldestHead - 9)
-		x.run(noPeers{})
-		time.Sleep(5 * time.Minute)
-		require.Equal(t, x.disk.last(), x.Through())
-		require.Zero(t, x.disk.released.Load())
-		require.Contains(t, x.config.Alarms.List()[0].Detail, "cannot be archived")
-	})
-}
-
 func TestAKeeperThatSkippedFarPastABlankProvesTheBlocksInBetween(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s := tell(10, 3)

@@ -19,6 +19,7 @@ package archive
 //	listed                            one byte, by which a listed gateway claims a bucket, which may have no manifest yet
 //	shares-KEY                        one byte: that unlisted gateway has seen a listed one use the bucket (tenant.go)
 //	blank-KEY                         that gateway's signed note of where its archive goes on after lost heads (blank.go)
+//	strays/HEIGHT-HASH                a whole block that was on the disk among lost heads; the hash is the block's (strays.go)
 //	probe                             random bytes, written only to learn whether a server that fails to read an object works otherwise
 //
 // Lists and integers are as in docs/reference/formats.md.

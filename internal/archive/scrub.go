@@ -102,7 +102,7 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 
 func (s *scrubber) checkLeaving(ctx context.Context, it item) error {
 	if s.catalog.Load().inBlank(it.first) {
-		return s.checkBlank(it.first)
+		return s.saveStrays(ctx, it.first)
 	}
 	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
 	if err == nil {
