@@ -36,11 +36,9 @@ Empty filters, a number in a batch, and the token of a refused stream had been m
 | Once in 30 runs, a gateway refused connections after a pause. | It was not a crash in 84 pauses of 3 to 36 s on real processes, each with 20 payments sent again as it woke. Gateways did end, of SIGHUP, when the script ran on after its shell had gone. The kernel sends that to an orphaned process group with a stopped member. That fits the report, whose log was lost. |
 | Once, btcd counted five confirmations for a final anchor, in the middle of a reorg. | It was not tried again. |
 
-## Open: a gateway that is cut off takes its own token
+## A gateway that was cut off took its own token
 
-[It refuses](bug-72e50e95-core-1.md) a status below `final` to a client with no token. But most of its replies give a token, with which that client gets the status, marked only by `Quillway-Stale`. It takes a working base node, since a blind gateway refuses anyway. `TestAGatewayThatIsCutOffGivesANewClientNoTokenThatBuysAnOldStatus` is expected to fail.
-
-Two fixes were built: to give a new client no token, and to give it one that stops at the final height. With either, an older gateway takes the token, which `TestANewClientGetsNoTokenThatBuysAnOldBalance` caught. To refuse whatever the token would take new receipts from every wallet when the signers are down, which D81 promises. A fix needs a mark in the token, which every client must carry on.
+That lead is [fixed](bug-72e50e95-own-token.md).
 
 ## A rival's anchor passed for final
 

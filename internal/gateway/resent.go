@@ -19,7 +19,7 @@ func (req *request) mayHaveShownMore(l *lookup) bool {
 }
 
 // tokenSuffices is false with no token, and at a gateway that is not reading the base chain, which may have given that token itself.
-func (req *request) tokenSuffices() bool { return req.hasToken && !req.standing().Blind }
+func (req *request) tokenSuffices() bool { return req.tokenCounts() && !req.standing().Blind }
 
 // awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if signers show it
 // to have a higher status, if its status may have risen during a cut, or if it would be pending while they have blocks that the
@@ -38,7 +38,7 @@ func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	}
 	// That a transfer is pending speaks of the present. Fewer signers than a quorum may lack a certificate that others have shown.
 	pending := !req.hasToken && !req.now().cutOff && slices.ContainsFunc(lookups, (*lookup).open)
-	heard := req.awaitVerdict(standing.Need{Present: pending, HasToken: req.hasToken}, longest, 0) == standing.Met
+	heard := req.awaitVerdict(standing.Need{Present: pending, HasToken: req.tokenCounts()}, longest, 0) == standing.Met
 
 	// A lost base node must not hold up a new payment, so only a transfer that has a higher status elsewhere waits for that.
 	givesUp := time.Now().Add(req.longestSilence)

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -328,21 +327,36 @@ func TestTheStatusTellsALostBaseNodeFromAnOutageOfSigners(t *testing.T) {
 
 func TestAGatewayThatIsCutOffGivesANewClientNoTokenThatBuysAnOldStatus(t *testing.T) {
 	t.Parallel()
-	const symptom = "its own token lifted its refusal"
-	if knownbug.Expect(t, symptom) {
-		return
-	}
-	s := newWorld(t).open()
-	paid := s.pay(0, 1, 0)
-	s.seal(paid)
-	earlier := s.settle().about(paid, "").seen
+	w := newWorld(t)
+	s, other, paid := w.open(), w.open(), w.pay(0, 1, 0)
+	w.seal(paid)
+	tokens := []string{s.settle().about(paid, "").seen}
 	s.isolate(true)
-	for _, reply := range []answer{s.get("/healthz"), s.get("/v1/blocks/soon"), s.send(s.pay(2, 1, 0), "")} {
-		require.Equal(t, api.CodeBehind, s.about(paid, "", reply.seen).Code, symptom)
+	for _, reply := range []answer{s.get("/healthz"), s.get("/v1/blocks/soon"), s.send(w.pay(2, 1, 0), ""), s.get(allowingStale("/v1/status"))} {
+		tokens = append(tokens, reply.seen)
 	}
-	for _, seen := range []string{earlier, s.get(allowingStale("/v1/status")).seen} {
-		require.Empty(t, s.about(paid, "", seen).Code)
+	eachAnswer := func(check func(what string, got answer)) {
+		for _, seen := range tokens {
+			for _, path := range []string{
+				"/v1/blocks/1", "/v1/transfers/" + w.id(paid), "/v1/transfers/" + w.id(paid) + "/receipt",
+				"/v1/accounts/" + key(1).String() + "/transfers?to_height=1",
+			} {
+				check(path, s.get(path, seen))
+			}
+			check("sent again", s.send(paid, "", seen))
+		}
 	}
+	eachAnswer(func(what string, got answer) {
+		require.Empty(t, got.Code, "%s: no anchor has landed, so the status is right", what)
+	})
+
+	s.cutOff()
+	w.seal()
+	w.anchor(ledger.FinalDepth)
+	require.Equal(t, api.Final, as[api.Transfer](other.settle().about(paid, "")).Status)
+	s.eventually(func() bool { return s.now().view.HasAnchorAbove(1) })
+	eachAnswer(func(what string, got answer) { require.Equal(t, api.CodeBehind, got.Code, what) })
+	require.Empty(t, s.get(allowingStale("/v1/blocks/1"), tokens[0]).Code)
 }
 
 func TestAWaitForAnIDStillPrefersToWaitForTheSigners(t *testing.T) {

@@ -10,13 +10,14 @@ import (
 
 // requireOnlyThePast checks a gateway that no quorum can vouch for. It must refuse to speak of the present, unless it is
 // asked for an old answer, and must still serve its blocks. Only if it is cut off may it keep one from a new client, since the
-// block's status may then have risen.
+// block's status may then have risen. To keep one from a client with a token, it must also have fallen behind the base chain.
 func (r *Run) requireOnlyThePast(gateway string) {
 	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
 	var shown struct {
 		Height uint64
 		CutOff bool `json:"cut_off"`
+		Base   struct{ Hash string }
 	}
 	for _, path := range []string{"/v1/accounts/" + ledger.KeyOf(ledger.DevKey(0)).String(), "/v1/status"} {
 		r.Must(web.Call(ctx, gateway+path+"?allow_stale=true", nil, &shown))
@@ -28,7 +29,12 @@ func (r *Run) requireOnlyThePast(gateway string) {
 	block, wasCutOff := fmt.Sprint(gateway, "/v1/blocks/", shown.Height), shown.CutOff
 	r.Must(web.Call(ctx, block+"?allow_stale=true", nil, &shown))
 	_, err := web.Fetch(ctx, block, nil, fmt.Sprintf("%016x-", shown.Height))
-	r.Must(err)
+	if err != nil {
+		r.Must(web.Call(ctx, gateway+"/v1/status?allow_stale=true", nil, &shown))
+		baseTip, tipErr := r.Net.BaseTip(ctx)
+		r.Must(tipErr)
+		r.Require(web.IsBehind(err) && shown.CutOff && shown.Base.Hash != baseTip.String(), "%s was refused with a token, though its status cannot have risen: %v", block, err)
+	}
 	_, err = web.Fetch(ctx, block, nil)
 	r.Must(web.Call(ctx, gateway+"/v1/status?allow_stale=true", nil, &shown))
 	r.Require(err == nil || web.IsBehind(err) && (wasCutOff || shown.CutOff), "%s was refused, though its gateway is not cut off: %v", block, err)
