@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"runtime"
 
@@ -9,21 +10,26 @@ import (
 )
 
 // LastAccounts is for a chain that is not running, and that will only be closed afterwards. It calls use with the accounts
-// after the tip, or after next if that is not nil. It executes that held block in memory alone.
-func (c *Chain) LastAccounts(next *ledger.Block, use func(*accounts.State) error) error {
+// after the tip and the blocks in next, which it checks and executes in memory alone. The caller has checked the signatures
+// of their transfers.
+func (c *Chain) LastAccounts(next []*ledger.Block, use func(*accounts.State) error) error {
 	defer runtime.KeepAlive(c) // whose end frees the accounts
 	v := c.view.Load()
 	if v.missing {
 		return errors.New("this node's disk has no sound copy of the accounts")
 	}
-	if next != nil {
-		held := c.findHeld(v, next.Hash())
-		if held == nil {
-			return ErrStale
-		}
-		if err := v.state.Commit(held.draft, nil); err != nil {
+	for _, b := range next {
+		if err := cmp.Or(c.CheckRules(v.tip), v.checkShape(b)); err != nil {
 			return err
 		}
+		draft, err := v.check(b, nil, b.MatchesRoot)
+		if err != nil {
+			return err
+		}
+		if err := v.state.Commit(draft, nil); err != nil {
+			return err
+		}
+		v = &tipView{headState: v.after(ledger.Signed{Head: b.Head}), state: v.state}
 	}
 	return use(v.state)
 }

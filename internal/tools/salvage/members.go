@@ -28,8 +28,10 @@ type members []member
 func (d *disk) members() (all members) {
 	tip := d.Chain.Tip()
 	all.add(tip.Signers, tip.Settings)
-	if d.signed != nil && d.signed.Switch != nil {
-		all.add(d.signed.Switch.Signers, d.signed.Switch.Settings)
+	for _, block := range d.signed {
+		if block.Switch != nil {
+			all.add(block.Switch.Signers, block.Switch.Settings)
+		}
 	}
 	return all
 }

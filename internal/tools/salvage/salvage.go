@@ -44,13 +44,12 @@ func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Wri
 	if err := d.checkCertificate(); err != nil {
 		return nil, err
 	}
-	var next *ledger.Block
-	if books.Height > tip.Height {
-		if next = d.signed; next.Switch != nil {
-			books.Settings = next.Switch.Settings
+	for _, block := range d.signed {
+		if block.Switch != nil {
+			books.Settings = block.Switch.Settings
 		}
 	}
-	return books.Settings, node.Chain.LastAccounts(next, func(state *accounts.State) error {
+	return books.Settings, node.Chain.LastAccounts(d.signed, func(state *accounts.State) error {
 		books.Accounts = state
 		return books.Write(out)
 	})
@@ -74,10 +73,14 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 		certified = max(certified, t.CertifiedHeight)
 	}
 	reach := func(t Tip) uint64 {
-		if t.HoldsSigned || t.Height > 0 && carrier(tips, t.Height+1) != nil {
-			return t.Height + 1
+		height := t.Height
+		if t.HoldsSigned {
+			height++
 		}
-		return t.Height
+		for t.Height > 0 && carrier(tips, height+1) != nil {
+			height++
+		}
+		return height
 	}
 	best := d.tip
 	for _, t := range tips {
@@ -124,7 +127,7 @@ func (d *disk) checkOneChain(all members, tips []Tip) error {
 		case ours != t.Hash:
 			return fmt.Errorf("%s has another block %d than this node; %s", all.of(t), t.Height, advice)
 		}
-		if d.signed != nil && t.SignedHeight == d.signed.Height && t.SignedHash != d.signed.Hash() {
+		if slices.ContainsFunc(d.signed, func(b *ledger.Block) bool { return t.SignedHeight == b.Height && t.SignedHash != b.Hash() }) {
 			return fmt.Errorf("%s has signed another block %d than this node; %s", all.of(t), t.SignedHeight, advice)
 		}
 	}

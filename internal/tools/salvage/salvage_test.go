@@ -349,7 +349,7 @@ func TestABlockThatIsOnlyInASignersVotesIsCounted(t *testing.T) {
 	onlyVotes := r.survivor(bo, 0).havingSigned(8)
 	require.NoError(t, locked.Open(vfs.Default, onlyVotes.config.Votes, nil).Keep(r.Blocks[8]))
 	require.NoError(t, os.RemoveAll(onlyVotes.config.Data))
-	newest, behind := r.survivor(gateway, 7), r.survivor(ana, 6).holding(7).havingSigned(7)
+	newest, behind := r.survivor(gateway, 7), r.survivor(ana, 5).holding(6).havingSigned(6)
 	survey := Survey{Tips: tips(onlyVotes, newest, behind), Lost: []string{producer}}
 	behind.refuses("Run this command there", survey)
 	r.post(r.Anchor(8))
@@ -384,4 +384,30 @@ func TestABlockThatOnlyAProducerHoldsIsCountedIfAVoteOrAnAnchorNamesIt(t *testin
 	signer := r.survivor(ana, 7)
 	holder.writes(8, Survey{Tips: tips(signer), Lost: lost})
 	signer.refuses("Run this command there", Survey{Tips: tips(holder), Lost: lost})
+}
+
+func TestEveryBlockThatIsOnlyInSignersVotesIsCounted(t *testing.T) {
+	r := newRuin(t)
+	onlyVotes := func(r *ruin, name string, height uint64) survivor {
+		s := r.survivor(name, 0).havingSigned(height)
+		require.NoError(t, locked.Open(vfs.Default, s.config.Votes, nil).Keep(r.Blocks[height]))
+		require.NoError(t, os.RemoveAll(s.config.Data))
+		return s
+	}
+	survey := Survey{Tips: tips(onlyVotes(r, bo, 9), onlyVotes(r, ana, 8)), Lost: []string{producer}}
+	newest := r.survivor(gateway, 7)
+	newest.writes(9, survey)
+	r.survivor(ana, 7).holding(8).havingSigned(8).writes(9, Survey{Tips: survey.Tips[:1], Lost: []string{producer, gateway}})
+	r.post(r.Anchor(9))
+	newest.writes(9, survey)
+
+	forged := *r.Blocks[9]
+	forged.StateRoot[0]++
+	survey.Tips[0].SignedHash, survey.Tips[0].SignedBlock, survey.GiveUpAfter = forged.Hash(), codec.Encode(&forged), 9
+	newest.refuses("state root is wrong", survey)
+
+	rival := *r
+	rival.Story = r.Branch(7).Grow(9)
+	survey.Tips[0] = tips(onlyVotes(&rival, bo, 9))[0]
+	newest.refuses("block 9", survey)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // A Tip is what one stopped node's disk says about the end of the chain. Its file form is JSON. It is not signed, since
-// a false one can only cause a refusal, hide what its own node knows, or add one valid block of transfers that their payers signed.
+// a false one can only cause a refusal, hide what its own node knows, or add valid blocks of transfers that their payers signed.
 type Tip struct {
 	ChainID ledger.Hash  `json:"chain_id"`
 	Role    service.Role `json:"role"`
@@ -60,7 +60,7 @@ func (t Tip) Bytes() []byte {
 type disk struct {
 	*service.Stopped
 	tip        Tip
-	signed     *ledger.Block // the one after the tip, if some signer has signed it
+	signed     []*ledger.Block // those after the tip, each of which some signer has signed
 	anchors    *finality.View
 	allAnchors bool // none is left that could not be matched with the chain
 }
@@ -82,58 +82,72 @@ func carrier(tips []Tip, height uint64) *Tip {
 	return nil
 }
 
-// findNext looks for a signed block that follows the disk's last: on the disk, in its votes, and then in other tips.
-func (d *disk) findNext(others []Tip) error {
-	for _, t := range append([]Tip{d.tip}, others...) {
-		if d.signed = d.Chain.Held(t.SignedHash); d.signed != nil {
-			d.tip.HoldsSigned = true
-			return nil
-		}
+// findSigned looks for the signed blocks that follow the disk's last: the first on the disk, and then all in the tips.
+func (d *disk) findSigned(others []Tip) (err error) {
+	if d.anchors, d.allAnchors, err = d.JudgeAnchors(nil); err != nil {
+		return err
 	}
-	if d.tip.SignedHeight > d.tip.Height {
+	if held := d.findHeld(others); held != nil {
+		d.signed, d.tip.HoldsSigned = append(d.signed, held), true
+	}
+	if d.tip.SignedHeight > d.end() {
 		if block := d.SignedCopy(); block != nil {
 			d.tip.SignedBlock = codec.Encode(block)
 		}
 	}
-	if from := carrier(append([]Tip{d.tip}, others...), d.tip.Height+1); from != nil && !d.Chain.NeedsSnapshot() {
-		if err := d.hold(from); err != nil {
+	tips := append([]Tip{d.tip}, others...)
+	for from := carrier(tips, d.end()+1); from != nil && !d.Chain.NeedsSnapshot(); from = carrier(tips, d.end()+1) {
+		block, err := from.block(d.tip.ChainID)
+		if err != nil {
 			return fmt.Errorf("the block in the tip of signer %s: %w", from.Node.Short(), err)
 		}
+		d.signed = append(d.signed, block)
 	}
 	return nil
 }
 
-// hold checks a tip's block as a signer would, since anybody may have written that file.
-func (d *disk) hold(from *Tip) error {
-	block := new(ledger.Block)
-	if codec.Decode(from.SignedBlock, block) != nil || block.Hash() != from.SignedHash {
-		return errors.New("it is not the one that it signed; make that tip again")
-	}
-	for _, t := range block.Transfers {
-		if !t.Verify(d.tip.ChainID) {
-			return errors.New("it has a transfer that its payer did not sign")
-		}
-	}
-	d.signed = block
-	return d.Chain.Hold(block, nil)
-}
+// end is the height of the last block that has been found.
+func (d *disk) end() uint64 { return d.tip.Height + uint64(len(d.signed)) }
 
-// judgeAnchors also finds a block that the disk holds, and whose only certificate is in an anchor.
-func (d *disk) judgeAnchors() (err error) {
-	if d.signed != nil {
-		d.anchors, d.allAnchors, err = d.JudgeAnchors([]ledger.Head{d.signed.Head})
-		return err
-	}
-	if d.anchors, d.allAnchors, err = d.JudgeAnchors(nil); err != nil {
-		return err
+// findHeld returns the block after the disk's last, if the disk holds one that a signer's votes or an anchor names.
+func (d *disk) findHeld(others []Tip) *ledger.Block {
+	for _, t := range append([]Tip{d.tip}, others...) {
+		if held := d.Chain.Held(t.SignedHash); held != nil {
+			return held
+		}
 	}
 	for _, want := range d.anchors.Wanted {
-		if d.signed = d.Chain.Held(want.Hash); d.signed != nil {
-			d.tip.HoldsSigned = true
-			return d.judgeAnchors()
+		if held := d.Chain.Held(want.Hash); held != nil {
+			return held
 		}
 	}
 	return nil
+}
+
+// block checks the signatures in a tip's block, since anybody may have written that file. The chain checks the rest as it executes it.
+func (t *Tip) block(chainID ledger.Hash) (*ledger.Block, error) {
+	block := new(ledger.Block)
+	if codec.Decode(t.SignedBlock, block) != nil || block.Hash() != t.SignedHash {
+		return nil, errors.New("it is not the one that it signed; make that tip again")
+	}
+	for _, transfer := range block.Transfers {
+		if !transfer.Verify(chainID) {
+			return nil, errors.New("it has a transfer that its payer did not sign")
+		}
+	}
+	return block, nil
+}
+
+// judgeSigned judges the anchors again, since they may name blocks that have been found.
+func (d *disk) judgeSigned() (err error) {
+	var heads []ledger.Head
+	for _, block := range d.signed {
+		heads = append(heads, block.Head)
+	}
+	if len(heads) > 0 {
+		d.anchors, d.allAnchors, err = d.JudgeAnchors(heads)
+	}
+	return err
 }
 
 func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, error) {
@@ -145,14 +159,14 @@ func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, e
 		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash,
 		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost, WentBack: node.WentBack,
 	}}
-	if err := d.findNext(others); err != nil {
+	if err := d.findSigned(others); err != nil {
 		return nil, err
 	}
 	reached, err := node.Chain.Reached()
 	if err != nil {
 		return nil, err
 	}
-	if err := d.judgeAnchors(); err != nil {
+	if err := d.judgeSigned(); err != nil {
 		return nil, err
 	}
 	anchored := sort.Search(math.MaxInt, func(height int) bool { return !d.anchors.HasAnchorAbove(uint64(height)) })
