@@ -12,13 +12,18 @@ func (b *Book) holdEarly(tip *ledger.Tip, change *ledger.Switch) bool {
 	if !tip.AwaitsOwnNotice(change) {
 		return false
 	}
+	b.holdUntilDue(change)
+	return true
+}
+
+// holdUntilDue keeps a change of a later epoch for offerEarly.
+func (b *Book) holdUntilDue(change *ledger.Switch) {
 	o := &offer{change: change, hash: change.Statement().Hash}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !slices.ContainsFunc(b.early, func(held *offer) bool { return held.hash == o.hash }) {
 		b.early = append(b.early[max(0, len(b.early)+1-MaxHeld):], o)
 	}
-	return true
 }
 
 // offerEarly offers the early changes whose time has come, and returns the rest.

@@ -28,6 +28,10 @@ func (b *Book) Keep(ctx context.Context) error {
 	var saved []*offer
 	changes := b.readOffers(path)
 	for i := range changes {
+		if changes[i].Epoch > b.Chain.Tip().NextEpochNumber()+1 { // it awaits its notice, or damage has set the chain back
+			b.holdUntilDue(&changes[i])
+			continue
+		}
 		if b.Offer(&changes[i]) != nil {
 			continue // another has cancelled it, or it is damaged
 		}
