@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestWithOneCoinNoAnchorReplacesOneThatABidHangsOn(t *testing.T) {
@@ -52,5 +53,38 @@ func TestAStrangersSmallCoinDoesNotStopBids(t *testing.T) {
 			mine("QWc bid", 5000)
 		}
 		require.Equal(t, paysForBids, firstBid == gift)
+	}
+}
+
+// newAnchoring returns a function that posts an anchor of some length from a wallet's only coin. It gives the rate that the anchor pays.
+func newAnchoring(t *testing.T, feeRate, most int64) func(bytes int) float64 {
+	key, funding := NewKey(), wire.OutPoint{Index: 7}
+	w := newWallet(nil, Config{Key: &key, FundedHeight: 1}, fees{most: most})
+	w.feeRate, w.settled[funding] = feeRate, coin{at: funding, satoshis: satoshisPerBitcoin}
+	worth := map[wire.OutPoint]int64{funding: satoshisPerBitcoin}
+	return func(bytes int) float64 {
+		output, err := base.OpOutput(append([]byte("QWa"), make([]byte, bytes)...), 0)
+		require.NoError(t, err)
+		tx, err := w.pay(output, "QWa")
+		require.NoError(t, err)
+		spent, change := tx.TxIn[0].PreviousOutPoint, tx.TxOut[1].Value
+		w.waiting[spent.String()], worth[wire.OutPoint{Hash: tx.TxHash(), Index: 1}] = tx, change
+		return float64(worth[spent]-change) / float64(vBytes(tx))
+	}
+}
+
+func TestALongerAnchorPaysAHigherRateThanTheOneThatItReplaces(t *testing.T) {
+	post := newAnchoring(t, 100, defaultMaxFeeRate)
+	require.Equal(t, []float64{100, 101, 102}, []float64{post(200), post(205), post(205)})
+}
+
+func TestNoAnchorPaysARateThatBitcoinCoreRefusesToSend(t *testing.T) {
+	const symptom = "Bitcoin Core would refuse it"
+	if knownbug.Expect(t, symptom) {
+		return
+	}
+	post := newAnchoring(t, 500, 500)
+	for range maxChained + 1 {
+		require.LessOrEqual(t, post(200), float64(highestFeeRate), symptom)
 	}
 }
