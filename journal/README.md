@@ -537,6 +537,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [chunks](bug-72e50e95-chunks.md) | Honest producers' chunks did not add up. |
 | [chain-5](bug-72e50e95-chain-5.md) | After dates were ahead, a receipt that was buried after its signers retired still verified. |
 | [chain-6](bug-72e50e95-chain-6.md) | A change never came if `submit` ended before its notice was signed. |
+| [no-counter](bug-72e50e95-no-counter.md) | A signer said nothing if its hypervisor kept no generation counter. |
 | [longer-anchor](bug-72e50e95-longer-anchor.md) | A longer anchor paid no higher a rate than the one that it replaced. |
 | [saved-offers](bug-72e50e95-saved-offers.md) | A node that had lost blocks forgot the change that it had saved. |
 | [blocks-in-votes](bug-72e50e95-blocks-in-votes.md) | The last balances took only one block from the signers' votes. |

@@ -24,6 +24,9 @@ func (l *loop) watchForResumption() (end func()) {
 		return func() {}
 	}
 	l.resumption = resume.NewDetector(device)
+	if !l.resumption.HasCounter() {
+		l.log.Warn("this hypervisor keeps no generation counter, so never resume a snapshot of this signer's memory: it may vote twice")
+	}
 	return func() { _ = device.Close() } // it was only read
 }
 

@@ -56,13 +56,24 @@ func (d *Detector) changed(next reading) bool {
 	return next.generation != last.generation || (next.gained-last.gained).Abs() > tolerance
 }
 
-// generation is 0 if the hypervisor keeps no counter, or it cannot be read.
+// HasCounter reports whether the hypervisor keeps a generation counter that can be read.
+func (d *Detector) HasCounter() bool {
+	_, kept := d.readCounter()
+	return kept
+}
+
+// generation is 0 if there is no counter.
 func (d *Detector) generation() uint64 {
+	generation, _ := d.readCounter()
+	return generation
+}
+
+func (d *Detector) readCounter() (generation uint64, kept bool) {
 	if d.vmclock == nil {
-		return 0
+		return 0, false
 	}
 	if n, _ := d.vmclock.ReadAt(d.page[:], 0); n < len(d.page) || binary.LittleEndian.Uint64(d.page[flagsOffset:])&hasGeneration == 0 {
-		return 0
+		return 0, false
 	}
-	return binary.LittleEndian.Uint64(d.page[generationOffset:])
+	return binary.LittleEndian.Uint64(d.page[generationOffset:]), true
 }
