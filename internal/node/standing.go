@@ -95,8 +95,11 @@ func (n *Node) gatewayFacts() standing.GatewayFacts {
 // A simulator that signs its tips has no peers to lose.
 func (n *Node) hasLostBase(tip *ledger.Tip) bool {
 	mayLag := n.base.MayLag() || tip.Settings.Additions().Simulator == ledger.Key{}
-	return n.base.Failing() != nil || time.Since(n.base.ReadAt()) > base.MaxTipWait+standing.MaxStaleness ||
-		mayLag && n.base.TipAge() > ledger.FinalDepth*tip.Genesis.BaseInterval()
+	return !n.baseAnswers() || mayLag && n.base.TipAge() > ledger.FinalDepth*tip.Genesis.BaseInterval()
+}
+
+func (n *Node) baseAnswers() bool {
+	return n.base.Failing() == nil && time.Since(n.base.ReadAt()) <= base.MaxTipWait+standing.MaxStaleness
 }
 
 func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {

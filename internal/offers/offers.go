@@ -10,7 +10,7 @@
 //   - a signer asks once more before it pledges, since the producer may be hostile.
 //
 // A switch that adds members waits in the same way until its notice is final: see ledger.NoticeRuleVersion.
-// One that changes the signers also waits while blocks are dated ahead.
+// One that changes the signers also waits while blocks are dated ahead of the signers' clocks, or the simulator's.
 //
 // A node checks each saved switch again when it starts, and ignores a damaged file.
 package offers
@@ -90,6 +90,8 @@ type Config struct {
 	Post      func(tenure.Event)    // to the rules
 	Redial    func()                // is called when ToAsk may have changed
 	Include   func(*ledger.Switch)  // gives a producer's builder the switch for its next block, or nil
+
+	SimulatorsTime func() (reached time.Time, known bool)
 }
 
 // New returns a Book with no offers. Keep loads those that were saved.
@@ -101,7 +103,7 @@ type Book struct {
 
 	mu       sync.Mutex
 	list     []*offer
-	early    []*offer    // see holdEarly
+	early    []*offer    // see holdUntilDue
 	included *offer      // at a producer: the one that its builder has
 	failedOn ledger.Hash // the tip on which its turn last ended while its builder had a switch that needs vouching
 	resumeAt time.Time   // if that one had failed before: until when it includes none that has failed

@@ -1,5 +1,5 @@
 #!/bin/bash
-# If all clocks are ahead at a change of signers, does verify take a receipt that became final only after its signers retired?
+# If all clocks are ahead at a change of signers, and the base role is down, does verify take a receipt that became final only after its signers retired?
 source "$(dirname "$0")/../lib.sh"
 source "$here/scene.sh"
 scene <<'PYTHON'
@@ -11,8 +11,8 @@ if not CONTROL:
     time.sleep(10)
 paid = net.pay(g, 1, seconds=90, wait='anchored')
 json.dump(http(f'{g.url}/v1/transfers/{paid["id"]}/receipt'), open(net.dir + '/r', 'w'))
-net.change('--remove', 'signer-4')
-status = http(f'{g.url}/v1/transfers/{paid["id"]}').get('status')
+net.base.kill(); net.change('--remove', 'signer-4'); net.base.start()
+status = http(f'{g.url}/v1/transfers/{paid["id"]}?allow_stale=true').get('status')
 status == 'anchored' or no_scene(f'at the switch it is {status}')
 h = g.height(); need(150, 'finality', lambda: g.state().get('final_height', 0) >= h)
 net.run('signers', 'export', '--out', 'list')
