@@ -6,3 +6,5 @@
 - **Fix:** The refusal stays, since a right answer comes first. The doctor now fails, and names the gateway.
 - **Test:** `make open-bugs BUG=nodes-3`, and `TestAGatewayThatRefusesStatusesForWantOfAnotherNamesIt`.
 - **Cost:** Operators must bring back the base chain or that gateway, or unlist it.
+
+**Why no rule can close it.** Take gateways A and B, where A and the signers hear neither B nor the base node. Either both have stopped, or both are beyond a cut, where B sees an anchor buried and says `final`. A gets the same messages in both cases, so if it answers in the first, it takes `final` back in the second. A farewell from B as it stops would not help, since B may start again beyond the cut.

@@ -44,7 +44,7 @@ The first try failed all the same, since the filler of gaps then fetched every s
 The links that it saves for anchors also go on growing, by roughly 60 MB a year. And it can skip only heads that lie below an anchor and a mandate, so two weeks of blocks without either still use the reserve up.
 The signers that filled last have missed nothing, and they have over 70% of the weight, so these limits matter only if some of those are down too.
 `TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway`, which has no anchors, is marked as expected to fail.
-So is `TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway`, which lowers the 512 MiB to 1,000 bytes and restarts the signer. In that test, a signer that is not restarted still helps.
+`TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway` lowers the 512 MiB to 1,000 bytes and restarts the signer. It passes now that a signer can restart beside active ones without the base chain. Without the restart it passed in ten runs of ten, so no test shows that limit.
 
 Two shorter cures were weighed, and neither was built. To keep missed heads in memory, as base blocks are kept, would only move the limit: 512 MiB of heads is three weeks more.
 To let a signer vote without having read the base chain would end that limit, but that reading is what tells it whether [the signers have retired meanwhile](bug-finality-1.md).

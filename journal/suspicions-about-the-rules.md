@@ -16,9 +16,20 @@ Reviewers and testers of 72e50e95, who wrote none of it, left these leads. Those
 | A copy that was only a guess stops a signer later. | [copy-ahead](bug-72e50e95-copy-ahead.md) |
 | A switch keeps the newer winner out. | [winner-at-a-switch](bug-72e50e95-winner-at-a-switch.md) |
 | Slow disks cost a hand-off for each block. | [crawling-disks](bug-72e50e95-crawling-disks.md) |
+| A longer anchor cannot replace the last on Bitcoin Core. | [longer-anchor](bug-72e50e95-longer-anchor.md) |
+| A `/dev/vmclock0` with no counter ends the signer's warning. | [no-counter](bug-72e50e95-no-counter.md) |
+| A damaged node drops the changes that it had saved. | [saved-offers](bug-72e50e95-saved-offers.md) |
+| The last balances take only one block from signers' votes. | [blocks-in-votes](bug-72e50e95-blocks-in-votes.md) |
 | With blocks of 5 s and a slack of 400 ms, an honest producer is `late`. | `isLate` allows an eighth of an interval. |
 | Chunks do not add up, and 30% frozen costs more than it did. | [chunks](bug-72e50e95-chunks.md), which found no regression with 60 signers |
 | The drill `any-size` fails by chance. | [Its reorg now waits](drills-that-failed-by-chance.md). |
+
+## No bug, when it was played
+
+| Suspicion | What was tried |
+|---|---|
+| A full signer will not vote on a pledged block of payments, so the notice behind that block never comes. | It votes on any block while a notice waits. `TestAPledgedBlockDoesNotKeepAFullSignerFromGivingANotice` passed with no change. |
+| One change cannot both replace the simulator's key and add a signer, since its notice names the old key and so never becomes final. | We followed the guide on real processes: a new key, `base.simulator_key` on every node, and then that one change. It took effect, and a later payment became final. Nodes go by that setting, and not by the notice. |
 
 ## No bug, after reading the code
 
@@ -40,9 +51,20 @@ None of these was run.
 | A locked or signed block of which no copy is left stops the chain. | Giving it up unasked [forked the chain](bug-72e50e95-giving-up-a-lock.md). |
 | An anchored forgery that nobody saw stops new nodes. | It takes 70% of the keys, and the base chain cannot say which anchor is false. |
 | A miner can spoil the receipts of one anchor. | The cure needs a new format in three verifiers. It is a refusal, and no wrong answer. |
+| Bitcoin Core refuses an anchor that carries the fees of 24 others. | [It only delays the next anchor](bug-72e50e95-longer-anchor.md), and no lower fee can replace them. |
 | Links of 5 Mbit/s, and changes whose proposal takes seconds. | No new fix was tried. The change from 1 signer to 304 that once took over a minute is probably the second. |
 
 Retired keys and dates that are ahead have [their own page](bug-72e50e95-chain-5.md).
+
+## True, and in the operators' guides
+
+These follow from the rules, and were not run.
+
+| Suspicion | Why it stays |
+|---|---|
+| An approval never expires. | It names an epoch, so any other change voids it. A last height would need a new rule version. |
+| A change of the interval does not rescale expiries. | A payer signs a height, and wallets take that height as proof that the transfer can no longer be paid. |
+| Up to seven bids that miss their Bitcoin block still burn. | A miner may include a transaction at any time once it has been sent. |
 
 ## Not settled
 

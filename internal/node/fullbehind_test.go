@@ -1,12 +1,14 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -16,8 +18,11 @@ type replacement struct {
 	leave func(signer int, freeBytes uint64)
 }
 
-func newReplacement(t *testing.T) *replacement {
+func newReplacement(t *testing.T) *replacement { return newReplacementIn(t, func(*cluster) {}) }
+
+func newReplacementIn(t *testing.T, prepare func(*cluster)) *replacement {
 	c, leave, _ := newFilling(t, func(c *cluster) {
+		prepare(c)
 		c.genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
 		c.genesis.Settings.SetKeepers(nil)
 	})
@@ -88,5 +93,25 @@ func TestAFullSignerMayDropBlocksThatAreFinalByAnAnchorAboveItsTip(t *testing.T)
 		require.Zero(t, full.Chain().Final())
 		c.mine(1)
 		c.until("it may drop its blocks", func() bool { return full.Chain().Final() == stopped })
+	})
+}
+
+func TestAPledgedBlockDoesNotKeepAFullSignerFromGivingANotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mute atomic.Bool
+		r := newReplacementIn(t, func(c *cluster) {
+			for _, h := range c.signers {
+				h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return muting{c.plug(h.key(), handler), &mute}, nil }
+			}
+		})
+		r.leave(0, lowBytes)
+		r.leaveBehind(r.signers[0])
+		mute.Store(true)
+		time.Sleep(10 * time.Second)
+		pledged := r.gateway.Chain().Tip().Height + 1
+		r.signers[3].stop()
+		mute.Store(false)
+		r.giveNotice()
+		require.Greater(t, r.gateway.Chain().Switches()[0], pledged)
 	})
 }
