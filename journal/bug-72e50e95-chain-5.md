@@ -13,7 +13,7 @@
 `TestSignersWhoseClocksAreAllAheadOfTheSimulatorsDoNotRetire` shows it.
 
 The cost is that a base role whose clock is over six intervals slow holds up a change of signers until that clock is set. Signers cannot tell that from their own clocks being fast, and its early dates would let retired keys forge in just the same way.
-In `TestASlowClockHoldsUpNoChangeOfSigners`, the simulator had shared the signer's slow clock. It now has the true time.
+In `TestASlowClockHoldsUpNoChangeOfSigners`, the simulator had shared the signer's slow clock. It now agrees with the chain's dates, there and in the first fix's test, so that both still try only the signers' clocks.
 
 **Open:** On Bitcoin, or while the base role is down, there is no second clock. Miners' dates may be two hours out, and a Bitcoin node may lag. To wait for a base role that is down would keep a stolen key in office for the whole outage. The script in `test/openbugs` now stops the base role for the change. Signers also go by the block before the switch, so by reading, clocks that leap between the two get past them.
 To close those takes new lists of signers, in all three clients.
