@@ -221,7 +221,7 @@ func (a *audit) withEarnings(ctx context.Context, s stretch, latest Account) (ea
 	if account := a.feed.account; account.HasPolicy() {
 		earned, err = a.feed.client.supplyRises(ctx, account, s.from.Height, s.end.Height-1, &latest.Proof.Header)
 	} else {
-		earned, err = a.feesIn(ctx, s, latest)
+		earned, err = a.feesIn(ctx, s)
 	}
 	if isRefusal(err) { // it may be a liar's, while the others were busy
 		return nil, fmt.Errorf("the search for fees earned or supply issued was refused (%w): %w", err, ErrOmission)
@@ -234,17 +234,12 @@ func (a *audit) withEarnings(ctx context.Context, s stretch, latest Account) (ea
 }
 
 // feesIn returns the fees that the account earned in a stretch, outside its holes.
-func (a *audit) feesIn(ctx context.Context, s stretch, latest Account) (all []Movement, _ error) {
+func (a *audit) feesIn(ctx context.Context, s stretch) (all []Movement, _ error) {
 	c, first := a.feed.client, s.from.Height
 	for _, hole := range append(slices.Clone(s.holes), api.Hole{FirstHeight: s.end.Height}) {
 		fees, err := c.feesEarned(ctx, a.feed.account, first, max(hole.FirstHeight, 1)-1)
 		if err != nil {
 			return nil, err
-		}
-		if c.isInGenesis(latest) { // it has always existed, even with a balance of 0
-			for i := range fees {
-				fees[i].belowReserve = false
-			}
 		}
 		all, first = append(all, fees...), hole.LastHeight+1
 	}

@@ -146,15 +146,18 @@ func TestALongBacklogAfterAHoleHasAllThatAnyGatewayProves(t *testing.T) {
 	})
 }
 
-func TestAnEmptyAccountOfTheGenesisEarnsFeesBelowTheReserve(t *testing.T) {
+func TestAnEmptyAccountOfTheGenesisEarnsNoFeesBelowTheReserve(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.Seal()
 		producer := must(r.connect(r.honest).Account(r.minute(), shop)).Proof.Header.Producer
 		r.Network = clienttest.New(nil, producer)
 		r.SetPrices(2, 50)
-		r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 1, Fee: 9}))
-		s := must(r.connect(r.Gateway(nil)).Statement(r.minute(), producer, client.Period{}))
-		require.Equal(r, []any{uint64(0), uint64(7), true}, []any{s.Opening, s.Closing, s.Complete})
+		for nonce, fee := range []uint64{9, 62, 5} {
+			r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 1, Fee: fee, Nonce: uint64(nonce)}))
+		}
+		s, err := r.connect(r.Gateway(nil)).Statement(r.minute(), producer, client.Period{})
+		require.NoError(r, err)
+		require.Equal(r, []any{uint64(0), uint64(60 + 3), true}, []any{s.Opening, s.Closing, s.Complete})
 	})
 }
 

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -60,13 +61,19 @@ func TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge(t *testing.T
 	})
 }
 
-// This shows an open bug: the right status is Final. The client's tests may not import the mark for such a test.
-func TestKnownBugSubmitTakesFinalBackIfNeitherTheDateNorTheGatewayShowsATransfersAge(t *testing.T) {
+func TestSubmitKeepsFinalThoughNeitherTheDateNorTheGatewayShowsATransfersAge(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		transfer := r.paying(0, 0)
 		r.Seal(transfer)
-		status := r.submit(r.afterRestart(r.finalReceipts()), transfer).Status
-		require.Equal(r, client.Confirmed, status, "if the bug is fixed, demand Final, and take it out of docs/known-issues.md")
+		require.Equal(r, client.Final, r.submit(r.afterRestart(r.finalReceipts()), transfer).Status)
+		require.Equal(r, client.Final, r.submit(r.withBase(holdsAll, r.Gateway(r.finalReceipts())), transfer).Status, "with no token")
+	})
+}
+
+func TestSubmitReadsOneStatusForAllOfANewBlock(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		must(r.withBase(holdsAll, r.honest).Submit(r.minute(), []ledger.Transfer{r.paying(0, 0), r.paying(0, 1), r.paying(0, 2)}, client.Options{}))
+		require.Len(r, slices.DeleteFunc(r.honest.Heard(), func(e clienttest.Exchange) bool { return !strings.HasSuffix(e.URL.Path, "/receipt") }), 1)
 	})
 }
 

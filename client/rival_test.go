@@ -157,8 +157,26 @@ func TestAFinalReceiptRaisesNoTransferOfARival(t *testing.T) {
 			}
 			return r.buried(r.Network)(w, request, honest)
 		}))
+		o := must(must(client.New(config)).Submit(r.minute(), transfers, client.Options{}))
 		config.Base = baseFunc(holdsAll)
-		o, _ := must(client.New(config)).Submit(r.minute(), transfers, client.Options{Wait: client.Final})
+		require.NoError(r, must(client.New(config)).Await(r.minute(), o, client.Final))
 		require.Equal(r, []client.Status{client.Final, client.Final, client.Confirmed}, []client.Status{o[0].Status, o[1].Status, o[2].Status})
+
+		// This call learns of the final block before it has called the rival's transfer confirmed.
+		o = must(must(client.New(config)).Submit(r.minute(), transfers, client.Options{Wait: client.Final}))
+		require.Equal(r, []client.Status{client.Final, client.Final, client.Pending}, []client.Status{o[0].Status, o[1].Status, o[2].Status})
+	})
+}
+
+func TestANewPaymentInARivalOfAFinalBlockIsNotConfirmed(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		fork, transfers := r.Fork(0), r.sealPayments(r.Network, 0, 2)
+		c := r.keeping(transfers[1], r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if request.Method == http.MethodPost {
+				return r.buried(fork)(w, request, honest)
+			}
+			return r.buried(r.Network)(w, request, honest)
+		}))
+		require.Equal(r, client.Pending, r.send(c.NewWallet(ledger.DevKey(5), nil), five).Status)
 	})
 }

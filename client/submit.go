@@ -15,6 +15,7 @@ import (
 
 // Submit sends signed transfers, and sends the same bytes again as often as it takes, until each has
 // the status waited for or is rejected, or the context ends. Calling it again is always safe.
+// With Config.Base it then reads their status, since an earlier run may have shown a higher one.
 // The two legs of an exchange need a call of their own, and both get the same status.
 //
 // An error means that this call sent nothing. A timeout is not an error: it leaves outcomes Pending.
@@ -32,6 +33,9 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 	}
 	return c.pursue(ctx, transfers, options.Wait, func(all []*Outcome) {
 		c.decideAll(ctx, time.Now(), all, options, func(context.Context, []*Outcome) {})
+		for _, o := range all { // unlike a wallet, it cannot know that a transfer is new
+			o.mayBeAnchored = true
+		}
 	}), nil
 }
 
@@ -124,12 +128,12 @@ func (c *Client) newOutcomes(transfers []ledger.Transfer) ([]Outcome, []*Outcome
 // pursue has send decide the transfers, which it gets in the order for sending, and then waits for the confirmed to reach a status.
 func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal Status, send func([]*Outcome)) []Outcome {
 	outcomes, all := c.newOutcomes(transfers)
-	began, proven := time.Now().Truncate(time.Millisecond), max(c.prove(0), c.provenFinal().Height)
+	proven := max(c.prove(0), c.provenFinal().Height)
 	slices.SortStableFunc(all, sendingOrder)
 	send(all)
-	// A new payment never waits for these two: its block is above all that had been proven when the call began, is dated
-	// since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
-	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.Time.Before(began) && !o.mayBeAnchored })
+	// A new payment never waits for these two: its block is above all that had been proven when the call began, and has
+	// no anchor. After a restart, send must mark a payment that may be old, since a saved token is unproven.
+	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.mayBeAnchored })
 	c.recheck(ctx, repeated)
 	for _, o := range all {
 		o.mayBeAnchored = false // callers may compare outcomes
@@ -304,6 +308,9 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 	}
 	read := map[ledger.Hash]*Receipt{}
 	for _, block := range blocks {
+		if other := read[block[0].BlockHash]; other != nil && other.Status() == api.Confirmed {
+			continue
+		}
 		brief, cancel := context.WithTimeout(ctx, c.config.Patience)
 		receipt, err := c.receipt(brief, block[0].ID, "", request{})
 		cancel()

@@ -3,7 +3,8 @@
 - **Found by** a model that tested the wallets, and wrote none of them.
 - **How it showed:** `Send` gave `final`. After a restart with the token, the same ref gave `confirmed`.
 - **Cause:** Only a transfer at or below the proven height had its status read again, and a restart forgets that height.
-- **Fix:** So does one whose block is dated before the call, or that the gateway calls anchored. The token's own height cannot be the bound: it is unproven, and one from the future would have every new payment ask for a receipt.
-  A wallet also reads again whatever its store had before the call, so a ref depends on no clock. `Submit` has no store: there, a gateway that has not seen the anchor, together with a clock that is behind by more than the payment's age or with no token, can still lower a status.
-- **Test:** `TestASavedTokenAloneKeepsARepeatedTransferFinal`, and "keeps repeated payments final by a saved token" in client.test.ts. For refs, `TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge` and "keeps a ref final through a restart".
-- **Cost:** One more request for a repeated payment.
+- **Fix:** So does one that the gateway calls anchored, and whatever a wallet's store had before the call. `Submit` has no store, so it reads the status of all that it sends.
+  The first fix went by the block's date, which a slow clock or a missing token defeated. The token's own height cannot be the bound: it is unproven, and one from the future would hold up a wallet's new payments.
+- **Test:** `TestASavedTokenAloneKeepsARepeatedTransferFinal`, and "keeps repeated payments final by a saved token" in client.test.ts. For refs, `TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge` and "keeps a ref final through a restart". For `Submit`, `TestSubmitKeepsFinalThoughNeitherTheDateNorTheGatewayShowsATransfersAge`.
+- **Cost:** With a base node, one more request for a repeated payment, and for each block of a `Submit`. If no gateway answers that, the call takes 4 s longer.
+- **What is left:** It then says `confirmed`, unless the client has a cache with its final block. To say `pending` would stop new payments whenever the base chain is down.

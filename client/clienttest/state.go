@@ -79,13 +79,17 @@ func (s state) credit(key ledger.Key, amount uint64, currencies ledger.Currencie
 // finish does what the end of a block does: it pays the producer, sets the freezes, and follows any switch.
 func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.Key, change *ledger.Switch) state {
 	settings, earner := n.tip.Settings, s.find(producer)
+	var share uint64
 	for _, t := range transfers {
-		if earner >= 0 && t.Currency() == 0 && !t.Kind().OfPocket() {
-			s[earner].Balance += t.Fee() - settings.MinFee
+		if t.Currency() == 0 && !t.Kind().OfPocket() {
+			share += t.Fee() - settings.MinFee
 		}
 		if t.Kind().ByFreezer() {
 			s[s.find(t.To())].SetFlags(t.Kind())
 		}
+	}
+	if earner >= 0 && (share >= settings.Reserve || !s[earner].Empty()) {
+		s[earner].Balance += share
 	}
 	if change == nil {
 		return s

@@ -27,9 +27,9 @@ func throughTricks(network *clienttest.Network, tricks ...clienttest.Trick) *cli
 	return must(client.New(config))
 }
 
-// endOfIncoming returns the error with which Incoming ends, within a minute.
-func endOfIncoming(t *testing.T, c *client.Client, account ledger.Key, from client.Cursor) (err error) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+// endOfIncoming returns the error with which Incoming ends.
+func endOfIncoming(t *testing.T, within time.Duration, c *client.Client, account ledger.Key, from client.Cursor) (err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
 	for _, failure := range c.Incoming(ctx, account, from, client.Confirmed) {
 		err = failure
@@ -72,17 +72,20 @@ func TestAHoleThatHidesAPaymentIsReportedWhileAGatewayIsDead(t *testing.T) {
 			return true
 		}
 		var hole *client.HoleError
-		require.ErrorAs(t, endOfIncoming(t, throughTricks(network, holed), stall, client.Cursor{}), &hole)
-		require.ErrorAs(t, endOfIncoming(t, throughTricks(network, holed, dead), stall, client.Cursor{}), &hole, "no hole was reported")
+		require.ErrorAs(t, endOfIncoming(t, time.Minute, throughTricks(network, holed), stall, client.Cursor{}), &hole)
+		require.ErrorAs(t, endOfIncoming(t, time.Minute, throughTricks(network, holed, dead), stall, client.Cursor{}), &hole, "no hole was reported")
 	})
 }
 
 func TestACursorOfALongerChainIsRefused(t *testing.T) {
-	if knownbug.Expect(t, "it waited in silence") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		err := endOfIncoming(t, throughTricks(clienttest.New(nil), nil), dev(1), client.Cursor{Height: 1_000_000})
-		require.NotErrorIs(t, err, context.DeadlineExceeded, "it waited in silence")
+		longer, refounded := clienttest.New(nil), clienttest.New(nil, ledger.Key{9})
+		for range 100 {
+			longer.Seal()
+		}
+		saved := must(throughTricks(longer, nil).Account(t.Context(), dev(1))).Next()
+		for _, saved.ChainID = range []ledger.Hash{saved.ChainID, {}} { // an earlier release saved none
+			require.ErrorIs(t, endOfIncoming(t, 2*time.Minute, throughTricks(refounded, nil), dev(1), saved), client.ErrOtherChain)
+		}
 	})
 }

@@ -296,8 +296,7 @@ export class Audit {
     const entries = earned.map(({ header: { timeMs, height }, amount, belowReserve }) => ({
       movement: { kind, timeMs, height, in: amount, out: 0n, fee: 0n, balance: 0n },
       next: { height: height + 1, index: 0 },
-      // An account of the genesis has always existed, even with a balance of 0.
-      belowReserve: belowReserve && !isInGenesis(this.#prover, latest),
+      belowReserve,
     }));
     return stretch.entries.concat(entries).sort((a, b) => a.movement.height - b.movement.height); // both follow transfers
   }

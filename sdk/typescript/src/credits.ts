@@ -14,7 +14,8 @@ const CURSOR_SLACK_MS = 60_000;
 /** An audit finds the payments once they are confirmed. If they must have a higher status than they had, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
   const [{ gateways, cadence }, count] = [prover, prover.gateways.urls.length];
-  const [chain_id, beganMs] = [prover.genesis.chainId, Date.now()];
+  const chain_id = prover.genesis.chainId;
+  let beganMs = Date.now();
   if ((from.chain_id ?? chain_id) !== chain_id)
     throw new OtherChainError(`the cursor is of chain ${from.chain_id}, and not of ${chain_id}`);
   const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait);
@@ -52,6 +53,7 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
 
   for (;;) {
     const latest = await prover.accountIfKnown(address, signal);
+    if (latest && audit.at.height === 0) beganMs = Math.max(beganMs, latest.header.timeMs); // the clock may be slow
     // A balance was known only after its block was made, so a block that is newer than this call cannot come before that one.
     if (
       latest &&

@@ -15,7 +15,7 @@ import type { Paid, Receipt } from "./verifier.js";
 /** A larger payout keeps no receipts, which would take a kilobyte each. */
 const MAX_KEPT_RECEIPTS = 100;
 
-/** The outcomes that a gateway has called anchored or final, or that an earlier call signed. */
+/** The outcomes that a gateway has called anchored or final, or that an earlier call may have sent. */
 export const mayBeAnchored = new WeakSet<Outcome>();
 
 /**
@@ -27,18 +27,19 @@ export async function pursue(
   transfers: Transfer[],
   options: SendOptions,
   signal: AbortSignal,
-  send = (all: Outcome[]) => decideAll(prover, all, options, signal),
+  send = (all: Outcome[]) => {
+    for (const outcome of all) mayBeAnchored.add(outcome); // only a wallet can know that a transfer is new
+    return decideAll(prover, all, options, signal);
+  },
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
-  const [{ proven }, finalHeight, beganMs] = [prover.gateways, prover.final.height(), Date.now()];
+  const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
   // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
   await send(pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce)));
-  // A new payment never waits for these two: its block is above all that had been proven when the call began, is dated
-  // since, and has no anchor. After a restart only the last two tell an old payment, since a saved token is unproven.
+  // A new payment never waits for these two: its block is above all that had been proven when the call began, and has
+  // no anchor. After a restart, `send` must mark a payment that may be old, since a saved token is unproven.
   const highest = Math.max(proven, await finalHeight);
-  const repeated = outcomes.filter(
-    (o) => reached(o.status) && (o.height! <= highest || o.timeMs! < beganMs || mayBeAnchored.has(o)),
-  );
+  const repeated = outcomes.filter((o) => reached(o.status) && (o.height! <= highest || mayBeAnchored.has(o)));
   await recheck(prover, repeated, await finalHeight, signal);
   await prover.final.keep(repeated, signal);
   joinLegs(outcomes);
@@ -181,6 +182,7 @@ async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number,
   const read = new Map<string | undefined, Receipt>();
   const raise = (o: Outcome, receipt?: Receipt) => receipt && !reached(o.status, receipt.status) && confirm(o, receipt);
   for (const block of blocks.values()) {
+    if (read.get(block[0]!.blockHash)?.status === "confirmed") continue;
     const brief = { signal, timeoutMs: prover.gateways.patienceMs };
     const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch(() => undefined);
     if (!receipt) break;

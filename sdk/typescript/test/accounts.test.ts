@@ -4,10 +4,12 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
 import { fromHex, Reader, toHex, utf8 } from "../src/codec.js";
+import { credits } from "../src/credits.js";
 import {
   Client,
   ConflictError,
   InsufficientFundsError,
+  OtherChainError,
   Pocket,
   Policy,
   PrivateKey,
@@ -18,6 +20,7 @@ import {
 } from "../src/index.js";
 import { encodeLineage } from "../src/lineage.js";
 import { readBalanceProof, readReceipt } from "../src/proofs.js";
+import type { Prover } from "../src/prover.js";
 import { Tally } from "../src/tally.js";
 import { CheckpointStore, LastingStore } from "./devnet.js";
 import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, signed, simulate } from "./simulated.js";
@@ -352,4 +355,25 @@ test("a partner's key is never sent in the clear", () => {
   for (const url of ["https://a.example", "http://127.0.0.1:80", "http://[::1]/", "http://localhost"]) connect(url);
   for (const url of ["http://a.example/", "http://10.0.0.1", "http://127.0.0.1.example", "http://localhost@a.example"])
     assert.throws(() => connect(url), /could read its partner key/);
+});
+
+test("a cursor with no chain id is foreign only once the chain's own dates have gone on below it", async (t) => {
+  const world = simulate(t, { unused: hanging });
+  const blockMs = 3_600_000; // the clock is an hour slow
+  const latest = { height: 5, header: { timeMs: blockMs }, next: { height: 6, index: 0 } };
+  const prover = {
+    genesis,
+    gateways: { urls: ["a"], preferred: 0, patienceMs: 4000 },
+    cadence: { pauseMs: 100 },
+    accountIfKnown: async () => latest,
+  } as unknown as Prover;
+  let failure: unknown;
+  credits(prover, payer.address, { height: 900, index: 0, balance: "1", nonce: 0 }, "confirmed", world.signal())
+    .next()
+    .catch((error) => (failure = error));
+  await world.pass(120_000);
+  assert.equal(failure, undefined, "the gateway only lags");
+  latest.header.timeMs += 120_000;
+  await world.pass(1000);
+  assert.ok((failure as unknown) instanceof OtherChainError);
 });

@@ -449,7 +449,9 @@ describe("a client", () => {
         .replace(/"(anchored|final)"/, '"confirmed"');
       return new Response(Buffer.from(text, "latin1"), { status: reply.status, headers });
     };
-    assert.equal((await send(new Client({ ...config, fetch: modest }), "confirmed")).status, "final");
+    const { status, transfer } = await send(new Client({ ...config, fetch: modest }), "confirmed");
+    const [submitted] = await new Client({ ...config, fetch: modest }).submit([transfer], { timeoutMs: PATIENCE_MS });
+    assert.deepEqual([status, submitted!.status], ["final", "final"]);
   });
 
   promise("asks another gateway for a final receipt whose base headers are denied", async (me, to) => {

@@ -22,11 +22,4 @@ test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (
     for (const chain_id of [cursor.chain_id, undefined])
       assert.equal((await firstPaid({ ...cursor, chain_id })).transfer.amount, 2n);
   }
-
-  // An earlier release's cursor names no network. This call seems to have begun ten minutes ago.
-  const earlier = Date.now() - 600_000;
-  const clock = t.mock.method(Date, "now", () => earlier);
-  const beyond = firstPaid({ height: 9_000_000, index: 0, balance: "1", nonce: 0 });
-  clock.mock.restore();
-  await assert.rejects(beyond, OtherChainError);
 });

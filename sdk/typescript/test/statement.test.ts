@@ -35,6 +35,11 @@ test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, asy
   const producer = toAddress(genesis.settings.standing[0]!.key);
   assert.deepEqual(await books(producer), [0n, 2, 63n, true]);
   assert.deepEqual(await books(producer, { since: second.timeMs! + 1 }), [60n, 1, 63n, true]);
+  // The same holds if the genesis lists the producer with a balance of 0.
+  genesis.file.opening.accounts += 100;
+  const empty = { height: 1, index: 0, balance: "0", nonce: 0 };
+  assert.equal((await devnet.connect().statement(producer, { from: empty })).movements.length, 2);
+  genesis.file.opening.accounts -= 100;
 
   const hole = { first_height: 1, last_height: fourth.height!, lost: true };
   for (const text of ["/tenures", "transfers=true"]) {
