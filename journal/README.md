@@ -794,7 +794,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-8](bug-72e50e95-tills-8.md) | Mending a url gave a removed address back to an earlier holder. |
 | [tills-9](bug-72e50e95-tills-9.md) | One gateway's wrong date closed `notify add`. |
 | [tills-10](bug-72e50e95-tills-10.md) | TypeScript's orders shared a memo. |
-| [shops-8](bug-72e50e95-shops-8.md) | Open: `Incoming` waits in silence with another network's cursor. |
+| [shops-8](bug-72e50e95-shops-8.md) | `Incoming` waited in silence with another network's cursor. |
 | [shops-16](bug-72e50e95-shops-16.md) | An order that was drafted again after a timeout was paid twice. |
 | [shops-17](bug-72e50e95-shops-17.md) | Two payouts that were joined in one file paid one again. |
 | [shops-19](bug-72e50e95-shops-19.md) | One hung gateway made `notify` fall behind quick blocks. |
@@ -824,6 +824,12 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [apps-12](bug-72e50e95-apps-12.md) | `freeze --wait final` never ended if it was repeated as it advised. |
 | [apps-13](bug-72e50e95-apps-13.md) | `freeze` sent what a restored wallet held back, and a ref was paid twice. |
 | [apps-14](bug-72e50e95-apps-14.md) | A restored wallet called a paid ref rejected. |
+| [purses-3](bug-72e50e95-purses-3.md) | `admit --wait final` waited anew for an admission that was final. |
+| [purses-4](bug-72e50e95-purses-4.md) | An unchanged payout was refused over an unrelated pending payment. |
+| [receipt-files](bug-72e50e95-receipt-files.md) | Three faults of `receipt` and `verify`. |
+| [empty-producer](bug-72e50e95-empty-producer.md) | A producer's statement never added up if the genesis gave it 0. |
+| [slow-cursor](bug-72e50e95-slow-cursor.md) | On a slow clock, `Incoming` took a good cursor for another network's. |
+| [refounded-order](bug-72e50e95-refounded-order.md) | An order that was drafted again on a refounded network was paid twice. |
 | [apps-3](bug-72e50e95-apps-3.md) | After a refounding, the earlier network's last deposits were never credited. |
 | [apps-5](bug-72e50e95-apps-5.md) | One mistaken order had a paid one told as rejected. |
 | [statuses-4](bug-72e50e95-statuses-4.md) | A gateway that woke called a final payment confirmed. |

@@ -4,5 +4,6 @@
 - **How it showed:** During `--wait final`, the next failed with "another process is paying from this account".
 - **Cause:** The store's lock was held to the end. And a list's second currency was not sent until its first was final.
 - **Fix:** The store is closed once the transfers are decided, in `send` too. All currencies are sent at once.
-- **Test:** `besideAWait`, in `TestAFirmsCommands`.
-- **Cost:** None. A `send` with no `--ref` still holds the lock, or an equal order would pass for its retry.
+  A `send` with no `--ref` holds a lock of its own order instead, or an equal order would pass for its retry.
+- **Test:** `besideAWait`, in `TestAFirmsCommands`, and `TestASendWithNoRefKeepsNoOtherOutWhileItWaits`.
+- **Cost:** None.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +15,7 @@ import (
 
 // toAdmit leaves out the accounts that can send, which saves their fees, and fails if an admission would leave one
 // frozen. Safety does not rest on it: whatever a gateway says, the rules let no admission undo a freeze.
-// It also returns the blocks whose proofs it left accounts out for.
-func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed []payout.Row, shownBy []*ledger.Header, err error) {
+func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed []payout.Row, leftOut []sender, err error) {
 	canSendAt := make([]*ledger.Header, len(rows))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
@@ -36,24 +36,95 @@ func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed [
 	if err := reads.Wait(); err != nil {
 		return nil, nil, err
 	}
-	seen := map[ledger.Hash]bool{}
 	for i, header := range canSendAt {
 		if header == nil {
 			needed = append(needed, rows[i])
-		} else if hash := header.Hash(); !seen[hash] {
-			seen[hash], shownBy = true, append(shownBy, header)
+		} else {
+			leftOut = append(leftOut, sender{rows[i].To, header})
 		}
 	}
-	return needed, shownBy, nil
+	return needed, leftOut, nil
+}
+
+// A sender is an account, and a block after which it is proven able to send.
+type sender struct {
+	account ledger.Key
+	shownBy *ledger.Header
 }
 
 // awaitAdmitted waits for the blocks that toAdmit went by, since a proof of an account shows only that its admission is confirmed.
-func awaitAdmitted(ctx context.Context, c *client.Client, shownBy []*ledger.Header, wait client.Status) error {
-	for _, header := range shownBy {
-		if err := c.AwaitBlock(ctx, header, wait); err != nil {
-			return exitError{fmt.Errorf("block %d shows who can send already, but is not %s yet (%w); give a longer --timeout, "+
-				"or wait for the earlier admission with `quillway receipt ID --wait %[2]s`", header.Height, wait, err), exitUndecided}
+// Every run has newer blocks, so it also ends once the admissions themselves are proven to have the status.
+func awaitAdmitted(ctx context.Context, c *client.Client, senders []sender, wait client.Status) error {
+	if len(senders) == 0 || !wait.Reached(client.Anchored) {
+		return nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	found := make(chan bool)
+	go func() {
+		isFound := awaitAdmissions(ctx, c, senders, wait) == nil
+		if isFound {
+			stop()
+		}
+		found <- isFound
+	}()
+	err := awaitShowing(ctx, c, senders, wait)
+	if stop(); <-found {
+		return nil
+	}
+	return err
+}
+
+func awaitShowing(ctx context.Context, c *client.Client, senders []sender, wait client.Status) error {
+	reached := map[ledger.Hash]bool{}
+	for _, s := range senders {
+		if hash := s.shownBy.Hash(); !reached[hash] {
+			if err := c.AwaitBlock(ctx, s.shownBy, wait); err != nil {
+				return exitError{fmt.Errorf("block %d shows who can send already, but is not %s yet (%w); give a longer --timeout, "+
+					"or wait for the earlier admission with `quillway receipt ID --wait %[2]s`", s.shownBy.Height, wait, err), exitUndecided}
+			}
+			reached[hash] = true
 		}
 	}
 	return nil
+}
+
+// historiesAtOnce is small, since a gateway may have to read each from its archive.
+const historiesAtOnce = 8
+
+func awaitAdmissions(ctx context.Context, c *client.Client, senders []sender, wait client.Status) error {
+	searches, searching := errgroup.WithContext(ctx)
+	searches.SetLimit(historiesAtOnce)
+	for _, s := range senders {
+		searches.Go(func() error {
+			if err := searching.Err(); err != nil {
+				return err
+			}
+			return awaitAdmission(searching, c, s.account, wait)
+		})
+	}
+	return searches.Wait()
+}
+
+var errNoAdmission = errors.New("no admission was found")
+
+// awaitAdmission looks at the start of an account's history, where its admission is. Only the receipt is believed.
+func awaitAdmission(ctx context.Context, c *client.Client, account ledger.Key, wait client.Status) error {
+	page, err := c.History(ctx, account, client.HistoryQuery{OldestFirst: true})
+	if err != nil {
+		return err
+	}
+	admits := func(kind, to string) bool {
+		return to == account.String() && (kind == ledger.Admit.String() || kind == ledger.Unfreeze.String())
+	}
+	for _, entry := range slices.Backward(page.Transfers) {
+		var id ledger.Hash
+		if admits(entry.Kind, entry.To) && id.UnmarshalText([]byte(entry.ID)) == nil {
+			receipt, err := c.Receipt(ctx, id, wait)
+			if err == nil && !admits(receipt.Transfer.Kind().String(), receipt.Transfer.To().String()) {
+				return errNoAdmission
+			}
+			return err
+		}
+	}
+	return errNoAdmission
 }

@@ -15,7 +15,7 @@ import (
 
 // refuseOpen fails if a row that has left the file can still be paid, since the wallet would send it with the rest.
 func (p *payer) refuseOpen(ctx context.Context, read payoutFile, isDryRun bool) (err error) {
-	if read.SharesRefs, err = p.folder.AreInOtherRosters(read.Name, read.OwnRefs()); err != nil {
+	if read.Kin, err = p.folder.KinOf(read.Name, read.OwnRefs()); err != nil {
 		return err
 	}
 	if len(read.Dropped(read.File, func(ledger.Transfer) bool { return true })) == 0 {

@@ -116,9 +116,9 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 	if err := c.Await(ctx, nil, f.wait); err != nil && !f.dryRun && f.order == "" {
 		return err // that status could never be proven
 	}
-	count, shownBy := len(rows), []*ledger.Header{}
+	count, senders := len(rows), []sender{}
 	if kind == ledger.Admit {
-		if rows, shownBy, err = toAdmit(ctx, c, rows); err != nil {
+		if rows, senders, err = toAdmit(ctx, c, rows); err != nil {
 			return err
 		} else if len(rows) == 0 && f.order != "" {
 			return errors.New("it can send already, so no order was written")
@@ -159,7 +159,7 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 	if err := f.sendFreezes(ctx, cmd, c, kind, lists, count); err != nil || f.dryRun {
 		return err
 	}
-	return awaitAdmitted(ctx, c, shownBy, f.wait)
+	return awaitAdmitted(ctx, c, senders, f.wait)
 }
 
 func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.Row, error) {

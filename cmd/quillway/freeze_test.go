@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -160,5 +161,22 @@ func TestAFreezeCancelsNoPaymentOfASharedKey(t *testing.T) {
 			balance, _ := f.Account(wage.To)
 			require.Equal(f, wage.Amount, balance)
 		}
+	})
+}
+
+func TestARepeatedFreezeEndsOnceTheFirstIsFinal(t *testing.T) {
+	if knownbug.Expect(t, "not final yet") {
+		return
+	}
+	asFreezer(t, func(f *paperFreezer) {
+		first := f.lists(nil)
+		confirmFreezes(f.minute(), first, client.Confirmed)
+		gateway := f.Gateway(clienttest.Editing(first[0].outcomes[0].ID.String()+"/receipt", f.bury))
+		c, err := client.New(client.Config{Gateways: []string{gateway.URL}, Genesis: f.Genesis, HTTP: f.HTTP(), Base: anyBaseBlock{}})
+		require.NoError(f, err)
+		_, err = c.Receipt(f.minute(), first[0].outcomes[0].ID, client.Final)
+		require.NoError(f, err)
+		flags := sendFlags{wait: client.Final}
+		require.NoError(f, flags.sendFreezes(f.minute(), quietCommand(), c, ledger.Freeze, f.lists(nil), 1))
 	})
 }

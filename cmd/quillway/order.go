@@ -53,7 +53,12 @@ func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *clien
 func (f *sendFlags) saveOrder(ctx context.Context, cmd *cobra.Command, c *client.Client, order orderFile) error {
 	tracked := track(order)
 	if !order.preview()[0].Kind().ByFreezer() { // which moves no money
-		if err := tracked.refuseRedraft(cmd.Flags().Changed("nonce")); err != nil {
+		isNonceChosen := cmd.Flags().Changed("nonce")
+		err := tracked.refuseRedraft(isNonceChosen)
+		if err == nil && c.Genesis().Opening.Dev == nil { // a devnet begins with nobody paid
+			err = tracked.refuseRefounded(isNonceChosen)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,6 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -45,6 +44,7 @@ func TestAFirmsCommands(t *testing.T) {
 		"pay no signed row that has left its file":          droppedRow,
 		"pay no such row from a renamed copy":               droppedFromACopy,
 		"pay no such row under the file's former name":      droppedUnderAFormerName,
+		"go on with a list beside an unrelated payment":     besideAnUnrelatedPayment,
 		"say that a note was paid as a row":                 paidNote,
 		"pay a new payout while another is pending":         besideAPendingPayout,
 		"draft no order again that may be paid":             redraftedOrder,
@@ -218,6 +218,24 @@ func droppedUnderAFormerName(s *shell) {
 	s.quillway(0, send+"pay.csv")
 }
 
+func besideAnUnrelatedPayment(s *shell) {
+	const send = "send --from dev:90 --valid-for 0 "
+	monday := s.address("dev:1") + ",1.00,,inv-1\n"
+	tuesday := monday + s.address("dev:91") + ",2.00,,inv-2\n"
+	s.write("monday.csv", monday)
+	s.write("tuesday.csv", tuesday)
+	s.quillway(0, send+"--csv monday.csv")
+	s.cutShort(os.Kill, false, send+"--csv tuesday.csv")
+	s.cutShort(os.Kill, false, send+"dev:92 7.00 --ref rent")
+	require.Contains(s, s.quillway(0, send+"--csv tuesday.csv"), "2 paid")
+	s.quillway(0, send+"dev:92 7.00 --ref rent")
+	require.Equal(s, s.account("dev:91").Balance+500, s.account("dev:92").Balance)
+
+	s.write("copy.csv", tuesday+s.address("dev:93")+",50.00,,\n")
+	s.cutShort(os.Kill, false, send+"--csv copy.csv")
+	require.Contains(s, s.quillway(1, send+"--csv tuesday.csv"), "is still pending and would be paid", "a copy's row with no ref")
+}
+
 func paidNote(s *shell) {
 	const send = "send --from dev:63 --csv pay.csv --ref "
 	rows := []string{s.address("dev:1") + ",50.00,,\n", s.address("dev:1") + ",60.00,,inv-1\n", s.address("dev:64") + ",1.00,,\n"}
@@ -281,13 +299,13 @@ func TestASendWithNoRefKeepsNoOtherOutWhileItWaits(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a devnet")
 	}
-	if knownbug.Expect(t, "another process is paying") {
-		return
-	}
 	s := newShell(t, devnettest.Start(t, devnet.Options{Accounts: 10, Signers: 1, BlockInterval: 200 * time.Millisecond}))
 	_, end := s.startHeld("send dev:1 1 --from dev:5"+neverFinal, waitsForFinal)
 	defer end(true)
 	s.quillway(0, "send dev:1 2 --from dev:5 --timeout 1m")
+	s.quillway(0, "send dev:1 1 --from dev:5 --ref second --timeout 1m")
+	s.quillway(1, "send dev:1 1 --from dev:5 --timeout 3s") // which would pass for the first one's retry
+	require.EqualValues(t, 3, s.account("dev:5").Nonce)
 }
 
 func TestTheSameCommandOnAnotherDayIsNoSureRetry(t *testing.T) {

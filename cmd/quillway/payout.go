@@ -56,6 +56,11 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 			report.TotalToSign, unsigned = report.TotalToSign+row.Amount, append(unsigned, row)
 		}
 	}
+	if f.dryRun && len(unsigned) > 0 {
+		if err := p.refuseUnchecked(); err != nil {
+			return err
+		}
+	}
 	if len(unsigned) > 0 && p.unproven != nil {
 		if !f.dryRun {
 			return p.unproven

@@ -67,15 +67,18 @@ func (o trackedOrder) refuseRedraft(isNonceChosen bool) error {
 		case !earlier.IsSubmitted && o.At.Sub(earlier.At) > draftsCountFor:
 			o.folder.ForgetOrder(earlier.ID)
 		case earlier.Terms == o.Terms && earlier.Nonce != o.Nonce && !isNonceChosen:
-			otherwise := fmt.Sprint("add --nonce ", o.Nonce)
-			if o.isExchange {
-				otherwise = "give it another --memo"
-			}
 			return fmt.Errorf("an equal order of %s may have been paid, so no order was written. To see what became of it, submit it again, or run `quillway status %s`. "+
-				"If this is another payment, or that one was never made, %s", earlier.At.UTC().Format(time.DateOnly), earlier.ID, otherwise)
+				"If this is another payment, or that one was never made, %s", earlier.At.UTC().Format(time.DateOnly), earlier.ID, o.howToInsist())
 		}
 	}
 	return err
+}
+
+func (o trackedOrder) howToInsist() string {
+	if o.isExchange {
+		return "give it another --memo"
+	}
+	return fmt.Sprint("add --nonce ", o.Nonce)
 }
 
 // drafted notes a new order, in the place of the equal ones before it that the user has passed over.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
@@ -62,4 +63,31 @@ func (p *payer) refuseUnchecked() error {
 			"Nothing was sent. Take any that were paid there out of your files and queues, and then add --record-checked, once. "+
 			"If that network was only a trial, add --separate-network", other.Chain(), end)
 	})
+}
+
+// refuseRefounded fails if an equal order may have been paid on another network, until the user has once chosen this one's nonce.
+// Nonces begin again on a new network, so here even the same nonce is no protection. The other note stays, since its network may be live.
+func (o trackedOrder) refuseRefounded(isNonceChosen bool) error {
+	if o.noFolder != nil {
+		return nil //nolint:nilerr // nothing can have been noted
+	}
+	others, err := o.folder.OnOtherChains()
+	for _, other := range others {
+		notes, err := other.Orders()
+		if err != nil {
+			return err
+		}
+		for _, earlier := range notes {
+			mark := fmt.Appendf(nil, "passed over order %s", earlier.ID)
+			if passed, _ := o.folder.GivenRef(mark); earlier.Terms != o.Terms || passed != "" {
+				continue
+			}
+			if !isNonceChosen {
+				return fmt.Errorf("an equal order of %s, with the id %s, may have been paid on the network %s, so no order was written. If it was, it is in this network's opening balances. "+
+					"If this is another payment, or that one was never made, %s", earlier.At.UTC().Format(time.DateOnly), earlier.ID, other.Chain(), o.howToInsist())
+			}
+			_, _ = o.folder.Ref(earlier.ID.String(), mark) // or the next draft asks again
+		}
+	}
+	return err
 }

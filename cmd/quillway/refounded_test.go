@@ -44,9 +44,10 @@ func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
 
 	require.NoError(t, os.Rename(filepath.Join(home, "chains", network.Genesis.ChainID().String()), filepath.Join(home, "chains", ledger.Hash{1}.String())))
 	network = clienttest.New(nil)
-	for _, f := range []sendFlags{{ref: "wage"}, {}, {csv: "pay.csv"}} {
+	for _, f := range []sendFlags{{ref: "wage"}, {}, {csv: "pay.csv"}, {csv: "pay.csv", dryRun: true}} {
 		require.ErrorContains(t, send(f, 6, io.Discard), `ends with the ref "rent"`)
 	}
+	require.NoError(t, send(sendFlags{csv: "pay.csv", dryRun: true, recordChecked: true}, 0, io.Discard))
 	require.ErrorContains(t, send(sendFlags{ref: "rent", recordChecked: true}, 7, io.Discard), "has signed the ref")
 	require.NoError(t, send(sendFlags{ref: "wage", recordChecked: true}, 8, io.Discard))
 	require.ErrorContains(t, send(sendFlags{}, 5, io.Discard), "did not finish")
@@ -86,4 +87,25 @@ func TestReconcileNotesNoFirstRefUntilTheEarlierNetworksRecordIsChecked(t *testi
 	p.isRecordChecked = true
 	require.NoError(t, f.reconcile(t.Context(), cmd, p))
 	require.Len(t, p.store.ByRef(), 1)
+}
+
+func TestAnOrderThatMayBePaidIsNotDraftedAgainOnARefoundedNetwork(t *testing.T) {
+	home, network := t.TempDir(), clienttest.New(nil)
+	t.Setenv("QUILLWAY_HOME", home)
+	c, err := client.New(client.Config{Gateways: []string{network.Gateway(nil).URL}, Genesis: network.Genesis, HTTP: network.HTTP()})
+	require.NoError(t, err)
+	draft := func(amount uint64, flags ...string) error {
+		f, cmd := new(sendFlags), quietCommand()
+		f.bindTerms(cmd)
+		require.NoError(t, cmd.ParseFlags(append(flags, "--order", filepath.Join(t.TempDir(), "order"))))
+		return f.writeOrder(t.Context(), cmd, c, source{account: account{address: ledger.KeyOf(ledger.DevKey(1))}}, client.Payment{To: ledger.Key{1}, Amount: amount})
+	}
+	require.NoError(t, draft(5))
+	require.NoError(t, os.Rename(filepath.Join(home, "chains", network.Genesis.ChainID().String()), filepath.Join(home, "chains", ledger.Hash{1}.String())))
+
+	require.ErrorContains(t, draft(5), "may have been paid on the network "+ledger.Hash{1}.String())
+	require.NoError(t, draft(6))
+	require.ErrorContains(t, draft(5), "add --nonce 0")
+	require.NoError(t, draft(5, "--nonce", "0"))
+	require.NoError(t, draft(5), "it asks only once")
 }

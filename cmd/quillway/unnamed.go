@@ -19,12 +19,30 @@ type unnamedOrder struct {
 	ref   string
 }
 
+func markOf(payment client.Payment) []byte {
+	mark := fmt.Appendf(nil, "send %s %d %x", payment.To, payment.Amount, payment.Memo)
+	if payment.Pocket != nil {
+		mark = fmt.Appendf(mark, " for %v", payment.HoldFor)
+	}
+	return mark
+}
+
+// lockUnnamed keeps an equal order out until this run ends, since that one would pass for its retry. A --ref of the user's own needs no lock.
+func (f *sendFlags) lockUnnamed(ctx context.Context, c *client.Client, from source, payment client.Payment) (unlock func(), _ error) {
+	ring, err := keyring.Default()
+	if err != nil {
+		return nil, err
+	}
+	folder := ring.Account(c.Genesis().ChainID(), from.address)
+	if invented, err := folder.GivenRef(markOf(payment)); err == nil && f.ref != "" && f.ref != invented {
+		return func() {}, nil
+	}
+	return folder.LockOrder(ctx, markOf(payment))
+}
+
 // unnamedOrderOf returns nil if --ref is the user's own. It fails if it cannot tell a retry from a second order.
 func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client.Payment) (*unnamedOrder, error) {
-	order := &unnamedOrder{payer: p, mark: fmt.Appendf(nil, "send %s %d %x", payment.To, payment.Amount, payment.Memo)}
-	if payment.Pocket != nil {
-		order.mark = fmt.Appendf(order.mark, " for %v", payment.HoldFor)
-	}
+	order := &unnamedOrder{payer: p, mark: markOf(payment)}
 	last, err := p.folder.Ending(order.mark)
 	if err != nil || f.ref != "" && (last == nil || last.Ref != f.ref) {
 		return nil, err

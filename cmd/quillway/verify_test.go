@@ -86,6 +86,12 @@ func TestNoFalseFieldCanStandBesideAReceiptsTrueOnes(t *testing.T) {
 	honest := string(data)
 	_, err = verify(honest)
 	require.NoError(t, err)
+	for _, text := range []string{honest, proof, proof[:60] + "\r\n" + proof[60:]} { // as editors, shells and mail leave them
+		for _, saved := range []string{text, "\ufeff" + text, "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00"} {
+			_, err = verify(saved)
+			require.NoError(t, err, "%.70q", saved)
+		}
+	}
 	for _, altered := range []string{
 		strings.Replace(honest, `"id":`, `"id":"another","ID":`, 1),
 		strings.Replace(honest, `"id":`, `"id":"another","id":`, 1),

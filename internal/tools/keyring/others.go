@@ -2,7 +2,9 @@ package keyring
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,6 +40,20 @@ func (a Account) Others() (others []Account, err error) {
 			if _, notAddress := ledger.ParseAddress(Account(path).Address()); isStore && notAddress == nil && Account(path) != a {
 				others = append(others, Account(path))
 			}
+		}
+	}
+	return others, err
+}
+
+// OnOtherChains lists the same address on each other chain that the wallet has used.
+func (a Account) OnOtherChains() (others []Account, err error) {
+	chains, err := os.ReadDir(a.chains())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, chain := range chains {
+		if chain.Name() != a.Chain() && new(ledger.Hash).UnmarshalText([]byte(chain.Name())) == nil {
+			others = append(others, Account(filepath.Join(a.chains(), chain.Name(), a.Address())))
 		}
 	}
 	return others, err

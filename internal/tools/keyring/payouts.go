@@ -80,12 +80,34 @@ func (a Account) hasRun(payout string) (bool, error) {
 	return false, err
 }
 
-// AreInOtherRosters reports whether any payout but this one has listed one of some refs.
-func (a Account) AreInOtherRosters(payout string, refs []string) (bool, error) {
-	own := a.rosterPath(payout)
+// Kin are the payouts that have listed one of a file's refs, and so may have been copies of it.
+type Kin struct {
+	account Account
+	rosters map[string]Roster // by path
+}
+
+// HasPayout reports whether a payout is one of them.
+func (k Kin) HasPayout(name string) bool {
+	_, found := k.rosters[k.account.rosterPath(name)]
+	return found
+}
+
+// MayHaveRef reports whether a ref may have stood in one of their files.
+func (k Kin) MayHaveRef(ref string) bool {
+	for _, r := range k.rosters {
+		if r.MayHave(ref) {
+			return true
+		}
+	}
+	return false
+}
+
+// KinOf returns every payout but this one that has listed one of some refs.
+func (a Account) KinOf(payout string, refs []string) (Kin, error) {
+	own, kin := a.rosterPath(payout), Kin{a, map[string]Roster{}}
 	files, err := os.ReadDir(filepath.Dir(own))
 	if len(refs) == 0 || errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return kin, nil
 	}
 	for _, file := range files {
 		path := filepath.Join(filepath.Dir(own), file.Name())
@@ -93,11 +115,13 @@ func (a Account) AreInOtherRosters(payout string, refs []string) (bool, error) {
 			continue
 		}
 		r, err := readRoster(path)
-		if err != nil || slices.ContainsFunc(refs, Roster{Refs: r.Refs}.MayHave) {
-			return true, err
+		if err != nil {
+			return kin, err
+		} else if slices.ContainsFunc(refs, Roster{Refs: r.Refs}.MayHave) {
+			kin.rosters[path] = r
 		}
 	}
-	return false, err
+	return kin, err
 }
 
 // Enrol durably adds refs to a payout's roster. It must come before any of them is signed.

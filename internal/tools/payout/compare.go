@@ -20,7 +20,7 @@ type Past struct {
 	IsGiven bool // the user gave the name; otherwise it is a guess from the file
 	// IsReconciled says that reconcile has taken this very file. Only that leaves a payout with some of a file's rows unsigned.
 	IsReconciled bool
-	SharesRefs   bool // another payout has had one of the file's refs
+	Kin          Kin // nil if there are none
 	// Signed is all that the account has signed, by ref.
 	Signed map[string]ledger.Transfer
 	// Elsewhere is what the wallet has signed from its other accounts, and on other networks.
@@ -29,6 +29,12 @@ type Past struct {
 	MayHaveHad func(ref string) bool
 	// MayBeCut reports whether an earlier file of any payout ended in a ref, with no line end.
 	MayBeCut func(ref string) bool
+}
+
+// Kin are the other payouts that have had one of a file's refs.
+type Kin interface {
+	HasPayout(name string) bool
+	MayHaveRef(ref string) bool
 }
 
 // An absentee is a signed payment whose ref is in no row of the file. It may still be there, under another ref.

@@ -57,10 +57,10 @@ func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []ab
 	return absent
 }
 
-// Dropped returns, by nonce, the open payments that may have left the file. The payout's own count always. All others count if the
+// Dropped returns, by nonce, the open payments that may have left the file. The payout's own and its kin's count always. All others count if the
 // file may be a mended copy under another name: it has another payout's ref, or a note or a new row for an open payment's receiver.
 func (p Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dropped) {
-	open, awaited, mayBeCopy := p.absentees(f, isOpen), map[ledger.Key]bool{}, p.SharesRefs
+	open, awaited, mayBeCopy := p.absentees(f, isOpen), map[ledger.Key]bool{}, false
 	for _, a := range open {
 		awaited[a.To()], mayBeCopy = true, mayBeCopy || f.notes[a.To()] != nil
 	}
@@ -68,11 +68,15 @@ func (p Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dro
 	for _, a := range open {
 		if notes := f.notes[a.To()]; notes != nil {
 			dropped = append(dropped, Dropped{a.Transfer, notes[0].line})
-		} else if mayBeCopy || p.isOwn(a) {
+		} else if mayBeCopy || p.isOwn(a) || p.isKins(a) {
 			dropped = append(dropped, Dropped{Transfer: a.Transfer})
 		}
 	}
 	return dropped
+}
+
+func (p Past) isKins(a absentee) bool {
+	return p.Kin != nil && (a.numbered && p.Kin.HasPayout(a.payout) || p.Kin.MayHaveRef(a.ref))
 }
 
 // SignedNotes returns, by line, the payments that a note may have been signed as: this payout's to its receiver, and any whose ref it holds.
