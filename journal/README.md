@@ -491,6 +491,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [admins-3](bug-72e50e95-admins-3.md) | The last balances did not ask for an announced newcomer. |
 | [runbooks-1](bug-72e50e95-runbooks-1.md) | The last balances left out a block that only a signer's votes held. |
 | [runbooks-2](bug-72e50e95-runbooks-2.md) | Final payments that only the buckets held were left out of the last balances. |
+| [guides-1](bug-72e50e95-guides-1.md) | One old hole kept a bucket's later payments out of the last balances. |
+| [guides-2](bug-72e50e95-guides-2.md) | A bucket that could not be read passed for an empty one. |
+| [guides-3](bug-72e50e95-guides-3.md) | A gateway's tip stopped at its bucket's end, though its disk had later blocks. |
+| [guides-4](bug-72e50e95-guides-4.md) | A bucket was not replayed if a gateway that was listed later had written to it. |
+| [guides-5](bug-72e50e95-guides-5.md) | The doctor passed a bucket that lacked part of a merged index. |
 | [runbooks-3](bug-72e50e95-runbooks-3.md) | The doctor passed a bucket with a Parquet file that was cut short. |
 | [runbooks-4](bug-72e50e95-runbooks-4.md) | A keeper was let go on a census that could be days old. |
 | [runbooks-5](bug-72e50e95-runbooks-5.md) | New keepers were checked only before their notice. |

@@ -13,3 +13,5 @@
 **Cost.** A real hole pages ten minutes later.
 
 **It showed again** on some runs, at a new gateway. Its archive writes a segment as soon as it has the heads, and fetches the transfers afterwards. So the gap became holes, whose alarm was still an error at once. Holes are now a warning too, and an error once a minute has passed since they were at their smallest. A hole that grows, or beside which others come and go, therefore still becomes an error. Test: `TestAHoleInAnArchiveIsAnErrorOnlyIfItStays`. A real hole is logged as an error a minute later; the alarm, readiness and the doctor show it at once, as before.
+
+A model that tested the operators' guides found the same error, as guides-6.

@@ -28,6 +28,7 @@ Stop every signer, producer and gateway. Run "tip" on each, and gather the files
 Then run "write" with all of them, on the node that has the newest block.`,
 	}
 	command.PersistentFlags().StringP("config", "c", "config.toml", "the stopped node's config `file`")
+	command.PersistentFlags().StringArray("bucket", nil, "first add the later blocks in another gateway's bucket, a folder or s3:// `URL`; may be repeated")
 	command.AddCommand(newTipCommand(), newWriteBalancesCommand())
 	return command
 }
@@ -45,6 +46,7 @@ func withStoppedNode(cmd *cobra.Command, use func(*service.Stopped) error) error
 	if err != nil {
 		return err
 	}
+	node.OtherBuckets, _ = cmd.Flags().GetStringArray("bucket") // the parent command has that flag
 	return errors.Join(use(node), node.Close())
 }
 

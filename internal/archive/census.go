@@ -69,6 +69,9 @@ func (a *Archive) Recount() (isFresh bool) {
 
 // count gives a segment to the repairer if its manifest is damaged, or if an object that it should have is not there.
 func (s *census) count(ctx context.Context, segment uint64) error {
+	if err := s.findMergedParts(ctx, segment); err != nil {
+		return err
+	}
 	it := segmentItem(segment)
 	found := s.damage.get(it)
 	if found.suspected || s.catalog.Load().inBlank(segment) {
@@ -84,6 +87,22 @@ func (s *census) count(ctx context.Context, segment uint64) error {
 		return nil
 	}
 	return err
+}
+
+// findMergedParts reads a byte of each part in a segment's share of its merged index, and gives the repairer those that are not there.
+func (s *census) findMergedParts(ctx context.Context, segment uint64) error {
+	run := s.catalog.Load().runAt(segment)
+	if run == nil || run.count == 1 {
+		return nil
+	}
+	for i := run.firstPartOf(segment); i < run.firstPartOf(segment+1); i++ {
+		part := run.parts[i]
+		_, err := s.getExactly(ctx, run.index().Object(part), int64(part.DirectoryBytes), 1)
+		if err != nil && !errors.Is(s.suspect(err, item{run.span, i}), ErrDamaged) {
+			return err
+		}
+	}
+	return nil
 }
 
 // findObjects reads a byte of each. Of an object of blocks that is the last, since a copy may have been cut short.

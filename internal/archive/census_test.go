@@ -179,3 +179,25 @@ func TestAnOutageDoesNotMakeARoundOfTheCensusCountForLonger(t *testing.T) {
 		require.True(t, x.Recount())
 	})
 }
+
+func TestTheCensusFindsEachLostPartOfAMergedIndex(t *testing.T) {
+	far(t, func(t *testing.T) {
+		in := newBucket()
+		before := tell(fanOut, 1).open(t, in, "a").settle()
+		parts := in.named(span{0, fanOut}.folder() + "/index-")
+		require.Greater(t, len(parts), 1)
+		sound := map[string][]byte{}
+		for _, part := range parts {
+			sound[part] = in.contents(t, part)
+			require.NoError(t, in.DeleteAll(t.Context(), part))
+		}
+		x := before.emptied().settle()
+		require.NoError(t, x.drain((&census{Archive: x.Archive}).step))
+		require.True(t, x.damage.hasDoubt(), "the doctor would pass")
+		x.repair(noPeers{})
+		for _, part := range parts {
+			require.Equal(t, sound[part], in.contents(t, part))
+		}
+		require.False(t, x.IsChecking())
+	})
+}

@@ -102,6 +102,11 @@ func (m *manifest) withoutBlocks() *manifest {
 	return &light
 }
 
+// firstPartOf shares a merged index's parts out among its segments, so that a pass over the segments meets each part once.
+func (m *manifest) firstPartOf(segment uint64) int {
+	return int((segment - m.first) * uint64(len(m.parts)) / m.count)
+}
+
 // lacks reports whether a block of the segment has transfers that the manifest does not name.
 func (m *manifest) lacks(h *ledger.Header) bool { return h.Count > 0 && m.missing.has(h.Height) }
 

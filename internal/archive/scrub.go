@@ -143,8 +143,7 @@ func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
 	ctx = s.paced(ctx, s.scrubNext, 0)
 	items := []item{segmentItem(s.scrubNext)}
 	if run := c.runAt(s.scrubNext); run.count > 1 {
-		share := func(segment uint64) int { return int((segment - run.first) * uint64(len(run.parts)) / run.count) }
-		for i := share(s.scrubNext); i < share(s.scrubNext+1); i++ {
+		for i := run.firstPartOf(s.scrubNext); i < run.firstPartOf(s.scrubNext+1); i++ {
 			items = append(items, item{run.span, i})
 		}
 		items = append(items, item{c.runs[rand.IntN(len(c.runs))].span, noPart})

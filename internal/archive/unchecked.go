@@ -47,10 +47,3 @@ func (a *Archive) UncheckedBlock(ctx context.Context, height uint64) (*ledger.Bl
 	}
 	return record.read(ctx, a)
 }
-
-// UncheckedEnd is for an archive that is not running. It returns the first height that no trusted manifest covers.
-func (a *Archive) UncheckedEnd(ctx context.Context) (uint64, error) {
-	err := a.discover(ctx)
-	end, _ := a.Next()
-	return end, err
-}

@@ -36,10 +36,12 @@ type Stopped struct {
 	Signed finality.Block
 	// VotesLost says that a signer may have signed more: its votes are missing, damaged, or a copy of unknown age.
 	VotesLost bool
-	// ReplayBucket sets these. BucketEnd is the block after the bucket's last, which whoever wrote that one had. WentBack
-	// says that the disk lacked it.
-	BucketEnd uint64
-	WentBack  bool
+	// OtherBuckets are folders or s3:// URLs for ReplayBuckets, besides any bucket of the node's own.
+	OtherBuckets []string
+	// ReplayBuckets sets these. BucketEnd is the block after the buckets' last, which whoever wrote that one had. WentBack
+	// says that the disk was behind its own bucket, and BucketUnread that this bucket may have more than could be read.
+	BucketEnd              uint64
+	WentBack, BucketUnread bool
 
 	service *service
 	secret  ed25519.PrivateKey // nil if the key file is lost

@@ -80,13 +80,18 @@ func (all members) named(texts []string) (found members, err error) {
 	return found, nil
 }
 
-// checkHeard fails unless each member has a tip or is lost. A disk that has no block and no vote has been replaced, so its tip
+// isHeard reports whether a tip says how far a member got. A disk that has no block and no vote has been replaced, so its tip
 // says nothing of what the member once had. Nor does that of a signer with no votes, or copied ones, say what it last signed.
+func isHeard(key ledger.Key, tips []Tip) bool {
+	return slices.ContainsFunc(tips, func(t Tip) bool {
+		return t.Node == key && max(t.Height, t.SignedHeight) > 0 && !t.VotesLost && !t.WentBack
+	})
+}
+
+// checkHeard fails unless each member is heard or lost.
 func (all members) checkHeard(tips []Tip, lost members) error {
 	missing := slices.DeleteFunc(slices.Clone(all), func(m member) bool {
-		return slices.Contains(lost, m) || slices.ContainsFunc(tips, func(t Tip) bool {
-			return t.Node == m.key && max(t.Height, t.SignedHeight) > 0 && !t.VotesLost && !t.WentBack
-		})
+		return slices.Contains(lost, m) || isHeard(m.key, tips)
 	})
 	if len(missing) > 0 {
 		return fmt.Errorf("these members may have later blocks: %s. Give the tip of each, or name it with --lost if its disk or its votes are gone for good. "+

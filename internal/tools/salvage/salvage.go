@@ -95,6 +95,9 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 	if err := all.checkHeard(tips, lost); err != nil {
 		return 0, err
 	}
+	if err := d.checkBuckets(all, tips, last, wanted > last || d.maySignUnseen(tips, lost)); err != nil && survey.GiveUpAfter == 0 {
+		return 0, err
+	}
 	const advice = "Look for a disk that has more. If there is none, --give-up-after %d leaves out every payment that this one lacks"
 	switch {
 	case survey.GiveUpAfter != 0 && survey.GiveUpAfter != last:

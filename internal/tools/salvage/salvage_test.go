@@ -57,13 +57,14 @@ func (r *ruin) post(anchor ledger.Anchor) {
 // A survivor is the folder of a stopped member.
 type survivor struct {
 	*ruin
-	name   string
-	config *service.Config
+	name    string
+	config  *service.Config
+	buckets []string // of other nodes
 }
 
 func (r *ruin) survivor(name string, height uint64) survivor {
 	dir, role := r.t.TempDir(), service.Role(strings.Split(name, "-")[0])
-	s := survivor{r, name, &service.Config{
+	s := survivor{ruin: r, name: name, config: &service.Config{
 		Role: role, Genesis: filepath.Join(dir, "genesis.json"), Data: filepath.Join(dir, "data"), Votes: filepath.Join(dir, "votes"),
 		Key: filepath.Join(dir, "lost.key"), Base: service.BaseConfig{URL: r.server.URL},
 	}}
@@ -96,7 +97,7 @@ func (s survivor) havingSigned(height uint64) survivor {
 func (s survivor) open() *service.Stopped {
 	node, err := service.OpenStopped(s.config, service.ThisRelease("test"), slog.New(slog.DiscardHandler))
 	require.NoError(s.t, err)
-	node.Key = ledger.KeyOf(ledgertest.Key(s.name))
+	node.Key, node.OtherBuckets = ledger.KeyOf(ledgertest.Key(s.name)), s.buckets
 	return node
 }
 

@@ -36,6 +36,10 @@ type Tip struct {
 	VotesLost    bool        `json:"votes_lost,omitempty"`
 	// WentBack says that a gateway's disk was behind its bucket, and so may not be the one that it last ran on.
 	WentBack bool `json:"went_back,omitempty"`
+	// BucketEnd is the height after the last segment in the node's buckets, which may have holes. BucketUnread says that its own
+	// bucket could not be read, and so may go further.
+	BucketEnd    uint64 `json:"bucket_end,omitempty"`
+	BucketUnread bool   `json:"bucket_unread,omitempty"`
 	// SignedBlock is the block at SignedHeight, if the votes have it and the disk lacks the accounts before it. Another disk may have those.
 	SignedBlock []byte `json:"signed_block,omitempty"`
 }
@@ -65,7 +69,7 @@ type disk struct {
 	allAnchors bool // none is left that could not be matched with the chain
 }
 
-// TipOf reads a stopped node's disk, once that has every block of the node's bucket. It talks to no other node.
+// TipOf reads a stopped node's disk, once that has every block of the node's buckets. It talks to no other node.
 func TipOf(ctx context.Context, node *service.Stopped) (Tip, error) {
 	d, err := examine(ctx, node, nil)
 	if err != nil {
@@ -151,13 +155,14 @@ func (d *disk) judgeSigned() (err error) {
 }
 
 func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, error) {
-	if err := node.ReplayBucket(ctx); err != nil {
+	if err := node.ReplayBuckets(ctx); err != nil {
 		return nil, err
 	}
 	last := node.Chain.Tip()
 	d := &disk{Stopped: node, tip: Tip{
 		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash,
 		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost, WentBack: node.WentBack,
+		BucketEnd: node.BucketEnd, BucketUnread: node.BucketUnread,
 	}}
 	if err := d.findSigned(others); err != nil {
 		return nil, err
