@@ -36,8 +36,8 @@ func (r *Run) lieAhead(words string) fault.Report {
 		if lie.Counts["lies_ahead"] > 0 {
 			return lie
 		}
-		r.Prove(tries < r.Network.Producers+maxSceneTries, "the liar did only %v", lie.Counts)
-		r.Heal(r.replaced(lie)) // for one turn after an invalid block, a producer proposes none ahead
+		r.Prove(tries < maxSceneTries, "the liar did only %v", lie.Counts)
+		r.Heal(r.replaced(lie)) // the lie met a winner's return, and no turn's first block is proposed ahead
 	}
 }
 

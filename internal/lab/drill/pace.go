@@ -19,7 +19,6 @@ func paceChange(r *Run) {
 	const quick, slow = 100 * time.Millisecond, 2500 * time.Millisecond
 	founded := r.Net.Genesis.BlockInterval()
 	r.Prove(founded > quick && founded < slow, "the network must begin between the two paces; leave out --block-interval")
-	r.Prove(!r.Network.Regions || founded >= time.Second, "across regions a block's votes take 0.3 s, so only slower blocks can quicken; give --block-interval 1s")
 	steady := r.Steady()
 
 	r.Scene("blocks quicken, though the acting producer leaves the change out", HandOff, func() {
@@ -53,6 +52,9 @@ func paceChange(r *Run) {
 	r.awaitFarHistories(wipe.Victims...)
 }
 
+// farVotes is how long a block's votes take across regions. Blocks cannot follow each other much faster.
+const farVotes = 300 * time.Millisecond
+
 // requirePace checks what the gateways say, and the dates of the blocks after a switch. A busy machine can only delay
 // those, so it asks that they are not too quick on the whole, and that one is quicker than a longer interval allowed before.
 func (r *Run) requirePace(switchHeight uint64, interval, slack, before time.Duration) {
@@ -64,7 +66,11 @@ func (r *Run) requirePace(switchHeight uint64, interval, slack, before time.Dura
 	r.Require(said.BlockIntervalMs == ms && said.SlackMs == uint64(slack.Milliseconds()) && r.Status().BlockIntervalMs == ms, "a gateway tells of another pace")
 
 	var gaps []time.Duration
-	quickened := func() bool { return before < interval || slices.Min(gaps) < (before+interval)/2 }
+	quickGap := (before + interval) / 2
+	if r.Network.Regions {
+		quickGap = max(quickGap, farVotes)
+	}
+	quickened := func() bool { return before < interval || slices.Min(gaps) < quickGap }
 	var sum time.Duration
 	for last := r.Block(switchHeight); len(gaps) < 4 || len(gaps) < 200 && !quickened(); {
 		r.Await("the next block", func() bool { return r.Status().Height > last.Height })

@@ -183,6 +183,9 @@ func (r *run) launch(ctx context.Context, ops []op) {
 // To shed it would leave a hole in its sender's nonces, and no network could confirm any of the rest.
 func (r *run) awaitRoom(ctx context.Context, batch []*op) {
 	givesUpUs, room := r.startUs+batch[0].atUs+r.DrainTimeout.Microseconds(), r.openTransfers.most/8*7
+	if r.openTransfers.taken.Load() > room {
+		r.heldUp++
+	}
 	for r.openTransfers.taken.Load() > room && r.nowUs() < givesUpUs && !r.stopped() && wait.For(ctx, 10*time.Millisecond) {
 	}
 }

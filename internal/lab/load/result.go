@@ -44,6 +44,8 @@ type Result struct {
 	Events         int64 `json:"events"`
 	// TransfersRefused counts the tries of signed transfers that were answered overloaded. Refusals has the reads too.
 	TransfersRefused int64 `json:"transfers_refused"`
+	// HeldUp counts the times that the load waited for room, warm-up included. If it did, it did not offer the rate that was asked for.
+	HeldUp int64 `json:"held_up,omitempty"`
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
 	LateP99Ms float64 `json:"late_p99_ms"`
 	Seed      uint64  `json:"seed,omitempty"`
@@ -183,6 +185,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	if r.SignerCPUUsPerTransfer != nil {
 		line("signer CPU", "%.1f µs a transfer", *r.SignerCPUUsPerTransfer)
+	}
+	if r.HeldUp > 0 {
+		line("held up", "%d times, with too many transfers open, so the full rate was not offered", r.HeldUp)
 	}
 	line("own lateness", "p99 %.1f ms, which is part of the wait", r.LateP99Ms)
 }

@@ -1,0 +1,48 @@
+package drill
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+)
+
+// Steady also settles for a hand-off, so no drill would notice a network that passed every winner over.
+func TestEveryHonestWinnerLeadsSoonThoughAHandOffCameBefore(t *testing.T) {
+	d := &Drill{Name: "winners", Script: func(r *Run) {
+		halt := r.Steady()
+		for election := range 6 {
+			if election == 3 {
+				r.Heal(r.replaced(r.Inject("silence_producer")))
+				r.AwaitBlocks(handOffSettlesIn)
+			}
+			before, began := r.Status().Base.Height, time.Now()
+			r.mine()
+			r.Await("a block from the winner", func() bool { return r.Status().Base.Height > before && r.winnerHasBlock() })
+			r.Time("winner_leads", time.Since(began), (handOffSettlesIn+1)*r.Net.Genesis.BlockInterval())
+			r.AwaitBlocks(handOffSettlesIn)
+		}
+		r.Heal(halt)
+	}}
+	devnettest.Simulate(t, func(t *testing.T) {
+		require.Empty(t, keepsThePromises(t, d, simulated(t, d, 1)).Missed)
+	})
+}
+
+// Other reorgs wait for a winner to lead. These wait for nobody, and may orphan no tenure, so only the audit judges them.
+func TestNothingConfirmedIsLostInReorgsAmidHandOffs(t *testing.T) {
+	d := &Drill{Name: "reorgs-amid-hand-offs", Script: func(r *Run) {
+		r.AwaitBaseBlocks(reorgDepth)
+		for range 2 {
+			death := r.Inject("kill role=producer pick=current")
+			r.Inject("reorg depth=%d", reorgDepth)
+			r.AwaitHandOff(death.Victims[0])
+			r.Inject("reorg depth=%d", reorgDepth)
+			r.Heal(death)
+			r.Await("every node to be at the tip", r.atTip(r.Status().Height+1))
+		}
+	}}
+	devnettest.Simulate(t, func(t *testing.T) { keepsThePromises(t, d, simulated(t, d, 1)) })
+}
