@@ -135,7 +135,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Breaking the speed-ups](breaking-the-speed-ups.md) | The same for short proofs, doubles and carried streams; and a cancelled wait for a standby. |
 | [Checking the redesigns](checking-the-redesigns.md) | Every run of the outside check since 82e19f7, with the cause of each failure. |
 | [Replaced tests](replaced-tests.md) | Each test of 82e19f7 that is gone, beside the nearest one today. |
-| [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here. |
+| [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here, as did [the earlier changelog](changes.md). |
 | [The last balances](last-balances.md) | From the newest stopped disk, after a roll call of tips; freezes and fees are carried over. |
 | [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
 
@@ -165,6 +165,7 @@ The decisions that followed 72e50e95:
 Each bug that was found since commit 59b8f94 has a page: how it showed, its cause, its fix, its test and what the fix cost. **Open** marks those that are
 still [known issues](../docs/known-issues.md), in whole or in part. [What the fixes cost](costs-of-the-fixes.md) gathers the costs, and
 [the work that CI refused](refused-work.md) says which fixes came from there. [Earlier bugs](bugs.md) share one page.
+These pages name tests as commit 82e19f7 has them. Some were replaced when their mechanisms were redesigned.
 
 | Votes, turns and recovery | |
 |---|---|
@@ -506,6 +507,17 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [bad-addresses](bug-72e50e95-bad-addresses.md) | A member could be given an address that nobody can dial. |
 | [runbooks-6](bug-72e50e95-runbooks-6.md) | Nothing warned of a gateway with no opening balances. |
 | [sealing-in-vain](bug-72e50e95-sealing-in-vain.md) | A gateway sealed the same segments four times a second, and threw them away. |
+| [buckets-1](bug-72e50e95-buckets-1.md) | A gateway whose bucket's disk had died stayed ready. |
+| [buckets-2](bug-72e50e95-buckets-2.md) | One hung read of a bucket's name made its gateway unready for five minutes. |
+| [buckets-3](bug-72e50e95-buckets-3.md) | An unlisted gateway wrote into the bucket of a keeper that was down. |
+| [buckets-4](bug-72e50e95-buckets-4.md) | A restart hid the sound segments below a hole with no heads. |
+| [buckets-5](bug-72e50e95-buckets-5.md) | Open: a keeper that was away while heads were lost may not rejoin. |
+| [purses-1](bug-72e50e95-purses-1.md) | After `reconcile`, a restored wallet paid an earlier network's ref again. |
+| [purses-2](bug-72e50e95-purses-2.md) | A freeze cancelled the pending payments of a shared key. |
+| [purses-3](bug-72e50e95-purses-3.md) | `admit --wait final` waits anew for an admission that is final. **Open.** |
+| [purses-4](bug-72e50e95-purses-4.md) | An unchanged payout is refused over an unrelated pending payment. **Open.** |
+| [purses-5](bug-72e50e95-purses-5.md) | After lost heads, a keeper that copies another's old blocks drops none. **Open.** |
+| [books-4](bug-72e50e95-books-4.md) | `Skip` took another network's cursor. |
 | [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
 | [A hung file for SQL](bug-72e50e95-hung-table.md) | A file for SQL on which a server hung was not written again. |
 | [A test that raced](bug-72e50e95-sound-part-test.md) | A test of a half-readable object failed by chance. |

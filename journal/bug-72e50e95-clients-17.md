@@ -7,3 +7,5 @@
 - **Test:** `TestAHoleThatHidesNothingIsPassedWhileAGatewayIsDead`, and hole.test.ts.
 - **Cost:** The backlog is read once more if the hole does hide a payment. Only the callback for errors tells of that wait.
 - **Why the wait stays:** A `HoleError` offers a cursor that gives the missing payment up, and a program may take that by itself. On one gateway's word, a liar could then drop a deposit whenever the honest gateway restarts. Any other error would end programs that today get the deposit once that gateway is back.
+
+`TestAHoleThatHidesAPaymentIsReportedWhileAGatewayIsDead` shows what is left, and is expected to fail.

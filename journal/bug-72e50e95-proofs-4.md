@@ -7,3 +7,5 @@
   The first try demanded a proof from the last minute. That stopped running wallets from signing in an outage, which they are promised to do. So a wallet that stays open can still pay the former fee in the calls that it begins before its next receipt.
 - **Test:** `TestNoFeeIsPaidThatOnlyAnOldProofAsksFor`, `TestAReceiptUnderOtherSettingsEndsARememberedFee`, and "a proof that is over half a minute old" in accounts.test.ts.
 - **Cost:** A device whose clock is 30 s ahead must set a limit on fees.
+
+`TestAnOpenWalletPaysNoFeeThatHasJustBeenLowered` shows what is left, and is expected to fail.

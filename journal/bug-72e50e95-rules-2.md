@@ -9,3 +9,5 @@
 **Fix.** Rule version 3: a member joins only after a notice that is final, and a cold start waits for those whom a notice names. See [the design](starting-on-old-disks.md), which has the costs.
 
 **Tests.** `TestOldDisksWaitForAMemberThatJoinedAfterTheyWereCopied` takes the images before the notice, after it, and just before the switch. `TestANewcomerJoinsOnlyOnceItsNoticeIsFinalAndPaymentsGoOnMeanwhile` holds the rule. Both are in internal/node.
+
+`TestUnderRuleVersionTwoOldDisksWaitForANewMemberToo` shows what is left, and is expected to fail.

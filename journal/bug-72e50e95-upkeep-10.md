@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** The same.
+**Test.** `TestASignerDialsAListedGatewayThatHasNotDialledIt`.
 
 **Cost.** None more.

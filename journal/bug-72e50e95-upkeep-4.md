@@ -4,5 +4,5 @@
 - **How it showed:** A second signer died, since its admin address was taken. Its doctor heard the first signer, and exited with 0.
 - **Cause:** The doctor told nodes apart by their keys, and only warned if it could not read one.
 - **Fix:** A checkup names the node's data folder, and the doctor then compares that. It still only warns if that path does not exist where it runs, as for a node in a container.
-- **Test:** The last case of the test of the doctor's node in cmd/quillway/doctor_test.go.
+- **Test:** The last case of `TestTheDoctorDoesNotPassAnotherNodeForTheOneInItsConfig`.
 - **Cost:** None.

@@ -13,3 +13,5 @@ The test now fixes the lots, with its limits unchanged. **That keeps it from fai
 The producer's held in all of 7,600 runs, at 18 copies or fewer. Real nodes draw as before.
 
 **Cost.** In a large set, a chunk that only the producer has takes one more step to reach most signers. With 200 signers and the lightest 30% mute, a block's median time to a quorum is now 314 ms, and was 238 ms at 59b8f94.
+
+**Today** blocks spread in stripes. `TestNobodyCanHaveMoreOfTheProducerThanItsOwnParcelsOnce` bounds what a producer sends on request.
