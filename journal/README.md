@@ -518,6 +518,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [purses-4](bug-72e50e95-purses-4.md) | An unchanged payout is refused over an unrelated pending payment. **Open.** |
 | [purses-5](bug-72e50e95-purses-5.md) | After lost heads, a keeper that copies another's old blocks drops none. **Open.** |
 | [books-4](bug-72e50e95-books-4.md) | `Skip` took another network's cursor. |
+| [fed-blocks](bug-72e50e95-fed-blocks.md) | A liar held a node by giving it a few true blocks. **Open** in part. |
 | [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
 | [A hung file for SQL](bug-72e50e95-hung-table.md) | A file for SQL on which a server hung was not written again. |
 | [A test that raced](bug-72e50e95-sound-part-test.md) | A test of a half-readable object failed by chance. |
