@@ -86,6 +86,16 @@ A model that wrote neither version read every line that left a test between 523b
 | `TestAStaleAnswersMarkIsNotOlderThanTheAnswer`, the attacks of outsiders, and the salvage of copied votes | Stricter. |
 | The gateway's rig | It now works out blindness itself, so its tests cover less. That rule's tests and planted bugs are in `internal/standing`. |
 
+It then read those that changed up to 81484b7a.
+
+| Test | Verdict |
+|---|---|
+| `TestTheSoundPartOfAnObjectThatCountsAsLostIsStillRead` | As strict. It lets a read return, and makes the same three demands. |
+| `TestTransfersInABlankDoNotLeaveTheDisk` | Its successor, `…LeaveTheDiskOnlyOnceTheBucketHasThem`, makes the same demands under three faults, and then compares the bucket's bytes. |
+| Those of carrying over and of lost skips in PostgreSQL, and of the founding guide | Stricter. Each first demands a new refusal. |
+| `TestAGatewayThatIsCutOffGivesANewClientNoTokenThatBuysAnOldStatus` | Changed. It was expected to fail, and demanded a refusal even of a right status. It now demands one once an anchor has landed, on five routes. |
+| `TestAWrongClockBeforeTheFirstRun…` | It was expected to fail, and now demands the refusal. |
+
 ## Limits that had left the known issues
 
 We compared each version of that page from 82e19f7 to 72e50e95 with today's. Most rows that went have a fix in this journal, or a test that now passes. These had no fix, or only part of one, and are back:
