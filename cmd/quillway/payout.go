@@ -158,7 +158,7 @@ func (f *sendFlags) readPayout(p *payer, data []byte, checks ...func(payoutFile)
 		if err != nil {
 			return err
 		}
-		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", IsReconciled: reconciledAs != "" || f.onlyMatches, Signed: p.store.ByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
+		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", IsReconciled: reconciledAs != "" || f.onlyMatches, Signed: p.signedByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
 		if err := f.checkPayout(p, data, &read); err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
 		}

@@ -102,6 +102,19 @@ func TestTwoPayoutsThatAreJoinedPayNeitherAgain(t *testing.T) {
 	c.pays(1, "february", next)
 }
 
+func TestAPayoutThatGainsARowWhichWasPaidByHandStops(t *testing.T) {
+	const begun = "to,amount,memo,ref\nANN,5,inv-1,inv-1\n"
+	c := newClerk(t, 0)
+	c.pays(1, "jan", begun)
+	invented, err := c.payer.folder.InventRef([]byte("a send with no --ref"))
+	require.NoError(t, err)
+	byHand := ledger.Payment{To: ledger.Key{2}, Amount: 7, Nonce: 2, Memo: []byte("inv-2")}.Sign(ledger.Hash{1}, ledger.DevKey(1))
+	require.NoError(t, c.payer.store.Save([]client.Record{{Ref: invented, Transfer: byHand}}))
+	c.stops(`line 3 is new to the payout "jan"`, "jan", begun+"BOB,7,inv-2,inv-2")
+	c.pays(1, "jan", begun+"BOB,7,inv-3,inv-3")
+	c.pays(1, "owed", "to,amount,memo,ref\nBOB,7,inv-2,inv-2")
+}
+
 func TestANewExportUnderTheOldNameMustBeNamed(t *testing.T) {
 	c := newClerk(t, 0)
 	c.pays(2, "", "ANN,5\nBOB,7")
@@ -306,7 +319,7 @@ func TestReconcileLeavesNoPaymentOfAPayoutWithoutItsRow(t *testing.T) {
 	} {
 		f := reconcileFlags{files: []string{"pay.csv"}, contents: [][]byte{[]byte(payees.Replace(run.text))}, payouts: []string{run.ref}, nonces: []string{run.nonces}}
 		refs := []string{"", "", run.paidToBob}
-		if err := f.nameRows(c.payer, missing, refs); run.refusal != "" {
+		if err := f.nameRows(c.payer, missing, refs, func(ledger.Transfer) (bool, error) { return true, nil }); run.refusal != "" {
 			require.ErrorContains(t, err, run.refusal, run)
 		} else {
 			require.NoError(t, err, run)

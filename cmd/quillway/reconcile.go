@@ -131,7 +131,7 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	if err != nil {
 		return err
 	}
-	doubt := f.nameRows(p, missing, refs)
+	doubt := f.nameRows(p, missing, refs, p.paidOnChain(ctx))
 	if doubt != nil && accepts {
 		return doubt
 	}

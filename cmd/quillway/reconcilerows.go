@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/payout"
@@ -12,11 +14,7 @@ import (
 )
 
 // nameRows gives the missing payments the refs of the rows that they paid, in each --csv.
-func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []string) error {
-	isMissing := map[uint64]bool{}
-	for _, o := range missing {
-		isMissing[o.Transfer.Nonce()] = true
-	}
+func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []string, isPaid func(ledger.Transfer) (bool, error)) error {
 	for n, file := range f.files {
 		read, err := f.readPayout(p, n, true)
 		if err != nil {
@@ -26,16 +24,84 @@ func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []str
 		if !read.IsGiven && len(read.OwnRefs()) < len(read.Rows) {
 			return fmt.Errorf("%s has rows with no ref, so give the --ref that it was sent under. If it had none, that is the name that the file had at its first run", file)
 		}
-		// A row that the record has is open to a match only if a missing payment has taken its nonce.
-		open := slices.DeleteFunc(read.Rows, func(row payout.Row) bool {
-			signed, _ := p.store.Find(row.Ref)
-			return signed != nil && !isMissing[signed.Nonce()]
-		})
-		if err := matchRows(open, nthOrEmpty(f.nonces, n), missing, refs); err != nil {
+		nonces := nthOrEmpty(f.nonces, n)
+		open, err := openRows(read, nonces, missing, refs, isPaid)
+		if err == nil {
+			err = matchRows(open, nonces, missing, refs)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", file, err)
 		}
 	}
 	return nil
+}
+
+// paidOnChain returns a function that proves whether one of the account's transfers has been confirmed.
+func (p *payer) paidOnChain(ctx context.Context) func(ledger.Transfer) (bool, error) {
+	readAccount := sync.OnceValues(func() (client.Account, error) { return p.client.Account(ctx, p.Key()) })
+	return func(t ledger.Transfer) (bool, error) {
+		if account, err := readAccount(); err != nil || t.Nonce() >= account.Nonce {
+			return false, err
+		}
+		outcome, err := p.client.Check(ctx, t)
+		return outcome.Paid(), err
+	}
+}
+
+// rowTerms are what a row and its payment have in common.
+type rowTerms struct {
+	to     ledger.Key
+	amount uint64
+	memo   string
+}
+
+func termsOfRow(row payout.Row) rowTerms { return rowTerms{row.To, row.Amount, string(row.Memo)} }
+
+func termsOfTransfer(t ledger.Transfer) rowTerms {
+	return rowTerms{t.To(), t.Amount(), string(t.Memo())}
+}
+
+// openRows returns the rows that a missing payment may have paid: those that the record's own transfer has not. That is plain if
+// there is none, or a missing payment has its nonce. The chain is asked about the other rows only when a payment still needs one.
+func openRows(read payoutFile, nonces string, missing []client.Outcome, refs []string, isPaid func(ledger.Transfer) (bool, error)) (open []payout.Row, _ error) {
+	isPayouts, err := parseNonces(nonces)
+	if err != nil {
+		return nil, err
+	}
+	isMissing, isNamed := map[uint64]bool{}, map[string]bool{}
+	for i, o := range missing {
+		isMissing[o.Transfer.Nonce()], isNamed[refs[i]] = true, true
+	}
+	spare, unasked := map[rowTerms]int{}, map[rowTerms][]payout.Row{}
+	for _, row := range read.Rows {
+		switch signed, key := read.Signed[row.Ref], termsOfRow(row); {
+		case isNamed[row.Ref]:
+			open = append(open, row)
+		case signed == nil || isMissing[signed.Nonce()]:
+			open, spare[key] = append(open, row), spare[key]+1
+		default:
+			unasked[key] = append(unasked[key], row)
+		}
+	}
+	for i, o := range missing {
+		t, key := o.Transfer, termsOfTransfer(o.Transfer)
+		if refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()) {
+			continue
+		}
+		for ; spare[key] == 0 && len(unasked[key]) > 0; unasked[key] = unasked[key][1:] {
+			row := unasked[key][0]
+			if paid, err := isPaid(read.Signed[row.Ref]); err != nil {
+				return nil, fmt.Errorf("line %d: what became of this machine's own transfer for it is not known: %w", row.Line, err)
+			} else if !paid {
+				open, spare[key] = append(open, row), 1
+			}
+		}
+		if spare[key] == 0 && t.To() != t.From() {
+			break // matchRows refuses this payment, so a wrong --ref need not cost a request for every row
+		}
+		spare[key] = max(0, spare[key]-1)
+	}
+	return open, nil
 }
 
 // notePayouts records which payout each --csv is, as send would have. It must come before any of their refs is saved.
@@ -88,17 +154,12 @@ func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs 
 	if err != nil {
 		return err
 	}
-	type terms struct {
-		to     ledger.Key
-		amount uint64
-		memo   string
-	}
-	named, unmatched, lineOf := map[string]terms{}, map[terms][]string{}, map[ledger.Key]int{}
+	named, unmatched, lineOf := map[string]rowTerms{}, map[rowTerms][]string{}, map[ledger.Key]int{}
 	for i, o := range missing {
-		named[refs[i]] = terms{o.Transfer.To(), o.Transfer.Amount(), string(o.Transfer.Memo())}
+		named[refs[i]] = termsOfTransfer(o.Transfer)
 	}
 	for _, row := range rows {
-		key := terms{row.To, row.Amount, string(row.Memo)}
+		key := termsOfRow(row)
 		if paid, isNamed := named[row.Ref]; !isNamed {
 			unmatched[key], lineOf[row.To] = append(unmatched[key], row.Ref), row.Line
 		} else if paid != key {
@@ -109,7 +170,7 @@ func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs 
 	for i, o := range missing {
 		t := o.Transfer
 		isAny = isAny || isPayouts(t.Nonce())
-		line, key := lineOf[t.To()], terms{t.To(), t.Amount(), string(t.Memo())}
+		line, key := lineOf[t.To()], termsOfTransfer(t)
 		switch equal := unmatched[key]; {
 		case refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()):
 		case t.To() == t.From() && len(equal) == 0: // the wallet's own, to use up a nonce

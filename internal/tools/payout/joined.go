@@ -2,6 +2,7 @@ package payout
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger"
@@ -38,23 +39,26 @@ func (p Past) hasBegun() bool {
 	return false
 }
 
+// inventedRef matches the ref that a wallet gives a single payment which came with none.
+var inventedRef = regexp.MustCompile(`^([0-9a-f]{8}-)?[A-Z2-7]{26}$`)
+
 // linesEqualTo finds those of a receiver's rows that have the amount and memo of one of its payments, however a spreadsheet spells
 // the memo. Two refs that the user chose say that the payments are two.
 func linesEqualTo(payments []absentee, rows []Row) (lines []int) {
 	type kind struct {
 		amount   uint64
-		numbered bool
+		unchosen bool // its ref is not the user's
 	}
 	memos := map[kind]*spellings{}
 	for _, a := range payments {
-		key := kind{a.Amount(), a.numbered}
+		key := kind{a.Amount(), a.numbered || inventedRef.MatchString(a.ref)}
 		if memos[key] == nil {
 			memos[key] = new(spellings)
 		}
 		memos[key].add(string(a.Memo()), 0)
 	}
-	has := func(row Row, numbered bool) (found bool) {
-		if signed := memos[kind{row.Amount, numbered}]; signed != nil {
+	has := func(row Row, unchosen bool) (found bool) {
+		if signed := memos[kind{row.Amount, unchosen}]; signed != nil {
 			_, found = signed.find(string(row.Memo))
 		}
 		return found
