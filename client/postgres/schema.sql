@@ -430,13 +430,13 @@ BEGIN
   END IF;
 END $$;
 
+-- The orders that a lost transfer may have paid. Signed ones count too, since a restored payer may have signed them a second time.
 CREATE OR REPLACE FUNCTION quillway_unsigned(the_key bytea, the_term text, was_saved bigint, was_decided bigint)
   RETURNS SETOF quillway_orders LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
 BEGIN
-  RETURN QUERY SELECT * FROM quillway_orders AS o WHERE account = the_account AND status = 'pending'
-    AND NOT EXISTS (SELECT FROM quillway_transfers AS t WHERE t.account = the_account AND t.ref = o.ref OFFSET 0);
+  RETURN QUERY SELECT * FROM quillway_orders WHERE account = the_account AND status = 'pending';
 END $$;
 
 -- Says whether an order that is too small to open its receiver comes after a larger one that is still pending.

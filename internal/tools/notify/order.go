@@ -47,7 +47,7 @@ func (c *courier) wouldOvertake(h holder, message []byte, url string) (bool, err
 		} else if err != nil {
 			return false, err
 		}
-		if heightIn(other) >= heightIn(message) {
+		if !isOlder(other, message) {
 			continue
 		}
 		if otherURL, err := c.urlFor(h.account, refIn(other)); err != nil || otherURL == url {

@@ -106,6 +106,19 @@ func refIn(message []byte) (ref string) {
 	return ref
 }
 
+// isOlder compares two messages' blocks. Dates come first, since heights begin again on a refounded network.
+func isOlder(a, b []byte) bool {
+	order := bytes.Compare(dateIn(a), dateIn(b))
+	return order < 0 || order == 0 && heightIn(a) < heightIn(b)
+}
+
+// dateIn returns the date of a message's block, as text that sorts by time.
+func dateIn(message []byte) []byte {
+	_, rest, _ := bytes.Cut(message, []byte(`,"timestamp":"`))
+	date, _, _ := bytes.Cut(rest, []byte(`"`))
+	return date
+}
+
 // heightIn reads the height of a message's block.
 func heightIn(message []byte) (height uint64) {
 	_, rest, _ := bytes.Cut(message, []byte(`,"height":`))
