@@ -206,7 +206,7 @@ func (c *Client) keepFinal(ctx context.Context, outcomes ...*Outcome) {
 		if err := verdicts[o.BlockHash]; err != nil {
 			*o = Outcome{Transfer: o.Transfer, ID: o.ID, Status: Pending, Reason: "it should be final, but " + err.Error()}
 		} else if o.Status = Final; o.Receipt != nil {
-			o.Receipt = &Receipt{Proven: o.Receipt.Proven, Proof: o.Receipt.Proof, underFinal: true} // other calls may share the old one
+			o.Receipt = &Receipt{Proven: o.Receipt.Proven, Proof: o.Receipt.Proof, chainID: o.Receipt.chainID, underFinal: true} // other calls may share the old one
 		}
 	}
 }

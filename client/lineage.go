@@ -160,7 +160,7 @@ func (c *Client) checkReceipt(text string) (*Receipt, error) {
 		return nil, err
 	}
 	proof.Switches = proven.Switches
-	return &Receipt{Proven: proven, Proof: proof}, nil
+	return &Receipt{Proven: proven, Proof: proof, chainID: c.config.Genesis.ChainID()}, nil
 }
 
 // checkHeader checks the proof of a header, in hex.

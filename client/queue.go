@@ -313,11 +313,11 @@ func (c *Client) checkAttached(ctx context.Context, reply *api.BatchReply, sent 
 	if err != nil {
 		return nil, err
 	}
-	receipts := map[ledger.Hash]*Receipt{}
+	receipts, chainID := map[ledger.Hash]*Receipt{}, c.config.Genesis.ChainID()
 	for _, block := range blocks {
 		c.prove(block[0].Height)
 		for _, verified := range block {
-			receipts[verified.ID] = &Receipt{Proven: verified.Proven, Proof: verified.Proof}
+			receipts[verified.ID] = &Receipt{Proven: verified.Proven, Proof: verified.Proof, chainID: chainID}
 		}
 	}
 	return receipts, nil

@@ -844,6 +844,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [apps-12](bug-72e50e95-apps-12.md) | `freeze --wait final` never ended if it was repeated as it advised. |
 | [apps-13](bug-72e50e95-apps-13.md) | `freeze` sent what a restored wallet held back, and a ref was paid twice. |
 | [apps-14](bug-72e50e95-apps-14.md) | A restored wallet called a paid ref rejected. |
+| [upgraded-retry](bug-72e50e95-upgraded-retry.md) | After an upgrade, a second payment passed for a killed `send`'s retry. |
+| [statement-cursor](bug-72e50e95-statement-cursor.md) | A statement's cursor named no network. |
+| [trial-network](bug-72e50e95-trial-network.md) | Setting a trial network aside paid the real one's refs again. |
 | [purses-3](bug-72e50e95-purses-3.md) | `admit --wait final` waited anew for an admission that was final. |
 | [purses-4](bug-72e50e95-purses-4.md) | An unchanged payout was refused over an unrelated pending payment. |
 | [receipt-files](bug-72e50e95-receipt-files.md) | Three faults of `receipt` and `verify`. |

@@ -26,17 +26,14 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 	if len(lines) == 0 {
 		return signed, nil
 	}
-	others, err := p.folder.Others()
+	others, err := p.othersThatCount()
 	for _, other := range others {
 		where, flag := "from its account "+other.Address(), "--separate-refs"
 		if p.separateRefs && other.Address() != p.folder.Address() {
 			continue
 		}
 		if other.Chain() != p.folder.Chain() {
-			if p.separateNetwork {
-				continue
-			}
-			where, flag = where+" on the network "+other.Chain(), "--separate-network"
+			where, flag = where+" on the network "+other.Chain(), separating(other)
 		}
 		records, err := client.ReadFileStore(other.StorePath())
 		unended, unread := other.Unended() // after the store, since a ref is noted before it is signed

@@ -54,6 +54,7 @@ func newFreezeCommand(verb string, kind ledger.TransferKind, short, long string)
 	}
 	f.bindPayer(command, "", "the freezer's key or `policy` (default: whichever of yours it is)")
 	f.bindWallet(command, verb+" every account in this `file`")
+	f.bindSharedKey(command)
 	return command
 }
 
@@ -81,18 +82,19 @@ func (f *payerFlags) holderOf(role string, holder ledger.Key, number uint8, know
 
 // A freezeList is the accounts of one currency, and the wallet of its freezer.
 type freezeList struct {
-	rows     []payout.Row
-	payments []client.Payment
-	payer    *payer
-	outcomes []client.Outcome
-	refusal  error
+	rows      []payout.Row
+	payments  []client.Payment
+	payer     *payer
+	sharesKey bool
+	outcomes  []client.Outcome
+	refusal   error
 	// cancelled counts the freezer's own payments that had to make way.
 	cancelled int
 }
 
 // confirm does not wait for a reconciliation. The list has no refs, but the payments that come before it in the store may have.
 func (l *freezeList) confirm(ctx context.Context, wait client.Status) {
-	if !machineSharesKeys() { // a shared key's store is always behind
+	if !l.sharesKey { // a shared key's store is always behind
 		l.cancelled, l.refusal = l.payer.ResolveHeldBack(ctx)
 	}
 	if l.refusal == nil {
@@ -134,7 +136,7 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 	var lists []freezeList
 	f.maxFee = cmp.Or(f.maxFee, f.fee)
 	for _, number := range slices.Sorted(maps.Keys(byCurrency)) {
-		list := freezeList{rows: byCurrency[number]}
+		list := freezeList{rows: byCurrency[number], sharesKey: f.sharedKey}
 		from, err := f.holderOf("freezer", listed.Of(number).Freezer, number, known)
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -151,17 +152,26 @@ func TestAFreezeThatIsNotFinalYetSaysHowToFollowIt(t *testing.T) {
 }
 
 func TestAFreezeCancelsNoPaymentOfASharedKey(t *testing.T) {
-	t.Setenv("QUILLWAY_SHARED_KEY", "1")
-	asFreezer(t, func(f *paperFreezer) {
-		wages := []client.Payment{{Ref: "ann", To: ledger.Key{1, 1}, Amount: 500}, {Ref: "bob", To: ledger.Key{1, 2}, Amount: 100}}
-		f.leavePending(wages)
-		f.Seal(ledger.Payment{To: ledger.Key{1, 3}, Amount: 7}.Sign(f.Genesis.ChainID(), ledger.DevKey(0))) // from another machine
-		require.Zero(f, f.freezes(nil))
-		for _, wage := range wages {
-			balance, _ := f.Account(wage.To)
-			require.Equal(f, wage.Amount, balance)
-		}
-	})
+	for variable, args := range map[string][]string{"1": nil, "": {"--shared-key"}} {
+		home := t.TempDir()
+		t.Setenv("QUILLWAY_HOME", home)
+		t.Setenv("QUILLWAY_SHARED_KEY", variable)
+		require.NoError(t, newFreezeCommands()[0].ParseFlags(args))
+		asFreezer(t, func(f *paperFreezer) {
+			f.path = keyring.Keyring(home).Account(f.Genesis.ChainID(), ledger.KeyOf(ledger.DevKey(0))).StorePath()
+			wages := []client.Payment{{Ref: "ann", To: ledger.Key{1, 1}, Amount: 500}, {Ref: "bob", To: ledger.Key{1, 2}, Amount: 100}}
+			f.leavePending(wages)
+			f.Seal(ledger.Payment{To: ledger.Key{1, 3}, Amount: 7}.Sign(f.Genesis.ChainID(), ledger.DevKey(0))) // from another machine
+			flags, cmd := sendFlags{networkFlags: networkFlags{timeout: time.Minute}, payerFlags: payerFlags{from: "dev:0"}, wait: client.Confirmed}, quietCommand()
+			flags.bindSharedKey(cmd)
+			require.NoError(f, cmd.ParseFlags(args))
+			require.NoError(f, flags.setFreezes(f.minute(), cmd, f.connect(nil), ledger.Freeze, []string{"dev:1"}))
+			for _, wage := range wages {
+				balance, _ := f.Account(wage.To)
+				require.Equal(f, wage.Amount, balance)
+			}
+		})
+	}
 }
 
 func TestARepeatedFreezeEndsOnceTheFirstIsFinal(t *testing.T) {

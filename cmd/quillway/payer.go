@@ -53,7 +53,8 @@ type payer struct {
 	store   *client.FileStore
 	guarded guardedStore
 	// These narrow what signedElsewhere looks at.
-	separateRefs, separateNetwork bool
+	separateRefs, separateNetwork bool // the latter sets every other network aside
+	trials                        trials
 	isRecordChecked               bool // see refuseUnchecked
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -41,6 +42,7 @@ func TestAFirmsCommands(t *testing.T) {
 		"go on while another waits to be final":             besideAWait,
 		"take no second payment for a retry":                secondOrRetry,
 		"take no second payment for a killed run's retry":   secondAfterAKill,
+		"take no second payment for an old release's retry": secondAfterAnUpgrade,
 		"pay no signed row that has left its file":          droppedRow,
 		"pay no such row from a renamed copy":               droppedFromACopy,
 		"pay no such row under the file's former name":      droppedUnderAFormerName,
@@ -174,6 +176,19 @@ func secondAfterAKill(s *shell) {
 	s.cutShort(os.Kill, true, send+neverFinal)
 	s.quillway(0, "send dev:1 2.00 --from dev:50") // which follows the first
 	require.Contains(s, s.quillway(1, send), "a retry or a second payment")
+}
+
+func secondAfterAnUpgrade(s *shell) {
+	const send = "send dev:1 1.00 --from dev:94"
+	home := s.TempDir()
+	s.env = append(s.env, "QUILLWAY_HOME="+home)
+	s.cutShort(os.Kill, true, send)
+	endings, _ := filepath.Glob(home + "/chains/*/*.refs/*.ending") // which earlier releases did not write
+	require.Len(s, endings, 1)
+	require.NoError(s, os.Remove(endings[0]))
+	s.quillway(0, "send dev:1 2.00 --from dev:94") // which follows the first
+	follow := regexp.MustCompile(` --ref \w+-\w+`).FindString(s.quillway(1, send))
+	require.Contains(s, s.quillway(0, send+follow), "not paying again")
 }
 
 func droppedRow(s *shell) {

@@ -19,10 +19,11 @@ import (
 type reconcileFlags struct {
 	networkFlags
 	payerFlags
-	paid, files, payouts, nonces   []string
-	accept                         uint64
-	separateNetwork, recordChecked bool
-	contents                       [][]byte // of the files
+	paid, files, payouts, nonces []string
+	accept                       uint64
+	trials                       trials
+	recordChecked                bool
+	contents                     [][]byte // of the files
 }
 
 func newReconcileCommand() *cobra.Command {
@@ -61,13 +62,13 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 				return err
 			}
 			defer p.store.Close()
-			p.separateNetwork, p.isRecordChecked = f.separateNetwork || c.Genesis().Opening.Dev != nil, f.recordChecked
+			p.trials, p.separateNetwork, p.isRecordChecked = f.trials, c.Genesis().Opening.Dev != nil, f.recordChecked
 			return f.reconcile(ctx, cmd, p)
 		}),
 	}
 	f.bind(command, 5*time.Minute)
 	f.bindPayer(command, defaultKey, fromUsage)
-	bindRefounding(command, &f.separateNetwork, &f.recordChecked)
+	bindRefounding(command, &f.trials, &f.recordChecked)
 	flags := command.Flags()
 	flags.Uint64Var(&f.accept, "accept", 0, "take the missing payments up to this `nonce` into the record; without it, nothing changes")
 	flags.StringArrayVar(&f.paid, "paid", nil, "a missing payment and the ref that it paid, as `ID=REF`; may be repeated")

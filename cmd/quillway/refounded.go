@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,21 +12,16 @@ import (
 
 // onOtherNetworks runs a check on what the account has signed on each network that this one may have been founded from.
 func (p *payer) onOtherNetworks(check func(keyring.Account, []client.Record) error) error {
-	if p.separateNetwork {
-		return nil
-	}
-	others, err := p.folder.Others()
+	others, err := p.othersThatCount()
 	for _, other := range others {
 		if other.Address() != p.folder.Address() {
 			continue
 		}
-		records, err := client.ReadFileStore(other.StorePath())
-		if err != nil {
-			return fmt.Errorf("this wallet may have made the same payment on the network %s: %w. If it has not, add --separate-network", other.Chain(), err)
+		records, unread := client.ReadFileStore(other.StorePath())
+		if unread != nil {
+			return fmt.Errorf("this wallet may have made the same payment on the network %s: %w. If it has not, add %s", other.Chain(), unread, separating(other))
 		}
-		if err := check(other, records); err != nil {
-			return err
-		}
+		err = errors.Join(err, check(other, records)) // all are named, since --record-checked answers for all
 	}
 	return err
 }
@@ -41,7 +37,7 @@ func (o *unnamedOrder) refuseUnfinished() error {
 			return err
 		}
 		return fmt.Errorf("an earlier run signed an equal payment on the network %s, and did not finish. If it was paid there, it is in this network's opening balances. "+
-			"Nothing was sent. To pay anew, add a new --ref; or if that network was only a trial, --separate-network", other.Chain())
+			"Nothing was sent. To pay anew, add a new --ref; or if that network was only a trial, %s", other.Chain(), separating(other))
 	})
 }
 
@@ -61,7 +57,7 @@ func (p *payer) refuseUnchecked() error {
 		}
 		return fmt.Errorf("this is the account's first payment here, and its record of the network %s %s. If that record is from a backup, later refs would be paid again. "+
 			"Nothing was sent. Take any that were paid there out of your files and queues, and then add --record-checked, once. "+
-			"If that network was only a trial, add --separate-network", other.Chain(), end)
+			"If that network was only a trial, add %s", other.Chain(), end, separating(other))
 	})
 }
 

@@ -52,7 +52,7 @@ func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
 	require.NoError(t, send(sendFlags{ref: "wage", recordChecked: true}, 8, io.Discard))
 	require.ErrorContains(t, send(sendFlags{}, 5, io.Discard), "did not finish")
 	require.NoError(t, send(sendFlags{}, 6, io.Discard))
-	require.NoError(t, send(sendFlags{separateNetwork: true}, 5, io.Discard))
+	require.NoError(t, send(sendFlags{trials: trials{onlyOther}}, 5, io.Discard))
 	paid, _ := network.Account(ledger.Key{1})
 	require.EqualValues(t, 8+6+5, paid)
 }

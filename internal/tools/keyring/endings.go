@@ -19,23 +19,21 @@ type Ending struct {
 
 func (a Account) endingPath(order []byte) string { return a.refPath(order) + ".ending" }
 
-// Ending returns an order's, or nil. A damaged one has only its Ref.
+// Ending returns an order's, or nil if it has no ref. One that is damaged, or that an earlier release did not write, has only its Ref.
 func (a Account) Ending(order []byte) (*Ending, error) {
-	stored, err := os.ReadFile(a.endingPath(order))
-	var ref []byte
-	if err == nil {
-		ref, err = os.ReadFile(a.refPath(order))
+	ref, err := a.GivenRef(order)
+	if ref == "" || err != nil {
+		return nil, err
 	}
+	stored, err := os.ReadFile(a.endingPath(order))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var ending *Ending
-	if err == nil && (json.Unmarshal(stored, &ending) != nil || ending == nil) {
-		ending = &Ending{Ref: string(ref)}
-	} else if err == nil && ending.Ref != string(ref) {
-		ending = nil // of an earlier payment
+	var ending Ending
+	if json.Unmarshal(stored, &ending) != nil || ending.Ref != ref {
+		ending = Ending{Ref: ref}
 	}
-	return ending, nil
+	return &ending, nil
 }
 
 // NoteEnding durably replaces an order's Ending.

@@ -3,7 +3,16 @@
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
 import { UnlinkedError } from "./final.js";
-import { BUNDLE_TRANSFERS, compare, type Cursor, farther, Feed, HoleError, OtherChainError } from "./incoming.js";
+import {
+  BUNDLE_TRANSFERS,
+  checkChain,
+  compare,
+  type Cursor,
+  farther,
+  Feed,
+  HoleError,
+  OtherChainError,
+} from "./incoming.js";
 import { reached } from "./outcome.js";
 import { BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
@@ -16,8 +25,7 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
   const [{ gateways, cadence }, count] = [prover, prover.gateways.urls.length];
   const chain_id = prover.genesis.chainId;
   let beganMs = Date.now();
-  if ((from.chain_id ?? chain_id) !== chain_id)
-    throw new OtherChainError(`the cursor is of chain ${from.chain_id}, and not of ${chain_id}`);
+  checkChain(from, chain_id);
   const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait);
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];

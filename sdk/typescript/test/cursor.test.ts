@@ -14,11 +14,19 @@ test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (
     throw new Error("it has ended");
   };
   await payer.send({ to: address, amount: 1n });
-  const cursors = [(await firstPaid()).next, (await client.account(address)).next];
+  const cursors = [
+    (await firstPaid()).next,
+    (await client.account(address)).next,
+    (await client.statement(address)).next!,
+  ];
   await payer.send({ to: address, amount: 2n });
   for (const cursor of cursors) {
     assert.equal(cursor.chain_id, devnet.genesis.chainId);
     await assert.rejects(firstPaid({ ...cursor, chain_id: "ab".repeat(32) }), OtherChainError);
+    await assert.rejects(
+      client.statement(address, { from: { ...cursor, chain_id: "ab".repeat(32) } }),
+      OtherChainError,
+    );
     for (const chain_id of [cursor.chain_id, undefined])
       assert.equal((await firstPaid({ ...cursor, chain_id })).transfer.amount, 2n);
   }
