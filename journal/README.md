@@ -844,6 +844,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [apps-12](bug-72e50e95-apps-12.md) | `freeze --wait final` never ended if it was repeated as it advised. |
 | [apps-13](bug-72e50e95-apps-13.md) | `freeze` sent what a restored wallet held back, and a ref was paid twice. |
 | [apps-14](bug-72e50e95-apps-14.md) | A restored wallet called a paid ref rejected. |
+| [first-clash](bug-72e50e95-first-clash.md) | The advised `--separate-refs` paid a row again that no error had named. |
 | [upgraded-retry](bug-72e50e95-upgraded-retry.md) | After an upgrade, a second payment passed for a killed `send`'s retry. |
 | [statement-cursor](bug-72e50e95-statement-cursor.md) | A statement's cursor named no network. |
 | [trial-network](bug-72e50e95-trial-network.md) | Setting a trial network aside paid the real one's refs again. |

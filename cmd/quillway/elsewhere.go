@@ -16,6 +16,7 @@ import (
 // signedElsewhere fails if a row is new to this account, but the wallet has signed its ref, whole or cut short, from another account, or on
 // another network. A network that was founded from an earlier one's last balances has another chain id, and what was paid there
 // is still paid. Otherwise it returns what those accounts have signed for the new rows' receivers.
+// The error names every such row, since the flag that passes one passes all.
 func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer, error) {
 	lines, receivers, signed := map[string]int{}, map[ledger.Key][]payout.Row{}, map[string]ledger.Transfer{}
 	for _, row := range rows {
@@ -27,6 +28,7 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 		return signed, nil
 	}
 	others, err := p.othersThatCount()
+	refusals := []error{err}
 	for _, other := range others {
 		where, flag := "from its account "+other.Address(), "--separate-refs"
 		if p.separateRefs && other.Address() != p.folder.Address() {
@@ -38,12 +40,14 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 		records, err := client.ReadFileStore(other.StorePath())
 		unended, unread := other.Unended() // after the store, since a ref is noted before it is signed
 		if err := cmp.Or(err, unread); err != nil {
-			return nil, fmt.Errorf("this wallet may have signed the same ref %s: %w. If it has not, add %s", where, err, flag)
+			refusals = append(refusals, fmt.Errorf("this wallet may have signed the same ref %s: %w. If it has not, add %s", where, err, flag))
+			continue
 		}
+		repeated := map[string]bool{}
 		for _, r := range records {
-			if line, found := lines[r.Ref]; found {
-				return nil, atLine(line, fmt.Errorf("this wallet has signed the ref %.160q already, %s. Nothing was sent. Check --from and the receiver's currency, and leave out "+
-					"what was paid there. If this is another payment, or that one can never be paid, add %s", r.Ref, where, flag))
+			if line, found := lines[r.Ref]; found && !repeated[r.Ref] {
+				repeated[r.Ref] = true
+				refusals = append(refusals, atLine(line, fmt.Errorf("this wallet has signed the ref %.160q already, %s", r.Ref, where)))
 			}
 			if r.Ref == "" || receivers[r.Transfer.To()] == nil {
 				continue
@@ -53,12 +57,16 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 			}
 			for _, row := range receivers[r.Transfer.To()] {
 				if row.Extends(r.Ref, r.Transfer) {
-					return nil, atLine(row.Line, cutRefError(r.Ref, where, "add "+flag))
+					refusals = append(refusals, atLine(row.Line, cutRefError(r.Ref, where, "add "+flag)))
 				}
 			}
 		}
+		if len(repeated) > 0 {
+			refusals = append(refusals, fmt.Errorf("so nothing was sent. Check --from and the receiver's currency, and leave out "+
+				"what was paid there. If all that are named are other payments, or can never be paid there, add %s", flag))
+		}
 	}
-	return signed, err
+	return signed, errors.Join(refusals...)
 }
 
 // atLine names a row's line. A single payment has none.
