@@ -824,6 +824,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [apps-7 and apps-9](bug-72e50e95-apps-9.md) | After a refounding, `notify` passed over deposits on both networks. |
 | [A foreign cursor](bug-72e50e95-foreign-cursor.md) | `Incoming` took an earlier network's cursor. |
 | [Suspicions about the connectors](suspicions-about-connectors.md) | What became of the leads about replicas and `notify`. |
+| [Suspicions about wallets](suspicions-about-wallets.md) | What came of each. |
 | [tills-1](bug-72e50e95-tills-1.md) | The `cancel` that a payout advised was refused. |
 | [tills-2](bug-72e50e95-tills-2.md) | A renamed payout paid a row that was made a note. |
 | [tills-14](bug-72e50e95-tills-14.md) | A restore paid an order of an earlier release that was rejected. |
@@ -841,9 +842,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [statuses-1](bug-72e50e95-statuses-1.md) | A gateway whose base node was stuck took `final` back. |
 | [apps-10](bug-72e50e95-apps-10.md) | `admit --wait final` succeeded for an admission that was only confirmed. |
 | [apps-11](bug-72e50e95-apps-11.md) | The Python client's payments never expired where there is a freezer. |
-| [apps-12](bug-72e50e95-apps-12.md) | `freeze --wait final` never ended if it was repeated as it advised. |
+| [apps-12](bug-72e50e95-apps-12.md) | Partly open: a repeated `freeze --wait final` begins its wait anew. |
 | [apps-13](bug-72e50e95-apps-13.md) | `freeze` sent what a restored wallet held back, and a ref was paid twice. |
 | [apps-14](bug-72e50e95-apps-14.md) | A restored wallet called a paid ref rejected. |
+| [nodes-4](bug-72e50e95-nodes-4.md) | A released TypeScript client's `history` fails at today's gateways, on purpose. |
 | [first-clash](bug-72e50e95-first-clash.md) | The advised `--separate-refs` paid a row again that no error had named. |
 | [upgraded-retry](bug-72e50e95-upgraded-retry.md) | After an upgrade, a second payment passed for a killed `send`'s retry. |
 | [statement-cursor](bug-72e50e95-statement-cursor.md) | A statement's cursor named no network. |

@@ -6,3 +6,4 @@
 - **Fix:** It names the `quillway receipt` command that waits for its last transfer. A new run still sends anew: an earlier freeze that is final says nothing of whether the account has been released since. `freeze` also lists the account's pockets before a long wait, since it could not read them after one that ran out.
 - **Test:** `TestAFreezeThatIsNotFinalYetSaysHowToFollowIt`.
 - **Cost:** None.
+- **Open:** The repeated command itself still waits for its new transfer. To end at an earlier one, it would have to prove that no unfreeze lies between them. A gateway can hide one from a history, so that takes a receipt for every nonce that any freezer has used since. That was not built. `TestARepeatedFreezeEndsOnceTheFirstIsFinal` is expected to fail.
