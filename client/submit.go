@@ -300,14 +300,19 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 		receipt *Receipt // an outcome that has one needs a new one of its own
 	}
 	blocks := map[group][]*Outcome{}
+	var order []group // of sending, so that what a failure leaves unread does not depend on chance
 	for _, o := range outcomes {
 		if c.config.Base != nil && o.Paid() && o.Status != Final && (o.mayBeAnchored || c.mayHaveShownAnchored(o.Height)) {
 			g := group{o.Height, o.Receipt}
+			if blocks[g] == nil {
+				order = append(order, g)
+			}
 			blocks[g] = append(blocks[g], o)
 		}
 	}
 	read := map[ledger.Hash]*Receipt{}
-	for _, block := range blocks {
+	for _, g := range order {
+		block := blocks[g]
 		if other := read[block[0].BlockHash]; other != nil && other.Status() == api.Confirmed {
 			continue
 		}
