@@ -497,6 +497,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [guides-3](bug-72e50e95-guides-3.md) | A gateway's tip stopped at its bucket's end, though its disk had later blocks. |
 | [guides-4](bug-72e50e95-guides-4.md) | A bucket was not replayed if a gateway that was listed later had written to it. |
 | [guides-5](bug-72e50e95-guides-5.md) | The doctor passed a bucket that lacked part of a merged index. |
+| [guides-7](bug-72e50e95-guides-7.md) | The doctor passed a partly copied bucket without looking beyond its first gap. |
+| [guides-8](bug-72e50e95-guides-8.md) | The last balances gave up a confirmed block that a signer's votes held. |
 | [runbooks-3](bug-72e50e95-runbooks-3.md) | The doctor passed a bucket with a Parquet file that was cut short. |
 | [runbooks-4](bug-72e50e95-runbooks-4.md) | A keeper was let go on a census that could be days old. |
 | [runbooks-5](bug-72e50e95-runbooks-5.md) | New keepers were checked only before their notice. |

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func (b *testBucket) contents(t *testing.T, name string) []byte {
@@ -199,5 +201,33 @@ func TestTheCensusFindsEachLostPartOfAMergedIndex(t *testing.T) {
 			require.Equal(t, sound[part], in.contents(t, part))
 		}
 		require.False(t, x.IsChecking())
+	})
+}
+
+func TestTheCensusAlsoLooksAtWhatTurnsUpBeyondAGap(t *testing.T) {
+	if knownbug.Expect(t, "the doctor would pass") {
+		return
+	}
+	far(t, func(t *testing.T) {
+		const gap, beyond = fanOut + 1, 2*fanOut + 1
+		in := newBucket()
+		before := tell(3*fanOut, 1).open(t, in, "a").settle()
+		for _, lost := range []span{{fanOut, fanOut}, {gap, 1}, {beyond, 1}} {
+			require.NoError(t, in.DeleteAll(t.Context(), lost.folder()))
+		}
+		x := before.restarted(before.disk.last() + 1)
+		counter := &census{Archive: x.Archive}
+		require.NoError(t, x.discover(t.Context()))
+		require.NoError(t, x.check())
+		require.NoError(t, x.drain(counter.step))
+		require.EqualValues(t, gap*SegmentBlocks-1, x.Through())
+
+		x.settle().repair(x.disk.story)
+		require.Equal(t, x.disk.last(), x.Through())
+		require.True(t, x.IsChecking(), "the doctor would pass")
+		require.NoError(t, x.drain(counter.step))
+		x.repair(x.disk.story)
+		require.False(t, x.IsChecking())
+		require.Empty(t, x.emptied().settle().lost())
 	})
 }

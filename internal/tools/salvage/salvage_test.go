@@ -19,6 +19,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/internal/votes/locked"
@@ -385,6 +386,29 @@ func TestABlockThatOnlyAProducerHoldsIsCountedIfAVoteOrAnAnchorNamesIt(t *testin
 	signer := r.survivor(ana, 7)
 	holder.writes(8, Survey{Tips: tips(signer), Lost: lost})
 	signer.refuses("Run this command there", Survey{Tips: tips(holder), Lost: lost})
+}
+
+func TestTheParentOfASignedBlockIsCountedWhereverItIsLeft(t *testing.T) {
+	if knownbug.Expect(t, "the chain may have reached block 9") {
+		return
+	}
+	r := newRuin(t)
+	votesWith := func(heights ...uint64) Survey {
+		s := r.survivor(bo, 0).havingSigned(9)
+		copies := locked.Open(vfs.Default, s.config.Votes, nil)
+		for _, height := range heights {
+			require.NoError(t, copies.Keep(r.Blocks[height]))
+		}
+		require.NoError(t, os.RemoveAll(s.config.Data))
+		return Survey{Tips: tips(s), Lost: []string{ana, producer}}
+	}
+	newest, survey := r.survivor(gateway, 7), votesWith(8, 9)
+	newest.writes(9, survey)
+	r.survivor(gateway, 8).writes(9, survey)
+
+	survey = votesWith(9)
+	newest.refuses("--give-up-after 7", survey)
+	r.survivor(gateway, 7).holding(8).writes(9, survey)
 }
 
 func TestEveryBlockThatIsOnlyInSignersVotesIsCounted(t *testing.T) {
