@@ -557,6 +557,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [chunks](bug-72e50e95-chunks.md) | Honest producers' chunks did not add up. |
 | [chain-5](bug-72e50e95-chain-5.md) | After dates were ahead, a receipt that was buried after its signers retired still verified. |
 | [chain-6](bug-72e50e95-chain-6.md) | A change never came if `submit` ended before its notice was signed. |
+| [signers-1](bug-72e50e95-signers-1.md) | Open: with no fault, a client with no token hears `final`, and then `anchored` from another gateway. |
+| [signers-2](bug-72e50e95-signers-2.md) | Open: with the base role's clock behind, a receipt that was buried after its signers retired still verified. |
 | [no-counter](bug-72e50e95-no-counter.md) | A signer said nothing if its hypervisor kept no generation counter. |
 | [longer-anchor](bug-72e50e95-longer-anchor.md) | A longer anchor paid no higher a rate than the one that it replaced. |
 | [saved-offers](bug-72e50e95-saved-offers.md) | A node that had lost blocks forgot the change that it had saved. |
