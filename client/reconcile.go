@@ -157,7 +157,7 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 // An OrderStore is a Store that also keeps orders, and will give them to the wallet without anyone's asking again.
 type OrderStore interface {
 	Store
-	// Unsigned returns the orders that wait, and have no transfer.
+	// Unsigned returns the orders that wait. It should include those with a transfer, which may have been signed after a restore.
 	Unsigned() ([]Payment, error)
 }
 

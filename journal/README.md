@@ -837,6 +837,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [tills-17](bug-72e50e95-tills-17.md) | A paid row was told as not paid. |
 | [row-signed-twice](bug-72e50e95-row-signed-twice.md) | A row that a spare machine had paid was told as safe to pay anew. |
 | [row-paid-by-hand](bug-72e50e95-row-paid-by-hand.md) | An invoice that was paid by hand was paid again as a row. |
+| [order-signed-again](bug-72e50e95-order-signed-again.md) | A paid order that was signed again after a restore was told as rejected. |
+| [rejected-while-lost](bug-72e50e95-rejected-while-lost.md) | After a restore, an order was rejected and then paid. Open. |
+| [holders-after-a-refounding](bug-72e50e95-holders-after-a-refounding.md) | After a refounding, a new holder's webhook overtook the earlier holder's. |
 | [books-8](bug-72e50e95-books-8.md) | A deleted row was paid once its file had its former name back. |
 | [books-6](bug-72e50e95-books-6.md) | A paid row whose note had a remark was told as not paid. |
 | [books-5](bug-72e50e95-books-5.md) | A joined payout that was once refused paid the other's row again. |
