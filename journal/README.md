@@ -492,6 +492,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [admins-3](bug-72e50e95-admins-3.md) | The last balances did not ask for an announced newcomer. |
 | [runbooks-1](bug-72e50e95-runbooks-1.md) | The last balances left out a block that only a signer's votes held. |
 | [runbooks-2](bug-72e50e95-runbooks-2.md) | Final payments that only the buckets held were left out of the last balances. |
+| [keepers-1](bug-72e50e95-keepers-1.md) | The last balances give up blocks that a signer with damaged snapshots holds. |
+| [keepers-2](bug-72e50e95-keepers-2.md) | A mistyped S3 prefix passes for an empty bucket in the last balances. |
+| [keepers-3](bug-72e50e95-keepers-3.md) | The doctor passes a merged index that is cut short. |
+| [keepers-5](bug-72e50e95-keepers-5.md) | Giving up one bucket also gives up another's later payments. |
 | [guides-1](bug-72e50e95-guides-1.md) | One old hole kept a bucket's later payments out of the last balances. |
 | [guides-2](bug-72e50e95-guides-2.md) | A bucket that could not be read passed for an empty one. |
 | [guides-3](bug-72e50e95-guides-3.md) | A gateway's tip stopped at its bucket's end, though its disk had later blocks. |
