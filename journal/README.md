@@ -528,6 +528,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
 | [A hung file for SQL](bug-72e50e95-hung-table.md) | A file for SQL on which a server hung was not written again. |
 | [A test that raced](bug-72e50e95-sound-part-test.md) | A test of a half-readable object failed by chance. |
+| [The race detector](bug-race-detector-crash.md) | It crashed in simulated time, and a test of stale answers panicked by chance. |
 | [changes-1](bug-72e50e95-changes-1.md) | A base role's config that followed the guide stopped it after an upgrade. |
 | [changes-2](bug-72e50e95-changes-2.md) | With `--without-base`, the last balances left out a final payment. |
 | [changes-3](bug-72e50e95-changes-3.md) | Open: final receipts can stop verifying after the base role's clock was long ahead. |

@@ -223,7 +223,8 @@ func TestAStaleAnswersMarkIsNotOlderThanTheAnswerNorNewer(t *testing.T) {
 		req := s.newRequest(new(front.Request))
 		req.stale, req.hasToken = new(api.Stale), true
 		s.seal()
-		s.settle()
+		// A request with no connection cannot wait for the gateway to show the block.
+		s.settle().eventually(func() bool { return s.now().tip.Height == 1 })
 		answer, err := read(req)
 		require.NoError(t, err)
 		s.seal()
