@@ -528,6 +528,15 @@ These were found in that release, or in the fixes that followed it. Some have th
 | [buckets-6](bug-72e50e95-buckets-6.md) | A keeper that was rebuilt after a hole with no heads refused later receipts. |
 | [A hung file for SQL](bug-72e50e95-hung-table.md) | A file for SQL on which a server hung was not written again. |
 | [A test that raced](bug-72e50e95-sound-part-test.md) | A test of a half-readable object failed by chance. |
+| [tables-1](bug-72e50e95-tables-1.md) | Open. A copied database passes for the original. |
+| [tables-3](bug-72e50e95-tables-3.md) | Open. A failover loses a `Skip` unnoticed. |
+| [members-2](bug-72e50e95-members-2.md) | Open. A restart of the base role lets a held change through. |
+| [members-3](bug-72e50e95-members-3.md) | Open. A paused gateway gives an old status. |
+| [tables-5](bug-72e50e95-tables-5.md) | Open. A devnet vouches for a wrong clock. |
+| [members-1](bug-72e50e95-members-1.md) | Open. Restarts hold up a change of signers. |
+| [tables-2](bug-72e50e95-tables-2.md) | Open. A failover that lost nothing stops `Receive`. |
+| [tables-4](bug-72e50e95-tables-4.md) | Open. Two upgrades look like a restore. |
+| [old-dump](bug-72e50e95-old-dump.md) | Open. An old dump over new tables leaves them unusable. |
 | [The race detector](bug-race-detector-crash.md) | It crashed in simulated time, and a test of stale answers panicked by chance. |
 | [changes-1](bug-72e50e95-changes-1.md) | A base role's config that followed the guide stopped it after an upgrade. |
 | [changes-2](bug-72e50e95-changes-2.md) | With `--without-base`, the last balances left out a final payment. |
