@@ -82,7 +82,7 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 		return from, nil
 	case from.compare(latest.Next()) >= 0:
 		return latest.Next(), nil
-	case !c.isInGenesis(latest) || account.IsSwept() && c.config.Genesis.Settings.RuleVersion == ledger.FirstRuleVersion:
+	case !c.isInGenesis(latest) || account.IsSwept() && !c.config.Genesis.Settings.Has(ledger.Money):
 		return beginning, nil
 	case opening.Dev != nil:
 		beginning.Balance = opening.Dev.Balance

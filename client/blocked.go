@@ -37,7 +37,7 @@ func (w *Wallet) findUnpayable(ctx context.Context) map[uint64]bool {
 			open = append(open, t)
 		}
 	}
-	currency, hasCurrencies := w.currency, w.settings.RuleVersion > ledger.FirstRuleVersion
+	currency, hasCurrencies := w.currency, w.settings.Has(ledger.Money)
 	w.mu.Unlock()
 	if len(open) == 0 || len(w.unpayableAmong(ctx, open[:1], currency, hasCurrencies)) == 0 {
 		return nil

@@ -127,9 +127,9 @@ func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer, fil
 // checkControl checks that the wallet's signers may send a payment of this kind. The caller holds w.mu.
 func (w *Wallet) checkControl(p Payment) error {
 	switch seizes := p.Kind == ledger.Seize; {
-	case !w.policy.IsZero() && w.settings.RuleVersion == ledger.FirstRuleVersion:
+	case !w.policy.IsZero() && !w.settings.Has(ledger.Money):
 		return fmt.Errorf("%w: nobody can sign under a policy until the network has switched to rule version 2", ErrNotAllowed)
-	case p.holds() && w.settings.RuleVersion == ledger.FirstRuleVersion:
+	case p.holds() && !w.settings.Has(ledger.Money):
 		return fmt.Errorf("%w: nobody can hold until the network has switched to rule version 2", ErrNotAllowed)
 	case p.setsFreeze() && w.key != w.currency.Freezer:
 		return fmt.Errorf("%w: %s is not the freezer of its currency", ErrNotAllowed, w.key.Address())

@@ -16,7 +16,7 @@ const MinKeepers = 2
 
 // Additions are the settings that rule versions after the first add. They travel in Settings.More.
 //
-// To add one, give it a field here and the next line of fields. Its zero value must mean what held before it was added,
+// To add one, give it a field here, and a line of fields with its tag. Its zero value must mean what held before it was added,
 // since settings that are already in a chain lack it.
 type Additions struct {
 	// NonKeepers are the listed gateways that signers do not wait for, in the order in which they are listed. The others
@@ -30,7 +30,7 @@ type Additions struct {
 	Pace Pace
 	// Currencies leave out the prices of currency 0. Read them with Settings.Currencies.
 	Currencies Currencies
-	// Joining are the nodes that the next switch may make signers or listed gateways. See NoticeRuleVersion.
+	// Joining are the nodes that the next switch may make signers or listed gateways. See Notices.
 	Joining []Key
 	// NoticeID tells one proposal's notice from another's. Its change carries the same, and can follow no other notice.
 	NoticeID Hash
@@ -48,17 +48,34 @@ func (r *GatewayRate) Code(c *codec.Codec) {
 	c.U32(&r.Rate)
 }
 
-// fields gives the layout of each addition. Its tag is its place in the list, counted from 1.
-func (a *Additions) fields() []layout {
-	return []layout{
-		func(c *codec.Codec) { codec.List(c, &a.NonKeepers, MaxListedGateways) },
-		a.Simulator.Code,
-		func(c *codec.Codec) { codec.List(c, &a.Rates, MaxListedGateways) },
-		a.Pace.Code,
-		a.Currencies.Code,
-		func(c *codec.Codec) { codec.List(c, &a.Joining, maxJoining) },
-		a.NoticeID.Code,
+// A field is the layout of one addition, and the tag that precedes it.
+type field struct {
+	tag   settingTag
+	value layout
+}
+
+// fields lists the additions in the order of their tags.
+func (a *Additions) fields() []field {
+	return []field{
+		{tagNonKeepers, func(c *codec.Codec) { codec.List(c, &a.NonKeepers, MaxListedGateways) }},
+		{tagSimulator, a.Simulator.Code},
+		{tagRates, func(c *codec.Codec) { codec.List(c, &a.Rates, MaxListedGateways) }},
+		{tagPace, a.Pace.Code},
+		{tagCurrencies, a.Currencies.Code},
+		{tagJoining, func(c *codec.Codec) { codec.List(c, &a.Joining, maxJoining) }},
+		{tagNoticeID, a.NoticeID.Code},
 	}
+}
+
+// nonZero lists the fields that More has.
+func (a *Additions) nonZero() (set []field) {
+	zeros := new(Additions).fields()
+	for i, f := range a.fields() {
+		if !bytes.Equal(codec.Encode(f.value), codec.Encode(zeros[i].value)) {
+			set = append(set, f)
+		}
+	}
+	return set
 }
 
 // A layout is a codec.Value that is made of a function.
@@ -68,11 +85,8 @@ func (l layout) Code(c *codec.Codec) { l(c) }
 
 // More encodes the additions: the tag and the value of each that is not zero, in the order of the tags.
 func (a Additions) More() (more More) {
-	zeros := new(Additions).fields()
-	for i, field := range a.fields() {
-		if value := codec.Encode(field); !bytes.Equal(value, codec.Encode(zeros[i])) {
-			more = append(append(more, byte(i+1)), value...)
-		}
+	for _, f := range a.nonZero() {
+		more = append(append(more, byte(f.tag)), codec.Encode(f.value)...)
 	}
 	return more
 }
@@ -82,8 +96,9 @@ func (m More) parse() (Additions, error) {
 	fields := a.fields()
 	err := codec.Decode(m, layout(func(c *codec.Codec) {
 		for len(c.Rest()) > 0 {
-			if tag := int(c.Take(1)[0]); tag >= 1 && tag <= len(fields) {
-				fields[tag-1](c)
+			tag := settingTag(c.Take(1)[0])
+			if i := slices.IndexFunc(fields, func(f field) bool { return f.tag == tag }); i >= 0 {
+				fields[i].value(c)
 			} else {
 				c.Fail("no setting has the tag %d", tag)
 			}
@@ -115,7 +130,7 @@ func (s *Settings) setAdditions(a Additions) {
 
 // NamesKeepers reports whether the settings say who keeps history. Under the first rule version each listed gateway
 // says for itself whether it does.
-func (s *Settings) NamesKeepers() bool { return s.RuleVersion > FirstRuleVersion }
+func (s *Settings) NamesKeepers() bool { return s.Has(NamedKeepers) }
 
 // Keepers returns the listed gateways that must all have a block in their buckets before signers drop it. If settings
 // that name keepers name none, signers keep every block.
@@ -180,10 +195,11 @@ func lastRate(rates []GatewayRate, gateway Key) uint32 {
 
 // validateAdditions passes a version that this program does not know, so that it can follow a switch to it, and stop.
 func (s *Settings) validateAdditions() error {
-	if s.RuleVersion == FirstRuleVersion || s.RuleVersion > NewestRuleVersion {
+	if !s.Has(MoreSettings) || s.RuleVersion > NewestRuleVersion {
 		return nil
 	}
-	if _, err := s.More.parse(); err != nil {
+	a, err := s.More.parse()
+	if err != nil {
 		return fmt.Errorf("more does not hold settings of rule version %d: %w", s.RuleVersion, err)
 	}
 	keepers, again := s.Keepers(), *s
@@ -194,5 +210,15 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return cmp.Or(s.Additions().Pace.validate(), s.Additions().Currencies.validate(), s.validateJoining())
+	return cmp.Or(a.Pace.validate(), a.Currencies.validate(), s.validateJoining(), a.checkVersion(s.RuleVersion))
+}
+
+// checkVersion refuses an addition that only a later rule version has, since programs of that time could not read it.
+func (a *Additions) checkVersion(ruleVersion uint32) error {
+	for _, f := range a.nonZero() {
+		if ruleVersion < f.tag.since() {
+			return fmt.Errorf("only settings of rule version %d or later have the setting with the tag %d", f.tag.since(), f.tag)
+		}
+	}
+	return nil
 }

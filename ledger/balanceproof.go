@@ -55,7 +55,7 @@ func (v *Verifier) Account(p *BalanceProof, key Key) (Account, error) {
 	if err == nil {
 		err = v.CheckCurrent(&p.Header)
 	}
-	if err == nil && key.IsSwept() && p.Header.Epoch.RuleVersion == FirstRuleVersion {
+	if err == nil && key.IsSwept() && !p.Header.Epoch.Has(Money) {
 		err = ErrBeforeCurrencies
 	}
 	if err != nil {

@@ -7,11 +7,6 @@ import (
 	"slices"
 )
 
-// NoticeRuleVersion is the first under which a switch may add a signer or listed gateway only after a notice: a switch
-// whose settings name that node as joining. Signers then wait until the notice is final, so that nodes on
-// older disks learn of the newcomer from the base chain, and do not go on without what it remembers.
-const NoticeRuleVersion = 3
-
 const maxJoining = MaxSigners + MaxListedGateways
 
 func compareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
@@ -33,7 +28,7 @@ func (t *Tip) Newcomers(change *Switch) []Key {
 
 // NeedsNotice reports whether a switch adds members under rules that demand a notice, whether or not one has been given.
 func (t *Tip) NeedsNotice(change *Switch) bool {
-	return t.Settings.RuleVersion >= NoticeRuleVersion && len(t.Newcomers(change)) > 0
+	return t.Settings.Has(Notices) && len(t.Newcomers(change)) > 0
 }
 
 // NoticeFor returns the notice, without its approval, that must still come before a switch. It is nil if none must.
@@ -76,7 +71,7 @@ func (t *Tip) checkNotice(change *Switch) error {
 		return errors.New("the switch adds a signer or listed gateway that no notice has named")
 	}
 	if next := change.Settings.Additions(); len(next.Joining) == 0 && next.NoticeID != (Hash{}) &&
-		t.Settings.RuleVersion >= NoticeRuleVersion && next.NoticeID != t.Settings.Additions().NoticeID {
+		t.Settings.Has(Notices) && next.NoticeID != t.Settings.Additions().NoticeID {
 		return errors.New("the switch was approved to follow another notice")
 	}
 	return nil
@@ -92,8 +87,8 @@ func (s *Settings) DropNotice() {
 
 func (s *Settings) validateJoining() error {
 	joining := s.Additions().Joining
-	if (len(joining) > 0 || s.Additions().NoticeID != Hash{}) && s.RuleVersion < NoticeRuleVersion {
-		return fmt.Errorf("only settings of rule version %d or later name a notice, or who is joining", NoticeRuleVersion)
+	if (len(joining) > 0 || s.Additions().NoticeID != Hash{}) && !s.Has(Notices) {
+		return fmt.Errorf("only settings of rule version %d or later name a notice, or who is joining", Notices.Since())
 	}
 	for i := 1; i < len(joining); i++ {
 		if compareKeys(joining[i-1], joining[i]) >= 0 {

@@ -41,7 +41,7 @@ func TestATiedChangeFollowsOnlyItsOwnNotice(t *testing.T) {
 	founders := ledgertest.NewSigners(0, 1, 1)
 	check := func(given, demanded ledger.Hash) error {
 		genesis := founders.Genesis()
-		genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+		genesis.Settings.RuleVersion = ledger.Notices.Since()
 		next := genesis.Settings
 		genesis.Settings.More, next.More = ledger.Additions{NoticeID: given}.More(), ledger.Additions{NoticeID: demanded}.More()
 		return genesis.Tip().CheckSwitch(founders.Approve(genesis.ChainID(), 1, nil, &next))

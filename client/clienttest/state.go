@@ -95,7 +95,7 @@ func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.K
 		return s
 	}
 	for i := range s {
-		if s[i].key.IsSwept() && settings.RuleVersion == ledger.FirstRuleVersion && change.Settings.RuleVersion > ledger.FirstRuleVersion {
+		if s[i].key.IsSwept() && !settings.Has(ledger.Money) && change.Settings.Has(ledger.Money) {
 			s[i].Balance = 0 // it was currency 0, and goes to the network
 		}
 	}

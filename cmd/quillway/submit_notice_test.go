@@ -36,7 +36,7 @@ func TestAChangeThatLetsAKeeperGoIsNotOfferedUntilItIsCheckedAfterItsNotice(t *t
 		force := how == "forced"
 		network := clienttest.New(nil)
 		network.SetSettings(func(s *ledger.Settings) {
-			s.RuleVersion, s.Gateways = ledger.NoticeRuleVersion, member("old")
+			s.RuleVersion, s.Gateways = ledger.Notices.Since(), member("old")
 			s.SetKeepers(nil)
 		})
 		ctx, cancel := context.WithCancel(t.Context())

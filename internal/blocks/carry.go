@@ -31,7 +31,7 @@ type carried struct {
 }
 
 // carriesOver reports whether every member understands the chunks and frames of this file.
-func carriesOver(tip *ledger.Tip) bool { return tip.Settings.RuleVersion > ledger.FirstRuleVersion }
+func carriesOver(tip *ledger.Tip) bool { return tip.Settings.Has(ledger.ProducerRing) }
 
 // carryOver begins the open block, which must be empty and have had no chunk, with the longest voided stream of its height.
 // It leaves half of the block free, since that stream may have nothing that is owed.

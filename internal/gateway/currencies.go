@@ -75,11 +75,11 @@ func (g *Gateway) circulationAfter(tip *ledger.Tip) (reply api.Currencies, ok bo
 // currencyAfter returns the currency of an account's balance after a block. Under the first rule version that is 0,
 // whatever the address says.
 func (g *Gateway) currencyAfter(key ledger.Key, height uint64) (uint8, error) {
-	if tip := g.chain.Tip(); key.Currency() == 0 || tip.Height == height && tip.Settings.RuleVersion > ledger.FirstRuleVersion {
+	if tip := g.chain.Tip(); key.Currency() == 0 || tip.Height == height && tip.Settings.Has(ledger.Money) {
 		return key.Currency(), nil
 	}
 	settings, _, err := g.settingsAt(height + 1)
-	if err != nil || settings.RuleVersion == ledger.FirstRuleVersion {
+	if err != nil || !settings.Has(ledger.Money) {
 		return 0, err
 	}
 	return key.Currency(), nil

@@ -23,7 +23,7 @@ func newReplacement(t *testing.T) *replacement { return newReplacementIn(t, func
 func newReplacementIn(t *testing.T, prepare func(*cluster)) *replacement {
 	c, leave, _ := newFilling(t, func(c *cluster) {
 		prepare(c)
-		c.genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+		c.genesis.Settings.RuleVersion = ledger.Notices.Since()
 		c.genesis.Settings.SetKeepers(nil)
 	})
 	next := c.genesis.Settings

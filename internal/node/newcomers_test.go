@@ -28,7 +28,7 @@ func forEachNewcomer(t *testing.T, play func(*admission)) {
 	for name, role := range map[string]Role{"a signer": Signer, "a gateway": Gateway} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { play(newAdmission(t, role, ledger.NoticeRuleVersion)) })
+			synctest.Test(t, func(t *testing.T) { play(newAdmission(t, role, ledger.Notices.Since())) })
 		})
 	}
 }
@@ -94,7 +94,7 @@ func TestANewcomerJoinsOnlyOnceItsNoticeIsFinalAndPaymentsGoOnMeanwhile(t *testi
 // The gateway serves wallets until the change is in a block, so it may know of blocks that came long after the offer.
 func TestAColdStartWaitsForAGatewayWhoseReplacementAwaitsItsNotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(t, Gateway, ledger.NoticeRuleVersion)
+		a := newAdmission(t, Gateway, ledger.Notices.Since())
 		a.giveNotice()
 		replaced := *a.change.Settings
 		replaced.Gateways = replaced.Gateways[1:]

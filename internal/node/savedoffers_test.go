@@ -12,7 +12,7 @@ import (
 
 func TestANodeThatHasLostItsBlocksKeepsTheChangeThatItHadSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(t, Gateway, ledger.NoticeRuleVersion)
+		a := newAdmission(t, Gateway, ledger.Notices.Since())
 		a.giveNotice()
 		require.NoError(t, a.gateway.OfferSwitch(a.change))
 		time.Sleep(time.Second)

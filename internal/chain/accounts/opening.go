@@ -67,7 +67,7 @@ func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (led
 // and no account has a past but for a freeze that it brings from an earlier network.
 // Nothing else keeps a balance from overflowing, or an issuer's books true.
 func (s *State) CheckOpening(genesis *ledger.Genesis) error {
-	if genesis.Settings.RuleVersion == ledger.FirstRuleVersion {
+	if !genesis.Settings.Has(ledger.Money) {
 		return nil // every address holds currency 0, until a switch sweeps the marked ones
 	}
 	s.treeMu.RLock()

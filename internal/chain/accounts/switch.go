@@ -11,7 +11,7 @@ import (
 // since the old one could otherwise lock out its successor. A block is executed while its switch is being checked,
 // so these settings may yet prove invalid. It needs the state's treeMu.
 func (d *Draft) follow(next *ledger.Settings) {
-	if d.rules.Version == ledger.FirstRuleVersion && next.RuleVersion > ledger.FirstRuleVersion {
+	if !ledger.Money.In(d.rules.Version) && next.Has(ledger.Money) {
 		d.sweep()
 	}
 	if interval := next.BlockInterval(d.genesis); interval != d.rules.Interval {

@@ -97,7 +97,7 @@ func (o Options) WithDefaults() Options {
 	if dollars := ledger.DevCurrencies()[ledger.DevUSD]; o.Money {
 		o.MinFee, o.Reserve = cmp.Or(o.MinFee, dollars.MinFee), cmp.Or(o.Reserve, dollars.Reserve)
 	}
-	o.RuleVersion = cmp.Or(o.RuleVersion, ledger.NewestRuleVersion)
+	o.RuleVersion = cmp.Or(o.RuleVersion, ledger.DefaultRuleVersion)
 	return o
 }
 
@@ -141,9 +141,9 @@ func (o Options) check() error {
 		return fmt.Errorf("--outsiders must be from 0 to %d", maxOtherNodes)
 	case o.RuleVersion > ledger.NewestRuleVersion:
 		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
-	case o.Money && o.RuleVersion == ledger.FirstRuleVersion:
+	case o.Money && !ledger.Money.In(o.RuleVersion):
 		return errors.New("rule version 1 has no currencies; leave out --money")
-	case o.Keepers != nil && o.RuleVersion == ledger.FirstRuleVersion:
+	case o.Keepers != nil && !ledger.NamedKeepers.In(o.RuleVersion):
 		return errors.New("rule version 1 names no keepers; leave out --keepers")
 	case o.keepers() != 0 && (o.keepers() < ledger.MinKeepers || o.keepers() > o.Gateways):
 		return fmt.Errorf("--keepers must be 0, or from %d to the number of gateways", ledger.MinKeepers)

@@ -18,6 +18,7 @@ func init() {
 	register(&Drill{
 		Name: "upgrade", About: "A rolling upgrade and a change of rule version, with one signer left behind",
 		Script: upgrade, RealTime: true, MinSigners: 4,
+		Tune: func(config *Config) { config.Network.RuleVersion = ledger.NewestRuleVersion },
 	})
 }
 

@@ -97,7 +97,7 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 // isStray reports whether the first rules let money be paid to an address from which nobody can spend it. That money
 // joins the fees, as at a switch to later rules.
 func (b Books) isStray(key ledger.Key) bool {
-	return b.Settings.RuleVersion == ledger.FirstRuleVersion && key.IsSwept()
+	return !b.Settings.Has(ledger.Money) && key.IsSwept()
 }
 
 // moves returns what each account gains from those that get no row, and the home of each pocket that holds money.

@@ -30,7 +30,7 @@ func TestGatewaysWithBucketsBecomeTheKeepersIfThereAreTwo(t *testing.T) {
 	} {
 		genesis := settings()
 		require.NoError(t, Found(t.Context(), genesis, c.descriptors, rows(t, "A,5\n"), t.TempDir()))
-		require.EqualValues(t, ledger.NewestRuleVersion, genesis.Settings.RuleVersion)
+		require.EqualValues(t, ledger.DefaultRuleVersion, genesis.Settings.RuleVersion)
 		var names []string
 		for _, m := range genesis.Settings.Keepers() {
 			names = append(names, m.Name)

@@ -56,7 +56,7 @@ func (b Balances) convert(ctx context.Context, genesis *ledger.Genesis, out stri
 		return err
 	}
 	defer builder.Close()
-	builder.OneCurrency = settings.RuleVersion == ledger.FirstRuleVersion
+	builder.OneCurrency = !settings.Has(ledger.Money)
 	return WriteWhole(out, func(w io.Writer) error {
 		t := &table{open: builder.Open, expect: builder.Expect}
 		if err := b.readOpening(ctx, genesis, t); err != nil {
@@ -140,7 +140,7 @@ func (b Balances) accountsUnder(settings *ledger.Settings) accountReader {
 		switch {
 		case err != nil:
 			return account, err
-		case settings.RuleVersion == ledger.FirstRuleVersion:
+		case !settings.Has(ledger.Money):
 			number = 0
 		case key.IsPocket():
 			return account, errors.New("the address is a pocket's, which only a hold can fill; give the money to its home")

@@ -114,7 +114,7 @@ func enrol(genesis *ledger.Genesis, descriptors Descriptors) (err error) {
 		}
 	}
 	settings := &genesis.Settings
-	settings.RuleVersion = cmp.Or(settings.RuleVersion, ledger.NewestRuleVersion)
+	settings.RuleVersion = cmp.Or(settings.RuleVersion, ledger.DefaultRuleVersion)
 	settings.Gateways = append(ledger.Members{}, e.gateways...)
 	settings.Standing, err = ReadMembers(service.Producer, descriptors.Standing)
 	if err != nil {
@@ -142,7 +142,7 @@ func (e *enrolment) nameAdditions(descriptors Descriptors) error {
 	switch settings := &e.genesis.Settings; {
 	case settings.RuleVersion > ledger.NewestRuleVersion:
 		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
-	case settings.RuleVersion == ledger.FirstRuleVersion:
+	case !settings.Has(ledger.MoreSettings):
 	case descriptors.NeedsSimulator && e.simulator == (ledger.Key{}):
 		return errors.New("give the base.json that `quillway init base` made too, so that nodes refuse any other simulator; or else --any-simulator, or --bitcoin-url")
 	case !descriptors.NeedsSimulator && e.simulator != (ledger.Key{}):

@@ -26,7 +26,7 @@ type CurrencyEdits struct {
 func (e CurrencyEdits) Apply(settings *ledger.Settings, opening ledger.Opening, first, later []string) error {
 	if len(e.Texts) == 0 {
 		return nil
-	} else if settings.RuleVersion == ledger.FirstRuleVersion {
+	} else if !settings.Has(ledger.Money) {
 		return errors.New("only settings of rule version 2 or later list currencies; add --rule-version 2")
 	}
 	list := settings.CurrenciesOn(opening)

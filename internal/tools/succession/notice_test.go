@@ -10,7 +10,7 @@ import (
 
 func TestOneRoundOfApprovalsCoversANoticeAndItsChange(t *testing.T) {
 	genesis := withSupply(founders.Genesis())
-	genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+	genesis.Settings.RuleVersion = ledger.Notices.Since()
 	genesis.Settings.SetKeepers(nil)
 	proposal, err := Propose(genesis, nil, Edits{Add: heirs.Set.Signers[:1]})
 	require.NoError(t, err)
@@ -42,7 +42,7 @@ func TestUnderEarlierRulesAnApproverIsToldThatNewMembersGetNoNotice(t *testing.T
 
 func TestApprovalsAreVoidOnceAnotherProposalsNoticeIsGiven(t *testing.T) {
 	genesis := withSupply(founders.Genesis())
-	genesis.Settings.RuleVersion = ledger.NoticeRuleVersion
+	genesis.Settings.RuleVersion = ledger.Notices.Since()
 	genesis.Settings.SetKeepers(nil)
 	approved := func(fee uint64, newcomers int) []*ledger.Switch {
 		proposal, err := Propose(genesis, nil, Edits{Add: heirs.Set.Signers[:newcomers], Settings: SettingsEdits{MinFee: &fee}})

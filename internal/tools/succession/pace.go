@@ -21,7 +21,7 @@ func (e PaceEdits) Apply(s *ledger.Settings, genesis *ledger.Genesis) error {
 	switch {
 	case err != nil || pace == s.Additions().Pace:
 		return err
-	case s.RuleVersion == ledger.FirstRuleVersion:
+	case !s.Has(ledger.MoreSettings):
 		return errors.New("the block interval and the slack are settings only from rule version 2; add --rule-version 2")
 	}
 	s.SetPace(pace)

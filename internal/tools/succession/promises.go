@@ -37,7 +37,7 @@ func (p Promises) Apply(s *ledger.Settings, interval time.Duration) error {
 		}
 		changes = append(changes, ledger.GatewayRate{Gateway: s.Gateways[i].Key, Rate: uint32(rate)})
 	}
-	if len(changes) > 0 && s.RuleVersion == ledger.FirstRuleVersion {
+	if len(changes) > 0 && !s.Has(ledger.MoreSettings) {
 		return errors.New("a gateway can have its own rate only from rule version 2; add --rule-version 2")
 	}
 	if len(changes)+len(s.Additions().Rates) > 0 {

@@ -49,7 +49,7 @@ func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) 
 	settings.Standing, standingErr = e.Standing.apply("standing producer", settings.Standing)
 	settings.Gateways, gatewaysErr = e.Gateways.apply("listed gateway", settings.Gateways)
 	if e.Simulator != nil {
-		if settings.RuleVersion == ledger.FirstRuleVersion {
+		if !settings.Has(ledger.NamedKeepers) {
 			return nil, errors.New("only settings of rule version 2 or later name the simulator's key; add --rule-version 2")
 		}
 		settings.SetSimulator(*e.Simulator)
@@ -142,7 +142,7 @@ func (p *Proposal) describeSettings() string {
 		describeMembers("keeper", old.Keepers(), next.Keepers()) + describePace(old, next, p.genesis)
 	before, after := old.CurrenciesOn(p.opening), next.CurrenciesOn(p.opening)
 	text += describeCurrencies(before, after)
-	if old.RuleVersion == ledger.FirstRuleVersion && next.RuleVersion > old.RuleVersion {
+	if !old.Has(ledger.NamedKeepers) && next.RuleVersion > old.RuleVersion {
 		text += "\nAny money at an address that is marked for another currency, which nobody can spend, would go to the network's account.\n"
 	}
 	if next.RuleVersion != old.RuleVersion {

@@ -3,7 +3,7 @@ import { currenciesOf, Currency, readCurrencies } from "./currency.js";
 import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 /** The last version of the rules that this client knows. */
-export const NEWEST_RULE_VERSION = 3;
+export const NEWEST_RULE_VERSION = 4;
 
 const MAX_STANDING = 4;
 const MAX_LISTED_GATEWAYS = 64;
