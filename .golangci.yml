@@ -22,7 +22,7 @@ linters:
     depguard:
       rules:
         product-code-knows-nothing-of-the-lab:
-          files: ["$all", "!$test", "!**/internal/lab/**", "!**/cmd/**", "!**/bench/**"]
+          files: ["$all", "!$test", "!**/internal/lab/**", "!**/internal/cli/**", "!**/bench/**"]
           deny:
             - pkg: github.com/tallyport/quillway/internal/lab
               desc: faults enter through the disk and network interfaces, never through node code

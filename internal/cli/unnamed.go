@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
+)
+
+// retryWithin is how long after a run has given up that the same command is surely its retry.
+const retryWithin = time.Hour
+
+// An unnamedOrder is a payment that came with no --ref, and the ref that was invented for it.
+type unnamedOrder struct {
+	payer *payer
+	mark  []byte
+	ref   string
+}
+
+func markOf(payment client.Payment) []byte {
+	mark := fmt.Appendf(nil, "send %s %d %x", payment.To, payment.Amount, payment.Memo)
+	if payment.Pocket != nil {
+		mark = fmt.Appendf(mark, " for %v", payment.HoldFor)
+	}
+	return mark
+}
+
+// lockUnnamed keeps an equal order out until this run ends, since that one would pass for its retry. A --ref of the user's own needs no lock.
+func (f *sendFlags) lockUnnamed(ctx context.Context, c *client.Client, from source, payment client.Payment) (unlock func(), _ error) {
+	ring, err := keyring.Default()
+	if err != nil {
+		return nil, err
+	}
+	folder := ring.Account(c.Genesis().ChainID(), from.address)
+	if invented, err := folder.GivenRef(markOf(payment)); err == nil && f.ref != "" && f.ref != invented {
+		return func() {}, nil
+	}
+	return folder.LockOrder(ctx, markOf(payment))
+}
+
+// unnamedOrderOf returns nil if --ref is the user's own. It fails if it cannot tell a retry from a second order.
+func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client.Payment) (*unnamedOrder, error) {
+	order := &unnamedOrder{payer: p, mark: markOf(payment)}
+	last, err := p.folder.Ending(order.mark)
+	if err != nil || f.ref != "" && (last == nil || last.Ref != f.ref) {
+		return nil, err
+	}
+	if f.ref == "" && last != nil && !p.isRetry(ctx, last, f.wait) {
+		return nil, fmt.Errorf("an earlier run signed an equal payment and gave up waiting for it, so this could be a retry or a second payment. Nothing was sent. "+
+			"To pay anew, add a new --ref. To follow the earlier one, add --ref %s; once that has finished, this question is not asked again", last.Ref)
+	}
+	order.ref, err = p.folder.InventRef(order.mark)
+	if err == nil && (last == nil || !last.IsPaid) { // in case this run is killed
+		err = order.end(client.Outcome{Status: client.Pending}, f.wait)
+	}
+	return order, err
+}
+
+// isRetry reports whether a command plainly carries on the last: it is the same and comes soon, or that payment is still not made.
+func (p *payer) isRetry(ctx context.Context, last *keyring.Ending, wait client.Status) bool {
+	hasMovedOn := last.IsPaid && len(p.store.ByRef()) != last.Refs
+	if last.Wait == string(wait) && time.Since(last.At).Abs() < retryWithin && !hasMovedOn {
+		return true
+	}
+	signed, _ := p.store.Find(last.Ref)
+	if signed == nil || last.IsPaid {
+		return signed == nil // there is nothing to follow
+	}
+	outcome, err := p.client.Check(ctx, signed)
+	return err == nil && !outcome.Paid()
+}
+
+// awaits notes that the payment is made, in case the run is killed while it waits for more.
+func (o *unnamedOrder) awaits(outcome client.Outcome, wait client.Status) error {
+	if !outcome.Paid() || outcome.Status.Reached(wait) {
+		return nil
+	}
+	return o.end(outcome, wait)
+}
+
+// end is given only an outcome that is short of its status, or has been printed.
+func (o *unnamedOrder) end(outcome client.Outcome, wait client.Status) error {
+	if outcome.Status == client.Rejected || outcome.Status.Reached(wait) {
+		return o.payer.folder.Forget(o.mark)
+	}
+	return o.payer.folder.NoteEnding(o.mark, keyring.Ending{Ref: o.ref, Wait: string(wait), At: time.Now(), IsPaid: outcome.Paid(), Refs: len(o.payer.store.ByRef())})
+}
