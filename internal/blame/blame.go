@@ -13,13 +13,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 const (
 	// Frame is the first byte of a Report's frame.
-	Frame = 0x5b
+	Frame = frames.Blame
 	// ShownFor is how long a failure stays in the record.
 	ShownFor = time.Hour
 	// MaxFailures bounds the record.

@@ -4,14 +4,15 @@ import (
 	"maps"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // The first bytes of the frames that nodes send to the acting producer.
 const (
-	FrameProgress = 0x51
-	FrameHoldings = 0x57
+	FrameProgress = frames.Progress
+	FrameHoldings = frames.Holdings
 )
 
 // A Report is for the producer of one turn.

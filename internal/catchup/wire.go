@@ -3,21 +3,22 @@ package catchup
 import (
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // The kinds of request. An empty reply says that the peer does not have what was asked for.
 const (
-	kindHeads  = 0x40 + iota // number signed heads from height on
-	kindTrace                // the head with this height and hash, its ancestors down to number, and some descendants
-	kindRun                  // run number of the block with this height and hash
-	kindOffers               // the snapshots that the peer can serve
-	kindPiece                // piece number of the snapshot at height, less what the summary in hash says the asker has
-	kindLinks                // the links of the final anchors from this base height on
-	kindLink                 // the link from the head at height, which has this hash unless that is zero, to height number
+	kindHeads  = frames.CallHeads  // number signed heads from height on
+	kindTrace  = frames.CallTrace  // the head with this height and hash, its ancestors down to number, and some descendants
+	kindRun    = frames.CallRun    // run number of the block with this height and hash
+	kindOffers = frames.CallOffers // the snapshots that the peer can serve
+	kindPiece  = frames.CallPiece  // piece number of the snapshot at height, less what the summary in hash says the asker has
+	kindLinks  = frames.CallLinks  // the links of the final anchors from this base height on
+	kindLink   = frames.CallLink   // the link from the head at height, which has this hash unless that is zero, to height number
 
-	kindCustody = 0x4e // which blocks' transfers the peer keeps safe, from height on
+	kindCustody = frames.CallCustody // which blocks' transfers the peer keeps safe, from height on
 )
 
 const (

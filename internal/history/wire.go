@@ -3,12 +3,13 @@ package history
 import (
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // CallBorrow is the first byte of every call that Lend answers.
-const CallBorrow = 0x60
+const CallBorrow = frames.CallBorrow
 
 // The kinds of question.
 const (

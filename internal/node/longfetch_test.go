@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
@@ -39,7 +40,7 @@ type stripeCounter struct {
 }
 
 func (h stripeCounter) Receive(from ledger.Key, frame []byte) {
-	if frame[0] > tenure.MaxFrameKind && frame[0] <= lastRelayFrame {
+	if frame[0] > tenure.MaxFrameKind && frame[0] <= frames.LastRelay {
 		h.stripes.Add(1)
 	}
 	h.Handler.Receive(from, frame)

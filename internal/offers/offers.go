@@ -25,6 +25,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/rollcall"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -34,9 +35,9 @@ import (
 // The first bytes of this package's frames.
 const (
 	// FrameSwitch is followed by a switch. It takes the bulk lane, to signers and producers.
-	FrameSwitch = 0x50
+	FrameSwitch = frames.Switch
 	// FrameVouch is followed by the hash that a switch's approvals sign. It takes the votes' lane, from a signer to producers.
-	FrameVouch = 0x52
+	FrameVouch = frames.Vouch
 )
 
 const (

@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -10,8 +11,8 @@ import (
 // The kinds of frame. All of 0x30 to 0x3f belong to this package; each part ignores the kinds that
 // are not meant for it.
 const (
-	kindBatch = 0x30 // gateway to producer, or to its detour: transfers for a block
-	kindAck   = 0x31 // the answer: that batch has been dealt with
+	kindBatch = frames.PoolBatch // gateway to producer, or to its detour: transfers for a block
+	kindAck   = frames.PoolAck   // the answer: that batch has been dealt with
 )
 
 const maxBatchTransfers = ledger.BatchSize

@@ -3,12 +3,13 @@ package rollcall
 import (
 	"context"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // CallRelease and its reply must never change: releases that share nothing else compare themselves by them.
-const CallRelease = 0x5d
+const CallRelease = frames.CallRelease
 
 const maxVersionBytes = 128
 

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/ledger"
@@ -25,7 +26,7 @@ import (
 )
 
 const (
-	callCondition  = 0x5f
+	callCondition  = frames.CallCondition
 	maxReportBytes = 1 << 10
 )
 

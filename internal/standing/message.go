@@ -4,15 +4,16 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // The first bytes of this package's frames.
 const (
-	frameQuestion = 0x54 + iota
-	frameAnswer
-	frameRelayRequest
+	frameQuestion     = frames.StandingQuestion
+	frameAnswer       = frames.StandingAnswer
+	frameRelayRequest = frames.StandingRelayRequest
 )
 
 const answerTag = "quillway/answer/v1"
