@@ -1,6 +1,7 @@
 package docs_test
 
 import (
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -17,7 +18,7 @@ func TestOnlyThePerformancePageNamesCommits(t *testing.T) {
 }
 
 func TestCommitsAreToldFromNumbersWordsAndShortenedHashes(t *testing.T) {
-	const text = "On 82e19f7 (and `11c79563`). 3000000 defaced ed25519 a2bc018bd1bb... 892838f3... on chain a2bc018b, up to 59b8f94. [Why](../journal/bug-72e50e95-rules-1.md)."
+	const text = "On 82e19f7 (and `11c79563`). 3000000 defaced ed25519 a2bc018bd1bb... 892838f3... on chain a2bc018b, up to 59b8f94. [Why](../journal/bugs/bug-72e50e95-rules-1.md)."
 	assert.Equal(t, []string{"82e19f7", "11c79563", "59b8f94"}, commits(text))
 }
 
@@ -32,9 +33,16 @@ func TestTheIndexListsEveryPageOnce(t *testing.T) {
 	assert.ElementsMatch(t, pages(t), listed)
 }
 
+func TestTheGeneratedListsAreUpToDate(t *testing.T) {
+	check := exec.CommandContext(t.Context(), "go", "run", "./internal/lab/pages", "-check")
+	check.Dir = ".."
+	output, err := check.CombinedOutput()
+	assert.NoError(t, err, "%s", output)
+}
+
 func pages(t *testing.T) (found []string) {
 	for _, document := range documents(t, repository) {
-		if strings.HasPrefix(document, "docs/") {
+		if strings.HasPrefix(document, "docs/") && !strings.HasPrefix(document, "docs/known-issues/") { // those are one page's items
 			found = append(found, document)
 		}
 	}

@@ -35,15 +35,15 @@ each kind of operation.
 
 | Suspicion | Outcome |
 |---|---|
-| A bidder burns for a height that has passed, after a restart. | [Fixed](bug-realparts-4.md). |
-| Rivals are kept by hash alone. | [Fixed](bug-finality-rival-by-hash.md). |
-| A stranger's claim of a height stops a node's probes. | [Fixed](bug-finality-false-claim.md). |
-| A failed read raises `final_dropped`. | [Fixed](bug-finality-false-final-dropped.md). |
-| A hole in the simulator's last line stops it from starting. | [Fixed](bug-finality-hole-in-last-line.md). |
-| Replays fill a producer's room in the simulator. | [Fixed](bug-finality-replayed-posting.md). |
-| `blocks_missing` comes and goes. | [Fixed](bug-finality-flapping-alarm.md). |
-| Bids and anchors stay stuck behind a low fee. | [Fixed](bug-finality-stuck-fees.md). |
-| Bitcoin Core refuses commitments. | [Fixed](bug-finality-burn-limit.md), though not run against Core. |
+| A bidder burns for a height that has passed, after a restart. | [Fixed](bugs/bug-realparts-4.md). |
+| Rivals are kept by hash alone. | [Fixed](bugs/bug-finality-rival-by-hash.md). |
+| A stranger's claim of a height stops a node's probes. | [Fixed](bugs/bug-finality-false-claim.md). |
+| A failed read raises `final_dropped`. | [Fixed](bugs/bug-finality-false-final-dropped.md). |
+| A hole in the simulator's last line stops it from starting. | [Fixed](bugs/bug-finality-hole-in-last-line.md). |
+| Replays fill a producer's room in the simulator. | [Fixed](bugs/bug-finality-replayed-posting.md). |
+| `blocks_missing` comes and goes. | [Fixed](bugs/bug-finality-flapping-alarm.md). |
+| Bids and anchors stay stuck behind a low fee. | [Fixed](bugs/bug-finality-stuck-fees.md). |
+| Bitcoin Core refuses commitments. | [Fixed](bugs/bug-finality-burn-limit.md), though not run against Core. |
 | A new node finds no peer if the founders are gone and no producer bids. | True, and the guide was wrong. Nothing that such a node has names a living peer, so [the guide](../docs/operate/change-signers.md) now says to name one. |
 | A producer cannot post after a restart if its Bitcoin node is pruned. | True by design, since the wallet keeps nothing on disk. An empty node needs every block since the genesis too. [The guide](../docs/operate/bitcoin.md) now says which blocks to keep. |
 | The systemd unit makes a `--history` folder elsewhere read-only. | True, and meant. [The guide](../docs/operate/found.md) now names `ReadWritePaths` for it. |

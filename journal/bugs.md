@@ -187,7 +187,7 @@
 
 ## Still open
 
-Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](README.md#the-bugs). The [known issues](../docs/known-issues.md) list what is open,
+Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](bugs/README.md). The [known issues](../docs/known-issues.md) list what is open,
 and the guarantees list [the targets that are still missed](cases.md#open-bugs-and-missed-targets).
 
 ## Suspected
@@ -197,7 +197,7 @@ These come from reading the code, unless they say otherwise. None has been repro
 - A small row that is added to a payout whose opening row has expired may hold up its account. That would be a stop, and no wrong answer: the row stays `pending`.
 - Seen once each on a machine short of processor time, and not traced: 11.8 s with no payment through an unlisted gateway, 20 s to resume after a signer moved, and 16 s to resume with 22 signers.
 
-Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:
+Every earlier suspicion has its own page among [the bugs](bugs/README.md), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:
 
 - **A cold start of 200 signers took 24 and 28 s on 16 busy cores. The cause was the cores.** On 32 free ones the second block came after 10 s, where the check allows 12.
   All 32 were full for about 7 s, and all signers became active within 0.25 s of each other as the cores came free. That is about 1.2 s of one core for each signer.

@@ -336,7 +336,7 @@ what it has signed. It answers a read with no token, or says `not_found`, only w
   without one of them. A signer that has not caught up does not count, since its disk may be old.
 - A gateway that hears under 70% of the weight also has each listed gateway, and each one named in `peers`, ask the signers for it. That gateway could lie, so the question has a nonce,
   which each signer signs with its answer. The other gateway can then leave answers out, but cannot change one or repeat an old one.
-- Nobody's word counts from the time when signers with over 30% say that they have a later block. Those who vouch may be [liars and one late signer](bug-gateway-liars-vouch.md).
+- Nobody's word counts from the time when signers with over 30% say that they have a later block. Those who vouch may be [liars and one late signer](bugs/bug-gateway-liars-vouch.md).
   Nor does it count while the base chain has an anchor of a later block, with a certificate of the signers in office.
 
 Being current rests on the gateway's own clock, and a virtual machine that is paused stops that too. So each such request also waits until signers have vouched in answer to a question
@@ -381,7 +381,7 @@ Each limit here comes with the reason why it stays. [Those that could be fixed](
   replacing a confirmed block, unless 40% of the weight has them, no more than 30% kept running, every signer that remembers is away, and no listed gateway remembers
   either. A gateway on an empty disk stands in for no signer that is away, but one on an image that was rolled back does. Those who come back then see just what they would after a power cut that killed one signer, so a rule that waited there would let one dead signer stop the chain.
 - **A machine that is resumed with its memory does not know that it has gone back.** Its node never starts, so it asks no witness, and sees only what a pause would show it. Signers with 40% of the weight
-  can then [replace a confirmed block](bug-rules-1.md), and a gateway can [take back what it had shown](bug-gateway-resumed-snapshot.md). Both are known issues.
+  can then [replace a confirmed block](bugs/bug-rules-1.md), and a gateway can [take back what it had shown](bugs/bug-gateway-resumed-snapshot.md). Both are known issues.
 - **If over 30% of the weight loses its votes at once, the chain waits for operators.** Those signers and liars could have been a quorum, for a block that no honest signer with a journal has seen.
   Nothing tells that from there being no such block. If 40% or more [accept the loss](../docs/operate/recover.md#a-lost-quorum), a confirmed block can be replaced.
 - **Only a signer set can replace itself.** If over 30% of its keys are gone for good, the chain stops for good. Nobody can tell lost keys from signers that are
@@ -396,7 +396,7 @@ Each limit here comes with the reason why it stays. [Those that could be fixed](
   Nobody can prove that he lacks data. One honest gateway that has the blocks ends the hole, and the caller is always told of it, unless it lies before a cursor that has no balance.
 - **A read with no token can miss the blocks of the last interval and 2.5 s.** It seldom misses any, since the gateway asks the signers after the read has come. The bound rests on the
   word of signers with over 30% of the weight.
-  [Lying signers can mislead a gateway that is cut off](bug-gateway-liars-vouch.md), which is a [known issue](../docs/known-issues.md).
+  [Lying signers can mislead a gateway that is cut off](bugs/bug-gateway-liars-vouch.md), which is a [known issue](../docs/known-issues.md).
 
 ### What can cost time
 
@@ -405,10 +405,10 @@ Each limit here comes with the reason why it stays. [Those that could be fixed](
 - **A node whose last block is six base intervals old must read the base chain before it commits another.** Until then it cannot tell a stall from signers who
   have retired. So an outage that long ends only once the base chain is within reach. On Bitcoin it must also [have grown lately](../docs/protocol/recovery.md).
 - **Clocks that stay wrong cost hand-offs.** Signers [end a turn whose dates are old](../docs/protocol/turns.md#dates-and-pace), and cannot tell a producer that holds its dates back from their own clocks being ahead.
-  With every producer's clock ahead, and those of 40 to 60% of the signers, blocks have come [27 s apart](bug-finality-1.md#a-producer-that-held-its-dates-back).
-- **An approved change can wait a minute.** Signers end turns for a switch for [only one lap in a minute](bug-operators-4.md), and a hostile producer that has the job after that lap can leave the switch out until the minute is over.
+  With every producer's clock ahead, and those of 40 to 60% of the signers, blocks have come [27 s apart](bugs/bug-finality-1.md#a-producer-that-held-its-dates-back).
+- **An approved change can wait a minute.** Signers end turns for a switch for [only one lap in a minute](bugs/bug-operators-4.md), and a hostile producer that has the job after that lap can leave the switch out until the minute is over.
   Signers cannot tell it from an honest one that lacks a quorum's vouches, and with no limit liars made every block cost a hand-off. It is [a known issue](../docs/known-issues.md).
-  It can wait longer [behind changes that liars vouch for](bug-rules-one-switch-keeps-another-out.md), or [if producers' uplinks are too slow for it](bug-turns-large-switch.md#what-is-still-open).
+  It can wait longer [behind changes that liars vouch for](bugs/bug-rules-one-switch-keeps-another-out.md), or [if producers' uplinks are too slow for it](bugs/bug-turns-large-switch.md#what-is-still-open).
 - **Whoever keeps a producer's transactions out of the base chain stops finality,** and `finality_lags` is raised. On Bitcoin that
   takes outbidding its fee for whole blocks. The simulated base chain has no fees, and keeps room for ranked and founding producers, and for those that its `funded` setting names.
   `final` means that the base chain holds an anchor, and its miners choose what it holds.
@@ -437,7 +437,7 @@ Each limit here comes with the reason why it stays. [Those that could be fixed](
   shipped clients keep each sender at one gateway.
   A gateway cannot tell a nonce that another holds from one that was never sent. If it complained of what waits behind a gap, anyone could replace any producer for no fee.
 - **Disks that stall on over 30% of the weight stall the chain,** since a vote must be on disk before it is sent. With 32 test networks on one disk, syncs took up to 5 s and waits up to 21 s.
-  A producer whose disk stalls is replaced, and a gateway whose disk stalls [sends its wallets on](bug-storage-7.md).
+  A producer whose disk stalls is replaced, and a gateway whose disk stalls [sends its wallets on](bugs/bug-storage-7.md).
 - **Times need processors to spare.** On starved cores a backlog took [a minute and a half](measurements.md#worse-runs) to clear (7741a2f).
   A backlog shrinks by capacity less arrivals, so no rule bounds it when the two are close.
 
@@ -446,25 +446,25 @@ Each limit here comes with the reason why it stays. [Those that could be fixed](
 These are not known to be impossible to fix. The README's [known issues](../docs/known-issues.md) list every open bug, worst first, and say what to do about each.
 Those below are some of the ones that cost time, and give no wrong answer. Each has a test that is expected to fail, except for two that have not been timed again: the minute with no quorum, and the flood of dear reads.
 
-- **A hostile standing producer can make wallets wait longer than the target of 8 s,** as [the search above](measurements.md#how-long-an-attacker-can-make-a-wallet-wait) shows. [More](bug-turns-held-elections.md).
-- **In a flood, a hostile producer that takes over by a hand-off gains 3.5 s more** than that search shows, once for each payment. [More](bug-pool-hand-off-in-a-flood.md#a-censor-that-takes-over).
-- **Transfers that never confirm, from many addresses or accounts,** can cost an honest producer its turn through a far gateway. [More](bug-pool-3.md#what-is-still-open).
+- **A hostile standing producer can make wallets wait longer than the target of 8 s,** as [the search above](measurements.md#how-long-an-attacker-can-make-a-wallet-wait) shows. [More](bugs/bug-turns-held-elections.md).
+- **In a flood, a hostile producer that takes over by a hand-off gains 3.5 s more** than that search shows, once for each payment. [More](bugs/bug-pool-hand-off-in-a-flood.md#a-censor-that-takes-over).
+- **Transfers that never confirm, from many addresses or accounts,** can cost an honest producer its turn through a far gateway. [More](bugs/bug-pool-3.md#what-is-still-open).
 - **While finality lags, junk anchors cost more.** Usually four in a base block count, at a pairing each, and one more for each standing
   producer that is hostile. In a lag every signed anchor counts, so whoever pays to fill such a base block adds a pairing for each of
-  his anchors to every later start. A working standing producer ends the lag with that block. [More](bug-finality-8.md).
+  his anchors to every later start. A working standing producer ends the lag with that block. [More](bugs/bug-finality-8.md).
 - **Promises that add up to more than about 27,000 a second rest on honest relays.** A busy producer then uses its deep tree, which mute relays can break.
-  Under smaller promises [only a backlog of over 16 MiB takes it there](bug-pool-1.md), which is [a known issue](../docs/known-issues.md).
-- **On thin links, new payments wait behind an outage's backlog.** With uplinks of 20 Mbit/s they waited about 30 s, against a target of 10 s. [More](bug-promises-2.md).
+  Under smaller promises [only a backlog of over 16 MiB takes it there](bugs/bug-pool-1.md), which is [a known issue](../docs/known-issues.md).
+- **On thin links, new payments wait behind an outage's backlog.** With uplinks of 20 Mbit/s they waited about 30 s, against a target of 10 s. [More](bugs/bug-promises-2.md).
 - **A gateway that is offered ten times what it can read confirms less than it could.** With bare requests it loses about a sixth, and at four times [it keeps its rate](credit-and-priority.md).
-  With wallets of the shipped Go client, a gateway on an eighth of a core [fell from 600 payments a second to 182](bug-gateway-reads-starve-payments.md), which is [a known issue](../docs/known-issues.md).
+  With wallets of the shipped Go client, a gateway on an eighth of a core [fell from 600 payments a second to 182](bugs/bug-gateway-reads-starve-payments.md), which is [a known issue](../docs/known-issues.md).
 - **After a minute with no quorum at peak,** the longest wait was 74 s, and gateways [refused some requests and were slow to read](measurements.md#floods-and-outages) for several seconds (5c0eb82).
-  The clients have since [stopped sending most of those requests](bug-clients-retries-in-an-outage.md), but blocks now [clear a backlog more slowly](bug-pool-1.md). The run has not been repeated.
-  In simulated time, which does not count processor time, [the target is met](bug-gateway-after-a-minute.md).
-- **A read with no token waits for the signers,** which can take [over 250 ms across the world](bug-gateway-paused-machine.md#what-it-costs-measured).
+  The clients have since [stopped sending most of those requests](bugs/bug-clients-retries-in-an-outage.md), but blocks now [clear a backlog more slowly](bugs/bug-pool-1.md). The run has not been repeated.
+  In simulated time, which does not count processor time, [the target is met](bugs/bug-gateway-after-a-minute.md).
+- **A read with no token waits for the signers,** which can take [over 250 ms across the world](bugs/bug-gateway-paused-machine.md#what-it-costs-measured).
 - **With all of `abuse`'s attacks at once, at full size, wallets that share a carrier's address waited 6 to 10 s,** against a target of 3 s. That address needed more than one address's share.
   With a weight, they waited 2.4 s. [Those runs](refused-work.md#found-and-not-mended) were on a busy machine.
-  [No rule can tell that address from attackers who copy it](bug-gateway-busy.md).
-- **Liars that report progress and do not sign can cost each producer one turn** in a flood, after each of its starts. [More](bug-blocks-reports-without-votes.md).
+  [No rule can tell that address from attackers who copy it](bugs/bug-gateway-busy.md).
+- **Liars that report progress and do not sign can cost each producer one turn** in a flood, after each of its starts. [More](bugs/bug-blocks-reports-without-votes.md).
 
 ### What has not been tried
 

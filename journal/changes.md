@@ -4,7 +4,7 @@ The changelog as it stood at that commit. [Today's](../CHANGELOG.md) keeps only 
 
 ## Up to commit 82e19f7
 
-These entries are the fixes of bugs since commit 59b8f94. [The journal](README.md#the-bugs) has a page for each bug, and
+These entries are the fixes of bugs since commit 59b8f94. [The journal](bugs/README.md) has a page for each bug, and
 [a table of what the fixes cost](costs-of-the-fixes.md). The buckets and vote journals of 59b8f94 are read as they are, and its data is converted.
 
 ### If you run commit 1541fc6

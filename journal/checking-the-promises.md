@@ -7,93 +7,93 @@ Every run of the two checks from outside, with each failure and its cause, and t
 
 | | Source | Result | Commit |
 |---|---|---|---|
-| **P1** | the brief | **broken:** [rules-1](bug-rules-1.md). Its checks passed. Fixed: rules-2. Also fixed: [a witness that was ignored past a switch](bug-rules-witness-past-a-switch.md); [a block whose fsync had failed](bug-storage-unsaved-but-readable.md); [a start while the disk answered no reads](bug-storage-disk-away-at-a-start.md) erased the newest blocks | 0795c6c |
-| **P2** | the brief | **broken:** [rules-1](bug-rules-1.md). Its checks passed | 0795c6c |
-| **P3** | the brief | **broken:** [rules-1](bug-rules-1.md), [finality-1](bug-finality-1.md), [gateway-liars-vouch](bug-gateway-liars-vouch.md), [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md), [gateway-2](bug-gateway-2.md), [finality-clock-set-back](bug-finality-clock-set-back.md), [rules-deleted-witness](bug-rules-deleted-witness.md), [clients-final-went-back](bug-clients-final-went-back.md). Its checks passed. Fixed: promises-3, clients-5, clients-6. With no token a read may lack the last few seconds, which `stale` allows up to 5 s. Also fixed: [a gateway that had lost its base node](bug-gateway-lost-base-node.md); [a paused gateway that answered from before the pause](bug-gateway-paused-answered-at-once.md); [a wallet's base node that took `final` back while it was down](bug-clients-base-node-took-final-back.md); [an explorer that stayed green with no base node](bug-clients-explorer-green-without-a-base-node.md); a gateway on a paused VM gave old answers as it woke; [`Check` took `final` back](bug-clients-check-took-final-back.md) | 0795c6c |
+| **P1** | the brief | **broken:** [rules-1](bugs/bug-rules-1.md). Its checks passed. Fixed: rules-2. Also fixed: [a witness that was ignored past a switch](bugs/bug-rules-witness-past-a-switch.md); [a block whose fsync had failed](bugs/bug-storage-unsaved-but-readable.md); [a start while the disk answered no reads](bugs/bug-storage-disk-away-at-a-start.md) erased the newest blocks | 0795c6c |
+| **P2** | the brief | **broken:** [rules-1](bugs/bug-rules-1.md). Its checks passed | 0795c6c |
+| **P3** | the brief | **broken:** [rules-1](bugs/bug-rules-1.md), [finality-1](bugs/bug-finality-1.md), [gateway-liars-vouch](bugs/bug-gateway-liars-vouch.md), [gateway-resumed-snapshot](bugs/bug-gateway-resumed-snapshot.md), [gateway-2](bugs/bug-gateway-2.md), [finality-clock-set-back](bugs/bug-finality-clock-set-back.md), [rules-deleted-witness](bugs/bug-rules-deleted-witness.md), [clients-final-went-back](bugs/bug-clients-final-went-back.md). Its checks passed. Fixed: promises-3, clients-5, clients-6. With no token a read may lack the last few seconds, which `stale` allows up to 5 s. Also fixed: [a gateway that had lost its base node](bugs/bug-gateway-lost-base-node.md); [a paused gateway that answered from before the pause](bugs/bug-gateway-paused-answered-at-once.md); [a wallet's base node that took `final` back while it was down](bugs/bug-clients-base-node-took-final-back.md); [an explorer that stayed green with no base node](bugs/bug-clients-explorer-green-without-a-base-node.md); a gateway on a paused VM gave old answers as it woke; [`Check` took `final` back](bugs/bug-clients-check-took-final-back.md) | 0795c6c |
 | **P4** | the brief | held: its checks passed. Fixed: rules-2 | 0795c6c |
-| **P5** | the brief | **broken:** [rules-1](bug-rules-1.md), [storage-4](bug-storage-4.md), [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md), [gateway-2](bug-gateway-2.md), [storage-torn-and-misread](bug-storage-torn-and-misread.md), [rules-deleted-witness](bug-rules-deleted-witness.md), [clients-final-went-back](bug-clients-final-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: rules-3, storage-1, storage-2, storage-11, operators-5, promises-3, clients-1. Fixed as far as this row goes: [storage-6](bug-storage-6.md). Also fixed: [a doctor that missed an unread bucket](bug-operators-unread-bucket.md); [a witness that was ignored past a switch](bug-rules-witness-past-a-switch.md); [last copies that were dropped while reads failed](bug-storage-unread-copies-dropped.md); [unread blocks that stayed hidden](bug-storage-unread-files-stay-hidden.md); [a block whose fsync had failed](bug-storage-unsaved-but-readable.md); [a start while the disk answered no reads](bug-storage-disk-away-at-a-start.md) erased the newest blocks. Cost: if over 30% of the weight is found on old disks, blocks wait for `accept-lost-votes`. So `resume` and `rejoin` fail in `old_disks`, which plays no operator | 0795c6c |
+| **P5** | the brief | **broken:** [rules-1](bugs/bug-rules-1.md), [storage-4](bugs/bug-storage-4.md), [gateway-resumed-snapshot](bugs/bug-gateway-resumed-snapshot.md), [gateway-2](bugs/bug-gateway-2.md), [storage-torn-and-misread](bugs/bug-storage-torn-and-misread.md), [rules-deleted-witness](bugs/bug-rules-deleted-witness.md), [clients-final-went-back](bugs/bug-clients-final-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: rules-3, storage-1, storage-2, storage-11, operators-5, promises-3, clients-1. Fixed as far as this row goes: [storage-6](bugs/bug-storage-6.md). Also fixed: [a doctor that missed an unread bucket](bugs/bug-operators-unread-bucket.md); [a witness that was ignored past a switch](bugs/bug-rules-witness-past-a-switch.md); [last copies that were dropped while reads failed](bugs/bug-storage-unread-copies-dropped.md); [unread blocks that stayed hidden](bugs/bug-storage-unread-files-stay-hidden.md); [a block whose fsync had failed](bugs/bug-storage-unsaved-but-readable.md); [a start while the disk answered no reads](bugs/bug-storage-disk-away-at-a-start.md) erased the newest blocks. Cost: if over 30% of the weight is found on old disks, blocks wait for `accept-lost-votes`. So `resume` and `rejoin` fail in `old_disks`, which plays no operator | 0795c6c |
 | **F1** | the brief | held: its checks passed, but for [the runs](#the-runs) that say otherwise. Played with 200 signers at light load. The run at 5,000 a second was not repeated. `flow` failed only in cuts with no reorg (see D20) | 0795c6c |
 | **F2** | the brief | held: its checks passed. Played with 200 signers at light load. The runs at 5,000 a second were not repeated | 0795c6c |
 | **F3** | the brief | held: its checks passed. Fixed: rules-5, finality-7, operators-6. Played with 200 signers too | 0795c6c |
-| **D1** | README.md; protocol.md | **broken:** [finality-1](bug-finality-1.md), [pool-1](bug-pool-1.md), [finality-base-role-went-back](bug-finality-base-role-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: rules-3, rules-4, rules-8. Fixed as far as this row goes: [promises-2](bug-promises-2.md). Also fixed: [a reserve that grew at a switch](bug-storage-reserve-grew-at-a-switch.md) | 0795c6c |
-| **D2** | operating.md; guarantees.md | **broken:** [finality-base-role-went-back](bug-finality-base-role-went-back.md), [finality-1](bug-finality-1.md), [storage-6](bug-storage-6.md), [gateway-after-a-minute](bug-gateway-after-a-minute.md), [rules-7](bug-rules-7.md), [promises-2](bug-promises-2.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: promises-1, pool-2, finality-5. Cost: after a power cut, blocks wait 5 s more if a signer or a listed gateway is missing, and wait for one of them or for operators if both are. `resume` fails in `old_disks` (see P5). It has also failed on starved cores, and for causes that are fixed (see [the runs](#the-runs)) | 0795c6c |
-| **D3** | api-reference.md | **broken:** [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md). Its checks passed. Fixed: promises-3. Also fixed: [a gateway that had lost its base node](bug-gateway-lost-base-node.md) | 0795c6c |
-| **D4** | operating.md | **broken:** [storage-6](bug-storage-6.md), [storage-torn-and-misread](bug-storage-torn-and-misread.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: storage-5, storage-8, storage-10, gateway-9. Also fixed: [misread bytes that replaced a sound file](bug-storage-misread-copy.md); [unread evidence that was written over](bug-storage-unread-evidence.md); [unread blocks that stayed hidden](bug-storage-unread-files-stay-hidden.md); [unread files that no log named](bug-storage-unread-files-unnamed.md); [a read that failed once](bug-storage-read-that-fails-once.md) was taken for damage. A bad sector in `votes`, `data/witness` or the record of finality stops a node until that file is deleted | 0795c6c |
-| **D5** | operating.md | **broken:** [rules-1](bug-rules-1.md). Its checks passed. Fixed: operators-14 | 0795c6c |
+| **D1** | README.md; protocol.md | **broken:** [finality-1](bugs/bug-finality-1.md), [pool-1](bugs/bug-pool-1.md), [finality-base-role-went-back](bugs/bug-finality-base-role-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: rules-3, rules-4, rules-8. Fixed as far as this row goes: [promises-2](bugs/bug-promises-2.md). Also fixed: [a reserve that grew at a switch](bugs/bug-storage-reserve-grew-at-a-switch.md) | 0795c6c |
+| **D2** | operating.md; guarantees.md | **broken:** [finality-base-role-went-back](bugs/bug-finality-base-role-went-back.md), [finality-1](bugs/bug-finality-1.md), [storage-6](bugs/bug-storage-6.md), [gateway-after-a-minute](bugs/bug-gateway-after-a-minute.md), [rules-7](bugs/bug-rules-7.md), [promises-2](bugs/bug-promises-2.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: promises-1, pool-2, finality-5. Cost: after a power cut, blocks wait 5 s more if a signer or a listed gateway is missing, and wait for one of them or for operators if both are. `resume` fails in `old_disks` (see P5). It has also failed on starved cores, and for causes that are fixed (see [the runs](#the-runs)) | 0795c6c |
+| **D3** | api-reference.md | **broken:** [gateway-resumed-snapshot](bugs/bug-gateway-resumed-snapshot.md). Its checks passed. Fixed: promises-3. Also fixed: [a gateway that had lost its base node](bugs/bug-gateway-lost-base-node.md) | 0795c6c |
+| **D4** | operating.md | **broken:** [storage-6](bugs/bug-storage-6.md), [storage-torn-and-misread](bugs/bug-storage-torn-and-misread.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: storage-5, storage-8, storage-10, gateway-9. Also fixed: [misread bytes that replaced a sound file](bugs/bug-storage-misread-copy.md); [unread evidence that was written over](bugs/bug-storage-unread-evidence.md); [unread blocks that stayed hidden](bugs/bug-storage-unread-files-stay-hidden.md); [unread files that no log named](bugs/bug-storage-unread-files-unnamed.md); [a read that failed once](bugs/bug-storage-read-that-fails-once.md) was taken for damage. A bad sector in `votes`, `data/witness` or the record of finality stops a node until that file is deleted | 0795c6c |
+| **D5** | operating.md | **broken:** [rules-1](bugs/bug-rules-1.md). Its checks passed. Fixed: operators-14 | 0795c6c |
 | **D6** | guarantees.md | held: its checks passed. Fixed: gateway-3, clients-1 | 0795c6c |
-| **D7** | guarantees.md | held: its checks passed. Fixed: pool-4. Fixed as far as this row goes: [promises-2](bug-promises-2.md) | 0795c6c |
+| **D7** | guarantees.md | held: its checks passed. Fixed: pool-4. Fixed as far as this row goes: [promises-2](bugs/bug-promises-2.md) | 0795c6c |
 | **D8** | guarantees.md | held: its checks passed. Fixed: promises-5 | 0795c6c |
 | **D9** | api-reference.md | held: its checks passed | 0795c6c |
-| **D10** | guarantees.md; formats.md | held. Fixed: [operators-many-changes](bug-operators-many-changes.md), [a bundle built across a switch](bug-gateway-bundle-across-a-switch.md). Also fixed: [unread base blocks that were called orphaned](bug-gateway-unread-base-blocks.md) | 0795c6c |
+| **D10** | guarantees.md; formats.md | held. Fixed: [operators-many-changes](bugs/bug-operators-many-changes.md), [a bundle built across a switch](bugs/bug-gateway-bundle-across-a-switch.md). Also fixed: [unread base blocks that were called orphaned](bugs/bug-gateway-unread-base-blocks.md) | 0795c6c |
 | **D11** | api.md | held: its checks passed. Fixed: storage-11, gateway-4 | 0795c6c |
-| **D12** | guarantees.md | held: its checks passed. Fixed: gateway-7, gateway-8. Also fixed: [a gateway that had lost its base node](bug-gateway-lost-base-node.md); [a stream that asked for ever at a lost hole](bug-clients-stream-at-a-lost-hole.md); [a stream behind a load balancer](bug-clients-stream-behind-a-balancer.md) | 0795c6c |
+| **D12** | guarantees.md | held: its checks passed. Fixed: gateway-7, gateway-8. Also fixed: [a gateway that had lost its base node](bugs/bug-gateway-lost-base-node.md); [a stream that asked for ever at a lost hole](bugs/bug-clients-stream-at-a-lost-hole.md); [a stream behind a load balancer](bugs/bug-clients-stream-behind-a-balancer.md) | 0795c6c |
 | **D13** | api.md | held: its checks passed | 0795c6c |
-| **D14** | api.md | **broken:** [gateway-liars-vouch](bug-gateway-liars-vouch.md), [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md), [gateway-2](bug-gateway-2.md). Its checks passed. Fixed: gateway-3 | 0795c6c |
+| **D14** | api.md | **broken:** [gateway-liars-vouch](bugs/bug-gateway-liars-vouch.md), [gateway-resumed-snapshot](bugs/bug-gateway-resumed-snapshot.md), [gateway-2](bugs/bug-gateway-2.md). Its checks passed. Fixed: gateway-3 | 0795c6c |
 | **D15** | README.md | not checked | none |
-| **D16** | guarantees.md | **broken:** [rules-6](bug-rules-6.md), [rules-7](bug-rules-7.md), [rules-false-vouches](bug-rules-false-vouches.md), [turns-held-elections](bug-turns-held-elections.md), [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md). Not run again | 0795c6c, by its known issues |
+| **D16** | guarantees.md | **broken:** [rules-6](bugs/bug-rules-6.md), [rules-7](bugs/bug-rules-7.md), [rules-false-vouches](bugs/bug-rules-false-vouches.md), [turns-held-elections](bugs/bug-turns-held-elections.md), [pool-hand-off-in-a-flood](bugs/bug-pool-hand-off-in-a-flood.md). Not run again | 0795c6c, by its known issues |
 | **D17** | guarantees.md | held: its checks passed | 0795c6c |
 | **D18** | guarantees.md | held: its checks passed. Fixed: rules-5, finality-7, operators-6 | 0795c6c |
-| **D19** | guarantees.md | **broken:** [rules-6](bug-rules-6.md), [rules-7](bug-rules-7.md), [turns-held-elections](bug-turns-held-elections.md), [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md). Its drills passed on 30d54e1 | 0795c6c, by its known issues |
-| **D20** | guarantees.md | **broken:** in two of [the runs](#the-runs), a convicted producer that alone reached a quorum made no block for over 10 s, until the cut ended. Nothing was lost. Its tests and `tellers` passed. Known issue: [turns-convicted-producer-alone](bug-turns-convicted-producer-alone.md) | 0795c6c |
+| **D19** | guarantees.md | **broken:** [rules-6](bugs/bug-rules-6.md), [rules-7](bugs/bug-rules-7.md), [turns-held-elections](bugs/bug-turns-held-elections.md), [pool-hand-off-in-a-flood](bugs/bug-pool-hand-off-in-a-flood.md). Its drills passed on 30d54e1 | 0795c6c, by its known issues |
+| **D20** | guarantees.md | **broken:** in two of [the runs](#the-runs), a convicted producer that alone reached a quorum made no block for over 10 s, until the cut ended. Nothing was lost. Its tests and `tellers` passed. Known issue: [turns-convicted-producer-alone](bugs/bug-turns-convicted-producer-alone.md) | 0795c6c |
 | **D21** | guarantees.md | held: its tests and `tellers` passed | 0795c6c |
 | **D22** | guarantees.md | held: its tests passed | 0795c6c |
 | **D23** | guarantees.md | held: its tests passed | 0795c6c |
 | **D24** | guarantees.md | held: its tests passed | 0795c6c |
-| **D25** | guarantees.md | **broken:** [pool-1](bug-pool-1.md), [blocks-reports-without-votes](bug-blocks-reports-without-votes.md), [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md). Its tests passed. Fixed: pool-5, pool-6 | 0795c6c |
-| **D26** | guarantees.md | **broken:** [pool-3](bug-pool-3.md). Its tests passed | 0795c6c |
-| **D27** | guarantees.md | **broken:** [rules-6](bug-rules-6.md). Its tests passed | 0795c6c |
-| **D28** | guarantees.md | **broken:** [finality-3](bug-finality-3.md). Its tests passed. Fixed: finality-2, finality-4, finality-6 | 0795c6c |
-| **D29** | guarantees.md | **broken:** [gateway-after-a-minute](bug-gateway-after-a-minute.md). Its checks and its tests passed. Fixed: promises-1, promises-4, storage-7. Also fixed: [a gateway with no sponsor that kept its wallets waiting](bug-gateway-no-sponsor.md) | 0795c6c |
+| **D25** | guarantees.md | **broken:** [pool-1](bugs/bug-pool-1.md), [blocks-reports-without-votes](bugs/bug-blocks-reports-without-votes.md), [gateway-reads-starve-payments](bugs/bug-gateway-reads-starve-payments.md). Its tests passed. Fixed: pool-5, pool-6 | 0795c6c |
+| **D26** | guarantees.md | **broken:** [pool-3](bugs/bug-pool-3.md). Its tests passed | 0795c6c |
+| **D27** | guarantees.md | **broken:** [rules-6](bugs/bug-rules-6.md). Its tests passed | 0795c6c |
+| **D28** | guarantees.md | **broken:** [finality-3](bugs/bug-finality-3.md). Its tests passed. Fixed: finality-2, finality-4, finality-6 | 0795c6c |
+| **D29** | guarantees.md | **broken:** [gateway-after-a-minute](bugs/bug-gateway-after-a-minute.md). Its checks and its tests passed. Fixed: promises-1, promises-4, storage-7. Also fixed: [a gateway with no sponsor that kept its wallets waiting](bugs/bug-gateway-no-sponsor.md) | 0795c6c |
 | **D30** | guarantees.md | held: its tests passed | 0795c6c |
 | **D31** | guarantees.md | held: its tests passed | 0795c6c |
 | **D32** | guarantees.md | held: its tests passed | 0795c6c |
 | **D33** | guarantees.md | held: its tests passed. Fixed: clients-15 | 0795c6c |
 | **D34** | guarantees.md | held: its tests passed | 0795c6c |
-| **D35** | guarantees.md | **broken:** [clients-3](bug-clients-3.md). Its checks and its tests passed. Fixed: clients-1, gateway-4. Also fixed: [a wallet that spent a filler's fee](bug-clients-filler-took-a-fee.md); [two wallets on one store](bug-clients-linked-store.md); [a store that ended in zeros](bug-clients-blanked-store.md) paid again | 0795c6c |
-| **D36** | guarantees.md | **broken:** [clients-3](bug-clients-3.md). Its tests passed. Fixed: clients-6, clients-8, clients-9. Also fixed: [a false token that kept rising](bug-clients-rising-false-token.md); [a false token that a busy client kept](bug-clients-busy-false-token.md) | 0795c6c |
-| **D37** | guarantees.md | held: its tests passed. Fixed: clients-2. Also fixed: [slow links that finished no large request](bug-clients-slow-links.md); [a store that ended in zeros](bug-clients-blanked-store.md) paid again | 0795c6c |
+| **D35** | guarantees.md | **broken:** [clients-3](bugs/bug-clients-3.md). Its checks and its tests passed. Fixed: clients-1, gateway-4. Also fixed: [a wallet that spent a filler's fee](bugs/bug-clients-filler-took-a-fee.md); [two wallets on one store](bugs/bug-clients-linked-store.md); [a store that ended in zeros](bugs/bug-clients-blanked-store.md) paid again | 0795c6c |
+| **D36** | guarantees.md | **broken:** [clients-3](bugs/bug-clients-3.md). Its tests passed. Fixed: clients-6, clients-8, clients-9. Also fixed: [a false token that kept rising](bugs/bug-clients-rising-false-token.md); [a false token that a busy client kept](bugs/bug-clients-busy-false-token.md) | 0795c6c |
+| **D37** | guarantees.md | held: its tests passed. Fixed: clients-2. Also fixed: [slow links that finished no large request](bugs/bug-clients-slow-links.md); [a store that ended in zeros](bugs/bug-clients-blanked-store.md) paid again | 0795c6c |
 | **D38** | guarantees.md | held: its tests passed. Fixed: operators-1 | 0795c6c |
-| **D39** | guarantees.md | **broken:** [turns-large-switch](bug-turns-large-switch.md), [operators-4](bug-operators-4.md). Its tests passed. Fixed: operators-1. Also fixed: [a waiting change that restarts dropped](bug-switches-forgotten-in-restarts.md); [a change that was not repeated in a stop](bug-switches-not-repeated-in-a-stop.md) | 0795c6c |
-| **D40** | guarantees.md | held: its tests passed. Fixed: operators-3. Fixed as far as this row goes: [operators-4](bug-operators-4.md). Also fixed: [full signers that were called ready](bug-switches-next-signers-were-full.md) | 0795c6c |
+| **D39** | guarantees.md | **broken:** [turns-large-switch](bugs/bug-turns-large-switch.md), [operators-4](bugs/bug-operators-4.md). Its tests passed. Fixed: operators-1. Also fixed: [a waiting change that restarts dropped](bugs/bug-switches-forgotten-in-restarts.md); [a change that was not repeated in a stop](bugs/bug-switches-not-repeated-in-a-stop.md) | 0795c6c |
+| **D40** | guarantees.md | held: its tests passed. Fixed: operators-3. Fixed as far as this row goes: [operators-4](bugs/bug-operators-4.md). Also fixed: [full signers that were called ready](bugs/bug-switches-next-signers-were-full.md) | 0795c6c |
 | **D41** | guarantees.md | held: its tests passed | 0795c6c |
 | **D42** | guarantees.md | held: its tests and `acceptance` passed | 0795c6c |
 | **D43** | guarantees.md | held: its tests passed | 0795c6c |
-| **D44** | guarantees.md | **broken:** [finality-1](bug-finality-1.md), [finality-clock-set-back](bug-finality-clock-set-back.md). Its tests passed. Fixed: finality-4, rules-2, operators-1 | 0795c6c |
+| **D44** | guarantees.md | **broken:** [finality-1](bugs/bug-finality-1.md), [finality-clock-set-back](bugs/bug-finality-clock-set-back.md). Its tests passed. Fixed: finality-4, rules-2, operators-1 | 0795c6c |
 | **D45** | guarantees.md | held: its tests passed. Fixed: rules-8 | 0795c6c |
 | **D46** | guarantees.md | held: its tests passed | 0795c6c |
 | **D47** | guarantees.md | held: its tests passed. Fixed: finality-10 | 0795c6c |
-| **D48** | guarantees.md | **broken:** [rules-deleted-witness](bug-rules-deleted-witness.md). Its tests passed. Fixed: gateway-3. Also fixed: [an explorer that missed a halt](bug-clients-explorer-kept-its-token.md) | 0795c6c |
-| **D49** | guarantees.md | **broken:** [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md). Its tests passed. Fixed: finality-4, finality-11 | 0795c6c |
-| **D50** | guarantees.md | **broken:** [finality-8](bug-finality-8.md). Its tests passed. Fixed: finality-9 | 0795c6c |
-| **D51** | guarantees.md | **broken:** [rules-deleted-witness](bug-rules-deleted-witness.md). Its tests passed | 0795c6c |
+| **D48** | guarantees.md | **broken:** [rules-deleted-witness](bugs/bug-rules-deleted-witness.md). Its tests passed. Fixed: gateway-3. Also fixed: [an explorer that missed a halt](bugs/bug-clients-explorer-kept-its-token.md) | 0795c6c |
+| **D49** | guarantees.md | **broken:** [storage-snapshot-outlasted](bugs/bug-storage-snapshot-outlasted.md). Its tests passed. Fixed: finality-4, finality-11 | 0795c6c |
+| **D50** | guarantees.md | **broken:** [finality-8](bugs/bug-finality-8.md). Its tests passed. Fixed: finality-9 | 0795c6c |
+| **D51** | guarantees.md | **broken:** [rules-deleted-witness](bugs/bug-rules-deleted-witness.md). Its tests passed | 0795c6c |
 | **D52** | guarantees.md | held: its tests and `tellers` passed | 0795c6c |
-| **D53** | guarantees.md | held: its tests passed. Fixed: storage-11. Also fixed: [unread base blocks that were called orphaned](bug-gateway-unread-base-blocks.md) | 0795c6c |
-| **D54** | guarantees.md | **broken:** [storage-4](bug-storage-4.md), [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md). Its tests passed. Fixed: storage-1, storage-12. Also fixed: [a refused manifest that ended the watch on a bucket](bug-storage-refused-manifest.md); [skipped blocks that were taken for archived](bug-storage-retention-lowered.md); [a doctor that missed an unread bucket](bug-operators-unread-bucket.md); [a bucket that went back unnoticed](bug-storage-bucket-went-back.md); [last copies that were dropped while reads failed](bug-storage-unread-copies-dropped.md); [blocks that were dropped after a read of wrong bytes](bug-storage-wrong-bytes.md) | 0795c6c |
-| **D55** | guarantees.md | held: its tests passed. Fixed: storage-3, storage-9, gateway-4, clients-10. Also fixed: [an old hole that left new transfers undecided](bug-clients-old-hole-left-new-transfers-undecided.md); [a damaged block that kept signers from pruning](bug-storage-unread-block-ended-vouching.md) | 0795c6c |
-| **D56** | guarantees.md | held. Fixed: storage-10, [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md). Also fixed: [a bucket that went back unnoticed](bug-storage-bucket-went-back.md) | 0795c6c |
+| **D53** | guarantees.md | held: its tests passed. Fixed: storage-11. Also fixed: [unread base blocks that were called orphaned](bugs/bug-gateway-unread-base-blocks.md) | 0795c6c |
+| **D54** | guarantees.md | **broken:** [storage-4](bugs/bug-storage-4.md), [gateway-dropped-as-it-became-final](bugs/bug-gateway-dropped-as-it-became-final.md). Its tests passed. Fixed: storage-1, storage-12. Also fixed: [a refused manifest that ended the watch on a bucket](bugs/bug-storage-refused-manifest.md); [skipped blocks that were taken for archived](bugs/bug-storage-retention-lowered.md); [a doctor that missed an unread bucket](bugs/bug-operators-unread-bucket.md); [a bucket that went back unnoticed](bugs/bug-storage-bucket-went-back.md); [last copies that were dropped while reads failed](bugs/bug-storage-unread-copies-dropped.md); [blocks that were dropped after a read of wrong bytes](bugs/bug-storage-wrong-bytes.md) | 0795c6c |
+| **D55** | guarantees.md | held: its tests passed. Fixed: storage-3, storage-9, gateway-4, clients-10. Also fixed: [an old hole that left new transfers undecided](bugs/bug-clients-old-hole-left-new-transfers-undecided.md); [a damaged block that kept signers from pruning](bugs/bug-storage-unread-block-ended-vouching.md) | 0795c6c |
+| **D56** | guarantees.md | held. Fixed: storage-10, [storage-object-a-server-cannot-read](bugs/bug-storage-object-a-server-cannot-read.md). Also fixed: [a bucket that went back unnoticed](bugs/bug-storage-bucket-went-back.md) | 0795c6c |
 | **D57** | guarantees.md | held: its tests passed | 0795c6c |
-| **D58** | guarantees.md | **broken:** [gateway-busy](bug-gateway-busy.md), [gateway-paused-machine](bug-gateway-paused-machine.md), [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md). Its tests passed | 0795c6c |
+| **D58** | guarantees.md | **broken:** [gateway-busy](bugs/bug-gateway-busy.md), [gateway-paused-machine](bugs/bug-gateway-paused-machine.md), [gateway-reads-starve-payments](bugs/bug-gateway-reads-starve-payments.md). Its tests passed | 0795c6c |
 | **D59** | guarantees.md | held: its tests passed. Fixed: gateway-1, gateway-5, gateway-6 | 0795c6c |
 | **D60** | guarantees.md | held: its tests and `tellers` passed. On earlier commits `tellers` failed twice on starved cores, outside what this row assumes: see [the runs](#the-runs) | 0795c6c |
 | **D61** | guarantees.md | held: its drill passed, and `make fuzz` was not run. Fixed: gateway-1 | 30d54e1 |
-| **D62** | guarantees.md | held: its tests passed. Fixed: [a block whose fsync had failed](bug-storage-unsaved-but-readable.md) was trusted after the restart, and [a failed copy of a locked block](bug-rules-lost-block.md) only warned | 0795c6c |
+| **D62** | guarantees.md | held: its tests passed. Fixed: [a block whose fsync had failed](bugs/bug-storage-unsaved-but-readable.md) was trusted after the restart, and [a failed copy of a locked block](bugs/bug-rules-lost-block.md) only warned | 0795c6c |
 | **D63** | guarantees.md | held: its tests passed. Fixed: rules-9, operators-10 | 0795c6c |
-| **D64** | guarantees.md | held: its tests passed. Fixed: operators-12. Also fixed: [a doctor that missed a base node that was behind](bug-operators-base-node-behind.md) | 0795c6c |
-| **D65** | guarantees.md | **broken:** [relay-asks-of-forgers](bug-relay-asks-of-forgers.md). Its tests passed. Fixed: finality-6 | 0795c6c |
-| **D66** | guarantees.md | held. Fixed: [operators-many-changes](bug-operators-many-changes.md), [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md), promises-5, gateway-7, operators-13, clients-7, clients-13. Also fixed: [a dead connection that was used again](bug-clients-dead-connection.md); [an explorer that stayed green while its gateway hung](bug-clients-explorer-green-while-its-gateway-hung.md); [a stream of many accounts that never began](bug-clients-many-accounts-over-tls.md); [balances that could not be written after a fork](bug-operators-no-balances-after-a-rival.md); [days left that counted the reserve](bug-storage-days-left-counted-the-reserve.md) | 0795c6c |
-| **D67** | operating.md | **broken:** [finality-base-role-went-back](bug-finality-base-role-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: storage-11, promises-3. Also fixed: [a backup from before an upgrade](bug-storage-old-files-put-back.md) | 0795c6c |
+| **D64** | guarantees.md | held: its tests passed. Fixed: operators-12. Also fixed: [a doctor that missed a base node that was behind](bugs/bug-operators-base-node-behind.md) | 0795c6c |
+| **D65** | guarantees.md | **broken:** [relay-asks-of-forgers](bugs/bug-relay-asks-of-forgers.md). Its tests passed. Fixed: finality-6 | 0795c6c |
+| **D66** | guarantees.md | held. Fixed: [operators-many-changes](bugs/bug-operators-many-changes.md), [gateway-dropped-as-it-became-final](bugs/bug-gateway-dropped-as-it-became-final.md), promises-5, gateway-7, operators-13, clients-7, clients-13. Also fixed: [a dead connection that was used again](bugs/bug-clients-dead-connection.md); [an explorer that stayed green while its gateway hung](bugs/bug-clients-explorer-green-while-its-gateway-hung.md); [a stream of many accounts that never began](bugs/bug-clients-many-accounts-over-tls.md); [balances that could not be written after a fork](bugs/bug-operators-no-balances-after-a-rival.md); [days left that counted the reserve](bugs/bug-storage-days-left-counted-the-reserve.md) | 0795c6c |
+| **D67** | operating.md | **broken:** [finality-base-role-went-back](bugs/bug-finality-base-role-went-back.md). Its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed: storage-11, promises-3. Also fixed: [a backup from before an upgrade](bugs/bug-storage-old-files-put-back.md) | 0795c6c |
 | **D68** | operating.md | held: its checks and its tests passed, but for [the runs](#the-runs) that say otherwise. Fixed: rules-3, rules-4 | 0795c6c |
-| **D69** | operating.md | held: its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed as far as this row goes: [storage-6](bug-storage-6.md) | 0795c6c |
-| **D70** | operating.md | **broken:** [gateway-2](bug-gateway-2.md). Its checks passed. A read with no token is refused unless over 30% of the weight vouches for the gateway, which is what a fix for a wrong answer cost. So it is refused throughout a stall that begins after they have signed the next block, as one run saw | 0795c6c |
-| **D71** | protocol.md | **broken:** [rules-1](bug-rules-1.md), [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md). Its checks passed. Fixed: promises-3 | 0795c6c |
+| **D69** | operating.md | held: its checks passed, but for [the runs](#the-runs) that say otherwise. Fixed as far as this row goes: [storage-6](bugs/bug-storage-6.md) | 0795c6c |
+| **D70** | operating.md | **broken:** [gateway-2](bugs/bug-gateway-2.md). Its checks passed. A read with no token is refused unless over 30% of the weight vouches for the gateway, which is what a fix for a wrong answer cost. So it is refused throughout a stall that begins after they have signed the next block, as one run saw | 0795c6c |
+| **D71** | protocol.md | **broken:** [rules-1](bugs/bug-rules-1.md), [gateway-resumed-snapshot](bugs/bug-gateway-resumed-snapshot.md). Its checks passed. Fixed: promises-3 | 0795c6c |
 | **D72** | api.md; protocol.md | held: its checks passed. Fixed: promises-4, storage-7 | 0795c6c |
 | **D73** | formats.md | held: its checks passed | 0795c6c |
-| **D74** | wallets.md | held: its tests passed. Fixed: clients-1, clients-7, clients-8. Also fixed: [two wallets on one store](bug-clients-linked-store.md); [a store that ended in zeros](bug-clients-blanked-store.md) paid again | 0795c6c |
-| **D75** | wallets.md | **broken:** [clients-3](bug-clients-3.md). Its tests passed. Fixed: gateway-4. Also fixed: [reads that never ended at a gateway with no history](bug-clients-gateway-with-no-history.md); [slow links that finished no large request](bug-clients-slow-links.md) | 0795c6c |
-| **D76** | wallets.md | **broken:** [clients-3](bug-clients-3.md). Its tests passed. Also fixed: [reads that never ended at a gateway with no history](bug-clients-gateway-with-no-history.md) | 0795c6c |
+| **D74** | wallets.md | held: its tests passed. Fixed: clients-1, clients-7, clients-8. Also fixed: [two wallets on one store](bugs/bug-clients-linked-store.md); [a store that ended in zeros](bugs/bug-clients-blanked-store.md) paid again | 0795c6c |
+| **D75** | wallets.md | **broken:** [clients-3](bugs/bug-clients-3.md). Its tests passed. Fixed: gateway-4. Also fixed: [reads that never ended at a gateway with no history](bugs/bug-clients-gateway-with-no-history.md); [slow links that finished no large request](bugs/bug-clients-slow-links.md) | 0795c6c |
+| **D76** | wallets.md | **broken:** [clients-3](bugs/bug-clients-3.md). Its tests passed. Also fixed: [reads that never ended at a gateway with no history](bugs/bug-clients-gateway-with-no-history.md) | 0795c6c |
 | **D77** | sdk/typescript/README.md | held: its tests passed | 0795c6c |
 | **D78** | operating.md; SECURITY.md | not checked | none |
-| **D79** | SECURITY.md | **broken:** [storage-6](bug-storage-6.md), [finality-8](bug-finality-8.md), [pool-1](bug-pool-1.md). Its drills passed on 30d54e1. Fixed: gateway-1, finality-2. Fixed as far as this row goes: [operators-4](bug-operators-4.md). Also fixed: [full signers that filled others' disks](bug-storage-full-signers-and-a-waiting-change.md). Cost: dead gateways can fill the signers' disks, and payments then stop until they are back or unlisted | 0795c6c, by its known issues |
+| **D79** | SECURITY.md | **broken:** [storage-6](bugs/bug-storage-6.md), [finality-8](bugs/bug-finality-8.md), [pool-1](bugs/bug-pool-1.md). Its drills passed on 30d54e1. Fixed: gateway-1, finality-2. Fixed as far as this row goes: [operators-4](bugs/bug-operators-4.md). Also fixed: [full signers that filled others' disks](bugs/bug-storage-full-signers-and-a-waiting-change.md). Cost: dead gateways can fill the signers' disks, and payments then stop until they are back or unlisted | 0795c6c, by its known issues |
 
 A row's checks can pass while it is broken: on 59b8f94 all 81 tests that the rows name passed, and at least 57 promises were broken.
 
@@ -322,21 +322,21 @@ These 49 runs were made while further fixes came in.
 | 69bf07d | `714 LIGHT --episodes no_files,short_writes,no_inodes,read_only,lossy,garbled,give_up` † | 62 | 422 | 11,383 | none |
 | 69bf07d | `2 --for 0 --episodes half_cut,old_gateway,lonely_gateway,dead_lanes` † | 10 | 449 | 31,256 | none |
 | 69bf07d | `715 LIGHT --episodes calm,bucket_back,bucket_away,bucket_back,reconfigure,bucket_back,reconfigure` † | 17 | 504 | 15,954 | none |
-| 69bf07d | `716 LIGHT --episodes sys_once_bodies1,sys_once_heads1,sys_once_bodies2,sys_once_heads2,sys_once_bodies3,sys_once_heads3,sys_once_bodies4,sys_once_heads4` † | 30 | 43 | 1,406 | `resume`, `rejoin`, `alarm`: **one read failed once on every node as it started, and all halted with `heads_withheld`,** though their disks were sound. Each kept the scan that the failure had spoiled. [Fixed](bug-storage-read-that-fails-once.md) |
+| 69bf07d | `716 LIGHT --episodes sys_once_bodies1,sys_once_heads1,sys_once_bodies2,sys_once_heads2,sys_once_bodies3,sys_once_heads3,sys_once_bodies4,sys_once_heads4` † | 30 | 43 | 1,406 | `resume`, `rejoin`, `alarm`: **one read failed once on every node as it started, and all halted with `heads_withheld`,** though their disks were sound. Each kept the scan that the failure had spoiled. [Fixed](bugs/bug-storage-read-that-fails-once.md) |
 | 69bf07d | `717 LIGHT --episodes sys_wallet,twin_gateway` † |  | |  | no verdict: the check's fault for the wallet hit the check itself |
 | 69bf07d | `718 LIGHT --their-base=true --episodes sys_base_fail,sys_base_cut,base_rot,sys_base_flip` † | 8 | 995 | 24,866 | `rejoin`, `hang`: mistakes of the check. Four times it missed that the base role had rightly refused a flipped bit, and waited for a gateway while that role was down. Then its priority was lowered to make room for `tellers`, and it starved. It was not played again |
 | 69bf07d | `719 LIGHT --block-interval 100ms --episodes calm,sys_custody_fail,sys_custody_cut` † | 14 | 1,014 | 7,683 | none |
-| 69bf07d | `722 LIGHT --for 150s --episodes sys_once_bodies2,sys_once_heads2,sys_once_bodies3,sys_once_any,sys_once_heads2,sys_once_any,sys_once_any` † | 130 | 202 | 4,372 | `resume`, `alarm`: the same failed read, in bodies and in heads. A second restart brought every block back. [Fixed](bug-storage-read-that-fails-once.md) |
+| 69bf07d | `722 LIGHT --for 150s --episodes sys_once_bodies2,sys_once_heads2,sys_once_bodies3,sys_once_any,sys_once_heads2,sys_once_any,sys_once_any` † | 130 | 202 | 4,372 | `resume`, `alarm`: the same failed read, in bodies and in heads. A second restart brought every block back. [Fixed](bugs/bug-storage-read-that-fails-once.md) |
 | 69bf07d | `723 LIGHT --block-interval 100ms --episodes calm,calm,calm,sys_no_snapshots` † | 20 | 351 | 5,614 | `resume`: every node was out of file descriptors as it opened its snapshots, took them for damaged, and stayed at block 0 until another restart. Nothing was lost. Fixed in 1336a2b |
 | 69bf07d | `720 LIGHT --shared-bucket --block-interval 150ms --episodes calm,sys_fail,bucket_away,bucket_back,sys_slow_live,sys_custody_fail` † | 18 | 1,010 | 14,988 | none |
 | 69bf07d | `721 LIGHT --episodes sys_slow,sys_slow_all,sys_fail_all,sys_flip_all` † | 69 | 247 | 5,171 | none |
-| 9dac50f | `717 LIGHT --episodes twin_gateway,sys_wallet` † |  | |  | no verdict: **`send` paid nine orders twice,** after a page of its store was read as zeros, which it took for a torn last line. The check then crashed, since it did not know that wallet's key. Once that was mended, the saved record broke nothing else. [Fixed](bug-clients-blanked-store.md) in e48f121 |
+| 9dac50f | `717 LIGHT --episodes twin_gateway,sys_wallet` † |  | |  | no verdict: **`send` paid nine orders twice,** after a page of its store was read as zeros, which it took for a torn last line. The check then crashed, since it did not know that wallet's key. Once that was mended, the saved record broke nothing else. [Fixed](bugs/bug-clients-blanked-store.md) in e48f121 |
 | 9dac50f | `724 LIGHT --from 69bf07d --episodes calm,sys_upgrade_fail_reads,calm` † | 30 | 193 | 5,161 | none |
 | 9dac50f | `716 LIGHT --episodes sys_once_bodies1,sys_once_heads1,sys_once_bodies2,sys_once_heads2,sys_once_bodies3,sys_once_heads3,sys_once_bodies4` † | 70 | 131 | 3,309 | none |
 | 9dac50f | `729 LIGHT --block-interval 200ms --episodes calm,sys_sectors_blocks,sys_sectors,sys_sectors_blocks,sys_sectors,sys_sectors_blocks,sys_sectors` † | 30 | 504 | 10,641 | `alive`: a bad sector in the tracker's checkpoint stopped a node at every start. Fixed in 302a5d2 |
 | 9dac50f | `725 LIGHT --from 69bf07d --episodes calm,sys_upgrade_full` † | 30 | 138 | 2,665 | none |
 | 9dac50f | `726 LIGHT --from 69bf07d --episodes calm,sys_upgrade_cut` † | 30 | 133 | 2,877 | none |
-| 9dac50f | `727 LIGHT --episodes vm_restore_few,lonely_gateway,gateway_links,vm_pause_gateways,vm_restore_few,half_cut` † ‡ | 22 | 392 | 9,852 | `final_falls`: a gateway that was restored with its memory [took back `final`](bug-gateway-resumed-snapshot.md) seven times, with nothing cut off. Each such reply came after 5 s, and had `Quillway-Current: false`. Its height did not fall |
+| 9dac50f | `727 LIGHT --episodes vm_restore_few,lonely_gateway,gateway_links,vm_pause_gateways,vm_restore_few,half_cut` † ‡ | 22 | 392 | 9,852 | `final_falls`: a gateway that was restored with its memory [took back `final`](bugs/bug-gateway-resumed-snapshot.md) seven times, with nothing cut off. Each such reply came after 5 s, and had `Quillway-Current: false`. Its height did not fall |
 | 9dac50f | `706 --for 0 --episodes calm,disaster,disaster,disaster` | 32 | 122 | 17,156 | none |
 | 9dac50f | `728 LIGHT --from 69bf07d --episodes calm,sys_upgrade_fail,gateway_disks,refill,sys_old_over,patchwork,gateway_disks` † | 54 | 260 | 6,717 | none |
 | 9dac50f | `730 LIGHT --episodes switch,calm,sys_sectors_small` † | 13 | 255 | 6,241 | `alive`: a bad sector in `data/finality/final` or `data/witness` stopped a node at every start. It still does, and since 302a5d2 the error says what to delete |
@@ -346,7 +346,7 @@ These 49 runs were made while further fixes came in.
 | 2eee7c8 | `733 LIGHT --episodes cold_no_signer,cold_no_gateway,cold_old,cold_old_empty,give_up,all_signers` † | 62 | 128 | 2,971 | none |
 | 2eee7c8 | `734 LIGHT --block-interval 200ms --episodes calm,calm,sys_once_bodies5,sys_once_heads5,sys_once_bodies6,sys_once_any,sys_once_any,sys_once_any,sys_once_any,sys_once_any` † | 80 | 432 | 9,072 | none |
 | 2eee7c8 | `708` | 123 | 518 | 106,937 | none |
-| 302a5d2 | `735 LIGHT --episodes sys_outage_bodies,sys_outage_bodies` † | 20 | 21 | 578 | `resume`, `rejoin`: **confirmed blocks were lost for good.** Every read of the bodies failed for half a second as the nodes started, on sound disks. Each replaced its newest file with a copy of what it could read, which was nothing. [Fixed](bug-storage-disk-away-at-a-start.md) in 0c40af3 |
+| 302a5d2 | `735 LIGHT --episodes sys_outage_bodies,sys_outage_bodies` † | 20 | 21 | 578 | `resume`, `rejoin`: **confirmed blocks were lost for good.** Every read of the bodies failed for half a second as the nodes started, on sound disks. Each replaced its newest file with a copy of what it could read, which was nothing. [Fixed](bugs/bug-storage-disk-away-at-a-start.md) in 0c40af3 |
 | 302a5d2 | `723 LIGHT --block-interval 100ms --episodes calm,calm,calm,sys_no_snapshots,sys_sectors,sys_once_bodies5,sys_once_heads5,sys_once_bodies6,sys_once_any,sys_once_any,sys_once_any,sys_once_any,sys_sectors_blocks` † | 90 | 895 | 14,814 | none. This repeats the faults of the failed reads and the bad sectors, after their fixes |
 | 302a5d2 | `736 LIGHT --episodes calm,sys_outage_heads` † | 20 | 79 | 2,705 | `resume`, `rejoin`: the same with heads |
 | 3f17325 | `737 LIGHT --their-base=true --episodes sys_base_flip,sys_base_fail_reads,sys_custody_flip,sys_slow_live` † | 12 | 513 | 14,685 | none |
@@ -439,10 +439,10 @@ These 97 runs were made while further fixes came in.
 | 04192d4 | `12 --for 0 --weights 29,29,21,21 --episodes new_disks` | 10 | 405 | 30,470 | none |
 | 04192d4 | `470 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --base-interval 1s --history-window 1MB --buckets-in-data=true --episodes power_in_start` † | 80 | 74 | 1,053 | none |
 | 04192d4 | `468 --for 0 --block-interval 300ms --bulk 100 --episodes vm_pause_gateways` † ‡ | 3 | 143 | 1,670 | none |
-| 04192d4 | `471 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --episodes vm_restore_few` † ‡ | 6 | 157 | 2,951 | `same_gateway`: a gateway that was restored with its memory [took back what it had shown](bug-gateway-resumed-snapshot.md) |
+| 04192d4 | `471 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --episodes vm_restore_few` † ‡ | 6 | 157 | 2,951 | `same_gateway`: a gateway that was restored with its memory [took back what it had shown](bugs/bug-gateway-resumed-snapshot.md) |
 | ff574a4 | `541 --for 0 --block-interval 300ms --bulk 100 --base-interval 300ms --weights 29,29,21,21 --episodes bad_writes_copy,bad_writes_copy` † | 40 | 62 | 1,488 | none. No node trusted bytes that its disk had not saved |
 | 459553d | `459` | 75 | 110 | 84,916 | none |
-| 459553d | `460` | 139 | 691 | 62,626 | `resume`: **blocks resumed after 10.6 s,** once all four signers had lost `data` and every other node but one producer had lost power. The cores were not full: each signer waited 10 s before it took a snapshot, which then took under 30 ms. Each had waited 5 s for every anchor whose heads no peer had. [Fixed](bug-finality-wait-for-each-anchor.md) in 39e5e6c. It skipped 1 of its switches |
+| 459553d | `460` | 139 | 691 | 62,626 | `resume`: **blocks resumed after 10.6 s,** once all four signers had lost `data` and every other node but one producer had lost power. The cores were not full: each signer waited 10 s before it took a snapshot, which then took under 30 ms. Each had waited 5 s for every anchor whose heads no peer had. [Fixed](bugs/bug-finality-wait-for-each-anchor.md) in 39e5e6c. It skipped 1 of its switches |
 | 86ff3b2 | `601` | 104 | 393 | 94,240 | none |
 | 86ff3b2 | `602` | 103 | 720 | 65,795 | none |
 | 86ff3b2 | `604` | 68 | 93 | 59,423 | none |
@@ -461,7 +461,7 @@ These 97 runs were made while further fixes came in.
 | 86ff3b2 | `12 --for 0 --weights 29,29,21,21 --episodes new_disks` | 10 | 340 | 27,137 | none |
 | 86ff3b2 | `618 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --base-interval 1s --history-window 1MB --buckets-in-data=true --episodes power_in_start,calm,power_in_snapshot,power_in_switch` † | 131 | 257 | 10,698 | none |
 | 86ff3b2 | `616 --for 0 --block-interval 300ms --bulk 100 --episodes vm_pause_gateways,vm_in_switch` † ‡ | 9 | 182 | 2,959 | none |
-| 86ff3b2 | `619 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --episodes vm_restore_few` † ‡ | 6 | 196 | 2,857 | none. [The known issue](bug-gateway-resumed-snapshot.md) that this episode has shown before is still open, and its test still fails |
+| 86ff3b2 | `619 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --episodes vm_restore_few` † ‡ | 6 | 196 | 2,857 | none. [The known issue](bugs/bug-gateway-resumed-snapshot.md) that this episode has shown before is still open, and its test still fails |
 | 86ff3b2 | `620 --for 0 --weights 200x --block-interval 2s --base-interval 4s --bulk 20 --episodes hand_off,twins,reorg,cold` † | 217 | 58 | 2,546 | `resume`: **blocks resumed 27.8 s after a power cut of every node,** where 12 s was allowed. 200 signers started on 16 cores, with up to 1,000 threads waiting to run. They took up to 11 s to open their disks, and eight had not read the base chain after 20 s. Blocks resumed 2 s after 70% were active. A later run on 32 cores met the limit |
 | 86ff3b2 | `460` | 142 | 689 | 66,747 | none. This seed had taken 10.6 s to resume after `all_signers` on 459553d, and now took 4.9 s. It skipped 1 of its switches |
 | 86ff3b2 | `621 --for 0 --block-interval 300ms --bulk 100 --weights 29,29,21,21 --episodes aimed_bodies_full` † | 19 | 115 | 1,554 | none. All nine nodes stopped, and none trusted bytes that its disk had not saved |
@@ -619,7 +619,7 @@ a block that was confirmed 3 s before.
 
 ### Results
 
-These runs are from before [the fixes that followed commit 59b8f94](README.md#the-bugs), and passed with those bugs in the code. [The list of promises](#the-runs) has the later runs.
+These runs are from before [the fixes that followed commit 59b8f94](bugs/README.md), and passed with those bugs in the code. [The list of promises](#the-runs) has the later runs.
 
 **On commit 5b5c9e0,** someone who wrote none of the code ran eight new seeds, once each and four at a time, at load averages from 19 to 155. **All eight passed,** and so did
 `test/outside/acceptance`. They were `73304` and `73313`; `tellers` with `73305` and `73314`; `wallets` with `73303` and `73312`; and `floods` with `73302` and `73311`.

@@ -1,6 +1,6 @@
 # A cold start waits for everyone
 
-**The problem.** [The first fix for old disks](bug-rules-1.md) let a cold start go on with every signer *or* every listed gateway. So old disks on 40% of the weight and on the gateway replaced a confirmed block,
+**The problem.** [The first fix for old disks](bugs/bug-rules-1.md) let a cold start go on with every signer *or* every listed gateway. So old disks on 40% of the weight and on the gateway replaced a confirmed block,
 while the one signer that remembered it was away. That page proved that no rule could refuse this and also go on after a power cut that kills one signer. The proof holds, but its conclusion was wrong: time must give way.
 
 **Chosen.** Unless active signers with over 30% answer, a node waits for every signer and listed gateway, or for its operator.

@@ -24,7 +24,7 @@ After the next fixes, the calm, the surge and the ceiling ran again in the same 
 
 Every audit was clean. In the bad surge 592,260 reads failed, and the load itself was 9 s late. In that third round both versions waited about 200 core-seconds for the host's processors, against 6 to 37 before.
 
-We suspected the fix of [gateway-6](bug-72e50e95-gateway-6.md), which gives a connection its streams back. So the surge ran five more times for each version, alternately, on all 32 cores and then, with `taskset`, on 16.
+We suspected the fix of [gateway-6](bugs/bug-72e50e95-gateway-6.md), which gives a connection its streams back. So the surge ran five more times for each version, alternately, on all 32 cores and then, with `taskset`, on 16.
 
 | The surge's p99 | 72e50e95 | 523b46c4 |
 |---|---|---|

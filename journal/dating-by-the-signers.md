@@ -2,7 +2,7 @@
 
 **The problem.** A date was its producer's clock. If signers refused it, the producer added intervals to the parent's date. Testers showed five ways in which that let dates fall 30 s behind, where wallets refuse proofs, or stopped blocks.
 
-**Chosen.** A producer dates by the latest time that over 60% of the weight has reached. A signer accepts what its own clock, or 40% of the weight, would accept. That includes an honest clock, so liars cannot push dates ahead. The first bound was over 30%, which [was wrong](bug-72e50e95-later-1.md).
+**Chosen.** A producer dates by the latest time that over 60% of the weight has reached. A signer accepts what its own clock, or 40% of the weight, would accept. That includes an honest clock, so liars cannot push dates ahead. The first bound was over 30%, which [was wrong](bugs/bug-72e50e95-later-1.md).
 
 | Option | Why not |
 |---|---|

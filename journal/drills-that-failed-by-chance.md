@@ -9,7 +9,7 @@ Each of these failed now and then, on 32 busy cores.
 | `retired-keys` | The forged switch fooled nobody. | The forged blocks were dated from the true switch, 31 s earlier, so the client refused their balance as old. | The forger dates its blocks now, as a thief would. |
 | `owed`, `hostile-anchors` | A gateway raised `archive_failing`. | In two separate networks, a write to the folder bucket passed its 10 s within half a second, and both alarms ended 5 s later. So the shared disk stalled, and the alarm was true. | None. |
 | `abuse` | A newcomer was not served through the proxy, and a gateway raised `archive_failing`. | Not traced. | None. |
-| `TestAProducersJunkDoesNotOutlastItsTurn` | Two hand-offs after the liar had gone. | [The lab's sockets held the junk](bug-72e50e95-chunks.md). | They hold about as little as a node asks of Linux. |
+| `TestAProducersJunkDoesNotOutlastItsTurn` | Two hand-offs after the liar had gone. | [The lab's sockets held the junk](bugs/bug-72e50e95-chunks.md). | They hold about as little as a node asks of Linux. |
 | `TestABundleNamesNoHoleThatOnlyAProofMeets` | A bundle was served that should have been refused. | From reading: the archive's tasks ran while the test deleted a segment, and could keep or save its heads. The proof was then right. | The tasks stop meanwhile, and the test checks that the heads are lost. |
 | `TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall` | The first outlook was not empty. | It was empty only if the payment went into block 1, since a rate takes two blocks. | The test waits for a rate, and demands the right cause. |
 | `TestAnAuditFindsTheSameWithItsPastOnDisk` | 31 wrong balances, and not 32. | The audit drew its sample with replacement, and could miss an account. | It draws each account at most once. |

@@ -29,7 +29,7 @@ These runs were on several commits of one day, on busy cores.
 | Runs | Result |
 |---|---|
 | 18,100 mishap seeds and 300 seeds with large sets, in the simulator | No violation. |
-| `mishaps` in simulated time, 20 seeds | One [stopped the clock](bug-tests-custody-stops-the-clock.md). The others were clean. |
+| `mishaps` in simulated time, 20 seeds | One [stopped the clock](bugs/bug-tests-custody-stops-the-clock.md). The others were clean. |
 | `mishaps` on real processes, 20 seeds | Clean. |
 | `mishaps` with wrong clocks, 31 seeds | Every check of the audit held, and every wait ended. Four ended with `future_tip` raised, as it should be. Four missed a target of the first scene, during which clocks are wrong. With right clocks those four seeds met every target, on 94edca8. |
 | `any-size` with 200 signers in five regions, at 30 transfers a second | Blocks went on after the silent producer, the two versions across a partition, the reorg, and a cold start without 58 signers. **No audit ran:** in the last cold start, one simulated second of handshakes took over two real minutes, which ends the test. |
@@ -45,15 +45,15 @@ These runs were on several commits of one day, on busy cores.
 | A lost quorum: giving up a lock, and writing out the last balances | `TestANetworkFoundedByHandChangesItsMembersWhileOthersArePausedOrDead` |
 | Replacing a signer, and the standing producers; unlisting a dead gateway | The same |
 | A lost disk, on every node in turn | `TestANetworkFoundedByHandLosesNothingWhenEveryDiskIsReplacedAsTheGuideSays` |
-| A disk that fills | By hand, on disks of 48 MB, since mounting them takes root. Unlisting worked, but [full signers were called ready](bug-operators-full-signer-called-ready.md). |
+| A disk that fills | By hand, on disks of 48 MB, since mounting them takes root. Unlisting worked, but [full signers were called ready](bugs/bug-operators-full-signer-called-ready.md). |
 
-The fixes of operators-2, -12 and -15 were attacked by running them. A founder could still [replace both keys](bug-operators-2.md) unseen, and a full signer was called ready, as above.
+The fixes of operators-2, -12 and -15 were attacked by running them. A founder could still [replace both keys](bugs/bug-operators-2.md) unseen, and a full signer was called ready, as above.
 A wiped signer or gateway became ready only once it had its history. No password showed in a log, an error, the doctor or an admin page.
 
-Three suspicions about operators were settled earlier: [a signer's journal after a rival](bug-guide-after-a-rival.md), [the roll call's height](bug-switches-6.md), and [`votes` on a disk that is not mounted](bug-switches-5.md).
+Three suspicions about operators were settled earlier: [a signer's journal after a rival](bugs/bug-guide-after-a-rival.md), [the roll call's height](bugs/bug-switches-6.md), and [`votes` on a disk that is not mounted](bugs/bug-switches-5.md).
 
 ## What these tests cannot see
 
-- After a failed sync, Linux may go on showing the lost writes to a process that restarts with no reboot. The lab's disk drops them at once, so [that bug](bug-storage-unsaved-but-readable.md) has tests of its own.
+- After a failed sync, Linux may go on showing the lost writes to a process that restarts with no reboot. The lab's disk drops them at once, so [that bug](bugs/bug-storage-unsaved-but-readable.md) has tests of its own.
 - The far end of a forgotten connection closes it in the end, and the lab lets that news through.
 - `test/outside/promises SEED mishaps` plays the first six faults of the table, and failed syncs, with buckets inside `data`. Its network is not founded by hand. `make check-promises` runs it, and CI does not.

@@ -22,7 +22,7 @@ A base block that is dated ahead only gives the old verdict, `retired`. On Bitco
 ## Final went back
 
 A client said `confirmed` of a payment that it had shown as `final`: after a restart beside a base node on an old disk, or when the payment was sent again while that node was down.
-[The first fix](bug-clients-final-went-back.md) held that to remember every final block has no bound. That was wrong, since one header's history root covers them all.
+[The first fix](bugs/bug-clients-final-went-back.md) held that to remember every final block has no bound. That was wrong, since one header's history root covers them all.
 
 | Option | Why not |
 |---|---|

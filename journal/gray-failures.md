@@ -67,7 +67,7 @@ We did not raise the slack's limit: it grows by an eighth for each failed rung, 
 | 5 s | 0 to 1 | 4 | 11 to 12 | 7 | until the fault ended | 57 to 58 |
 | 8 s | 0 | 2 | 9 to 10 | 5 | until the fault ended | 87 |
 
-A payment waits for two blocks, so ten syncs are the disk's own delay. At 5 s there is still a hand-off for each block. We guessed that six syncs were too few, but eight left six hand-offs and a p99 of 63 s, so the cause is [another](bug-72e50e95-crawling-disks.md).
+A payment waits for two blocks, so ten syncs are the disk's own delay. At 5 s there is still a hand-off for each block. We guessed that six syncs were too few, but eight left six hand-offs and a p99 of 63 s, so the cause is [another](bugs/bug-72e50e95-crawling-disks.md).
 The test is `TestBlocksAreSignedThoughEverySignersDiskCrawls`. A producer's disk is not allowed for: with every producer's syncs at 800 ms, 1.5 s and 3 s, an earlier run had a p99 of 2.1, 11.3 and 14.4 s.
 
 ## Health

@@ -1,13 +1,13 @@
 # When signers may drop a block
 
 **The problem.** Signers dropped a block once all the listed gateways but one had archived it. So two lying gateways of three could lose it
-([storage-4](bug-storage-4.md)), and `TestTwoLyingGatewaysOfThreeCannotMakeASignerDropABlock` failed. With one gateway, or one shared bucket, history also went down to a single copy, and nothing said so.
+([storage-4](bugs/bug-storage-4.md)), and `TestTwoLyingGatewaysOfThreeCannotMakeASignerDropABlock` failed. With one gateway, or one shared bucket, history also went down to a single copy, and nothing said so.
 
 **A wrong guess.** That page proves that no fix is possible. It assumes that one dead gateway of three must stop nothing, which is a promise about time, and such a promise gives way to one about data.
 
 | Option | For | Against |
 |---|---|---|
-| All gateways but one, as in 82e19f7 | One may die | Two liars lose data. Signers had to infer the bucket of a dead gateway, which took 137 lines, a file and [a bug of its own](bug-storage-dead-gateway-moved.md). |
+| All gateways but one, as in 82e19f7 | One may die | Two liars lose data. Signers had to infer the bucket of a dead gateway, which took 137 lines, a file and [a bug of its own](bugs/bug-storage-dead-gateway-moved.md). |
 | Every listed gateway | One honest gateway saves a block | A gateway that is dead cannot say that it keeps nothing, so it holds the signers too. |
 | **Every keeper, named in the settings** | The same, and a dead gateway that is no keeper holds nobody | It needs a rule version. |
 | Audits of the buckets (not built) | | A liar deletes the block after the audit. |

@@ -1,7 +1,7 @@
 # The last balances
 
 A chain that has lost over 30% of its keys can only be succeeded by a new network. The audit was the one way to get its balances, and testers broke that in four ways:
-it needed [gateways that had never restarted](bug-72e50e95-operators-2.md) and [all of history](bug-72e50e95-operators-3.md), it [left frozen money out](bug-72e50e95-operators-4.md), and it [took an old block for the last](bug-72e50e95-leads-5.md).
+it needed [gateways that had never restarted](bugs/bug-72e50e95-operators-2.md) and [all of history](bugs/bug-72e50e95-operators-3.md), it [left frozen money out](bugs/bug-72e50e95-operators-4.md), and it [took an old block for the last](bugs/bug-72e50e95-leads-5.md).
 
 ## Where the balances come from
 
@@ -24,7 +24,7 @@ The anchors are judged by the nodes' own tracker. A second reader would have to 
 
 Comparing heights is not enough. A producer makes a certificate, the gateway beside it confirms the block, and their site is lost before anybody else hears. Every survivor is then one block short, and they all agree.
 But a signer signs only a block that is decided, and saves it first. So the last block that a surviving signer signed is counted. Its root has no certificate, but the block is executed again on accounts that have one.
-At first it was left out unless a listed gateway was lost, which [missed unlisted ones](bug-72e50e95-admins-9.md).
+At first it was left out unless a listed gateway was lost, which [missed unlisted ones](bugs/bug-72e50e95-admins-9.md).
 
 If the lost signers had 70% of the weight, they could go on alone. Nothing that survives can show such blocks but an anchor or a wallet's receipt.
 

@@ -9,16 +9,16 @@ These fixes may have changed the figures. [The table of costs](costs-of-the-fixe
 
 | Figures | The later fix | What to expect now |
 |---|---|---|
-| Floods, and the ceiling | [Spare transfers are limited](bug-pool-1.md) | With five gateways at the default rate, blocks carry 25,000 a second, and not 103,000. Higher rates need promises to match. A large backlog costs the producer's uplink 15 copies, and not 3. |
-| Outages and partitions | That limit; [smaller first blocks](bug-pool-2.md); [fewer retries](bug-clients-retries-in-an-outage.md) | A backlog clears more slowly, and gateways refuse fewer requests. |
-| Reads in an outage | [A gateway must be current](bug-gateway-2.md) | Some reads that bring no token are refused. |
-| Reads with no token, and so a new wallet's first payment | [The signers are asked after each such read](bug-gateway-paused-machine.md#what-it-costs-measured) | A round trip to the nearest 30% of the weight, and with 200 signers up to 100 ms more. In simulated time with regions, such a read's p99 rose from 1 ms to between 86 and 186 ms in calm. Reads with a token do not wait. |
-| A hand-off in a flood | [What is owed is picked anew](bug-pool-hand-off-in-a-flood.md) | Fewer turns are lost, but what the first block leaves out waits for the second. A hostile successor gains 3.5 s. |
-| The first block after a partition | [A shorter wait for locks](bug-rules-7.md#with-honest-producers-fixed) | Sooner, if turns had failed meanwhile. |
-| Relays that lie | [Repairs are sought further afield sooner](bug-pool-1.md) | Fewer late blocks, and more copies of a chunk that is hard to find. |
-| Restarts of many nodes, and of a producer | [Witnesses](bug-rules-1.md); [a producer resigns its first turn](bug-switches-7.md) | 5 s more if a signer or a listed gateway is missing; one more hand-off. Each start also [writes about 50 MB again](bug-storage-unsaved-but-readable.md). |
-| An empty disk | [A signer fetches what is not archived](bug-storage-1.md) | It votes as soon as before, but is ready only after that fetch. |
-| Calm | [A signer copies the block that it locks on](bug-rules-lost-block.md); [gateways ask the signers twice a second](bug-gateway-2.md); [pings on every connection](bug-promises-1.md) | A few milliseconds more for each block: the copy took 4.5 ms for 10,000 transfers, and 12 ms for 50,000. Signers write each block twice. |
+| Floods, and the ceiling | [Spare transfers are limited](bugs/bug-pool-1.md) | With five gateways at the default rate, blocks carry 25,000 a second, and not 103,000. Higher rates need promises to match. A large backlog costs the producer's uplink 15 copies, and not 3. |
+| Outages and partitions | That limit; [smaller first blocks](bugs/bug-pool-2.md); [fewer retries](bugs/bug-clients-retries-in-an-outage.md) | A backlog clears more slowly, and gateways refuse fewer requests. |
+| Reads in an outage | [A gateway must be current](bugs/bug-gateway-2.md) | Some reads that bring no token are refused. |
+| Reads with no token, and so a new wallet's first payment | [The signers are asked after each such read](bugs/bug-gateway-paused-machine.md#what-it-costs-measured) | A round trip to the nearest 30% of the weight, and with 200 signers up to 100 ms more. In simulated time with regions, such a read's p99 rose from 1 ms to between 86 and 186 ms in calm. Reads with a token do not wait. |
+| A hand-off in a flood | [What is owed is picked anew](bugs/bug-pool-hand-off-in-a-flood.md) | Fewer turns are lost, but what the first block leaves out waits for the second. A hostile successor gains 3.5 s. |
+| The first block after a partition | [A shorter wait for locks](bugs/bug-rules-7.md#with-honest-producers-fixed) | Sooner, if turns had failed meanwhile. |
+| Relays that lie | [Repairs are sought further afield sooner](bugs/bug-pool-1.md) | Fewer late blocks, and more copies of a chunk that is hard to find. |
+| Restarts of many nodes, and of a producer | [Witnesses](bugs/bug-rules-1.md); [a producer resigns its first turn](bugs/bug-switches-7.md) | 5 s more if a signer or a listed gateway is missing; one more hand-off. Each start also [writes about 50 MB again](bugs/bug-storage-unsaved-but-readable.md). |
+| An empty disk | [A signer fetches what is not archived](bugs/bug-storage-1.md) | It votes as soon as before, but is ready only after that fetch. |
+| Calm | [A signer copies the block that it locks on](bugs/bug-rules-lost-block.md); [gateways ask the signers twice a second](bugs/bug-gateway-2.md); [pings on every connection](bugs/bug-promises-1.md) | A few milliseconds more for each block: the copy took 4.5 ms for 10,000 transfers, and 12 ms for 50,000. Signers write each block twice. |
 
 ## At full size
 
@@ -76,7 +76,7 @@ When all of `abuse` was played together, its falling nonces were never answered,
 
 ### Floods and outages
 
-**These runs are from before [floods were held to the sum of the promises](bug-pool-1.md).** The same network would now put 25,000 a second in blocks, and
+**These runs are from before [floods were held to the sum of the promises](bugs/bug-pool-1.md).** The same network would now put 25,000 a second in blocks, and
 take about twice as long over the backlog of an outage. Neither has been measured again on many machines.
 
 A default block has room for 103,000 transfers a second, and a flood could then fill it. Five more addresses offered far more than that for a minute, while the wallets went on.
@@ -166,7 +166,7 @@ after a crash, and 22 to 42 s after losing its disk. Eight of the 200 were down 
 ## The ceiling
 
 **200,000 transfers a second held with 20 signers. With 200 it did not, on half the cores that the target allows, so the target is missed.**
-The most that 200 signers have held for three minutes is still 100,000. These runs are from before [the limit on spare transfers](bug-pool-1.md); such rates now need promises to match.
+The most that 200 signers have held for three minutes is still 100,000. These runs are from before [the limit on spare transfers](bugs/bug-pool-1.md); such rates now need promises to match.
 
 The load was 98% batches from 160 bulk senders and 2% single payments, with no reads and no TLS, and wallets beside their gateways. It rose over 15 s. There
 were five regions, blocks of up to 120 MiB, an election every 20 s, and [larger TCP buffers](../docs/operate/size.md#beyond-the-peak). Three producers and five gateways had 8 cores
@@ -381,10 +381,10 @@ the attacks that earlier searches had saved, in simulated time. They are not pro
 - **A gateway makes no complaint for 8 s after an outage:** no quorum within reach, and no block for 7 s. Closing links is not enough for that, and nor is
   a producer's pause until the slack has doubled twice. A gateway that was cut off for less than 7 s may cost an honest producer its turn.
 - **With two or more hostile standing producers,** the rules allow each to starve one gateway for a minute, if a lying gateway has first ended the honest one's turn.
-  That is the table's last row, and [an open bug](bug-rules-6.md). Signers' records [show such a gateway](../docs/operate/watch.md#finding-a-lying-gateway).
+  That is the table's last row, and [an open bug](bugs/bug-rules-6.md). Signers' records [show such a gateway](../docs/operate/watch.md#finding-a-lying-gateway).
 - **After a partition heals,** a chain that had stopped had its first block within 2.8 s under honest producers, against a target of 3 s. If liars kept blocks flowing,
-  the nodes that were cut off must first fetch those: with 30 blocks to fetch, searches found 4.1 and 5.2 s, [an open bug](bug-rules-7.md#with-blocks-to-fetch-open).
-  If liars made turns fail during the partition the slack is still doubled, and a hostile standing producer then held the first block up for 33 s: [an open bug](bug-rules-7.md).
+  the nodes that were cut off must first fetch those: with 30 blocks to fetch, searches found 4.1 and 5.2 s, [an open bug](bugs/bug-rules-7.md#with-blocks-to-fetch-open).
+  If liars made turns fail during the partition the slack is still doubled, and a hostile standing producer then held the first block up for 33 s: [an open bug](bugs/bug-rules-7.md).
 
 ## Sizing
 
@@ -414,7 +414,7 @@ From those, with slack:
   each: 150 Mbit/s at 5,000 a second. No signer passes on more than 40.
 - **A producer** is a signer with a larger uplink: 18 times 0.8 MB/s, framing included, is 115 Mbit/s at 5,000 a second.
   That leaves nothing for a backlog, so give it at least 250 Mbit/s, even at a lower load. A hand-off's first block can be 4 MB, and on
-  a slower link it loses its turn before that block is out. Blocks then [go on more slowly](bug-pool-2.md).
+  a slower link it loses its turn before that block is out. Blocks then [go on more slowly](bugs/bug-pool-2.md).
 - **A gateway** wants four cores and 16 GB, as the measured one had. Its disk holds what a signer's does, and its
   [window](../docs/operate/archive.md) with an index: 40 GB more by default. A bucket that is a folder adds 112 GB a day at 5,000 a second.
 - **Every node** writes about 57 GB of [snapshots](smaller-snapshots.md) a day at that rate, beside the blocks.

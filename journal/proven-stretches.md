@@ -2,7 +2,7 @@
 
 ## The problem
 
-`Incoming` [holds an account's payments to its proven balance](bug-clients-3.md). But in three cases it gave payments first, so the caller's saved cursor could pass one that a gateway had left out:
+`Incoming` [holds an account's payments to its proven balance](bugs/bug-clients-3.md). But in three cases it gave payments first, so the caller's saved cursor could pass one that a gateway had left out:
 after a hole, before a hole, and in a backlog of over 65,536. The first gave no error at all. The other two gave it too late, when calling again could no longer credit the payment.
 
 ## The options

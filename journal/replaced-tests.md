@@ -103,7 +103,7 @@ The settings now name [the keepers](keepers.md), so signers no longer learn who 
 
 ## Locks and dates
 
-[Giving up a lock](bug-72e50e95-giving-up-a-lock.md) now needs witnesses. So `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` and `TestALiarWithALostLockCannotTurnRestartsIntoAColdStart` demand that the signers name the liar and wait, and that blocks come after `stop-waiting`.
+[Giving up a lock](bugs/bug-72e50e95-giving-up-a-lock.md) now needs witnesses. So `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` and `TestALiarWithALostLockCannotTurnRestartsIntoAColdStart` demand that the signers name the liar and wait, and that blocks come after `stop-waiting`.
 Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADateFollowsTheClockOrWaitsForIt` expect an old date to be signed. `TestATurnEndsAsSoonAsItsDatesFallWellBehind` holds what they held.
 
 | Gone | Nearest today |

@@ -1,6 +1,6 @@
 # Replicas after a restore
 
-The chain shows a lost transfer. It does not show a lost cursor ([shops-3](bug-72e50e95-shops-3.md), [shops-13](bug-72e50e95-shops-13.md)) or a lost rejection ([shops-7](bug-72e50e95-shops-7.md)).
+The chain shows a lost transfer. It does not show a lost cursor ([shops-3](bugs/bug-72e50e95-shops-3.md), [shops-13](bugs/bug-72e50e95-shops-13.md)) or a lost rejection ([shops-7](bugs/bug-72e50e95-shops-7.md)).
 
 ## A missing cursor
 
@@ -20,7 +20,7 @@ To a replica that has just started, a lost cursor looks like a new one.
 
 ## Telling a copy from the original
 
-[tills-14](bug-72e50e95-tills-14.md) and [tills-15](bug-72e50e95-tills-15.md) were restores that the table's oid did not show.
+[tills-14](bugs/bug-72e50e95-tills-14.md) and [tills-15](bugs/bug-72e50e95-tills-15.md) were restores that the table's oid did not show.
 
 - **The table's file, in place of its oid.** That shows `TRUNCATE` and not `DELETE`, and `VACUUM FULL` would raise a false doubt.
 - **At an upgrade, trust rows that are younger than their primary key,** since a dump makes the key last. That misses a load of data alone.
@@ -39,7 +39,7 @@ To a replica that has just started, a lost cursor looks like a new one.
 On a new network, no nonce shows that the tables lack the earlier network's last payments.
 
 - **Have `quillway_carry_over` take the account's last nonce.** That is exact, but the last balances have no nonces, and the earlier gateways are gone.
-- **Demand one transfer that was saved in these very tables,** since a wallet checks its store against the chain first. [That was wrong](bug-72e50e95-carry-over-unasked.md).
+- **Demand one transfer that was saved in these very tables,** since a wallet checks its store against the chain first. [That was wrong](bugs/bug-72e50e95-carry-over-unasked.md).
 - **Chosen:** it always asks. A person adds any lost refs, and says so.
 
 ## What is left
@@ -53,4 +53,4 @@ The rest are open bugs, since a stricter rule or another format would prevent ea
 - **Restored files** lose a rejection unnoticed if they keep the timeline. They lose a `Skip` unnoticed then too, or if the server had a synchronous standby, as does the promotion of another standby. To doubt every restart and failover would stop credits for a person after a plain crash. A table with no log was considered as a sign, but a crash empties it too, and a copy of a stopped server keeps it. So the guide has two statements that raise the doubt by hand. See `TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore` and `TestRestoredFilesCreditNothingSkippedThoughNobodyTellsOfTheRestore`.
 - **A load of data alone into an earlier release's tables** also hides a lost `Skip`. To doubt those cursors would stop every upgrade. No test shows this.
 - **In an account's first hour of deposits,** a replica that starts after the restore takes a lost cursor for new, if the service has tables there. Without the hour, every released program that is paid before its first start would stop. See `TestACursorThatIsLostInItsFirstHourCreditsNothingThatWasSkipped`.
-- **A new network** pays lost refs again if the backup has no account of the address, [as a wallet with no record does](bug-72e50e95-apps-15.md).
+- **A new network** pays lost refs again if the backup has no account of the address, [as a wallet with no record does](bugs/bug-72e50e95-apps-15.md).

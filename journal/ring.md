@@ -102,7 +102,7 @@ We also weighed these on paper, and built none:
 - **8 s is missed** with a hostile standing producer, which can win an election and be next in the ring too. Three of them have a grace each.
 - **At peak, a hand-off is often followed by more,** because the first block cannot hold the backlog. The cure is a larger first block, or a second one at once. Neither was tried.
 - **An attack on one gateway recurs.** A producer that starves a single gateway has not failed for all to see, so its lying gateway brings it back: 9.0 s in every lap, in searches. The rules before allowed one such strike in a minute. The doctor names both.
-- **A gateway that is not heeded can be starved,** as after its links to the producers were cut while blocks went on. Its wallets then wait 4 s more, until they move. With no other gateway they wait for up to ten minutes. An overload of the whole network leads there too. On a very busy machine, the drill `overload` had ten hand-offs among honest producers in its largest flood. A minute later a hostile producer starved the flooded gateway, and still had the job after 210 s. That gateway's wallets waited up to 6.2 s, and the other's 1.8 s. [That wait is now a minute](bug-72e50e95-unheeded-gateway.md).
+- **A gateway that is not heeded can be starved,** as after its links to the producers were cut while blocks went on. Its wallets then wait 4 s more, until they move. With no other gateway they wait for up to ten minutes. An overload of the whole network leads there too. On a very busy machine, the drill `overload` had ten hand-offs among honest producers in its largest flood. A minute later a hostile producer starved the flooded gateway, and still had the job after 210 s. That gateway's wallets waited up to 6.2 s, and the other's 1.8 s. [That wait is now a minute](bugs/bug-72e50e95-unheeded-gateway.md).
 - **An overloaded gateway costs one lap in each minute,** in which the winner is out for some seconds.
 - **After a real overload a hostile producer can keep the job for 16 s,** while gateways go on complaining.
 - **Under rule version 1** the new program no longer passes bidders over, and held elections still restart the order.

@@ -72,7 +72,7 @@ Finding the accounts does not depend on the order, so only that runs on every co
 
 **A node still skips signatures that it has already checked.** The plan was to drop that pass, for the lock's sake. It now costs 0.2 µs in a node, and saves 4 to 12.
 
-**The signer's second copy stays,** since [a lock must share its block's fate](bug-rules-lost-block.md). It begins when the block's signatures are checked, so the older file is overwritten a few hundred milliseconds sooner than before.
+**The signer's second copy stays,** since [a lock must share its block's fate](bugs/bug-rules-lost-block.md). It begins when the block's signatures are checked, so the older file is overwritten a few hundred milliseconds sooner than before.
 
 ## Wrong guesses, and what failed
 

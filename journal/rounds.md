@@ -52,6 +52,6 @@ Overlapping calls with refs wait up to two more blocks, and pay one more fee for
 ## What is left
 
 - Transfers that 72e50e95 or an earlier release sent above a gap. Nothing shows or bounds them. `TestARestoredStorePaysNoSingleOrderTwiceThoughALostTransferWaitsBehindIt` is expected to fail.
-- A wallet that shares its key sends without heads. `quillway freeze` is one, but [first passes the heads in its store, or cancels their rounds](bug-72e50e95-apps-13.md).
+- A wallet that shares its key sends without heads. `quillway freeze` is one, but [first passes the heads in its store, or cancels their rounds](bugs/bug-72e50e95-apps-13.md).
 - A head in a block that no gateway gives. `Missing` says that its list is not whole.
 - A store that tears a save, and a wrong answer to `Reconcile`.

@@ -56,7 +56,7 @@ It was not ported. Today's wallet also proves that its store accounts for every 
 
 **Chosen: any replica places orders in a table, and one at a time pays them** with an ordinary wallet, in batches of whatever has come in 25 ms. Neither wallet had to change. A payer holds a lease of 3 s, and every write names its term.
 
-- **Any failure ends the term.** A save that timed out [may be committed later](bug-realparts-5.md), but not after the next claim, so the next wallet reads all that was ever signed. The same rule is the whole of the error handling.
+- **Any failure ends the term.** A save that timed out [may be committed later](bugs/bug-realparts-5.md), but not after the next claim, so the next wallet reads all that was ever signed. The same rule is the whole of the error handling.
 - **Every write also names how many transfers there are.** A restore to a backup from the same term would otherwise leave a running payer signing on, with refs forgotten.
 - **A refusal is final.** If sending the ref again opened the order again, one replica's caller could refund it while another's had it paid.
 - **Orders get their positions under a lock,** so the payer needs only "after the last that I read", and marks none as taken.

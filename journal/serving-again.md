@@ -47,7 +47,7 @@ A read with no token used to keep a goroutine while the signers were asked. Such
 So the cost is just short of its target, and the rate was met in one run of the last three. It needs 7 of the 8 cores, and a gateway that falls behind still gets slower. The volleys' gain is inside the spread of these runs.
 
 **A minute with no quorum.** `bench/outage` ran once, in that last turn. Every payment was confirmed, but the longest waits at its two loads were 65.9 and 66.7 s, and each heard `overloaded` over 110,000 times. The load does not say whether for reads or for payments.
-Each also had 3.1 million reads refused as `behind`, since reads of the present now fail in an outage, and are tried again. [Before that rule](bug-gateway-after-a-minute.md) the wait was 63 to 64 s, on a quiet host. The outage at 30,000 a second was not run.
+Each also had 3.1 million reads refused as `behind`, since reads of the present now fail in an outage, and are tried again. [Before that rule](bugs/bug-gateway-after-a-minute.md) the wait was 63 to 64 s, on a quiet host. The outage at 30,000 a second was not run.
 
 ## What gained nothing
 

@@ -76,6 +76,6 @@ A connection with four reads queued now waits in a queue of its own.
 [A later round](serving-again.md) took up some of these.
 
 - A flood of payments was run once, on busy cores: offered 50,000 a second, one core put 6,800 a second in blocks. Its best rate was not measured.
-- [A flood still gains credit by opening connections](bug-gateway-reads-starve-payments.md), and [a carrier still gets one share](bug-gateway-busy.md).
-- [The wait after a minute's outage](bug-gateway-after-a-minute.md) was not timed again.
+- [A flood still gains credit by opening connections](bugs/bug-gateway-reads-starve-payments.md), and [a carrier still gets one share](bugs/bug-gateway-busy.md).
+- [The wait after a minute's outage](bugs/bug-gateway-after-a-minute.md) was not timed again.
 - A read with no token still keeps a goroutine, charged 32 KiB, while the signers are asked. The load's reads have tokens, but a shipped wallet's read before it pays has none.

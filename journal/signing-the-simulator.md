@@ -1,7 +1,7 @@
 # Telling the network's simulator from a stranger's
 
 **The problem.** The simulator's blocks cost nothing to mine, and nodes reach it over plain HTTP. Whoever could answer at its address could show a node a base chain with no change of signers,
-and [retired keys could then fork that node](bug-finality-1.md#a-second-simulator).
+and [retired keys could then fork that node](bugs/bug-finality-1.md#a-second-simulator).
 
 | Option | Outcome |
 |---|---|

@@ -3,7 +3,7 @@
 **The problem.** Tried as a payroll clerk would, `send --csv` went wrong in three ways.
 
 - A spreadsheet saved the ref `004471` as `4471`. That is a new ref, so the whole payroll was paid again.
-- Under the header `to,amount,memo`, the row `ADDRESS,4,120` paid 4 with the memo 120. [The earlier fix](bug-clients-comma-in-an-amount.md) covered only files with no header.
+- Under the header `to,amount,memo`, the row `ADDRESS,4,120` paid 4 with the memo 120. [The earlier fix](bugs/bug-clients-comma-in-an-amount.md) covered only files with no header.
 - Semicolons, tabs, trailing commas and empty rows were refused, often with "check for a typo". `genesis` had a reader of its own, with the same faults. A memo in Windows-1252 reached the chain as it was.
 
 ## One reader

@@ -28,6 +28,6 @@ An approval's file holds a second signature, so operators do what they did befor
 ## The model
 
 `SearchColdStarts`, in internal/lab/model, puts the founders back to an image of any moment, among anchors and reorgs. It finds no loss in 21,688 states. It finds one if a start trusts its own base chain, if there is no notice, or if the notice need not be final.
-`SearchLostLocks` does the same for [giving up a lock](bug-72e50e95-giving-up-a-lock.md). Neither has liars, and in the second no disk goes back before the block is confirmed. The simulator plays all three cases on the real rules, in starts_test.go.
+`SearchLostLocks` does the same for [giving up a lock](bugs/bug-72e50e95-giving-up-a-lock.md). Neither has liars, and in the second no disk goes back before the block is confirmed. The simulator plays all three cases on the real rules, in starts_test.go.
 
-**What is left.** Networks of versions 1 and 2 keep the gap until they switch. If every disk that knew of an unanchored block goes back, [nobody can tell](bug-72e50e95-record-8.md). A base node that has itself gone back by under six base intervals hides anchors in the same way.
+**What is left.** Networks of versions 1 and 2 keep the gap until they switch. If every disk that knew of an unanchored block goes back, [nobody can tell](bugs/bug-72e50e95-record-8.md). A base node that has itself gone back by under six base intervals hides anchors in the same way.

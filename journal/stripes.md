@@ -64,7 +64,7 @@ The arithmetic is small: `BenchmarkStripe` checks and rebuilds 290 MB a second o
 - **A parcel over its sender's budget was checked and not kept,** so it could be checked without end. The charge now comes first.
 - **A feeder that fed nothing, or doled chunks out, was never left** if the block was signed and fetched before a chunk was overdue. A subscriber now also leaves a feeder whose block it had to fetch.
 
-Signers have no ration, since a node that a hostile producer has left out must fetch from them. In simulation, seven liars who each asked every heavy signer for 40 copies of each block, on 100 Mbit/s, left a p99 of 2.6 s. More liars, or thinner links, held blocks up, until [replies were made to yield](bug-blocks-liars-who-fetch.md#the-fix).
+Signers have no ration, since a node that a hostile producer has left out must fetch from them. In simulation, seven liars who each asked every heavy signer for 40 copies of each block, on 100 Mbit/s, left a p99 of 2.6 s. More liars, or thinner links, held blocks up, until [replies were made to yield](bugs/bug-blocks-liars-who-fetch.md#the-fix).
 
 ## Again, with larger chunks and paced replies
 

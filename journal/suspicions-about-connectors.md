@@ -12,5 +12,5 @@ Models that tested the replicas and `notify` left these leads. Each was read aga
 | A link that is cut inside a statement keeps a lock. | Not tried. It could only delay. |
 | `add --same-holder` with no ref erases one. | No bug now. `TestMendingARefThatTheFolderDoesNotKnowHandsNothingOver`. |
 | `notify secret` prints a derived secret for the url of `--url`. | By reading, it does, as its help warns. The endpoint refuses those webhooks, so they wait, and the log says so. |
-| A removal or a mended url waits for the next block. | A bug: [apps-4](bug-72e50e95-apps-4.md). |
+| A removal or a mended url waits for the next block. | A bug: [apps-4](bugs/bug-72e50e95-apps-4.md). |
 | After a refounding, no gateway shows how a signed order ended. | Open. `quillway_carry_over` refuses until a person decides it, so nothing is paid twice unasked. The guide now has services read the last blocks before the gateways stop. |

@@ -4,7 +4,7 @@ Reviewers and testers of 72e50e95 left these leads. Three walks looked for more 
 
 ## The walks
 
-- **A damaged or stopping gateway.** `TestEveryRouteOfADamagedGatewayIsRightOrSaysToAskAgain` fails or zeroes the reads of blocks, heads, the base chain, or all files. Each route and the stream must answer as a sound gateway does, or say to ask again. It found [one wrong answer](bug-72e50e95-evidence.md). It has no bucket, and its index is small enough to stay in memory.
+- **A damaged or stopping gateway.** `TestEveryRouteOfADamagedGatewayIsRightOrSaysToAskAgain` fails or zeroes the reads of blocks, heads, the base chain, or all files. Each route and the stream must answer as a sound gateway does, or say to ask again. It found [one wrong answer](bugs/bug-72e50e95-evidence.md). It has no bucket, and its index is small enough to stay in memory.
 - **The Go and TypeScript clients.** `TestNoCallTakesAGatewayThatCannotKnowForAnAnswer` and `unsure.test.ts` list the calls by reflection. Each route of each call fails in turn, in four ways. The answer must be the true one, or decide nothing. They found nothing, also when calls ran for 25 s in place of 0.3 s. They have one gateway, no liar and no hole, and only repeat a payment.
 
 ## Fixed
@@ -14,7 +14,7 @@ None of these was shown on real processes, but for the second.
 | Lead | Fix and test |
 |---|---|
 | A gateway that was one block behind called the next epoch's switch `bad_signature`, for good. | It asks the signers first, as for `not_found`. `TestASwitchIsNotCalledBadlySignedByAGatewayThatIsOneBlockBehind` |
-| `Quillway-Stale` named a height one below its answer's. | The height was then read as the reply left, which caused [ledger-5](bug-72e50e95-ledger-5.md). |
+| `Quillway-Stale` named a height one below its answer's. | The height was then read as the reply left, which caused [ledger-5](bugs/bug-72e50e95-ledger-5.md). |
 | A panic in the outbox would leave up to 255 other requests waiting. | They get `unavailable`. No input is known to panic, and the outbox would still be left as it was. `TestAPanicInTheOutboxLeavesNoGatheredTransferWaiting` |
 | A wait by id forgot `Prefer: wait`. | It is read before the wait. `TestAWaitForAnIDStillPrefersToWaitForTheSigners` |
 
@@ -38,8 +38,8 @@ Empty filters, a number in a batch, and the token of a refused stream had been m
 
 ## A gateway that was cut off took its own token
 
-That lead is [fixed](bug-72e50e95-own-token.md).
+That lead is [fixed](bugs/bug-72e50e95-own-token.md).
 
 ## A rival's anchor passed for final
 
-That lead has [its own page](bug-72e50e95-rival.md).
+That lead has [its own page](bugs/bug-72e50e95-rival.md).

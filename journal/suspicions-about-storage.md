@@ -5,9 +5,9 @@ A model that wrote none of the code listed these from reading it.
 | Suspicion | What came of it |
 |---|---|
 | A lost `switches/HEIGHT` is never written again. | True, and fixed: the scrub writes it. `TestTheScrubWritesLostPeaksAgain`. |
-| Damage to the shared file of keys at every node leaves only a replay. | [Fixed](bug-72e50e95-storage-4.md). |
-| A loss that spares a bucket's newest segment goes unseen, and SQL totals can be low after a copy. | Fixed with [storage-3](bug-72e50e95-storage-3.md) and [storage-2](bug-72e50e95-storage-2.md). The files of a day with a hole still carry no sign of it. |
-| Lost heads stop an archive, and a hanging file a bucket. | Fixed: [storage-14](bug-72e50e95-storage-14.md), [storage-9](bug-72e50e95-storage-9.md). |
+| Damage to the shared file of keys at every node leaves only a replay. | [Fixed](bugs/bug-72e50e95-storage-4.md). |
+| A loss that spares a bucket's newest segment goes unseen, and SQL totals can be low after a copy. | Fixed with [storage-3](bugs/bug-72e50e95-storage-3.md) and [storage-2](bugs/bug-72e50e95-storage-2.md). The files of a day with a hole still carry no sign of it. |
+| Lost heads stop an archive, and a hanging file a bucket. | Fixed: [storage-14](bugs/bug-72e50e95-storage-14.md), [storage-9](bugs/bug-72e50e95-storage-9.md). |
 | A gateway that was unlisted for lying is still in the default `archive.trust`. | True by reading, and not run. Its old manifests must still count. It needs the bucket's credentials, with which it could also delete the bucket. It can cost answers, but not change one. Not changed. |
 | The doctor says that nothing is lost, and that blocks go on by themselves, while a rival chain has halted the signers. | True, and fixed: `TestHaltedSignersAreNotSaidToComeBackWithNothingLost`. |
 | `genesis --bitcoin-url` keeps the simulator's interval of 20 s for good. | True, and fixed: it demands the interval, as the guide did. `TestAGenesisOnBitcoinDoesNotTakeTheSimulatorsInterval`. |
@@ -30,4 +30,4 @@ So that attempt made it worse, and was dropped. By reading, a piece that a liar 
 
 ## Other deadlines
 
-[A bucket's](bug-72e50e95-slow-buckets.md), [a keeper's answer](bug-72e50e95-storage-15.md) and [a snapshot's heads](bug-72e50e95-chased-snapshots.md) threw progress away, and no longer do. By reading, a round of asking keeps each run or piece that has come, a repair keeps each whole block, and a gap each batch. A restart still begins an audit or a merge again.
+[A bucket's](bugs/bug-72e50e95-slow-buckets.md), [a keeper's answer](bugs/bug-72e50e95-storage-15.md) and [a snapshot's heads](bugs/bug-72e50e95-chased-snapshots.md) threw progress away, and no longer do. By reading, a round of asking keeps each run or piece that has come, a repair keeps each whole block, and a gap each batch. A restart still begins an audit or a merge again.

@@ -6,22 +6,22 @@ Reviewers and testers of 72e50e95, who wrote none of it, left these leads. Those
 
 | Suspicion | Fix |
 |---|---|
-| Old disks replace a block that only a new member remembers. | [rules-2](bug-72e50e95-rules-2.md), from rule version 3 |
-| Giving up a lock replaces a confirmed block. | [giving-up-a-lock](bug-72e50e95-giving-up-a-lock.md) |
-| A signer that is far behind follows a fork. | [rules-8](bug-72e50e95-rules-8.md) |
-| A gateway that hears no signers gives a lower status, or stays at `anchored` after a reorg. | [core-1](bug-72e50e95-core-1.md), [chain-9](bug-72e50e95-chain-9.md) |
-| 256 strangers draw 256 allowances. | [crowd-of-strangers](bug-72e50e95-crowd-of-strangers.md) |
-| A small coin stops bids. | [small-coin](bug-72e50e95-small-coin.md) |
-| A restart of one byte costs a block's memory. | [restarts](bug-72e50e95-restarts.md) |
-| A copy that was only a guess stops a signer later. | [copy-ahead](bug-72e50e95-copy-ahead.md) |
-| A switch keeps the newer winner out. | [winner-at-a-switch](bug-72e50e95-winner-at-a-switch.md) |
-| Slow disks cost a hand-off for each block. | [crawling-disks](bug-72e50e95-crawling-disks.md) |
-| A longer anchor cannot replace the last on Bitcoin Core. | [longer-anchor](bug-72e50e95-longer-anchor.md) |
-| A `/dev/vmclock0` with no counter ends the signer's warning. | [no-counter](bug-72e50e95-no-counter.md) |
-| A damaged node drops the changes that it had saved. | [saved-offers](bug-72e50e95-saved-offers.md) |
-| The last balances take only one block from signers' votes. | [blocks-in-votes](bug-72e50e95-blocks-in-votes.md) |
+| Old disks replace a block that only a new member remembers. | [rules-2](bugs/bug-72e50e95-rules-2.md), from rule version 3 |
+| Giving up a lock replaces a confirmed block. | [giving-up-a-lock](bugs/bug-72e50e95-giving-up-a-lock.md) |
+| A signer that is far behind follows a fork. | [rules-8](bugs/bug-72e50e95-rules-8.md) |
+| A gateway that hears no signers gives a lower status, or stays at `anchored` after a reorg. | [core-1](bugs/bug-72e50e95-core-1.md), [chain-9](bugs/bug-72e50e95-chain-9.md) |
+| 256 strangers draw 256 allowances. | [crowd-of-strangers](bugs/bug-72e50e95-crowd-of-strangers.md) |
+| A small coin stops bids. | [small-coin](bugs/bug-72e50e95-small-coin.md) |
+| A restart of one byte costs a block's memory. | [restarts](bugs/bug-72e50e95-restarts.md) |
+| A copy that was only a guess stops a signer later. | [copy-ahead](bugs/bug-72e50e95-copy-ahead.md) |
+| A switch keeps the newer winner out. | [winner-at-a-switch](bugs/bug-72e50e95-winner-at-a-switch.md) |
+| Slow disks cost a hand-off for each block. | [crawling-disks](bugs/bug-72e50e95-crawling-disks.md) |
+| A longer anchor cannot replace the last on Bitcoin Core. | [longer-anchor](bugs/bug-72e50e95-longer-anchor.md) |
+| A `/dev/vmclock0` with no counter ends the signer's warning. | [no-counter](bugs/bug-72e50e95-no-counter.md) |
+| A damaged node drops the changes that it had saved. | [saved-offers](bugs/bug-72e50e95-saved-offers.md) |
+| The last balances take only one block from signers' votes. | [blocks-in-votes](bugs/bug-72e50e95-blocks-in-votes.md) |
 | With blocks of 5 s and a slack of 400 ms, an honest producer is `late`. | `isLate` allows an eighth of an interval. |
-| Chunks do not add up, and 30% frozen costs more than it did. | [chunks](bug-72e50e95-chunks.md), which found no regression with 60 signers |
+| Chunks do not add up, and 30% frozen costs more than it did. | [chunks](bugs/bug-72e50e95-chunks.md), which found no regression with 60 signers |
 | The drill `any-size` fails by chance. | [Its reorg now waits](drills-that-failed-by-chance.md). |
 
 ## No bug, when it was played
@@ -42,19 +42,19 @@ None of these was run.
 | A producer that posts no anchors holds up its own removal. | The others post once a block has gone two base blocks without one, and progress assumes one honest producer. |
 | A gateway logs `no_progress` as it thaws. | A step or a call to its disk that was under way did take that long. The alarm ends with it. |
 | `last-balances` counts an old copy of votes as heard. | It looks like a disk that was only switched off, as [in a cold start](cold-start.md#what-is-left). |
-| A late or missing report of holdings, a gateway that is not supplied, one hole, or a short slack makes a node fetch a block. | Each costs time and gives no verdict, since a fetched block is checked against the same root. See [chunks](bug-72e50e95-chunks.md#what-is-left). The time was not measured. |
+| A late or missing report of holdings, a gateway that is not supplied, one hole, or a short slack makes a node fetch a block. | Each costs time and gives no verdict, since a fetched block is checked against the same root. See [chunks](bugs/bug-72e50e95-chunks.md#what-is-left). The time was not measured. |
 
 ## True, and in the known issues
 
 | Suspicion | Why it stays |
 |---|---|
-| A locked or signed block of which no copy is left stops the chain. | Giving it up unasked [forked the chain](bug-72e50e95-giving-up-a-lock.md). |
+| A locked or signed block of which no copy is left stops the chain. | Giving it up unasked [forked the chain](bugs/bug-72e50e95-giving-up-a-lock.md). |
 | An anchored forgery that nobody saw stops new nodes. | It takes 70% of the keys, and the base chain cannot say which anchor is false. |
 | A miner can spoil the receipts of one anchor. | The cure needs a new format in three verifiers. It is a refusal, and no wrong answer. |
-| Bitcoin Core refuses an anchor that carries the fees of 24 others. | [It only delays the next anchor](bug-72e50e95-longer-anchor.md), and no lower fee can replace them. |
+| Bitcoin Core refuses an anchor that carries the fees of 24 others. | [It only delays the next anchor](bugs/bug-72e50e95-longer-anchor.md), and no lower fee can replace them. |
 | Links of 5 Mbit/s, and changes whose proposal takes seconds. | No new fix was tried. The change from 1 signer to 304 that once took over a minute is probably the second. |
 
-Retired keys and dates that are ahead have [their own page](bug-72e50e95-chain-5.md).
+Retired keys and dates that are ahead have [their own page](bugs/bug-72e50e95-chain-5.md).
 
 ## True, and in the operators' guides
 

@@ -6,10 +6,10 @@ Models that tested the clients and commands left these leads of losses and wrong
 
 | Suspicion | How | Outcome |
 |---|---|---|
-| An order that is drafted again after a refounding is paid twice. | Tried | [Fixed](bug-72e50e95-refounded-order.md). |
-| A slow clock gives a false `ErrOtherChain`. | Tried | [Fixed](bug-72e50e95-slow-cursor.md). |
-| A producer that the genesis gave 0 has no statement. | Tried | [Fixed](bug-72e50e95-empty-producer.md). |
-| `receipt` writes over another receipt, or exits with 1 at a timeout. `verify` calls UTF-16 or wrapped hex invalid. | Tried | [Fixed](bug-72e50e95-receipt-files.md). |
+| An order that is drafted again after a refounding is paid twice. | Tried | [Fixed](bugs/bug-72e50e95-refounded-order.md). |
+| A slow clock gives a false `ErrOtherChain`. | Tried | [Fixed](bugs/bug-72e50e95-slow-cursor.md). |
+| A producer that the genesis gave 0 has no statement. | Tried | [Fixed](bugs/bug-72e50e95-empty-producer.md). |
+| `receipt` writes over another receipt, or exits with 1 at a timeout. `verify` calls UTF-16 or wrapped hex invalid. | Tried | [Fixed](bugs/bug-72e50e95-receipt-files.md). |
 | A dry run passes where the payout stops for `--record-checked`. | Tried | Fixed: it makes the same check. `TestNothingIsPaidAgainUnaskedOnARefoundedNetwork`. |
 
 ## Dealt with earlier
@@ -18,17 +18,17 @@ All were only read, most by the title of their entry.
 
 | Suspicion | Entry |
 |---|---|
-| A wallet with no store, or no checkpoint, pays a ref again. | [clients-13](bug-72e50e95-clients-13.md), [clients-1](bug-72e50e95-clients-1.md) |
+| A wallet with no store, or no checkpoint, pays a ref again. | [clients-13](bugs/bug-72e50e95-clients-13.md), [clients-1](bugs/bug-72e50e95-clients-1.md) |
 | A restored wallet pays again what is still pending. | [Rounds](rounds.md), which say what is left |
-| `Incoming` gives seizures as deposits. | [clients-14](bug-72e50e95-clients-14.md) |
-| A frozen receiver is paid. | [clients-15](bug-72e50e95-clients-15.md) |
-| A changed ref, a joined file or a comma has a row paid wrongly. | [commands-16](bug-72e50e95-commands-16.md), [shops-17](bug-72e50e95-shops-17.md), [commands-5](bug-72e50e95-commands-5.md) |
-| A file that broke off is taken as whole. | [payers-6](bug-72e50e95-payers-6.md), which says what is left |
-| A repeated Python run pays twice. | [shops-15](bug-72e50e95-shops-15.md) |
-| A second `send` with no ref passes for a retry. | [commands-19](bug-72e50e95-commands-19.md) |
-| `final` goes back after a restart. | [clients-9](bug-72e50e95-clients-9.md) |
-| A payment has no receiver, `Cancel` says `rejected` after a restore, or two wallets share a store. | [leads-1](bug-72e50e95-leads-1.md), [leads-2](bug-72e50e95-leads-2.md), [leads-3](bug-72e50e95-leads-3.md) |
-| A rival's receipt passes as final. | [rival](bug-72e50e95-rival.md) |
+| `Incoming` gives seizures as deposits. | [clients-14](bugs/bug-72e50e95-clients-14.md) |
+| A frozen receiver is paid. | [clients-15](bugs/bug-72e50e95-clients-15.md) |
+| A changed ref, a joined file or a comma has a row paid wrongly. | [commands-16](bugs/bug-72e50e95-commands-16.md), [shops-17](bugs/bug-72e50e95-shops-17.md), [commands-5](bugs/bug-72e50e95-commands-5.md) |
+| A file that broke off is taken as whole. | [payers-6](bugs/bug-72e50e95-payers-6.md), which says what is left |
+| A repeated Python run pays twice. | [shops-15](bugs/bug-72e50e95-shops-15.md) |
+| A second `send` with no ref passes for a retry. | [commands-19](bugs/bug-72e50e95-commands-19.md) |
+| `final` goes back after a restart. | [clients-9](bugs/bug-72e50e95-clients-9.md) |
+| A payment has no receiver, `Cancel` says `rejected` after a restore, or two wallets share a store. | [leads-1](bugs/bug-72e50e95-leads-1.md), [leads-2](bugs/bug-72e50e95-leads-2.md), [leads-3](bugs/bug-72e50e95-leads-3.md) |
+| A rival's receipt passes as final. | [rival](bugs/bug-72e50e95-rival.md) |
 
 ## Left as they are
 

@@ -42,7 +42,7 @@ So a wallet that opens in an outage again signs one payment, and its 71.7 s are 
 
 ## A carrier's address
 
-[It had been said](bug-gateway-busy.md#a-carriers-address-gets-one-share) that no rule can tell a carrier from attackers who copy it. They can copy its requests, but not its confirmations: those take as many funded accounts, each paying a fee.
+[It had been said](bugs/bug-gateway-busy.md#a-carriers-address-gets-one-share) that no rule can tell a carrier from attackers who copy it. They can copy its requests, but not its confirmations: those take as many funded accounts, each paying a fee.
 So an address earns a share for every 16 accounts whose payments were confirmed through it in a minute, and an account counts for one address.
 
 The first design gave that weight without a bound. One attacker's phone inside a carrier would then have had a thousand shares. So in a queue an address earns no more than its waiting rivals have together, and in a limit its weight covers an eighth.

@@ -1,7 +1,7 @@
 # Tests that got easier
 
 A model that read the history from 82e19f7 to 72e50e95 listed 21 tests that had got easier. Another, which wrote neither version of any, judged those below. A verdict is from reading, unless it gives runs.
-The drill `overload`, a gateway's word, the slow link, the carrier and [three tests of clients](bug-72e50e95-softened-clients.md) were dealt with apart.
+The drill `overload`, a gateway's word, the slow link, the carrier and [three tests of clients](bugs/bug-72e50e95-softened-clients.md) were dealt with apart.
 
 ## Restored
 
@@ -9,7 +9,7 @@ The drill `overload`, a gateway's word, the slow link, the carrier and [three te
 |---|---|
 | The attack `worst-of-one`, which had been given 10 s | **Restored.** It is among the others again, with their 9 s, and takes 8.5 s. That is one replay: no new search was run, so the known issues keep 9.3 s. |
 | Five saved attacks that were written over | **Restored,** as `*-earlier.json`. All are within their limits. |
-| The saved attacks under rule version 1 | **Restored, and it had hidden a regression.** 37 of 39 are within their old limits. `outsiders-3` and `outsiders-4` take 7.8 s, against 7 s. That is [now fixed](bug-72e50e95-held-election.md). Three hostile standing producers reach 25.6 s, within the old 29 s, which the known issues had stopped saying. |
+| The saved attacks under rule version 1 | **Restored, and it had hidden a regression.** 37 of 39 are within their old limits. `outsiders-3` and `outsiders-4` take 7.8 s, against 7 s. That is [now fixed](bugs/bug-72e50e95-held-election.md). Three hostile standing producers reach 25.6 s, within the old 29 s, which the known issues had stopped saying. |
 | `TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay` | **Restored, outside CI,** since its p99 once ranged from 32 to 152 s. `QUILLWAY_SHOW_KNOWN_BUGS=1` runs it. It passed three runs of three, at 23.8 s, which is too few to trust. |
 
 ## The replaced drill `shipped-clients`
@@ -41,8 +41,8 @@ A third model, which also wrote neither version, restored these. Each new test i
 
 | Test | What it no longer demands | Why it stays |
 |---|---|---|
-| `TestAProducersJunkDoesNotOutlastItsTurn` | That junk is harmless in sockets that hold megabytes. | That is [an open bug](bug-72e50e95-chunks.md), which shows in one run of 60, so CI can neither demand it nor expect it. `TestJunkInLargeSocketsDoesNotOutlastItsTurn` is the old test, unchanged, and runs on request. |
-| The timeouts of the load's bare requests | One deadline for a request. | Both waits are in the load's own queues, which a wallet with its own connection lacks. With one deadline, [the load measured itself](bug-gateway-reads-starve-payments.md#a-later-look). Its Go wallets do keep their one deadline. |
+| `TestAProducersJunkDoesNotOutlastItsTurn` | That junk is harmless in sockets that hold megabytes. | That is [an open bug](bugs/bug-72e50e95-chunks.md), which shows in one run of 60, so CI can neither demand it nor expect it. `TestJunkInLargeSocketsDoesNotOutlastItsTurn` is the old test, unchanged, and runs on request. |
+| The timeouts of the load's bare requests | One deadline for a request. | Both waits are in the load's own queues, which a wallet with its own connection lacks. With one deadline, [the load measured itself](bugs/bug-gateway-reads-starve-payments.md#a-later-look). Its Go wallets do keep their one deadline. |
 | The planted bug of a moved deadline | That the fuzzer catches it. | The fuzzer reaches it again, but only by chance: its best seed did in 13 runs of 20. The direct test always does. |
 | The planted bug of the framer | That weighing the heap catches it. | The direct test demands that no body enters the framer, which is the cause of that weight. |
 | `make test` | The heavy packages' short tests. | It must end in ten minutes on two cores. CI runs them, and so does `make test-short`. |
@@ -66,8 +66,8 @@ A model that wrote neither version read each of these beside its successor. None
 | `TestAGatewayIsHeededAgainAfterAMinutesSilenceOrTenOfComplaints` | `TestAGatewayIsHeededAgainAfterAMinuteOfSilenceOrOfComplaints` | Stricter: one minute, where it was ten. |
 | `TestTheWorstAttackOfOneHostileStandingProducerStaysUnderTenSeconds` | The saved attacks | Stricter: 9 s, as above. |
 | `TestTheManualStaysShort` | None | It had pushed true limits out of the known issues. |
-| "liars hide no account that a busy honest gateway has" | The same, with several timings | [Restored apart](bug-72e50e95-softened-clients.md). |
-| "a proof that is over half a minute old … still lets a wallet pay" | "… lets a wallet pay only an agreed fee" | The old one demanded [a bug](bug-72e50e95-proofs-4.md). It still pays, with a limit on fees. |
+| "liars hide no account that a busy honest gateway has" | The same, with several timings | [Restored apart](bugs/bug-72e50e95-softened-clients.md). |
+| "a proof that is over half a minute old … still lets a wallet pay" | "… lets a wallet pay only an agreed fee" | The old one demanded [a bug](bugs/bug-72e50e95-proofs-4.md). It still pays, with a limit on fees. |
 
 ## Tests of 523b46c4 that changed
 

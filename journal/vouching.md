@@ -2,8 +2,8 @@
 
 ## The problem
 
-Three open bugs gave wrong answers, and their pages each argued that no rule could close them. [Liars could vouch](bug-gateway-liars-vouch.md) for a gateway, since over 30% of the weight was enough.
-[A resumed gateway](bug-gateway-resumed-snapshot.md) showed an older status. [A token from before a cut](bug-gateway-2.md) bought old balances for as long as the cut lasted.
+Three open bugs gave wrong answers, and their pages each argued that no rule could close them. [Liars could vouch](bugs/bug-gateway-liars-vouch.md) for a gateway, since over 30% of the weight was enough.
+[A resumed gateway](bugs/bug-gateway-resumed-snapshot.md) showed an older status. [A token from before a cut](bugs/bug-gateway-2.md) bought old balances for as long as the cut lasted.
 Each argument assumed that reads must go on without a quorum (D70). That was the wrong guess: a promise about time can give way.
 
 ## The options
@@ -48,7 +48,7 @@ That is the default, and with such wallets the scene's longest wait is still 71.
 
 ## What the mark also did
 
-A review of the removed tests found that the mark had a second job. A gateway that has [lost its base node](bug-gateway-lost-base-node.md) still gives balances, and with them a token. Unmarked, that token bought `confirmed` for a transfer that was final elsewhere, with no warning, for as long as the base node was away.
+A review of the removed tests found that the mark had a second job. A gateway that has [lost its base node](bugs/bug-gateway-lost-base-node.md) still gives balances, and with them a token. Unmarked, that token bought `confirmed` for a transfer that was final elsewhere, with no warning, for as long as the base node was away.
 Now no token excuses a lower status once the base chain has lagged for 5 s: `TestATokenFromAGatewayThatHasLostItsBaseNodeBuysNoOldStatus`. Refusing at once would make reads with a token wait at each base block, so those 5 s are left.
 The price is that an older token gets no history or status from that gateway either.
 

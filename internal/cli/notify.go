@@ -73,7 +73,7 @@ exchange in its entry. The fees that a producer earns are only in its statement.
 	flags.StringVar(&secretFile, "secret", "", "a `file` with the secret that signs, or one on each line")
 	flags.StringVar(&config.Dir, "state", "", "a `folder` for the accounts, the cursor, and webhooks that wait")
 	flags.Uint64Var(&config.From, "from", 0, "go on from this `block`; each new value counts once (default: the cursor, or at first a minute before accounts were added)")
-	// It is off because a folder that met another network by mistake would lose its cursor. See journal/bug-72e50e95-apps-9.md.
+	// It is off because a folder that met another network by mistake would lose its cursor. See journal/bugs/bug-72e50e95-apps-9.md.
 	flags.StringVar(&config.CarryOver, "carry-over", "", "after a refounding, move the folder from the earlier `chain` to this network's first block")
 	flags.StringVar(&status, "wait", string(client.Confirmed), "the `status` to wait for: confirmed, anchored or final")
 	flags.StringSliceVar(&types, "types", nil, "send only these `types` (default: all)")

@@ -138,7 +138,7 @@ If signers' disks were put back, a confirmed block can then be replaced.`,
 	}
 	// This ends a cold start's wait for nodes that are gone for good, which otherwise has no end; there is no figure to
 	// measure. It is off because that wait keeps old disks from replacing a confirmed block. Turn it on only if no
-	// signer's disk was put back. See journal/bug-rules-1.md.
+	// signer's disk was put back. See journal/bugs/bug-rules-1.md.
 	command.Flags().BoolVar(&withoutWitness, "without-witness", false,
 		"stop waiting for a missing signer and gateway; only if no signer's disk was put back")
 	return command

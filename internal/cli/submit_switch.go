@@ -97,8 +97,8 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 	}
 	// This submits a change whose readiness the command cannot confirm; no time saved was measured. It is off because the
 	// check tells the operator who is missing before the change is left waiting. Turn it on to unlist a dead gateway when
-	// signers are full, or when no listed gateway has an address. See journal/bug-operators-4.md and
-	// journal/bug-operators-11.md.
+	// signers are full, or when no listed gateway has an address. See journal/bugs/bug-operators-4.md and
+	// journal/bugs/bug-operators-11.md.
 	command.Flags().BoolVar(&force, "force", false, "do not ask who is ready; the present signers still wait until the new ones answer them")
 	// This lets operators choose the moment of a change that adds members, which then takes a block or two. It is off
 	// because the change would need a second command. See journal/starting-on-old-disks.md.

@@ -10,7 +10,7 @@ import (
 // A signer that passes a parcel to all members at once fills its uplink, on a tight link for most of the time until the next
 // parcel. A vote that it casts meanwhile waits behind all of that, and a block takes three votes. So while a block is being
 // signed, the next block's parcels, for which nothing waits yet, go out evenly at the pace at which they come. That needs no
-// knowledge of the link, since one that carries the chain carries that pace. See journal/bug-blocks-liars-who-fetch.md.
+// knowledge of the link, since one that carries the chain carries that pace. See journal/bugs/bug-blocks-liars-who-fetch.md.
 const (
 	// trickleStep is the time between two bursts of copies. Parcels that come nearly as often are passed on whole.
 	trickleStep = 40 * time.Millisecond

@@ -67,7 +67,7 @@ type Options struct {
 	Bucket string
 	// BucketsInData lets a disk's faults reach the bucket too; that gain has no figure. It is off because signers then
 	// drop no block, so pruning would go untested. Turn it on to play faults of the disk, as the drill mishaps does. See
-	// journal/bug-storage-1.md.
+	// journal/bugs/bug-storage-1.md.
 	BucketsInData bool
 	// Keepers is how many of the first gateways are keepers. Nil means all of them, if they have two buckets apart from
 	// their data, and otherwise none.

@@ -36,7 +36,7 @@ type ClientsConfig struct {
 	Partners []Partner `toml:"partners,omitempty" comment:"Clients that send Authorization: Bearer KEY, and get a larger share of a gateway that is full."`
 	// Carriers does the same for an address that many wallets share: in simulated time, twice the share took their wait in an
 	// attack from 7 s to under 250 ms. It is off because only the operator can tell a carrier from an attacker who copies it.
-	// Turn it on for the mobile networks of your users. See journal/bug-gateway-busy.md.
+	// Turn it on for the mobile networks of your users. See journal/bugs/bug-gateway-busy.md.
 	Carriers []Carrier `toml:"carriers,omitempty" comment:"Networks that put many wallets behind each address."`
 }
 
