@@ -34,6 +34,11 @@ type Additions struct {
 	Joining []Key
 	// NoticeID tells one proposal's notice from another's. Its change carries the same, and can follow no other notice.
 	NoticeID Hash
+	// EarlierChain is the id of the chain whose last balances this network opened with. Its accounts kept their nonces, so
+	// a wallet's record of that chain says which refs are paid.
+	EarlierChain Hash
+	// RefWindow shrinks the window of refs. Read it with Settings.RefWindow.
+	RefWindow RefWindow
 }
 
 // A GatewayRate is the promise to one listed gateway, in transfers a second.
@@ -64,6 +69,8 @@ func (a *Additions) fields() []field {
 		{tagCurrencies, a.Currencies.Code},
 		{tagJoining, func(c *codec.Codec) { codec.List(c, &a.Joining, maxJoining) }},
 		{tagNoticeID, a.NoticeID.Code},
+		{tagEarlierChain, a.EarlierChain.Code},
+		{tagRefWindow, a.RefWindow.Code},
 	}
 }
 
@@ -157,6 +164,13 @@ func (s *Settings) SetSimulator(key Key) {
 	s.setAdditions(a)
 }
 
+// SetEarlierChain names the chain whose last balances a network opens with.
+func (s *Settings) SetEarlierChain(chainID Hash) {
+	a := s.Additions()
+	a.EarlierChain = chainID
+	s.setAdditions(a)
+}
+
 // RateOf returns the transfers a second that are promised to a gateway.
 func (s *Settings) RateOf(gateway Key) uint32 {
 	return cmp.Or(lastRate(s.Additions().Rates, gateway), s.PromisedRate)
@@ -210,7 +224,7 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return cmp.Or(a.Pace.validate(), a.Currencies.validate(), s.validateJoining(), a.checkVersion(s.RuleVersion))
+	return cmp.Or(a.Pace.validate(), a.RefWindow.validate(), a.Currencies.validate(), s.validateJoining(), a.checkVersion(s.RuleVersion))
 }
 
 // checkVersion refuses an addition that only a later rule version has, since programs of that time could not read it.

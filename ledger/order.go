@@ -42,6 +42,9 @@ func (p Payment) order(chainID Hash, from Key, policy Policy) (*Order, error) {
 	if len(p.Memo) > MaxMemoBytes || len(p.Tag) != 0 && len(p.Tag) != TagBytes {
 		return nil, fmt.Errorf("%w: a memo has at most %d bytes, and a tag has %d", ErrMalformed, MaxMemoBytes, TagBytes)
 	}
+	if p.Since != 0 && p.Ref.IsZero() {
+		return nil, fmt.Errorf("%w: only a transfer with a ref has a since", ErrMalformed)
+	}
 	if !policy.IsZero() {
 		if err := policy.Validate(); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)

@@ -206,7 +206,7 @@ func (t Transfer) extensionBytes() int {
 	switch t.Kind() {
 	case Hold:
 		size := secondsBytes + takersAt + policyKeysAt
-		if countAt := t.tagEnd() + size - 1; countAt < len(t) {
+		if countAt := t.extensionAt() + size - 1; countAt < len(t) {
 			size += int(t[countAt]) * len(Key{})
 		}
 		return size
@@ -222,7 +222,7 @@ func (t Transfer) extensionBytes() int {
 func (t Transfer) terms() []byte {
 	switch t.Kind() {
 	case Hold:
-		return t[t.tagEnd()+secondsBytes : t.bodyBytes()]
+		return t[t.extensionAt()+secondsBytes : t.bodyBytes()]
 	case Take, Exchange:
 		return t[t.bodyBytes()-takersAt : t.policyEnd()]
 	default:
@@ -258,7 +258,7 @@ func (t Transfer) HoldSeconds() uint32 {
 	if t.Kind() != Hold {
 		return 0
 	}
-	return binary.BigEndian.Uint32(t[t.tagEnd():])
+	return binary.BigEndian.Uint32(t[t.extensionAt():])
 }
 
 // checkPocket checks all that the bytes show of a transfer of a pocket's kind, once its size is known to be right.

@@ -19,7 +19,7 @@ import (
 const pocketVectorsFile = "testdata/pockets.json"
 
 var (
-	update = flag.Bool("update", false, "write "+pocketVectorsFile+" anew")
+	update = flag.Bool("update", false, "write the vectors in testdata anew")
 
 	dollarPurse, pesoPurse = ledgertest.NewPurse(ledger.DevUSD, 0), ledgertest.NewPurse(ledger.DevMXN, 7)
 	pocketRecord           = ledger.Account{Balance: 170_500, Nonce: 3, Deadline: 302_400}
@@ -129,13 +129,19 @@ func TestReturnsHideNoForgeryInABatch(t *testing.T) {
 	}
 }
 
-func TestTheLongestTransferIsAHoldOfWeightThree(t *testing.T) {
+func TestTheLongestTransferIsAHold(t *testing.T) {
 	home := ownerOf(ledger.MaxNeeded, ledger.MaxPolicyKeys)
 	pocket := ledger.Pocket{Home: home.Address(), Payee: home.Address(), Takers: ownerOf(1, ledger.MaxTakers).Policy}
 	payment := ledger.Payment{Kind: ledger.Hold, To: pocket.Address(), Amount: 1, ValidUntil: 1, Memo: make([]byte, ledger.MaxMemoBytes), Tag: ledger.NewTag(), Pocket: &pocket, HoldSeconds: 1}
 	hold, err := home.Sign(chainID, payment)
 	require.NoError(t, err)
-	require.Equal(t, []int{692, 692, ledger.MaxTransferWeight}, []int{len(hold), ledger.MaxTransferBytes, hold.Weight()})
+	require.Equal(t, []int{692, 3}, []int{len(hold), hold.Weight()})
+
+	payment.Tag, payment.Ref, payment.DeadlineMillis = nil, ledger.NewUnnamedRef(), 1
+	order, err := payment.Order(chainID, home.Address(), home.Policy)
+	require.NoError(t, err)
+	hold = order.Preview()
+	require.Equal(t, []int{716, 716, ledger.MaxTransferWeight}, []int{len(hold), ledger.MaxTransferBytes, hold.Weight()})
 	require.Equal(t, payment, hold.Payment())
 }
 

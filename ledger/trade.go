@@ -22,15 +22,15 @@ const (
 var ErrLoneLeg = fmt.Errorf("%w: the two legs of an exchange must be side by side, the first before the second", ErrMalformed)
 
 // IsSecondLeg reports whether a leg of an exchange follows its partner in their block. If not, it comes just before.
-func (t Transfer) IsSecondLeg() bool { return t[t.tagEnd()] == 1 }
+func (t Transfer) IsSecondLeg() bool { return t[t.extensionAt()] == 1 }
 
 // PartnerHash is the LegHash of the other leg of an exchange.
-func (t Transfer) PartnerHash() Hash { return Hash(t[t.tagEnd()+1:]) }
+func (t Transfer) PartnerHash() Hash { return Hash(t[t.extensionAt()+1:]) }
 
 // LegHash covers all that is signed in a leg of an exchange, but for its PartnerHash.
 func (t Transfer) LegHash() Hash {
-	hashed := append(append(make([]byte, 0, maxMessageBytes), legDomain...), t[:t.tagEnd()+1]...)
-	return sha256.Sum256(append(hashed, t[t.tagEnd()+linkBytes:t.policyEnd()]...))
+	hashed := append(append(make([]byte, 0, maxMessageBytes), legDomain...), t[:t.extensionAt()+1]...)
+	return sha256.Sum256(append(hashed, t[t.extensionAt()+linkBytes:t.policyEnd()]...))
 }
 
 // CheckPair checks that two transfers are the legs of one exchange, in this order. Both pockets must have the same
@@ -45,8 +45,8 @@ func CheckPair(first, second Transfer) error {
 		return fmt.Errorf("%w: an exchange is between two pockets, and both legs are from one", ErrMalformed)
 	case !bytes.Equal(first.policyBytes(), second.policyBytes()):
 		return fmt.Errorf("%w: both pockets of an exchange must have the same takers", ErrMalformed)
-	case first.ValidUntil() != second.ValidUntil():
-		return fmt.Errorf("%w: both legs of an exchange must expire at the same height", ErrMalformed)
+	case first.ValidUntil() != second.ValidUntil() || first.DeadlineMillis() != second.DeadlineMillis():
+		return fmt.Errorf("%w: both legs of an exchange must expire at the same height and time", ErrMalformed)
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func NewTrade(chainID Hash, first, second Payment) (*Trade, error) {
 	}
 	for i, leg := range trade.legs {
 		partner := trade.legs[1-i].preview.LegHash()
-		copy(leg.preview[leg.preview.tagEnd()+1:], partner[:])
+		copy(leg.preview[leg.preview.extensionAt()+1:], partner[:])
 	}
 	if err := CheckPair(trade.legs[0].preview, trade.legs[1].preview); err != nil {
 		return nil, err

@@ -12,6 +12,9 @@ const (
 	CodeTooLarge     = "too_large"
 	CodeExpired      = "expired"
 	CodeNonceUsed    = "nonce_used"
+	CodeRefUsed = "ref_used" // another transfer of the sender's has paid or closed the ref
+	CodeLapsed = "lapsed" // the claim is older than the window; sign a newer one
+	CodeFenced = "fenced" // the sender uses refs, and the transfer has a tag
 	CodeNotFound     = "not_found"
 
 	CodeFeeTooLow         = "fee_too_low"
@@ -42,9 +45,10 @@ type Problem struct {
 	Title  string `json:"title" doc:"The name of the HTTP status."`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,ref_used,lapsed,fenced,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve."`
+	Winner string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
 	Slow   bool   `json:"slow,omitempty" doc:"With behind: the gateway takes blocks in late. If no other answers, send Prefer: wait=30, and it holds the read for up to that many seconds."`
 	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
 }
@@ -68,7 +72,7 @@ func NewProblem(code, detail string) *Problem {
 		status = http.StatusUnprocessableEntity
 	case CodeExpired:
 		status, retry = http.StatusUnprocessableEntity, false
-	case CodeNonceUsed:
+	case CodeNonceUsed, CodeRefUsed, CodeLapsed, CodeFenced:
 		status, retry = http.StatusConflict, false
 	case CodeNotFound:
 		status, retry = http.StatusNotFound, false

@@ -14,7 +14,7 @@ import (
 // This file finds the transfers in the body of a submission.
 
 var (
-	errTooLarge = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, or %d with a policy, besides any tag", ledger.WeightBytes-ledger.TagBytes, ledger.MaxTransferBytes-ledger.TagBytes))
+	errTooLarge = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, or %d with a policy, besides any tag, ref and deadline", ledger.MaxPlainBytes, ledger.MaxOtherBytes))
 	errTooMany  = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a batch holds at most %d transfers; split it", api.MaxBatch))
 	errNotHex   = malformed("the transfer is not hex")
 )

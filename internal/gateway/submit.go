@@ -241,7 +241,7 @@ var (
 		pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
 		pool.ErrNonceTooFar:       api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
 		pool.ErrFrozen: api.CodeFrozen, pool.ErrNotFrozen: api.CodeNotFrozen, pool.ErrNotAllowed: api.CodeNotAllowed,
-		ledger.ErrFirstRules: api.CodeNotAllowed, ledger.ErrMalformed: api.CodeMalformed,
+		ledger.ErrFirstRules: api.CodeNotAllowed, ledger.ErrNeedsVersion4: api.CodeNotAllowed, ledger.ErrMalformed: api.CodeMalformed,
 		accounts.ErrNotOpen: api.CodeNotOpen, accounts.ErrDue: api.CodePocketDue, accounts.ErrNotDue: api.CodeNotDue, accounts.ErrWornOut: api.CodeNotAllowed,
 	}
 )
