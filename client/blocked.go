@@ -51,7 +51,7 @@ func (w *Wallet) unpayableAmong(ctx context.Context, byNonce []ledger.Transfer, 
 	for _, t := range byNonce {
 		switch to := t.To(); {
 		case hasCurrencies && t.Kind() == ledger.Pay && (to.Currency() != w.key.Currency() || to.IsPocket()):
-			unpayable[t.Nonce()] = true
+			unpayable[t.SignedNonce()] = true
 		case t.Amount() >= currency.Reserve || t.Kind() == ledger.Hold:
 			opened[to] = true
 		case !opened[to]:
@@ -61,7 +61,7 @@ func (w *Wallet) unpayableAmong(ctx context.Context, byNonce []ledger.Transfer, 
 	found, err := w.readReceivers(ctx, wanted, currency)
 	for _, t := range small {
 		if err == nil && !found[t.To()].open {
-			unpayable[t.Nonce()] = true
+			unpayable[t.SignedNonce()] = true
 		}
 	}
 	return unpayable

@@ -150,7 +150,7 @@ func TestLaterHoldsInANewPocketHoldUpNoOtherPayment(t *testing.T) {
 			var nonces []uint64
 			for _, o := range must(wallet.SendAll(r.minute(), []client.Payment{hold, hold, five}, client.Options{})) {
 				require.True(r, o.Paid(), o.Reason)
-				nonces = append(nonces, o.Transfer.Nonce())
+				nonces = append(nonces, o.Transfer.SignedNonce())
 			}
 			require.Equal(r, want, nonces)
 		}

@@ -18,7 +18,7 @@ type EarlierOpenError struct {
 
 func (e *EarlierOpenError) Error() string {
 	return fmt.Sprintf("nothing was cancelled, since earlier payments are still open (%d, from nonce %d); cancel those too, or send them first",
-		len(e.Transfers), e.Transfers[0].Nonce())
+		len(e.Transfers), e.Transfers[0].SignedNonce())
 }
 
 // Cancel races a pending transfer with a payment of 1 to the wallet itself, under the same nonce, and returns what became of
@@ -70,7 +70,7 @@ func (w *Wallet) signRivals(transfers []ledger.Transfer) ([]ledger.Transfer, err
 	var end uint64
 	unwanted := map[uint64]bool{}
 	for _, t := range transfers {
-		unwanted[t.Nonce()], end = true, max(end, t.Nonce()+1)
+		unwanted[t.SignedNonce()], end = true, max(end, t.SignedNonce()+1)
 	}
 	var earlier []ledger.Transfer
 	for nonce := w.account.Nonce; nonce < end; nonce++ {
@@ -125,7 +125,7 @@ func (w *Wallet) raiseFees(transfers []ledger.Transfer) {
 		return
 	}
 	var signed []Record
-	for _, t := range slices.DeleteFunc(transfers, func(t ledger.Transfer) bool { return t.Nonce() < w.account.Nonce }) {
+	for _, t := range slices.DeleteFunc(transfers, func(t ledger.Transfer) bool { return t.SignedNonce() < w.account.Nonce }) {
 		if dearer, err := w.replacement(t, w.spare()); err == nil && dearer != nil {
 			signed = append(signed, Record{Transfer: dearer})
 		}

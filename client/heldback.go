@@ -60,7 +60,7 @@ func (w *Wallet) cancelHeldBack() (int, error) {
 	}
 	fillers := make([]Record, len(held))
 	for i, t := range held {
-		if fillers[i].Transfer, err = w.filler(t.Nonce()); err != nil {
+		if fillers[i].Transfer, err = w.filler(t.SignedNonce()); err != nil {
 			return 0, err
 		}
 	}

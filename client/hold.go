@@ -144,7 +144,7 @@ func (w *Wallet) findFirstHolds(ctx context.Context) {
 	earliest, fee, settings := map[ledger.Key]ledger.Transfer{}, w.currency.HoldFee(true), w.settings
 	isReviewed := w.review() == nil
 	for nonce := range w.open {
-		if t := w.newest(nonce); t.Kind() == ledger.Hold && (earliest[t.To()] == nil || nonce < earliest[t.To()].Nonce()) {
+		if t := w.newest(nonce); t.Kind() == ledger.Hold && (earliest[t.To()] == nil || nonce < earliest[t.To()].SignedNonce()) {
 			earliest[t.To()] = t
 		}
 	}
@@ -164,7 +164,7 @@ func (w *Wallet) findFirstHolds(ctx context.Context) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if err == nil && pocket.Deadline == 0 {
-				found[t.Nonce()] = true
+				found[t.SignedNonce()] = true
 			}
 			return err
 		})

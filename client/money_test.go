@@ -153,7 +153,7 @@ func TestCoSignersSignCopiesOfAnOrderThatIsPaidOnce(t *testing.T) {
 		require.Equal(r, client.Rejected, r.submit(c, signedBy(rival, 0, 1)).Status)
 		require.EqualValues(r, 1500, r.balance(bo))
 
-		draft.Nonce = new(order.Preview().Nonce())
+		draft.Nonce = new(order.Preview().SignedNonce())
 		_, err := c.NewOrder(r.minute(), draft)
 		require.ErrorContains(r, err, "has been used")
 	})

@@ -35,7 +35,7 @@ func TestNoFeeIsPaidThatOnlyAnOldProofAsksFor(t *testing.T) {
 
 		r.honest.Play(nil)
 		paid := r.pays(wallet, five).Transfer
-		require.Equal(r, []uint64{0, 1}, []uint64{paid.Nonce(), paid.Fee()})
+		require.Equal(r, []uint64{0, 1}, []uint64{paid.SignedNonce(), paid.Fee()})
 	})
 }
 

@@ -82,7 +82,7 @@ func (s *stalled) RoundTrip(request *http.Request) (*http.Response, error) {
 	var nonces []uint64
 	_ = json.NewDecoder(request.Body).Decode(&body)
 	for _, text := range body.Transfers {
-		nonces = append(nonces, ledger.Transfer(must(hex.DecodeString(text))).Nonce())
+		nonces = append(nonces, ledger.Transfer(must(hex.DecodeString(text))).SignedNonce())
 		reply.Results = append(reply.Results, api.Result{Status: api.Pending})
 	}
 	s.mu.Lock()
@@ -168,8 +168,8 @@ func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
 			var last uint64
 			mu.Lock()
 			for _, t := range carried(clienttest.Exchange{Sent: body}) {
-				held[t.Nonce()], last = t, max(last, t.Nonce())
-				sent[t.Nonce()]++
+				held[t.SignedNonce()], last = t, max(last, t.SignedNonce())
+				sent[t.SignedNonce()]++
 			}
 			mu.Unlock()
 			select {

@@ -59,11 +59,11 @@ func (w *Wallet) feeFor(p Payment) (uint64, error) {
 
 // raisedFee returns the least that an open transfer must now pay, and whether the wallet may sign that. The caller holds w.mu.
 func (w *Wallet) raisedFee(t ledger.Transfer) (fee uint64, allowed bool) {
-	fee = w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.Nonce()]})
+	fee = w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.SignedNonce()]})
 	if w.feeLimit != nil {
 		return fee, fee <= *w.feeLimit
 	}
-	return fee, w.unpriced[t.Nonce()] && w.pricesProven
+	return fee, w.unpriced[t.SignedNonce()] && w.pricesProven
 }
 
 // replacement returns the same payment at the least fee, or nil if the transfer needs none or the
@@ -87,7 +87,7 @@ func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalBu
 // equalButForFee compares the kinds too, since a seizure can copy every other field of the owner's payment. No leg of
 // an exchange stands for another, since their partners may differ.
 func equalButForFee(a, b ledger.Transfer) bool {
-	return a.Kind() == b.Kind() && a.From() == b.From() && a.Nonce() == b.Nonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
+	return a.Kind() == b.Kind() && a.From() == b.From() && a.SignedNonce() == b.SignedNonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
 		!isLeg(a) && a.HoldSeconds() == b.HoldSeconds() && a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
 }
 
@@ -97,7 +97,7 @@ func (w *Wallet) followReplacements(pending []*Outcome) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, o := range pending {
-		for _, t := range w.open[o.Transfer.Nonce()] {
+		for _, t := range w.open[o.Transfer.SignedNonce()] {
 			if t.Fee() > o.Transfer.Fee() && samePayment(t, o.Transfer) {
 				*o = w.client.newOutcome(t)
 			}

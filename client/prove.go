@@ -74,7 +74,7 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 	}
 	used := map[uint64][]*Outcome{}
 	for _, o := range claimed {
-		if nonce := o.Transfer.Nonce(); nonce < account.Nonce {
+		if nonce := o.Transfer.SignedNonce(); nonce < account.Nonce {
 			used[nonce] = append(used[nonce], o)
 		} else if o.Transfer.ExpiredAt(account.Height + 1) {
 			o.reject(api.CodeExpired)
@@ -86,7 +86,7 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 			err = c.proveConfirmed(ctx, users)
 		}
 		for _, user := range users {
-			for _, o := range used[user.Transfer.Nonce()] {
+			for _, o := range used[user.Transfer.SignedNonce()] {
 				o.yieldTo(user)
 			}
 		}
@@ -123,10 +123,10 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 	skipped, err := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
 		for _, entry := range entries {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
-			if err != nil || t.From() != sender || t.Nonce() >= reached {
+			if err != nil || t.From() != sender || t.SignedNonce() >= reached {
 				continue
 			}
-			reached = t.Nonce()
+			reached = t.SignedNonce()
 			if nonces[reached] != nil {
 				blocks[entry.Height] = append(blocks[entry.Height], new(c.newOutcome(t)))
 				missing--

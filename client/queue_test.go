@@ -42,7 +42,7 @@ func noncesAt(g *clienttest.Gateway, from time.Time) (nonces []uint64) {
 	for _, post := range posts(g) {
 		for _, t := range carried(post) {
 			if !post.At.Before(from) {
-				nonces = append(nonces, t.Nonce())
+				nonces = append(nonces, t.SignedNonce())
 			}
 		}
 	}

@@ -86,7 +86,7 @@ func TestAPaymentWithNoReceiverIsRefused(t *testing.T) {
 		require.ErrorContains(r, err, "no receiver")
 		_, err = r.connect(r.honest).NewOrder(r.minute(), client.Draft{From: wallet.Key(), Payment: client.Payment{Amount: 5000}})
 		require.ErrorContains(r, err, "no receiver")
-		require.Zero(r, r.pays(wallet, five).Transfer.Nonce())
+		require.Zero(r, r.pays(wallet, five).Transfer.SignedNonce())
 	})
 }
 

@@ -104,12 +104,12 @@ func (w *Wallet) readMissing(ctx context.Context, behind *StoreBehindError) (mis
 	for _, users := range blocks {
 		for _, user := range slices.DeleteFunc(users, func(o *Outcome) bool { return !o.Paid() }) {
 			unread--
-			if user.Transfer.Kind() != ledger.Seize && !hasTransfer(stored[user.Transfer.Nonce()], user.Transfer) {
+			if user.Transfer.Kind() != ledger.Seize && !hasTransfer(stored[user.Transfer.SignedNonce()], user.Transfer) {
 				missing = append(missing, *user)
 			}
 		}
 	}
-	slices.SortFunc(missing, func(a, b Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
+	slices.SortFunc(missing, func(a, b Outcome) int { return cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce()) })
 	if unread > 0 {
 		return missing, fmt.Errorf("%d of the account's transfers could not be read: %w", unread, cmp.Or(unfinished, ErrOmission))
 	}
@@ -173,7 +173,7 @@ func (w *Wallet) checkWaitingOrders(ctx context.Context, behind *StoreBehindErro
 	w.mu.Unlock()
 	named, nonces, waiting := map[string]ledger.Transfer{}, map[uint64]bool{}, map[ledger.Key][]Payment{}
 	for _, r := range paid {
-		named[r.Ref], nonces[r.Transfer.Nonce()] = r.Transfer, true
+		named[r.Ref], nonces[r.Transfer.SignedNonce()] = r.Transfer, true
 	}
 	for _, p := range orders {
 		if t := named[p.Ref]; t == nil {
@@ -188,7 +188,7 @@ func (w *Wallet) checkWaitingOrders(ctx context.Context, behind *StoreBehindErro
 	missing, err := w.readWithinReach(ctx, behind)
 	for _, o := range missing {
 		for _, p := range waiting[o.Transfer.To()] {
-			if !nonces[o.Transfer.Nonce()] && p.wasSignedAs(o.Transfer) {
+			if !nonces[o.Transfer.SignedNonce()] && p.wasSignedAs(o.Transfer) {
 				return fmt.Errorf("the order %q still waits, and the missing transfer %s may have paid it; name the ref that this transfer paid, whether that or another", p.Ref, o.ID)
 			}
 		}
@@ -266,13 +266,13 @@ func (w *Wallet) checkNamed(behind *StoreBehindError, paid []Record) ([]ledger.T
 	orders, named := make([]Payment, len(paid)), map[uint64]bool{}
 	for i, r := range paid {
 		t := r.Transfer
-		if w.client.checkSigned(t) != nil || t.From() != w.Key() || t.Nonce() < behind.First || t.Nonce() >= behind.End {
+		if w.client.checkSigned(t) != nil || t.From() != w.Key() || t.SignedNonce() < behind.First || t.SignedNonce() >= behind.End {
 			return nil, fmt.Errorf("the transfer for %q is not one of the missing", r.Ref)
 		}
-		if named[t.Nonce()] {
+		if named[t.SignedNonce()] {
 			return nil, fmt.Errorf("the transfer for %q is named twice, and can have paid only one ref", r.Ref)
 		}
-		orders[i], named[t.Nonce()] = Payment{Ref: r.Ref, Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
+		orders[i], named[t.SignedNonce()] = Payment{Ref: r.Ref, Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
 		orders[i].HoldFor = time.Duration(t.HoldSeconds()) * time.Second
 	}
 	if err := checkPayments(orders); err != nil {

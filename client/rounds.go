@@ -166,7 +166,7 @@ func (w *Wallet) awaitRound(ctx context.Context, since time.Time, held []*Outcom
 		w.mu.Lock()
 		w.resumeTally()
 		end, account, leader := w.sendable(), w.account, w.leading
-		count := sort.Search(len(held), func(i int) bool { return held[i].Transfer.Nonce() >= end })
+		count := sort.Search(len(held), func(i int) bool { return held[i].Transfer.SignedNonce() >= end })
 		for _, o := range held[count:] {
 			if account.Proof != nil && o.Transfer.ExpiredAt(account.Height+1) {
 				o.reject(api.CodeExpired)
@@ -214,11 +214,11 @@ func (w *Wallet) passHead(ctx context.Context, since time.Time, held ledger.Tran
 	if err := w.checkStore(ctx); err != nil {
 		return err
 	}
-	nonce, head, err := w.nextHead(held.Nonce())
+	nonce, head, err := w.nextHead(held.SignedNonce())
 	if mustWaitToFill(err) && w.awaitTally(ctx, nonce) == nil && w.refresh(ctx, time.Now()) == nil {
 		return nil
 	}
-	if err != nil || nonce > held.Nonce() {
+	if err != nil || nonce > held.SignedNonce() {
 		return err
 	}
 	if head != nil {

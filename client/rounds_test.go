@@ -96,7 +96,7 @@ func (s *listStore) Find(ref string) (ledger.Transfer, error) {
 
 func (s *listStore) Since(nonce uint64) (transfers []ledger.Transfer, _ error) {
 	for _, record := range slices.Concat(s.saves...) {
-		if record.Transfer.Nonce() >= nonce {
+		if record.Transfer.SignedNonce() >= nonce {
 			transfers = append(transfers, record.Transfer)
 		}
 	}
@@ -214,7 +214,7 @@ func TestPaymentsAreConfirmedInTheOrderInWhichTheyWereGiven(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.Seal()
 		wallet, _ := r.left(ledger.Payment{Amount: 7, ValidUntil: 1}, ledger.Payment{Amount: 1, Nonce: 1})
-		require.EqualValues(r, 2, r.pays(wallet, five).Transfer.Nonce(), "it took the expired nonce")
+		require.EqualValues(r, 2, r.pays(wallet, five).Transfer.SignedNonce(), "it took the expired nonce")
 		require.EqualValues(r, 6, r.received())
 	})
 }

@@ -41,7 +41,7 @@ func TestASignerThatFailsCostsNoNonceOrRef(t *testing.T) {
 		_, err = wallet.Send(r.minute(), payment, client.Options{})
 		require.ErrorContains(r, err, "does not match")
 		signer.faulty = false
-		require.Zero(r, r.pays(wallet, payment).Transfer.Nonce())
+		require.Zero(r, r.pays(wallet, payment).Transfer.SignedNonce())
 
 		_, err = r.connect(r.honest).NewWallet(must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), nil).Send(r.minute(), payment, client.Options{})
 		require.ErrorContains(r, err, "ed25519")

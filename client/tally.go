@@ -167,7 +167,7 @@ func (w *Wallet) seizedAmong(ctx context.Context, first, end uint64, isMissing f
 		}
 		for _, o := range users {
 			if o.Paid() {
-				seized = append(seized, o.Transfer.Nonce())
+				seized = append(seized, o.Transfer.SignedNonce())
 			}
 		}
 	}
@@ -250,7 +250,7 @@ func (w *Wallet) storedSince(first uint64) (map[uint64][]ledger.Transfer, error)
 	stored := map[uint64][]ledger.Transfer{}
 	for _, t := range transfers {
 		if t.From() == w.Key() {
-			stored[t.Nonce()] = append(stored[t.Nonce()], t)
+			stored[t.SignedNonce()] = append(stored[t.SignedNonce()], t)
 		}
 	}
 	return stored, err
@@ -275,7 +275,7 @@ func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Tr
 	}
 	err := w.client.confirmByReceipts(ctx, newest)
 	for _, o := range pendingOf(newest) {
-		transfers := stored[o.Transfer.Nonce()]
+		transfers := stored[o.Transfer.SignedNonce()]
 		_, earlier := w.client.newOutcomes(transfers[:len(transfers)-1])
 		others = append(others, earlier...)
 	}
@@ -284,7 +284,7 @@ func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Tr
 	}
 	outcomes := slices.Concat(newest, others)
 	if paid := paidNonces(outcomes); err == nil {
-		err = w.lookUp(ctx, slices.DeleteFunc(slices.Clone(outcomes), func(o *Outcome) bool { return paid[o.Transfer.Nonce()] }))
+		err = w.lookUp(ctx, slices.DeleteFunc(slices.Clone(outcomes), func(o *Outcome) bool { return paid[o.Transfer.SignedNonce()] }))
 	}
 	inHole = holeAt(err, Cursor{}) != nil
 	used := paidNonces(outcomes)
@@ -292,7 +292,7 @@ func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Tr
 	if store, ok := w.store.(interface{ looseCheckpoint() uint64 }); ok && inHole {
 		end := store.looseCheckpoint()
 		for _, o := range pendingOf(outcomes) {
-			if nonce := o.Transfer.Nonce(); end > nonce {
+			if nonce := o.Transfer.SignedNonce(); end > nonce {
 				used[nonce] = true
 			}
 		}
@@ -308,7 +308,7 @@ func paidNonces(outcomes []*Outcome) map[uint64]bool {
 	paid := map[uint64]bool{}
 	for _, o := range outcomes {
 		if o.Paid() {
-			paid[o.Transfer.Nonce()] = true
+			paid[o.Transfer.SignedNonce()] = true
 		}
 	}
 	return paid
@@ -317,7 +317,7 @@ func paidNonces(outcomes []*Outcome) map[uint64]bool {
 // tallyOutcomes takes the outcomes of a call that no longer waits for them. The caller holds w.mu.
 func (w *Wallet) tallyOutcomes(outcomes []*Outcome) {
 	for _, o := range outcomes {
-		if nonce := o.Transfer.Nonce(); o.Paid() {
+		if nonce := o.Transfer.SignedNonce(); o.Paid() {
 			w.tally.accountFor(nonce)
 		} else {
 			w.tally.scanned = min(w.tally.scanned, nonce)

@@ -35,7 +35,7 @@ func numbered(rows int) (orders []client.Payment) {
 
 // setOldCheckpoint writes what 72e50e95 would after the last of so many records.
 func (d *device) setOldCheckpoint(records int, last ledger.Transfer) {
-	head := fmt.Sprintf("%020d %020d ", last.Nonce()+1, records)
+	head := fmt.Sprintf("%020d %020d ", last.SignedNonce()+1, records)
 	require.NoError(d, os.WriteFile(d.path+".checkpoint", fmt.Appendf(nil, "%s%x\n", head, sha256.Sum256(append([]byte(head), last...))), 0o600))
 }
 

@@ -95,7 +95,7 @@ func sendingOrder(a, b *Outcome) int {
 	if isLeg(a.Transfer) {
 		return 0
 	}
-	return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce())
+	return cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce())
 }
 
 // joinLegs gives each leg of an exchange what is proven of the other, since a block has both or neither. So no gateway

@@ -59,7 +59,7 @@ func TestAWalletSignsNoneOfAnOrderThatHasABadPayment(t *testing.T) {
 			_, err := wallet.Send(r.minute(), five, client.Options{Wait: wait})
 			require.Error(r, err)
 		}
-		require.Zero(r, r.pays(wallet, client.Payment{To: shop, Amount: 1, ValidUntil: 2}).Transfer.Nonce())
+		require.Zero(r, r.pays(wallet, client.Payment{To: shop, Amount: 1, ValidUntil: 2}).Transfer.SignedNonce())
 	})
 }
 
@@ -126,7 +126,7 @@ func TestAnEarlierProcessesTransferKeepsItsNonceAndGoesWithTheNextPayment(t *tes
 	onPaper(t, func(r *rig) {
 		wallet, _ := r.left(ledger.Payment{Amount: 7})
 		began := time.Now()
-		require.Equal(r, []uint64{1, 12}, []uint64{r.pays(wallet, five).Transfer.Nonce(), r.received()})
+		require.Equal(r, []uint64{1, 12}, []uint64{r.pays(wallet, five).Transfer.SignedNonce(), r.received()})
 		require.Less(r, time.Since(began), time.Second)
 	})
 }
@@ -150,7 +150,7 @@ func TestOnlyAProofOfExpiryFreesANonce(t *testing.T) {
 				r.Seal()
 			}
 			wallet, _ := r.left(ledger.Payment{Amount: 7, ValidUntil: 2})
-			require.Equal(r, want, r.pays(wallet, five).Transfer.Nonce())
+			require.Equal(r, want, r.pays(wallet, five).Transfer.SignedNonce())
 		})
 	}
 }
@@ -212,7 +212,7 @@ func TestAWalletSendsNothingThatTakesTheNonceOfAFailedSaveWithNoRef(t *testing.T
 	onPaper(t, func(r *rig) {
 		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), &shakyStore{Store: r.store(), keeps: true})
 		r.refuses(wallet, client.ErrMayBeStored.Error(), order("", 10))
-		require.EqualValues(r, 1, r.pays(wallet, five).Transfer.Nonce())
+		require.EqualValues(r, 1, r.pays(wallet, five).Transfer.SignedNonce())
 	})
 }
 
@@ -316,7 +316,7 @@ func TestCancelSaysWhatBecameOfTheTransfer(t *testing.T) {
 
 		unsent := r.sign(0, ledger.Payment{To: shop, Amount: 5, Nonce: 1})
 		require.Equal(r, client.Rejected, must(wallet.Cancel(r.minute(), unsent)).Status)
-		require.EqualValues(r, 2, r.pays(wallet, five).Transfer.Nonce())
+		require.EqualValues(r, 2, r.pays(wallet, five).Transfer.SignedNonce())
 	})
 }
 
@@ -459,7 +459,7 @@ func TestSmallPaymentsToAccountsThatAPayoutOpensHoldUpNoOther(t *testing.T) {
 		var nonces []uint64
 		for i, o := range must(r.wallet(r.honest).SendAll(r.minute(), payments, client.Options{})) {
 			require.Equal(r, []any{true, payments[i].Amount}, []any{o.Paid(), o.Transfer.Amount()})
-			nonces = append(nonces, o.Transfer.Nonce())
+			nonces = append(nonces, o.Transfer.SignedNonce())
 		}
 		require.Equal(r, []uint64{0, 4, 1, 2, 3}, nonces)
 	})

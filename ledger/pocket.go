@@ -264,7 +264,7 @@ func (t Transfer) HoldSeconds() uint32 {
 // checkPocket checks all that the bytes show of a transfer of a pocket's kind, once its size is known to be right.
 func (t Transfer) checkPocket() error {
 	if t.Kind() == Return {
-		if !isPocket(t[fromAt:]) || !slices.Equal(t, NewReturn(t.From(), t.To(), Account{Balance: t.Amount(), Nonce: t.Nonce()})) {
+		if !isPocket(t[fromAt:]) || !slices.Equal(t, NewReturn(t.From(), t.To(), Account{Balance: t.Amount(), Nonce: t.SignedNonce()})) {
 			return errors.New("a return is from a pocket, has no fee, expiry, memo or tag, and has zeros for a signature")
 		}
 		return nil

@@ -136,8 +136,9 @@ func TestTheLongestTransferIsAHold(t *testing.T) {
 	hold, err := home.Sign(chainID, payment)
 	require.NoError(t, err)
 	require.Equal(t, []int{692, 3}, []int{len(hold), hold.Weight()})
+	require.Equal(t, payment, hold.Payment())
 
-	payment.Tag, payment.Ref, payment.DeadlineMillis = nil, ledger.NewUnnamedRef(), 1
+	payment.Tag, payment.Ref, payment.DeadlineMillis = []byte{}, ledger.NewUnnamedRef(), 1
 	order, err := payment.Order(chainID, home.Address(), home.Policy)
 	require.NoError(t, err)
 	hold = order.Preview()

@@ -142,7 +142,7 @@ func (p *Proven) ProvesIn(currencies Currencies) []string {
 	}[t.Kind()]
 	claims := []string{
 		fmt.Sprintf(deed, t.From().Address(), currencies.Format(t.Currency(), t.Amount()), t.To().Address()) +
-			fmt.Sprintf(", with fee %s and nonce %d, in transfer %s.", currencies.Format(t.Currency(), t.Fee()), t.Nonce(), p.ID),
+			fmt.Sprintf(", with fee %s and nonce %d, in transfer %s.", currencies.Format(t.Currency(), t.Fee()), t.SignedNonce(), p.ID),
 		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Generation),
 	}
 	if p.Depth > 0 {

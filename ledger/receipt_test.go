@@ -156,7 +156,7 @@ func TestAReceiptThatHangsTogetherButLiesFails(t *testing.T) {
 func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	_, r := finalReceipt()
 	r.Switches = nil
-	r.Transfer = make(ledger.Transfer, ledger.WeightBytes)
+	r.Transfer = refPayment(func(p *ledger.Payment) { p.Memo, p.DeadlineMillis = make([]byte, ledger.MaxMemoBytes), 1 })
 	r.Path = make([]ledger.Hash, 19) // the largest block
 	r.Certificate.Signers = ledger.NewBitmap(200)
 	r.Settlement.HistoryPath = make([]ledger.Hash, 30) // 68 years of blocks
@@ -168,8 +168,11 @@ func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	r.Transfer = make(ledger.Transfer, len(paymentOf(t, ownerOf(ledger.MaxNeeded, ledger.MaxPolicyKeys), ledger.MaxMemoBytes)))
 	require.LessOrEqual(t, len(r.Bytes()), 5344, "with the longest policy")
 
+	r.Transfer = make(ledger.Transfer, ledger.MaxOtherBytes+ledger.TagBytes)
+	require.LessOrEqual(t, len(r.Bytes()), 5511, "of the longest hold with a tag")
+
 	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
-	require.LessOrEqual(t, len(r.Bytes()), 5511, "of the longest hold")
+	require.LessOrEqual(t, len(r.Bytes()), 5535, "of the longest hold with a ref and a deadline")
 }
 
 func FuzzReceipt(f *testing.F) {

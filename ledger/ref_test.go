@@ -34,10 +34,14 @@ func refTransfers() []ledger.Transfer {
 	return append(market.Exchange(market.Leg(dollarPurse, 10_000, noted, dated), market.Leg(pesoPurse, 170_500, dated)),
 		refPayment(func(*ledger.Payment) {}),
 		refPayment(func(p *ledger.Payment) { p.Ref, p.Since = ledger.Ref{0x7f, 15: 1}, 0 }),
-		refPayment(func(p *ledger.Payment) { p.Memo, p.ValidUntil, p.DeadlineMillis = bytes.Repeat([]byte("m"), 64), 104, aDeadline }),
+		refPayment(func(p *ledger.Payment) {
+			p.Memo, p.ValidUntil, p.DeadlineMillis = bytes.Repeat([]byte("m"), 64), 104, aDeadline
+		}),
 		refPayment(func(p *ledger.Payment) { p.To, p.Amount, p.Memo = payer, 0, []byte("cancelled") }),
 		refPayment(func(p *ledger.Payment) { p.Ref, p.Since, p.DeadlineMillis = ledger.Ref{}, 0, ledger.MaxDeadlineMillis }),
-		refPayment(func(p *ledger.Payment) { p.Ref, p.Since, p.Tag, p.DeadlineMillis = ledger.Ref{}, 0, []byte("12345678"), 1 }),
+		refPayment(func(p *ledger.Payment) {
+			p.Ref, p.Since, p.Tag, p.DeadlineMillis = ledger.Ref{}, 0, []byte("12345678"), 1
+		}),
 		market.Hold(dollarPurse, 10_001, 60, claimed), market.Hold(pesoPurse, 170_520, 60, claimed, dated), market.Take(pesoPurse, 500, noted, dated))
 }
 

@@ -45,7 +45,7 @@ type Result struct {
 	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement."`
 	TimeMs     uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	Winner string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
+	Winner     string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
 	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
@@ -74,7 +74,7 @@ type Transfer struct {
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
 	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement."`
 	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	Winner string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
+	Winner      string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
 	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit,hold,take,return,exchange" doc:"Each moves its amount. A freeze, unfreeze or admit applies to the receiver."`
 	Currency    uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
 	From        string `json:"from" doc:"The sender's address, in hex."`
@@ -85,12 +85,12 @@ type Transfer struct {
 	Fee         uint64 `json:"fee,string" doc:"What the sender pays besides the amount."`
 	Nonce       uint64 `json:"nonce" doc:"Its place among its sender's transfers, which count from 0 with no gaps. With a ref, it is only the sender's nonce after the block since."`
 	ValidUntil  uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
-	DeadlineMs uint64 `json:"deadline_ms,omitempty" doc:"The latest time of a block that may include it, in Unix milliseconds."`
+	DeadlineMs  uint64 `json:"deadline_ms,omitempty" doc:"The latest time of a block that may include it, in Unix milliseconds."`
 	Memo        string `json:"memo" doc:"In hex."`
 	Tag         string `json:"tag,omitempty" doc:"In hex: the 8 random bytes that tell this payment from an equal one, if it has them."`
-	Ref string `json:"ref,omitempty" doc:"In hex: the 16 bytes that the ledger pays at most once for this sender, if it has them."`
-	Since uint64 `json:"since,omitempty" doc:"With a ref: the height up to which the sender has proven it unused."`
-	Close bool `json:"close,omitempty" doc:"It pays nothing and only uses its ref up, so this is no deposit."`
+	Ref         string `json:"ref,omitempty" doc:"In hex: the 16 bytes that the ledger pays at most once for this sender, if it has them."`
+	Since       uint64 `json:"since,omitempty" doc:"With a ref: the height up to which the sender has proven it unused."`
+	Close       bool   `json:"close,omitempty" doc:"It pays nothing and only uses its ref up, so this is no deposit."`
 	Pocket      string `json:"pocket,omitempty" doc:"In a hold, take or exchange: the pocket's terms, in hex."`
 	HoldSeconds uint32 `json:"hold_seconds,omitempty" doc:"How long a hold keeps its pocket open."`
 	Refund      bool   `json:"refund,omitempty" doc:"A pocket pays its own home, so this is no deposit."`
@@ -122,7 +122,7 @@ type Account struct {
 	Nonce    uint64 `json:"nonce" doc:"The next to confirm."`
 	Currency uint8  `json:"currency" doc:"The number of the balance's currency. From rule version 2 the address fixes it."`
 	Frozen   bool   `json:"frozen" doc:"Its owner cannot send, and its currency's seizer can. It can still be paid."`
-	Fenced bool `json:"fenced,omitempty" doc:"It has made a transfer with a ref, so its owner can send none with a tag."`
+	Fenced   bool   `json:"fenced,omitempty" doc:"It has made a transfer with a ref, so its owner can send none with a tag."`
 	Deadline uint64 `json:"deadline,omitempty" doc:"Of a pocket: the last height at which its takers can send."`
 	Height   uint64 `json:"height" doc:"The block after which this was so."`
 	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`

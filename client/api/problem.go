@@ -12,9 +12,9 @@ const (
 	CodeTooLarge     = "too_large"
 	CodeExpired      = "expired"
 	CodeNonceUsed    = "nonce_used"
-	CodeRefUsed = "ref_used" // another transfer of the sender's has paid or closed the ref
-	CodeLapsed = "lapsed" // the claim is older than the window; sign a newer one
-	CodeFenced = "fenced" // the sender uses refs, and the transfer has a tag
+	CodeRefUsed      = "ref_used" // another transfer of the sender's has paid or closed the ref
+	CodeLapsed       = "lapsed"   // the claim is older than the window; sign a newer one
+	CodeFenced       = "fenced"   // the sender uses refs, and the transfer has a tag
 	CodeNotFound     = "not_found"
 
 	CodeFeeTooLow         = "fee_too_low"

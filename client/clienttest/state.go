@@ -13,7 +13,7 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 	sender, currency, seizes := s.get(t.From()), n.tip.Settings.Currencies().Of(t.Currency()), t.Kind() == ledger.Seize
 	ofPocket := n.pocketObstacle(s, t, currency)
 	switch {
-	case t.Nonce() < sender.Nonce:
+	case t.SignedNonce() < sender.Nonce:
 		return api.CodeNonceUsed
 	case t.ExpiredAt(n.tip.Height + 1):
 		return api.CodeExpired
@@ -31,7 +31,7 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 		return api.CodeInsufficientFunds
 	case sender.Balance-t.Cost() < currency.Reserve && !t.From().IsPocket() || s.find(t.To()) < 0 && t.Kind() != ledger.Hold && t.Amount() < max(currency.Reserve, 1):
 		return api.CodeBelowReserve
-	case t.Nonce() > sender.Nonce:
+	case t.SignedNonce() > sender.Nonce:
 		return api.CodeNonceTooFar
 	}
 	return ""

@@ -126,7 +126,7 @@ func (s *store) Save(records []client.Record) error {
 	signedAt := time.Now()
 	nonces, refs, transfers := make([]uint64, len(records)), make([]string, len(records)), make([][]byte, len(records))
 	for i, r := range records {
-		nonces[i], refs[i], transfers[i] = r.Transfer.Nonce(), r.Ref, r.Transfer
+		nonces[i], refs[i], transfers[i] = r.Transfer.SignedNonce(), r.Ref, r.Transfer
 	}
 	if err := s.write(len(records), 0, "SELECT quillway_save($1, $2, $3, $4, $5, $6, $7, $8)", nonces, asBytes(refs), transfers); err != nil {
 		return err

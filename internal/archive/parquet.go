@@ -84,7 +84,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 	for i, t := range b.Transfers {
 		w.rows = append(w.rows, row{
 			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
-			Kind: t.Kind().String(), Currency: uint64(t.Currency()), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
+			Kind: t.Kind().String(), Currency: uint64(t.Currency()), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.SignedNonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
 			Refund: t.IsRefund(), HoldSeconds: t.HoldSeconds(),
 		})
 		if len(w.rows) == cachedRows || i == len(b.Transfers)-1 {

@@ -129,7 +129,7 @@ func (p *payer) openAfter(account client.Account) ([]ledger.Transfer, error) {
 	signed, err := p.store.Since(account.Nonce)
 	seen := map[string]bool{}
 	return slices.DeleteFunc(signed, func(t ledger.Transfer) bool {
-		payment := fmt.Sprint(t.Nonce(), t.Tag()) // the same at any fee
+		payment := fmt.Sprint(t.SignedNonce(), t.Tag()) // the same at any fee
 		isLeftOut := seen[payment] || t.To() == t.From() || t.ExpiredAt(account.Height+1)
 		seen[payment] = seen[payment] || !isLeftOut
 		return isLeftOut

@@ -31,13 +31,15 @@ func (p *payer) refuseOpen(ctx context.Context, read payoutFile, isDryRun bool) 
 		return err
 	}
 	open, err := p.openAfter(account)
-	dropped := read.Dropped(read.File, func(t ledger.Transfer) bool { return t.Nonce() >= account.Nonce && !t.ExpiredAt(account.Height+1) })
+	dropped := read.Dropped(read.File, func(t ledger.Transfer) bool {
+		return t.SignedNonce() >= account.Nonce && !t.ExpiredAt(account.Height+1)
+	})
 	if err != nil || len(dropped) == 0 {
 		return err
 	}
 	first := dropped[max(0, slices.IndexFunc(dropped, func(d payout.Dropped) bool { return d.Line != 0 }))]
 	stop := fmt.Sprintf("`quillway cancel %s --from %s`", first.ID(p.client.Genesis().ChainID()), p.asFrom())
-	if slices.ContainsFunc(open, func(t ledger.Transfer) bool { return t.Nonce() < first.Nonce() }) {
+	if slices.ContainsFunc(open, func(t ledger.Transfer) bool { return t.SignedNonce() < first.SignedNonce() }) {
 		stop = fmt.Sprintf("`quillway cancel --all --from %s`, since others are pending before it. That stops all %d", p.asFrom(), len(open))
 	}
 	return atLine(first.Line, fmt.Errorf("an earlier run signed %s to %s, which is no row of this file, but is still pending and would be paid with the rest. Nothing was sent. "+

@@ -107,7 +107,7 @@ func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencie
 			text += "\n\nAnd, both or neither:"
 		}
 		currency := known.shown(t.Currency())
-		text += fmt.Sprintf("%s\n  nonce   %d", describeTransfer(t, currency, true), t.Nonce())
+		text += fmt.Sprintf("%s\n  nonce   %d", describeTransfer(t, currency, true), t.SignedNonce())
 		legs, unnamed = append(legs, reportTransfer(t, currency)), unnamed || currency.Code == ""
 	}
 	expiry := "never"
@@ -290,12 +290,12 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 				if len(outcomes) > 1 {
 					return exitError{errors.New("the least fee has changed; run this again until it is rejected, and then write a new exchange"), exitUndecided}
 				}
-				return exitError{fmt.Errorf("its fee does not fit the least now in force; replace it with a new order that has --nonce %d, so that only one can be paid", t.Nonce()), exitUndecided}
+				return exitError{fmt.Errorf("its fee does not fit the least now in force; replace it with a new order that has --nonce %d, so that only one can be paid", t.SignedNonce()), exitUndecided}
 			}
 			// A replacement is a new order with a tag of its own, so no proof shows that it is for the same debt.
 			if o := outcomes[0]; o.Status == client.Rejected && o.Reason == api.CodeNonceUsed {
 				return exitError{fmt.Errorf("another transfer has used nonce %d, so this order can never be confirmed. If that one replaced it, its receiver has been paid; "+
-					"read `quillway statement %s` before you write a new order", t.Nonce(), t.From().Address()), exitRejected}
+					"read `quillway statement %s` before you write a new order", t.SignedNonce(), t.From().Address()), exitRejected}
 			}
 			return verdict(wait, outcomes...)
 		}),

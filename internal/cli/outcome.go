@@ -61,7 +61,7 @@ type transferReport struct {
 func reportTransfer(t ledger.Transfer, currency currencyReport) transferReport {
 	return transferReport{
 		t.Kind(), t.From().Address(), t.To().Address(), t.Amount(), t.Fee(), currency,
-		t.Nonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t.Tag()), t.Pocket(), t.HoldSeconds(), t.IsRefund(),
+		t.SignedNonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t.Tag()), t.Pocket(), t.HoldSeconds(), t.IsRefund(),
 	}
 }
 

@@ -190,7 +190,7 @@ func describeMissing(missing []client.Outcome, refs []string, unread string, cur
 	fmt.Fprintln(table, "nonce\ttime\tamount\tto\tmemo\tid\tref")
 	for i, o := range missing {
 		t := o.Transfer
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", t.Nonce(), formatTime(o.Time), currency.format(t.Amount()), t.To().Address(), harmlessMemo(t.Memo()), o.ID, refs[i])
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", t.SignedNonce(), formatTime(o.Time), currency.format(t.Amount()), t.To().Address(), harmlessMemo(t.Memo()), o.ID, refs[i])
 	}
 	_ = table.Flush() // a builder takes everything
 	if unread != "" {

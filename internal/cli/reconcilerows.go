@@ -40,7 +40,7 @@ func (f *reconcileFlags) nameRows(p *payer, missing []client.Outcome, refs []str
 func (p *payer) paidOnChain(ctx context.Context) func(ledger.Transfer) (bool, error) {
 	readAccount := sync.OnceValues(func() (client.Account, error) { return p.client.Account(ctx, p.Key()) })
 	return func(t ledger.Transfer) (bool, error) {
-		if account, err := readAccount(); err != nil || t.Nonce() >= account.Nonce {
+		if account, err := readAccount(); err != nil || t.SignedNonce() >= account.Nonce {
 			return false, err
 		}
 		outcome, err := p.client.Check(ctx, t)
@@ -70,14 +70,14 @@ func openRows(read payoutFile, nonces string, missing []client.Outcome, refs []s
 	}
 	isMissing, isNamed := map[uint64]bool{}, map[string]bool{}
 	for i, o := range missing {
-		isMissing[o.Transfer.Nonce()], isNamed[refs[i]] = true, true
+		isMissing[o.Transfer.SignedNonce()], isNamed[refs[i]] = true, true
 	}
 	spare, unasked := map[rowTerms]int{}, map[rowTerms][]payout.Row{}
 	for _, row := range read.Rows {
 		switch signed, key := read.Signed[row.Ref], termsOfRow(row); {
 		case isNamed[row.Ref]:
 			open = append(open, row)
-		case signed == nil || isMissing[signed.Nonce()]:
+		case signed == nil || isMissing[signed.SignedNonce()]:
 			open, spare[key] = append(open, row), spare[key]+1
 		default:
 			unasked[key] = append(unasked[key], row)
@@ -85,7 +85,7 @@ func openRows(read payoutFile, nonces string, missing []client.Outcome, refs []s
 	}
 	for i, o := range missing {
 		t, key := o.Transfer, termsOfTransfer(o.Transfer)
-		if refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()) {
+		if refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.SignedNonce()) {
 			continue
 		}
 		for ; spare[key] == 0 && len(unasked[key]) > 0; unasked[key] = unasked[key][1:] {
@@ -169,20 +169,20 @@ func matchRows(rows []payout.Row, nonces string, missing []client.Outcome, refs 
 	isAny := false
 	for i, o := range missing {
 		t := o.Transfer
-		isAny = isAny || isPayouts(t.Nonce())
+		isAny = isAny || isPayouts(t.SignedNonce())
 		line, key := lineOf[t.To()], termsOfTransfer(t)
 		switch equal := unmatched[key]; {
-		case refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.Nonce()):
+		case refs[i] != "" || t.Kind() != ledger.Pay || !isPayouts(t.SignedNonce()):
 		case t.To() == t.From() && len(equal) == 0: // the wallet's own, to use up a nonce
 		case line == 0:
 			return fmt.Errorf("nonce %d paid %s, and no row of this payout is left for that receiver. The file may be an old copy, or its --ref another payout's. "+
-				"If that payment is not this payout's, give --nonces that leave it out", t.Nonce(), t.To().Address())
+				"If that payment is not this payout's, give --nonces that leave it out", t.SignedNonce(), t.To().Address())
 		case nonces == "":
 			return fmt.Errorf("line %d: its receiver was paid at nonce %d, on %s, but that may have been another payout, such as last month's. Find this payout's payments "+
-				"in the list by their times, and give --nonces FIRST-LAST, or --nonces none", line, t.Nonce(), formatTime(o.Time))
+				"in the list by their times, and give --nonces FIRST-LAST, or --nonces none", line, t.SignedNonce(), formatTime(o.Time))
 		case len(equal) == 0:
 			return fmt.Errorf("line %d: its receiver was paid at nonce %d, with the memo %q, and no row is left with just that amount and memo. If a row has changed, "+
-				"put it back as it was paid. If that payment is not this payout's, leave it out of --nonces", line, t.Nonce(), t.Memo())
+				"put it back as it was paid. If that payment is not this payout's, leave it out of --nonces", line, t.SignedNonce(), t.Memo())
 		default:
 			refs[i], unmatched[key] = equal[0], equal[1:]
 		}

@@ -33,7 +33,7 @@ func track(order orderFile) trackedOrder {
 		terms += fmt.Sprintf("%d %s %d %x;", t.Kind(), to, t.Amount(), t.Memo())
 	}
 	ring, err := keyring.Default()
-	note := keyring.OrderNote{ID: order.ID(), Terms: terms, Nonce: legs[0].Nonce(), At: time.Now()}
+	note := keyring.OrderNote{ID: order.ID(), Terms: terms, Nonce: legs[0].SignedNonce(), At: time.Now()}
 	return trackedOrder{note, ring.Account(order.ChainID(), legs[0].From()), err, len(legs) > 1}
 }
 

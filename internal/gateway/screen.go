@@ -15,8 +15,8 @@ func (g *Gateway) screen(raw *front.Request, body []byte) (order uint64, refused
 	if err != nil {
 		return 0, false
 	}
-	if account, _ := g.chain.Account(first.From()); first.Nonce() > account.Nonce {
-		order = min(first.Nonce()-account.Nonce, pool.MaxNonceAhead)
+	if account, _ := g.chain.Account(first.From()); first.SignedNonce() > account.Nonce {
+		order = min(first.SignedNonce()-account.Nonce, pool.MaxNonceAhead)
 	}
 	outbox := g.node.Outbox()
 	return order, g.front.Hopeless(raw.Client, front.Submissions, order) || outbox.Shedding() && outbox.Refuses(first, pool.Client(raw.Client))

@@ -104,7 +104,7 @@ func (req *request) resolveInMemory(l *lookup) bool {
 		return false
 	}
 	account, height := req.chain.Account(l.transfer.From())
-	if account.Nonce <= l.transfer.Nonce() {
+	if account.Nonce <= l.transfer.SignedNonce() {
 		l.absent = height
 		return !l.transfer.ExpiredAt(height+1) && !req.isSuspect()
 	}
@@ -188,7 +188,7 @@ func (req *request) stillOpen(parsed []*lookup) []*lookup {
 	}
 	height := req.chain.Senders(transfers, senders)
 	for i, l := range open {
-		if senders[i].Nonce <= l.transfer.Nonce() && !l.transfer.ExpiredAt(height+1) {
+		if senders[i].Nonce <= l.transfer.SignedNonce() && !l.transfer.ExpiredAt(height+1) {
 			l.absent = height
 		} else if req.advance(l); !l.open() {
 			req.checkDecided(l)

@@ -173,13 +173,13 @@ func (s *spread) send(p *payout) {
 		s.checked += len(fresh)
 		for i, err := range o.add(fresh, from) {
 			if err == nil {
-				p.awaited = fresh[i].Nonce() + 1
+				p.awaited = fresh[i].SignedNonce() + 1
 			}
 		}
 	}
 	for _, t := range slices.Backward(transfers) {
 		if o.pending.find(t) != nil {
-			p.awaited = max(p.awaited, t.Nonce()+1)
+			p.awaited = max(p.awaited, t.SignedNonce()+1)
 			break
 		}
 	}

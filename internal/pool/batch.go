@@ -65,7 +65,7 @@ func prepare(chain Ledger, transfers []ledger.Transfer) []arrival {
 	arrivals := make([]arrival, len(transfers))
 	for i, r := range readSenders(chain, transfers) {
 		arrivals[i] = arrival{entry: newEntry(transfers[i]), reading: r}
-		if transfers[i].Nonce() == r.Nonce {
+		if transfers[i].SignedNonce() == r.Nonce {
 			arrivals[i].sender = &sender{key: transfers[i].From()}
 		}
 	}
@@ -118,7 +118,7 @@ func (set *pendingSet) warm(transfers []ledger.Transfer) {
 		if senders[i] == nil {
 			continue
 		}
-		if replacements := senders[i].at(t.Nonce()); len(replacements) > 0 {
+		if replacements := senders[i].at(t.SignedNonce()); len(replacements) > 0 {
 			held = append(held, replacements[0])
 		}
 	}

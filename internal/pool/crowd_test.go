@@ -89,7 +89,7 @@ func TestNothingIsLostOrLeftWaitingWhenWalletsAndBlocksRace(t *testing.T) {
 	for _, transfers := range accepted {
 		for _, transfer := range transfers {
 			account, height := l.Account(transfer.From())
-			if transfer.Nonce() < account.Nonce || transfer.ExpiredAt(height+1) {
+			if transfer.SignedNonce() < account.Nonce || transfer.ExpiredAt(height+1) {
 				require.Nil(t, outbox.pending.find(transfer), "it is decided")
 			} else if outbox.pending.find(transfer) == nil {
 				missing[string(transfer)] = true

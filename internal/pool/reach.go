@@ -136,19 +136,19 @@ func (o *Outbox) reachOf(h *holder) uint64 {
 // Only the first of some consecutive nonces is judged. A client hears that the end of a batch was refused only when the beginning has
 // been confirmed, so each batch that was cut short would cost its sender a block.
 func (g *gate) outOfReach(t ledger.Transfer, accountNonce uint64, client Client) bool {
-	if t.Nonce() < accountNonce+leastReach || g.last != nil && t.Nonce() == g.last.Nonce()+1 && t.From() == g.last.From() {
+	if t.SignedNonce() < accountNonce+leastReach || g.last != nil && t.SignedNonce() == g.last.SignedNonce()+1 && t.From() == g.last.From() {
 		return false
 	}
-	h, ahead := g.holders[client.ID], t.Nonce()-accountNonce
+	h, ahead := g.holders[client.ID], t.SignedNonce()-accountNonce
 	if h == nil || h.reach == 0 || client == (Client{}) {
 		return false
 	}
 	now := g.pending.now()
 	if s := g.pending.senders.get(t.From()); s != nil {
-		if before := s.at(t.Nonce() - 1); len(before) > 0 && now.time-before[0].takenAt < betweenPieces {
+		if before := s.at(t.SignedNonce() - 1); len(before) > 0 && now.time-before[0].takenAt < betweenPieces {
 			return false
 		}
-		ahead = min(ahead, s.ahead(t.Nonce()))
+		ahead = min(ahead, s.ahead(t.SignedNonce()))
 	}
 	return ahead >= g.reachOf(h) && g.stale(now) == nil
 }

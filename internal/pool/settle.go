@@ -50,7 +50,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 			set.watches.stir(t)
 		}
 		if s := set.senders.get(t.From()); s != nil {
-			set.spend(s, t.Nonce()+1, t)
+			set.spend(s, t.SignedNonce()+1, t)
 			touch(s)
 		}
 		set.yield()
@@ -109,7 +109,7 @@ func (set *pendingSet) spend(s *sender, below uint64, confirmed ledger.Transfer)
 	}
 	for e := s.first(); e != nil && e.nonce < below; e = s.first() {
 		switch {
-		case confirmed == nil || e.nonce < confirmed.Nonce():
+		case confirmed == nil || e.nonce < confirmed.SignedNonce():
 			set.remove(e, fateNonceSpent)
 		case sameID(e.transfer(), confirmed):
 			set.remove(e, fateConfirmed)

@@ -73,7 +73,7 @@ func concurrentPayments(r *rig, me uint64) {
 	for i, o := range outcomes {
 		require.True(r, o.Paid(), o.Reason)
 		require.Equal(r, outcomes[i^1].ID, o.Receipt.ID)
-		last = max(last, o.Transfer.Nonce())
+		last = max(last, o.Transfer.SignedNonce())
 	}
 	r.holds(dev(me), r.opening()-20, last+1)
 }
@@ -130,7 +130,7 @@ func crashAfterSigning(r *rig, me uint64) {
 
 	wallet := r.honest.NewWallet(ledger.DevKey(me), store)
 	second := must(wallet.Send(r.ctx, client.Payment{To: r.stranger(), Amount: 5}, plainly))
-	require.EqualValues(r, 1, second.Transfer.Nonce())
+	require.EqualValues(r, 1, second.Transfer.SignedNonce())
 	require.Equal(r, stranded.ID, must(wallet.Send(r.ctx, payment, plainly)).Receipt.ID)
 	r.holds(r.stranger(), 10, 0)
 }

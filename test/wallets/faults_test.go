@@ -122,7 +122,7 @@ func TestEveryPaymentIsMadeAndCreditedOnceThroughKillsAndAReorg(t *testing.T) {
 	var total uint64
 	for nonce, o := range paid {
 		require.True(t, o.Paid(), o.Reason)
-		require.EqualValues(t, nonce, o.Transfer.Nonce())
+		require.EqualValues(t, nonce, o.Transfer.SignedNonce())
 		ids, total = append(ids, o.ID), total+o.Transfer.Amount()
 	}
 	require.Equal(t, ids, streamed)

@@ -76,7 +76,7 @@ func (s *lastingStore) Find(ref string) (ledger.Transfer, error) {
 
 func (s *lastingStore) Since(nonce uint64) (transfers []ledger.Transfer, _ error) {
 	for _, record := range s.records {
-		if record.Transfer.Nonce() >= nonce {
+		if record.Transfer.SignedNonce() >= nonce {
 			transfers = append(transfers, record.Transfer)
 		}
 	}
@@ -214,11 +214,11 @@ func (r *rig) everyQuestion() map[string]question {
 		},
 		"NewOrder": func(ctx context.Context, c *client.Client) (any, error) {
 			order, err := c.NewOrder(ctx, client.Draft{From: dev(0), Payment: client.Payment{To: dev(1), Amount: 1}})
-			return summed(err, func() any { return fmt.Sprint(order.Preview().Nonce(), order.Preview().Fee()) })
+			return summed(err, func() any { return fmt.Sprint(order.Preview().SignedNonce(), order.Preview().Fee()) })
 		},
 		"NewTrade": func(ctx context.Context, c *client.Client) (any, error) {
 			trade, err := c.NewTrade(ctx, legs[0], legs[1], 0)
-			return summed(err, func() any { return fmt.Sprint(trade.Preview()[0].Nonce(), trade.Preview()[0].Fee()) })
+			return summed(err, func() any { return fmt.Sprint(trade.Preview()[0].SignedNonce(), trade.Preview()[0].Fee()) })
 		},
 		"CheckTrade": func(ctx context.Context, c *client.Client) (any, error) {
 			return "sound", c.CheckTrade(ctx, trade, 100_000)

@@ -53,7 +53,7 @@ func (m *model) credit(key ledger.Key, amount uint64) {
 
 func (m *model) apply(t ledger.Transfer, height uint64) bool {
 	from := m.accounts[t.From()]
-	if t.Nonce() != from.Nonce || t.Fee() < m.settings.MinFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
+	if t.SignedNonce() != from.Nonce || t.Fee() < m.settings.MinFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
 		t.Amount() > from.Balance || t.Fee() > from.Balance-t.Amount() {
 		return false
 	}

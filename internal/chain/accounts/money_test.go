@@ -320,7 +320,7 @@ func FuzzOnlyOnePartySendsFromAnAccountAndNoMoneyIsMade(f *testing.F) {
 				}
 			}
 			for _, transfer := range waiting {
-				if b.Account(transfer.From()).Nonce == transfer.Nonce() {
+				if b.Account(transfer.From()).Nonce == transfer.SignedNonce() {
 					require.NoError(t, b.Apply(transfer), "somebody else spoiled a waiting transfer")
 				}
 			}

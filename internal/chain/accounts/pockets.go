@@ -22,10 +22,10 @@ func (r *Rules) CheckPocket(t ledger.Transfer, pocket Account, height uint64, is
 	open, kind := height <= pocket.Deadline, t.Kind()
 	switch {
 	case kind == ledger.Return:
-		if open || t.Amount() != pocket.Balance || t.Nonce() != pocket.Nonce || !isHome(t.From(), t.To()) {
+		if open || t.Amount() != pocket.Balance || t.SignedNonce() != pocket.Nonce || !isHome(t.From(), t.To()) {
 			return ErrNotDue
 		}
-	case pocket.Nonce >= ledger.MaxPocketUses || kind != ledger.Hold && t.Nonce() >= ledger.MaxPocketUses:
+	case pocket.Nonce >= ledger.MaxPocketUses || kind != ledger.Hold && t.SignedNonce() >= ledger.MaxPocketUses:
 		return ErrWornOut
 	case kind == ledger.Hold && !open && pocket.Balance > 0:
 		return ErrDue // or a cent would spoil a waiting return
@@ -41,7 +41,7 @@ func (r *Rules) CheckPocket(t ledger.Transfer, pocket Account, height uint64, is
 // their keys could give the pocket to a friendly producer, or burn it at once.
 func checkPocketTerms(t ledger.Transfer, currency *ledger.Currency) error {
 	switch kind := t.Kind(); {
-	case t.Nonce() >= ledger.LastPocketNonce:
+	case t.SignedNonce() >= ledger.LastPocketNonce:
 		return ErrWornOut
 	case kind != ledger.Return && t.Fee() < currency.MinFee:
 		return ErrFeeTooLow

@@ -214,7 +214,7 @@ func FuzzOnlyItsOwnPartySpoilsAPocketsTransferAndDueMoneyGoesHome(f *testing.F) 
 			}
 			for _, drawn := range waiting {
 				first, last, trial := drawn[0], drawn[len(drawn)-1], b.state.Draft(genesis, b.Settings())
-				if b.Account(first.From()).Nonce == first.Nonce() && b.Account(last.From()).Nonce == last.Nonce() {
+				if b.Account(first.From()).Nonce == first.SignedNonce() && b.Account(last.From()).Nonce == last.SignedNonce() {
 					_, err := trial.ApplyAll(slices.Concat(block, drawn))
 					require.NoError(t, err, "somebody else spoiled a waiting transfer")
 				}

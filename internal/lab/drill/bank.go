@@ -69,7 +69,7 @@ func (b *bank) pursue(transfers ...ledger.Transfer) []client.Outcome {
 func (b *bank) paid(transfers ...ledger.Transfer) []client.Outcome {
 	outcomes := b.pursue(transfers...)
 	for _, o := range outcomes {
-		b.Require(o.Paid(), "the transfer of kind %s with nonce %d is %s: %s", o.Transfer.Kind(), o.Transfer.Nonce(), o.Status, o.Reason)
+		b.Require(o.Paid(), "the transfer of kind %s with nonce %d is %s: %s", o.Transfer.Kind(), o.Transfer.SignedNonce(), o.Status, o.Reason)
 	}
 	return outcomes
 }

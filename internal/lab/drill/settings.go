@@ -152,6 +152,6 @@ func (r *Run) requirePaid(transfers ...ledger.Transfer) {
 	outcomes, err := r.newClient().Submit(ctx, transfers, client.Options{})
 	r.Must(errors.Join(err, r.ctx.Err()))
 	for _, o := range outcomes {
-		r.Require(o.Paid(), "the payment with nonce %d is %s: %s", o.Transfer.Nonce(), o.Status, o.Reason)
+		r.Require(o.Paid(), "the payment with nonce %d is %s: %s", o.Transfer.SignedNonce(), o.Status, o.Reason)
 	}
 }

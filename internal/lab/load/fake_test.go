@@ -47,10 +47,10 @@ func (n *fakeNetwork) submit(text string, wait bool) api.Result {
 	id := t.ID(n.genesis.ChainID())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for wait && t.Nonce() > n.nonces[t.From()] {
+	for wait && t.SignedNonce() > n.nonces[t.From()] {
 		n.changed.Wait()
 	}
-	if wait && t.Nonce() == n.nonces[t.From()] {
+	if wait && t.SignedNonce() == n.nonces[t.From()] {
 		n.height++
 		n.nonces[t.From()]++
 		n.heights[id] = n.height
@@ -59,7 +59,7 @@ func (n *fakeNetwork) submit(text string, wait bool) api.Result {
 	switch height := n.heights[id]; {
 	case height != 0:
 		return api.Result{ID: id.String(), Status: api.Confirmed, Height: height}
-	case t.Nonce() < n.nonces[t.From()]:
+	case t.SignedNonce() < n.nonces[t.From()]:
 		return api.Result{ID: id.String(), Status: api.Rejected}
 	}
 	return api.Result{ID: id.String(), Status: api.Pending}

@@ -99,7 +99,7 @@ func (s *store) Save(records []client.Record) error {
 func (*store) Find(string) (ledger.Transfer, error) { return nil, nil }
 
 func (s *store) Since(nonce uint64) ([]ledger.Transfer, error) {
-	return slices.DeleteFunc(slices.Clone(s.newest), func(t ledger.Transfer) bool { return t.Nonce() < nonce }), nil
+	return slices.DeleteFunc(slices.Clone(s.newest), func(t ledger.Transfer) bool { return t.SignedNonce() < nonce }), nil
 }
 
 // connect returns a client whose first gateway is via. With own it has its own connections.

@@ -182,7 +182,7 @@ func (p Past) refuseRepeat(unsigned []Row, absent []absentee, all []Row) error {
 			respelt.add(row.Ref, i)
 		}
 	}
-	slices.SortFunc(absent, func(a, b absentee) int { return cmp.Compare(b.Nonce(), a.Nonce()) })
+	slices.SortFunc(absent, func(a, b absentee) int { return cmp.Compare(b.SignedNonce(), a.SignedNonce()) })
 	for _, a := range absent {
 		if a.numbered || len(byWords) == 0 {
 			continue

@@ -53,7 +53,7 @@ func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []ab
 			absent = append(absent, absenteeOf(ref, signed))
 		}
 	}
-	slices.SortFunc(absent, func(a, b absentee) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
+	slices.SortFunc(absent, func(a, b absentee) int { return cmp.Compare(a.SignedNonce(), b.SignedNonce()) })
 	return absent
 }
 
