@@ -87,8 +87,6 @@ const (
 )
 
 // The tags of rule version 4. One that Additions.fields does not list is reserved, and settings with it are refused.
-//
-//nolint:unused // see above
 const (
 	tagEarlierChain settingTag = 8 + iota
 	tagRefWindow
