@@ -131,6 +131,9 @@ func (w *Wallet) sendable() uint64 {
 // deliver decides a call's transfers, which are in the order of their nonces, a round at a time.
 func (w *Wallet) deliver(ctx context.Context, since time.Time, all []*Outcome, progress func(decided, total int)) {
 	for rest := all; len(rest) > 0; {
+		if w.isHeldForWantOfProof(rest[len(rest)-1].Transfer) {
+			_ = w.tryRefresh(ctx, time.Now()) // with no proof, the first of them may still leave
+		}
 		count, err := w.awaitRound(ctx, since, rest)
 		if err != nil {
 			for _, o := range pendingOf(rest) {
@@ -151,6 +154,15 @@ func (w *Wallet) deliver(ctx context.Context, since time.Time, all []*Outcome, p
 	if len(pendingOf(all)) > 0 {
 		w.abandon()
 	}
+}
+
+// isHeldForWantOfProof reports whether a transfer may not leave, and the account has never been read. That is so in a call
+// whose payments were all signed before, which would then send one in each block.
+func (w *Wallet) isHeldForWantOfProof(t ledger.Transfer) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.resumeTally()
+	return w.account.Proof == nil && t.SignedNonce() >= w.sendable()
 }
 
 // decide sends transfers until each is decided, and tallies them.

@@ -261,3 +261,20 @@ func TestOverlappingOrdersShareRoundsAndKeepUpWhateverTheirDeadlines(t *testing.
 		})
 	}
 }
+
+func TestAPayoutThatIsRunAgainSendsItsRowsTogether(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Interval = 2 * time.Second
+		device, rows := r.device(), invoices(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
+		must(device.start(r.Gateway(losingPayments)).SendAll(r.minute(), rows, client.Options{}))
+
+		began := time.Now()
+		for _, o := range must(device.start(r.honest).SendAll(r.minute(), rows, client.Options{})) {
+			require.True(r, o.Paid(), o.Reason)
+		}
+		require.LessOrEqual(r, time.Since(began), 2*r.Interval)
+		for _, post := range posts(r.honest) {
+			require.Equal(r, len(rows), len(carried(post)))
+		}
+	})
+}

@@ -333,3 +333,23 @@ describe("a wallet", () => {
     assert.ok((await Promise.all(sending)).every(({ status }) => reached(status)));
   });
 });
+
+describe("a payout that is run again", () => {
+  it("sends its rows together, and not one in each block", slow, async () => {
+    const rows = Array.from({ length: 12 }, (_, i) => newOrder(`row ${i}`));
+    const stopping = new AbortController();
+    const endingAfterTheHead: typeof fetch = (url, init) => {
+      if (init?.method === "POST" && JSON.parse(String(init.body)).transfers.length > 1) stopping.abort();
+      return stopping.signal.aborted ? Promise.reject(new Error("stopped")) : fetch(url, init);
+    };
+    await running("again", 91, (w) => w.sendAll(rows, { signal: stopping.signal }), endingAfterTheHead);
+    const sizes: number[] = [];
+    const counting: typeof fetch = (url, init) => {
+      if (init?.method === "POST") sizes.push(JSON.parse(String(init.body)).transfers.length);
+      return fetch(url, init);
+    };
+    const outcomes = await running("again", 91, (w) => w.sendAll(rows), counting);
+    assert.ok(outcomes.every(({ status }) => reached(status)));
+    assert.equal(sizes[0], rows.length);
+  });
+});
