@@ -747,6 +747,6 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 <!-- titles of .; edit those files, and run make pages -->
 
-None.
+- [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 
 <!-- end -->

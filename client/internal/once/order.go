@@ -1,0 +1,287 @@
+package once
+
+import "slices"
+
+// ClaimLifeMillis is how far a claim may lag behind the account when it is signed. The shortest window of a full network
+// is three times as long, and a claim that lapses all the same costs only a signature.
+const ClaimLifeMillis = 20_000
+
+// A Naming says where a ref came from, and so what is known of its past.
+type Naming string
+
+const (
+	// Named is a text of the caller's, which any machine may have ordered at any time.
+	Named Naming = "named"
+	// Minted is a text from NewRef. No transfer before the checkpoint in that text can have it.
+	Minted Naming = "minted"
+	// Unnamed is random, and nobody can order it again.
+	Unnamed Naming = "unnamed"
+)
+
+// The memos of closes. Each but PaidEarlier is the reason of a rejection.
+const (
+	Cancelled = "cancelled"
+	Expired   = "expired"
+	NonceUsed = "nonce_used"
+	NoFunds   = "insufficient_funds"
+	Refused   = "refused"
+	// PaidEarlier is followed by the id of the transfer with which an earlier release paid the ref.
+	PaidEarlier = "paid"
+)
+
+// Reused is the reason of an order whose ref has paid other terms.
+const Reused = "ref_reused"
+
+// IsReason reports whether a close may be sent for this reason.
+func IsReason(text string) bool {
+	return slices.Contains([]string{Cancelled, Expired, NonceUsed, NoFunds, Refused}, text)
+}
+
+// An Expiry is the last height and the last date of a block that may have a transfer. Either is 0 for none.
+type Expiry struct {
+	Height     uint64 `json:"height"`
+	DateMillis uint64 `json:"date_ms"`
+}
+
+// EndsBy reports whether no block after a checkpoint may have the transfer.
+func (e Expiry) EndsBy(c Checkpoint) bool {
+	return e.Height != 0 && e.Height <= c.Height || e.DateMillis != 0 && e.DateMillis <= c.DateMillis
+}
+
+// A Fate is what has become of a transfer that an earlier release signed, if it is not confirmed.
+type Fate string
+
+const (
+	// Open may yet be confirmed, or has been ended by the fence. Nobody has been told that its ref is rejected.
+	Open Fate = "open"
+	// Displaced has lost its nonce to a transfer with no ref, so its ref may have been reported as rejected.
+	Displaced Fate = "displaced"
+	// Unknown has a nonce that is used, by a transfer that cannot be read.
+	Unknown Fate = "unknown"
+)
+
+// An Old is the transfer that an earlier release's store has for an order's ref.
+type Old struct {
+	ValidUntil uint64 `json:"valid_until"`
+	Fate       Fate   `json:"fate"`
+}
+
+// A Draft is all that varies between the transfers of one order.
+type Draft struct {
+	Since uint64 `json:"since"`
+	Nonce uint64 `json:"nonce"`
+	Fee   uint64 `json:"fee"`
+	// Close is the memo, if the transfer is a close and not the payment.
+	Close string `json:"close"`
+}
+
+// An Order is one payment, from when it is given to the wallet until it is decided.
+type Order struct {
+	Naming Naming `json:"naming"`
+	// Clear is a checkpoint up to which no transfer has the ref. Every claim is made from it.
+	Clear  Checkpoint `json:"clear"`
+	Old    *Old       `json:"old"`
+	Expiry Expiry     `json:"expiry"`
+	// CloseAtMillis is when to stop waiting for the payment, by the wallet's own clock, or 0 for never.
+	CloseAtMillis uint64 `json:"close_at_ms"`
+	Fee           uint64 `json:"fee"`
+	// GuessedAt is the height of the proof from which the wallet remembered the least fee, if the caller gave no fee.
+	// Had the wallet asked first it would have paid the fee in force, so it may still do that once.
+	GuessedAt uint64 `json:"guessed_at"`
+	// Closing is the memo of the close to send in place of the payment.
+	Closing string `json:"closing"`
+	// Signed is the last transfer that was signed.
+	Signed *Draft `json:"signed"`
+
+	isDoubted bool // a gateway says that Signed can never be confirmed, and nobody has looked yet
+	isStale   bool // it said so, and Signed should make way for a newer claim
+	end       *Step
+}
+
+// A View is what the wallet knows when it asks for an order's next step.
+type View struct {
+	NowMillis uint64     `json:"now_ms"`
+	Account   Checkpoint `json:"account"` // the newest that is proven
+	// Earlier is as for Extend.
+	Earlier bool `json:"earlier"`
+	// LeastFee is that of this order's payment, and CloseFee that of a close.
+	LeastFee uint64  `json:"least_fee"`
+	CloseFee uint64  `json:"close_fee"`
+	FeeLimit *uint64 `json:"fee_limit"`
+	// PricesProven says that those fees are from a recent proof.
+	PricesProven bool `json:"prices_proven"`
+	// NonceTaken says that another order has a transfer out for the account's exact nonce.
+	NonceTaken bool `json:"nonce_taken"`
+	// Followed says that the wallet has just tried to take a Follow step. It is not asked for another.
+	Followed bool `json:"followed"`
+}
+
+// An Action is what to do next for an order.
+type Action string
+
+const (
+	// Sign signs the step's draft, and sends it.
+	Sign Action = "sign"
+	// Send sends the last transfer again.
+	Send Action = "send"
+	// Follow proves the account, reads what it has sent since Order.Clear, and calls Used or Cleared.
+	Follow Action = "follow"
+	// Wait sends nothing for now.
+	Wait Action = "wait"
+	// Paid and Rejected end the order.
+	Paid     Action = "paid"
+	Rejected Action = "rejected"
+)
+
+// Why an order waits.
+const (
+	ForNonce = "nonce" // one transfer at a time may have the account's exact nonce
+	ForFee   = "fee"   // a close would cost more than the limit
+	ForOld   = "old"   // an earlier release's transfer may have paid it
+)
+
+// A Step is an action, with the draft of a Sign or a Send, or the reason of a Wait or a rejection.
+type Step struct {
+	Do     Action `json:"do"`
+	Draft  Draft  `json:"draft"`
+	Reason string `json:"reason"`
+}
+
+// A Use is a confirmed transfer that has an order's ref, or that an old store has for it.
+type Use struct {
+	SameTerms bool `json:"same_terms"`
+	// IsClose says that it paid nothing, and Memo says why.
+	IsClose bool   `json:"is_close"`
+	Memo    string `json:"memo"`
+}
+
+// Verdict is how a use ends every order with its ref.
+func (u Use) Verdict() Step {
+	switch {
+	case u.IsClose && IsReason(u.Memo):
+		return Step{Do: Rejected, Reason: u.Memo}
+	case u.IsClose:
+		return Step{Do: Rejected, Reason: Cancelled}
+	case u.SameTerms:
+		return Step{Do: Paid}
+	}
+	return Step{Do: Rejected, Reason: Reused}
+}
+
+// Used takes proof that the ref is used. The first proof stands.
+func (o *Order) Used(u Use) {
+	if o.end == nil {
+		o.end = new(u.Verdict())
+	}
+}
+
+// Cleared takes proof that no transfer up to a checkpoint has the ref.
+func (o *Order) Cleared(to Checkpoint) {
+	if o.isDoubted = false; to.Height >= o.Clear.Height {
+		o.Clear = to
+	}
+}
+
+// Heard takes the code with which a gateway has refused the last transfer.
+func (o *Order) Heard(code string) {
+	if slices.Contains([]string{"ref_used", "lapsed", Expired, NonceUsed}, code) {
+		o.isDoubted, o.isStale = true, true
+	}
+}
+
+// Cancel has the order race its payment with a close. The first reason stands.
+func (o *Order) Cancel(reason string) {
+	if o.Closing == "" {
+		o.Closing = reason
+	}
+}
+
+// Next returns the next step. After a Sign it takes the draft for signed.
+func (o *Order) Next(v View) Step {
+	isUnborn := o.Naming == Unnamed && o.Signed == nil
+	if (v.Account.Nonce == o.Clear.Nonce || isUnborn) && v.Account.Height > o.Clear.Height {
+		o.Clear = v.Account
+	}
+	if o.end == nil && o.Naming == Unnamed && o.Expiry.EndsBy(o.Clear) {
+		o.end = &Step{Do: Rejected, Reason: Expired}
+	}
+	switch {
+	case o.end != nil:
+		return *o.end
+	case !v.Followed && o.mustFollow(v):
+		return Step{Do: Follow}
+	case o.Old != nil && o.Old.Fate == Unknown:
+		return Step{Do: Wait, Reason: ForOld}
+	}
+	o.closeIfOver(v)
+	draft := o.draft(v)
+	switch {
+	case draft.Close != "" && v.FeeLimit != nil && draft.Fee > *v.FeeLimit:
+		return Step{Do: Wait, Reason: ForFee}
+	case draft.Since == 0 && v.NonceTaken:
+		return Step{Do: Wait, Reason: ForNonce}
+	case o.Signed != nil && *o.Signed == draft:
+		return Step{Do: Send, Draft: draft}
+	}
+	o.Signed, o.isStale = &draft, false
+	return Step{Do: Sign, Draft: draft}
+}
+
+// needsFence reports whether an earlier release may have signed a transfer for the ref that could still be confirmed.
+func (o *Order) needsFence(v View) bool { return v.Earlier && o.Naming == Named && !o.Clear.Fenced }
+
+func (o *Order) mustFollow(v View) bool {
+	switch {
+	case o.isDoubted:
+		return true
+	case v.Account.Height <= o.Clear.Height:
+		return false
+	case o.needsFence(v), o.Naming == Unnamed && o.Expiry.EndsBy(v.Account):
+		return true
+	}
+	return o.Naming == Named && o.Signed == nil && v.Account.DateMillis > o.Clear.DateMillis+ClaimLifeMillis
+}
+
+// closeIfOver gives up a payment that has had its time. Another machine may order a named ref with a later deadline, so
+// only a close can prove that it is never paid. A close also ends the wait while the chain's dates stand still.
+func (o *Order) closeIfOver(v View) {
+	switch {
+	case o.Old != nil && o.Old.Fate == Displaced:
+		o.Cancel(NonceUsed)
+	case o.Old != nil && Expiry{Height: o.Old.ValidUntil}.EndsBy(o.Clear):
+		o.Cancel(Expired)
+	case o.Expiry.EndsBy(v.Account), o.CloseAtMillis != 0 && v.NowMillis >= o.CloseAtMillis:
+		o.Cancel(Expired)
+	}
+}
+
+// draft returns the transfer that should be out now. It keeps the last one's claim for as long as that may be good.
+func (o *Order) draft(v View) Draft {
+	d := Draft{Since: o.Clear.Height, Nonce: o.Clear.Nonce, Fee: v.CloseFee, Close: o.Closing}
+	if o.needsFence(v) {
+		// Only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.
+		d.Since = 0
+	}
+	if d.Close == "" {
+		o.raiseFee(v)
+		d.Fee = o.Fee
+	}
+	if last := o.Signed; last != nil && last.Fee == d.Fee && last.Close == d.Close && !o.isStale && (last.Since > 0 || last.Nonce == d.Nonce) {
+		return *last
+	}
+	return d
+}
+
+func (o *Order) raiseFee(v View) {
+	isPriced := v.PricesProven && v.Account.Height > o.GuessedAt
+	mayRise := o.GuessedAt != 0 && isPriced
+	if v.FeeLimit != nil {
+		mayRise = v.LeastFee <= *v.FeeLimit
+	}
+	if mayRise {
+		o.Fee = max(o.Fee, v.LeastFee)
+	}
+	if isPriced {
+		o.GuessedAt = 0
+	}
+}
