@@ -168,7 +168,7 @@ func newPaperChain() *paperChain {
 	key := dev(3)
 	copy(c.account.Leaf[3*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key[:], math.MaxInt64), 12))
 
-	c.genesis = c.sets[0].Genesis()
+	c.genesis = c.sets[0].Founding(ledger.FirstRuleVersion)
 	c.genesis.Name, c.genesis.Settings.MinFee = "vectors ✓", 2
 	root := ledger.StateRoot(45, ledger.ClimbState(sha256.Sum256(c.account.Leaf[:]), 43/ledger.AccountsPerLeaf, c.account.Path[:]))
 	c.genesis.Opening = ledger.Opening{Accounts: 45, Supply: math.MaxInt64, Root: root}

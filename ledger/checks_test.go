@@ -19,7 +19,7 @@ import (
 
 func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 	signers, heirs := ledgertest.NewSigners(0, 1), ledgertest.NewSigners(1, 1)
-	genesis := signers.Genesis()
+	genesis := signers.Founding(ledger.NewestRuleVersion)
 	id := genesis.ChainID()
 	tip := genesis.Tip().After(signers.Sign(id, signers.Next(genesis.Tip()).Head))
 	newTurn := func(h *ledger.Head, turn ledger.Turn, change func(*ledger.Mandate)) {

@@ -86,7 +86,7 @@ func TestASignerSetIsRefusedWithoutPossessionOrWithAVeto(t *testing.T) {
 
 func TestATipFollowsASwitchAndThenRefusesTheOldSet(t *testing.T) {
 	old, next := ledgertest.NewSigners(0, 1, 1), ledgertest.NewSigners(1, 1, 1)
-	genesis := old.Genesis()
+	genesis := old.Founding(ledger.NewestRuleVersion)
 	id, first := genesis.ChainID(), old.Next(genesis.Tip())
 	old.SwitchTo(id, &first.Head, next.Set)
 	tip, err := genesis.Tip().Extend(old.Sign(id, first.Head))

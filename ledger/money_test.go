@@ -215,14 +215,14 @@ func TestASwitchMayNotChangeWhatMoneyMeans(t *testing.T) {
 	} {
 		require.ErrorContains(t, check(edit), refusal)
 	}
-	unlisted := ledgertest.Settings()
+	unlisted := ledgertest.SettingsUnder(ledger.FirstRuleVersion)
 	require.ErrorContains(t, checkSwitch(moneySettings(nil), unlisted, 0), "cannot go back")
 	unlisted.RuleVersion = ledger.NewestRuleVersion
 	require.ErrorContains(t, checkSwitch(moneySettings(func(l L, _ C) { *l = (*l)[:1] }), unlisted, 0), "never be removed")
 }
 
 func TestCurrencyZeroIsFirstListedWithTheSupplyThatItHas(t *testing.T) {
-	first := ledgertest.Settings()
+	first := ledgertest.SettingsUnder(ledger.FirstRuleVersion)
 	listing := func(supply uint64) *ledger.Settings { return moneySettings(func(l L, _ C) { l.Of(0).Supply = supply }) }
 	require.NoError(t, checkSwitch(first, listing(70), 70))
 	require.ErrorContains(t, checkSwitch(first, listing(71), 70), "supply that it has, 0.70 USD")

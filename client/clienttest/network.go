@@ -69,7 +69,7 @@ func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 	for _, key := range empty {
 		opening = append(opening, account{key: key})
 	}
-	genesis := signers.Genesis()
+	genesis := signers.Founding(ledger.FirstRuleVersion)
 	genesis.TimeMillis = uint64(time.Now().UnixMilli())
 	_, root := opening.prove(0)
 	genesis.Opening = ledger.Opening{Accounts: uint64(len(opening)), Supply: Funded * Opening, Root: root}

@@ -111,7 +111,7 @@ const streamedBefore = 5 * progressStep
 
 // carryStory has a switch to some settings, and then a block that an earlier turn streamed.
 func carryStory(t *testing.T, edit func(*ledger.Settings)) *chaintest.Story {
-	return storyOf(t).Amend(func(s *ledger.Settings) {
+	return chaintest.NewUnder(t, ledger.FirstRuleVersion, ledger.BaseGenesis{}, 2).Amend(func(s *ledger.Settings) {
 		s.RuleVersion = ledger.NewestRuleVersion
 		edit(s)
 	}).Add(streamedBefore, func(*ledger.Block) {})

@@ -67,7 +67,7 @@ func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *test
 // age returns a chain of so many heads with a snapshot at the last, and anchors each tenure.
 func (w *world) age(height uint64, signerCount int) *chain.Chain {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, signerCount)...)
-	genesis := signers.Genesis()
+	genesis := signers.Founding(ledger.NewestRuleVersion)
 	genesis.Opening, genesis.Base, w.honest.Genesis = w.honest.Genesis.Opening, w.honest.Genesis.Base, genesis
 	c, err := chain.Open(chain.Config{FS: vfs.Default, Dir: w.t.TempDir(), Genesis: genesis})
 	require.NoError(w.t, err)

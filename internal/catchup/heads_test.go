@@ -13,7 +13,7 @@ import (
 // Anyone can link heads, and give each a copy of a certificate that was made for another block.
 func TestInventedHeadsCostNoMoreToRefuteForBeingMany(t *testing.T) {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 8)...)
-	genesis := signers.Genesis()
+	genesis := signers.Founding(ledger.NewestRuleVersion)
 	ours := genesis.Tip().After(signers.Sign(genesis.ChainID(), signers.Next(genesis.Tip()).Head))
 	var invented []*ledger.Tip
 	for tip := ours; len(invented) < maxHeads; invented = append(invented, tip) {

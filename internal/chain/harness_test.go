@@ -56,7 +56,7 @@ func theStory(t testing.TB) *story {
 
 func newStory(t testing.TB, opening uint64, dev bool, blocks uint64, switches ...uint64) *story {
 	signers := ledgertest.NewSigners(0, 1)
-	s := &story{genesis: signers.Genesis()}
+	s := &story{genesis: signers.Founding(ledger.NewestRuleVersion)}
 	var file bytes.Buffer
 	var err error
 	s.genesis.Opening, err = accounts.DevOpening(opening, ledger.DevOpening{Keyed: keyedAccounts, Balance: 1 << 30}, &file)

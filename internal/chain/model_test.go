@@ -78,7 +78,7 @@ func FuzzPricesAndPaymentsAgreeWithAModel(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		const funded, senders = 3, 7
 		draw, signers := edges{rand.New(rand.NewPCG(seed, 0))}, ledgertest.NewSigners(0, 1)
-		genesis := signers.Genesis()
+		genesis := signers.Founding(ledger.NewestRuleVersion)
 		genesis.Opening, _ = accounts.DevOpening(funded, ledger.DevOpening{Keyed: funded, Balance: openingBalance}, nil)
 		open := func(disk vfs.FS) *chain.Chain {
 			c, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis})

@@ -155,7 +155,7 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()
 	s.trade(1)
-	var head ledger.Head
+	head := ledger.Head{Header: ledger.Header{Epoch: s.genesis.Tip().NextEpoch()}}
 	s.signers.SwitchTo(s.genesis.ChainID(), &head, ledgertest.NewSigners(1, 1, 1).Set)
 	offer := api.SwitchRequest{Switch: raw(head.Switch)}
 	require.EqualValues(t, 1, as[api.SwitchReply](s.post("/v1/signers/switch", offer)).Epoch)

@@ -26,6 +26,7 @@ func (w *world) amend(next *ledgertest.Signers) {
 		w.commit(b)
 		return
 	}
+	ledgertest.Announce(&settings, next.Set.Generation+1)
 	b.SetSwitch(w.signers.Approve(w.genesis.ChainID(), b.Epoch.Number+1, next.Set, &settings))
 	w.commit(b)
 	w.signers = next
@@ -94,7 +95,11 @@ func TestProofsDoNotGrowWithTheNetworksAge(t *testing.T) {
 	}
 	amended := pay()
 	for range 12 {
-		w.amend(w.signers.Replacing(10))
+		next := w.signers.Replacing(10)
+		b, notice := w.draft(), w.chain.Tip().NoticeFor(&ledger.Switch{Signers: next.Set, Settings: w.chain.Tip().Settings})
+		b.SetSwitch(w.signers.Approve(genesis.ChainID(), notice.Epoch, nil, notice.Settings))
+		w.commit(b)
+		w.amend(next)
 	}
 	catchingUp, upToDate := pay(), pay()
 	t.Logf("bytes of a payment's reply, a batch's, a receipt, a bundle, a balance, a block and the settings:\nfirst day %v\nsettings changed %v\ncatching up %v\nup to date %v",

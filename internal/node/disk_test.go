@@ -35,7 +35,7 @@ func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
+		c := newClusterUnder(t, ledger.FirstRuleVersion, 1)
 		c.genesis.Base.IntervalMillis = 1000 // and nobody mines
 		signer := c.signers[0]
 		signer.config.FS = smallDisk{signer.config.FS}
@@ -94,7 +94,7 @@ func (c *cluster) never(what string, within time.Duration, happens func() bool) 
 
 func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
+		c := newClusterUnder(t, ledger.FirstRuleVersion, 1)
 		signer := c.signers[0]
 		excuseMissing(signer)
 		signer.start()
@@ -165,7 +165,7 @@ func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestSignersThatADeadGatewayHasFilledCanStillUnlistIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, ballastBytes := newCluster(t, 1), new(atomic.Uint64)
+		c, ballastBytes := newClusterUnder(t, ledger.FirstRuleVersion, 1), new(atomic.Uint64)
 		alive := c.genesis.Settings
 		c.genesis.Settings.Gateways = append(slices.Clone(alive.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
 		signer := c.signers[0]
@@ -192,7 +192,7 @@ func TestSignersThatADeadGatewayHasFilledCanStillUnlistIt(t *testing.T) {
 // newFilling starts four equal signers on filling disks, and lists a dead gateway beside the live one. After leave,
 // a signer has so many bytes free. unlist offers the change, and waits for it.
 func newFilling(t *testing.T, prepare func(*cluster)) (c *cluster, leave func(signer int, freeBytes uint64), unlist func()) {
-	c = newCluster(t, 1, 1, 1, 1)
+	c = newClusterUnder(t, ledger.FirstRuleVersion, 1, 1, 1, 1)
 	alive, ballastBytes := c.genesis.Settings, make([]atomic.Uint64, len(c.signers))
 	c.genesis.Settings.Gateways = append(slices.Clone(alive.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
 	for i, signer := range c.signers {
@@ -615,7 +615,7 @@ func (c cutFrom) Call(ctx context.Context, to ledger.Key, request []byte, maxRep
 // switch, and none is signed.
 func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o, ballastBytes := newHandOver(t), new(atomic.Uint64)
+		o, ballastBytes := newHandOverIn(t, newClusterUnder(t, ledger.FirstRuleVersion, 1, 1)), new(atomic.Uint64)
 		full, other := o.signers[0], o.signers[1]
 		full.stop()
 		other.stop()

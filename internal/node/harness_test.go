@@ -51,6 +51,18 @@ func newCluster(t testing.TB, weights ...uint64) *cluster {
 	return newClusterDated(t, time.Now(), weights...)
 }
 
+// beforeNotices is the last version of the rules under which a switch may add members that no notice has named.
+const beforeNotices = uint32(ledger.Notices) - 1
+
+// newClusterUnder founds the cluster on an earlier version of the rules. Under the first, its one gateway keeps history.
+func newClusterUnder(t testing.TB, ruleVersion uint32, weights ...uint64) *cluster {
+	return newClusterWith(t, under(ruleVersion), weights...)
+}
+
+func under(ruleVersion uint32) func(*ledger.Genesis) {
+	return func(g *ledger.Genesis) { g.Settings.RuleVersion = ruleVersion }
+}
+
 func newClusterDated(t testing.TB, founded time.Time, weights ...uint64) *cluster {
 	return newClusterWith(t, func(g *ledger.Genesis) { g.TimeMillis = uint64(founded.UnixMilli()) }, weights...)
 }
@@ -64,6 +76,9 @@ func newClusterWith(t testing.TB, amend func(*ledger.Genesis), weights ...uint64
 	c.genesis.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)
 	require.NoError(t, err)
 	amend(c.genesis)
+	if len(c.genesis.Settings.Keepers()) < ledger.MinKeepers && c.genesis.Settings.NamesKeepers() {
+		c.genesis.Settings.SetKeepers(nil)
+	}
 	c.baseChain, err = simchain.Open(simchain.Config{Genesis: c.genesis})
 	require.NoError(t, err)
 

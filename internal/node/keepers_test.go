@@ -30,7 +30,7 @@ func TestFullSignersVoteOnAChangeOfKeepersAsTheyDoOnUnlistingAGateway(t *testing
 // The doctor prints what the outlook says.
 func TestASignerSaysWhichKeeperItKeepsBlocksFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
+		c := newClusterUnder(t, ledger.FirstRuleVersion, 1)
 		settings, signer := &c.genesis.Settings, c.signers[0]
 		settings.RuleVersion, settings.Gateways = 2, append(slices.Clone(settings.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
 		settings.Gateways[0].Name = "east"

@@ -116,6 +116,7 @@ func TestAColdStartWaitsForAGatewayWhoseUnlistingAwaitsOtherMembers(t *testing.T
 			c, second := withTwoGateways(t)
 			rest, next, awaited := append(c.hosts(), c.standby), c.genesis.Settings, c.standby
 			next.Gateways = next.Gateways[:1]
+			next.SetKeepers(nil)
 			var set *ledger.SignerSet
 			if role == Signer {
 				set, awaited = &ledger.SignerSet{Generation: 1, Signers: c.keys.Set.Signers[:2]}, c.signers[0]

@@ -193,7 +193,7 @@ func TestANodeThatCannotReadTheBaseChainWaitsEvenBesideActiveSigners(t *testing.
 func newStoried(t *testing.T) (*cluster, *chaintest.Story, *simchain.Chain) {
 	time.Sleep(time.Until(ledgertest.NewSigners(0, 1).Genesis().Tip().Time())) // a story has a date of its own
 	c := newCluster(t, 1)
-	story := chaintest.New(t, c.genesis.Base, 2).Grow(2)
+	story := chaintest.NewUnder(t, beforeNotices, c.genesis.Base, 2).Grow(2)
 	baseChain, err := simchain.Open(simchain.Config{Genesis: story.Genesis})
 	require.NoError(t, err)
 	c.genesis = story.Genesis

@@ -40,7 +40,7 @@ func TestASwitchIsPassedOnUntilABlockIncludesIt(t *testing.T) {
 // A switch may wait for ever, and anyone can offer it again. Each copy that is passed on goes to every signer.
 func TestAStrangerCannotHaveAGatewayFloodTheSignersWithASwitch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
+		c := newClusterUnder(t, beforeNotices, 1)
 		peers, change := c.gateway.openScripted(), c.keys.Approve(c.genesis.ChainID(), 1, ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings)
 		for range 2 { // no block may come, so a later offer must be passed on
 			peers.sentTo = nil
@@ -147,7 +147,7 @@ func TestAPeerInTheConfigIsDialledAtItsAddressOnTheChainToo(t *testing.T) {
 // Retired keys can approve any number of switches that follow the tip of a node that is behind.
 func TestANodeThatIsBehindHoldsFewSwitchesAndAdmitsNoneOfTheirSigners(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, strangers := newCluster(t, 1), ledgertest.NewSigners(1, 1).Set
+		c, strangers := newClusterUnder(t, beforeNotices, 1), ledgertest.NewSigners(1, 1).Set
 		signer := c.signers[0]
 		signer.openScripted()
 		for fee := range uint64(offers.MaxHeld + 1) {

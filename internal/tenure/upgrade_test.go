@@ -55,7 +55,7 @@ func TestALockThatWasSavedUnderVersionOneKeepsItsPlaceInTheOrder(t *testing.T) {
 }
 
 func TestUntilTheSwitchASignerAsksForTheTurnsThatAnOlderProgramDoes(t *testing.T) {
-	s := activeSigner(t)
+	s := activeSigner(t, underTheFirstRules)
 	m := s.mandateOf(lateHandOff)
 	s.hear(s.signer(1), &tenure.Status{Mandate: m})
 	s.step(tenure.BaseMoved{Turn: nextElection, Ranking: m.Ranking})

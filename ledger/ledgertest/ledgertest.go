@@ -3,6 +3,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -26,11 +27,13 @@ func Key(name string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
+func signerName(generation uint64, i int) string { return fmt.Sprintf("signer-%d-%d", generation, i) }
+
 // NewSigners makes a set with these weights. Each generation has keys of its own.
 func NewSigners(generation uint64, weights ...uint64) *Signers {
 	s := &Signers{Set: &ledger.SignerSet{Generation: generation}}
 	for i, weight := range weights {
-		name := fmt.Sprintf("signer-%d-%d", generation, i)
+		name := signerName(generation, i)
 		key, secret := Key(name), ledger.NewVoteSecret(sha256.Sum256([]byte("vote "+name)))
 		s.Keys, s.Secrets = append(s.Keys, key), append(s.Secrets, secret)
 		s.Set.Signers = append(s.Set.Signers, ledger.Signer{
@@ -74,12 +77,40 @@ func (s *Signers) Certify(chainID ledger.Hash, statement ledger.Statement, signe
 	return certificate
 }
 
-// Settings are those of Genesis: no fee, and one standing producer.
-func Settings() *ledger.Settings {
+// Settings are those of Genesis: the newest rules, no fee, and one standing producer.
+func Settings() *ledger.Settings { return SettingsUnder(ledger.NewestRuleVersion) }
+
+// SettingsUnder are the Settings, under an earlier version of the rules.
+func SettingsUnder(ruleVersion uint32) *ledger.Settings {
 	return &ledger.Settings{
-		RuleVersion: ledger.FirstRuleVersion, MaxBlockBytes: 32 << 20, PromisedRate: ledger.DefaultPromisedRate,
+		RuleVersion: ruleVersion, MaxBlockBytes: 32 << 20, PromisedRate: ledger.DefaultPromisedRate,
 		Standing: ledger.Members{{Name: "producer", Key: ledger.KeyOf(Key("producer")), Address: "127.0.0.1:1"}},
 	}
+}
+
+// announcedSigners is how many signers of a generation Announce names.
+const announcedSigners = 4
+
+// Announce makes the settings a notice of the first signers of a generation, if their rules know of notices. The very
+// next block may then hand over to those signers.
+func Announce(settings *ledger.Settings, generation uint64) *ledger.Settings {
+	if settings.Has(ledger.Notices) {
+		additions := settings.Additions()
+		additions.Joining = nil
+		for i := range announcedSigners {
+			additions.Joining = append(additions.Joining, ledger.KeyOf(Key(signerName(generation, i))))
+		}
+		slices.SortFunc(additions.Joining, func(a, b ledger.Key) int { return slices.Compare(a[:], b[:]) })
+		settings.More = additions.More()
+	}
+	return settings
+}
+
+// Founding is Genesis under a version of the rules, with a notice of the next generation, so that SwitchTo may follow.
+func (s *Signers) Founding(ruleVersion uint32) *ledger.Genesis {
+	genesis := s.Genesis()
+	genesis.Settings = *Announce(SettingsUnder(ruleVersion), s.Set.Generation+1)
+	return genesis
 }
 
 // Genesis founds a network with this set and one producer, whose key is Key("producer"). The
@@ -125,8 +156,10 @@ func (s *Signers) Approve(chainID ledger.Hash, epoch uint64, next *ledger.Signer
 }
 
 // SwitchTo turns a head into a switch block that hands over to next, if that is not nil, with the default Settings.
+// Those keep the head's version of the rules, and announce the generation after.
 func (s *Signers) SwitchTo(chainID ledger.Hash, head *ledger.Head, next *ledger.SignerSet) {
-	head.SetSwitch(s.Approve(chainID, head.Epoch.Number+1, next, Settings()))
+	settings := Announce(SettingsUnder(head.Epoch.RuleVersion), cmp.Or(next, s.Set).Generation+1)
+	head.SetSwitch(s.Approve(chainID, head.Epoch.Number+1, next, settings))
 }
 
 // Sign certifies a head.

@@ -28,11 +28,16 @@ type Story struct {
 
 // New starts a story on a devnet with this many accounts. It has one signer, unless it is given their weights.
 func New(t testing.TB, base ledger.BaseGenesis, opening uint64, weights ...uint64) *Story {
+	return NewUnder(t, ledger.NewestRuleVersion, base, opening, weights...)
+}
+
+// NewUnder is New, under an earlier version of the rules.
+func NewUnder(t testing.TB, ruleVersion uint32, base ledger.BaseGenesis, opening uint64, weights ...uint64) *Story {
 	if weights == nil {
 		weights = []uint64{1}
 	}
 	signers := ledgertest.NewSigners(0, weights...)
-	genesis := signers.Genesis()
+	genesis := signers.Founding(ruleVersion)
 	genesis.Base = base
 	genesis.TimeMillis = max(genesis.TimeMillis, uint64(base.Header.Time().UnixMilli()))
 	var err error
@@ -78,7 +83,8 @@ func (s *Story) Renew() *Story {
 
 // Amend adds a block that changes the default settings. Later blocks keep them until the next switch.
 func (s *Story) Amend(edit func(*ledger.Settings)) *Story {
-	settings, old := ledgertest.Settings(), s.Signers[s.Height()]
+	old := s.Signers[s.Height()]
+	settings := ledgertest.Announce(ledgertest.SettingsUnder(s.chain.Tip().Settings.RuleVersion), old.Set.Generation+1)
 	edit(settings)
 	return s.Add(1, func(b *ledger.Block) { b.SetSwitch(old.Approve(s.Genesis.ChainID(), b.Epoch.Number+1, nil, settings)) })
 }

@@ -215,7 +215,7 @@ func TestEachSupplyHoldsAcrossTheSwitchFromTheFirstRules(t *testing.T) {
 	w, dev := new(bank), ledger.DevOpening{Keyed: 3, Balance: balance}
 	next := pricedCurrencies(dev)
 	next[1].Supply = rise
-	report := w.play(t, ledgertest.Settings(), dev, func(height uint64) ([]ledger.Transfer, *ledger.Settings) {
+	report := w.play(t, ledgertest.SettingsUnder(ledger.FirstRuleVersion), dev, func(height uint64) ([]ledger.Transfer, *ledger.Settings) {
 		pay := func(to ledger.Key) []ledger.Transfer {
 			return []ledger.Transfer{ledger.Payment{To: to, Amount: 30, Fee: fee, Nonce: height - 1}.Sign(w.chainID, ledger.DevKey(0))}
 		}

@@ -114,7 +114,7 @@ func TestWhatTheFirstRulesLetBePaidToNobodyJoinsTheFees(t *testing.T) {
 		owner,
 		{ledger.DevPesos(0).Address(), ledger.Account{Balance: 7}},
 		{ledgertest.NewPurse(ledger.DevUSD, 0).Address(), ledger.Account{Balance: 3}},
-	}.lastBalances(t, ledgertest.Settings(), 100)
+	}.lastBalances(t, ledgertest.SettingsUnder(ledger.FirstRuleVersion), 100)
 	opened, err := refound(t, file, nil)
 	require.NoError(t, err)
 	require.Equal(t, entries{owner, {ledger.NetworkAccount, ledger.Account{Balance: 10}}}, opened)

@@ -39,7 +39,7 @@ type ruin struct {
 }
 
 func newRuin(t *testing.T) *ruin {
-	story := chaintest.New(t, simchain.NewGenesis(time.Minute), 3, 1, 1).Amend(func(s *ledger.Settings) {
+	story := chaintest.NewUnder(t, ledger.FirstRuleVersion, simchain.NewGenesis(time.Minute), 3, 1, 1).Amend(func(s *ledger.Settings) {
 		s.Gateways = ledger.Members{{Name: gateway, Key: ledger.KeyOf(ledgertest.Key(gateway))}}
 	}).Grow(10)
 	base, err := simchain.Open(simchain.Config{Genesis: story.Genesis})

@@ -22,7 +22,7 @@ import (
 var (
 	founders = ledgertest.NewSigners(0, 30, 20, 20, 15, 15)
 	heirs    = ledgertest.NewSigners(1, 10, 10, 10, 10)
-	genesis  = withSupply(founders.Genesis())
+	genesis  = withSupply(founders.Founding(ledger.FirstRuleVersion))
 )
 
 func withSupply(g *ledger.Genesis) *ledger.Genesis {
@@ -169,7 +169,7 @@ func TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	old, fresh := ledger.Member{Name: "old", Key: ledger.Key{1}}, ledger.Member{Name: "fresh", Key: ledger.Key{2}}
-	listing := withSupply(founders.Genesis())
+	listing := withSupply(founders.Founding(ledger.FirstRuleVersion))
 	listing.Settings.Gateways = ledger.Members{old}
 	for name, c := range map[string]struct {
 		edits SettingsEdits
