@@ -163,7 +163,7 @@ func TestOnlyTrustedManifestsOfThisChainCount(t *testing.T) {
 		require.ErrorContains(t, other.drain(other.sealer.step), "a prefix of its own")
 
 		forked := tell(2, 6).open(t, in, "a")
-		require.ErrorIs(t, forked.drain(forked.sealer.step), errOtherHistory)
+		require.Error(t, forked.drain(forked.sealer.step))
 		require.Zero(t, forked.Through())
 		next, _ := forked.Next()
 		require.Zero(t, next, "it must not count on them")

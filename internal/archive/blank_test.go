@@ -117,8 +117,8 @@ func TestSegmentsThatWereCheckedBeforeABlankAreStillServed(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s := tell(9, 3)
 		x := s.open(t, newBucket(), "a", func(c *Config) { c.Lost = []chain.Span{{First: 4 * SegmentBlocks, Last: oldestHead - 1}} })
-		x.disk.notFinal.Store(5 * SegmentBlocks)
-		x.settle().disk.notFinal.Store(0)
+		x.disk.unsigned.Store(5 * SegmentBlocks)
+		x.settle().disk.unsigned.Store(0)
 		x.disk.first.Store(oldestHead)
 		x.disk.firstHead.Store(oldestHead)
 		x.run(noPeers{})

@@ -109,12 +109,8 @@ func (s *census) findMergedParts(ctx context.Context, segment uint64) error {
 func (s *census) findObjects(ctx context.Context, m *manifest) error {
 	ends := map[string]int64{}
 	for _, b := range m.blocks {
-		end := int64(b.offset)
-		for _, n := range b.pageBytes {
-			end += int64(n)
-		}
-		if end > int64(b.offset) {
-			ends[m.object("blocks", b.object)] = end
+		if len(b.pageBytes) > 0 {
+			ends[b.objectName()] = b.end()
 		}
 	}
 	for _, part := range m.parts {

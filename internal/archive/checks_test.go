@@ -129,11 +129,13 @@ func TestNothingIsServedOrMergedUntilTheChainHasVouchedForIt(t *testing.T) {
 	})
 }
 
-func TestOnlyFinalBlocksAreArchived(t *testing.T) {
+func TestASegmentIsSealedOnceTheBlockAfterItIsConfirmed(t *testing.T) {
 	far(t, func(t *testing.T) {
 		x := tell(2, 1).open(t, newBucket(), "a")
-		x.disk.notFinal.Store(2)
+		x.disk.unsigned.Store(1)
 		require.EqualValues(t, SegmentBlocks-1, x.settle().Through())
+		x.disk.unsigned.Store(0)
+		require.EqualValues(t, 2*SegmentBlocks-1, x.settle().Through())
 	})
 }
 
@@ -153,8 +155,8 @@ func TestAGatewayThatIsNotListedDoesNotWriteTheFirstManifestOfTheListedOnesBucke
 		s.genesis.Settings.Gateways = ledger.Members{{Name: "a", Key: ledger.KeyOf(ledgertest.Key("a"))}}
 		listed, unlisted := s.open(t, in, "a"), s.open(t, in, "b")
 		for _, x := range []*site{unlisted, listed} {
-			x.disk.notFinal.Store(2 * SegmentBlocks)
-			x.settle().disk.notFinal.Store(0)
+			x.disk.unsigned.Store(2 * SegmentBlocks)
+			x.settle().disk.unsigned.Store(0)
 		}
 		require.ErrorIs(t, unlisted.drain(unlisted.sealer.step), errUnlisted)
 		require.Equal(t, s.last(), listed.settle().Through())

@@ -216,7 +216,7 @@ func TestAManifestThatIsRefusedRaisesAnAlarmAndHidesNoLoss(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, in := tell(3, 1), newBucket()
 			x := s.open(t, in, "a")
-			x.disk.notFinal.Store(SegmentBlocks)
+			x.disk.unsigned.Store(SegmentBlocks)
 			x.run(noPeers{})
 			time.Sleep(5 * time.Second)
 			in.hooksMu.Lock()
@@ -228,7 +228,7 @@ func TestAManifestThatIsRefusedRaisesAnAlarmAndHidesNoLoss(t *testing.T) {
 			}
 			in.hooksMu.Unlock()
 			time.Sleep(5 * time.Second)
-			x.disk.notFinal.Store(0)
+			x.disk.unsigned.Store(0)
 			time.Sleep(20 * time.Second) // the scrub begins after a minute
 			require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
 			x.disk.first.Store(x.disk.last() + 1)

@@ -8,6 +8,13 @@ package archive
 //	segments/FIRST/partial-MISSING    a manifest that lacks some blocks' transfers; it counts only if the other is absent or damaged
 //	segments/FIRST/blocks-HASH        their pages, in objects of about 16 MB
 //	segments/FIRST/index-HASH         their index, in parts; the hash is that of the part's directory
+//	segments/FIRST/rival-ROOT         the manifest that a rival chain had there; nothing reads it
+//	tail/FIRST-LAST-HASH              blocks that are in no segment yet; the hash is the last block's (tail.go)
+//	rivals/FIRST-LAST-HASH            a rival chain's object of the tail; nothing reads it
+//	snapshots/HEIGHT-HASH/piece-N     the accounts after that block, as peers send them (snapshots.go)
+//	snapshots/HEIGHT-HASH/manifest    signed head | list of each piece's length:u32
+//	genesis.json                      the network's
+//	balances.bin, balances.bin.N      the opening balances, cut into objects of 16 pieces
 //	indexes/FIRST-LAST/manifest       4, 16, 64 or more segments' indexes, merged
 //	indexes/FIRST-LAST/spare-manifest a copy, which a gateway that starts reads if the first is damaged
 //	indexes/FIRST-LAST/index-HASH
@@ -29,6 +36,7 @@ package archive
 //	body      = first segment:u64 | segments:u64 | missing:u64 | list of mark | list of part | list of block (64 for one segment, else none)
 //	mark      = Merkle root of the segment's block hashes:32 | time of its first block:u64
 //	block     = signed head | its object's hash:32 | offset:u32 | list of page length:u32
+//	tail      = the list's length in bytes:u32 | list of block | their pages; offsets count from the first page, and no object is named
 //	page      = hashes in the path:u8 | path to the transfer root | zstd of up to 256 transfers, end to end
 //	part      = first entry | SHA-256 of the directory:32 | the directory's length:u32
 //	entry     = key:u64 | place:u64           place = height << 24 | position;  key = kind << 48 | fingerprint
@@ -45,7 +53,7 @@ package archive
 // fingerprint 0, marks a tenure, and kind 4 marks it again under XXH64(producer).
 //
 // Four indexes of one size are merged into one, so there are at most three of each size. A look-up tries the largest first,
-// and reads a directory and a page of each; then a manifest, and a page of transfers. Only merged indexes are ever deleted.
+// and reads a directory and a page of each; then a manifest, and a page of transfers. No segment is ever deleted.
 // journal/archive.md has the figures and the reasons.
 //
 // # What is trusted

@@ -293,10 +293,10 @@ func TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks(t *tes
 func TestABlockThatStaysUnreadOnAGatewaysDiskDoesNotFillTheSigners(t *testing.T) {
 	far(t, func(t *testing.T) {
 		x, unread := tell(3, 1).open(t, newBucket(), "a"), errors.Join(chain.ErrDamaged, chain.ErrUnread)
-		x.disk.notFinal.Store(2 * SegmentBlocks)
+		x.disk.unsigned.Store(2 * SegmentBlocks)
 		x.disk.away.Store(&unread)
 		x.settle()
-		x.disk.notFinal.Store(0)
+		x.disk.unsigned.Store(0)
 		x.disk.away.Store(nil)
 		x = x.settle().restarted(0)
 		x.disk.away.Store(&unread)

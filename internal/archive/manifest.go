@@ -122,6 +122,27 @@ type blockRecord struct {
 	object    ledger.Hash
 	offset    uint32
 	pageBytes []size
+
+	inTail string // the object that has the pages, unless that is one of a segment; it is not stored
+}
+
+// objectName is that of the object with the block's pages.
+func (b *blockRecord) objectName() string {
+	return cmp.Or(b.inTail, span{b.Height / SegmentBlocks, 1}.object("blocks", b.object))
+}
+
+// hasPages reports whether the record names so many pages, and none that is larger than an honest one.
+func (b *blockRecord) hasPages(pages int) bool {
+	return len(b.pageBytes) == pages && !slices.ContainsFunc(b.pageBytes, func(n size) bool { return int(n) > maxPageBytes })
+}
+
+// end is the offset after the block's last page.
+func (b *blockRecord) end() int64 {
+	end := int64(b.offset)
+	for _, n := range b.pageBytes {
+		end += int64(n)
+	}
+	return end
 }
 
 type size uint32
@@ -185,7 +206,7 @@ func (m *manifest) fits(s span, missing blockSet) bool {
 		if m.lacks(&b.Header) {
 			pages = 0
 		}
-		if len(b.pageBytes) != pages || slices.ContainsFunc(b.pageBytes, func(n size) bool { return int(n) > maxPageBytes }) {
+		if !b.hasPages(pages) {
 			return false
 		}
 	}
@@ -262,7 +283,7 @@ func (a *Archive) readManifestAt(ctx context.Context, name string, s span, missi
 	case len(data) < prefaceBytes || codec.Decode(data[:prefaceBytes], &p) != nil || !p.key.Verify(p.statement(), p.signature):
 		return nil, damaged(name)
 	case p.chainID != a.chainID:
-		return nil, fmt.Errorf("%s is of chain %s; give each network a bucket or a prefix of its own", name, p.chainID.Short())
+		return nil, otherChain(name, p.chainID)
 	case !a.trusts(p.key):
 		return nil, fmt.Errorf("%s is signed by %s; add that key to archive.trust, or give this gateway a bucket of its own", name, p.key)
 	case p.bodyBytes > maxManifestBytes+min(s.count, a.chain.Tip().Height/SegmentBlocks)*maxManifestBytesPerSegment:

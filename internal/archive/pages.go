@@ -189,7 +189,7 @@ func (b *blockRecord) readPages(ctx context.Context, a *Archive, from, to int) (
 			length += int64(n)
 		}
 	}
-	name := span{b.Height / SegmentBlocks, 1}.object("blocks", b.object)
+	name := b.objectName()
 	data, err := a.getExactly(ctx, name, offset, length)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"strconv"
 
@@ -22,10 +21,7 @@ type Remains struct {
 
 // NewRemains reads nothing yet.
 func NewRemains(in bucket.Bucket, genesis *ledger.Genesis, of Chain) *Remains {
-	nobody := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // it signs nothing
-	a := New(Config{Options: Options{Bucket: in}, Genesis: genesis, Chain: of, Key: nobody})
-	a.trustsAnyone = true
-	return &Remains{archive: a}
+	return &Remains{archive: NewBackup(in, genesis, of).archive}
 }
 
 // Block returns a nil block if the bucket has no sound copy. An error means that it may have one.

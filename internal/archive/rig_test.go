@@ -142,15 +142,14 @@ type disk struct {
 	first, released atomic.Uint64
 	firstHead       atomic.Uint64
 	skippedTo       atomic.Uint64         // it has fetched the heads below this one since
-	notFinal        atomic.Uint64         // how many of the newest blocks
+	unsigned        atomic.Uint64         // how many of the newest blocks are above its tip
 	lost            sync.Map              // heights whose transfers it lacks all the same
 	away            atomic.Pointer[error] // what every read of a block gives for now
 }
 
 func (d *disk) Tip() *ledger.Tip {
-	return &ledger.Tip{Signed: ledger.Signed{Head: d.blocks[len(d.blocks)-1].Head}, Settings: &d.genesis.Settings, Genesis: d.genesis}
+	return &ledger.Tip{Signed: ledger.Signed{Head: d.blocks[uint64(len(d.blocks))-1-d.unsigned.Load()].Head}, Settings: &d.genesis.Settings, Genesis: d.genesis}
 }
-func (d *disk) Final() uint64        { return d.Tip().Height - d.notFinal.Load() }
 func (d *disk) Switches() []uint64   { return nil }
 func (d *disk) Release(below uint64) { d.released.Store(below) }
 
@@ -335,13 +334,19 @@ func (x *site) restarted(firstBody uint64) *site {
 
 // run runs all the tasks until the test ends.
 func (x *site) run(peers Peers) *site {
+	x.start(peers)
+	return x
+}
+
+func (x *site) start(peers Peers) (stop func()) {
 	var running sync.WaitGroup
-	running.Go(func() { _ = x.Run(x.t.Context(), peers) })
+	ctx, stop := context.WithCancel(x.t.Context())
+	running.Go(func() { _ = x.Run(ctx, peers) })
 	x.t.Cleanup(func() {
 		running.Wait()
 		time.Sleep(time.Minute) // for the requests that were left behind
 	})
-	return x
+	return stop
 }
 
 // drain takes steps until there is no work, or one fails.

@@ -32,7 +32,7 @@ const (
 	discoverInterval = time.Minute
 )
 
-// A sealer writes each segment once it is final, with what the disk has of it. It needs every head, but waits
+// A sealer writes each segment once it is confirmed, with what the disk has of it. It needs every head, but waits
 // for no transfers: the repairer fetches those.
 type sealer struct {
 	*Archive
@@ -102,7 +102,7 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 // Due returns the height below which every segment can be sealed. One is checked against the header after it, so that must
 // be there too.
 func (a *Archive) Due() uint64 {
-	return min(a.chain.Final()+1, a.chain.Tip().Height) / SegmentBlocks * SegmentBlocks
+	return a.chain.Tip().Height / SegmentBlocks * SegmentBlocks
 }
 
 func packers() int { return max(1, runtime.GOMAXPROCS(0)/coresPerPacker) }

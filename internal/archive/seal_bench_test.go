@@ -76,7 +76,7 @@ func BenchmarkSeal(b *testing.B) {
 			Genesis: d.genesis, Chain: d, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil)})
 		s, m := &sealer{Archive: a, waited: true}, &merger{Archive: a}
 		for left := *sealSegments - 1; left >= 0; left-- {
-			d.notFinal.Store(uint64(left * SegmentBlocks))
+			d.unsigned.Store(uint64(left * SegmentBlocks))
 			_, err := s.step(b.Context())
 			for worked := true; worked && err == nil; {
 				worked, err = m.step(b.Context())

@@ -25,7 +25,7 @@ func TestAGatewayThatIsNotListedArchivesIntoACopyOfAListedOnesBucket(t *testing.
 		s, copied := tell(8, 1).listing("a"), newBucket()
 		(&story{s.genesis, s.blocks[:2*SegmentBlocks+1]}).open(t, copied, "a").settle()
 		partner := s.open(t, copied, "b")
-		partner.disk.notFinal.Store(2 * SegmentBlocks)
+		partner.disk.unsigned.Store(2 * SegmentBlocks)
 		partner.run(answeringPeers{name: func() ledger.Hash { return ledger.Hash{1} }})
 		for second := range 120 {
 			if second == 60 { // its operator copies the bucket again
@@ -34,7 +34,7 @@ func TestAGatewayThatIsNotListedArchivesIntoACopyOfAListedOnesBucket(t *testing.
 			time.Sleep(time.Second)
 			require.Empty(t, partner.config.Alarms.List())
 		}
-		partner.disk.notFinal.Store(0)
+		partner.disk.unsigned.Store(0)
 		time.Sleep(time.Minute)
 		require.Equal(t, s.last(), partner.Through())
 		require.Empty(t, partner.lost())

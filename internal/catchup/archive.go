@@ -28,9 +28,6 @@ type Archive interface {
 	Block(ctx context.Context, height uint64) (*ledger.Block, error)
 	// TransferRun returns one run of a block, and its path to the block's transfer root.
 	TransferRun(ctx context.Context, height uint64, hash ledger.Hash, number uint64) ([]ledger.Hash, []ledger.Transfer, error)
-	// UncheckedHead and UncheckedBlock also answer above Through, with what may not be this chain's.
-	UncheckedHead(ctx context.Context, height uint64) (*ledger.Signed, error)
-	UncheckedBlock(ctx context.Context, height uint64) (*ledger.Block, error)
 }
 
 // archivedHeads are served at a time, which takes one or two reads of a bucket.

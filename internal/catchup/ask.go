@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // No wait in this file depends on how peers have behaved, since a peer could then choose it.
@@ -325,7 +324,7 @@ func (r *round) put(ctx context.Context, c *call) error {
 	if r.hashFor != nil {
 		asked.hash = r.hashFor(asked.number)
 	}
-	reply, err := r.network.Call(ctx, c.to, codec.Encode(&asked), asked.maxReplyBytes())
+	reply, err := r.call(ctx, c.to, asked)
 	c.bytes = len(reply)
 	c.part.mu.Lock()
 	defer c.part.mu.Unlock()

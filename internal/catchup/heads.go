@@ -37,7 +37,7 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, erro
 	}
 	tips, giver, err := s.fetchHeads(ctx, tip, s.checkHeads)
 	if errors.Is(err, errLacking) {
-		if own := s.ownNextHeads(ctx, tip); len(own) > 0 {
+		if own := s.ownNextHeads(tip); len(own) > 0 {
 			return own, ledger.Key{}, nil
 		}
 	}
@@ -232,7 +232,7 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 		},
 	})
 	if err != nil {
-		if heads = savedTrace(s.ownHeads(ctx), want.Height, want.Hash, want.From); len(heads) == 0 {
+		if heads = savedTrace(s.chain.SavedAboveTip, want.Height, want.Hash, want.From); len(heads) == 0 {
 			return s.tracker.Lacking(want.Hash, lacking)
 		}
 	}

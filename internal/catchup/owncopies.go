@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"context"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger"
@@ -9,21 +8,11 @@ import (
 )
 
 // If damage has set every node back, no peer has committed the blocks that follow. They may still be on this node's disk,
-// above its tip, or in its bucket. So a node turns to those copies once its peers have denied having them, and checks them
+// above its tip. So a node turns to those copies once its peers have denied having them, and checks them
 // as it would a peer's.
 
 // A headSource returns an unchecked head above the tip, or nil.
 type headSource func(height uint64) *ledger.Signed
-
-func (s *Syncer) ownHeads(ctx context.Context) headSource {
-	return func(height uint64) *ledger.Signed {
-		head := s.chain.SavedAboveTip(height)
-		if head == nil && s.archive != nil && height > s.chain.Tip().Height {
-			head, _ = s.archive.UncheckedHead(ctx, height) // the caller goes on asking its peers
-		}
-		return head
-	}
-}
 
 // savedTrace returns the heads that lead to a block from a height on, as far as a source has them. The hash vouches for them.
 func savedTrace(source headSource, height uint64, hash ledger.Hash, from uint64) (heads headList) {
@@ -39,11 +28,11 @@ func savedTrace(source headSource, height uint64, hash ledger.Hash, from uint64)
 }
 
 // ownNextHeads returns checked heads that follow the tip, of those that an anchor covers.
-func (s *Syncer) ownNextHeads(ctx context.Context, tip *ledger.Tip) []*ledger.Tip {
+func (s *Syncer) ownNextHeads(tip *ledger.Tip) []*ledger.Tip {
 	var heads []ledger.Signed
-	source, last := s.ownHeads(ctx), min(s.tracker.View().Goal, tip.Height+maxHeads)
+	last := min(s.tracker.View().Goal, tip.Height+maxHeads)
 	for height := tip.Height + 1; height <= last; height++ {
-		head := source(height)
+		head := s.chain.SavedAboveTip(height)
 		if head == nil || !s.tracker.Admits(height, head.Hash()) {
 			break
 		}
@@ -54,17 +43,6 @@ func (s *Syncer) ownNextHeads(ctx context.Context, tip *ledger.Tip) []*ledger.Ti
 	}
 	tips, _ := s.checkHeads(ledger.Key{}, tip, heads) // the caller goes on asking its peers
 	return tips
-}
-
-// ownBody returns the block behind a checked head, or nil.
-func (s *Syncer) ownBody(ctx context.Context, head *ledger.Tip) *ledger.Block {
-	if block := s.chain.SavedBody(head.Height, head.Hash); block != nil || s.archive == nil {
-		return block
-	}
-	if block, err := s.archive.UncheckedBlock(ctx, head.Height); err == nil && block.Hash() == head.Hash {
-		return &ledger.Block{Head: head.Head, Transfers: block.Transfers}
-	}
-	return nil
 }
 
 // mayReplayBucket reports whether a gateway that finds no snapshot should stop waiting for one. A replay may take days, so
@@ -81,6 +59,6 @@ func (s *Syncer) mayReplayBucket() bool {
 			reached += signers.Signers[i].Weight
 		}
 	}
-	next, _ := s.archive.Next()
-	return next > tip.Height+1 && signers.IsQuorum(reached)
+	top, _ := s.backupClaim()
+	return top > tip.Height && signers.IsQuorum(reached)
 }

@@ -45,7 +45,8 @@ func TestWithNoSnapshotLeftAKeeperReplaysItsBucket(t *testing.T) {
 				require.NoError(t, archiveOf(w.honest.Chain()).Run(writing, n))
 
 				kept := archiveOf(n.chain)
-				n.archive = kept
+				n.archive, n.backup = kept, kept.Backup()
+				require.NoError(t, kept.Backup().Refresh(t.Context()))
 				for i := range 4 { // they have kept only the anchors' links
 					n.linkSigner(i, func(ctx context.Context, r request) ([]byte, error) {
 						if r.kind != kindLink {
@@ -57,7 +58,7 @@ func TestWithNoSnapshotLeftAKeeperReplaysItsBucket(t *testing.T) {
 				run(t, func(ctx context.Context) error { return kept.Run(ctx, n) })
 				n.start()
 				time.Sleep(time.Minute)
-				require.Equal(t, w.honest.Hash(anchored), n.chain.Tip().Hash, "it is at block %d: %v", n.chain.Tip().Height, n.Stalled())
+				require.Equal(t, w.honest.Hash(w.honest.Height()/archive.SegmentBlocks*archive.SegmentBlocks-1), n.chain.Tip().Hash, "it is at block %d: %v", n.chain.Tip().Height, n.Stalled())
 			})
 		})
 	}

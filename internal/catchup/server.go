@@ -43,7 +43,11 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	} else if err == nil && s.onlyArchived(r) {
 		return s.serveArchived(ctx, from, r)
 	}
-	return s.server.serve(ctx, from, call)
+	reply, err := s.server.serve(ctx, from, call)
+	if len(reply) == 0 && err == nil {
+		return s.serveBackup(ctx, from, r)
+	}
+	return reply, err
 }
 
 type server struct {
@@ -116,13 +120,7 @@ func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes i
 	case kindRun:
 		return runs.reply(r, func() *ledger.Block { return s.block(r) })
 	case kindOffers:
-		var offers offerList
-		for _, snapshot := range s.chain.Snapshots() {
-			offers = append(offers, offer{snapshot.Height, snapshot.Pieces})
-		}
-		if len(offers) > 0 {
-			return codec.Encode(&offers), 0
-		}
+		return encodeOffers(s.chain.Snapshots()), 0
 	case kindPiece:
 		reply, _ = s.chain.SnapshotDifference(r.height, uint32(min(r.number, math.MaxUint32)), r.hash)
 		if len(reply) > 0 {
@@ -130,6 +128,18 @@ func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes i
 		}
 	}
 	return reply, 0
+}
+
+// encodeOffers returns nil if there are no snapshots.
+func encodeOffers(snapshots []chain.Snapshot) []byte {
+	var offers offerList
+	for _, snapshot := range snapshots[:min(len(snapshots), maxOffers)] {
+		offers = append(offers, offer{snapshot.Height, snapshot.Pieces})
+	}
+	if len(offers) == 0 {
+		return nil
+	}
+	return codec.Encode(&offers)
 }
 
 // signedFrom returns up to count heads, while the bytes spent on a reply allow.

@@ -11,7 +11,7 @@ import (
 
 // openSigner adds the parts that only a signer has.
 func (n *Node) openSigner() {
-	n.parts = append(n.parts, n.offers.Vouch, n.heedOperators)
+	n.parts = append(n.parts, n.offers.Vouch, n.heedOperators, n.keepRecent)
 }
 
 func (n *Node) reportProgress(r blocks.Report) {
@@ -35,6 +35,9 @@ func (n *Node) keepLocked(lock *tenure.Proof) error {
 	if !n.locked.HasRoom(block) {
 		n.log.Warn("the folder votes has no room for a copy of a locked block; give it room for two blocks", "height", lock.Height)
 		return nil
+	}
+	if err := n.recent.Save(); err != nil { // the copy takes the place of an older one
+		return err
 	}
 	return n.locked.Keep(block)
 }

@@ -39,6 +39,9 @@ package votes
 // length:u32 | block`, and then any older bytes. A damaged copy is ignored. With no room for the copy, it votes without one.
 // A copy that fails stops it, as any failed write does.
 //
+// The folder `recent` has a signer's newest blocks with their certificates, in files of 16 heights that are laid out as the
+// chain's logs are. Package recent says how long they stay.
+//
 // While a signer's cold start waits for missing members, the file `waiting` names them. `signer stop-waiting` renames it to
 // `stop-waiting`, which the signer deletes as it goes on. Neither file counts at a later start.
 //

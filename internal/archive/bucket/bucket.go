@@ -23,6 +23,10 @@ type Bucket interface {
 	Sync(ctx context.Context, folder string) error
 	// List returns the last elements of the names just below a folder, whether objects or folders.
 	List(ctx context.Context, folder string) ([]string, error)
+	// Sizes returns the bytes of each object just below a folder, by the last element of its name. It fails unless that is all of them.
+	Sizes(ctx context.Context, folder string) (map[string]int64, error)
+	// Delete deletes an object, if it is there.
+	Delete(ctx context.Context, name string) error
 	// DeleteAll deletes every object in a folder.
 	DeleteAll(ctx context.Context, folder string) error
 }

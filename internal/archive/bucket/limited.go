@@ -94,6 +94,17 @@ func (l *Limited) List(ctx context.Context, folder string) ([]string, error) {
 	return within(ctx, l, kind{verb: "list", name: folder}, leastTime, func(ctx context.Context) ([]string, error) { return l.Bucket.List(ctx, folder) })
 }
 
+// Sizes implements Bucket.
+func (l *Limited) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	return within(ctx, l, kind{verb: "list", name: folder}, leastTime, func(ctx context.Context) (map[string]int64, error) { return l.Bucket.Sizes(ctx, folder) })
+}
+
+// Delete implements Bucket.
+func (l *Limited) Delete(ctx context.Context, name string) error {
+	_, err := within(ctx, l, kind{verb: "delete", name: name}, leastTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Delete(ctx, name) })
+	return err
+}
+
 // DeleteAll implements Bucket.
 func (l *Limited) DeleteAll(ctx context.Context, folder string) error {
 	_, err := within(ctx, l, kind{verb: "delete", name: folder}, folderTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.DeleteAll(ctx, folder) })

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -123,7 +124,7 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 		return nil, fmt.Errorf("%s: %w", name, ErrMissing)
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, nil
-	case isVerdict(refusal.StatusCode):
+	case isVerdict(refusal):
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	case err != nil:
 		return nil, err
@@ -153,27 +154,64 @@ func lastBytes(body io.Reader, count int) ([]byte, error) {
 	}
 }
 
-// isVerdict reports whether a status says that the server cannot or will not give an object, as when that has moved to cold
-// storage or has another owner. The others say only that the server is busy or away.
-func isVerdict(status int) bool {
-	isBusy := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
-	return http.StatusBadRequest <= status && status <= http.StatusInternalServerError && !isBusy
+// passingCodes say that the server is busy, or that it does not take this client's credentials for now. AWS sends some of
+// them with the same status as a refusal of one object.
+var passingCodes = []string{
+	"RequestError", "RequestTimeout", "RequestLimitExceeded", "RequestThrottled", "Throttling", "ThrottlingException",
+	"SlowDown", "SlowDownRead", "SlowDownWrite", "ServiceUnavailable", "OperationAborted",
+	"ExpiredToken", "ExpiredTokenException", "InvalidToken", "TokenRefreshRequired", "InvalidAccessKeyId", "SignatureDoesNotMatch",
+	"RequestTimeTooSkewed", "NoSuchBucket",
+}
+
+// isVerdict reports whether a refusal says that the server cannot or will not give one object, as when that has moved to cold
+// storage or has another owner. The others say nothing of the object.
+func isVerdict(refusal minio.ErrorResponse) bool {
+	status := refusal.StatusCode
+	passes := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests || slices.Contains(passingCodes, refusal.Code)
+	return http.StatusBadRequest <= status && status <= http.StatusInternalServerError && !passes
 }
 
 // Sync implements Bucket. A server shows only what it has saved.
 func (*S3) Sync(context.Context, string) error { return nil }
 
-// List implements Bucket.
-func (s *S3) List(ctx context.Context, folder string) (names []string, err error) {
-	for object := range s.core.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, folder) + "/"}) {
-		if object.Err != nil || len(names) == maxListed {
-			return names, object.Err
+// list visits the objects and folders just below a folder. It reports whether those were all.
+func (s *S3) list(ctx context.Context, folder string, visit func(name string, object minio.ObjectInfo)) (whole bool, _ error) {
+	count, prefix := 0, path.Join(s.prefix, folder)+"/"
+	for object := range s.core.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(prefix, "/")}) {
+		if object.Err != nil || count == maxListed {
+			return false, object.Err
 		}
 		if name := path.Base(object.Key); len(name) <= maxNameBytes {
-			names = append(names, strings.Clone(name))
+			visit(strings.Clone(name), object)
+			count++
 		}
 	}
-	return names, ctx.Err()
+	return ctx.Err() == nil, ctx.Err()
+}
+
+// List implements Bucket.
+func (s *S3) List(ctx context.Context, folder string) (names []string, err error) {
+	_, err = s.list(ctx, folder, func(name string, _ minio.ObjectInfo) { names = append(names, name) })
+	return names, err
+}
+
+// Sizes implements Bucket.
+func (s *S3) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	whole, err := s.list(ctx, folder, func(name string, object minio.ObjectInfo) {
+		if !strings.HasSuffix(object.Key, "/") {
+			sizes[name] = object.Size
+		}
+	})
+	if !whole {
+		return nil, cmp.Or(err, fmt.Errorf("the folder %s has over %d objects", folder, maxListed))
+	}
+	return sizes, nil
+}
+
+// Delete implements Bucket.
+func (s *S3) Delete(ctx context.Context, name string) error {
+	return s.core.RemoveObject(ctx, s.name, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
 }
 
 // DeleteAll implements Bucket.
@@ -181,7 +219,7 @@ func (s *S3) DeleteAll(ctx context.Context, folder string) error {
 	names, err := s.List(ctx, folder)
 	for _, name := range names {
 		if err == nil {
-			err = s.core.RemoveObject(ctx, s.name, path.Join(s.prefix, folder, name), minio.RemoveObjectOptions{})
+			err = s.Delete(ctx, path.Join(folder, name))
 		}
 	}
 	return err

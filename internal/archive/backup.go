@@ -1,0 +1,179 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A bucket is a whole backup: besides the segments it has the newest blocks (tail.go), and the genesis and snapshots of the
+// accounts (snapshots.go). So a network in which every node has lost its data starts again from its buckets.
+
+// Node is what the archive needs in order to keep a backup.
+type Node interface {
+	// CaughtUp is false while the chain may be behind the bucket. Nothing of the backup is then written or deleted.
+	CaughtUp() bool
+	Changed() <-chan struct{}
+	Final() uint64
+	Snapshots() []chain.Snapshot
+	ReadSnapshot(height uint64, take func(piece []byte) error) error
+}
+
+// backsUp reports whether this gateway is to write the backup now. One that is not listed leaves that to the keepers.
+func (a *Archive) backsUp() bool {
+	return a.config.Node != nil && !a.config.InData && a.config.Node.CaughtUp() && a.catalog.Load().known &&
+		(len(a.chain.Tip().Settings.Gateways) == 0 || a.everListed(a.self))
+}
+
+// cachedRecords is how many segments' and tail objects' heads a Backup keeps in memory.
+const cachedRecords = 256
+
+// A Backup reads a bucket for a chain that may be behind it, and writes nothing. It finds each segment by its name, so no
+// hole hides a later one. It takes any key's manifests, since such a chain cannot know which gateways were listed later.
+// So its caller must check all that it gives, as it would a peer's answers. It is safe for concurrent use.
+type Backup struct {
+	archive *Archive // that trusts anyone, and is never run
+
+	tail      atomic.Pointer[tail] // nil until the bucket has been listed
+	snapshots atomic.Pointer[[]savedSnapshot]
+	records   *lru.Cache[string, []blockRecord] // by the name of a segment's folder or a tail object
+}
+
+// NewBackup reads nothing until it is refreshed.
+func NewBackup(in bucket.Bucket, genesis *ledger.Genesis, of Chain) *Backup {
+	return newBackup(&bucket.Limited{Bucket: in}, genesis, of)
+}
+
+func newBackup(in *bucket.Limited, genesis *ledger.Genesis, of Chain) *Backup {
+	nobody := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // it signs nothing
+	b := &Backup{archive: newArchive(Config{Genesis: genesis, Chain: of, Key: nobody}, in)}
+	b.archive.trustsAnyone = true
+	b.snapshots.Store(new([]savedSnapshot))
+	b.records, _ = lru.New[string, []blockRecord](cachedRecords) // only a size of zero is an error
+	return b
+}
+
+// Backup is the archive's own bucket, as a chain that is behind it sees it. Run keeps it fresh.
+func (a *Archive) Backup() *Backup { return a.backup }
+
+// Refresh learns how far the bucket goes, and which snapshots it has.
+func (b *Backup) Refresh(ctx context.Context) error {
+	b.records.Purge()         // a segment may have been mended or replaced
+	if b.tail.Load() == nil { // later the snapshots' writer sees to these
+		if err := b.archive.checkGenesis(ctx); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if _, err := b.listSnapshots(ctx); err != nil {
+			return err
+		}
+	}
+	t, err := b.listTail(ctx)
+	if err == nil && len(t.objects) == 0 && !b.archive.catalog.Load().known { // an earlier release wrote this bucket
+		err = b.archive.discover(ctx)
+	}
+	if err == nil {
+		b.tail.Store(t)
+	}
+	return err
+}
+
+// Top returns the height of the newest block that the bucket seems to have.
+func (b *Backup) Top() uint64 {
+	end, _ := b.archive.Next()
+	newest, _ := b.Newest()
+	return max(max(end, 1)-1, newest.Height)
+}
+
+// Newest returns the highest certificate in the tail, unchecked. It reports false until the bucket has been listed, and if the
+// bucket has no tail that can be read. It never waits: it answers from the last listing, and from the writes since.
+func (b *Backup) Newest() (_ ledger.Anchor, found bool) {
+	if t := b.tail.Load(); t != nil && t.newest.Height > 0 {
+		return t.newest, true
+	}
+	return ledger.Anchor{}, false
+}
+
+// Heads returns the signed head for each height of a span, or nil for one that the bucket does not give.
+func (b *Backup) Heads(ctx context.Context, heights chain.Span) []*ledger.Signed {
+	heads := make([]*ledger.Signed, heights.Len())
+	for _, record := range b.recordsIn(ctx, heights) {
+		if at := record.Height - heights.First; heads[at] == nil {
+			heads[at] = new(record.Signed)
+		}
+	}
+	return heads
+}
+
+// TransferRun returns the numbered run of ledger.RunTransfers in a block, and its path to the block's transfer root.
+func (b *Backup) TransferRun(ctx context.Context, height uint64, hash ledger.Hash, number uint64) (path []ledger.Hash, transfers []ledger.Transfer, err error) {
+	err = chain.ErrNotFound
+	for _, record := range b.recordsIn(ctx, chain.Span{First: height, Last: height}) {
+		if record.Hash() != hash {
+			continue
+		}
+		if path, transfers, err = record.readRun(ctx, b.archive, number); err == nil {
+			break
+		}
+	}
+	return path, transfers, err
+}
+
+// recordsIn returns every record that the bucket gives of some blocks, the segments' before the tail's.
+func (b *Backup) recordsIn(ctx context.Context, heights chain.Span) []*blockRecord {
+	records, _ := b.readRecords(ctx, heights) // the caller goes on to its peers
+	return records
+}
+
+// readRecords also returns the first failure that may have hidden a record.
+func (b *Backup) readRecords(ctx context.Context, heights chain.Span) (found []*blockRecord, _ error) {
+	if heights.Len() == 0 {
+		return nil, nil
+	}
+	first, objects := heights.First/SegmentBlocks, b.tail.Load().meeting(heights)
+	segments := int(heights.Last/SegmentBlocks + 1 - first)
+	lists, errs := inParallel(segments+len(objects), func(i int) ([]blockRecord, error) {
+		if i < segments {
+			return b.segmentRecords(ctx, first+uint64(i))
+		}
+		return b.tailRecords(ctx, objects[i-segments])
+	})
+	for _, list := range lists {
+		for i := range list {
+			if heights.First <= list[i].Height && list[i].Height <= heights.Last {
+				found = append(found, &list[i])
+			}
+		}
+	}
+	return found, cmp.Or(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrDamaged) })...)
+}
+
+// segmentRecords returns those of all a segment's manifests, whole or partial.
+func (b *Backup) segmentRecords(ctx context.Context, segment uint64) (records []blockRecord, _ error) {
+	s := span{segment, 1}
+	if cached, ok := b.records.Get(s.folder()); ok {
+		return cached, nil
+	}
+	partial, err := b.archive.listPartial(ctx, segment)
+	if err != nil {
+		return nil, err
+	}
+	for _, missing := range append([]blockSet{0}, partial...) {
+		if m, err := b.archive.readManifest(ctx, s, missing); err == nil {
+			records = append(records, m.blocks...)
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	records = slices.DeleteFunc(records, func(r blockRecord) bool { return r.Height/SegmentBlocks != segment })
+	b.records.Add(s.folder(), records)
+	return records, nil
+}

@@ -1,0 +1,286 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	snapshotsFolder = "snapshots"
+	genesisObject   = "genesis.json"
+	// The opening balances are cut into objects of balancesPieces, since one upload is held in memory.
+	balancesObject = "balances.bin"
+	balancesPieces = 16
+
+	// Snapshots take snapshotBytesPerSecond of the link on average, unless that puts them closer together than
+	// leastSnapshotInterval or further apart than mostSnapshotInterval. A restore replays the blocks since the last.
+	snapshotBytesPerSecond = 1 << 20
+	leastSnapshotInterval  = 30 * time.Second
+	mostSnapshotInterval   = time.Hour
+	// uploadBytesPerSecond has a snapshot of 200 million accounts written in ten minutes.
+	uploadBytesPerSecond = 16 << 20
+	// keptSnapshots of the newest stay in the bucket, and as many of the newest that are final.
+	keptSnapshots = 2
+	// maxListedSnapshots bounds how many a listing reads, and maxPieces what a manifest may name.
+	maxListedSnapshots = 16
+	maxPieces          = 1 << 16
+	// These have room for the most signers, producers and gateways.
+	maxGenesisBytes          = 2 << 20
+	maxSnapshotManifestBytes = 2 << 20
+)
+
+// A savedSnapshot is a snapshot's manifest: its block, and the size of each piece.
+type savedSnapshot struct {
+	ledger.Signed
+	pieceBytes []size
+}
+
+// Code implements codec.Value.
+func (s *savedSnapshot) Code(c *codec.Codec) {
+	s.Signed.Code(c)
+	codec.List(c, &s.pieceBytes, maxPieces)
+}
+
+func (s *savedSnapshot) folder() string {
+	hash := s.Hash()
+	return fmt.Sprintf("%s/%012d-%x", snapshotsFolder, s.Height, hash[:16])
+}
+
+func pieceName(index int) string { return fmt.Sprintf("piece-%05d", index) }
+
+func balancesName(part uint32) string {
+	if part == 0 {
+		return balancesObject
+	}
+	return fmt.Sprintf("%s.%05d", balancesObject, part)
+}
+
+// readSnapshot returns ErrDamaged unless a folder has a manifest, and every piece at the size that it names.
+func (a *Archive) readSnapshot(ctx context.Context, folder string) (*savedSnapshot, error) {
+	s := new(savedSnapshot)
+	data, err := a.get(ctx, folder+"/manifest", 0, maxSnapshotManifestBytes)
+	if err != nil || codec.Decode(data, s) != nil || s.folder() != folder {
+		return nil, cmp.Or(err, damaged(folder+"/manifest"))
+	}
+	sizes, err := a.bucket.Sizes(ctx, folder)
+	for i := 0; i < len(s.pieceBytes) && err == nil; i++ {
+		if sizes[pieceName(i)] != int64(s.pieceBytes[i]) {
+			err = damaged(folder + "/" + pieceName(i))
+		}
+	}
+	return s, err
+}
+
+// listSnapshots learns which snapshots are whole, and returns the folders of the others.
+func (b *Backup) listSnapshots(ctx context.Context) (others []string, _ error) {
+	names, err := b.archive.bucket.List(ctx, snapshotsFolder)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	var whole []savedSnapshot
+	for _, name := range slices.Backward(names[max(0, len(names)-maxListedSnapshots):]) {
+		switch s, err := b.archive.readSnapshot(ctx, snapshotsFolder+"/"+name); {
+		case err == nil:
+			whole = append(whole, *s)
+		case errors.Is(err, ErrDamaged):
+			others = append(others, snapshotsFolder+"/"+name)
+		default:
+			return nil, err
+		}
+	}
+	if _, err := b.archive.getExactly(ctx, balancesObject, 0, 1); err == nil {
+		genesis := b.archive.config.Genesis
+		whole = append(whole, savedSnapshot{genesis.Tip().Signed, make([]size, accounts.Pieces(genesis.Opening.Accounts))})
+	} else if !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	b.snapshots.Store(&whole)
+	return others, nil
+}
+
+// Snapshots lists the bucket's whole snapshots, newest first. The opening balances count as one, at height 0.
+func (b *Backup) Snapshots() (listed []chain.Snapshot) {
+	for _, s := range *b.snapshots.Load() {
+		listed = append(listed, chain.Snapshot{Height: s.Height, Pieces: uint32(len(s.pieceBytes))})
+	}
+	return listed
+}
+
+// SnapshotPiece returns an unchecked piece, for chain.Install.Put.
+func (b *Backup) SnapshotPiece(ctx context.Context, height uint64, index uint32) ([]byte, error) {
+	saved := *b.snapshots.Load()
+	switch i := slices.IndexFunc(saved, func(s savedSnapshot) bool { return s.Height == height }); {
+	case i < 0 || int(index) >= len(saved[i].pieceBytes):
+		return nil, chain.ErrNotFound
+	case height == 0:
+		return b.archive.get(ctx, balancesName(index/balancesPieces), int64(index%balancesPieces)*accounts.PieceBytes, accounts.PieceBytes)
+	default:
+		return b.archive.get(ctx, saved[i].folder()+"/"+pieceName(int(index)), 0, accounts.PieceBytes)
+	}
+}
+
+// A snapshotWriter copies the chain's snapshots to the bucket, with the files that the network was founded on.
+type snapshotWriter struct {
+	*Archive
+	looked time.Time
+	opened bool // it has tried the opening balances, and this node has no sound file of them
+}
+
+func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
+	if w.config.Node == nil || w.backup.tail.Load() == nil || time.Since(w.looked) < relistInterval {
+		return false, nil
+	}
+	unfinished, err := w.backup.listSnapshots(ctx)
+	if err != nil || !w.backsUp() {
+		w.looked = time.Now().Add(tailInterval - relistInterval)
+		return false, err
+	}
+	ctx = bucket.WithPace(ctx, uploadBytesPerSecond)
+	if err := w.writeGenesis(ctx); err != nil {
+		return false, err
+	}
+	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.prune(ctx, unfinished))
+	if err == nil {
+		w.looked = time.Now()
+	}
+	return false, err
+}
+
+func (a *Archive) genesisFile() []byte {
+	data, _ := json.MarshalIndent(a.config.Genesis, "", "  ") // every field can be encoded
+	return append(data, '\n')
+}
+
+// checkGenesis returns ErrDamaged if the bucket has no genesis, and another error if it has another network's.
+func (a *Archive) checkGenesis(ctx context.Context) error {
+	data, err := a.get(ctx, genesisObject, 0, maxGenesisBytes)
+	if err != nil || bytes.Equal(data, a.genesisFile()) { // parsing checks every signer's key
+		return err
+	}
+	switch found, err := ledger.ParseGenesis(data); {
+	case err != nil:
+		return damaged(genesisObject)
+	case found.ChainID() != a.chainID:
+		return otherChain(genesisObject, found.ChainID())
+	}
+	return nil
+}
+
+func otherChain(object string, chainID ledger.Hash) error {
+	return fmt.Errorf("%s is of chain %s; give each network a bucket or a prefix of its own", object, chainID.Short())
+}
+
+func (w *snapshotWriter) writeGenesis(ctx context.Context) error {
+	if err := w.checkGenesis(ctx); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return w.put(ctx, genesisObject, w.genesisFile())
+}
+
+// writeBalances writes the first object last, so that it stands for all.
+func (w *snapshotWriter) writeBalances(ctx context.Context) error {
+	if w.opened || slices.ContainsFunc(w.backup.Snapshots(), func(s chain.Snapshot) bool { return s.Height == 0 }) {
+		return nil
+	}
+	var first, object []byte
+	var index uint32
+	err := w.config.Node.ReadSnapshot(0, func(piece []byte) (err error) {
+		object, index = append(object, piece...), index+1
+		if part := (index - 1) / balancesPieces; part == 0 {
+			first = object
+		} else if index%balancesPieces == 0 || index == accounts.Pieces(w.config.Genesis.Opening.Accounts) {
+			err = w.put(ctx, balancesName(part), object)
+		}
+		if index%balancesPieces == 0 {
+			object = nil
+		}
+		return err
+	})
+	if w.opened = isNotOnDisk(err); w.opened {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return w.put(ctx, balancesObject, first)
+}
+
+func isNotOnDisk(err error) bool {
+	return errors.Is(err, chain.ErrNotFound) || errors.Is(err, accounts.ErrBadPiece)
+}
+
+// ours returns the bucket's snapshots of this chain up to its tip, newest first, and those of a rival chain.
+func (w *snapshotWriter) ours() (ours, rivals []savedSnapshot) {
+	for _, s := range *w.backup.snapshots.Load() {
+		if hash, err := w.chain.HashAt(s.Height); err == nil && hash != s.Hash() {
+			rivals = append(rivals, s)
+		} else if 0 < s.Height && s.Height <= w.chain.Tip().Height {
+			ours = append(ours, s)
+		}
+	}
+	return ours, rivals
+}
+
+// writeNewest writes the chain's newest snapshot, if one is due. Its manifest comes last.
+func (w *snapshotWriter) writeNewest(ctx context.Context) error {
+	onDisk := w.config.Node.Snapshots()
+	if len(onDisk) == 0 || onDisk[0].Height == 0 {
+		return nil
+	}
+	signed, err := w.chain.Signed(onDisk[0].Height)
+	if err != nil {
+		return nil //nolint:nilerr // the chain is mending that head
+	}
+	upload := time.Duration(onDisk[0].Pieces) * accounts.PieceBytes / snapshotBytesPerSecond * time.Second
+	interval := min(max(upload, leastSnapshotInterval), mostSnapshotInterval)
+	if ours, _ := w.ours(); len(ours) > 0 && signed.Height < ours[0].Height+w.chain.Tip().BlocksIn(interval, 1) {
+		return nil
+	}
+	s := &savedSnapshot{Signed: *signed}
+	err = w.config.Node.ReadSnapshot(s.Height, func(piece []byte) error {
+		s.pieceBytes = append(s.pieceBytes, size(len(piece)))
+		return w.put(ctx, s.folder()+"/"+pieceName(len(s.pieceBytes)-1), piece)
+	})
+	if isNotOnDisk(err) { // the chain has replaced it meanwhile, or will
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return w.put(ctx, s.folder()+"/manifest", codec.Encode(s))
+}
+
+// prune keeps the newest snapshots, the newest that are final, and the next to become final. It deletes an unfinished one only
+// below a whole one, since another gateway may be writing it.
+func (w *snapshotWriter) prune(ctx context.Context, unfinished []string) (err error) {
+	ours, doomed := w.ours()
+	final := len(ours)
+	if i := slices.IndexFunc(ours, func(s savedSnapshot) bool { return s.Height <= w.config.Node.Final() }); i >= 0 {
+		final = i
+	}
+	for i, s := range ours {
+		if i >= keptSnapshots && (i < final-1 || i >= final+keptSnapshots) {
+			doomed = append(doomed, s)
+		}
+	}
+	folders := slices.DeleteFunc(unfinished, func(folder string) bool { return len(ours) == 0 || path.Base(folder) > path.Base(ours[0].folder()) })
+	for _, s := range doomed {
+		folders = append(folders, s.folder())
+	}
+	for _, folder := range folders {
+		err = errors.Join(err, w.bucket.DeleteAll(ctx, folder))
+	}
+	return err
+}

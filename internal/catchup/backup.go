@@ -1,0 +1,160 @@
+package catchup
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A Backup has blocks that outlive a node's data: a keeper's bucket, or the newest blocks beside a signer's votes. While the
+// chain is behind it, the node asks it as it would one more peer, believes it no more than a peer, and answers others from it.
+type Backup interface {
+	// Top is the height of the newest block that it seems to have. It never waits.
+	Top() uint64
+	// Heads returns the signed head for each height, or nil for one that it lacks.
+	Heads(ctx context.Context, heights chain.Span) []*ledger.Signed
+	// TransferRun returns one run of a block, and its path to the block's transfer root.
+	TransferRun(ctx context.Context, height uint64, hash ledger.Hash, number uint64) ([]ledger.Hash, []ledger.Transfer, error)
+	// Snapshots never waits.
+	Snapshots() []chain.Snapshot
+	SnapshotPiece(ctx context.Context, height uint64, index uint32) ([]byte, error)
+}
+
+// backupKey stands for the node's own backup among its peers. It is not a point on the curve, so no peer can have it.
+var backupKey = ledger.Key{0: 2, 31: 0x80}
+
+// backupClaim returns the height that the backup says it has, and whether it may have anything that the chain lacks.
+func (s *Syncer) backupClaim() (top uint64, helps bool) {
+	if s.backup == nil {
+		return 0, false
+	}
+	top = s.backup.Top()
+	return top, top > s.chain.Tip().Height || s.chain.NeedsSnapshot() && len(s.backup.Snapshots()) > 0
+}
+
+// call puts a request to a peer, or to the backup.
+func (s *Syncer) call(ctx context.Context, to ledger.Key, r request) ([]byte, error) {
+	if to == backupKey {
+		return s.serveBackup(ctx, to, r)
+	}
+	return s.network.Call(ctx, to, codec.Encode(&r), r.maxReplyBytes())
+}
+
+// mayBeInBackup reports whether a request that the chain could not answer is worth a look in the backup. A peer that has
+// begun to fetch one of its snapshots may finish, though this node has caught up meanwhile.
+func (s *Syncer) mayBeInBackup(r request) bool {
+	top, helps := s.backupClaim()
+	switch r.kind {
+	case kindHeads, kindTrace, kindRun:
+		return helps && r.height <= top
+	case kindPiece:
+		return s.backup != nil && slices.ContainsFunc(s.backup.Snapshots(), func(saved chain.Snapshot) bool { return saved.Height == r.height })
+	}
+	return helps && r.kind == kindOffers
+}
+
+func (s *Syncer) serveBackup(ctx context.Context, from ledger.Key, r request) ([]byte, error) {
+	if !s.mayBeInBackup(r) {
+		return nil, nil
+	}
+	return s.archiveQueue.serve(ctx, from, func() ([]byte, int) {
+		switch r.kind {
+		case kindHeads:
+			if heads := s.backupHeads(ctx, r); len(heads) > 0 {
+				return codec.Encode(&heads), len(heads) * chargePerHeadBytes
+			}
+		case kindTrace:
+			if heads := s.backupTrace(ctx, r); len(heads) > 0 {
+				return codec.Encode(&heads), len(heads) * chargePerHeadBytes
+			}
+		case kindRun:
+			if path, transfers, err := s.backup.TransferRun(ctx, r.height, r.hash, r.number); err == nil {
+				return codec.Encode(&transferRun{path, transfers}), ledger.TransferBytes(transfers) / 2
+			}
+		case kindOffers:
+			return encodeOffers(s.backup.Snapshots()), 0
+		case kindPiece:
+			piece, _ := s.backup.SnapshotPiece(ctx, r.height, uint32(min(r.number, math.MaxUint32))) // whatever cannot be read is lacking
+			return piece, 0
+		}
+		return nil, 0
+	})
+}
+
+// backupHeadsAtOnce take a bucket one round of reads.
+const backupHeadsAtOnce = 960
+
+func (s *Syncer) backupHeads(ctx context.Context, r request) (heads signedList) {
+	var bytes int
+	for _, head := range s.backup.Heads(ctx, chain.Span{First: max(r.height, 1), Last: min(r.height+min(r.number, backupHeadsAtOnce)-1, s.backup.Top())}) {
+		if head == nil || head.Height != r.height+uint64(len(heads)) || bytes >= maxHeadsBytes {
+			break
+		}
+		heads, bytes = append(heads, *head), bytes+len(codec.Encode(head))
+	}
+	return heads
+}
+
+// backupTrace also gives the heads above the wanted one, which saves a round trip for each later anchor.
+func (s *Syncer) backupTrace(ctx context.Context, r request) headList {
+	first := max(min(r.number, r.height), r.height-min(r.height, backupHeadsAtOnce-1), 1)
+	window := s.backup.Heads(ctx, chain.Span{First: first, Last: min(first+backupHeadsAtOnce-1, s.backup.Top())})
+	at := func(height uint64) *ledger.Signed {
+		if height-first < uint64(len(window)) {
+			return window[height-first]
+		}
+		return nil
+	}
+	heads := savedTrace(at, r.height, r.hash, first)
+	for bytes := len(codec.Encode(&heads)); len(heads) > 0 && bytes < maxHeadsBytes; {
+		last := &heads[len(heads)-1]
+		above := at(last.Height + 1)
+		if above == nil || above.Parent != last.Hash() {
+			break
+		}
+		heads, bytes = append(heads, above.Head), bytes+len(codec.Encode(above))
+	}
+	return heads
+}
+
+// A BlockLog has some certified blocks on this machine's disk. Its methods return nil for what it lacks.
+type BlockLog interface {
+	Top() uint64
+	Signed(height uint64) *ledger.Signed
+	Block(height uint64, hash ledger.Hash) *ledger.Block
+}
+
+// OnDisk makes a Backup of a BlockLog. It has no snapshots.
+func OnDisk(log BlockLog) Backup { return &diskBackup{BlockLog: log} }
+
+type diskBackup struct {
+	BlockLog
+	runs runCache
+}
+
+func (d *diskBackup) Heads(_ context.Context, heights chain.Span) []*ledger.Signed {
+	heads := make([]*ledger.Signed, heights.Len())
+	for i := range heads {
+		heads[i] = d.Signed(heights.First + uint64(i))
+	}
+	return heads
+}
+
+func (d *diskBackup) TransferRun(_ context.Context, height uint64, hash ledger.Hash, number uint64) ([]ledger.Hash, []ledger.Transfer, error) {
+	var run transferRun
+	reply, _ := d.runs.reply(request{height: height, hash: hash, number: number}, func() *ledger.Block { return d.Block(height, hash) })
+	if codec.Decode(reply, &run) != nil {
+		return nil, nil, chain.ErrNotFound
+	}
+	return run.path, run.transfers, nil
+}
+
+func (*diskBackup) Snapshots() []chain.Snapshot { return nil }
+
+func (*diskBackup) SnapshotPiece(context.Context, uint64, uint32) ([]byte, error) {
+	return nil, chain.ErrNotFound
+}
