@@ -34,11 +34,23 @@ type Additions struct {
 	Joining []Key
 	// NoticeID tells one proposal's notice from another's. Its change carries the same, and can follow no other notice.
 	NoticeID Hash
-	// EarlierChain is the id of the chain whose last balances this network opened with. Its accounts kept their nonces, so
-	// a wallet's record of that chain says which refs are paid.
-	EarlierChain Hash
+	// Earlier names the last balances that this network opened with, if it did.
+	Earlier EarlierChain
 	// RefWindow shrinks the window of refs. Read it with Settings.RefWindow.
 	RefWindow RefWindow
+}
+
+// An EarlierChain is where a network's opening balances came from. Its accounts kept their nonces and fences, so a
+// wallet's record of that chain, up to this height, says which refs are paid.
+type EarlierChain struct {
+	ChainID Hash   `json:"chain_id"`
+	Height  uint64 `json:"height"`
+}
+
+// Code implements codec.Value.
+func (e *EarlierChain) Code(c *codec.Codec) {
+	e.ChainID.Code(c)
+	c.U64(&e.Height)
 }
 
 // A GatewayRate is the promise to one listed gateway, in transfers a second.
@@ -69,7 +81,7 @@ func (a *Additions) fields() []field {
 		{tagCurrencies, a.Currencies.Code},
 		{tagJoining, func(c *codec.Codec) { codec.List(c, &a.Joining, maxJoining) }},
 		{tagNoticeID, a.NoticeID.Code},
-		{tagEarlierChain, a.EarlierChain.Code},
+		{tagEarlierChain, a.Earlier.Code},
 		{tagRefWindow, a.RefWindow.Code},
 	}
 }
@@ -165,9 +177,9 @@ func (s *Settings) SetSimulator(key Key) {
 }
 
 // SetEarlierChain names the chain whose last balances a network opens with.
-func (s *Settings) SetEarlierChain(chainID Hash) {
+func (s *Settings) SetEarlierChain(earlier EarlierChain) {
 	a := s.Additions()
-	a.EarlierChain = chainID
+	a.Earlier = earlier
 	s.setAdditions(a)
 }
 

@@ -55,8 +55,15 @@ func theStory(t testing.TB) *story {
 }
 
 func newStory(t testing.TB, opening uint64, dev bool, blocks uint64, switches ...uint64) *story {
+	return newStoryOf(t, func(*ledger.Settings) {}, draftBlock, opening, dev, blocks, switches...)
+}
+
+type drafter func(testing.TB, *Chain, *ledgertest.Signers, *rand.Rand) *ledger.Block
+
+func newStoryOf(t testing.TB, settle func(*ledger.Settings), draftBlock drafter, opening uint64, dev bool, blocks uint64, switches ...uint64) *story {
 	signers := ledgertest.NewSigners(0, 1)
 	s := &story{genesis: signers.Founding(ledger.NewestRuleVersion)}
+	settle(&s.genesis.Settings)
 	var file bytes.Buffer
 	var err error
 	s.genesis.Opening, err = accounts.DevOpening(opening, ledger.DevOpening{Keyed: keyedAccounts, Balance: 1 << 30}, &file)

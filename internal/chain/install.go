@@ -67,7 +67,8 @@ type Install struct {
 	mu      sync.Mutex
 	fetched *fetched
 	have    []bool // nil until a piece has proved how many there are
-	failed  bool   // a write did
+	pages   int
+	failed  bool // a write did
 }
 
 var errInstallEnded = fmt.Errorf("the install has ended: %w", ErrStale)

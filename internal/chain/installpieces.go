@@ -24,7 +24,7 @@ type fetched struct {
 type halves struct{ keys, values []byte }
 
 // Missing lists the pieces still to be Put. Until one has been, it lists only
-// piece 0, since a peer's word for how many there are proves nothing.
+// piece 0, since a peer's word for how many there are proves nothing. The first piece of a window of refs may add more.
 func (in *Install) Missing() []uint32 {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -40,11 +40,12 @@ func (in *Install) Missing() []uint32 {
 	return missing
 }
 
-// Pieces returns how many pieces the snapshot has, or 0 until one has been Put.
+// Pieces returns how many pieces this snapshot and every later one has at least, or 0 until one has been Put. That leaves
+// out the window of refs, which may shrink.
 func (in *Install) Pieces() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return len(in.have)
+	return in.pages
 }
 
 // Summary tells a peer's SnapshotDifference what this node already holds of a piece.
@@ -125,7 +126,7 @@ func (in *Install) Put(index uint32, reply []byte) error {
 	if in.file == nil {
 		return errInstallEnded
 	}
-	keyBytes, err := in.save(index, piece, in.beginPiece(header))
+	keyBytes, err := in.save(index, piece, in.beginPiece(header, accounts.LeastPieces(piece)))
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if err != nil {
@@ -139,13 +140,16 @@ func (in *Install) Put(index uint32, reply []byte) error {
 
 // beginPiece returns how many bytes of a piece's keys this process has saved. The first true piece takes up an
 // earlier install of the same state, or else ends it. So an offer that nobody can make good costs no progress.
-func (in *Install) beginPiece(header accounts.PieceHeader) (savedKeyBytes int) {
+func (in *Install) beginPiece(header accounts.PieceHeader, leastPieces uint32) (savedKeyBytes int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if root := in.to.tip.StateRoot; in.fetched.root != root {
-		in.fetched.root, in.fetched.have = root, make([]bool, accounts.Pieces(header.Accounts))
+		in.fetched.root, in.fetched.have = root, nil
 	}
-	in.have = in.fetched.have
+	for len(in.fetched.have) < int(leastPieces) {
+		in.fetched.have = append(in.fetched.have, false)
+	}
+	in.have, in.pages = in.fetched.have, int(accounts.Pieces(header.Accounts))
 	return in.fetched.keyBytes[header.Index]
 }
 

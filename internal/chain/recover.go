@@ -89,11 +89,11 @@ func (c *Chain) readsWhole(ctx context.Context, s Snapshot) bool {
 	}
 	defer file.Close()
 	for index, pieces := uint32(0), uint32(1); index < pieces; index++ {
-		_, header, err := accounts.ReadPiece(file, index, s.root)
+		piece, _, err := accounts.ReadPiece(file, index, s.root)
 		if err != nil || ctx.Err() != nil {
 			return false
 		}
-		pieces = accounts.Pieces(header.Accounts)
+		pieces = accounts.LeastPieces(piece)
 	}
 	return true
 }
@@ -255,7 +255,7 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
 		}
 		h = h.after(*next.signed)
-		if c.schedule.due(h.tip, state.Len()) {
+		if c.schedule.due(h.tip, state.Len()+state.Stubs()) {
 			if err := rehash(state, h.tip); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,6 +59,7 @@ type schedule struct {
 	time              time.Duration // by the interval, since dates can stand still
 }
 
+// due is given the size of the state, in which each stub of the window counts as an account.
 func (s *schedule) due(next *ledger.Tip, accounts uint64) bool {
 	s.blocks++
 	s.transfers += uint64(next.Count) + transfersLikeABlock
@@ -156,12 +156,13 @@ func (s *snapshots) countPieces(height uint64) (uint32, error) {
 		return 0, err
 	}
 	defer files.Close()
-	var first accounts.PieceHeader
 	values, err := files.readValues(nil, 0)
-	if err == nil {
-		_, err = binary.Decode(values, binary.BigEndian, &first)
+	if pages := accounts.Pieces(accounts.HeaderOf(values).Accounts); err == nil && pages == 0 {
+		err = accounts.ErrBadPiece
+	} else if err == nil && accounts.LeastPieces(values) > pages {
+		values, err = files.readValues(nil, pages)
 	}
-	return accounts.Pieces(first.Accounts), err
+	return accounts.LeastPieces(values), err
 }
 
 func (s *snapshots) list() []Snapshot {

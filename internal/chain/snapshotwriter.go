@@ -60,7 +60,7 @@ func (c *Chain) writeWaiting(ctx context.Context) error {
 	if err == nil {
 		height := p.tip.Height
 		s.kept = append(s.kept, Snapshot{
-			Height: height, Pieces: accounts.Pieces(p.accounts), root: p.tip.StateRoot, path: s.path(height, accountsSuffix), soundKeys: p.accounts,
+			Height: height, Pieces: p.frozen.Pieces(), root: p.tip.StateRoot, path: s.path(height, accountsSuffix), soundKeys: p.accounts,
 		})
 	} else if ctx.Err() == nil && !errors.Is(err, errInterrupted) {
 		return err
@@ -92,14 +92,17 @@ func (c *Chain) writePieces(ctx context.Context, files *snapshotFiles, p *pendin
 	turns := (accounts.Pieces(p.accounts) + scrubbedPieces - 1) / scrubbedPieces
 	var piece []byte
 	var parity parity
-	for index := uint32(0); ; index++ {
+	for {
 		if piece, err = p.frozen.NextPiece(piece); errors.Is(err, io.EOF) {
 			return durable.WriteFile(s.fs, s.path(p.tip.Height, paritySuffix), parity.encode())
 		} else if err != nil {
 			return errInterrupted
 		}
-		b := split(piece)
-		parity.add(b.keys)
+		b, header := split(piece), accounts.HeaderOf(piece)
+		index := header.Index
+		if !header.IsWindow() {
+			parity.add(b.keys)
+		}
 		skip := min(files.sharedKeyBytes(index), len(b.keys))
 		if index%turns == s.begun%turns && !files.hasKeys(index, b.keys[:skip]) {
 			c.log.Warn("a snapshot's keys are damaged, and will be written again; check the disk", "path", files.keysPath, "piece", index)

@@ -2,7 +2,8 @@ package accounts
 
 import "github.com/tallyport/quillway/ledger"
 
-// FinishAhead is Finish for a draft whose parent need not be committed yet, so long as the parent's own parent is.
+// FinishAhead is Finish for a draft whose parent need not be committed yet, so long as the parent's own parent is. It is
+// not told the block's date, so the caller must keep that to EarliestDeadline.
 //
 // The tree then lacks the parent's changes, so the draft takes those over, and hashes and commits them again with its own.
 // That doubles its cost, and lets it answer for both blocks to the draft after it.

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 
 func pieceOf(list []Account) []byte {
 	piece := make([]byte, pieceHeaderBytes)
+	binary.BigEndian.PutUint64(piece, uint64(len(list)))
 	for i, a := range list {
 		var r accountRecord
 		*r.key() = ledger.IdleAccount(uint64(i))

@@ -26,6 +26,11 @@ func unmapMemory(memory []byte) {
 	_ = unix.Munmap(memory) // fails only for memory that mapMemory did not return
 }
 
+// releaseMemory gives whole pages back to the system. They stay mapped, and what they then hold means nothing.
+func releaseMemory(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_DONTNEED) // only advice
+}
+
 // spread calls work for 0 to n-1 on every core, and waits.
 func spread(n int, work func(i int)) {
 	if n == 1 {

@@ -6,3 +6,8 @@ import "golang.org/x/sys/unix"
 func preferHugePages(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
 }
+
+// avoidHugePages is for memory of which little may ever be touched.
+func avoidHugePages(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // only advice
+}

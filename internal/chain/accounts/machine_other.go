@@ -3,3 +3,5 @@
 package accounts
 
 func preferHugePages([]byte) {}
+
+func avoidHugePages([]byte) {}

@@ -32,7 +32,7 @@ func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 	case dev.Balance > math.MaxInt64/accounts:
 		return nil, fmt.Errorf("%d accounts of %d each: %w", accounts, dev.Balance, ErrSupply)
 	}
-	return assemble(uint32(accounts), func(page int, records []byte) error {
+	return assemble(new(State), uint32(accounts), func(page int, records []byte) error {
 		// A key takes long to derive, and a few pages may hold all of them.
 		const perTask = 1 << 10
 		count := uint32(len(records) / ledger.AccountBytes)

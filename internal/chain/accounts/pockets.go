@@ -13,7 +13,7 @@ var (
 	ErrNotOpen     = errors.New("the pocket is not open: its deadline has passed, or it has never been given one")
 	ErrDue         = errors.New("the pocket's deadline has passed, and what is left in it must go home before it can hold more")
 	ErrNotDue      = errors.New("a return pays all of a pocket to its home, at its next nonce, once its deadline has passed")
-	ErrFeeNotLeast = errors.New("a take pays exactly the least fee")
+	ErrFeeNotLeast = errors.New("a take, or a close, pays exactly the least fee")
 	ErrWornOut     = errors.New("the pocket has used up its nonces; use one with another number")
 )
 
@@ -99,11 +99,11 @@ func (d *Draft) applyLeg(t ledger.Transfer, sender, receiver *change) error {
 		return nil
 	}
 	firstSender, firstReceiver := d.before(first.From()), d.before(first.To())
-	if err := cmp.Or(ledger.CheckPair(first, t), d.check(first, &firstSender, &firstReceiver), d.check(t, sender, receiver)); err != nil {
+	if err := cmp.Or(ledger.CheckPair(first, t), d.check(first, &firstSender, &firstReceiver, nil), d.check(t, sender, receiver, nil)); err != nil {
 		return err
 	}
-	d.execute(first, &firstSender, &firstReceiver)
-	d.execute(t, sender, receiver)
+	d.execute(first, &firstSender, &firstReceiver, nil)
+	d.execute(t, sender, receiver, nil)
 	return nil
 }
 

@@ -15,9 +15,11 @@ import (
 // alone against the state root:
 //
 //	piece = accounts:u64 | index:u32 | siblings:15×32 | records
+//
+// The pieces of the window of refs come after those: see windowpiece.go.
 const (
 	pieceHeaderBytes = 8 + 4 + topTreeDepth*32
-	// PieceBytes is the size of every piece of a snapshot but the last.
+	// PieceBytes is the size of every page's piece but the last, and more than that of any other piece.
 	PieceBytes = pieceHeaderBytes + pageAccounts*ledger.AccountBytes
 )
 
@@ -31,7 +33,7 @@ type PieceHeader struct {
 	Siblings [topTreeDepth]ledger.Hash
 }
 
-// Pieces returns how many pieces a snapshot of so many accounts has.
+// Pieces returns how many pieces so many accounts take. A snapshot may have more: see LeastPieces.
 func Pieces(accounts uint64) uint32 { return uint32(pagesFor(uint32(accounts))) }
 
 // CheckPiece returns the header of a piece if it is part of the state with this root.
@@ -40,9 +42,13 @@ func CheckPiece(piece []byte, root ledger.Hash) (PieceHeader, error) {
 	if _, err := binary.Decode(piece, binary.BigEndian, &h); err != nil {
 		return PieceHeader{}, ErrBadPiece
 	}
+	if h.Accounts > ledger.MaxAccounts {
+		return PieceHeader{}, ErrBadPiece
+	} else if h.IsWindow() {
+		return h, checkWindowPiece(piece, &h, root)
+	}
 	records := piece[pieceHeaderBytes:]
-	if h.Accounts > ledger.MaxAccounts || h.Index >= Pieces(h.Accounts) ||
-		len(records) != int(accountsIn(int(h.Index), uint32(h.Accounts)))*ledger.AccountBytes {
+	if len(records) != int(accountsIn(int(h.Index), uint32(h.Accounts)))*ledger.AccountBytes {
 		return PieceHeader{}, ErrBadPiece
 	}
 	top, _ := hashRecords(records, 0)
@@ -67,6 +73,12 @@ func hashRecords(records []byte, from int) (_ ledger.Hash, path [pageDepth]ledge
 		nodes = parentsOf(nodes)
 	}
 	return nodes[0], path
+}
+
+// HeaderOf returns the header of a piece, or of its values, unchecked. It is zero if they are too short.
+func HeaderOf(piece []byte) (h PieceHeader) {
+	_, _ = binary.Decode(piece, binary.BigEndian, &h)
+	return h
 }
 
 // ReadPiece reads one piece of a snapshot and checks it.
@@ -106,7 +118,14 @@ func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash) (*State, error)
 	if err != nil {
 		return nil, err
 	}
-	s, err := assemble(uint32(first.Accounts), func(page int, records []byte) error {
+	s := new(State)
+	if first.hasWindow() {
+		if err := s.loadWindow(snapshot, Pieces(first.Accounts), root); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	s, err = assemble(s, uint32(first.Accounts), func(page int, records []byte) error {
 		if n, err := snapshot.ReadAt(records, int64(page)*PieceBytes+pieceHeaderBytes); n < len(records) {
 			return fmt.Errorf("piece %d: %w", page, err)
 		}
@@ -119,15 +138,16 @@ func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash) (*State, error)
 	return s, nil
 }
 
-// assemble makes a state from pages that fill writes in parallel. With a root
+// assemble gives a state, which has at most a window, the pages that fill writes in parallel. With a root
 // to check, it checks before it indexes: a damaged file can hold millions of
 // equal keys, which would take an index hours.
-func assemble(count uint32, fill func(page int, records []byte) error, want *ledger.Hash) (*State, error) {
+func assemble(s *State, count uint32, fill func(page int, records []byte) error, want *ledger.Hash) (*State, error) {
 	index, err := newIndex(count)
 	if err != nil {
+		s.Close()
 		return nil, err
 	}
-	s := &State{count: count, index: index}
+	s.count, s.index = count, index
 	if err := s.pages.grow(pagesFor(count)); err != nil {
 		s.Close()
 		return nil, err
@@ -158,6 +178,10 @@ type Frozen struct {
 	topTree topTree
 	next    int                  // pages below this have been read
 	was     []map[uint32]Account // for each page, what its changed slots held
+
+	window   window
+	parts    []windowPart
+	nextPart int
 }
 
 // Freeze freezes the state as it is now, and releases any earlier Frozen.
@@ -165,8 +189,12 @@ func (s *State) Freeze() *Frozen {
 	s.treeMu.Lock()
 	defer s.treeMu.Unlock()
 	s.frozen = &Frozen{state: s, count: s.count, topTree: s.topTree, was: make([]map[uint32]Account, pagesFor(s.count))}
+	s.frozen.window, s.frozen.parts = s.window, s.window.parts()
 	return s.frozen
 }
+
+// Pieces returns how many pieces the snapshot has.
+func (f *Frozen) Pieces() uint32 { return uint32(len(f.was) + len(f.parts)) }
 
 // preserve saves what a patch is about to overwrite.
 func (f *Frozen) preserve(p *patch, old *page) {
@@ -185,13 +213,18 @@ func (f *Frozen) preserve(p *patch, old *page) {
 }
 
 // NextPiece returns the next piece, reusing buffer. It returns io.EOF after the
-// last, and ErrStale if f has been released or its state closed.
+// last, and ErrStale if f has been released, its state closed, or its stubs overwritten.
+//
+// The window's pieces come first, although their indexes are last, since later blocks are pushing those stubs out.
 func (f *Frozen) NextPiece(buffer []byte) ([]byte, error) {
 	s := f.state
 	s.treeMu.RLock()
 	defer s.treeMu.RUnlock()
 	if s.frozen != f {
 		return nil, ErrStale
+	}
+	if f.nextPart < len(f.parts) {
+		return f.nextWindowPiece(buffer)
 	}
 	if f.next == len(f.was) {
 		return nil, io.EOF
@@ -220,10 +253,13 @@ func (f *Frozen) Release() {
 	}
 }
 
-// WriteTo writes a snapshot of the state as it is now.
+// WriteTo writes the pages of the state as it is now, end to end. That is a balances file, which has no window.
 func (s *State) WriteTo(w io.Writer) (written int64, err error) {
 	frozen := s.Freeze()
 	defer frozen.Release()
+	if len(frozen.parts) > 0 {
+		return 0, errors.New("a state that has had ref transfers does not fit a balances file")
+	}
 	var piece []byte
 	for {
 		piece, err = frozen.NextPiece(piece)

@@ -1,0 +1,131 @@
+package accounts
+
+import (
+	"errors"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Invariant: the chain has at most one transfer for each account and ref, if every claim that the key signed is true.
+// Suppose that A and then B have one ref. B's claim says that A came after B's since, so the account's nonce has passed
+// B's, and CheckClaim needs B's since to be at least the floor. A's block is then above the floor, so its stub is in
+// the window, and B gets ErrRefUsed.
+
+// Why Apply refuses a transfer of an account that uses refs. Each is for good.
+var (
+	ErrRefUsed = errors.New("the sender has already paid or closed this ref")
+	ErrLapsed  = errors.New("the ledger no longer remembers all the refs that the sender has used since this was signed")
+	ErrFenced  = errors.New("the sender uses refs, so it can send no transfer with a tag")
+)
+
+// ErrPastDeadline means that a block is dated after the deadline of one of its transfers.
+var ErrPastDeadline = errors.New("the block is dated after a transfer's deadline")
+
+// CheckClaim takes the place of the nonce's rule for a ref transfer whose stub is unused, in the block at a height. The
+// floor is the window's after the block before.
+func CheckClaim(t ledger.Transfer, sender Account, height, floor uint64) error {
+	switch nonce, since := t.SignedNonce(), t.Since(); {
+	case t.ExpiredAt(height):
+		return ErrExpired
+	case nonce > sender.Nonce || since >= height:
+		return ErrNonceAhead
+	case nonce < sender.Nonce && (since == 0 || since < floor):
+		return ErrLapsed
+	}
+	return nil
+}
+
+// CheckFence refuses a transfer with a tag from the owner of an account that uses refs. Only the store of the wallet that
+// signed such a transfer knows its ref, so a newer wallet may have paid that ref again.
+func CheckFence(t ledger.Transfer, sender Account) error {
+	if sender.Fenced && len(t.Tag()) > 0 && t.Kind().MayHaveRef() {
+		return ErrFenced
+	}
+	return nil
+}
+
+// checkPlace checks that this block, at this point, is a place for the transfer among its sender's.
+func (d *Draft) checkPlace(t ledger.Transfer, sender Account, stub *soughtStub) error {
+	switch {
+	case t.HasRef() && (stub.isUsed || d.stubs.has(stub)):
+		return ErrRefUsed
+	case !t.HasRef() && t.SignedNonce() < sender.Nonce:
+		return ErrNonceUsed
+	case t.ExpiredAt(d.Height()) || t.ExpiredOn(d.leastDateMillis):
+		return ErrExpired
+	case t.HasRef():
+		return CheckClaim(t, sender, d.Height(), d.window.floor)
+	}
+	err := CheckFence(t, sender)
+	if err == nil && t.SignedNonce() > sender.Nonce {
+		return ErrNonceAhead
+	}
+	return err
+}
+
+// DateAtLeast says that the block will be dated no earlier than this, so that Apply refuses any transfer whose deadline is.
+// Only a producer needs it. Other nodes execute a block before they know its date, and FinishAs checks that.
+func (d *Draft) DateAtLeast(millis uint64) { d.leastDateMillis = millis }
+
+// EarliestDeadline is the latest date that the block may have, in Unix milliseconds, or 0 if no transfer has a deadline.
+func (d *Draft) EarliestDeadline() uint64 { return d.earliestDeadline }
+
+func (d *Draft) noteDeadline(t ledger.Transfer) {
+	if deadline := t.DeadlineMillis(); deadline != 0 && (d.earliestDeadline == 0 || deadline < d.earliestDeadline) {
+		d.earliestDeadline = deadline
+	}
+}
+
+// Window sets used[i] to whether stubs[i] is in the window. It returns the window's floor, and the height that all of
+// that reflects. A commit waits for it, so give it a few thousand at most.
+func (s *State) Window(stubs []ledger.Stub, used []bool) (floor, height uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var room [stubBatch]soughtStub
+	for first := 0; first < len(stubs); first += stubBatch {
+		sought := room[:min(stubBatch, len(stubs)-first)]
+		for i := range sought {
+			sought[i].seek(stubs[first+i])
+		}
+		s.ring.find(sought, &s.window)
+		for i := range sought {
+			used[first+i] = sought[i].isUsed
+		}
+	}
+	return s.window.floor, s.version.height
+}
+
+// Stubs returns how many refs the window has.
+func (s *State) Stubs() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.window.end - s.window.first
+}
+
+// Floor returns the window's floor: it has the stub of every ref transfer above that height.
+func (s *State) Floor() uint64 {
+	floor, _ := s.Window(nil, nil)
+	return floor
+}
+
+// seekStubs looks for the stubs of up to stubBatch transfers in earlier blocks. Its result is good until the next call.
+func (d *Draft) seekStubs(transfers []ledger.Transfer) []soughtStub {
+	sought, hasAny := d.seeking[:len(transfers)], false
+	for i, t := range transfers {
+		if sought[i].isSought = false; t.HasRef() {
+			sought[i].seek(t.Stub())
+			hasAny = true
+		}
+	}
+	if !hasAny {
+		return sought
+	}
+	d.state.ring.find(sought, &d.window)
+	for _, block := range d.uncommitted {
+		if block.height > d.window.floor {
+			block.find(sought)
+		}
+	}
+	d.stubs.warm(sought)
+	return sought
+}
