@@ -40,7 +40,7 @@ const (
 	RefTransfers Feature = 4
 	// DatedDeadlines lets a transfer expire at a block's date, since an outage stretches a deadline that is a height.
 	DatedDeadlines Feature = 4
-	// SignedStatus puts the anchored and final heights in every header, so that all gateways give one status.
+	// SignedStatus puts the anchored and final heights in every head, so that all gateways give one status.
 	SignedStatus Feature = 4
 	// KeeperQuorum lets signers drop a block that enough keepers have, so that a dead keeper fills no disk.
 	KeeperQuorum Feature = 4

@@ -137,5 +137,8 @@ func detach(block *Signed) Signed {
 		kept.Mandate = new(*block.Mandate)
 		kept.Mandate.Certificate.Signers = bytes.Clone(block.Mandate.Certificate.Signers)
 	}
+	if block.MarkCertificate != nil {
+		kept.MarkCertificate = &Certificate{bytes.Clone(block.MarkCertificate.Signers), block.MarkCertificate.Signature}
+	}
 	return kept
 }

@@ -10,8 +10,8 @@ import (
 // Kind says what a statement means.
 type Kind uint8
 
-// The kinds of statement. Signers vote on the first five with their BLS keys; the rest are signed
-// with a node's ed25519 key.
+// The kinds of statement. A proposal and an answer are signed with a node's ed25519 key. Signers vote on the rest with
+// their BLS keys.
 const (
 	KindReady   Kind = iota + 1 // let this turn begin
 	KindPledge                  // in this turn I back this block
@@ -20,9 +20,10 @@ const (
 	KindApprove                 // this signer set may follow ours
 	KindPropose                 // in my turn I offer this block
 	KindAnswer                  // this is how far I am, in reply to your nonce
+	KindMark                    // this base block anchors so much, and makes so much final
 )
 
-var kindNames = [...]string{"unknown", "ready", "pledge", "lock", "sign", "approve", "propose", "answer"}
+var kindNames = [...]string{"unknown", "ready", "pledge", "lock", "sign", "approve", "propose", "answer", "mark"}
 
 func (k Kind) String() string {
 	if int(k) < len(kindNames) {

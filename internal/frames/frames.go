@@ -65,4 +65,6 @@ const (
 	CallRelease          = 0x5d // rollcall
 	CallCondition        = 0x5f // rollcall
 	CallBorrow           = 0x60 // history
+	MarkVote             = 0x68 // marks
+	MarkProof            = 0x69 // marks
 )

@@ -18,15 +18,16 @@ func (req *request) mayHaveShownMore(l *lookup) bool {
 	return !req.tokenSuffices() && l.entry != nil && l.entry.Place.Height() > req.now().finalHeight()
 }
 
-// tokenSuffices is false with no token, and at a gateway that is not reading the base chain, which may have given that token itself.
-func (req *request) tokenSuffices() bool { return req.tokenCounts() && !req.standing().Blind }
+// tokenSuffices is false with no token, and at a gateway that is behind with the base chain, which may have given that token itself.
+func (req *request) tokenSuffices() bool {
+	return req.tokenCounts() && !req.standing().Blind && !req.now().lacks(req.chain.Tip().Mark, allHeights)
+}
 
-// awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if signers show it
-// to have a higher status, if its status may have risen during a cut, or if it would be pending while they have blocks that the
-// gateway could not fetch in time.
+// awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if its status may
+// have risen, or if it would be pending while signers have blocks that the gateway could not fetch in time.
 //
-// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here. A blind gateway doubts
-// only the blocks up to old, which may have been confirmed before the request came, so that a liar holds up no new payment.
+// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here. Only the blocks up to
+// old may have been confirmed before the request came.
 func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	mayRise := func(l *lookup) bool { return l.open() || req.mayHaveShownMore(l) }
 	if req.tokenSuffices() || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
@@ -40,31 +41,40 @@ func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	pending := !req.hasToken && !req.now().cutOff && slices.ContainsFunc(lookups, (*lookup).open)
 	heard := req.awaitVerdict(standing.Need{Present: pending, HasToken: req.tokenCounts()}, longest, 0) == standing.Met
 
-	// A lost base node must not hold up a new payment, so only a transfer that has a higher status elsewhere waits for that.
-	givesUp := time.Now().Add(req.longestSilence)
 	for _, l := range lookups {
 		req.advance(l)
-		inDoubt := req.hasHigherStatusElsewhere(l) || !heard && req.now().cutOff && req.mayHaveShownMore(l)
-		if l.refusal == nil && (inDoubt || req.mayHaveChangedUnseen(l, old)) {
-			if err := req.require(standing.Need{Statuses: blockOf(l)}, time.Until(givesUp)); err != nil {
-				l.refusal = problem(err)
-			}
-		}
+	}
+	if req.now().tip.HasSignedStatus() {
+		req.awaitMarkedStatuses(lookups, old, heard)
+	} else {
+		req.awaitReadStatuses(lookups, old, heard)
 	}
 	// A gateway that is cut off has promised to say pending, with that reason.
-	if !heard && !req.now().cutOff && req.standing().Elsewhere.Height > req.chain.Tip().Height {
+	if !heard && !req.now().cutOff && req.standing().OthersHeight > req.chain.Tip().Height {
 		refuseAsBehind(lookups, (*lookup).open)
 	}
 }
 
-func (req *request) hasHigherStatusElsewhere(l *lookup) bool {
-	s := req.now()
-	return l.entry != nil && (req.standing().HasHigherStatus(blockOf(l), s.progress()) || req.hasYetToPublish(s, blockOf(l)))
-}
-
-func (req *request) mayHaveChangedUnseen(l *lookup, upTo uint64) bool {
-	return l.entry != nil && l.entry.Place.Height() <= upTo &&
-		req.standing().MayHaveChangedUnseen(time.Now(), standing.Need{Came: req.raw.Began, HasToken: req.hasToken, Statuses: blockOf(l)}, req.now().progress())
+// awaitMarkedStatuses treats a repeated payment's status as any read of it. For a new payment, the word of the nearest signers
+// is enough, if they were heard, so that neither a far quorum nor a lost base node holds it up.
+func (req *request) awaitMarkedStatuses(lookups []*lookup, old uint64, heard bool) {
+	s, mark := req.now(), req.chain.Tip().Mark
+	inDoubt := func(l *lookup) bool {
+		return l.refusal == nil && req.mayHaveShownMore(l) && (!heard || l.entry.Place.Height() <= old || s.lacks(mark, blockOf(l)))
+	}
+	doubted := slices.DeleteFunc(slices.Clone(lookups), func(l *lookup) bool { return !inDoubt(l) })
+	if len(doubted) == 0 {
+		return
+	}
+	of := blockOf(doubted[0])
+	for _, l := range doubted {
+		of = standing.Heights{First: min(of.First, l.entry.Place.Height()), Last: max(of.Last, l.entry.Place.Height())}
+	}
+	if err := req.awaitStatuses(of); err != nil {
+		for _, l := range doubted {
+			l.refusal = problem(err)
+		}
+	}
 }
 
 func blockOf(l *lookup) standing.Heights {

@@ -16,4 +16,5 @@ func (n *Node) openProducer(waiting pool.Config, sources *blocks.Sources) {
 	bidder := base.Bidder{Genesis: c.Genesis, Base: n.base, Source: c.Source, Key: c.Key, Address: c.Advertise, Burn: c.Burn, Log: c.Log}
 	poster := finality.Poster{Tracker: n.tracker, Key: c.Key, Source: c.Source, Log: c.Log}
 	n.parts = append(n.parts, n.pool.Run, n.builder.Run, bidder.Run, poster.Run)
+	n.openMarks()
 }

@@ -12,6 +12,7 @@ import (
 // openSigner adds the parts that only a signer has.
 func (n *Node) openSigner() {
 	n.parts = append(n.parts, n.offers.Vouch, n.heedOperators, n.keepRecent)
+	n.openMarks()
 }
 
 func (n *Node) reportProgress(r blocks.Report) {

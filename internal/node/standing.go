@@ -141,10 +141,7 @@ func (n *Node) answerQuestion(from ledger.Key, question *standing.Question) {
 
 func (n *Node) sendStanding(sends []standing.Send) {
 	for _, send := range sends {
-		frame := standing.Encode(send.Message)
-		for _, to := range send.To {
-			n.network.Send(to, peer.Votes, frame)
-		}
+		n.broadcast(send.To, standing.Encode(send.Message))
 	}
 }
 

@@ -93,24 +93,15 @@ func (t tally) lastHeld(enough func(weight uint64) bool, holds func(claim) bool)
 	return highest(times, time.Time.Compare, enough)
 }
 
-// progress returns the most that more signers than may lie have last said of themselves.
-func (t tally) progress() Progress {
+// reached returns the most that more signers than may lie have last said of themselves, by some measure.
+func (t tally) reached(measure func(claim) uint64) uint64 {
 	said := make([]weighted[uint64], 0, len(t.claims))
-	reached := func(measure func(claim) uint64) uint64 {
-		said = said[:0]
-		for i, list := range t.claims {
-			if len(list) > 0 {
-				said = append(said, weighted[uint64]{measure(list[len(list)-1]), t.tip.Signers.Signers[i].Weight})
-			}
+	for i, list := range t.claims {
+		if len(list) > 0 {
+			said = append(said, weighted[uint64]{measure(list[len(list)-1]), t.tip.Signers.Signers[i].Weight})
 		}
-		return highest(said, cmp.Compare, t.includesHonest)
 	}
-	return Progress{
-		Height:   reached(func(c claim) uint64 { return c.Height }),
-		Anchored: reached(func(c claim) uint64 { return c.Anchored }),
-		Final:    reached(func(c claim) uint64 { return c.Final }),
-		Base:     reached(func(c claim) uint64 { return c.Base }),
-	}
+	return highest(said, cmp.Compare, t.includesHonest)
 }
 
 // quorumIsLongAhead reports whether a quorum has had a block above the tip for maxLag.

@@ -93,14 +93,13 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 	if !facts.BlockAt.Equal(m.facts.BlockAt) && !facts.KeptWaiting { // a block has come, and it leaves nothing behind
 		m.reach.cutOff = false
 	}
-	if facts.Base != m.facts.Base {
-		m.view.Doubted = 0
-	}
+	before := m.facts
 	m.facts = facts
-	before := m.view.Elsewhere
-	m.weigh(now)
-	elsewhere := m.view.Elsewhere
-	out.RereadBase = elsewhere.Final > max(facts.Final, before.Final) || elsewhere.Anchored > max(facts.Anchored, before.Anchored)
+	if said := m.weigh(now); facts.Tip.HasSignedStatus() {
+		out.RereadBase = m.followMark(now, before.Tip.Mark)
+	} else {
+		out.RereadBase = m.compareBases(now, said, before)
+	}
 
 	if !now.Before(m.tickAt) {
 		m.tickAt = now.Add(tick)
@@ -136,19 +135,11 @@ func (m *Machine) Receive(now time.Time, from ledger.Key, message Message) []Sen
 }
 
 // weigh works out from the signers' claims whether the gateway is current, or lags.
-func (m *Machine) weigh(now time.Time) {
+func (m *Machine) weigh(now time.Time) tally {
 	f, v, tip := m.facts, &m.view, m.facts.Tip
 	m.weighedAt, m.unweighed = now, false
 	said := m.claims.of(tip)
-
-	v.Elsewhere = said.progress()
-	if v.Elsewhere.Base <= f.Base { // then a reorg that they have yet to read may lower their anchored height
-		v.Elsewhere.Anchored, m.baseLateSince = 0, time.Time{}
-	} else if m.baseLateSince.IsZero() {
-		m.baseLateSince = now
-	}
-	v.BaseLags = !m.baseLateSince.IsZero() && now.Sub(m.baseLateSince) > maxLag
-	m.compare(now)
+	v.OthersHeight = said.reached(func(c claim) uint64 { return c.Height })
 
 	// Two quorums share more weight than may lie. So if a block above the tip had been confirmed, one of those who vouch
 	// would have signed it, and would say so. That holds only for signers in office: retired keys can vouch for anything.
@@ -156,15 +147,31 @@ func (m *Machine) weigh(now time.Time) {
 		v.VouchedAt = later(v.VouchedAt, said.lastHeld(tip.Signers.IsQuorum, func(c claim) bool { return c.isCoveredBy(tip) }))
 		v.LevelAt = later(v.LevelAt, v.VouchedAt)
 	}
-	if overtaken := v.Elsewhere.Height > tip.Height; !overtaken { // or liars and one late signer could say these
+	if overtaken := v.OthersHeight > tip.Height; !overtaken { // or liars and one late signer could say this
 		v.LevelAt = later(v.LevelAt, said.lastHeld(said.includesHonest, func(c claim) bool { return c.Height <= tip.Height }))
-		v.SettledAt = later(v.SettledAt, said.lastHeld(said.includesHonest, func(c claim) bool {
-			return c.Height <= tip.Height && c.Final <= f.Final && (c.Anchored <= f.Anchored || c.Base <= f.Base)
-		}))
 	}
 
 	// In a stall a gateway may have all that there is, and not be current.
 	v.Lagging = said.quorumIsLongAhead(now) || v.Lagging && !v.isLevel(now)
+	return said
+}
+
+// followMark notes whether the gateway has read as much of the base chain as its tip's mark speaks of. It reports whether a
+// new mark has shown that it has not.
+func (m *Machine) followMark(now time.Time, before ledger.Mark) (reread bool) {
+	mark := m.facts.Tip.Mark
+	m.view.Readings = Readings{}
+	m.noteBaseLate(now, mark.BaseHeight > m.facts.Base)
+	return mark != before && mark.BaseHeight > m.facts.Base
+}
+
+func (m *Machine) noteBaseLate(now time.Time, late bool) {
+	if !late {
+		m.baseLateSince = time.Time{}
+	} else if m.baseLateSince.IsZero() {
+		m.baseLateSince = now
+	}
+	m.view.BaseLags = late && now.Sub(m.baseLateSince) > maxLag
 }
 
 func earlier(a, b time.Time) time.Time {

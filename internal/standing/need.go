@@ -18,6 +18,14 @@ type Need struct {
 	Patient bool
 	// Statuses are the blocks whose status the answer shows.
 	Statuses Heights
+	// Marked says that they come from the newest head's mark. They then rise only with a block, as balances do.
+	Marked bool
+}
+
+// NeedsQuorum reports whether no answer may be given unless a quorum vouches. A status that may have risen in a block which the
+// gateway lacks is such an answer, unless a token shows what the client has seen.
+func (n Need) NeedsQuorum() bool {
+	return n.Present || n.Marked && !n.HasToken && n.Statuses != Heights{}
 }
 
 // Heights run from First to Last. The zero value has none.
@@ -32,8 +40,7 @@ const (
 	Met Verdict = iota
 	// Unheard means that too few signers have spoken for the gateway.
 	Unheard
-	// Outdated means that signers give one of the blocks a higher status. The gateway may have shown that to the same client,
-	// and forgotten it, as a machine does that is resumed from a snapshot. See also MayHaveChangedUnseen.
+	// Outdated means that one of the blocks has another status than the gateway has been able to read from the base chain.
 	Outdated
 )
 
@@ -42,17 +49,12 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 	if need.Present && !v.IsFreshFor(now, need) {
 		return Unheard
 	}
-	switch vouched := !v.VouchedAt.Before(need.Came); {
-	// A token excuses only a base block that is a moment late. A blind gateway may have given that token itself.
-	case v.HasHigherStatus(need.Statuses, shown) && !need.HasToken:
-		return Outdated
-	case v.MayHaveChangedUnseen(now, need, shown):
-		return Outdated
-	case need.HasToken:
+	switch {
+	case !need.Marked:
+		return v.judgeReadings(now, need, shown)
+	case need.HasToken, !v.VouchedAt.Before(need.Came):
 		return Met
-	case vouched:
-		return Met
-	case !need.Present && !v.SettledAt.Before(need.Came): // the nearest signers will do, so that no payment waits for a quorum
+	case !need.NeedsQuorum() && !v.LevelAt.Before(need.Came): // the nearest signers will do, so that no payment waits for a quorum
 		return Met
 	}
 	return Unheard
@@ -61,11 +63,6 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 // IsFreshFor reports whether the gateway's blocks may pass for the present in one answer.
 func (v *View) IsFreshFor(now time.Time, need Need) bool {
 	return v.Current(now) || need.Patient && !v.VouchedAt.Before(need.Came)
-}
-
-// HasHigherStatus reports whether more signers than may lie give one of some blocks a higher status than the gateway shows.
-func (v *View) HasHigherStatus(of Heights, shown Progress) bool {
-	return shown.Lacks(of, v.Elsewhere)
 }
 
 // Lacks reports whether another's progress gives one of some blocks a higher status.

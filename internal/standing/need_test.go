@@ -13,7 +13,7 @@ func TestTheRuleForReads(t *testing.T) {
 	present, withToken, past := Need{Present: true}, Need{Present: true, HasToken: true}, Need{}
 	block := func(height uint64) Need { return Need{Statuses: Heights{height, height}} }
 	statusesWithToken := Need{HasToken: true, Statuses: Heights{1, 30}}
-	further := View{VouchedAt: after, Elsewhere: Progress{Anchored: 25, Final: 15}}
+	further := View{VouchedAt: after, Readings: Readings{Elsewhere: Progress{Anchored: 25, Final: 15}}}
 	for name, c := range map[string]struct {
 		view View
 		need Need
@@ -21,13 +21,13 @@ func TestTheRuleForReads(t *testing.T) {
 	}{
 		"a new round has vouched":               {View{VouchedAt: after}, present, Met},
 		"the last round began before the read":  {View{VouchedAt: lately}, present, Unheard},
-		"under a quorum has answered since":     {View{VouchedAt: lately, SettledAt: after, LevelAt: after}, present, Unheard},
+		"under a quorum has answered since":     {View{VouchedAt: lately, Readings: Readings{SettledAt: after}, LevelAt: after}, present, Unheard},
 		"a token rests on the last round":       {View{VouchedAt: lately}, withToken, Met},
-		"a token does not rest on an old round": {View{VouchedAt: long, SettledAt: after, LevelAt: after}, withToken, Unheard},
+		"a token does not rest on an old round": {View{VouchedAt: long, Readings: Readings{SettledAt: after}, LevelAt: after}, withToken, Unheard},
 		"nobody has ever vouched":               {View{}, withToken, Unheard},
 		"the past needs nobody with a token":    {View{}, Need{HasToken: true}, Met},
-		"with none it needs the nearest":        {View{SettledAt: after}, past, Met},
-		"asked after the read came":             {View{VouchedAt: lately, SettledAt: lately}, past, Unheard},
+		"with none it needs the nearest":        {View{Readings: Readings{SettledAt: after}}, past, Met},
+		"asked after the read came":             {View{VouchedAt: lately, Readings: Readings{SettledAt: lately}}, past, Unheard},
 		"a balance needs no statuses":           {further, present, Met},
 		"a list needs them all":                 {further, Need{Present: true, Statuses: Heights{1, 30}}, Outdated},
 		"a block is final here":                 {further, block(10), Met},
@@ -35,7 +35,7 @@ func TestTheRuleForReads(t *testing.T) {
 		"a block is anchored everywhere":        {further, block(16), Met},
 		"a block is anchored only elsewhere":    {further, block(25), Outdated},
 		"a token waits for no base block":       {further, statusesWithToken, Met},
-		"but excuses no lost base node":         {View{VouchedAt: after, Elsewhere: further.Elsewhere, Blindness: Blindness{Blind: true, ComparedAt: after, Doubted: 25}}, statusesWithToken, Outdated},
+		"but excuses no lost base node":         {View{VouchedAt: after, Readings: Readings{Elsewhere: further.Elsewhere, Blindness: Blindness{Blind: true, ComparedAt: after, Doubted: 25}}}, statusesWithToken, Outdated},
 		"a block is anchored nowhere":           {further, block(26), Met},
 	} {
 		c.need.Came = came

@@ -57,7 +57,7 @@ func roundGap(signers *ledger.SignerSet) time.Duration {
 // keeps its usual pace, since more answers would not help it.
 func (m *Machine) Hurry(now time.Time) {
 	m.survey.wantedAt = now
-	if m.facts.CaughtUp && (m.view.isLevel(now) || m.view.Elsewhere.Height <= m.facts.Tip.Height) {
+	if m.facts.CaughtUp && (m.view.isLevel(now) || m.view.OthersHeight <= m.facts.Tip.Height) {
 		m.survey.hurried = true
 	}
 }

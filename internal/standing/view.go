@@ -16,12 +16,10 @@ type View struct {
 	VouchedAt time.Time
 	// LevelAt is when signers that every quorum needs had no block that the gateway lacks. They may have signed one more.
 	LevelAt time.Time
-	// SettledAt is when such signers also had no more that was anchored or final.
-	SettledAt time.Time
+	// OthersHeight is the highest block that more signers than may lie say that they have.
+	OthersHeight uint64
 
-	// Elsewhere is what more signers than may lie say that they have. Anchored is 0 unless they also have more of the base chain.
-	Elsewhere Progress
-	Blindness
+	Readings // zero under ledger.SignedStatus
 
 	Lapsed   bool       // it is not current, and has asked the signers in vain, so a read need not wait for them
 	PassedBy bool       // blocks come though it is not current, so other gateways probably are

@@ -13,7 +13,7 @@ type Crypto interface {
 	Sign(ledger.Statement) ledger.Signature
 	// Verify checks a signature by any node's key.
 	Verify(ledger.Key, ledger.Statement, ledger.Signature) bool
-	// Vote signs a ready, pledge or lock with the signer's vote key. Signatures of blocks come
+	// Vote signs a ready, pledge, lock or mark with the signer's vote key. Signatures of blocks come
 	// from the guard alone.
 	Vote(ledger.Statement) ledger.VoteSignature
 	// Sum adds up votes without checking them.

@@ -229,8 +229,12 @@ func (m *Machine) sum(statement ledger.Statement, ballots []ballot) (ledger.Vote
 
 // certified reports whether a quorum of the present signer set made this certificate.
 func (m *Machine) certified(statement ledger.Statement, certificate ledger.Certificate) bool {
-	set := m.signers()
+	return Certified(m.crypto, m.signers(), statement, certificate)
+}
+
+// Certified reports whether a quorum of a set made this certificate.
+func Certified(crypto Crypto, set *ledger.SignerSet, statement ledger.Statement, certificate ledger.Certificate) bool {
 	return len(certificate.Signers) == (len(set.Signers)+7)/8 &&
 		set.IsQuorum(set.Weight(certificate.Signers)) &&
-		m.crypto.VerifySum(set, statement, certificate.Signers.Indexes(), certificate.Signature)
+		crypto.VerifySum(set, statement, certificate.Signers.Indexes(), certificate.Signature)
 }

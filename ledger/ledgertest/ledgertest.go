@@ -143,8 +143,14 @@ func (s *Signers) Next(tip *ledger.Tip, transfers ...ledger.Transfer) *ledger.Bl
 		block.Mandate = &ledger.Mandate{Turn: turn, Ranking: genesis.Ranking, Epoch: block.Epoch.Number, Signers: s.Set.Hash()}
 		block.Mandate.Certificate = s.Certify(genesis.ChainID(), block.Mandate.Statement())
 	}
-	block.Extras = block.HashExtras()
+	block.SetMark(tip, nil)
 	return block
+}
+
+// SetMark has a head bring a new mark, which the given signers certified, or all if none is given.
+func (s *Signers) SetMark(chainID ledger.Hash, head *ledger.Head, mark ledger.Mark, signers ...int) {
+	head.Mark, head.MarkCertificate = mark, new(s.Certify(chainID, mark.Statement(), signers...))
+	head.Extras = head.HashExtras()
 }
 
 // Approve returns a switch to an epoch that the given signers approved, or all if none is given. If next is

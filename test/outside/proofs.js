@@ -33,12 +33,13 @@ class Reader {
     const bytes = this.take(HEADER_BYTES)
     const hash = sha256('quillway/header/v1', bytes).toString('hex')
     const [producer, stateRoot] = [92, 168].map((at) => bytes.toString('hex', at, at + 32))
-    return { hash, producer, stateRoot, height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
+    return { hash, producer, stateRoot, ruleVersion: bytes.readUInt32BE(240), height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
   }
 
   certificate = () => [this.bytes(), this.take(48)]
   member = () => [this.bytes(), this.hash(), this.bytes()]
   mandate = () => [this.take(TURN_BYTES), this.list(() => [this.hash(), this.bytes()]), this.take(8 + 32 + 1), this.certificate()]
+  mark = () => [this.take(8 + 32 + 8 + 8), this.maybe(this.certificate)]
   signerSet = () => [this.take(8), this.list(() => [this.bytes(), this.take(32 + 96 + 48 + 8), this.bytes()])]
 
   settings = () => {
@@ -48,7 +49,9 @@ class Reader {
 
   // signed gives settings only for a switch block.
   signed = () => {
-    const [header, , change] = [this.header(), this.maybe(this.mandate), this.maybe(() => [this.take(8), this.maybe(this.signerSet), this.settings(), this.certificate()]), this.certificate()]
+    const [header, , change] = [this.header(), this.maybe(this.mandate), this.maybe(() => [this.take(8), this.maybe(this.signerSet), this.settings(), this.certificate()])]
+    if (header.ruleVersion >= 4) this.mark()
+    this.certificate()
     return { header, settings: change && change[2] }
   }
 

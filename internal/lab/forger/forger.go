@@ -122,6 +122,7 @@ func (h *History) forge(height uint64, change *ledger.Switch) error {
 			Count: 1, TransferRoot: ledger.TransferRoot(block.Transfers), StateRoot: root, History: history,
 			Epoch: tip.NextEpoch(), NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 		}
+		block.SetMark(tip, nil)
 		if change != nil {
 			block.SetSwitch(change)
 		}

@@ -141,7 +141,7 @@ func (l *Liar) omitOrphaned(p *tenure.Proposal) (*ledger.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	block := &ledger.Block{Head: ledger.Head{Header: first.Header, Mandate: &p.Mandate}}
+	block := &ledger.Block{Head: ledger.Head{Header: first.Header, Mandate: &p.Mandate, Mark: parent.Mark}}
 	block.TimeMillis, block.StateRoot, block.NextSigners = p.Head.TimeMillis, parent.StateRoot, parent.NextSigners
 	block.NextSettings = parent.NextSettings
 	return block, nil

@@ -45,6 +45,17 @@ function skipMandate(r: Reader): void {
   readCertificate(r);
 }
 
+/** From this rule version, every head says how much is anchored and final. */
+export const SIGNED_STATUS_VERSION = 4;
+
+/** The end of a head. The head's own certificate vouches for the mark, so a client skips the mark's. */
+function readMark(r: Reader, header: Header) {
+  if (header.epoch.ruleVersion < SIGNED_STATUS_VERSION) return undefined;
+  const mark = { baseHeight: r.count(), baseHash: r.hash(), anchored: r.count(), final: r.count() };
+  r.optional(readCertificate);
+  return mark;
+}
+
 /** All of a switch but its approval. Only those that change the signers concern a client. */
 function readTerms(r: Reader) {
   const [epoch, next] = [r.count(), r.optional(() => new SignerSet(r))];
@@ -56,13 +67,14 @@ function readTerms(r: Reader) {
 function readSwitchBlock(r: Reader) {
   const [block, bytes] = r.spanned(() => {
     const header = readHeader(r);
-    const [change, extras] = r.spanned(() => {
+    const [{ change, mark }, extras] = r.spanned(() => {
       r.optional(skipMandate);
-      return r.optional(() => ({ spanned: r.spanned(readTerms), approval: readCertificate(r) }));
+      const change = r.optional(() => ({ spanned: r.spanned(readTerms), approval: readCertificate(r) }));
+      return { change, mark: readMark(r, header) };
     });
     demand(change, "a switch block carries no switch");
     const [fields, terms] = change.spanned;
-    return { header, ...fields, terms, approval: change.approval, extras, certificate: readCertificate(r) };
+    return { header, ...fields, terms, approval: change.approval, mark, extras, certificate: readCertificate(r) };
   });
   return { ...block, bytes };
 }
