@@ -60,15 +60,12 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 			return nil, err
 		}
 	}
-	if err := w.review(); err != nil {
-		return nil, err
-	}
 	nonce := *cmp.Or(d.Nonce, &w.account.Nonce)
 	if nonce < w.account.Nonce {
 		return nil, fmt.Errorf("nonce %d has been used, and the account's next is %d; if an order had it, see what became of that one", nonce, w.account.Nonce)
 	}
 	if (d.Kind == ledger.Take || d.Kind == ledger.Seize) && d.Amount == 0 {
-		d.Amount = max(w.funds-min(w.funds, max(d.Fee, w.currency.MinFee)), 1)
+		d.Amount = max(w.spare()-min(w.spare(), max(d.Fee, w.currency.MinFee)), 1)
 	}
 	d.ValidFor = cmp.Or(d.ValidFor, w.blocksIn(OrderLifetime))
 	unsigned := []ledger.Transfer{nil}
@@ -76,10 +73,11 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if err == nil {
 		err = w.checkHolds(ctx, payments, unsigned)
 	}
-	if err == nil {
-		err = w.checkTerms(payments, unsigned, 0)
-	}
 	if err != nil {
+		return nil, err
+	}
+	cost, err := w.checkTerms(payments, unsigned)
+	if err := cmp.Or(err, w.checkFunds(cost, w.spare())); err != nil {
 		return nil, err
 	}
 	return w.complete(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)

@@ -57,30 +57,6 @@ func (w *Wallet) feeFor(p Payment) (uint64, error) {
 	return fee, nil
 }
 
-// raisedFee returns the least that an open transfer must now pay, and whether the wallet may sign that. The caller holds w.mu.
-func (w *Wallet) raisedFee(t ledger.Transfer) (fee uint64, allowed bool) {
-	fee = w.leastFee(Payment{Kind: t.Kind(), isFirstHold: w.firstHolds[t.SignedNonce()]})
-	if w.feeLimit != nil {
-		return fee, fee <= *w.feeLimit
-	}
-	return fee, w.unpriced[t.SignedNonce()] && w.pricesProven
-}
-
-// replacement returns the same payment at the least fee, or nil if the transfer needs none or the
-// limit or the funds allow none. The caller holds w.mu.
-func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
-	fee, allowed := w.raisedFee(t)
-	if t.Fee() >= fee || !allowed || fee-t.Fee() > funds {
-		return nil, nil
-	}
-	if err := w.checkOwn(t); err != nil {
-		return nil, err
-	}
-	payment := t.Payment()
-	payment.Fee = fee
-	return w.signPayment(payment)
-}
-
 // samePayment reports whether two transfers were signed for one payment. Only a tag can show that.
 func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalButForFee(a, b) }
 
@@ -89,18 +65,4 @@ func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalBu
 func equalButForFee(a, b ledger.Transfer) bool {
 	return a.Kind() == b.Kind() && a.From() == b.From() && a.SignedNonce() == b.SignedNonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
 		!isLeg(a) && a.HoldSeconds() == b.HoldSeconds() && a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
-}
-
-// followReplacements points each outcome at the transfer with the highest fee that was signed for its
-// payment.
-func (w *Wallet) followReplacements(pending []*Outcome) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, o := range pending {
-		for _, t := range w.open[o.Transfer.SignedNonce()] {
-			if t.Fee() > o.Transfer.Fee() && samePayment(t, o.Transfer) {
-				*o = w.client.newOutcome(t)
-			}
-		}
-	}
 }

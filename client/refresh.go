@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/internal/decision"
 )
 
@@ -75,3 +76,71 @@ func (w *Wallet) awaitsFirstVouched() bool {
 	defer w.mu.Unlock()
 	return w.account.Proof != nil && w.readAt.IsZero() && len(w.reading) > 0
 }
+
+// trustFor is how long a wallet signs from the account that it last proved, without asking again. Nothing but time
+// rides on it: only this wallet spends from the account, and a payment with a used nonce is proven rejected.
+const trustFor = time.Minute
+
+// memorySpan is trustFor, unless the account can be frozen: a payment signed after a freeze would go through at the unfreeze.
+func (w *Wallet) memorySpan() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.mayFreeze() && w.key != w.currency.Freezer {
+		return 0
+	}
+	return trustFor
+}
+
+// wasReadSince goes by the wall clock too, since the monotonic one stands still while a phone sleeps.
+func (w *Wallet) wasReadSince(since time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.readAt.After(since) && w.readAt.Round(0).After(since)
+}
+
+// distrust has the next payment read the account.
+func (w *Wallet) distrust() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.readAt = time.Time{}
+}
+
+// readAccount proves the account, and the settings if they have changed. It never goes back to an older state, since
+// reads come one at a time and the client refuses a proof that is older than one it has seen.
+func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale bool) error {
+	began := time.Now()
+	w.mu.Lock()
+	settings := w.settings
+	w.mu.Unlock()
+	known := settings.Hash()
+	r := request{path: "&known_settings=" + known.String(), goal: goal, tokenless: true, oldProofWillDo: allowStale}
+	read, err := w.client.account(ctx, w.Key(), r, anyAge)
+	if err != nil {
+		return err
+	}
+	account, attached := read.Account, read.settings
+	if header := &account.Proof.Header; header.NextSettings != known {
+		settings, err = w.client.checkSettings(&api.Settings{Raw: attached}, header.NextSettings)
+		if err != nil && !mustStop(err) {
+			settings, err = w.client.settings(ctx, header)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if settings != w.settings {
+		w.settings, w.currency, w.pricesProven = settings, currencyOf(settings, w.key), false
+	}
+	isRecent := began.Sub(account.Proof.Header.Time()) <= w.client.oldestProof()
+	w.pricesProven = w.pricesProven || isRecent
+	if w.account = account; read.isVouched {
+		w.readAt = began
+	}
+	w.legacy.noteRead(read.isVouched && isRecent)
+	return nil
+}
+
+var errOnlyOldProofs = errors.New("the account's proof is out of date, so the chain has stopped, the gateway lies, or this machine's clock is ahead; " +
+	"until it has a recent proof the wallet signs only one payment at a time, since its store may lack later ones")

@@ -95,31 +95,30 @@ func (p Payment) check(from ledger.Key) error {
 	return p.checkPocket(from)
 }
 
-// checkTerms refuses new payments that could not be confirmed now. One that the balance does not cover would hold up
-// every later nonce, and go through whenever funds came. It keeps back the fees of the fillers that must go first. The caller holds w.mu.
-func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer, fillers uint64) error {
-	var cost uint64
+// checkTerms refuses new payments that could not be confirmed now, but for the funds, and returns what they cost. The caller holds w.mu.
+func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) (cost uint64, _ error) {
 	for i, p := range payments {
 		if transfers[i] != nil {
 			continue
 		}
 		if p.ValidUntil != 0 && p.ValidUntil <= w.account.Height {
-			return fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
+			return 0, fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
 		}
 		fee, err := w.feeFor(p)
 		if err := cmp.Or(w.checkControl(p), err); err != nil {
-			return fmt.Errorf("payment %d: %w", i+1, err)
+			return 0, fmt.Errorf("payment %d: %w", i+1, err)
 		}
 		cost += min(p.Amount, math.MaxUint64-cost)
 		cost += min(fee, math.MaxUint64-cost)
 	}
-	if fillers > 0 {
-		cost = max(cost, 1) // a filler's 1 comes back, but must be there
-		cost += min(w.currency.MinFee, (math.MaxUint64-cost)/fillers) * fillers
-	}
-	if format := w.currency.Format; cost > w.funds {
+	return cost, nil
+}
+
+// checkFunds refuses a payment that would wait, and go through whenever funds came. The caller holds w.mu.
+func (w *Wallet) checkFunds(cost, funds uint64) error {
+	if format := w.currency.Format; cost > funds {
 		return fmt.Errorf("%w: %s has %s to spend beyond the reserve of %s, and this needs %s",
-			ErrInsufficientFunds, w.Key().Address(), format(w.funds), format(w.reserve()), format(cost))
+			ErrInsufficientFunds, w.Key().Address(), format(funds), format(w.reserve()), format(cost))
 	}
 	return nil
 }
@@ -156,6 +155,10 @@ func (w *Wallet) errFrozen() error {
 // mayFreeze reports whether anyone can freeze the currency's accounts. The caller holds w.mu.
 func (w *Wallet) mayFreeze() bool { return w.currency.Freezer != ledger.Key{} }
 
+func (w *Wallet) blocksIn(d time.Duration) uint64 {
+	return uint64(d / w.settings.BlockInterval(w.client.Genesis()))
+}
+
 // complete fills in what a payment leaves to the wallet. The caller holds w.mu.
 func (w *Wallet) complete(p Payment, nonce uint64) ledger.Payment {
 	return ledger.Payment{
@@ -176,8 +179,4 @@ func (w *Wallet) expiry(p Payment, nonce uint64) uint64 {
 	now := w.account.Height + w.blocksIn(min(max(time.Since(w.account.Proof.Header.Time()), 0), 24*time.Hour))
 	usual := w.blocksIn(DefaultLifetime + time.Duration(nonce-w.account.Nonce)*lifetimePerQueued)
 	return now + min(cmp.Or(p.ValidFor, usual), math.MaxInt64)
-}
-
-func (w *Wallet) blocksIn(d time.Duration) uint64 {
-	return uint64(d / w.settings.BlockInterval(w.client.Genesis()))
 }

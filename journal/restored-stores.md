@@ -22,7 +22,7 @@ A file store keeps a checkpoint beside it, which names its last record and so co
 - A store with no checkpoint, as from 82e19f7, is checked back only to its last confirmed transfer. A restore from before that goes unnoticed.
 - At first a nonce in a hole got the benefit of the doubt, and a proof of any age would do. [Each let a liar have a ref paid twice](breaking-the-fixes.md).
 
-**Tests.** `client/reconcile_test.go`, `cmd/quillway/reconcile_test.go` and `reconcile.test.ts`.
+**Tests.** `client/legacy_reconcile_test.go`, `cmd/quillway/reconcile_test.go` and `reconcile.test.ts`.
 
 ## The cost
 

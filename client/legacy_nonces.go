@@ -11,104 +11,14 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
-
-// trustFor is how long a wallet signs from the account that it last proved, without asking again. Nothing but time
-// rides on it: only this wallet spends from the account, and a payment with a used nonce is proven rejected.
-const trustFor = time.Minute
-
-// memorySpan is trustFor, unless the account can be frozen: a payment signed after a freeze would go through at the unfreeze.
-func (w *Wallet) memorySpan() time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.mayFreeze() && w.key != w.currency.Freezer {
-		return 0
-	}
-	return trustFor
-}
-
-// Prepare does ahead of time whatever a payment needs but for the sending: it opens the connection, and proves the
-// account and the prices. Call it when a person starts to type, and again with the receiver once that is known.
-// A Send within the next 30 s then takes one request. Calling it often costs nothing.
-//
-// In a currency with a freezer, Send takes two more, to prove that neither account is frozen by then.
-// Prepare's error is ErrReceiverFrozen if all is prepared, but Send would refuse a receiver for that reason.
-func (w *Wallet) Prepare(ctx context.Context, receivers ...ledger.Key) error {
-	if w.badKey != nil {
-		return w.badKey
-	}
-	if since := time.Now().Add(-trustFor / 2); !w.awaitsFirstVouched() && !w.mustRemember(ctx, since) {
-		if err := w.refreshIfVouched(ctx, since); err != nil && !errors.Is(err, ErrUnknownAccount) { // funds may yet come
-			return err
-		}
-	}
-	if err := w.checkStore(ctx); err != nil {
-		return err
-	}
-	return w.prepareReceivers(ctx, receivers)
-}
-
-// wasReadSince goes by the wall clock too, since the monotonic one stands still while a phone sleeps.
-func (w *Wallet) wasReadSince(since time.Time) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.readAt.After(since) && w.readAt.Round(0).After(since)
-}
-
-// distrust has the next payment read the account.
-func (w *Wallet) distrust() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.readAt = time.Time{}
-}
-
-// readAccount proves the account, and the settings if they have changed. It never goes back to an older state, since
-// reads come one at a time and the client refuses a proof that is older than one it has seen.
-func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale bool) error {
-	began := time.Now()
-	w.mu.Lock()
-	settings := w.settings
-	w.mu.Unlock()
-	known := settings.Hash()
-	r := request{path: "&known_settings=" + known.String(), goal: goal, tokenless: true, oldProofWillDo: allowStale}
-	read, err := w.client.account(ctx, w.Key(), r, anyAge)
-	if err != nil {
-		return err
-	}
-	account, attached := read.Account, read.settings
-	if header := &account.Proof.Header; header.NextSettings != known {
-		settings, err = w.client.checkSettings(&api.Settings{Raw: attached}, header.NextSettings)
-		if err != nil && !mustStop(err) {
-			settings, err = w.client.settings(ctx, header)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if settings != w.settings {
-		w.settings, w.currency, w.pricesProven = settings, currencyOf(settings, w.key), false
-	}
-	isRecent := began.Sub(account.Proof.Header.Time()) <= w.client.oldestProof()
-	w.pricesProven = w.pricesProven || isRecent
-	w.account, w.reviewed = account, false
-	if read.isVouched {
-		w.readAt = began
-		if isRecent {
-			w.tally.notePresent(account.Nonce)
-		}
-	}
-	return nil
-}
 
 // review brings the open transfers up to date with the store and the account. The caller holds w.mu.
 //
 // Invariant: a nonce is given to a new payment only once every transfer signed for it is proven to have
 // expired. Anything less could leave two payments competing for one nonce.
-func (w *Wallet) review() error {
+func (w *legacyWallet) review() error {
 	if w.loaded && w.reviewed {
 		return nil
 	}
@@ -154,7 +64,7 @@ func (w *Wallet) review() error {
 
 // storedOpen returns the stored transfers whose nonces are unused. It reads from below any checkpoint, which would pass
 // the check of a store that is another wallet's. The caller holds w.mu.
-func (w *Wallet) storedOpen() ([]ledger.Transfer, error) {
+func (w *legacyWallet) storedOpen() ([]ledger.Transfer, error) {
 	first := w.account.Nonce
 	if first > 0 && w.tally.checked >= first {
 		first--
@@ -166,11 +76,8 @@ func (w *Wallet) storedOpen() ([]ledger.Transfer, error) {
 	return slices.DeleteFunc(slices.Clone(stored), func(t ledger.Transfer) bool { return t.SignedNonce() < w.account.Nonce }), nil
 }
 
-// spare is the balance less the reserve. The caller holds w.mu.
-func (w *Wallet) spare() uint64 { return w.account.Balance - min(w.account.Balance, w.reserve()) }
-
 // newest returns the last of a nonce's open transfers, which is the one that the wallet sends again, or nil. The caller holds w.mu.
-func (w *Wallet) newest(nonce uint64) ledger.Transfer {
+func (w *legacyWallet) newest(nonce uint64) ledger.Transfer {
 	if replacements := w.open[nonce]; len(replacements) > 0 {
 		return replacements[len(replacements)-1]
 	}
@@ -178,12 +85,12 @@ func (w *Wallet) newest(nonce uint64) ledger.Transfer {
 }
 
 // gaps counts the free nonces that open transfers wait behind. The caller holds w.mu, and has reviewed them.
-func (w *Wallet) gaps() uint64 {
+func (w *legacyWallet) gaps() uint64 {
 	span := w.end - w.account.Nonce
 	return span - min(span, uint64(len(w.open)))
 }
 
-func (w *Wallet) hold(t ledger.Transfer) {
+func (w *legacyWallet) hold(t ledger.Transfer) {
 	replacements := w.open[t.SignedNonce()]
 	if !hasTransfer(replacements, t) {
 		w.open[t.SignedNonce()], w.end = append(replacements, t), max(w.end, t.SignedNonce()+1)
@@ -203,13 +110,9 @@ func dearest(replacements []ledger.Transfer) (most uint64) {
 	return most
 }
 
-// ErrMayBeStored is the one error of Send after which the payment is still possible. If the store has kept it, it goes
-// with the wallet's next payment.
-var ErrMayBeStored = errors.New("the payment may have been stored, and may yet be made, so try again only with the same ref")
-
 // save makes transfers durable. No transfer may be sent before it succeeds, or a crash could make the
 // wallet forget a payment and pay it again. The caller holds w.mu.
-func (w *Wallet) save(records []Record) error {
+func (w *legacyWallet) save(records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -227,7 +130,7 @@ func (w *Wallet) save(records []Record) error {
 // saveAgain repeats the saves that failed, since a database may yet commit them, and their refs must get no other
 // transfer. But it may never take one, so other orders go on once it has taken a filler for that nonce. The record is
 // then saved again only if its ref is ordered. The caller holds w.mu.
-func (w *Wallet) saveAgain(payments []Payment) error {
+func (w *legacyWallet) saveAgain(payments []Payment) error {
 	for ; len(w.unsaved) > 0; w.unsaved = w.unsaved[1:] {
 		r := w.unsaved[0]
 		err := w.saveIfMissing(r)
@@ -257,7 +160,7 @@ func (w *Wallet) saveAgain(payments []Payment) error {
 	return nil
 }
 
-func (w *Wallet) saveIfMissing(r Record) error {
+func (w *legacyWallet) saveIfMissing(r Record) error {
 	w.loaded = false // so that it counts as left over, and is sent
 	if found, err := w.store.Find(r.Ref); err != nil || found != nil {
 		return err
@@ -270,7 +173,7 @@ func (w *Wallet) saveIfMissing(r Record) error {
 
 // filler signs a payment from the wallet to itself, which uses up a nonce and costs only the least fee.
 // The caller holds w.mu.
-func (w *Wallet) filler(nonce uint64) (ledger.Transfer, error) {
+func (w *legacyWallet) filler(nonce uint64) (ledger.Transfer, error) {
 	if w.takesHead(nonce) {
 		return w.signFiller(nonce, w.end)
 	}
@@ -283,7 +186,7 @@ func mustWaitToFill(err error) bool {
 }
 
 // signFiller makes the filler the head of the nonces below end, unless that is 0. The caller holds w.mu.
-func (w *Wallet) signFiller(nonce, end uint64) (ledger.Transfer, error) {
+func (w *legacyWallet) signFiller(nonce, end uint64) (ledger.Transfer, error) {
 	if w.account.Frozen { // the next nonce is the seizer's to use
 		return nil, w.errFrozen()
 	}
@@ -303,7 +206,7 @@ func (w *Wallet) signFiller(nonce, end uint64) (ledger.Transfer, error) {
 
 // notePursued keeps unblock from sending some transfers, until done is called. A gateway that is merely slow would
 // otherwise get the wallet's whole backlog again after each wait.
-func (w *Wallet) notePursued(outcomes []*Outcome) (done func()) {
+func (w *legacyWallet) notePursued(outcomes []*Outcome) (done func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, o := range outcomes {
@@ -320,21 +223,21 @@ func (w *Wallet) notePursued(outcomes []*Outcome) (done func()) {
 }
 
 // abandon has the next payment send the open transfers at once, since its deadline may come before it finds itself stuck.
-func (w *Wallet) abandon() {
+func (w *legacyWallet) abandon() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.abandonedEnd = w.end
 	w.leftOver.Store(true)
 }
 
-func (w *Wallet) whenStuck(ctx context.Context, pending []*Outcome) {
+func (w *legacyWallet) whenStuck(ctx context.Context, pending []*Outcome) {
 	w.unblock(ctx)
 	w.followReplacements(pending)
 }
 
 // unblock sends what a payment may be queued behind: earlier transfers that nobody waits for any
 // more, and that a gateway may have lost. Failing costs only time, since it is called again.
-func (w *Wallet) unblock(ctx context.Context) {
+func (w *legacyWallet) unblock(ctx context.Context) {
 	if !w.unblocking.TryLock() {
 		return
 	}
@@ -368,7 +271,7 @@ func (w *Wallet) unblock(ctx context.Context) {
 
 // queue returns the first batch of open transfers, having filled the gaps that expired ones left, cancelled the unpayable, and
 // replaced those whose fee has become too low.
-func (w *Wallet) queue(unpayable map[uint64]bool, isCurrent bool) (queue []ledger.Transfer, err error) {
+func (w *legacyWallet) queue(unpayable map[uint64]bool, isCurrent bool) (queue []ledger.Transfer, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	err = w.review()

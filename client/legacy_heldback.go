@@ -12,6 +12,10 @@ import (
 // It sends the heads, so that those payments may leave with the next one. If the store proves to be behind, a missing transfer may
 // have paid their refs. It then stores a filler to leave in the place of each, and returns how many it has cancelled so.
 func (w *Wallet) ResolveHeldBack(ctx context.Context) (cancelled int, _ error) {
+	return w.legacy.resolveHeldBack(ctx)
+}
+
+func (w *legacyWallet) resolveHeldBack(ctx context.Context) (cancelled int, _ error) {
 	if w.badKey != nil {
 		return 0, w.badKey
 	}
@@ -38,7 +42,7 @@ func (w *Wallet) ResolveHeldBack(ctx context.Context) (cancelled int, _ error) {
 }
 
 // heldBack returns the open payments and holds that may not leave yet. The caller holds w.mu.
-func (w *Wallet) heldBack() (held []ledger.Transfer, _ error) {
+func (w *legacyWallet) heldBack() (held []ledger.Transfer, _ error) {
 	w.resumeTally()
 	if err := w.review(); err != nil {
 		return nil, err
@@ -51,7 +55,7 @@ func (w *Wallet) heldBack() (held []ledger.Transfer, _ error) {
 	return held, nil
 }
 
-func (w *Wallet) cancelHeldBack() (int, error) {
+func (w *legacyWallet) cancelHeldBack() (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	held, err := w.heldBack()

@@ -47,12 +47,12 @@ func roundEnd(t ledger.Transfer) uint64 {
 func isHead(t ledger.Transfer) bool { return roundEnd(t) > 0 }
 
 // takesHead reports whether a nonce has a head, or is a gap that will get one. The caller holds w.mu.
-func (w *Wallet) takesHead(nonce uint64) bool {
+func (w *legacyWallet) takesHead(nonce uint64) bool {
 	return !w.tally.off && nonce < w.end && (w.open[nonce] == nil || slices.ContainsFunc(w.open[nonce], isHead))
 }
 
 // awaitedHeads returns the nonces of the heads that still hold payments back. The caller holds w.mu.
-func (w *Wallet) awaitedHeads() []uint64 {
+func (w *legacyWallet) awaitedHeads() []uint64 {
 	passed, _ := slices.BinarySearch(w.heads, w.tally.checked)
 	w.heads = w.heads[passed:]
 	return w.heads
@@ -60,7 +60,7 @@ func (w *Wallet) awaitedHeads() []uint64 {
 
 // isStillJoined reports whether a free nonce is kept for the head of a round that cannot leave yet. Signing that head would
 // close the round, and each further round costs a block. The caller holds w.mu.
-func (w *Wallet) isStillJoined(nonce uint64) bool {
+func (w *legacyWallet) isStillJoined(nonce uint64) bool {
 	heads := w.awaitedHeads()
 	return len(heads) > 1 && nonce == heads[len(heads)-1] && !w.expired[nonce]
 }
@@ -75,7 +75,7 @@ type place struct {
 
 // placeFor puts new payments above all that are open, so that they are confirmed in the order in which they were given.
 // The caller holds w.mu, and has reviewed the open transfers.
-func (w *Wallet) placeFor(fresh []Payment) place {
+func (w *legacyWallet) placeFor(fresh []Payment) place {
 	if w.tally.off || !slices.ContainsFunc(fresh, hasRef) || len(fresh) == 1 && w.end <= w.tally.checked {
 		return place{first: w.end}
 	}
@@ -90,7 +90,7 @@ func (w *Wallet) placeFor(fresh []Payment) place {
 
 // replaceSeizedHead gives a round a new head, at the cost of its first payment, if a seizure has used the old head's nonce.
 // Otherwise the round would leave with nothing on the chain to say how far it reaches. Next is the account's nonce.
-func (w *Wallet) replaceSeizedHead(seized []uint64, stored map[uint64][]ledger.Transfer, next uint64) error {
+func (w *legacyWallet) replaceSeizedHead(seized []uint64, stored map[uint64][]ledger.Transfer, next uint64) error {
 	wasHeads := func(nonce uint64) bool { return stored[nonce] == nil || slices.ContainsFunc(stored[nonce], isHead) }
 	if !slices.Contains(seized, next-1) || !slices.ContainsFunc(seized, wasHeads) {
 		return nil
@@ -114,7 +114,7 @@ func (w *Wallet) replaceSeizedHead(seized []uint64, stored map[uint64][]ledger.T
 }
 
 // sendable returns the nonce below which payments may leave. The caller holds w.mu.
-func (w *Wallet) sendable() uint64 {
+func (w *legacyWallet) sendable() uint64 {
 	if w.tally.off {
 		return math.MaxUint64
 	}
@@ -129,7 +129,7 @@ func (w *Wallet) sendable() uint64 {
 }
 
 // deliver decides a call's transfers, which are in the order of their nonces, a round at a time.
-func (w *Wallet) deliver(ctx context.Context, since time.Time, all []*Outcome, progress func(decided, total int)) {
+func (w *legacyWallet) deliver(ctx context.Context, since time.Time, all []*Outcome, progress func(decided, total int)) {
 	for rest := all; len(rest) > 0; {
 		if w.isHeldForWantOfProof(rest[len(rest)-1].Transfer) {
 			_ = w.tryRefresh(ctx, time.Now()) // with no proof, the first of them may still leave
@@ -158,7 +158,7 @@ func (w *Wallet) deliver(ctx context.Context, since time.Time, all []*Outcome, p
 
 // isHeldForWantOfProof reports whether a transfer may not leave, and the account has never been read. That is so in a call
 // whose payments were all signed before, which would then send one in each block.
-func (w *Wallet) isHeldForWantOfProof(t ledger.Transfer) bool {
+func (w *legacyWallet) isHeldForWantOfProof(t ledger.Transfer) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.resumeTally()
@@ -166,14 +166,14 @@ func (w *Wallet) isHeldForWantOfProof(t ledger.Transfer) bool {
 }
 
 // decide sends transfers until each is decided, and tallies them.
-func (w *Wallet) decide(ctx context.Context, since time.Time, outcomes []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
+func (w *legacyWallet) decide(ctx context.Context, since time.Time, outcomes []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
 	defer w.notePursued(outcomes)()
 	w.client.decideAll(ctx, since, outcomes, options, stuck)
 }
 
 // awaitRound waits until the first of some transfers may leave or has expired, and returns how many may leave. Of the calls
 // that wait, one at a time works for all.
-func (w *Wallet) awaitRound(ctx context.Context, since time.Time, held []*Outcome) (int, error) {
+func (w *legacyWallet) awaitRound(ctx context.Context, since time.Time, held []*Outcome) (int, error) {
 	for waited := false; ; waited = true {
 		w.mu.Lock()
 		w.resumeTally()
@@ -216,7 +216,7 @@ func (w *Wallet) awaitRound(ctx context.Context, since time.Time, held []*Outcom
 }
 
 // passHead takes a step towards accounting for every nonce up to the first head that holds a transfer back.
-func (w *Wallet) passHead(ctx context.Context, since time.Time, held ledger.Transfer) error {
+func (w *legacyWallet) passHead(ctx context.Context, since time.Time, held ledger.Transfer) error {
 	w.mu.Lock()
 	isUnread := w.account.Proof == nil
 	w.mu.Unlock()
@@ -239,7 +239,7 @@ func (w *Wallet) passHead(ctx context.Context, since time.Time, held ledger.Tran
 		}
 	}
 	if first, _ := w.doubtfulNonces(nonce + 1); first <= nonce {
-		if err := w.CheckStore(ctx); err != nil {
+		if err := w.proveStore(ctx); err != nil {
 			return err
 		}
 	}
@@ -248,7 +248,7 @@ func (w *Wallet) passHead(ctx context.Context, since time.Time, held ledger.Tran
 
 // nextHead returns the nonce of the first head that holds a nonce back, or else a later nonce. Unless the head's nonce is known
 // to be used it also returns the head, which it signs if need be.
-func (w *Wallet) nextHead(held uint64) (nonce uint64, head ledger.Transfer, err error) {
+func (w *legacyWallet) nextHead(held uint64) (nonce uint64, head ledger.Transfer, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := w.review(); err != nil || held < w.sendable() {
@@ -273,7 +273,7 @@ func (w *Wallet) nextHead(held uint64) (nonce uint64, head ledger.Transfer, err 
 
 // sendHead reports whether a head was decided. It gives up with no error when another transfer expires, since a call may be
 // waiting to hear of that.
-func (w *Wallet) sendHead(ctx context.Context, since time.Time, head ledger.Transfer) (isDecided bool, _ error) {
+func (w *legacyWallet) sendHead(ctx context.Context, since time.Time, head ledger.Transfer) (isDecided bool, _ error) {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	countExpired := func() int {
@@ -298,7 +298,7 @@ func (w *Wallet) sendHead(ctx context.Context, since time.Time, head ledger.Tran
 }
 
 // awaitTally waits a while for the calls that are about to account for the nonces up to this one.
-func (w *Wallet) awaitTally(ctx context.Context, nonce uint64) error {
+func (w *legacyWallet) awaitTally(ctx context.Context, nonce uint64) error {
 	w.mu.Lock()
 	isPassed := nonce < w.tally.checked
 	w.mu.Unlock()

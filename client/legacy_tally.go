@@ -1,10 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,9 +14,6 @@ import (
 
 // checkpointEvery is how often a wallet whose calls overlap saves its checkpoint. After a crash it looks up the transfers since.
 const checkpointEvery = 2 * time.Second
-
-// noncesPerMark is how far a store that keeps no checkpoint is matched before it gets a record that says so.
-const noncesPerMark = 100
 
 // maxSeizures is the most missing nonces that are searched for seizures. A store that lacks more is behind.
 const maxSeizures = 1000
@@ -41,13 +36,10 @@ type tally struct {
 	newHead uint64
 }
 
-var errOnlyOldProofs = errors.New("the account's proof is out of date, so the chain has stopped, the gateway lies, or this machine's clock is ahead; " +
-	"until it has a recent proof the wallet signs only one payment at a time, since its store may lack later ones")
-
 // maySign reports whether a new order may take a nonce. An old proof may hide transfers that the store lacks. They would
 // have used the first nonce that is not accounted for, so an order that takes that one cannot be paid twice. A later one may be free.
 // The caller holds w.mu.
-func (w *Wallet) maySign(nonce uint64, remembered bool) bool {
+func (w *legacyWallet) maySign(nonce uint64, remembered bool) bool {
 	isInDoubt := remembered && w.readAt.IsZero()
 	return w.tally.off || w.tally.rulesOutRestore() && !isInDoubt || nonce <= w.tally.checked
 }
@@ -63,7 +55,7 @@ func (t *tally) rulesOutRestore() bool { return t.sawPresent && t.checked >= t.i
 
 // isAwaited reports whether a used nonce can be left to the call that waits for it. An inherited one cannot: that call's
 // transfer may have been signed on an old proof, for a nonce that a lost transfer had used. The caller holds w.mu.
-func (w *Wallet) isAwaited(nonce uint64) bool {
+func (w *legacyWallet) isAwaited(nonce uint64) bool {
 	return nonce >= w.tally.inherited && w.pursued[nonce] != nil
 }
 
@@ -83,7 +75,7 @@ func (t *tally) advance() {
 
 // checkStore returns a *StoreBehindError unless the store accounts for the nonces of the account as last proven. It asks
 // a gateway only about transfers whose outcome the wallet has not seen.
-func (w *Wallet) checkStore(ctx context.Context) error {
+func (w *legacyWallet) checkStore(ctx context.Context) error {
 	select {
 	case w.checking <- struct{}{}:
 		defer func() { <-w.checking }()
@@ -136,7 +128,7 @@ func (w *Wallet) checkStore(ctx context.Context) error {
 	return nil
 }
 
-func (w *Wallet) accountForAll(nonces []uint64) {
+func (w *legacyWallet) accountForAll(nonces []uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, nonce := range nonces {
@@ -146,7 +138,7 @@ func (w *Wallet) accountForAll(nonces []uint64) {
 }
 
 // seizedAmong returns the missing nonces that seizures are proven to have used. No store has those, and they paid no ref.
-func (w *Wallet) seizedAmong(ctx context.Context, first, end uint64, isMissing func(uint64) bool) (seized []uint64, _ error) {
+func (w *legacyWallet) seizedAmong(ctx context.Context, first, end uint64, isMissing func(uint64) bool) (seized []uint64, _ error) {
 	w.mu.Lock()
 	mayFreeze := w.mayFreeze()
 	w.mu.Unlock()
@@ -178,7 +170,7 @@ func (w *Wallet) seizedAmong(ctx context.Context, first, end uint64, isMissing f
 }
 
 // doubtfulNonces says which nonces below end are neither accounted for nor waited for, and returns the first, or else end.
-func (w *Wallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64) bool) {
+func (w *legacyWallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64) bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := &w.tally
@@ -199,7 +191,7 @@ func (w *Wallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64)
 }
 
 // resumeTally starts from the checkpoint of a store that keeps one, or from the first nonce if that is lost. The caller holds w.mu.
-func (w *Wallet) resumeTally() {
+func (w *legacyWallet) resumeTally() {
 	if store, ok := w.store.(CheckpointStore); ok && !w.tally.begun && !w.tally.off {
 		start, found := store.Checkpoint()
 		if !found {
@@ -212,7 +204,7 @@ func (w *Wallet) resumeTally() {
 
 // beginTally starts from the last mark in any other store. No nonce is taken on trust: a wallet that shared its key, or was of an
 // earlier release, signed without checking those below.
-func (w *Wallet) beginTally(end uint64) error {
+func (w *legacyWallet) beginTally(end uint64) error {
 	var start uint64
 	for first, back := end, uint64(2*noncesPerMark); start == 0 && first > 0; back *= 2 {
 		first = end - min(end, back)
@@ -228,42 +220,13 @@ func (w *Wallet) beginTally(end uint64) error {
 	return nil
 }
 
-func (w *Wallet) startTally(start uint64) {
+func (w *legacyWallet) startTally(start uint64) {
 	w.tally.begun, w.tally.checked, w.tally.saved, w.tally.own, w.reviewed = true, start, start, map[uint64]bool{}, false
-}
-
-// afterLastMark returns the nonce below which marks have settled all.
-func afterLastMark(stored map[uint64][]ledger.Transfer) (end uint64) {
-	for nonce, transfers := range stored {
-		if slices.ContainsFunc(transfers, isReconciledMark) {
-			end = max(end, nonce+1)
-		}
-	}
-	return end
-}
-
-// storedSince returns the store's transfers from a nonce on, by nonce.
-func (w *Wallet) storedSince(first uint64) (map[uint64][]ledger.Transfer, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	transfers, err := w.store.Since(first)
-	stored := map[uint64][]ledger.Transfer{}
-	for _, t := range transfers {
-		if t.From() == w.Key() {
-			stored[t.SignedNonce()] = append(stored[t.SignedNonce()], t)
-		}
-	}
-	return stored, err
-}
-
-// hasTransfer leaves out the signatures, since other keys of a policy make the same transfer.
-func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
-	return slices.ContainsFunc(transfers, func(held ledger.Transfer) bool { return bytes.Equal(held.Unsigned(), t.Unsigned()) })
 }
 
 // accountedFor returns, in order, those of some used nonces that the stored transfers account for, and whether a hole
 // hid any. A nonce in a hole is not accounted for: any gateway can claim a hole, and another transfer may have used the nonce.
-func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Transfer, first, end uint64, wanted func(uint64) bool) (own []uint64, inHole bool, _ error) {
+func (w *legacyWallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Transfer, first, end uint64, wanted func(uint64) bool) (own []uint64, inHole bool, _ error) {
 	for settled := min(afterLastMark(stored), end); first < settled; first++ {
 		own = append(own, first)
 	}
@@ -315,7 +278,7 @@ func paidNonces(outcomes []*Outcome) map[uint64]bool {
 }
 
 // tallyOutcomes takes the outcomes of a call that no longer waits for them. The caller holds w.mu.
-func (w *Wallet) tallyOutcomes(outcomes []*Outcome) {
+func (w *legacyWallet) tallyOutcomes(outcomes []*Outcome) {
 	for _, o := range outcomes {
 		if nonce := o.Transfer.SignedNonce(); o.Paid() {
 			w.tally.accountFor(nonce)
@@ -333,7 +296,7 @@ func (w *Wallet) tallyOutcomes(outcomes []*Outcome) {
 }
 
 // saveCheckpoint is called with w.mu held. A checkpoint that is not saved costs only time.
-func (w *Wallet) saveCheckpoint() {
+func (w *legacyWallet) saveCheckpoint() {
 	t := &w.tally
 	switch store, keepsOne := w.store.(CheckpointStore); {
 	case t.checked == t.newHead:
@@ -350,14 +313,14 @@ func (w *Wallet) saveCheckpoint() {
 
 // withholdRejections leaves a rejected payment pending until the store is proven whole. Rejected would mean that it
 // is safe to pay again, and one of the missing transfers may have paid this very order.
-func (w *Wallet) withholdRejections(ctx context.Context, outcomes []Outcome) {
+func (w *legacyWallet) withholdRejections(ctx context.Context, outcomes []Outcome) {
 	w.mu.Lock()
 	off := w.tally.off
 	w.mu.Unlock()
 	if off || !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Status == Rejected }) {
 		return
 	}
-	err := w.CheckStore(ctx)
+	err := w.proveStore(ctx)
 	for i, o := range outcomes {
 		switch {
 		case err == nil || o.Status != Rejected:

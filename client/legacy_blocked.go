@@ -16,7 +16,7 @@ import (
 var ErrBlocked = errors.New("an earlier payment holds up all later ones")
 
 // checkNotBlocked is called with w.mu held, and the open transfers reviewed.
-func (w *Wallet) checkNotBlocked() error {
+func (w *legacyWallet) checkNotBlocked() error {
 	for _, nonce := range w.underpriced {
 		t := w.newest(nonce)
 		if fee, allowed := w.raisedFee(t); t.Fee() < fee && !allowed {
@@ -29,7 +29,7 @@ func (w *Wallet) checkNotBlocked() error {
 
 // findUnpayable returns the nonces of the open transfers whose receivers cannot take them, if later ones wait. It asks about the
 // others only once it has found the first to be unpayable.
-func (w *Wallet) findUnpayable(ctx context.Context) map[uint64]bool {
+func (w *legacyWallet) findUnpayable(ctx context.Context) map[uint64]bool {
 	var open []ledger.Transfer
 	w.mu.Lock()
 	for nonce := w.account.Nonce; w.review() == nil && nonce+1 < w.end && len(open) < api.MaxBatch; nonce++ {
@@ -45,7 +45,7 @@ func (w *Wallet) findUnpayable(ctx context.Context) map[uint64]bool {
 	return w.unpayableAmong(ctx, open, currency, hasCurrencies)
 }
 
-func (w *Wallet) unpayableAmong(ctx context.Context, byNonce []ledger.Transfer, currency ledger.Currency, hasCurrencies bool) map[uint64]bool {
+func (w *legacyWallet) unpayableAmong(ctx context.Context, byNonce []ledger.Transfer, currency ledger.Currency, hasCurrencies bool) map[uint64]bool {
 	var small []ledger.Transfer
 	unpayable, opened, wanted := map[uint64]bool{}, map[ledger.Key]bool{}, map[ledger.Key]receiverQuestion{}
 	for _, t := range byNonce {

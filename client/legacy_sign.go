@@ -1,0 +1,210 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// sign returns each payment's transfer, which is in the store by then. It adds to recalled the nonces of those that were there before.
+func (w *legacyWallet) sign(ctx context.Context, payments []Payment, recalled map[uint64]bool) ([]ledger.Transfer, error) {
+	if err := checkPayments(payments); err != nil {
+		return nil, err
+	}
+	transfers := make([]ledger.Transfer, len(payments))
+	// If every payment was signed before, no gateway is needed here, so a retry ends Pending at worst and
+	// never in an error.
+	w.mu.Lock()
+	missing, err := w.recall(payments, transfers)
+	if w.forgets && slices.ContainsFunc(payments, hasRef) {
+		err = ErrNoStore
+	}
+	w.mu.Unlock()
+	for _, t := range transfers {
+		if t != nil {
+			recalled[t.SignedNonce()] = true
+		}
+	}
+	if err != nil || missing == 0 {
+		return transfers, err
+	}
+	for i, p := range payments {
+		// A stored payment is exempt, since the rules that it was signed under may have allowed it.
+		if err := p.check(w.key); err != nil && transfers[i] == nil {
+			return nil, invalidPaymentError{fmt.Errorf("payment %d: %w", i+1, err)}
+		}
+		if p.To == w.key && transfers[i] == nil && bytes.HasPrefix(p.Memo, []byte(headMemo)) {
+			return nil, invalidPaymentError{fmt.Errorf("payment %d: in a payment to itself, a memo that begins with %q is the wallet's own", i+1, headMemo)}
+		}
+	}
+	if err := w.client.verifier.Err(); err != nil {
+		return nil, err // no outcome could be proven
+	}
+	since := time.Now().Add(-w.memorySpan())
+	remembers := w.wasReadSince(since) || w.mustRemember(ctx, since)
+	if !remembers {
+		err = w.refreshIfVouched(ctx, since)
+		remembers = err == nil && !w.wasReadSince(since)
+	}
+	if remembers {
+		// What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come.
+		err = w.signFromAccount(ctx, payments, transfers, true)
+		if !slices.ContainsFunc(mayPass, func(refusal error) bool { return errors.Is(err, refusal) }) {
+			return transfers, err
+		}
+		err = w.refresh(ctx, time.Now())
+	}
+	if err != nil {
+		return nil, w.asRefusal(err)
+	}
+	return transfers, w.signFromRecentProof(ctx, payments, transfers)
+}
+
+// signFromRecentProof waits a while if the newest block is too old to sign from, as it is for a moment after every outage.
+func (w *legacyWallet) signFromRecentProof(ctx context.Context, payments []Payment, transfers []ledger.Transfer) error {
+	for began, misses := time.Now(), 0; ; misses++ {
+		err := w.signFromAccount(ctx, payments, transfers, false)
+		if !errors.Is(err, errOnlyOldProofs) || time.Since(began) > w.client.currentWithin() {
+			return err
+		}
+		if w.client.pause(ctx, misses); w.refresh(ctx, time.Now()) != nil {
+			return err
+		}
+	}
+}
+
+func (w *legacyWallet) signFromAccount(ctx context.Context, payments []Payment, transfers []ledger.Transfer, remembered bool) error {
+	if err := w.checkStore(ctx); err != nil {
+		return err
+	}
+	if err := w.checkPricesProven(payments, transfers); err != nil {
+		return err
+	}
+	payments, err := w.checkReceivers(ctx, payments, transfers)
+	if err == nil {
+		err = w.checkHolds(ctx, payments, transfers)
+	}
+	if err != nil {
+		return err
+	}
+	w.findBlockingHolds(ctx)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.saveAgain(payments); err != nil {
+		return err
+	}
+	// Look again, since a concurrent call may have signed for the same refs while the lock was free.
+	if _, err := w.recall(payments, transfers); err != nil {
+		return err
+	}
+	if err := w.review(); err != nil {
+		return err
+	}
+	var fresh []Payment
+	for i, p := range payments {
+		if transfers[i] == nil {
+			fresh = append(fresh, p)
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	if err := w.checkNotBlocked(); err != nil {
+		return err
+	}
+	at := w.placeFor(fresh)
+	if err := w.checkAffordable(payments, transfers, w.gaps()+at.first-w.end); err != nil {
+		return err
+	}
+	return w.signMissing(payments, transfers, at, remembered)
+}
+
+// recall fills in the transfers that were signed before, and counts the others. The caller holds w.mu.
+func (w *legacyWallet) recall(payments []Payment, transfers []ledger.Transfer) (missing int, err error) {
+	for i, p := range payments {
+		if p.Ref != "" && transfers[i] == nil {
+			transfers[i], err = w.find(p.Ref)
+			if err != nil {
+				return 0, err
+			}
+		}
+		if t := transfers[i]; t == nil {
+			missing++
+		} else if t.From() != w.Key() || !p.wasSignedAs(t) {
+			return 0, fmt.Errorf("%w: %q was to %s %s, with the amount %s and memo %q", ErrRefReused, p.Ref, t.Kind(), t.To().Address(), w.currency.Format(t.Amount()), t.Memo())
+		}
+	}
+	return missing, w.checkOwn(slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool { return t == nil })...)
+}
+
+// signingOrder puts last each payment below the reserve whose receiver an earlier one may open, and each later hold in a new pocket.
+// Gateways refuse it until the earlier one is confirmed, so in its own place each would hold up all the rest for a whole wait.
+func signingOrder(payments []Payment, reserve uint64) []int {
+	var first, last []int
+	opened := map[ledger.Key]bool{}
+	for i, p := range payments {
+		if (p.Amount < reserve || p.holds()) && opened[p.To] {
+			last = append(last, i)
+		} else {
+			first, opened[p.To] = append(first, i), p.isFirstHold || p.Amount >= reserve && !p.holds()
+		}
+	}
+	return append(first, last...)
+}
+
+// signMissing signs the new payments in their place. The caller holds w.mu, and has checked their terms.
+// If it fails it leaves transfers as they were, since another try takes whatever is there for stored.
+func (w *legacyWallet) signMissing(payments []Payment, transfers []ledger.Transfer, at place, remembered bool) error {
+	var records []Record
+	nonce, signed := at.first, slices.Clone(transfers)
+	for _, i := range signingOrder(payments, openingAmount(w.currency)) {
+		p := payments[i]
+		if transfers[i] != nil {
+			continue
+		}
+		if !w.maySign(nonce, remembered) {
+			return errOnlyOldProofs
+		}
+		transfer, err := w.signPayment(w.complete(p, nonce))
+		if err != nil {
+			return fmt.Errorf("payment %d: %w", i+1, err)
+		}
+		signed[i], w.unpriced[nonce] = transfer, remembered && p.Fee == 0
+		records, nonce = append(records, Record{p.Ref, transfer}), nonce+1
+	}
+	if at.signsHead {
+		head, err := w.signFiller(at.head, nonce)
+		if err != nil {
+			return err
+		}
+		records = append(records, Record{Transfer: head})
+	}
+	opensRound := at.first > w.end
+	if err := w.save(records); err != nil {
+		return err
+	}
+	copy(transfers, signed)
+	if opensRound {
+		w.heads = append(w.heads, at.head)
+	}
+	return nil
+}
+
+// checkAffordable keeps back the fees of the fillers that must go first. The caller holds w.mu.
+func (w *legacyWallet) checkAffordable(payments []Payment, transfers []ledger.Transfer, fillers uint64) error {
+	cost, err := w.checkTerms(payments, transfers)
+	if err != nil {
+		return err
+	}
+	if fillers > 0 {
+		cost = max(cost, 1) // a filler's 1 comes back, but must be there
+		cost += min(w.currency.MinFee, (math.MaxUint64-cost)/fillers) * fillers
+	}
+	return w.checkFunds(cost, w.funds)
+}
