@@ -173,7 +173,7 @@ func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.
 	if err != nil {
 		return nil, err
 	}
-	rows, err := payout.ParseAccounts(data)
+	rows, err := payout.ParseAccounts(data, known.known)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.csv, err)
 	}

@@ -164,11 +164,15 @@ whether or not the notifier is running.`,
 				list = list.ForSameHolders()
 			}
 			if err = change(list, dir); errors.Is(err, notify.ErrNoNetwork) {
-				config, unknown := usualNetwork(cmd)
-				if unknown != nil {
-					return fmt.Errorf("%w. Start the notifier first, or name a network that answers in QUILLWAY_GATEWAYS and QUILLWAY_GENESIS", err)
+				if config, unknown := usualNetwork(cmd); unknown == nil {
+					isChosen := gatewaysFromEnvironment() != nil || os.Getenv("QUILLWAY_DIR") != ""
+					if list, err = list.Asking(dir, config, isChosen); err == nil {
+						err = change(list, dir)
+					}
 				}
-				err = change(list.Asking(config), dir)
+			}
+			if errors.Is(err, notify.ErrNoNetwork) {
+				return fmt.Errorf("%w. Start the notifier first, or name its network in QUILLWAY_GATEWAYS and QUILLWAY_GENESIS", err)
 			}
 			if err != nil {
 				return err

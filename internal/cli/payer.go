@@ -100,7 +100,7 @@ func (f *payerFlags) source(name string, usual uint8, known currencies) (s sourc
 	if s.account, err = resolveAccount(name, usual, known.named); err != nil {
 		return s, err
 	}
-	s.amounts = payout.Amounts{Number: s.address.Currency(), Unit: f.unit}
+	s.amounts = payout.Amounts{Number: s.address.Currency(), Unit: f.unit, Known: known.known}
 	s.amounts.Currency, err = known.numbered(s.amounts.Number)
 	if s.amounts.Number == 0 {
 		s.unproven, err = err, nil

@@ -175,11 +175,6 @@ func (f *sendFlags) readPayout(p *payer, data []byte, checks ...func(payoutFile)
 				return err
 			}
 		}
-		if ref := read.UnendedRef(); ref != "" && read.Signed[ref] == nil {
-			if err := p.folder.NoteUnended(unended, ref); err != nil {
-				return err
-			}
-		}
 		return p.folder.Enrol(name, roster, read.OwnRefs())
 	})
 	if errors.Is(err, errDryRun) {

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -131,34 +133,37 @@ func TestANewExportMustBeNamedThoughTheRowsThatLeftHadRefs(t *testing.T) {
 	c.pays(2, "tuesday", tuesday)
 }
 
+// paidCut leaves the folder as an earlier release did, when it had paid a file that ended in this ref with no line end.
+func (c *clerk) paidCut(ref string) {
+	roster := keyring.Roster{Refs: []string{ref}}
+	roster.CRC = crc32.ChecksumIEEE(fmt.Appendf(nil, "%x false", roster.Refs))
+	data, err := json.Marshal(roster)
+	require.NoError(c, err)
+	require.NoError(c, os.WriteFile(filepath.Join(string(c.payer.folder)+".payouts", "unended"), data, 0o600))
+}
+
+func TestAFileThatMayBeCutShortIsNotPaidWhateverItsTotal(t *testing.T) {
+	const header = "to,amount,ref\n"
+	c := newClerk(t, 0)
+	c.pays(1, "monday", header+"ANN,5,inv-1042")
+	c.total, c.isUnended = "8", true
+	for _, cut := range []string{"ANN,5,inv-1\nBOB,3", "ANN,5,inv-1\nBOB,3,", "BOB,8,", "BOB,3,inv-1043\nANN,5,inv-10", "BOB,3,inv-2\nANN,5,inv-1042"} {
+		c.stops("it has no line end", "tuesday", header+cut)
+	}
+	c.pays(2, "wages", "to,amount\nANN,4\nBOB,4")
+	c.isUnended = false
+	c.pays(2, "friday", header+"BOB,3,inv-1044\nANN,5,inv-10")
+}
+
 func TestARowThatWasCutInsideItsRefIsNotPaidAgain(t *testing.T) {
 	const header = "to,amount,ref\n"
 	c := newClerk(t, 0)
-	c.total, c.isUnended = "8", true
-	for _, cut := range []string{"ANN,5,inv-1\nBOB,3", "ANN,5,inv-1\nBOB,3,", "BOB,8,"} {
-		c.stops("it has no ref and no line end", "monday", header+cut)
-	}
-	c.pays(2, "wages", "ANN,4\nBOB,4")
 	c.pays(2, "monday", header+"ANN,5,inv-1\nBOB,3,inv-10")
+	c.paidCut("inv-10")
 	c.pays(0, "again", header+"ANN,5,inv-1\nBOB,3,inv-10")
-	c.stops(`line 3: another payout has signed the ref "inv-1"`, "tuesday", header+"BOB,3,inv-2\nANN,5,inv-1")
-	c.total, c.isUnended = "", false
 	c.stops(`line 3 may repeat the payment with the ref "inv-10"`, "tuesday", header+"ANN,5,inv-1\nBOB,3,inv-1042")
 	c.pays(2, "tuesday", header+"ANN,5,inv-11\nBOB,4,inv-100")
 	c.pays(1, "friday", header+"BOB,3,inv-10\nBOB,3,inv-1042")
-}
-
-func TestARefThatWasPaidWholeIsNotPaidAgainCutShort(t *testing.T) {
-	const header = "to,amount,ref\n"
-	first := newClerk(t, 0)
-	first.pays(1, "monday", header+"ANN,5,inv-1042")
-	for _, c := range []*clerk{first, first.colleague()} {
-		c.total, c.isUnended = "8", true
-		c.stops(`may be the payment with the ref "inv-1042", cut short`, "tuesday", header+"BOB,3,inv-1043\nANN,5,inv-10")
-	}
-	first.pays(2, "tuesday", header+"BOB,3,inv-1043\nANN,5,inv-11")
-	first.isUnended = false
-	first.pays(2, "friday", header+"BOB,3,inv-1044\nANN,5,inv-10")
 }
 
 // colleague pays from another account of the same wallet.
@@ -173,8 +178,9 @@ func (c *clerk) colleague() *clerk {
 func TestACutRefIsNotPaidAgainAloneOrFromAnotherAccount(t *testing.T) {
 	const header, doubt = "to,amount,ref\n", `may repeat the payment with the ref "inv-10"`
 	c := newClerk(t, 0)
-	c.total, c.isUnended = "8", true
+	c.total = "8"
 	c.pays(2, "monday", header+"ANN,5,inv-1\nBOB,3,inv-10")
+	c.paidCut("inv-10")
 	other := c.colleague()
 	for _, p := range []*payer{c.payer, other.payer} {
 		check := func(to byte, amount uint64, ref string) error {
@@ -317,7 +323,7 @@ func TestReconcileLeavesNoPaymentOfAPayoutWithoutItsRow(t *testing.T) {
 		{"ANN,5", "february", "7-9", "rent", ""},
 		{payroll, "february", "7-9", "", ""},
 	} {
-		f := reconcileFlags{files: []string{"pay.csv"}, contents: [][]byte{[]byte(payees.Replace(run.text))}, payouts: []string{run.ref}, nonces: []string{run.nonces}}
+		f := reconcileFlags{files: []string{"pay.csv"}, contents: [][]byte{[]byte(payees.Replace(run.text) + "\n")}, payouts: []string{run.ref}, nonces: []string{run.nonces}}
 		refs := []string{"", "", run.paidToBob}
 		if err := f.nameRows(c.payer, missing, refs, func(ledger.Transfer) (bool, error) { return true, nil }); run.refusal != "" {
 			require.ErrorContains(t, err, run.refusal, run)

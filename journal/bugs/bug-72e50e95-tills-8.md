@@ -11,4 +11,6 @@
 
 An account that 72e50e95 removed has no record. If webhooks wait for it, they show that it was listed, though not who held it last. So it stays removed, and the log says so: `TestMendingLeavesOutARemovedAccountThatOnlyItsWebhooksShow`.
 
-If none waits, the folder has just the keys that it would have had the account never been listed. To list no unknown account would silently miss the deposits of a new one, which the flag must take if it has a url and no ref. `TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved` is expected to fail.
+If none waits, the folder has just the keys that it would have had the account never been listed. So `add` refuses the flag for any address of which the folder has no record, and changes nothing. A new account with a url and no ref is added bare first. The refusal is in the command and not in the notifier, since an earlier release's `add` may have left a change in the inbox that it had reported as done.
+
+`TestAMendIsRefusedForAnAccountOfWhichThereIsNoRecord` replaces the test that was expected to fail.

@@ -54,7 +54,7 @@ func readRoster(path string) (r Roster, err error) {
 
 func (a Account) unendedPath() string { return filepath.Join(string(a)+".payouts", "unended") }
 
-// Unended returns the refs in which any payout's file has ended with no line end. Each may be the start of a longer one.
+// Unended returns the refs in which a payout's file ended with no line end, which only earlier releases paid. Each may be the start of a longer one.
 func (a Account) Unended() (Roster, error) {
 	r, err := readRoster(a.unendedPath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -62,9 +62,6 @@ func (a Account) Unended() (Roster, error) {
 	}
 	return r, err
 }
-
-// NoteUnended durably adds a ref to what Unended returned. It must come before the ref is signed.
-func (a Account) NoteUnended(r Roster, ref string) error { return r.saveWith(a.unendedPath(), ref) }
 
 // hasRun reports whether any file is noted as a payout's.
 func (a Account) hasRun(payout string) (bool, error) {

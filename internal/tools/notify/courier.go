@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,21 @@ type line struct {
 	first, saved, end uint64
 	failures          uint8
 	restsFor          uint8 // ticks
+	refusals
+	gone *gone
+}
+
+// refusals are those of a line's first message, in a row.
+type refusals struct {
+	count  uint8  // up to patience
+	probes uint64 // the later messages that have been tried in its place
+}
+
+// gone says that an endpoint has answered a line with 410, which asks a sender to stop.
+type gone struct {
+	url      string // of the account then
+	saved    uint64
+	restsFor int // ticks
 }
 
 // A lane is lines that wait for one endpoint, with workers of its own. So a slow endpoint holds up no other. And each endpoint
@@ -70,12 +86,14 @@ type courier struct {
 	later   map[ledger.Key][]*line // those of the lines that are not of an account's first holder
 	lanes   map[laneID]*lane
 	resting []*line
-	start   func(laneID) // starts a worker; nil unless run is running
+	// nextAside is above the since of every line that was set aside.
+	nextAside uint32
+	start     func(laneID) // starts a worker; nil unless run is running
 }
 
 func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
-		queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
+		nextAside: firstAside, queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
 		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[holder]*line{}, later: map[ledger.Key][]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
@@ -89,7 +107,7 @@ func (c *courier) restore(h holder, number uint64) {
 		l = c.openLine(h, number)
 		c.resting = append(c.resting, l)
 	}
-	l.saved, l.end = number+1, number+1
+	l.saved, l.end, c.nextAside = number+1, number+1, max(c.nextAside, h.since+1)
 	c.waiting.Add(1)
 }
 
@@ -174,7 +192,14 @@ func (c *courier) wake() {
 	defer c.mu.Unlock()
 	var due []*line
 	c.resting = slices.DeleteFunc(c.resting, func(l *line) bool {
-		if l.restsFor -= min(l.restsFor, 1); l.restsFor == 0 {
+		l.restsFor -= min(l.restsFor, 1)
+		if g := l.gone; g != nil {
+			if g.restsFor--; g.restsFor > 0 && g.saved == l.saved && g.url == c.accounts.urlOf(l.account) {
+				return false
+			}
+			l.gone = nil
+		}
+		if l.restsFor == 0 {
 			due = append(due, l)
 		}
 		return l.restsFor == 0
@@ -186,26 +211,25 @@ func (c *courier) wake() {
 
 func (c *courier) work(ctx context.Context, id laneID) error {
 	for ctx.Err() == nil {
-		l, first, end := c.next(id)
+		l, v := c.next(id)
 		if l == nil {
 			break
 		}
-		v, err := c.deliver(ctx, id, l.holder, first, end)
-		if err != nil {
+		if err := c.deliver(ctx, l.holder, &v); err != nil {
 			return err
 		}
 		if c.finish(l, v); v.replaced {
 			break
 		}
-		if v.delivered == 0 && id.retries {
+		if !v.progressed && id.retries {
 			wait.For(ctx, c.tick/10) // or millions of accounts would keep a core busy with an endpoint that is down
 		}
 	}
 	return nil
 }
 
-// next gives a worker a line, and the numbers to send. If there is none, the worker must end.
-func (c *courier) next(id laneID) (_ *line, first, end uint64) {
+// next gives a worker a line, and begins its visit. If there is none, the worker must end.
+func (c *courier) next(id laneID) (*line, visit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	lane := c.lanes[id]
@@ -213,47 +237,71 @@ func (c *courier) next(id laneID) (_ *line, first, end uint64) {
 		if lane.workers--; lane.workers == 0 {
 			delete(c.lanes, id)
 		}
-		return nil, 0, 0
+		return nil, visit{}
 	}
 	l := lane.lines[0]
 	lane.lines[0], lane.lines = nil, lane.lines[1:]
-	return l, l.first, min(l.saved, l.first+maxInARow)
+	return l, visit{lane: id, first: l.first, saved: l.saved, refusals: l.refusals}
 }
 
-// A visit is what came of a worker's turn with a line.
+// A visit is a worker's turn with a line, and what came of it.
 type visit struct {
-	delivered uint64
-	failed    bool
-	gaveWay   bool          // to another holder's older webhook
-	rest      time.Duration // that the endpoint then asked for
-	replaced  bool          // another worker has this one's place, so it must end
+	lane         laneID
+	first, saved uint64 // of the line, when it began
+	refusals
+
+	delivered  uint64
+	progressed bool // some message has left the line, if only a piece
+	failed     bool
+	gaveWay    bool          // to another holder's older webhook
+	isGone     bool          // see gone
+	rest       time.Duration // that the endpoint then asked for
+	replaced   bool          // another worker has this one's place, so it must end
 }
+
+// noteFailure reports whether the endpoint has now refused the message too often for a slip.
+func (v *visit) noteFailure(r reply) (isStubborn bool) {
+	if v.count = min(v.count+1, patience); !isRefusal(r.status) {
+		v.count = 0
+	}
+	isStubborn = v.count == patience
+	v.failed, v.rest, v.isGone = true, r.rest, isStubborn && r.status == http.StatusGone
+	return isStubborn
+}
+
+// noteProgress keeps the count of refusals, so that the search for a refused entry does not wait anew for each of a webhook's pieces.
+func (v *visit) noteProgress() { v.progressed, v.failed, v.isGone, v.probes = true, false, false, 0 }
 
 // deliver sends an account's webhooks until one is slow, or is not taken.
-func (c *courier) deliver(ctx context.Context, id laneID, h holder, first, end uint64) (v visit, _ error) {
-	for number := first; number < end && !v.replaced; number++ {
+func (c *courier) deliver(ctx context.Context, h holder, v *visit) error {
+	for number := v.first; number < min(v.saved, v.first+maxInARow) && !v.replaced; number++ {
 		message, err := c.queue.message(h, number)
 		if err != nil {
-			return v, err
+			return err
 		}
 		url, err := c.urlFor(h.account, refIn(message))
 		if v.failed = url == ""; v.failed {
-			return v, err
+			return err
 		}
 		if v.gaveWay, err = c.wouldOvertake(h, message, url); v.gaveWay || err != nil {
-			return v, err
+			return err
 		}
-		slow := time.AfterFunc(c.slowAfter, func() { c.replaceWorker(id) })
-		taken, rest := c.sender.send(ctx, url, h.account, message)
-		if v.failed, v.rest, v.replaced = !taken, rest, !slow.Stop(); v.failed {
-			break
+		if done, err := c.deliverPieces(ctx, v, place{h, number}, url, message); !done || err != nil {
+			return err
 		}
-		if err := c.queue.remove(h, number); err != nil {
-			return v, err
-		}
-		v.delivered++
+		v.delivered, v.refusals = v.delivered+1, refusals{}
 	}
-	return v, nil
+	return nil
+}
+
+// send has another worker take this one's place if the request is slow.
+func (c *courier) send(ctx context.Context, v *visit, url string, account ledger.Key, message []byte) reply {
+	if !v.replaced {
+		lane := v.lane
+		slow := time.AfterFunc(c.slowAfter, func() { c.replaceWorker(lane) })
+		defer func() { v.replaced = !slow.Stop() }()
+	}
+	return c.sender.send(ctx, url, account, message)
 }
 
 func (c *courier) replaceWorker(id laneID) {
@@ -268,8 +316,11 @@ func (c *courier) finish(l *line, v visit) {
 	c.waiting.Add(-int64(v.delivered))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l.first += v.delivered; v.delivered > 0 {
+	if l.first, l.refusals = l.first+v.delivered, v.refusals; v.progressed {
 		l.failures = 0
+	}
+	if v.isGone {
+		l.gone = &gone{c.accounts.urlOf(l.account), v.saved, goneRest}
 	}
 	switch {
 	case v.failed:

@@ -63,7 +63,9 @@ func TestAnAccountRestsAsLongAsItsEndpointAsksUpToTheLongestRest(t *testing.T) {
 		})
 		c := newCourier(q, listOf("%s,ana,%s", dev(1), f.URL).accounts, f.Config)
 		c.restore(ana, 0)
-		c.finish(c.lines[ana], must(c.deliver(t.Context(), laneID{}, ana, 0, 1)))
+		v := visit{saved: 1}
+		require.NoError(t, c.deliver(t.Context(), ana, &v))
+		c.finish(c.lines[ana], v)
 		require.Equal(t, ticks, c.lines[ana].restsFor, header)
 	}
 }

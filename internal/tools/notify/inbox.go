@@ -40,16 +40,25 @@ func (list List) AddTo(dir string) error {
 	if list.sameHolders && (inbox{vfs.Default, dir}).hasOlderNotifier() {
 		return errors.New("the notifier is of an earlier release, which would not mend a url, or is still starting; restart it on this one, and try again")
 	}
+	if list.sameHolders {
+		if err := (inbox{vfs.Default, dir}).checkRecorded(list); err != nil {
+			return err
+		}
+	}
 	return list.putInto(dir, list.additions())
 }
 
 // RemoveFrom undoes AddTo. Webhooks that the accounts are still owed wait until they are added again.
 func (list List) RemoveFrom(dir string) error { return list.putInto(dir, list.removals()) }
 
-// Asking has a network's gateways check the clock, if the folder's notifier has noted none.
-func (list List) Asking(config client.Config) List {
-	list.fallback = &network{config.Gateways, config.Genesis}
-	return list
+// Asking has a network's gateways check the clock, if the folder's notifier has noted none. It must be the folder's own network.
+// A folder that is of none yet takes only one that the user has chosen, and not one that was merely found on this machine.
+func (list List) Asking(dir string, config client.Config, isChosen bool) (List, error) {
+	isNamed, err := inbox{vfs.Default, dir}.checkChain(config.Genesis.ChainID())
+	if err == nil && (isNamed || isChosen) {
+		list.fallback = &network{config.Gateways, config.Genesis}
+	}
+	return list, err
 }
 
 func (list List) putInto(dir string, change *pebble.Batch) error {

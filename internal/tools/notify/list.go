@@ -30,7 +30,7 @@ type List struct {
 }
 
 var errURLWithNoRef = errors.New("a row with a url needs a ref, since only that tells a mended url from a new holder's; " +
-	"to mend the url of an account that has no ref, give --same-holder")
+	"to mend the url of an account that is listed with no ref, give --same-holder")
 
 // ForSameHolders lets rows have a url and no ref. The caller vouches that none of those accounts changes hands, so
 // their urls get all the webhooks with no ref, and a row with any ref but the last holder's only mends that ref's url.

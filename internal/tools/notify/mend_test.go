@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -170,15 +171,40 @@ func TestMendingLeavesOutARemovedAccountThatOnlyItsWebhooksShow(t *testing.T) {
 	require.Equal(t, "http://ana", f.urlFor("ana"))
 }
 
-func TestMendingLeavesOutAnAccountThatAnOlderNotifierRemoved(t *testing.T) {
-	if knownbug.Expect(t, "the account is back") {
-		return
-	}
-	f := newFolder(t)
-	f.store(listOf("%s,ana", dev(1)).additions())
+func TestAMendIsRefusedForAnAccountOfWhichThereIsNoRecord(t *testing.T) {
+	dir := t.TempDir()
+	f := folder{t, &notifier{queue: must(openQueue(dir, ledger.Hash{}, "", vfs.Default))}}
+	f.store(listOf("%s,ana\n%s,cy", dev(1), dev(2)).additions())
 	f.store(listOf("%s,bo", dev(1)).additions())
 	f.store(listOf("%s", dev(1)).removals())
 	f.restart()
-	f.change(1, mending("ana", "http://ana"))
-	require.Equal(t, "nobody", f.refAt(2, dev(1)), "the account is back")
+	f.change(1, listOf("%s,di", dev(3)).additions())
+	f.change(2, listOf("%s", dev(3)).removals())
+	require.NoError(t, f.queue.add([]webhook{{holder: holder{account: dev(4)}, message: []byte("ed's")}}, f.queue.state))
+	require.NoError(t, f.queue.close())
+	mend := func(i uint64) error { return listOf("%s,ana,http://ana", dev(i)).ForSameHolders().AddTo(dir) }
+	require.ErrorContains(t, mend(1), "no record of "+dev(1).Address())
+	require.Empty(t, must(inbox{vfs.Default, dir}.waiting()))
+	require.NoError(t, listOf("%s", dev(5)).AddTo(dir))
+	for _, listedRemovedOwedOrWaiting := range []uint64{2, 3, 4, 5} {
+		require.NoError(t, mend(listedRemovedOwedOrWaiting))
+	}
+}
+
+func TestOnlyTheFoldersOwnNetworkIsAskedForTheTime(t *testing.T) {
+	config := client.Config{Genesis: clienttest.New(nil).Genesis}
+	isAsked := func(named ledger.Hash, isChosen bool) bool {
+		dir := t.TempDir()
+		if named != (ledger.Hash{}) {
+			q := must(openQueue(dir, named, "", vfs.Default))
+			require.NoError(t, q.add(nil, q.state))
+			require.NoError(t, q.close())
+		}
+		list, _ := listOf("%s", dev(1)).Asking(dir, config, isChosen)
+		return list.fallback != nil
+	}
+	require.True(t, isAsked(config.Genesis.ChainID(), false))
+	require.False(t, isAsked(ledger.Hash{1}, true))
+	require.True(t, isAsked(ledger.Hash{}, true))
+	require.False(t, isAsked(ledger.Hash{}, false), "a devnet that happens to run here")
 }

@@ -110,7 +110,7 @@ func (f *firm) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		secrets = []Secret{secrets[0].For(url), secrets[1].For(url)}
 	}
 	assert.Equal(f, signature(secrets, id, request.Header.Get("Webhook-Timestamp"), body), request.Header.Get("Webhook-Signature"))
-	assert.Less(f, len(body), 100_000)
+	assert.Less(f, len(body), 20_000)
 	f.mu.Lock()
 	if earlier, ok := f.bodies[id]; ok {
 		assert.Equal(f, earlier, string(body), "an id names one body")
@@ -202,7 +202,7 @@ func TestEachAccountsWebhooksComeInOrderThroughAnEndpointThatKeepsFailing(t *tes
 	f.play(func(w http.ResponseWriter, request *http.Request, _ payload) bool {
 		switch requests.Add(1) % 4 {
 		case 1:
-			w.WriteHeader(http.StatusGone)
+			w.WriteHeader(http.StatusServiceUnavailable)
 		case 2:
 			http.Redirect(w, request, "/login", http.StatusFound)
 		case 3:

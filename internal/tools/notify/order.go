@@ -10,7 +10,7 @@ import (
 // openLine begins a holder's line. The caller holds c.mu, or run has not begun.
 func (c *courier) openLine(h holder, first uint64) *line {
 	l := &line{holder: h, first: first}
-	if c.lines[h] = l; h.since > 0 {
+	if c.lines[h] = l; h.since > 0 && !h.isAside() {
 		c.later[h.account] = append(c.later[h.account], l)
 	}
 	return l
@@ -40,6 +40,9 @@ func (c *courier) otherHeads(h holder) (heads []place) {
 
 // wouldOvertake reports whether another holder of the account has an older webhook for the same endpoint.
 func (c *courier) wouldOvertake(h holder, message []byte, url string) (bool, error) {
+	if h.isAside() {
+		return false, nil
+	}
 	for _, head := range c.otherHeads(h) {
 		other, err := c.queue.message(head.holder, head.number)
 		if errors.Is(err, pebble.ErrNotFound) { // a worker is part of the way through that line

@@ -137,7 +137,7 @@ func TestARowWithAURLAndNoRefCanBeRemovedButNotAdded(t *testing.T) {
 	chain.Seal()
 	gateway := httptest.NewServer(chain)
 	defer gateway.Close()
-	list = list.Asking(client.Config{Gateways: []string{gateway.URL}, Genesis: chain.Genesis})
+	list = must(list.Asking(dir, client.Config{Gateways: []string{gateway.URL}, Genesis: chain.Genesis}, true))
 	require.Eventually(t, func() bool { return list.RemoveFrom(dir) == nil }, time.Minute, time.Millisecond) // a busy machine may miss the 5 s
 	require.NoError(t, listOf("%s\n%s,bo,https://shop.example/hooks", dev(1), dev(2)).AddTo(dir))
 }

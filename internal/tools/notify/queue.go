@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type queue struct {
 	onLeftOut func(ledger.Key)
 	// recent has the messages of the last blocks that had any, the newest first. Most are sent before they leave it.
 	recent atomic.Pointer[[2]map[place][]byte]
+	// rewritten has the places whose messages differ from what recent may have.
+	rewritten sync.Map
 }
 
 type place struct {
@@ -111,6 +114,9 @@ func (q *queue) get(key []byte) ([]byte, error) {
 
 // message looks at the newest block first, since an account's numbers begin again whenever its line is empty.
 func (q *queue) message(h holder, number uint64) ([]byte, error) {
+	if _, ok := q.rewritten.Load(place{h, number}); ok {
+		return q.get(keyOf(h, number))
+	}
 	for _, messages := range q.recent.Load() {
 		if message, ok := messages[place{h, number}]; ok {
 			return message, nil
@@ -141,8 +147,15 @@ func (q *queue) add(webhooks []webhook, next state) error {
 	return batch.Commit(pebble.Sync)
 }
 
+// rewrite puts a message at a place, which may have had another.
+func (q *queue) rewrite(at place, message []byte, sync bool) error {
+	q.rewritten.Store(at, nil)
+	return q.db.Set(keyOf(at.holder, at.number), message, &pebble.WriteOptions{Sync: sync})
+}
+
 // remove is synced with the next block. A crash before that brings back the last removals, so an account's line stays unbroken.
 func (q *queue) remove(h holder, number uint64) error {
+	q.rewritten.Delete(place{h, number})
 	return q.db.Delete(keyOf(h, number), pebble.NoSync)
 }
 
@@ -248,12 +261,14 @@ func (q *queue) apply(change []byte, date time.Time, to *accounts) (err error) {
 }
 
 // owes reports whether an account has webhooks that wait.
-func (q *queue) owes(account ledger.Key) (bool, error) {
-	it, err := q.under(webhookPrefix)
+func (q *queue) owes(account ledger.Key) (bool, error) { return q.hasUnder(webhookPrefix, account) }
+
+func (q *queue) hasUnder(prefix byte, account ledger.Key) (bool, error) {
+	it, err := q.under(prefix)
 	if err != nil {
 		return false, err
 	}
-	found := it.SeekGE(keyOf(holder{account: account}, 0)) && ledger.Key(it.Key()[1:]) == account
+	found := it.SeekGE(append([]byte{prefix}, account[:]...)) && ledger.Key(it.Key()[1:]) == account
 	return found, it.Close()
 }
 

@@ -53,23 +53,30 @@ func (s *sender) secretsOf(url string) (secrets []Secret) {
 	return secrets
 }
 
-// send reports whether the endpoint has taken a message, and otherwise how long it has asked to be left alone.
-func (s *sender) send(ctx context.Context, url string, account ledger.Key, message []byte) (taken bool, rest time.Duration) {
-	rest, err := s.post(ctx, url, string(message[:idBytes]), message[idBytes:])
+// A reply is what came of a request. Its status is 0 if none came.
+type reply struct {
+	status int
+	rest   time.Duration // for which the endpoint has asked to be left alone
+}
+
+func (r reply) isTaken() bool { return r.status/100 == 2 }
+
+func (s *sender) send(ctx context.Context, url string, account ledger.Key, message []byte) reply {
+	r, err := s.post(ctx, url, string(message[:idBytes]), message[idBytes:])
 	if err != nil && ctx.Err() == nil {
 		s.warnings.Do(func() {
 			s.log.Warn("a webhook was not taken, and will be sent again", "account", account.Address(), "error", err)
 		})
 	}
-	return err == nil, rest
+	return r
 }
 
-func (s *sender) post(ctx context.Context, url, id string, body []byte) (rest time.Duration, _ error) {
+func (s *sender) post(ctx context.Context, url, id string, body []byte) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, err
+		return reply{}, err
 	}
 	now := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header = http.Header{
@@ -78,14 +85,15 @@ func (s *sender) post(ctx context.Context, url, id string, body []byte) (rest ti
 	}
 	response, err := s.http.Do(request)
 	if err != nil {
-		return 0, err
+		return reply{}, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes) // only so that the connection can be used again
-	if response.StatusCode/100 != 2 {
-		return retryAfter(response.Header.Get("Retry-After")), fmt.Errorf("%s answered %d", request.URL.Redacted(), response.StatusCode)
+	r := reply{response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
+	if !r.isTaken() {
+		return r, fmt.Errorf("%s answered %d", request.URL.Redacted(), r.status)
 	}
-	return 0, nil
+	return r, nil
 }
 
 // retryAfter reads seconds or a date. Anything else asks for no rest.

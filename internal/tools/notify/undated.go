@@ -41,22 +41,12 @@ func changesHandsError(account ledger.Key) error {
 }
 
 func (in inbox) checkWaiting(refs map[ledger.Key]string) error {
-	names, err := in.waiting()
-	for _, name := range names {
-		change, err := in.read(name)
-		if err == nil {
-			err = eachRow(change, func(r changeRow) error {
-				if ref, ok := refs[r.account]; ok && r.listed && r.ref != ref {
-					return changesHandsError(r.account)
-				}
-				return nil
-			})
+	return in.eachWaitingRow(func(r changeRow) error {
+		if ref, ok := refs[r.account]; ok && r.listed && r.ref != ref {
+			return changesHandsError(r.account)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return err
+		return nil
+	})
 }
 
 func (q *queue) checkHolders(refs map[ledger.Key]string) error {

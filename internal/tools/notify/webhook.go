@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxEntries keeps a body under the 100 kB that web frameworks take by default.
-	maxEntries = 200
+	// maxEntries keeps a body under the 20 kB that Standard Webhooks advises, with the longest ref and memos.
+	maxEntries = 40
 	idBytes    = len("msg_") + 32
 )
 
@@ -69,7 +69,7 @@ func signature(secrets []Secret, id, timestamp string, body []byte) string {
 type webhook struct {
 	holder
 	number  uint64 // its place in the holder's line
-	message []byte // its id, and then its body
+	message []byte // its id, and then its body; in the queue it may later become several, as divide says
 }
 
 // A payload is a webhook's body. It has a run of one account's entries, all of one type and block. With one entry in each,

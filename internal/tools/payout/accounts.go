@@ -13,7 +13,7 @@ import (
 
 // ParseAccounts reads a whole list of accounts to freeze or to admit, or nothing. A row is an address and perhaps a memo.
 // An account that is listed again keeps its first row.
-func ParseAccounts(data []byte) (rows []Row, err error) {
+func ParseAccounts(data []byte, known ledger.Currencies) (rows []Row, err error) {
 	reader, err := sheet.NewReader(bytes.NewReader(data), sheet.Column{"address", "account", "to"}, sheet.Column{"memo"})
 	if err != nil {
 		return nil, err
@@ -34,6 +34,12 @@ func ParseAccounts(data []byte) (rows []Row, err error) {
 			err = errors.New("it has two addresses; put each on a line of its own")
 		} else if err == nil && len(row.Cells[1]) > ledger.MaxMemoBytes {
 			err = fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
+		} else if err == nil && reader.Unended() == row.Line && row.Cells[1] != "" && reader.EndsWith(1) {
+			err = errUnended // half an address is never taken for a whole one, but half a memo would be
+		} else if err == nil && !reader.HasHeader() {
+			if err = checkUnnamed(row.Cells[1], *known.Of(account.Currency()), known); err != nil {
+				err = adviseHeader(err, reader.Separator(), "address", "memo")
+			}
 		}
 		if err != nil {
 			return nil, &sheet.RowError{Line: row.Line, Err: err}

@@ -27,7 +27,7 @@ type Past struct {
 	Elsewhere map[string]ledger.Transfer
 	// MayHaveHad reports whether a ref that the user chose may have stood in an earlier file of this payout.
 	MayHaveHad func(ref string) bool
-	// MayBeCut reports whether an earlier file of any payout ended in a ref, with no line end.
+	// MayBeCut reports whether a file that an earlier release paid ended in a ref, with no line end.
 	MayBeCut func(ref string) bool
 }
 
@@ -71,7 +71,7 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 	compared := map[ledger.Key]bool{}
 	for _, row := range rows {
 		if others := absent[row.To]; others != nil && !compared[row.To] {
-			if err := cmp.Or(p.refuseWholeRef(unsigned[row.To], others), refuseCutRef(unsigned[row.To], others), p.refuseRepeat(unsigned[row.To], others, rows)); err != nil {
+			if err := cmp.Or(p.refuseWholeRef(unsigned[row.To], others), p.refuseRepeat(unsigned[row.To], others, rows)); err != nil {
 				return err
 			}
 			compared[row.To] = true
@@ -123,8 +123,6 @@ func (p Past) checkRow(row Row, currency ledger.Currency) error {
 	case row.mayEndMemo && p.IsAnothers(row):
 		return fmt.Errorf("another payout has signed the ref %.80q, which could also be the end of this row's memo. If it is, put the whole memo in quotes, and the row will be paid. "+
 			"If it is a ref, delete the row, or put the ref in quotes", row.Ref)
-	case row.mayBeCut && p.IsAnothers(row) && !p.MayBeCut(row.Ref):
-		return fmt.Errorf("another payout has signed the ref %.80q, but with no line end this may be a longer ref that is cut short. If the file is whole, end that line", row.Ref)
 	}
 	return nil
 }
@@ -150,17 +148,6 @@ func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
 				return fmt.Errorf("line %d may repeat the payment with the ref %q, whose file ended there, and so may have been cut short. If so, give the row that ref. "+
 					"If not, add that payment's own row to this file, where it will not be paid again", row.Line, a.ref)
 			}
-		}
-	}
-	return nil
-}
-
-// refuseCutRef fails if the file may have broken off inside the ref of one of a receiver's absent payments.
-func refuseCutRef(unsigned []Row, absent []absentee) error {
-	last := unsigned[len(unsigned)-1]
-	for _, a := range absent {
-		if last.mayBeCut && !a.numbered && a.Amount() == last.Amount && strings.HasPrefix(a.ref, last.Ref) {
-			return fmt.Errorf("line %d has no line end, and may be the payment with the ref %.80q, cut short. If the file is whole, end that line", last.Line, a.ref)
 		}
 	}
 	return nil

@@ -82,16 +82,3 @@ func checkRefsAfterMemos(rows []Row, hasHeader bool, separator rune) error {
 	}
 	return nil
 }
-
-// checkUnended judges a last row that has no line end, given its text and whether no cell follows the place of its ref.
-// A total vouches for its amount, and not for its ref. If the ref may be gone, nothing would tie a later copy of the row to
-// this payment, so that fails. One that may be cut short does tie them.
-func checkUnended(rows []Row, text []byte, endsByRef, hasHeader bool) error {
-	last, others := &rows[len(rows)-1], rows[:len(rows)-1]
-	hasRefs := hasHeader && len(others) == 0 || slices.ContainsFunc(others, func(row Row) bool { return row.Ref != "" })
-	if endsByRef && last.Ref == "" && hasRefs {
-		return fmt.Errorf("line %d: it has no ref and no line end, so the file may be cut short. If it is whole, end that line", last.Line)
-	}
-	last.mayBeCut = endsByRef && last.Ref != "" && bytes.HasSuffix(bytes.TrimRight(text, " "), []byte(last.Ref))
-	return nil
-}

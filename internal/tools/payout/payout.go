@@ -26,7 +26,6 @@ type Row struct {
 	written  string // its amount
 	// followsMemo says that only a separator parts its ref from its memo, and mayEndMemo that the file gives a reason to think them one.
 	followsMemo, mayEndMemo bool
-	mayBeCut                bool // the file ends in its ref, with no line end
 	isShort                 bool // it has fewer cells than the file has columns
 }
 
@@ -51,14 +50,6 @@ func (f *File) OwnRefs() (refs []string) {
 	return refs
 }
 
-// UnendedRef returns the ref in which the file ends with no line end, or nothing.
-func (f *File) UnendedRef() string {
-	if last := f.Rows[len(f.Rows)-1]; last.mayBeCut {
-		return last.Ref
-	}
-	return ""
-}
-
 // The columns, in the order of a file that has no header.
 const (
 	toColumn = iota
@@ -74,6 +65,7 @@ type Amounts struct {
 	Number   uint8 // of the currency, which every receiver must hold
 	Currency ledger.Currency
 	Unit     sheet.Unit
+	Known    ledger.Currencies // all that the network is known to have
 }
 
 // Parse reads an amount above 0.
@@ -151,6 +143,8 @@ func (f *File) Settle(expected string) error {
 	return nil
 }
 
+var errUnended = errors.New("it has no line end, so the file may be cut short. If it is whole, end that line")
+
 func (f *File) noteDoubt(doubt *sheet.RowError) { f.doubt = cmp.Or(f.doubt, doubt) }
 
 func (f *File) read(data []byte) error {
@@ -171,19 +165,16 @@ func (f *File) read(data []byte) error {
 		} else if err != nil {
 			return err
 		}
-		text := data[start:reader.Offset()]
-		if err := f.add(row, reader, text); err != nil {
-			return &sheet.RowError{Line: row.Line, Err: err}
+		// A total vouches for a last amount, but a cut memo or ref looks like a whole one, and so does a row that has lost both.
+		if endsInAmount := !reader.IsShort() && reader.EndsWith(toColumn, amountColumn); reader.Unended() == row.Line && !endsInAmount {
+			return &sheet.RowError{Line: row.Line, Err: errUnended}
 		}
-		if reader.Unended() == row.Line {
-			endsByRef := !slices.ContainsFunc(reader.After(refColumn), func(column int) bool { return row.Cells[column] != "" })
-			if err := checkUnended(f.Rows, text, endsByRef, reader.HasHeader()); err != nil {
-				return err
-			}
+		if err := f.add(row, reader, data[start:reader.Offset()]); err != nil {
+			return &sheet.RowError{Line: row.Line, Err: err}
 		}
 	}
 	if line := reader.Unended(); line != 0 {
-		f.noteDoubt(&sheet.RowError{Line: line, Err: errors.New("it has no line end, so the file may be cut short. If it is whole, end that line")})
+		f.noteDoubt(&sheet.RowError{Line: line, Err: errUnended})
 	}
 	f.SetAside, f.point = reader.SetAside(), doubtOfPoint(f.Rows, reader.Separator(), f.amounts)
 	f.notes = notesByAddress(data, f.SetAside)
@@ -198,6 +189,11 @@ func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) error {
 	if err := checkComma(row.Cells, reader.After(amountColumn), text, int(f.amounts.Currency.Decimals)); err != nil {
 		f.noteDoubt(&sheet.RowError{Line: row.Line, Err: err})
 	}
+	if !reader.HasHeader() {
+		if err := f.checkUnnamedCells(row, reader.Separator()); err != nil {
+			return err
+		}
+	}
 	added := Row{Line: row.Line, Payment: payment, written: row.Cells[amountColumn], isShort: reader.IsShort()}
 	separator := reader.Separator()
 	if memo := row.Cells[memoColumn]; memo != "" && payment.Ref != "" && areBarelyParted(text, memo, separator, payment.Ref) {
@@ -206,6 +202,19 @@ func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) error {
 		added.followsMemo, added.mayEndMemo = true, bytes.Contains(text, []byte(memo+spaced)) && !bytes.Contains(text, []byte(spaced+added.written))
 	}
 	f.Rows = append(f.Rows, added)
+	return nil
+}
+
+func (f *File) checkUnnamedCells(row sheet.Row, separator rune) error {
+	advise := func(doubt error) error { return adviseHeader(doubt, separator, "to", "amount", "memo", "ref") }
+	for _, cell := range row.Cells[memoColumn:] {
+		if err := checkUnnamed(cell, f.amounts.Currency, f.amounts.Known); err != nil {
+			return advise(err)
+		}
+		if sumLike.MatchString(cell) {
+			f.noteDoubt(&sheet.RowError{Line: row.Line, Err: advise(fmt.Errorf("%.40q is a second amount, so either could be meant", cell))})
+		}
+	}
 	return nil
 }
 

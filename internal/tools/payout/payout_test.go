@@ -68,9 +68,9 @@ func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.
 	} {
 		_, err := parse(text, "pay")
 		require.ErrorContains(t, err, "could be one amount, or 4 with the", text)
-		_, err = settled([]byte(addresses.Replace(text)), "pay", Amounts{}, "4120")
+		_, err = settled([]byte(addresses.Replace(text)+"\n"), "pay", Amounts{}, "4120")
 		require.ErrorContains(t, err, "could be one amount", "a total that does not fit settles nothing: %s", text)
-		rows, err := settled([]byte(addresses.Replace(text)), "pay", Amounts{}, "4")
+		rows, err := settled([]byte(addresses.Replace(text)+"\n"), "pay", Amounts{}, "4")
 		require.NoError(t, err, text)
 		require.EqualValues(t, 4, rows[0].Amount)
 	}
@@ -83,9 +83,9 @@ func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.
 }
 
 func TestAPayoutMustAddUpToTheTotalThatIsExpected(t *testing.T) {
-	_, err := settled([]byte(addresses.Replace("ANN,4\nBOB,5")), "pay", Amounts{}, "10")
+	_, err := settled([]byte(addresses.Replace("ANN,4\nBOB,5\n")), "pay", Amounts{}, "10")
 	require.ErrorContains(t, err, "its 2 rows add up to 9, and --expect-total is 10")
-	_, err = settled([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12")), "pay", Amounts{}, "10")
+	_, err = settled([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12\n")), "pay", Amounts{}, "10")
 	require.ErrorContains(t, err, "line 2: the amounts add up to more")
 }
 
@@ -111,14 +111,14 @@ func TestAPayoutIsInOneCurrencyAndItsAmountsCannotBeMisread(t *testing.T) {
 		pesos + ",12,50":    "could be one amount",
 	} {
 		require.EqualValues(t, ledger.DevMXN, CurrencyOf([]byte(text)))
-		_, err := settled([]byte(text), "pay", amounts, "")
+		_, err := settled([]byte(text+"\n"), "pay", amounts, "")
 		require.ErrorContains(t, err, want)
 	}
 }
 
 func TestAListOfAccountsIsReadWholeOrNotAtAll(t *testing.T) {
-	for _, text := range []string{"ANN\nBOB,case 2\nANN", "\ufeffMemo;Address\r\n;ANN\r\ncase 2;BOB\r\n", "address\tmemo\nANN\t\nBOB\tcase 2"} {
-		rows, err := ParseAccounts([]byte(addresses.Replace(text)))
+	for _, text := range []string{"ANN\nBOB,case 2\nANN", "\ufeffMemo;Address\r\n;ANN\r\ncase 2;BOB\r\n", "address\tmemo\nANN\t\nBOB\tcase 2\n"} {
+		rows, err := ParseAccounts([]byte(addresses.Replace(text)), nil)
 		require.NoError(t, err, text)
 		require.Equal(t, []any{2, "case 2"}, []any{len(rows), string(rows[1].Memo)}, text)
 	}
@@ -126,7 +126,7 @@ func TestAListOfAccountsIsReadWholeOrNotAtAll(t *testing.T) {
 		"address": "no accounts", "ANN\nBOBq": "line 2", "ANN,BOB": "two addresses", "qw1typo,memo\nANN": "line 1",
 		"memo,address\ncourt order 12,ANN\n# 4471,BOB\n": "line 3",
 	} {
-		_, err := ParseAccounts([]byte(addresses.Replace(text)))
+		_, err := ParseAccounts([]byte(addresses.Replace(text)), nil)
 		require.ErrorContains(t, err, want)
 	}
 }

@@ -173,6 +173,11 @@ func (r *Reader) After(column int) []int {
 	return slices.DeleteFunc(slices.Clone(r.order[slices.Index(r.order, column)+1:]), func(c int) bool { return c < 0 })
 }
 
+// EndsWith reports whether the file's last column is one of these.
+func (r *Reader) EndsWith(columns ...int) bool {
+	return slices.Contains(columns, r.order[len(r.order)-1])
+}
+
 // tidy trims each field, and drops the empty ones at the end.
 func tidy(fields []string) ([]string, error) {
 	filled := 0

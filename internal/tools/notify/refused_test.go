@@ -1,0 +1,136 @@
+package notify
+
+import (
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/segmentio/encoding/json"
+	"github.com/stretchr/testify/require"
+)
+
+func upTo(last uint64) (amounts []uint64) {
+	for amount := range last {
+		amounts = append(amounts, amount+1)
+	}
+	return amounts
+}
+
+// answering has the endpoint give a status to the webhooks that match.
+func answering(status int, match func(*http.Request, payload) bool) func(http.ResponseWriter, *http.Request, payload) bool {
+	return func(w http.ResponseWriter, request *http.Request, p payload) bool {
+		refused := match(request, p)
+		if refused {
+			w.WriteHeader(status)
+		}
+		return refused
+	}
+}
+
+func TestTheLargestWebhookIsUnder20kB(t *testing.T) {
+	var p payload
+	address := dev(1).Address()
+	p.Type, p.Timestamp, p.Data.Account, p.Data.Currency, p.Data.Status = "account.unfrozen", "2027-01-31T09:00:02.000Z", address, "LONGESTCODES", "confirmed"
+	p.Data.Ref, p.Data.Height = strings.Repeat("\x01", maxRefBytes), math.MaxUint64
+	longest := entry{dev(1).String(), math.MaxUint32, address, address, math.MaxInt64, math.MaxInt64, strings.Repeat("f", 128), "exchange"}
+	p.Data.Entries = slices.Repeat([]entry{longest}, maxEntries)
+	require.Less(t, len(must(json.Marshal(p))), 20_000)
+}
+
+func TestEveryEntryGetsThroughALimitOnSizeInOrderAndThroughAPowerCut(t *testing.T) {
+	for _, status := range []int{http.StatusRequestEntityTooLarge, http.StatusForbidden} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			f := newFirm(t)
+			f.play(answering(status, func(request *http.Request, _ payload) bool { return request.ContentLength > 2000 }))
+			f.pay([]uint64{1}, upTo(150)...)
+			stop := f.start()
+			f.await(func() bool { return len(f.taken["ana"]) > 10 })
+			f.cutPower(stop)
+			f.pay([]uint64{1}, 151)
+			f.start()
+			f.gets("ana", upTo(151)...)
+		})
+	}
+}
+
+func TestRefusedEntriesHoldUpNoOtherAndAreNotLost(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity, http.StatusGone} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			f := newFirm(t)
+			f.play(answering(status, func(_ *http.Request, p payload) bool {
+				return slices.ContainsFunc(p.Data.Entries, func(e entry) bool { return e.Amount == 666 })
+			}))
+			want := []uint64{1, 2, 3, 4, 5}
+			if status == http.StatusGone { // which is of the whole webhook
+				f.pay([]uint64{1}, 1, 2, 3)
+				f.pay([]uint64{1}, 666)
+			} else {
+				f.pay([]uint64{1}, 1, 2, 666, 3)
+			}
+			f.pay([]uint64{1}, 4)
+			f.pay([]uint64{1}, 666)
+			f.pay([]uint64{1}, 666)
+			f.pay([]uint64{1}, 5)
+			stop := f.start()
+			f.gets("ana", want...)
+			f.pay([]uint64{1}, 6)
+			f.gets("ana", append(want, 6)...)
+			f.cutPower(stop)
+			f.play(nil)
+			f.start()
+			f.gets("ana", append(want, 6, 666, 666, 666)...)
+		})
+	}
+}
+
+func TestAnEndpointThatRefusesEverythingLaterGetsItAllInOrder(t *testing.T) {
+	f := newFirm(t)
+	var requests atomic.Int64
+	f.play(answering(http.StatusBadRequest, func(*http.Request, payload) bool { return requests.Add(1) > 0 }))
+	f.pay([]uint64{1}, 1, 2, 3)
+	f.pay([]uint64{1}, 4)
+	stop := f.start()
+	f.await(func() bool { return requests.Load() > 12 })
+	stop()
+	f.play(nil)
+	f.start()
+	f.gets("ana", 1, 2, 3, 4)
+}
+
+func TestAnEndpointThatIsGoneIsLeftAloneUntilThereIsNewsOrAnotherURL(t *testing.T) {
+	f := newFirm(t)
+	q := must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk))
+	defer func() { require.NoError(t, q.close()) }()
+	f.play(answering(http.StatusGone, func(*http.Request, payload) bool { return true }))
+	listed := listOf("%s,ana,%s", dev(1), f.URL).accounts
+	c := newCourier(q, listed, f.Config)
+	c.slowAfter, c.start = math.MaxInt64, func(laneID) {}
+	owe := func() {
+		owed := []webhook{{holder: holder{account: dev(1)}, message: []byte(`msg_0123456789abcdef0123456789abcdef{"a":1,"ref":"ana"}`)}}
+		c.number(owed)
+		require.NoError(t, q.add(owed, q.state))
+		c.release(owed)
+	}
+	visitsIn := func(ticks int) (visits int) {
+		for range ticks {
+			c.wake()
+			for id := range c.lanes {
+				require.NoError(t, c.work(t.Context(), id))
+				visits++
+			}
+		}
+		return visits
+	}
+	owe()
+	require.Equal(t, patience, visitsIn(goneRest))
+	require.Equal(t, 1, visitsIn(100), "after an hour")
+	owe()
+	require.Equal(t, 1, visitsIn(100), "for a new webhook")
+	f.play(nil)
+	listed.set(dev(1), listing{"ana", f.URL + "/mended"})
+	visitsIn(100)
+	require.Zero(t, c.waiting.Load())
+}

@@ -1,0 +1,20 @@
+# One refused webhook ended an account's webhooks
+
+**How it showed.** 150 deposits in a block made one webhook, which an endpoint that takes 20 kB refused with 413. After 75 s the shop knew of 1 of 152 deposits. An endpoint that answered 410 was called every minute for ever.
+
+**Cause.** Every failure was treated alike: send the same bytes again, and keep all others behind them.
+
+**Fix.** A webhook has at most 40 entries, which is under 20 kB at worst. One account therefore gets 40 payments for each round trip, where it got 200. A 413 halves the webhook at once. Other refusals do so at the third in a row, since firewalls answer 400 or 403 to a size. The halves are synced before either leaves.
+
+| For an entry that is refused by itself | Verdict |
+|---|---|
+| Drop it | It is a deposit. |
+| Set it aside after some tries | A wrong secret gets 400 for everything, so a whole backlog would lose its order. |
+| Set it aside once a later webhook is taken | Chosen. The later one comes again in its turn, with the same id. |
+| The same for 5xx | No: an endpoint that fails at random would lose its order. |
+
+Standard Webhooks says to disable an endpoint at 410. But accounts share a url, and one closed customer must not stop the rest. So the account's line rests for an hour, or until it has a new webhook or url.
+
+**The promise.** D101 said "`notify` tells of every payment, at least once and in its account's order". It now excepts the entry that the endpoint refuses while it takes later ones. Before, that account was told of nothing more.
+
+**Tests.** Those of `refused_test.go`. The test of an endpoint that keeps failing answers 503 where it answered 410, and every test now demands bodies under 20 kB, where it allowed 100 kB.
