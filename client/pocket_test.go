@@ -246,6 +246,18 @@ func TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft(t *testing.T)
 	})
 }
 
+func TestAnExchangeLastsThirtySecondsHoweverShortTheBlocksAre(t *testing.T) {
+	withPesos(t, func(r *rig) {
+		r.SetSettings(func(s *ledger.Settings) { s.SetPace(ledger.Pace{IntervalMillis: 250}) })
+		legs, c := r.legs(), r.connect(r.honest)
+		require.InDelta(r, 120, legs[0].ValidUntil()-must(c.Account(r.minute(), ana.Address())).Height, 2)
+		a, b := legs[0].Payment(), legs[1].Payment()
+		require.NoError(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0))
+		a.ValidUntil, b.ValidUntil = a.ValidUntil+20, b.ValidUntil+20
+		require.ErrorContains(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0), "not at most 120")
+	})
+}
+
 func TestAnOldFullPocketGetsNoSecondTakeConfirmed(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		past := r.Fork(r.pays(r.walletOf(ana), holdIn(forBo, 500, time.Hour)).Height)

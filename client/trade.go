@@ -7,13 +7,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	// TradeBlocks is how long an exchange stays valid if it does not say. It is short, since whoever signs last can wait
-	// until then to see how the rate moves.
+	// TradeLife is how long an exchange stays valid if it does not say, and TradeBlocks the least number of blocks. A person can
+	// read both legs in that time. It is no longer, since whoever signs last can wait until then to see how the rate moves.
+	TradeLife   = 30 * time.Second
 	TradeBlocks = 15
 	// tradeLagBlocks is how far one party's gateway may be behind the other's. CheckTrade waits for so many blocks.
 	tradeLagBlocks = 5
@@ -29,7 +31,7 @@ type Leg struct {
 }
 
 // NewTrade is NewOrder for an exchange between two open pockets that have the same takers. It is valid for so many
-// blocks, or with 0 for TradeBlocks. Each party calls CheckTrade, reads both legs of Preview, and signs. Then give Submit
+// blocks, or with 0 for TradeLife. Each party calls CheckTrade, reads both legs of Preview, and signs. Then give Submit
 // the two legs from Finish, and nothing else.
 //
 // It has the pockets' next nonces, so of the quotes that are open at once only one can be confirmed.
@@ -45,14 +47,18 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 		}
 		legs[i] = take.Preview().Payment()
 	}
+	blocks, err := c.tradeBlocks(ctx, blocks)
+	if err != nil {
+		return nil, err
+	}
 	// It counts from a proven height and not by the clock, so that an old proof can only shorten it.
-	end := c.prove(0) + min(cmp.Or(blocks, TradeBlocks), math.MaxInt64)
+	end := c.prove(0) + blocks
 	legs[0].ValidUntil, legs[1].ValidUntil = end, end
 	return ledger.NewTrade(c.Genesis().ChainID(), legs[0], legs[1])
 }
 
 // CheckTrade refuses the tricks that a reader of an exchange could miss: a leg that pays its own home, and an expiry
-// beyond so many blocks, or with 0 beyond TradeBlocks. Whether the amounts and the payees are those agreed is for you to check.
+// beyond so many blocks, or with 0 beyond TradeLife. Whether the amounts and the payees are those agreed is for you to check.
 func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uint64) error {
 	if trade.ChainID() != c.Genesis().ChainID() {
 		return fmt.Errorf("the exchange is for another chain, %s", trade.ChainID().Short())
@@ -61,7 +67,11 @@ func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uin
 	if i := slices.IndexFunc(legs[:], ledger.Transfer.IsRefund); i >= 0 {
 		return fmt.Errorf("leg %d pays its own pocket's home, and so gives the other party nothing", i+1)
 	}
-	end, most := legs[0].ValidUntil(), min(cmp.Or(blocks, TradeBlocks), math.MaxInt64)
+	most, err := c.tradeBlocks(ctx, blocks)
+	if err != nil {
+		return err
+	}
+	end := legs[0].ValidUntil()
 	now, err := c.Account(ctx, legs[0].From())
 	for misses := 0; err == nil && end > now.Height+most && end <= now.Height+most+tradeLagBlocks; misses++ {
 		c.pause(ctx, misses)
@@ -76,6 +86,18 @@ func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uin
 		return fmt.Errorf("the exchange is valid for %d more blocks, and not at most %d; whoever signs last could wait so long for the rate to move", end-now.Height, most)
 	}
 	return nil
+}
+
+// tradeBlocks returns an exchange's life in blocks, given the caller's choice or 0.
+func (c *Client) tradeBlocks(ctx context.Context, chosen uint64) (uint64, error) {
+	if chosen > 0 {
+		return min(chosen, math.MaxInt64), nil
+	}
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return max(TradeBlocks, uint64(TradeLife/settings.BlockInterval(c.Genesis()))), nil
 }
 
 func isLeg(t ledger.Transfer) bool { return t.Kind() == ledger.Exchange }

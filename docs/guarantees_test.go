@@ -45,7 +45,7 @@ func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
 	for _, p := range promises(t) {
 		words = fmt.Appendln(words, p.id, p.words)
 	}
-	require.Equal(t, "8fdc21e64254a897e621ddb12ece9f494193a790c6c641866bf749770bf1cc93", fmt.Sprintf("%x", sha256.Sum256(words)))
+	require.Equal(t, "ddca0939514e089895adc3b601a8bbcb6e93ae6ff61eb31e85e92d623435c959", fmt.Sprintf("%x", sha256.Sum256(words)))
 }
 
 func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {

@@ -136,9 +136,7 @@ func TestAnOrdersFileHasOnlyOneReading(t *testing.T) {
 	for _, alias := range []string{"Unsigned", "unſigned"} {
 		var order ledger.Order
 		file := fmt.Appendf(nil, `{"chain_id": "%s", "unsigned": "%x", "%s": "%x", "Chain_ID": "%s"}`, chainID, unsigned(5), alias, unsigned(5000), ledger.Hash{7})
-		require.NoError(t, json.Unmarshal(file, &order))
-		require.EqualValues(t, 5, order.Preview().Amount())
-		require.Equal(t, chainID, order.ChainID())
+		require.ErrorContains(t, json.Unmarshal(file, &order), "is repeated")
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // An Order is a transfer that is collecting its signatures. Co-signers pass it round as a JSON file, or sign copies
@@ -176,14 +178,25 @@ type orderFile struct {
 // readOrderFile matches names exactly, as other languages do. Package json would also take "Unsigned" for "unsigned", so a
 // file with both could show one order to an approver in TypeScript, and have another signed in Go.
 func readOrderFile(data []byte) (file orderFile, err error) {
+	err = decodeFields(data, map[string]any{"chain_id": &file.ChainID, "unsigned": &file.Unsigned, "signatures": &file.Signatures})
+	return file, err
+}
+
+// decodeFields reads an object that has no other fields than these. Any other, such as an "amount" that a person has added, would look
+// as if it counted.
+func decodeFields(data []byte, values map[string]any) error {
 	var fields map[string]json.RawMessage
-	err = json.Unmarshal(data, &fields)
-	for name, value := range map[string]any{"chain_id": &file.ChainID, "unsigned": &file.Unsigned, "signatures": &file.Signatures} {
-		if text, present := fields[name]; present && err == nil {
-			err = json.Unmarshal(text, value)
+	if err := codec.DecodeJSON(data, &fields); err != nil {
+		return err
+	}
+	for name, text := range fields {
+		if values[name] == nil {
+			return fmt.Errorf("it has the unknown field %.40q", name)
+		} else if err := json.Unmarshal(text, values[name]); err != nil {
+			return err
 		}
 	}
-	return file, err
+	return nil
 }
 
 // MarshalJSON implements json.Marshaler.

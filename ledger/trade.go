@@ -133,9 +133,10 @@ func (x *Trade) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON implements json.Unmarshaler. It refuses legs that do not belong together, or a signature that is not good.
 func (x *Trade) UnmarshalJSON(data []byte) error {
-	var fields map[string]json.RawMessage // matched exactly, as in readOrderFile
 	var legs []json.RawMessage
-	if json.Unmarshal(data, &fields) != nil || json.Unmarshal(fields["legs"], &legs) != nil || len(legs) != len(x.legs) {
+	if err := decodeFields(data, map[string]any{"legs": &legs}); err != nil {
+		return fmt.Errorf(`not an exchange, which has only "legs": %w`, err)
+	} else if len(legs) != len(x.legs) {
 		return errors.New(`not an exchange: it needs "legs", a list of two`)
 	}
 	var first, second Order

@@ -94,7 +94,7 @@ func (l currencies) named(code string) (uint8, error) {
 	}
 	list, err := l.later(math.MaxInt64)
 	if err != nil {
-		return 0, fmt.Errorf("the currency %s: %w", code, err)
+		return 0, fmt.Errorf("the currency %s: %w. With no network, name a currency by its number, as in issuer@1", code, err)
 	}
 	number, listed := list.Named(code)
 	if !listed {

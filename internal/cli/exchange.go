@@ -26,7 +26,7 @@ pockets' next nonces, so of the orders that are open at once only one can be con
 		Example: "  quillway pocket exchange qw1... 100USD qw1... 1705MXN --memo quote-4471 --order trade.json",
 		Args:    cobra.ExactArgs(4),
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-			if f.validFor == 0 {
+			if f.validFor == 0 && cmd.Flags().Changed("valid-for") {
 				return errors.New("an exchange must expire, so --valid-for cannot be 0")
 			}
 			var legs [2]client.Leg
@@ -51,7 +51,7 @@ pockets' next nonces, so of the orders that are open at once only one can be con
 	bindEvenIfFrozen(command, &f.evenIfFrozen)
 	flags := command.Flags()
 	flags.StringVar(&f.memo, "memo", "", "a public note of up to 64 bytes, on both legs")
-	flags.Uint64Var(&f.validFor, "valid-for", client.TradeBlocks, "let it expire after this many `blocks`")
+	flags.Uint64Var(&f.validFor, "valid-for", 0, "let it expire after this many `blocks` (default: those of 30 s, and at least 15)")
 	flags.StringVar(&f.order, "order", "", "the `file` to write for the takers")
 	_ = command.MarkFlagRequired("order") // it exists
 	return command

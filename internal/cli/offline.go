@@ -69,7 +69,7 @@ func proveSettings(switches []ledger.Signed) []byte {
 
 func checkSettingsProof(data []byte, verifier *ledger.Verifier) (ledger.Currencies, error) {
 	var proof settingsProof
-	if err := json.Unmarshal(data, &proof); err != nil {
+	if err := codec.DecodeJSON(data, &proof); err != nil {
 		return nil, err
 	}
 	switches, err := ledger.ParseSwitches(proof.Switches)

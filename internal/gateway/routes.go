@@ -20,6 +20,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/explorer"
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 const overview = `Fast confirmations that settle on a base chain. Hashes, keys and raw bytes are hex; amounts are decimal strings.
@@ -28,7 +29,7 @@ Every reply has the header Quillway-Seen. A request that sends it back is never 
 
 A read of the present, such as a balance, the status, a list or not_found, is answered only while signers with 70% of the weight vouch that the gateway has missed no block. Otherwise it gets 503 behind, unless it has allow_stale=true. Blocks, receipts and confirmed transfers are served all the same, and transfers are still taken.
 
-A query parameter that a call does not have gets malformed.
+A query parameter that a call does not have gets malformed, and so does such a field in a body, or one that is given twice.
 
 Errors are RFC 9457 problem documents with a code, and with retry saying whether the same request may succeed later.`
 
@@ -62,7 +63,7 @@ func decode(data []byte, v any) error {
 	if separators(data) > 2*api.MaxBatch {
 		return errTooMany
 	}
-	return json.Unmarshal(data, v)
+	return codec.DecodeJSON(data, v)
 }
 
 // separators counts the commas of some JSON that are in no string.

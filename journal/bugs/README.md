@@ -747,6 +747,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 <!-- titles of .; edit those files, and run make pages -->
 
+- [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
+- [Interfaces dropped fields that could change what was meant](dropped-fields.md)
+- [One refused webhook ended an account's webhooks](refused-webhooks.md)
+- [A row that said MXN was paid in dollars](unnamed-cells.md)
 
 <!-- end -->

@@ -97,3 +97,14 @@ func TestThePythonClientsPaymentExpiresOnlyWhereItCouldBeFrozen(t *testing.T) {
 	pass()
 	pay(nil, 0, 500)
 }
+
+func TestThePythonClientDropsNoFieldOfAGenesis(t *testing.T) {
+	python, file := python(t), filepath.Join(t.TempDir(), "genesis.json")
+	text, err := json.Marshal(clienttest.New(nil).Genesis)
+	require.NoError(t, err)
+	for field, want := range map[string]string{`"max_fee":"1"`: "'max_fee' is not one of", `"min_fee":"1"`: "repeated"} {
+		require.NoError(t, os.WriteFile(file, regexp.MustCompile(`"settings":\{`).ReplaceAll(text, []byte("${0}"+field+",")), 0o600))
+		output, _ := exec.CommandContext(t.Context(), python, "quillway.py", file, "", "00", "00", "1").CombinedOutput()
+		require.Contains(t, string(output), want)
+	}
+}

@@ -1,13 +1,16 @@
 package simchain
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 const (
@@ -103,9 +106,14 @@ func serveBlock(r *http.Request, source clientView) (any, error) {
 	return Bytes(raw), err
 }
 
+func decodeBody(r *http.Request, v any) error {
+	body, err := io.ReadAll(r.Body) // Endpoint has bounded it
+	return cmp.Or(err, codec.DecodeJSON(body, v))
+}
+
 func servePost(r *http.Request, source clientView) (any, error) {
 	var p posting
-	if err := json.NewDecoder(r.Body).Decode(&p); err != nil {
+	if err := decodeBody(r, &p); err != nil {
 		return nil, err
 	}
 	return nil, source.post(p)
@@ -132,7 +140,7 @@ func (c *Chain) ControlHandler() http.Handler {
 
 func (c *Chain) obey(r *http.Request) (any, error) {
 	var o Order
-	if err := json.NewDecoder(r.Body).Decode(&o); err != nil {
+	if err := decodeBody(r, &o); err != nil {
 		return nil, err
 	}
 	ctx, d := r.Context(), o.Duration()

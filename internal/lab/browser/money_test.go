@@ -32,6 +32,9 @@ func TestCurrenciesAFreezeAndASeizureAreShown(t *testing.T) {
 	confirm(freezer, freezer.Address(), ledger.Payment{Kind: ledger.Freeze, To: victim.Address(), Memo: []byte("case 17")})
 	seizure := confirm(ledger.DevSeizer(ledger.DevMXN), victim.Address(), ledger.Payment{Kind: ledger.Seize, To: issuer.Address(), Amount: 1_000_000})
 
+	rich := ledger.NewDevOwner(ledger.DevMXN, 1, ledger.DevKey(123_457)).Address()
+	large := confirm(issuer, issuer.Address(), ledger.Payment{To: rich, Amount: 25_000_000_000, Nonce: 1})
+
 	for _, screen := range []browser.Screen{laptop, {Width: 768, Height: 1024}, phone} {
 		require.NoError(t, screen.Show(v.page))
 		fits := func() {
@@ -45,16 +48,27 @@ func TestCurrenciesAFreezeAndASeizureAreShown(t *testing.T) {
 		v.onScreen("td .gain")
 		require.Equal(t, "0", v.evaluate(`() => (table => table.scrollWidth - table.clientWidth)(document.querySelector('.table'))`), "an amount is cut off at a width of %d", screen.Width)
 		fits()
+		isWhole := func() {
+			t.Helper()
+			v.see("td .amount", `250,000,000\.00 MXN`)
+			require.Equal(t, "true", v.evaluate(`() => [...document.querySelectorAll('.table')].every(table => table.scrollWidth <= table.clientWidth)`),
+				"a large amount is cut off at a width of %d", screen.Width)
+		}
+		v.open("account/" + rich.Address())
+		isWhole()
+		v.open("transfer/" + large)
+		v.press(`main a[href^="#/block/"]`)
+		isWhole()
 		v.open("transfer/" + seizure)
 		v.see(".facts div", "^KindSeizure")
 		v.seeExactly(".facts div", "Fee0.20 MXN")
 		fits()
 		v.open("currencies")
-		v.see(`[data-key=MXN] .stat`, `^Not issued999,997,654\.75 MXN`)
-		v.see(`[data-key=MXN] .stat`, `^Fees paid0\.60 MXN`)
+		v.see(`[data-key=MXN] .stat`, `^Not issued749,997,654\.55 MXN`)
+		v.see(`[data-key=MXN] .stat`, `^Fees paid0\.80 MXN`)
 		shown := v.see(`[data-key=MXN] .stat`, `^In circulation([\d,.]+) MXN`)[1]
 		supply := genesis.Settings.Currencies()[ledger.DevMXN].Supply
-		require.Equal(t, fmt.Sprint(supply-99_999_765_475-60), strings.NewReplacer(",", "", ".", "").Replace(shown))
+		require.Equal(t, fmt.Sprint(supply-74_999_765_455-80), strings.NewReplacer(",", "", ".", "").Replace(shown))
 		fits()
 		v.press(`[data-key=MXN] .facts a`)
 		v.seeExactly("h1 .badge", "MXN issuer")

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
@@ -71,7 +73,7 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+	if !isPrivate(path, info.Mode().Perm()) && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("other users can read or change the key file; run: chmod 600 %s", path)
 	}
 	data, err := os.ReadFile(path)
@@ -91,6 +93,17 @@ func Read(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is encrypted: %v", path, err) //nolint:errorlint // as above
 	}
 	return contents, nil
+}
+
+// isPrivate also takes a file that this process reads through one of its groups, and cannot write. That is how Kubernetes mounts
+// a Secret under fsGroup, where no chmod is possible. A key of the user's own, which a careless umask has opened, is still refused.
+func isPrivate(path string, mode fs.FileMode) bool {
+	if mode&0o077 != 0o040 {
+		return mode&0o077 == 0
+	}
+	user, group, ok := Owner(path)
+	groups, _ := os.Getgroups() // with none, the first group may still fit
+	return ok && (user != os.Geteuid() || mode&0o200 == 0) && slices.Contains(append(groups, os.Getegid()), group)
 }
 
 func decrypt(file io.Reader, path string) ([]byte, error) {

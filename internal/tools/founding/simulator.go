@@ -1,7 +1,6 @@
 package founding
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // simulatorDescriptor is the public file of the base role.
@@ -23,7 +23,7 @@ func ReadSimulator(path string) (ledger.Key, error) {
 		return ledger.Key{}, err
 	}
 	var d simulatorDescriptor
-	if json.Unmarshal(data, &d) != nil || d.Key == (ledger.Key{}) { // the decoder's error could quote a secret from the wrong file
+	if codec.DecodeJSON(data, &d) != nil || d.Key == (ledger.Key{}) { // the decoder's error could quote a secret from the wrong file
 		return ledger.Key{}, fmt.Errorf("%s is not the base.json that `quillway init base` made", path)
 	}
 	return d.Key, nil

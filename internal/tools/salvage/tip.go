@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,9 +45,7 @@ type Tip struct {
 
 // ParseTip reads what Bytes wrote.
 func ParseTip(data []byte) (tip Tip, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&tip); err != nil || decoder.More() || tip.Hash == (ledger.Hash{}) {
+	if err := codec.DecodeJSON(data, &tip); err != nil || tip.Hash == (ledger.Hash{}) {
 		return tip, errors.New("it is not one whole file from `quillway last-balances tip`")
 	}
 	return tip, nil

@@ -54,6 +54,8 @@ export function recallingLast(parse: (text: string) => Uint8Array): (text: strin
 }
 
 export function u64(value: bigint | number | string): Uint8Array {
+  if (typeof value === "number" && value > Number.MAX_SAFE_INTEGER)
+    throw new InvalidError(`${value} may have been rounded; give a number above 2^53 as a bigint`);
   const n = BigInt(value);
   if (n !== BigInt.asUintN(64, n)) throw new RangeError(`${value} does not fit in 64 unsigned bits`);
   scratchView.setBigUint64(0, n);
@@ -117,6 +119,11 @@ export class Reader {
   u64 = () => this.#view.getBigUint64(this.#skip(8));
   /** A u64 that is a height or a count. Those above 2^53 are rounded; no chain reaches them. */
   count = () => Number(this.u64());
+  /** A u64 that a stranger may choose freely. It is a bigint only where a number would be rounded. */
+  exact(): number | bigint {
+    const value = this.u64();
+    return value > Number.MAX_SAFE_INTEGER ? value : Number(value);
+  }
 
   mark(mark: string): void {
     demand(String.fromCharCode(...this.take(mark.length)) === mark, `it does not start with ${mark}`);

@@ -1,3 +1,5 @@
+import { onlyFields } from "./fields.js";
+
 /** How long a call keeps trying. With neither field, one minute. */
 export interface Deadline {
   timeoutMs?: number;
@@ -48,12 +50,22 @@ export async function within<T>(deadline: Deadline, work: (signal: AbortSignal) 
   }
 }
 
+/** `within`, for a caller's own options, which may have these fields besides a deadline's. */
+export async function withOptions<T>(
+  options: Deadline,
+  names: string[],
+  work: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  onlyFields(options, "this call's options", [...names, "timeoutMs", "signal"]);
+  return within(options, work);
+}
+
 /** Waits for a time, or until the signal aborts. It never throws. */
 export const sleep = (timeoutMs: number, signal?: AbortSignal): Promise<unknown> =>
   within({ signal, timeoutMs }, async (s) => s.aborted || new Promise((wake) => s.addEventListener("abort", wake)));
 
 /** How long checking goes on before others get a turn: about one frame of a screen. */
-const SLICE_MS = 15;
+export const SLICE_MS = 15;
 let sliceBegan = 0;
 
 /** Lets the page draw, and timers fire, if checking has gone on for a slice. */

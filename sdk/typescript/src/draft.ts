@@ -1,7 +1,8 @@
 // Beginning a transfer whose keys are elsewhere.
 
-import { demand } from "./codec.js";
+import { demand, equal } from "./codec.js";
 import type { Deadline } from "./deadline.js";
+import { onlyFields } from "./fields.js";
 import { checkHolds } from "./holds.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { Order } from "./order.js";
@@ -12,7 +13,7 @@ import { Receivers } from "./receivers.js";
 import { currencyIn } from "./settings.js";
 import { checkControl, heightIn, InsufficientFundsError, leastFee, PocketStateError } from "./terms.js";
 import { Trade } from "./trade.js";
-import { checkNewReceiver, copyMemo, newTag, type Terms } from "./transfer.js";
+import { checkNewReceiver, copyMemo, newTag, type Terms, TERMS_FIELDS } from "./transfer.js";
 
 /** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
 const ORDER_LIFE_MS = 3 * 86_400_000;
@@ -30,7 +31,7 @@ export interface OrderTerms extends Omit<Terms, "amount" | "to"> {
   /** By default the account's next, so of two orders that are open at once only one can be confirmed. */
   nonce?: number;
   /** By default three days of blocks from now, which leaves people time to sign. */
-  validUntil?: number;
+  validUntil?: number | bigint;
 }
 
 /** Fills in what a pocket's terms imply. */
@@ -42,11 +43,18 @@ function withPocket(terms: OrderTerms): OrderTerms & { to: string } {
     "a hold or a take needs a pocket, and no other order has one",
   );
   demand(to, "an order must name its receiver");
+  if (kind === "take")
+    demand(
+      equal(parseAddress(terms.from ?? pocket!.address), parseAddress(pocket!.address)) &&
+        equal((terms.policy ?? pocket!.takers).bytes, pocket!.takers.bytes),
+      "a take is from its pocket, and is signed by the pocket's takers",
+    );
   if (kind === "take") return { ...terms, to, from: pocket!.address, policy: pocket!.takers };
   return { from: pocket?.home, ...terms, to };
 }
 
 export async function draftOrder(prover: Prover, given: OrderTerms, signal: AbortSignal): Promise<Order> {
+  onlyFields(given, "an order", [...TERMS_FIELDS, "policy", "from", "nonce"]);
   const terms = { ...withPocket(given), memo: copyMemo(given.memo) };
   const [{ kind, policy, to }, { genesis }] = [terms, prover];
   demand(
@@ -78,11 +86,15 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
     const [balance, kept] = [account.balance, reserve + fee].map((amount) => currency.format(amount));
     throw new InsufficientFundsError(`${address} has ${balance}, of which the fee and the reserve take ${kept}`);
   }
-  return Order.create(genesis.chainId, from, policy, { ...payment!, fee, nonce, validUntil, tag: newTag() });
+  const { from: _from, policy: _policy, ...signed } = payment!;
+  return Order.create(genesis.chainId, from, policy, { ...signed, fee, nonce, validUntil, tag: newTag() });
 }
 
-/** How long an exchange stays valid. It is short, since whoever signs last can wait until then to see how the rate moves. */
-const TRADE_BLOCKS = 15;
+/**
+ * How long an exchange stays valid, and for how many blocks at least. A person can read both legs in that time. It is no
+ * longer, since whoever signs last can wait until then to see how the rate moves.
+ */
+const [TRADE_LIFE_MS, TRADE_BLOCKS] = [30_000, 15];
 /** How far one party's gateway may be behind the other's. `checkTrade` waits for so many blocks. */
 const TRADE_LAG_BLOCKS = 5;
 
@@ -92,33 +104,55 @@ export interface Leg extends Pick<Terms, "amount" | "memo" | "evenIfFrozen"> {
 }
 
 export interface TradeOptions extends Deadline {
-  /** For how many blocks the exchange is valid; 15 by default. */
+  /** For how many blocks the exchange is valid. By default those of 30 s, and at least 15. */
   blocks?: number;
 }
 
-function blocksOf({ blocks = TRADE_BLOCKS }: TradeOptions): number {
+async function blocksOf(
+  prover: Prover,
+  pocket: string,
+  { blocks }: TradeOptions,
+  signal: AbortSignal,
+): Promise<number> {
+  if (blocks === undefined) {
+    const { settings } = await prover.accountAndSettings(pocket, prover.genesis.settings, "absent", signal);
+    const intervalMs = settings.pace?.intervalMs || prover.genesis.file.block_interval_ms;
+    return Math.max(TRADE_BLOCKS, Math.floor(TRADE_LIFE_MS / intervalMs));
+  }
   demand(Number.isSafeInteger(blocks) && blocks > 0, "an exchange is valid for a whole number of blocks, above 0");
   return blocks;
 }
 
 export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: TradeOptions, signal: AbortSignal) {
+  for (const leg of legs) onlyFields(leg, "a leg", ["pocket", "amount", "memo", "evenIfFrozen"]);
   const takes = await Promise.all(
     legs.map(({ pocket, amount, memo, evenIfFrozen }) =>
       draftOrder(prover, { kind: "take", pocket, amount, memo, evenIfFrozen }, signal),
     ),
   );
+  const blocks = await blocksOf(prover, takes[0]!.from, options, signal);
   // It counts from a proven height and not by the clock, so that an old proof can only shorten it.
-  const validUntil = prover.gateways.proven + blocksOf(options);
-  const [first, second] = takes.map((take) => ({ ...take, to: take.to, pocket: take.pocket!, validUntil }));
+  const validUntil = prover.gateways.proven + blocks;
+  const [first, second] = takes.map(({ to, amount, fee, nonce, memo, tag, pocket }) => ({
+    to,
+    amount,
+    fee,
+    nonce,
+    memo,
+    tag,
+    pocket: pocket!,
+    validUntil,
+  }));
   return Trade.create(prover.genesis.chainId, first!, second!);
 }
 
 export async function checkTrade(prover: Prover, trade: Trade, options: TradeOptions, signal: AbortSignal) {
-  const [{ from, validUntil }, most] = [trade.legs[0], blocksOf(options)];
+  const [{ from }, validUntil] = [trade.legs[0], Number(trade.legs[0].validUntil)]; // one that this rounds is refused
   demand(trade.chainId === prover.genesis.chainId, `the exchange is for another chain, ${trade.chainId}`);
   for (const [i, { isRefund }] of trade.legs.entries())
     demand(!isRefund, `leg ${i + 1} pays its own pocket's home, and so gives the other party nothing`);
   let { height } = await prover.account(from, false, signal);
+  const most = await blocksOf(prover, from, options, signal);
   for (let misses = 0; validUntil > height + most && validUntil <= height + most + TRADE_LAG_BLOCKS; misses++) {
     await prover.gateways.pause(misses, signal);
     ({ height } = await prover.account(from, false, signal));

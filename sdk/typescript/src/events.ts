@@ -7,6 +7,7 @@ import { isBehind, isRefusal, ProblemError, retryAt } from "./errors.js";
 import { type Gateways, readText, SEEN_HEADER } from "./gateways.js";
 import { TokenDoubt } from "./tokens.js";
 import { parseAddress } from "./keys.js";
+import { mendValidUntil } from "./transfer.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
 const MAX_EVENT_BYTES = 4 << 20;
@@ -75,6 +76,7 @@ export async function* resume(
           event.name === "final" ? "final" : event.name === "anchor" ? "anchored" : status,
           height,
         );
+        if (event.name === "transfer") mendValidUntil(event.data);
         failures = 0;
         refusers.clear();
         watchdog.reset(Infinity);

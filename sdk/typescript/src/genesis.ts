@@ -1,4 +1,5 @@
 import { concat, fromHex, hashOf, InvalidError, Reader, text, toHex, u32, u64 } from "./codec.js";
+import { onlyFields, parseJson } from "./fields.js";
 import { merkleRoot } from "./merkle.js";
 import { readSettings, type Settings } from "./settings.js";
 import { SignerSet, TURN_BYTES } from "./signers.js";
@@ -75,6 +76,23 @@ function encode({ base, opening, opening: { dev }, ...g }: GenesisFile): Uint8Ar
   );
 }
 
+/** A field that the chain id leaves out would look as if it counted. */
+function checkFields(g: GenesisFile): void {
+  const only = (what: string, names: string, ...parts: object[]) => {
+    for (const part of parts) onlyFields(part, what, names.split(" "));
+  };
+  const { settings, opening } = g;
+  only("a genesis", "name time_ms block_interval_ms settings base opening ranking signer_set", g);
+  only("settings", "rule_version max_block_bytes min_fee reserve promised_rate standing gateways more", settings);
+  only("a member", "name key address", ...settings.standing, ...(settings.gateways ?? []));
+  only("base", "header height easiest_bits interval_ms", g.base);
+  only("opening", "accounts supply root dev", opening);
+  only("dev", "keyed balance", opening.dev ?? {});
+  only("a producer", "key address", ...g.ranking);
+  only("signer_set", "generation signers", g.signer_set);
+  only("a signer", "name key vote_key possession weight address", ...g.signer_set.signers);
+}
+
 /** What founds a network, and all that a client trusts. */
 export class Genesis {
   readonly file: GenesisFile;
@@ -88,7 +106,8 @@ export class Genesis {
   /** Takes the text of genesis.json, or what it parses to. */
   constructor(file: string | GenesisFile) {
     try {
-      const g = (this.file = typeof file === "string" ? (JSON.parse(file) as GenesisFile) : file);
+      const g = (this.file = typeof file === "string" ? (parseJson(file) as GenesisFile) : file);
+      checkFields(g);
       const chainId = hashOf("genesis", encode(g));
       const [zeros, empty] = [(n: number) => new Uint8Array(n), merkleRoot([])];
       this.chainId = toHex(chainId);

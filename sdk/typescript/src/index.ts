@@ -59,3 +59,4 @@ export {
   RefReusedError,
   Wallet,
 } from "./wallet.js";
+export { onlyFields } from "./fields.js";

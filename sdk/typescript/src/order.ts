@@ -1,11 +1,22 @@
 // A transfer on its way round its co-signers.
 
 import { concat, demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
+import { onlyFields, parseJson } from "./fields.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress, type Signer, toAddress, verifySignature } from "./keys.js";
 import type { Policy } from "./policy.js";
 import type { Settings } from "./settings.js";
-import { type Body, bodyOf, checkSecondVersion, messageOf, signatureOf, Transfer, Unsigned } from "./transfer.js";
+import {
+  type Body,
+  bodyOf,
+  checkBody,
+  checkSecondVersion,
+  exactNonce,
+  messageOf,
+  signatureOf,
+  Transfer,
+  Unsigned,
+} from "./transfer.js";
 
 /** What co-signers pass round as JSON. The Go client and the command line use the same file. */
 export interface OrderFile {
@@ -53,6 +64,7 @@ export class Order extends Unsigned {
    * `Client.order` fills in the nonce, the fee and the expiry.
    */
   static create(chainId: string, from: string | Uint8Array, policy: Policy | undefined, terms: Body): Order {
+    checkBody(terms);
     const sender = typeof from === "string" ? parseAddress(from) : from;
     return Order.ofUnsigned(chainId, concat(bodyOf(sender, terms), policy?.bytes ?? new Uint8Array()));
   }
@@ -60,7 +72,9 @@ export class Order extends Unsigned {
   /** Reads an order's file, or what that parses to. */
   static parse(file: string | OrderFile, role?: unknown): Order {
     try {
-      const { chain_id, unsigned, signatures } = typeof file === "string" ? (JSON.parse(file) as OrderFile) : file;
+      const fields = typeof file === "string" ? (parseJson(file) as OrderFile) : file;
+      onlyFields(fields, "an order's file", ["chain_id", "unsigned", "signatures"]);
+      const { chain_id, unsigned, signatures } = fields;
       const order = Order.ofUnsigned(chain_id, fromHex(unsigned), role);
       for (const [key, signature] of Object.entries(signatures ?? {})) order.#add(fromHex(key), fromHex(signature));
       return order;
@@ -157,7 +171,7 @@ export class Order extends Unsigned {
       pocket && `The pocket's home is ${pocket.home}, and its payee ${pocket.payee}.`,
       pocket &&
         `Its takers are any ${pocket.takers.needed} of ${pocket.takers.keys.map((key) => toAddress(key)).join(", ")}.`,
-      `The fee is ${currency.format(this.fee)}, and the nonce ${this.nonce}.`,
+      `The fee is ${currency.format(this.fee)}, and the nonce ${exactNonce(this)}.`,
       memo && `The memo is ${/^[ -~]*$/.test(memo) ? JSON.stringify(memo) : `0x${toHex(this.memo)}`}.`,
       this.validUntil ? `It expires after block ${this.validUntil}.` : "It never expires.",
       `${this.signedBy.length} of the ${this.#needed} keys that it needs have signed.`,

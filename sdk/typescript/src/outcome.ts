@@ -39,6 +39,8 @@ export interface SendOptions extends Deadline {
   onProgress?: (decided: number, total: number) => void;
 }
 
+export const SEND_OPTIONS = ["wait", "onProgress"] satisfies (keyof SendOptions)[];
+
 /** Takes a receipt for this transfer, or for another that is proven to share its block. */
 export function confirm(outcome: Outcome, receipt: Receipt): void {
   const { status, height, blockHash, timeMs } = receipt;

@@ -1,6 +1,7 @@
 // Whose keys a wallet signs with.
 
 import { concat, demand } from "./codec.js";
+import { onlyFields } from "./fields.js";
 import { PrivateKey, type Signer } from "./keys.js";
 import { Order } from "./order.js";
 import { type CurrencyRef, numberOf, Policy } from "./policy.js";
@@ -40,6 +41,7 @@ function plainSender(chainId: string, signer: Signer): Sender {
 }
 
 export function senderOf(chainId: string, owner: Signer | Owner): Sender {
+  if ("signers" in owner) onlyFields(owner, "an owner", ["currency", "policy", "signers"]);
   const { signers, currency = 0, policy: given }: Owner = "signers" in owner ? owner : { signers: [owner] };
   demand(given || signers.length === 1, "an account with no policy has exactly one signer");
   if (!given && numberOf(currency) === 0) return plainSender(chainId, signers[0]!);

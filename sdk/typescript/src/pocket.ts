@@ -1,6 +1,7 @@
 // The terms of a pocket, which fix its address.
 
 import { concat, demand, fromHex, hashOf, Reader, toHex } from "./codec.js";
+import { onlyFields } from "./fields.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { classOf, markedAddress, MAX_CURRENCIES, POCKET_CLASS, Policy } from "./policy.js";
 
@@ -21,7 +22,9 @@ export class Pocket {
   readonly bytes: Uint8Array;
   readonly address: string;
 
-  constructor({ home, payee, takers, number = 0 }: { home: string; payee: string; takers: Policy; number?: number }) {
+  constructor(terms: { home: string; payee: string; takers: Policy; number?: number }) {
+    onlyFields(terms, "a pocket", ["home", "payee", "takers", "number", "address", "bytes"]); // the last two follow from the rest
+    const { home, payee, takers, number = 0 } = terms;
     const [homeKey, payeeKey] = [parseAddress(home), parseAddress(payee)];
     const currency = classOf(homeKey);
     demand(

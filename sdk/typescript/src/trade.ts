@@ -1,12 +1,13 @@
 // An exchange on its way round its parties.
 
 import { concat, demand, equal, InvalidError } from "./codec.js";
+import { onlyFields, parseJson } from "./fields.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress, type Signer } from "./keys.js";
 import { AS_LEG, Order, type OrderFile } from "./order.js";
 import type { Pocket } from "./pocket.js";
 import type { Settings } from "./settings.js";
-import { type Body, bodyOf, checkPair, legHash, type Transfer, type Unsigned } from "./transfer.js";
+import { type Body, bodyOf, checkBody, checkPair, legHash, type Transfer, type Unsigned } from "./transfer.js";
 
 /** What the parties pass round as JSON. The Go client and the command line use the same file. */
 export interface TradeFile {
@@ -33,6 +34,7 @@ export class Trade {
 
   /** Makes an exchange with nonces of the caller's choosing. `Client.trade` fills in the nonces, the fees and the expiry. */
   static create(chainId: string, first: LegBody, second: LegBody): Trade {
+    for (const terms of [first, second]) checkBody(terms);
     const leg = (place: number, terms: LegBody, partner?: Order) => {
       const link = concat(Uint8Array.of(place), partner ? legHash(partner) : new Uint8Array(32));
       const body = bodyOf(parseAddress(terms.pocket.address), { ...terms, kind: "exchange" }, link);
@@ -44,8 +46,10 @@ export class Trade {
   /** Reads an exchange's file, or what that parses to. */
   static parse(file: string | TradeFile): Trade {
     try {
-      const { legs } = typeof file === "string" ? (JSON.parse(file) as TradeFile) : file;
+      const fields = typeof file === "string" ? (parseJson(file) as TradeFile) : file;
+      const { legs } = fields;
       demand(Array.isArray(legs) && legs.length === 2, 'it needs "legs", a list of two');
+      onlyFields(fields, "an exchange's file", ["legs"]);
       return new Trade(Order.parse(legs[0]!, AS_LEG), Order.parse(legs[1]!, AS_LEG));
     } catch (cause) {
       throw new InvalidError(`this is not a valid exchange: ${cause}`, { cause });

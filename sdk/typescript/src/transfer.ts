@@ -12,6 +12,7 @@ import {
   u64,
   utf8,
 } from "./codec.js";
+import { onlyFields } from "./fields.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
 import { MAX_HOLD_SECONDS, MAX_TERMS_BYTES, Pocket } from "./pocket.js";
 import {
@@ -30,6 +31,8 @@ import {
 const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange"] as const;
 const TAGGED = 0x80;
 const FEE_AT = 73;
+const NONCE_AT = 81;
+const VALID_UNTIL_AT = 89;
 const TAG_BYTES = 8;
 const SIGNATURE_BYTES = 64;
 /** In a leg of an exchange: 0 for the first or 1 for the second, and then the other's `legHash`. */
@@ -68,13 +71,35 @@ export interface Terms {
   /** Public; at most 64 bytes. Text is taken as UTF-8. */
   memo?: Uint8Array | string;
   /** The last height that may include the transfer, or 0 for no limit. */
-  validUntil?: number;
+  validUntil?: number | bigint;
   /** The receiver of a hold, or the sender of a take. */
   pocket?: Pocket;
   /** How long a hold keeps its pocket open to the takers: from a second to 30 days. */
   holdSeconds?: number;
   /** Pays a receiver, or holds for a payee, that is frozen or not admitted. It is not signed. */
   evenIfFrozen?: boolean;
+}
+
+export const TERMS_FIELDS = Object.keys({
+  kind: true,
+  to: true,
+  amount: true,
+  fee: true,
+  memo: true,
+  validUntil: true,
+  pocket: true,
+  holdSeconds: true,
+  evenIfFrozen: true,
+} satisfies Record<keyof Terms, true>);
+
+/** For a caller's own `Body`. One with a `ref` would be paid as often as it was signed. */
+export function checkBody(body: Body): void {
+  // A transfer that was spread, to be signed again, also has what followed from its bytes.
+  const derived =
+    "unsigned" in body
+      ? ["fromKey", "toKey", "currency", "policy", "link", "unsigned", "bytes", "signedBy", "chainId"]
+      : [];
+  onlyFields(body, "a transfer", [...TERMS_FIELDS, "nonce", "tag", ...derived]);
 }
 
 /** All that is signed, but for the sender. */
@@ -142,13 +167,24 @@ const checkHoldSeconds = (seconds: number) =>
     "a hold lasts from a second to 30 days, in whole seconds",
   );
 
-/** Goes by the bytes, since a number rounds a `validUntil` above 2^53, which other clients can sign. */
 export const bodyAtFee = ({ unsigned, policy }: Unsigned, fee: bigint): Uint8Array =>
   concat(
     unsigned.subarray(0, FEE_AT),
     u64(fee),
     unsigned.subarray(FEE_AT + 8, unsigned.length - (policy?.bytes.length ?? 0)),
   );
+
+/** The nonce as it is signed, which a number would round above 2^53. */
+export const exactNonce = ({ unsigned }: Unsigned): bigint =>
+  BigInt(`0x${toHex(unsigned.subarray(NONCE_AT, NONCE_AT + 8))}`);
+
+/** Mends what `JSON.parse` has rounded in a gateway's description of a transfer. */
+export function mendValidUntil(described: { transfer: string; valid_until: number | string }): void {
+  if (Number(described.valid_until) > Number.MAX_SAFE_INTEGER)
+    described.valid_until = String(
+      BigInt(`0x${described.transfer.slice(2 * VALID_UNTIL_AT, 2 * (VALID_UNTIL_AT + 8))}`),
+    );
+}
 
 /** What a transfer says: all of it that is signed. It is well formed. */
 export class Unsigned {
@@ -160,8 +196,8 @@ export class Unsigned {
   readonly amount: bigint;
   readonly fee: bigint;
   readonly nonce: number;
-  /** The last height that may include it, or 0 for none. */
-  readonly validUntil: number;
+  /** The last height that may include it, or 0 for none. It is a bigint only above 2^53, which no chain reaches. */
+  readonly validUntil: number | bigint;
   readonly memo: Uint8Array;
   /** Tells this payment from an equal one. It is empty if the transfer has none. */
   readonly tag: Uint8Array;
@@ -182,7 +218,7 @@ export class Unsigned {
     const kind = KINDS[(first & ~TAGGED) - 1];
     demand(kind, "unknown kind of transfer");
     [this.kind, this.fromKey, this.toKey] = [kind, r.hash(), r.hash()];
-    [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.count()];
+    [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.exact()];
     this.memo = r.take(r.u8());
     this.tag = r.take(first & TAGGED ? TAG_BYTES : 0);
     this.holdSeconds = kind === "hold" ? r.u32() : 0;
@@ -348,12 +384,14 @@ export class Transfer extends Unsigned {
 
   /** Signs for a plain key's account, with a nonce of the caller's choosing. A Wallet chooses them safely. */
   static sign(chainId: string, key: PrivateKey, terms: Body): Transfer {
+    checkBody(terms);
     const body = bodyOf(key.publicKey, terms);
     return Transfer.parse(concat(body, key.sign(messageOf(chainId, body))));
   }
 
   /** `sign` for any signer. */
   static async signWith(chainId: string, signer: Signer, terms: Body): Promise<Transfer> {
+    checkBody(terms);
     return signBody(chainId, signer, bodyOf(signer.publicKey, terms));
   }
 

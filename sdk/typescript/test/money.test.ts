@@ -102,7 +102,7 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     await assert.rejects(wallet.send({ to: pesos.issuer!, amount: 48_000n }), /480\.00 MXN to spend.*480\.20 MXN/);
     const { transfer, height } = await paid(wallet.send({ to: pesos.issuer!, amount: pesos.parse("120.5 MXN") }));
     assert.deepEqual([transfer.currency, transfer.fee, transfer.bytes.length], [1, pesos.minFee, 197 + 8]);
-    const lifeMs = (transfer.validUntil - height!) * genesis.file.block_interval_ms;
+    const lifeMs = (Number(transfer.validUntil) - height!) * genesis.file.block_interval_ms;
     assert.ok(lifeMs > 300_000 && lifeMs < 900_000, "it expires after about ten minutes");
     assert.deepEqual(await books(wallet.address), { complete: true, lines: ["received 50000", "sent -12050"] });
   });

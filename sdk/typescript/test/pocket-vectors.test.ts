@@ -11,7 +11,7 @@ const vectors = JSON.parse(readFileSync(here("../../ledger/testdata/pockets.json
 
 test("a pocket has the terms and the address that it has in Go", () => {
   for (const v of vectors.pockets) {
-    const pocket = new Pocket({ ...v, takers: Policy.parse(v.takers) });
+    const pocket = new Pocket({ home: v.home, payee: v.payee, number: v.number, takers: Policy.parse(v.takers) });
     assert.deepEqual([pocket.hex, toHex(parseAddress(pocket.address))], [v.terms, v.key]);
     assert.equal(Pocket.parse(v.terms).address, pocket.address);
   }

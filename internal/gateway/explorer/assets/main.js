@@ -6,7 +6,7 @@ import {html, show} from './dom.js';
 import {networkBadge, notice, troubles} from './health.js';
 import {livePage} from './live.js';
 import {Problem, chain, follow, get} from './network.js';
-import {empty, link, sentence, short, untrusted} from './parts.js';
+import {empty, fitTables, link, sentence, short, untrusted} from './parts.js';
 import {referencePage} from './reference.js';
 import {settingsPage} from './settings.js';
 import {evidencePage, signersPage} from './signers.js';
@@ -70,6 +70,7 @@ async function drawPage() {
   if (stay !== current) return;
   stay.shown = true;
   show(main, html('div.page', {'data-key': stay.path}, content));
+  fitTables();
   drawHealth();
 }
 
@@ -146,6 +147,7 @@ document.getElementById('theme').onclick = () => {
 };
 
 addEventListener('hashchange', visit);
+addEventListener('resize', fitTables);
 visit();
 follow(drawAll);
 setInterval(drawHealth, HEALTH_MS);

@@ -6,6 +6,7 @@ const BLOCKS = 240;
 const TIMEOUT_MS = 15_000;
 const QUIET_MS = 1000; // a base block with no anchor brings no event, and nor does an alarm
 const GAP_MS = 10_000; // between readings, as when a browser has slowed a hidden tab
+const SILENCE_MS = 15_000; // after which a stream counts as broken, since a browser never notices that by itself
 const REST_MS = 200; // between readings, however fast events come
 
 // A Problem is a refusal by the gateway, or a failure to reach it.
@@ -155,12 +156,13 @@ async function readRecent(status) {
 // follow reads the chain for ever, and calls changed after each reading. Events only say when to
 // read, so one that is lost costs a second and can never leave the picture wrong.
 export async function follow(changed) {
-  let events, wake;
+  let events, wake, heardAt;
+  const hear = () => { heardAt = performance.now(); wake(); };
   for (;;) {
     const woken = new Promise(resolve => { wake = resolve; });
     // A hidden tab still reads, since its title must stay true. But a browser has only six connections to a host, for all its tabs.
-    if (document.hidden) events?.close();
-    else if (!events || events.readyState === EventSource.CLOSED) events = listen(() => wake());
+    if (document.hidden || performance.now() - heardAt > SILENCE_MS) events?.close();
+    if (!document.hidden && (!events || events.readyState === EventSource.CLOSED)) [events, heardAt] = [listen(hear), performance.now()];
     chain.problem = await read().catch(problem => problem);
     chain.asked = undefined;
     changed();

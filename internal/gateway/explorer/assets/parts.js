@@ -136,7 +136,15 @@ export function table(rows, key, ...columns) {
   return html('div.table', html('table',
     html('thead', html('tr', columns.map(([title, , classes = '']) => html(`th.${classes}`, title)))),
     html('tbody', rows.map(row => html('tr', {'data-key': key(row)},
-      columns.map(([, cell, classes = '']) => html(`td.${classes}`, cell(row))))))));
+      columns.map(([title, cell, classes = '']) => html(`td.${classes}`, {'data-label': title}, cell(row))))))));
+}
+
+// fitTables folds the rows of each table that is too wide. At its edge a number would be cut off, and read as another.
+export function fitTables() {
+  for (const table of document.querySelectorAll('.table')) {
+    table.classList.remove('folded');
+    table.classList.toggle('folded', table.scrollWidth > table.clientWidth);
+  }
 }
 
 // pager takes pairs of a label and a path; those with no path lead nowhere, and are left out.
