@@ -39,7 +39,7 @@ func (f *baseFlags) trusted(local localDevnet) (ledger.BaseChain, error) {
 	if url == "" {
 		return nil, nil
 	}
-	return client.BaseNode{URL: url}, nil
+	return client.BaseNode{URL: url, HTTP: local.http}, nil
 }
 
 func (f *baseFlags) readCheckpoints() (ledger.BaseChain, error) {

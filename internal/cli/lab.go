@@ -16,7 +16,9 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/audit"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/peer"
 )
 
 const hasLab = true
@@ -47,6 +49,9 @@ func openDevnet(ctx context.Context, given string) (localDevnet, error) {
 	local.http = client.NewHTTP(web.Client().Transport.(*http.Transport)) // which now trusts the devnet's certificate
 	return local, nil
 }
+
+// peerSockets reach a network in simulated time too.
+func peerSockets() peer.Sockets { return wan.Loopback() }
 
 func devnetAuditConfig(dir string) (audit.Config, error) { return devnet.AuditConfig(dir) }
 

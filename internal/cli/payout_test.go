@@ -343,7 +343,7 @@ func TestAValueThatOnlyLooksLikeAFlagIsTaken(t *testing.T) {
 func TestNoCommandTakesAnEmptyFlagAsLeftOut(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, line := range []string{"genesis check genesis.json --balances", "audit --dir none --history", "settings show --dir none -o", "status --dir none --signers"} {
-		_, err := execute(t.Context(), append(strings.Fields(line), ""))
+		_, err := execute(t.Context(), newRootCommand(), append(strings.Fields(line), ""))
 		require.ErrorContains(t, err, " is empty", line)
 	}
 }
@@ -358,7 +358,7 @@ func TestASlipOnTheCommandLineDropsNoGuard(t *testing.T) {
 		"send ana 5 --dir none --ref -h": "--ref has no value", "send ana 5 --dir none --ref --dryrun": "--ref has no value",
 		"notify add a.csv --state --create": "--state has no value", "order sign a.json -o --json": "-o has no value",
 	} {
-		_, err := execute(t.Context(), strings.Fields(line))
+		_, err := execute(t.Context(), newRootCommand(), strings.Fields(line))
 		require.ErrorContains(t, err, want, line)
 	}
 }

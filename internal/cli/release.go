@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/peer"
 )
 
 // A release holds nothing of the lab but the audit. So none of its nodes can be told to lie, and its wallet never takes
@@ -20,6 +21,8 @@ const hasLab = false
 var errNoDevnets = errors.New("name a network with --gateways and --genesis; a release knows no devnets, but the program from `make build` does")
 
 func addLab(root *cobra.Command) { addGroup(root, "Check a network:", newAuditCommand()) }
+
+func peerSockets() peer.Sockets { return peer.TCP{} }
 
 func openDevnet(context.Context, string) (localDevnet, error) { return localDevnet{}, errNoDevnets }
 func devnetAuditConfig(string) (audit.Config, error)          { return audit.Config{}, errNoDevnets }

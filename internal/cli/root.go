@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -69,8 +70,16 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-func execute(ctx context.Context, words []string) (*cobra.Command, error) {
+// Run runs one command inside this process, for drills in simulated time.
+func Run(ctx context.Context, words []string, stdout, stderr io.Writer) error {
 	root := newRootCommand()
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	_, err := execute(ctx, root, words)
+	return err
+}
+
+func execute(ctx context.Context, root *cobra.Command, words []string) (*cobra.Command, error) {
 	root.SetArgs(words)
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return refuseMissingValues(cmd.Flags(), words) }
 	return root.ExecuteContextC(ctx)
@@ -83,7 +92,7 @@ func Main(releaseName string) {
 	// The first signal asks for a clean stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)
 
-	command, err := execute(ctx, os.Args[1:])
+	command, err := execute(ctx, newRootCommand(), os.Args[1:])
 	switch {
 	case err == nil:
 	case errors.Is(err, context.Canceled) && ctx.Err() != nil:

@@ -143,6 +143,7 @@ func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJ
 	if err != nil {
 		return err
 	}
+	proposal.Sockets = peerSockets()
 	roll, err := callRoll(ctx, c, proposal.CallRoll, rollCallTimeout)
 	if err != nil {
 		return err

@@ -131,6 +131,7 @@ func checkReady(ctx context.Context, c *client.Client, proposal *succession.Prop
 	if err := checkSimulator(ctx, c, proposal); err != nil {
 		return fmt.Errorf("nothing was submitted: %w", err)
 	}
+	proposal.Sockets = peerSockets()
 	roll, err := callRoll(ctx, c, proposal.AwaitQuorum, quorumTimeout)
 	if err != nil {
 		return err

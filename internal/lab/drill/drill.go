@@ -40,7 +40,7 @@ type Drill struct {
 	RaisesAlarms bool
 	// NeedsS3 starts a real S3 server for the gateways, unless they are given a bucket.
 	NeedsS3 bool
-	// RealTime says that the drill cannot be played in simulated time: it runs another program, or is
+	// RealTime says that the drill cannot be played in simulated time: it needs another program, or is
 	// about what work costs a processor.
 	RealTime bool
 	// InSimulation, if not nil, changes the size at which the tests play the drill in simulated time:

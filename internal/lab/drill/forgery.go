@@ -1,18 +1,14 @@
 package drill
 
 import (
-	"bytes"
 	"encoding/hex"
 	"fmt"
-	"os/exec"
 	"slices"
-	"strings"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/forger"
-	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -158,16 +154,4 @@ func (r *Run) keyOf(name string) ledger.Key {
 	key, err := ledger.ParseAddress(r.key(name))
 	r.Must(err)
 	return key
-}
-
-// command runs quillway as an operator would, and returns its output.
-func (r *Run) command(args ...string) []byte {
-	r.Prove(wan.Simulated() == nil, "another program cannot reach a simulated network; set the drill's RealTime")
-	command, complaints := exec.CommandContext(r.ctx, r.Net.Program(), args...), new(bytes.Buffer)
-	command.Stderr = complaints
-	output, err := command.Output()
-	if err != nil {
-		r.Must(fmt.Errorf("quillway %.200s: %w: %s", strings.Join(args, " "), err, complaints))
-	}
-	return output
 }

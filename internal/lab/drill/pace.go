@@ -11,7 +11,7 @@ import (
 func init() {
 	register(&Drill{
 		Name: "pace-change", About: "Signers shorten and lengthen the block interval and the slack, while producers resist, fall silent and die",
-		Script: paceChange, RealTime: true,
+		Script: paceChange,
 	})
 }
 

@@ -19,7 +19,7 @@ const raisedFee, raisedReserve = 5, 1000
 func init() {
 	register(&Drill{
 		Name: "settings-change", About: "Acting producers are voted out, one against its will; prices rise and fall with transfers pending",
-		Script: settingsChange, RealTime: true, Tune: func(c *Config) { c.Load.Fee = raisedFee },
+		Script: settingsChange, Tune: func(c *Config) { c.Load.Fee = raisedFee },
 	})
 }
 

@@ -25,7 +25,7 @@ import (
 func init() {
 	register(&Drill{
 		Name: "signer-change", About: "A third of the weight is replaced through reorgs, then the rest; then the retired keys attack",
-		Script: signerChange, RealTime: true, Weights: inGroups(100.0/3, 100.0/3, 100.0/3), MinSigners: 6,
+		Script: signerChange, Weights: inGroups(100.0/3, 100.0/3, 100.0/3), MinSigners: 6,
 	})
 }
 
