@@ -47,6 +47,10 @@ type EarlierChain struct {
 	Height  uint64 `json:"height"`
 }
 
+// MaxOpeningNonce is the most that an account may bring from an earlier chain. No count of transfers takes that to the flags
+// of its record, or past what every language's numbers hold exactly.
+const MaxOpeningNonce = 1 << 52
+
 // Code implements codec.Value.
 func (e *EarlierChain) Code(c *codec.Codec) {
 	e.ChainID.Code(c)

@@ -64,7 +64,8 @@ func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (led
 }
 
 // CheckOpening checks that a network could open with this state: the balances of each currency add up to its supply,
-// and no account has a past but for a freeze that it brings from an earlier network.
+// and no account has a past but for what it brings from an earlier network: a freeze, and if the settings name that
+// network, a nonce and a fence.
 // Nothing else keeps a balance from overflowing, or an issuer's books true.
 func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 	if !genesis.Settings.Has(ledger.Money) {
@@ -73,11 +74,15 @@ func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 	s.treeMu.RLock()
 	defer s.treeMu.RUnlock()
 	currencies := genesis.Settings.CurrenciesOn(genesis.Opening)
+	keepsNonces := genesis.Settings.Additions().Earlier != ledger.EarlierChain{}
 	sums := make([]uint64, len(currencies))
 	for position := range s.count {
 		r := s.pages.at(position)
 		account, currency := r.account(), r.key().Currency()
 		fresh := Account{Balance: account.Balance, Frozen: account.Frozen, Unadmitted: account.Frozen && account.Unadmitted}
+		if keepsNonces && account.Nonce <= ledger.MaxOpeningNonce {
+			fresh.Nonce, fresh.Fenced = account.Nonce, account.Fenced && account.Nonce > 0
+		}
 		if account != fresh || int(currency) >= len(currencies) || r.key().IsPocket() {
 			return fmt.Errorf("%s cannot open as a pocket, or with a nonce or a currency that is not listed", r.key().Address())
 		} else if account.Balance > math.MaxInt64-sums[currency] {
@@ -130,7 +135,7 @@ func (b *Builder) Add(key ledger.Key, balance uint64) error {
 	return b.Open(key, Account{Balance: balance})
 }
 
-// Open is Add for an account that may be frozen.
+// Open is Add for an account that may be frozen, or have a nonce.
 func (b *Builder) Open(key ledger.Key, account Account) error {
 	s, balance := b.state, account.Balance
 	if position, ok := s.index.find(&s.pages, key); ok {

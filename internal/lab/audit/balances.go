@@ -27,6 +27,10 @@ func (a *auditor) openAccounts(ctx context.Context) error {
 		a.chain.state = newDevState(opening.Accounts, opening.Dev)
 		root := a.chain.state.root()
 		a.require(CheckReplay, root == opening.Root, "the genesis has the state root %s, but its accounts give %s", opening.Root, root)
+	case a.Genesis.Settings.Additions().Earlier != ledger.EarlierChain{}:
+		a.chain.nonces = nil
+		a.skip("nonces and claims, since accounts kept their nonces from an earlier chain: give the opening balances with --balances")
+		fallthrough
 	default:
 		a.skip("balances, state roots, the supply and event streams: give the opening balances with --balances")
 	}
@@ -44,6 +48,12 @@ func (s *state) open(key ledger.Key, opened ledger.Account) error {
 	if opened.Unadmitted {
 		s.openedAs[s.count] |= unadmittedBit
 	}
+	if opened.Fenced {
+		s.openedAs[s.count] |= fencedBit
+	}
+	if opened.Nonce > 0 {
+		s.openedAs[s.count] |= opened.Nonce
+	}
 	*s.at(s.count), s.openedWith = account{key, holding{opened.Balance, s.openedAs[s.count]}}, append(s.openedWith, opened.Balance)
 	s.count++
 	return nil
@@ -54,7 +64,9 @@ func (s *state) Len() uint64 { return uint64(s.count) }
 
 func (s *state) At(position uint64) (ledger.Key, ledger.Account) {
 	a := s.at(uint32(position))
-	return a.key, ledger.Account{Balance: a.balance, Nonce: a.nonce(), Frozen: a.frozen(), Unadmitted: a.flaggedNonce&unadmittedBit != 0, Deadline: a.deadline()}
+	return a.key, ledger.Account{
+		Balance: a.balance, Nonce: a.nonce(), Frozen: a.frozen(), Unadmitted: a.flaggedNonce&unadmittedBit != 0, Fenced: a.fenced(), Deadline: a.deadline(),
+	}
 }
 
 // Books are the replayed accounts after the last block, with the settings that it leaves in force.

@@ -12,22 +12,25 @@ import (
 )
 
 // The audit keeps where every transfer is, and what every account has held. Those grow with the chain, so all but the
-// newest go to disk, where a transfer takes up to 96 bytes. See journal/audit.md.
+// newest go to disk, where a transfer takes up to 128 bytes. See journal/audit.md.
 
-// usualKept is how many places, and how many versions, stay in memory. Together they take about 600 MB.
+// usualKept is how many places, refs and versions stay in memory, of each. Together they take about 800 MB.
 const usualKept = 4 << 20
 
-// makeRoom moves the places or the versions to disk, if memory has so many of them.
+// makeRoom moves the places, the refs or the versions to disk, if memory has so many of them.
 func (c *chain) makeRoom(kept int) (err error) {
 	if c.places.recent.size() >= kept {
 		err = moveOut(&c.places.recent, &c.places.older, appendPlace)
+	}
+	if err == nil && c.refs.recent.size() >= kept {
+		err = moveOut(&c.refs.recent, &c.refs.older, appendPlace)
 	}
 	if s := c.state; err == nil && s != nil && s.versions.inMemory >= kept {
 		s.versions.inMemory = 0
 		err = moveOut(&s.versions.recent, &s.versions.older, appendVersions)
 	}
 	if err != nil {
-		return fmt.Errorf("a long audit needs 100 bytes of disk for each transfer; set TMPDIR to a folder with room: %w", err)
+		return fmt.Errorf("a long audit needs 130 bytes of disk for each transfer; set TMPDIR to a folder with room: %w", err)
 	}
 	return nil
 }
@@ -48,7 +51,7 @@ func moveOut[K shardedKey, V any](from *sharded[K, V], to *spill, appendRecords 
 
 // close frees the disk. After an error no finding can be believed, since the audit has lost part of the chain.
 func (c *chain) close() error {
-	err := c.places.older.close()
+	err := errors.Join(c.places.older.close(), c.refs.older.close())
 	if c.state != nil {
 		err = errors.Join(err, c.state.versions.older.close())
 	}

@@ -26,10 +26,10 @@ type pocketFields struct {
 	seconds uint32
 	link    []byte
 	linkAt  int
-	bare    bool // it has no memo or tag
+	bare    bool // it has no memo, tag or deadline
 }
 
-// readPocketFields reads what lies between the tag and any policy. The terms of a take lack their policy still.
+// readPocketFields reads what lies between the optional fields and any policy. The terms of a take lack their policy still.
 func (t *transfer) readPocketFields(take func(int) []byte, at int) {
 	switch t.kind {
 	case kindHold:
@@ -128,7 +128,8 @@ func (a *auditor) checkPairs(height uint64, transfers []transfer) {
 func isPair(first, second *transfer) bool {
 	return second.kind == kindExchange && bytes.Equal(first.link, append([]byte{0}, second.legHash()...)) &&
 		bytes.Equal(second.link, append([]byte{1}, first.legHash()...)) &&
-		first.from != second.from && bytes.Equal(first.policy, second.policy) && first.validUntil == second.validUntil
+		first.from != second.from && bytes.Equal(first.policy, second.policy) && first.validUntil == second.validUntil &&
+		first.deadlineMillis == second.deadlineMillis
 }
 
 // pocketObstacle is the part of obstacle that needs a pocket's record.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,7 @@ type bazaar struct {
 	nodes   *nodeaccounts.State
 	draft   *nodeaccounts.Draft
 	blocks  []ledger.Block
+	lab     func(context.Context) (*LabRecord, error)
 	ledgertest.Market
 }
 
@@ -56,8 +58,10 @@ func (b *bazaar) seal(transfers []ledger.Transfer, next *ledger.Settings) {
 	b.blocks, b.draft = append(b.blocks, block), b.nodes.Draft(b.genesis, next)
 }
 
-func (b *bazaar) audit(more ...ledger.Block) *Report {
-	a := &auditor{Config: Config{Genesis: b.genesis}, findings: newFindings(), said: newTestimony()}
+func (b *bazaar) audit(more ...ledger.Block) *Report { return b.replayed(more...).report() }
+
+func (b *bazaar) replayed(more ...ledger.Block) *auditor {
+	a := &auditor{Config: Config{Genesis: b.genesis, Lab: b.lab}, findings: newFindings(), said: newTestimony()}
 	a.openChain()
 	require.NoError(b, a.openAccounts(b.Context()))
 	for _, next := range slices.Concat(b.blocks, more) {
@@ -73,7 +77,7 @@ func (b *bazaar) audit(more ...ledger.Block) *Report {
 		}
 	}
 	a.checkSupply()
-	return a.report()
+	return a
 }
 
 // The two share no code, so each checks the other: on what is accepted by the state roots, and on what is refused by
@@ -148,7 +152,7 @@ func TestANewNetworkIsFoundedWithEachPocketsMoneyAtHome(t *testing.T) {
 	report, file := b.audit(), new(bytes.Buffer)
 	report.isSound = true
 	require.NoError(t, report.WriteBalances(file))
-	require.Contains(t, file.String(), "\n"+hold.From().Address()+","+b.Currencies[ledger.DevMXN].Format(balance-hold.Fee())+"\n")
+	require.Contains(t, file.String(), "\n"+hold.From().Address()+","+b.Currencies[ledger.DevMXN].Format(balance-hold.Fee())+",nonce 1\n")
 	require.NotContains(t, file.String(), hold.To().Address())
 	require.NotContains(t, file.String(), ledger.HomeRecordOf(hold.To()).Address())
 }

@@ -21,7 +21,8 @@ const (
 	CheckOneSignature   Check = "one_signature"   // P1: no honest signer signed two blocks at one height
 	CheckSaved          Check = "saved"           // P2, P5: what was confirmed is in the chain, where it was said to be
 	CheckRejected       Check = "rejected"        // what was rejected can never be
-	CheckOrder          Check = "order"           // P2: once each, in its sender's order, and one for each nonce
+	CheckOrder          Check = "order"           // P2: once each, in its sender's order, and one for each nonce or ref in the window
+	CheckOnce           Check = "once"            // no ref of an account is used twice
 	CheckReplay         Check = "replay"          // signed, funded, and leading to the signed state root
 	CheckControl        Check = "control"         // sent by the account's owner, or by the seizer if it was frozen; frozen by the freezer
 	CheckSupply         Check = "supply"          // each currency adds up, and grows only by a switch
@@ -36,7 +37,7 @@ const (
 )
 
 var checks = []Check{
-	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckReplay, CheckControl, CheckSupply,
+	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckOnce, CheckReplay, CheckControl, CheckSupply,
 	CheckBalance, CheckPrefix, CheckFresh, CheckRecent, CheckStream, CheckMandate, CheckDepth, CheckFinalKept,
 }
 
@@ -64,6 +65,8 @@ type Report struct {
 	// These two are empty if the opening balances are not known.
 	Totals []Total                        `json:"currencies,omitempty"`
 	Kinds  map[ledger.TransferKind]uint64 `json:"kinds,omitempty"` // how many transfers of each were replayed
+
+	Refs Refs `json:"refs"`
 
 	Height              uint64 `json:"height"`
 	Transfers           int    `json:"chain_transfers"`
@@ -106,6 +109,9 @@ func (r *Report) Print(w io.Writer) {
 	if r.Kinds[ledger.Hold] > 0 {
 		say("%d holds, %d takes, %d returns and %d exchanges", r.Kinds[ledger.Hold], r.Kinds[ledger.Take], r.Kinds[ledger.Return], r.Kinds[ledger.Exchange]/2)
 	}
+	if r.Refs != (Refs{}) {
+		say("%d refs paid and %d closed; %d used again, by a false claim of their sender's", r.Refs.Paid, r.Refs.Closed, r.Refs.Repeated)
+	}
 	for _, t := range r.Totals {
 		if show := t.Currency.Format; t.Currency.Code != "" {
 			say("%s = %s in circulation + %s unissued + %s of fees; %d accounts, %d frozen",
@@ -119,6 +125,8 @@ func (r *Report) Print(w io.Writer) {
 			verdict = fmt.Sprintf("%d FAILED", r.Failed[check])
 		case r.Checked[check] == 0:
 			verdict = "nothing to check"
+		case check == CheckOnce && r.Refs.Repeated > 0:
+			verdict = "nodes kept the rules, but some wallet did not"
 		case check == CheckReplay && !r.Replayed:
 			verdict = "in part: no balance or state root was checked"
 		}
@@ -147,6 +155,7 @@ type findings struct {
 
 	totals                            []Total
 	kinds                             [kindExchange + 1]uint64
+	refs                              Refs
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int
 }
@@ -196,7 +205,7 @@ func (f *findings) skip(format string, args ...any) {
 func (a *auditor) report() *Report {
 	r := &Report{
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
-		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Kinds: map[ledger.TransferKind]uint64{},
+		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Refs: a.refs, Kinds: map[ledger.TransferKind]uint64{},
 		Height: a.chain.height(), Transfers: a.chain.places.size(), LastConfirmedHeight: a.said.lastConfirmed.Load(),
 		Replayed: a.chain.state != nil, books: a.books(), behind: a.mayBeBehind(), isSound: a.isSettled && violations(a.failed) == a.provenLies,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,

@@ -227,10 +227,7 @@ func (a *auditor) checkCannotSucceed(from source, r *history.Record, told histor
 	if err != nil || a.chain.state == nil || a.chain.halted {
 		return
 	}
-	height := a.chain.height()
-	nonceUsed := t.nonce < a.chain.state.heldAt(t.from, height).nonce()
-	expired := t.validUntil != 0 && t.validUntil <= height
-	if _, flaw := t.flaw(a.chain.settings.RuleVersion); flaw == "" && !nonceUsed && !expired && allSigned(a.chainID, []transfer{t}) {
+	if _, flaw := t.flaw(a.chain.settings.RuleVersion); flaw == "" && !a.chain.isRuledOut(&t) && allSigned(a.chainID, []transfer{t}) {
 		a.violate(CheckRejected, "%v: transfer %s was refused for good (%s%s), but it can still be confirmed", from, r.ID, told.Status, told.Code)
 	}
 }

@@ -30,6 +30,11 @@ type transfer struct {
 	from, to                       ledger.Key
 	amount, fee, nonce, validUntil uint64
 
+	tagged, dated         bool
+	ref                   []byte // nil if it has none
+	stub                  shortID
+	since, deadlineMillis uint64
+
 	policy        []byte // nil if from is the key that signs
 	who           byte
 	unsigned      []byte
@@ -52,10 +57,10 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 	}
 	number := func() uint64 { return binary.BigEndian.Uint64(take(8)) }
 	first := take(1)[0]
-	t.kind, t.from, t.to = first&0x7f, ledger.Key(take(keyBytes)), ledger.Key(take(keyBytes))
+	t.kind, t.from, t.to = first&kindBits, ledger.Key(take(keyBytes)), ledger.Key(take(keyBytes))
 	t.amount, t.fee, t.nonce, t.validUntil = number(), number(), number(), number()
 	memo := take(int(take(1)[0]))
-	take(8 * int(first>>7)) // the tag
+	t.readOptions(first, take)
 	if t.kind >= kindHold {
 		t.pocketFields = &pocketFields{bare: first == t.kind && len(memo) == 0}
 		t.readPocketFields(take, len(raw)-len(rest))
@@ -130,7 +135,9 @@ func networkAccount(currency uint8) (key ledger.Key) {
 // flaw says what the bytes alone show to be wrong under a version of the rules, and which check that fails.
 func (t *transfer) flaw(version uint32) (Check, string) {
 	switch own := t.signedAs() == t.from; {
-	case t.amount == 0 && !t.byFreezer():
+	case t.refFlaw(version) != "":
+		return CheckOrder, t.refFlaw(version)
+	case t.amount == 0 && !t.byFreezer() && !t.closes():
 		return CheckReplay, "moves nothing"
 	case version == 1 && (t.kind != kindPay || t.policy != nil):
 		return CheckControl, "is of a kind that the first rules do not have"

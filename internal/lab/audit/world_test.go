@@ -118,9 +118,21 @@ func newWorld(t *testing.T, p plot) *world {
 func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 	signers, ranking, origin := w.setOf(height), w.genesis.Ranking, &w.genesis.Base.Header
 	b := &ledger.Block{Transfers: []ledger.Transfer{w.pay(0, dev(1), 10, height-1), w.pay(height+1, dev(100+height), 5, 0)}}
+	if height == 1 && w.genesis.Settings.Has(ledger.RefTransfers) {
+		byRef := b.Transfers[1].Payment()
+		byRef.Ref = ledger.Ref{1}
+		b.Transfers[1] = byRef.Sign(w.chainID, ledger.DevKey(height+1))
+		var window refWindow
+		stub := b.Transfers[1].Stub()
+		window.add(height, stub[:], ledger.RefWindow{})
+		s.window = window.hash()
+	}
 	for _, t := range b.Transfers {
 		sender := s.change(s.find(t.From()))
 		sender.balance, sender.flaggedNonce = sender.balance-t.Cost(), sender.nonce()+1
+		if t.HasRef() {
+			sender.flaggedNonce |= fencedBit
+		}
 		s.credit(t.To(), t.Amount())
 	}
 	s.credit(ledger.NetworkAccount, 2*leastFee)

@@ -1,6 +1,7 @@
 // Package closing owns the file of a chain's last balances, from which a new network is founded.
 //
-// Every unit of every currency is in some row, and a frozen account stays frozen. Notes at the top give each currency's
+// Every unit of every currency is in some row, and a frozen account stays frozen. Where the ledger pays each ref once,
+// an account also keeps its nonce and fence, so that no wallet takes it for one that has paid nothing. Notes at the top give each currency's
 // total, so that a copy which has lost rows can be refused. The package knows neither nodes nor gateways, since the
 // accounts may come from a node's disk or from the audit's replay.
 package closing
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -32,14 +34,17 @@ type row struct {
 	key    ledger.Key
 	amount uint64
 	state  string
+	past   Past
 }
 
 // Write writes the file. It writes nothing unless each currency's rows add up to its supply.
 func (b Books) Write(out io.Writer) error {
 	currencies := b.Settings.CurrenciesOn(b.Genesis.Opening)
 	rows, totals := b.rows(len(currencies)), make([]total, len(currencies))
+	earlier := Earlier{EarlierChain: ledger.EarlierChain{Height: b.Height}}
 	for r := range rows {
 		totals[r.key.Currency()].add(r)
+		earlier.Add(r.past)
 	}
 	for number, c := range currencies {
 		if totals[number].all != c.Supply {
@@ -48,6 +53,10 @@ func (b Books) Write(out io.Writer) error {
 	}
 	w := bufio.NewWriter(out) // it keeps the first error
 	_, _ = fmt.Fprintf(w, "# After block %d.\n", b.Height)
+	if b.Settings.Has(ledger.RefTransfers) {
+		earlier.ChainID = b.Genesis.ChainID()
+		_, _ = w.WriteString(earlier.note())
+	}
 	for number, c := range currencies {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
@@ -55,15 +64,23 @@ func (b Books) Write(out io.Writer) error {
 	// Frozen accounts come first. One may be empty, and no total would show that a cut had taken it off the end.
 	for r := range rows {
 		if r.state != "" {
-			_, _ = fmt.Fprintf(w, "%s,%s,%s\n", r.key.Address(), currencies[r.key.Currency()].Format(r.amount), r.state)
+			r.write(w, currencies)
 		}
 	}
 	for r := range rows {
 		if r.state == "" {
-			_, _ = fmt.Fprintf(w, "%s,%s\n", r.key.Address(), currencies[r.key.Currency()].Format(r.amount))
+			r.write(w, currencies)
 		}
 	}
 	return w.Flush()
+}
+
+func (r row) write(w *bufio.Writer, currencies ledger.Currencies) {
+	_, _ = fmt.Fprintf(w, "%s,%s", r.key.Address(), currencies[r.key.Currency()].Format(r.amount))
+	if cell := strings.TrimSpace(r.state + r.past.words()); cell != "" {
+		_, _ = w.WriteString("," + cell)
+	}
+	_ = w.WriteByte('\n')
 }
 
 // rows yields the accounts that a genesis with so many currencies can open. It cannot open a pocket, so a pocket's money
@@ -74,7 +91,10 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 		feesListed := false
 		for position := range b.Accounts.Len() {
 			key, account := b.Accounts.At(position)
-			r := row{key, account.Balance + gains[key], stateOf(account)}
+			r := row{key: key, amount: account.Balance + gains[key], state: stateOf(account)}
+			if b.Settings.Has(ledger.RefTransfers) && !key.IsPocket() {
+				r.past = PastOf(account)
+			}
 			feesListed = feesListed || key == ledger.NetworkAccount
 			switch {
 			case b.isStray(key):

@@ -27,7 +27,7 @@ func (e entries) At(i uint64) (ledger.Key, ledger.Account) { return e[i].key, e[
 
 func (e entries) lastBalances(t *testing.T, settings *ledger.Settings, supply uint64) string {
 	var file strings.Builder
-	books := closing.Books{Genesis: &ledger.Genesis{Opening: ledger.Opening{Supply: supply}}, Settings: settings, Accounts: e[1:]}
+	books := closing.Books{Genesis: &ledger.Genesis{Opening: ledger.Opening{Supply: supply}, Signers: ledgertest.NewSigners(0, 1).Set}, Settings: settings, Accounts: e[1:]}
 	if settings.RuleVersion == ledger.FirstRuleVersion { // later ones have pockets, which go by positions
 		require.ErrorContains(t, books.Write(&file), "but the supply is")
 	}
@@ -37,12 +37,18 @@ func (e entries) lastBalances(t *testing.T, settings *ledger.Settings, supply ui
 }
 
 // refound returns the accounts of a network that is founded from a file.
-func refound(t *testing.T, file string, currencies []string, totals ...string) (opened entries, _ error) {
+func refound(t *testing.T, file string, currencies []string, totals ...string) (opened entries, err error) {
+	_, opened, err = refoundUnder(t, ledger.NewestRuleVersion, file, currencies, totals...)
+	return opened, err
+}
+
+func refoundUnder(t *testing.T, ruleVersion uint32, file string, currencies []string, totals ...string) (_ *ledger.Genesis, opened entries, _ error) {
 	dir, genesis := t.TempDir(), settings()
+	genesis.Settings.RuleVersion = ruleVersion
 	byAddress := func(text string, _ uint8) (ledger.Key, error) { return ledger.ParseAddress(text) }
 	nodes := Descriptors{Nodes: smallest(t), Currencies: succession.CurrencyEdits{Texts: currencies, Account: byAddress}}
 	if err := Found(t.Context(), genesis, nodes, Balances{CSV: write(t, file), Totals: totals}, dir); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := accounts.Load(strings.NewReader(read(t, dir, BalancesFile)), 0, genesis.Opening.Root)
 	require.NoError(t, err)
@@ -52,7 +58,7 @@ func refound(t *testing.T, file string, currencies []string, totals ...string) (
 		key, account := state.At(position)
 		opened = append(opened, entry{key, account})
 	}
-	return opened, nil
+	return genesis, opened, nil
 }
 
 func TestANewNetworkHasEveryUnitOfTheLastBalancesAndEveryFreeze(t *testing.T) {
@@ -96,14 +102,14 @@ func TestANewNetworkHasEveryUnitOfTheLastBalancesAndEveryFreeze(t *testing.T) {
 	opened, err := refound(t, file, terms)
 	require.NoError(t, err)
 	require.Equal(t, entries{
-		{thief, ledger.Account{Balance: 5030, Frozen: true}},
+		{thief, ledger.Account{Balance: 5030, Nonce: 3, Frozen: true}},
 		{newcomer, ledger.Account{Balance: 700, Frozen: true, Unadmitted: true}},
-		{shop, ledger.Account{Balance: 948}},
+		{shop, ledger.Account{Balance: 948, Nonce: 2}},
 		{ledger.NetworkAccount, ledger.Account{Balance: 1}},
 	}, opened)
 
 	refused("add up to 57.30 USD", file[:strings.Index(file, ledger.NetworkAccount.Address())], terms...)
-	refused("with 2 currencies", strings.Replace(file, shop.Address()+",9.48 MXN\n", "", 1), terms[0])
+	refused("with 2 currencies", strings.Replace(file, shop.Address()+",9.48 MXN,nonce 2\n", "", 1), terms[0])
 	refused("nobody could release", file, dollars, pesos)
 	refused("nobody could release", file, dollars+",freezer="+thief.Address(), pesos)
 }
@@ -136,4 +142,41 @@ func TestNoCutOfTheLastBalancesReleasesAFrozenAccount(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T) {
+	spent, saver, thief := ledger.IdleAccount(0), ledger.IdleAccount(1), ledger.IdleAccount(2)
+	old := entries{
+		{thief, ledger.Account{Balance: 5, Nonce: 3, Frozen: true, Fenced: true}},
+		{saver, ledger.Account{Balance: 95}},
+		{spent, ledger.Account{Nonce: 17, Fenced: true}},
+		{ledger.IdleAccount(3), ledger.Account{Nonce: 4}},
+	}
+	earlier := &ledger.Genesis{Opening: ledger.Opening{Supply: 100}, Signers: ledgertest.NewSigners(0, 1).Set}
+	fileUnder := func(version uint32) string {
+		var file strings.Builder
+		require.NoError(t, closing.Books{Genesis: earlier, Settings: &ledger.Settings{RuleVersion: version}, Height: 9, Accounts: old}.Write(&file))
+		return file.String()
+	}
+	require.NotContains(t, fileUnder(ledger.RefTransfers.Since()-1), "nonce", "earlier rules have no refs to keep")
+	file, terms := fileUnder(ledger.RefTransfers.Since()), []string{"USD,decimals=0,min-fee=0,reserve=0,freezer=" + saver.Address()}
+	for _, whole := range []string{file, regexp.MustCompile(`(?m)^#.*$`).ReplaceAllString(file, "$0,,\r")} {
+		genesis, opened, err := refoundUnder(t, ledger.RefTransfers.Since(), whole, terms)
+		require.NoError(t, err)
+		require.Equal(t, old, opened)
+		require.Equal(t, ledger.EarlierChain{ChainID: earlier.ChainID(), Height: 9}, genesis.Settings.Additions().Earlier)
+	}
+
+	for damaged, why := range map[string]string{
+		strings.Replace(file, spent.Address()+",0,nonce 17 fenced\n", "", 1): "keep the row",
+		strings.Replace(file, "nonce 17 fenced", "nonce 17", 1):              "keep the row",
+		strings.Replace(file, ",nonce 4", "", 1):                             "keep the row",
+		strings.Replace(file, "nonce 17", "nonce 1152921504606846976", 1):    "goes on with",
+		regexp.MustCompile(`(?m)^# Up to.*\n`).ReplaceAllString(file, ""):    "lost the note",
+	} {
+		_, _, err := refoundUnder(t, ledger.RefTransfers.Since(), damaged, terms, "100")
+		require.ErrorContains(t, err, why)
+	}
+	_, _, err := refoundUnder(t, ledger.RefTransfers.Since()-1, file, terms)
+	require.ErrorContains(t, err, "--rule-version 4")
 }

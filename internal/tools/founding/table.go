@@ -97,7 +97,9 @@ type table struct {
 	account   accountReader
 	rows      uint64
 	runs      []run
-	totals    []string // at the top of a file of last balances
+	totals    []string        // at the top of a file of last balances
+	earlier   closing.Earlier // likewise
+	past      closing.Past    // of the rows
 	hasFrozen bool
 	doubt     error // why the file may lack money, though every row is sound
 }
@@ -117,7 +119,7 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	t.totals = closing.Totals(head)
+	t.totals, t.earlier = closing.Totals(head), closing.EarlierOf(head)
 	reader, err := sheet.NewReader(buffered, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"}, sheet.Column{"state"})
 	if err != nil {
 		return err
@@ -184,6 +186,7 @@ func (t *table) add(r *row, key ledger.Key) error {
 	if len(t.runs) == 0 || t.runs[len(t.runs)-1].lineOf(t.rows) != uint64(r.line) {
 		t.runs = append(t.runs, run{t.rows, uint64(r.line)})
 	}
+	t.past.Add(closing.PastOf(r.account))
 	t.rows, t.hasFrozen = t.rows+1, t.hasFrozen || r.account.Frozen
 	return nil
 }

@@ -3,6 +3,7 @@ package founding
 import (
 	"fmt"
 
+	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -36,5 +37,24 @@ func (b Balances) checkTotals(totals []string, source string, currencies ledger.
 			return fmt.Errorf("the rows of %s add up to %s, but %s is %s", b.CSV, c.Format(c.Supply), source, c.Format(total))
 		}
 	}
+	return nil
+}
+
+// carryOver names the earlier chain in the settings, if the rows are its last balances, with every nonce and fence. An account
+// that lost its nonce would look as if it had paid nothing, and its wallets would pay their refs again.
+func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
+	switch noted := read.earlier; {
+	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{}:
+		return nil
+	case noted.ChainID == ledger.Hash{}:
+		return fmt.Errorf("%s gives accounts nonces, but has lost the note at its top that names their chain; get a whole copy", b.CSV)
+	case read.past != noted.Past:
+		return fmt.Errorf("the rows of %s have sent %d transfers and %d are fenced, but the note at its top says %d and %d, so wallets could pay a ref again; "+
+			"get a whole copy, and keep the row and the third cell of every account, even with an amount of 0",
+			b.CSV, read.past.Transfers, read.past.Fences, noted.Transfers, noted.Fences)
+	case !settings.Has(ledger.RefTransfers):
+		return fmt.Errorf("%s is of a chain that paid each ref once, and only rule version %d or later keeps that; give --rule-version %[2]d", b.CSV, ledger.RefTransfers.Since())
+	}
+	settings.SetEarlierChain(read.earlier.EarlierChain)
 	return nil
 }
