@@ -49,7 +49,8 @@ package archive
 //
 // An index page has up to 2,048 sorted entries, each as three varints: how much its key rises, counting from 0; its height,
 // above the last entry's if the key is the same and otherwise above the index's first; and its position. A fingerprint is
-// the top 48 bits of the id for kind 0, of XXH64(account) for kind 1, and of XXH64(account | memo) for kind 2. Kind 3, with
+// the top 48 bits of the id for kind 0, of XXH64(account) for kind 1, and of XXH64(account | memo) for kind 2. From rule
+// version 4 it is also that of XXH64(sender) for kind 5, and of the stub for kind 6. Kind 3, with
 // fingerprint 0, marks a tenure, and kind 4 marks it again under XXH64(producer).
 //
 // Four indexes of one size are merged into one, so there are at most three of each size. A look-up tries the largest first,

@@ -39,6 +39,9 @@ type row struct {
 	Tag         []byte   `parquet:"tag"`
 	Refund      bool     `parquet:"refund"` // a pocket pays its own home, which is no deposit
 	HoldSeconds uint32   `parquet:"hold_seconds"`
+	Ref         []byte   `parquet:"ref,uncompressed"` // with one, the nonce is only the sender's after the block since
+	Since       uint64   `parquet:"since"`
+	DeadlineMs  uint64   `parquet:"deadline_ms"`
 }
 
 // A parquetWriter cuts a segment's transfers into files, each within one day. The cuts and the names
@@ -85,7 +88,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 		w.rows = append(w.rows, row{
 			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
 			Kind: t.Kind().String(), Currency: uint64(t.Currency()), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.SignedNonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
-			Refund: t.IsRefund(), HoldSeconds: t.HoldSeconds(),
+			Refund: t.IsRefund(), HoldSeconds: t.HoldSeconds(), Ref: refOf(t), Since: t.Since(), DeadlineMs: t.DeadlineMillis(),
 		})
 		if len(w.rows) == cachedRows || i == len(b.Transfers)-1 {
 			if _, err := w.writer.Write(w.rows); err != nil {
@@ -96,6 +99,14 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 	}
 	w.count += len(b.Transfers)
 	return nil
+}
+
+func refOf(t ledger.Transfer) []byte {
+	if !t.HasRef() {
+		return nil
+	}
+	ref := t.Ref()
+	return ref[:]
 }
 
 func (w *parquetWriter) flush(ctx context.Context) error {

@@ -25,15 +25,22 @@ func (p Place) Position() int { return int(p & (1<<positionBits - 1)) }
 
 // Query asks an index for part of an account's history.
 type Query struct {
-	Account   ledger.Key
-	Memo      []byte // if not empty, only transfers with this memo
-	Low, High Place  // from Low up to but excluding High
+	Account ledger.Key
+	// At most one of these narrows it. Indexes answer the last two only for blocks that have ledger.RefTransfers.
+	Memo []byte     // if not empty, only transfers with this memo
+	Sent bool       // only those from the account
+	Ref  ledger.Ref // unless zero, only those from the account with this ref
+
+	Low, High Place // from Low up to but excluding High
 	Backward  bool
 	Limit     int
 }
 
 // Matches tells a true candidate from one that only shares its fingerprints.
 func (q Query) Matches(t ledger.Transfer) bool {
+	if q.Sent || !q.Ref.IsZero() {
+		return t.From() == q.Account && (q.Sent || t.Ref() == q.Ref)
+	}
 	return (t.From() == q.Account || t.To() == q.Account) && (len(q.Memo) == 0 || bytes.Equal(t.Memo(), q.Memo))
 }
 

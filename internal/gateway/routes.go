@@ -101,6 +101,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/accounts/{address}/opening", "getOpening", "The balance that the genesis gave an account, with a proof.", (*request).opening)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*request).accountHistory)
 	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)
+	route(r, "GET /v1/accounts/{address}/refs/{ref}", "getRef", "The receipt of the transfer that paid or closed one of an account's refs.", (*request).refReceipt)
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*request).status)
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*request).listBlocks)
 	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*request).block)

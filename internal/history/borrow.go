@@ -189,7 +189,7 @@ func (b *borrowed) History(ctx context.Context, q chain.Query) (found []*archive
 	if q.Backward {
 		start = only((q.High - 1).Height())
 	}
-	loans, err := b.askAll(ctx, question{kind: askHistory, subject: ledger.Hash(q.Account), Query: q}, start)
+	loans, err := b.askAll(ctx, questionOf(q), start)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -24,6 +24,7 @@ type BundleQuery struct {
 	Low, High   chain.Place
 	Limit       int
 	Incoming    bool // only payments from others
+	Sent        bool // only transfers from the account
 	WithAnchors bool
 }
 
@@ -75,12 +76,13 @@ func (b *bundler) full() bool {
 func (b *bundler) fill() error {
 	q := b.query
 	for more := true; more; more = b.next < q.High && !b.full() {
-		entries, rest, err := b.Page(chain.Query{Account: q.Account, Low: b.next, High: q.High, Limit: min(bundleStride, q.Limit-b.transfers)})
+		page := b.nextPage()
+		entries, rest, err := b.Page(page)
 		if err != nil && b.next > q.Low {
 			break // the next bundle says why, so a client gets all that comes before a hole
 		}
 		if err == nil {
-			err = b.stride(entries, rest)
+			err = b.stride(entries, rest, page.High)
 		}
 		if err != nil {
 			return b.endEarly(err)
@@ -88,6 +90,22 @@ func (b *bundler) fill() error {
 		b.caller.Yield()
 	}
 	return b.endEarly(b.closeBlock())
+}
+
+// nextPage uses the index by sender from the first block that has one. Before that, or if the chain cannot say where that
+// is, stride picks what was sent out of the whole history.
+func (b *bundler) nextPage() chain.Query {
+	q := b.query
+	page := chain.Query{Account: q.Account, Low: b.next, High: q.High, Limit: min(bundleStride, q.Limit-b.transfers)}
+	if !q.Sent {
+		return page
+	}
+	if first, err := b.chain.FirstWith(ledger.RefTransfers); err == nil && b.next.Height() >= first {
+		page.Sent = true
+	} else if err == nil {
+		page.High = min(page.High, chain.At(first, 0))
+	}
+	return page
 }
 
 // endEarly ends the bundle before an open block that could not be proven. It returns the error only if the bundle is
@@ -106,10 +124,10 @@ func (b *bundler) endEarly(err error) error {
 	return err
 }
 
-// stride adds a page of the account's history.
-func (b *bundler) stride(entries []*Entry, rest *chain.Query) (err error) {
+// stride adds a page of the account's history, which was asked for up to a place.
+func (b *bundler) stride(entries []*Entry, rest *chain.Query, high chain.Place) (err error) {
 	for _, e := range entries {
-		if b.query.Incoming && e.Transfer.From() == b.query.Account {
+		if isSent := e.Transfer.From() == b.query.Account; b.query.Incoming && isSent || b.query.Sent && !isSent {
 			continue
 		}
 		if len(b.open) > 0 && e.Place.Height() != b.height {
@@ -122,7 +140,7 @@ func (b *bundler) stride(entries []*Entry, rest *chain.Query) (err error) {
 		}
 		b.add(e)
 	}
-	b.next = b.query.High
+	b.next = high
 	if rest != nil {
 		b.next = rest.Low
 	}

@@ -6,8 +6,8 @@ package history
 //
 // A gateway with no archive calls the keepers. Fields that a question's kind does not use are zero.
 //
-//	question = 0x60 | kind:u8 | subject:32 | memo:bytes | low:u64 | high:u64 | backward:flag | limit:u32 | above:u64
-//	           | places:list of u64
+//	question = 0x60 | kind:u8 | subject:32 | memo:bytes | ref:16 (in kind 5 only) | low:u64 | high:u64 | backward:flag
+//	           | limit:u32 | above:u64 | places:list of u64
 //	loan     = lacks:(first:u64 | last:u64)? | places:list of u64 | low:u64 | high:u64 | proofs:list of proof
 //	proof    = signed | history path:list of hash | transfers:bytes | page's path:list of hash
 //
@@ -21,6 +21,8 @@ package history
 //   - `2` heads. Asks for: the head at each place, with its path to the history root of block `above` if that is higher.
 //     Checked against: that root, and the certificate.
 //   - `3` pages. Asks for: the same, and the 256 transfers around each place. Checked against: the head's transfer root.
+//   - `4` sent, and `5` ref. Like history, for what the account has sent, or for its transfer with `ref`. They are asked only
+//     about blocks of rule version 4, which no keeper has that does not know them.
 //
 // # Bounds
 //

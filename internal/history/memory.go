@@ -42,6 +42,7 @@ type recentBlock struct {
 	mentions func() []mention
 	signed   func() (*ledger.Signed, error)
 	tree     func() merkleTree
+	stubs    func() stubTable
 }
 
 // floor is the highest block that is not in memory.
@@ -139,7 +140,7 @@ func (s *Store) extend(old *memory, height uint64) []*recentBlock {
 			recent = nil
 			continue
 		}
-		b := &recentBlock{Block: block, digest: s.digestOf(block)}
+		b := &recentBlock{Block: block, digest: s.digestOf(block), stubs: stubTableOf(block)}
 		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
 		b.signed = sync.OnceValues(func() (*ledger.Signed, error) { return s.chain.Signed(block.Height) })
 		b.tree = sync.OnceValue(func() merkleTree { return newMerkleTree(ledger.TransferLeaves(block.Transfers)) })

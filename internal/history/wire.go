@@ -17,6 +17,8 @@ const (
 	askHistory
 	askHeads
 	askPages
+	askSent
+	askRef
 )
 
 const (
@@ -33,6 +35,17 @@ type question struct {
 	places []chain.Place
 }
 
+// questionOf asks for the places that a query is about.
+func questionOf(q chain.Query) question {
+	asked := question{kind: askHistory, subject: ledger.Hash(q.Account), Query: q}
+	if q.Sent {
+		asked.kind = askSent
+	} else if !q.Ref.IsZero() {
+		asked.kind = askRef
+	}
+	return asked
+}
+
 // Code implements codec.Value.
 func (q *question) Code(c *codec.Codec) {
 	limit := uint32(q.Limit)
@@ -40,6 +53,9 @@ func (q *question) Code(c *codec.Codec) {
 	c.U8(&q.kind)
 	q.subject.Code(c)
 	c.Bytes(&q.Memo, ledger.MaxTransferBytes)
+	if q.kind == askRef {
+		c.Fixed(q.Ref[:])
+	}
 	c.U64((*uint64)(&q.Low))
 	c.U64((*uint64)(&q.High))
 	c.Bool(&q.Backward)
@@ -47,6 +63,7 @@ func (q *question) Code(c *codec.Codec) {
 	c.U64(&q.above)
 	codePlaces(c, &q.places, maxLentProofs)
 	if c.Decoding() {
+		q.Sent = q.kind == askSent
 		q.Account, q.Limit = ledger.Key(q.subject), int(min(max(limit, 1), maxLentPlaces))
 	}
 }

@@ -58,7 +58,10 @@ const (
 	// AnyTenure is the key of the first place of each block that carries a mandate.
 	AnyTenure  = 3 << fingerprintBits
 	kindTenure = 4 << fingerprintBits // the same, by the block's producer
-	kindsEnd   = 5 << fingerprintBits
+	// Only blocks that have ledger.RefTransfers have these, so the indexes of earlier blocks stay as they were written.
+	kindSender = 5 << fingerprintBits
+	kindStub   = 6 << fingerprintBits
+	kindsEnd   = 7 << fingerprintBits
 )
 
 // IDKey is for the transfer with an id.
@@ -75,6 +78,25 @@ func AccountKey(account ledger.Key, memo []byte) uint64 {
 	return kindMemo | xxhash.Sum64(both)>>(64-fingerprintBits)
 }
 
+func senderKey(account ledger.Key) uint64 {
+	return kindSender | xxhash.Sum64(account[:])>>(64-fingerprintBits)
+}
+
+func stubKey(stub ledger.Stub) uint64 {
+	return kindStub | binary.BigEndian.Uint64(stub[:])>>(64-fingerprintBits)
+}
+
+// KeyOf is for the transfers that a query asks for.
+func KeyOf(q chain.Query) uint64 {
+	switch {
+	case q.Sent:
+		return senderKey(q.Account)
+	case !q.Ref.IsZero():
+		return stubKey(ledger.StubOf(q.Account, q.Ref))
+	}
+	return AccountKey(q.Account, q.Memo)
+}
+
 // TenureKey is for the blocks that begin a producer's tenures.
 func TenureKey(producer ledger.Key) uint64 {
 	return kindTenure | xxhash.Sum64(producer[:])>>(64-fingerprintBits)
@@ -82,7 +104,11 @@ func TenureKey(producer ledger.Key) uint64 {
 
 // EntriesOf returns a block's entries in order, given the ids of its transfers.
 func EntriesOf(b *ledger.Block, ids []ledger.Hash) []Entry {
-	entries := make([]Entry, 0, 3*len(ids)+len(ids)/4+2)
+	hasRefs, each := b.Epoch.Has(ledger.RefTransfers), 3
+	if hasRefs {
+		each = 5
+	}
+	entries := make([]Entry, 0, each*len(ids)+len(ids)/4+2)
 	if b.Mandate != nil {
 		entries = append(entries, Entry{AnyTenure, chain.At(b.Height, 0)}, Entry{TenureKey(b.Producer), chain.At(b.Height, 0)})
 	}
@@ -91,6 +117,12 @@ func EntriesOf(b *ledger.Block, ids []ledger.Hash) []Entry {
 		entries = append(entries, Entry{IDKey(ids[i]), place}, Entry{AccountKey(t.From(), nil), place}, Entry{AccountKey(t.To(), nil), place})
 		if memo := t.Memo(); len(memo) > 0 {
 			entries = append(entries, Entry{AccountKey(t.From(), memo), place}, Entry{AccountKey(t.To(), memo), place})
+		}
+		if hasRefs {
+			entries = append(entries, Entry{senderKey(t.From()), place})
+		}
+		if t.HasRef() {
+			entries = append(entries, Entry{stubKey(t.Stub()), place})
 		}
 	}
 	return slices.Compact(sorted(entries))

@@ -64,7 +64,7 @@ func (x *Index) Candidates(id ledger.Hash, above, through uint64) (places []chai
 // History returns candidates for a query. Unless those were the last, it also returns the query
 // for the rest.
 func (x *Index) History(q chain.Query) (places []chain.Place, rest *chain.Query, err error) {
-	places, err = x.scan(runs.AccountKey(q.Account, q.Memo), q.Low, q.High, q.Limit+1, q.Backward)
+	places, err = x.scan(runs.KeyOf(q), q.Low, q.High, q.Limit+1, q.Backward)
 	if len(places) > q.Limit {
 		places, rest = places[:q.Limit], q.From(places[q.Limit])
 	}

@@ -8,7 +8,13 @@ import {
 } from './parts.js';
 
 const PAGE = 25;
-const REJECTIONS = {expired: 'It expired.', nonce_used: 'Another transfer used its nonce.'};
+const REJECTIONS = {
+  expired: 'It expired.',
+  nonce_used: 'Another transfer used its nonce.',
+  ref_used: 'Another transfer paid or closed its ref.',
+  lapsed: 'It was signed too long ago for the ledger to know that its ref is unused.',
+  fenced: 'It has a tag, and its sender now uses refs.',
+};
 
 // A payment needs no label. For each other kind: its badge's colour, its name, and what it does.
 const KINDS = {
@@ -61,10 +67,11 @@ export async function transferPage(id) {
   return [
     heading(['Transfer ', badge(transfer.status)], copyable(transfer.id), receipt),
     transfer.status === 'rejected'
-      ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), REJECTIONS[transfer.reason]))
+      ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), REJECTIONS[transfer.reason],
+        transfer.winner && [' ', link(`transfer/${transfer.winner}`, 'See that transfer.')]))
       : progress(transfer),
     card('Details', undefined, facts(
-      ['Kind', transfer.kind in KINDS ? [kindBadge(transfer), ` ${kindOf(transfer)[2]}`] : 'Payment'],
+      ['Kind', transfer.kind in KINDS ? [kindBadge(transfer), ` ${kindOf(transfer)[2]}`] : transfer.close ? 'A close. It pays nothing, and proves that its ref will never be paid.' : 'Payment'],
       ['Amount', html('b', money(transfer.amount, transfer.currency))],
       transfer.time_ms && ['Time', date(transfer.time_ms)],
       ['From', party(transfer.from_address)],
@@ -72,7 +79,9 @@ export async function transferPage(id) {
       transfer.hold_seconds && ['Held for', `${number(transfer.hold_seconds)} s`],
       ['Memo', memo(transfer.memo)],
       ['Fee', money(transfer.fee, transfer.currency)],
-      ['Nonce', number(transfer.nonce)],
+      transfer.ref && ['Ref', copyable(transfer.ref)],
+      ['Nonce', number(transfer.nonce), transfer.since && [', which was its sender’s after block ', blockLink(transfer.since)]],
+      transfer.deadline_ms && ['Deadline', date(transfer.deadline_ms)],
       ['Valid until', transfer.valid_until ? `Block ${number(validUntil(transfer.transfer))}` : 'No limit'],
       transfer.height && ['Block', blockLink(transfer.height), `, at position ${number(transfer.index)}`],
     ), raw('The signed transfer, in hex', transfer.transfer)),
