@@ -82,7 +82,6 @@ func TestARefLeadsToTheReceiptOfWhateverUsedIt(t *testing.T) {
 
 	t.Log("A gateway that may have missed a block still proves a ref used, and never calls one unused.")
 	s.unsure.Store(true)
-	s.isolate(true)
 	s.requireWinner(0, paid)
 	require.Equal(t, api.CodeBehind, s.aboutRef(0, invoiceRef(0, 3)).Code)
 }

@@ -119,7 +119,8 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	t.totals, t.earlier = closing.Totals(head), closing.EarlierOf(head)
+	t.totals = closing.Totals(head)
+	t.earlier = closing.EarlierOf(head)
 	reader, err := sheet.NewReader(buffered, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"}, sheet.Column{"state"})
 	if err != nil {
 		return err
