@@ -448,6 +448,8 @@ export interface components {
              * @description Of a pocket: the last height at which its takers can send.
              */
             deadline?: number;
+            /** @description It has made a transfer with a ref, so its owner can send none with a tag. */
+            fenced?: boolean;
             /** @description Its owner cannot send, and its currency's seizer can. It can still be paid. */
             frozen: boolean;
             /**
@@ -893,7 +895,7 @@ export interface components {
              * @description What went wrong, for programs.
              * @enum {string}
              */
-            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
             /** @description With unavailable, the blocks that the answer depends on and that this gateway lacks. */
@@ -913,6 +915,8 @@ export interface components {
             title: string;
             /** @description Always about:blank; code tells problems apart. */
             type: string;
+            /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
+            winner?: string;
         } & {
             [key: string]: unknown;
         };
@@ -979,7 +983,7 @@ export interface components {
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
-            reason?: "expired" | "nonce_used" | "cut_off";
+            reason?: "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "cut_off";
             /** @description With proof=true, once a single transfer is confirmed: its binary receipt, in hex. If it is absent, fetch it. */
             receipt?: string;
             /** @description With code: whether the same bytes may succeed later. */
@@ -996,6 +1000,8 @@ export interface components {
             time_ms?: number;
             /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. */
             waiting_for?: string;
+            /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
+            winner?: string;
         } & {
             [key: string]: unknown;
         };
@@ -1277,11 +1283,18 @@ export interface components {
             amount: string;
             /** @description Of its block, once confirmed. */
             block_hash?: string;
+            /** @description It pays nothing and only uses its ref up, so this is no deposit. */
+            close?: boolean;
             /**
              * Format: int32
              * @description The number of the currency of the amount and the fee. The settings give its code and decimals.
              */
             currency: number;
+            /**
+             * Format: int64
+             * @description The latest time of a block that may include it, in Unix milliseconds.
+             */
+            deadline_ms?: number;
             /**
              * Format: int64
              * @description Of the first anchor that covers it; 0 if there is none.
@@ -1319,7 +1332,7 @@ export interface components {
             memo: string;
             /**
              * Format: int64
-             * @description Its place among its sender's transfers, which count from 0 with no gaps.
+             * @description Its place among its sender's transfers, which count from 0 with no gaps. With a ref, it is only the sender's nonce after the block since.
              */
             nonce: number;
             /** @description In a hold, take or exchange: the pocket's terms, in hex. */
@@ -1328,9 +1341,16 @@ export interface components {
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
-            reason?: "expired" | "nonce_used" | "cut_off";
+            reason?: "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "cut_off";
+            /** @description In hex: the 16 bytes that the ledger pays at most once for this sender, if it has them. */
+            ref?: string;
             /** @description A pocket pays its own home, so this is no deposit. */
             refund?: boolean;
+            /**
+             * Format: int64
+             * @description With a ref: the height up to which the sender has proven it unused.
+             */
+            since?: number;
             /**
              * @description Only pending is not saved, and only rejected can never be confirmed.
              * @enum {string}
@@ -1356,6 +1376,8 @@ export interface components {
             valid_until: number;
             /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. */
             waiting_for?: string;
+            /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
+            winner?: string;
         } & {
             [key: string]: unknown;
         };

@@ -92,14 +92,14 @@ export const TERMS_FIELDS = Object.keys({
   evenIfFrozen: true,
 } satisfies Record<keyof Terms, true>);
 
-/** For a caller's own `Body`. One with a `ref` would be paid as often as it was signed. */
+/** For a caller's own `Body`. A wallet's `Payment` will do: its `ref` is never sent, and here the nonce pays it once. */
 export function checkBody(body: Body): void {
   // A transfer that was spread, to be signed again, also has what followed from its bytes.
   const derived =
     "unsigned" in body
       ? ["fromKey", "toKey", "currency", "policy", "link", "unsigned", "bytes", "signedBy", "chainId"]
       : [];
-  onlyFields(body, "a transfer", [...TERMS_FIELDS, "nonce", "tag", ...derived]);
+  onlyFields(body, "a transfer", [...TERMS_FIELDS, "nonce", "tag", "ref", ...derived]);
 }
 
 /** All that is signed, but for the sender. */
