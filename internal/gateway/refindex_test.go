@@ -22,8 +22,8 @@ func forInvoice(from, number uint64) func(*ledger.Payment) {
 	return func(p *ledger.Payment) { p.Ref = invoiceRef(from, number) }
 }
 
-func (s *site) aboutRef(from uint64, ref ledger.Ref) answer {
-	return s.get(fmt.Sprint("/v1/accounts/", key(from), "/refs/", ref))
+func (s *site) aboutRef(from uint64, ref ledger.Ref, seen ...string) answer {
+	return s.get(fmt.Sprint("/v1/accounts/", key(from), "/refs/", ref), seen...)
 }
 
 func (s *site) requireWinner(from uint64, winner ledger.Transfer) {
@@ -81,9 +81,10 @@ func TestARefLeadsToTheReceiptOfWhateverUsedIt(t *testing.T) {
 	require.False(t, as[api.Account](s.get("/v1/accounts/"+key(1).String())).Fenced)
 
 	t.Log("A gateway that may have missed a block still proves a ref used, and never calls one unused.")
+	seen := s.settle().get("/v1/status").seen
 	s.unsure.Store(true)
-	s.requireWinner(0, paid)
-	require.Equal(t, api.CodeBehind, s.aboutRef(0, invoiceRef(0, 3)).Code)
+	require.Equal(t, w.id(paid), as[api.Receipt](s.aboutRef(0, paid.Ref(), seen)).ID)
+	require.Equal(t, api.CodeBehind, s.aboutRef(0, invoiceRef(0, 3), seen).Code)
 }
 
 func TestWhatAnAccountSentIsListedWholeAcrossTheSwitchToRefs(t *testing.T) {
