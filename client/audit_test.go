@@ -34,7 +34,7 @@ func (r *rig) payEach(to ledger.Key, amounts ...uint64) {
 // creditAll credits for 40 s. It returns the amounts, the cursor as a database would give it back, and the error.
 func (r *rig) creditAll(c *client.Client, account ledger.Key, from client.Cursor, wait client.Status) (amounts []uint64, _ client.Cursor, err error) {
 	var receipt *client.Receipt
-	for receipt, err = range c.Incoming(r.within(40*time.Second), account, from, wait) {
+	for receipt, err = range c.Incoming(r.within(40*time.Second), account, r.here(from), wait) {
 		if err == nil {
 			amounts, from = append(amounts, receipt.Transfer.Amount()), client.Cursor{}
 			require.NoError(r, json.Unmarshal(must(json.Marshal(receipt.Next())), &from))

@@ -126,7 +126,7 @@ func TestAHoleIsOnlyWhatNoGatewayHas(t *testing.T) {
 		amounts, _, err := r.creditAll(r.connect(holed(7, 8), holed(3, 4)), marketStall, client.Cursor{}, "")
 		require.Equal(r, []any{[]uint64{1, 6, 2}, nil}, []any{amounts, err})
 		_, err = r.connect(holed(3, 7), holed(6, 9)).Statement(r.minute(), marketStall, client.Period{})
-		require.Equal(r, &client.HoleError{Hole: api.Hole{FirstHeight: 6, LastHeight: 7, Lost: true}}, err)
+		require.Equal(r, api.Hole{FirstHeight: 6, LastHeight: 7, Lost: true}, r.holeIn(err).Hole)
 	})
 }
 

@@ -90,7 +90,7 @@ func TestIncomingSkipsAnAmountOfZero(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		r.set(ledger.Freeze, ana)
 		r.pays(r.walletOf(bo), client.Payment{To: ana.Address(), Amount: 5, EvenIfFrozen: true})
-		for receipt, err := range r.connect(r.honest).Incoming(r.minute(), ana.Address(), client.Cursor{Height: 3}, client.Confirmed) {
+		for receipt, err := range r.connect(r.honest).Incoming(r.minute(), ana.Address(), r.here(client.Cursor{Height: 3}), client.Confirmed) {
 			require.NoError(r, err)
 			require.EqualValues(r, 5, receipt.Transfer.Amount())
 			break

@@ -61,7 +61,7 @@ var waysToFinal = map[string]func(*rig, *client.Client, ledger.Transfer, uint64)
 		return outcomes[0].Status == client.Final
 	},
 	"Incoming": func(r *rig, c *client.Client, t ledger.Transfer, height uint64) bool {
-		for _, err := range c.Incoming(r.minute(), t.To(), client.Cursor{Height: height}, client.Final) {
+		for _, err := range c.Incoming(r.minute(), t.To(), r.here(client.Cursor{Height: height}), client.Final) {
 			return err == nil
 		}
 		return false

@@ -24,7 +24,7 @@ func creditInGo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var cursor client.Cursor
+	cursor := client.Cursor{ChainID: genesis.ChainID()}
 	if data, _ := os.ReadFile(path); len(data) > 0 {
 		_, _ = fmt.Sscan(string(data[len(data)-lineBytes:]), &cursor.Height, &cursor.Index, &cursor.Known, &cursor.Balance, &cursor.Nonce)
 	}

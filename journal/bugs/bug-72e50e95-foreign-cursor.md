@@ -6,4 +6,7 @@
 - **Fix:** Cursors from `Incoming` and from proven accounts have the chain id, in Go and TypeScript. One with none is refused if it has a balance, and a block that is a minute newer than the call is still below it.
 - **Test:** `TestACursorOfAnotherNetworkIsRefused`, and cursor.test.ts.
 - **Cost:** 78 more bytes in a saved cursor.
-- **What is left:** A cursor with no id that the new chain has already passed looks like a mistyped one, from whose place `Incoming` must go on.
+- **What that left:** A cursor with no id that the new chain had already passed looked like a mistyped one, from whose place `Incoming` went on.
+- **The second fix:** `Incoming` refuses every cursor with no id, but for the beginning. The rule about dates is deleted, with its minute of slack. A statement's `HoleError` now gives a cursor with an id too.
+- **Rejected:** taking one whose balance adds up. A shop that sweeps its till, or a devnet that is started again with the same script, has the same balance and nonce on two networks.
+- **Tests:** `TestOnlyTheBeginningNeedsNoChainID` and its twin in accounts.test.ts replace the tests of the rule about dates. They refuse all that those refused, and at once. Tests that make cursors by hand now give them an id.

@@ -127,7 +127,7 @@ func (r *Run) believed(c *client.Client, s swindle, goal client.Status) (believe
 		return err
 	})
 	try("an incoming payment", func(ctx context.Context, c *client.Client) (err error) {
-		for _, err = range c.Incoming(ctx, forger.Shop, client.Cursor{Height: s.Header.Height}, goal) {
+		for _, err = range c.Incoming(ctx, forger.Shop, client.Cursor{Height: s.Header.Height, ChainID: c.Genesis().ChainID()}, goal) {
 			break
 		}
 		return err

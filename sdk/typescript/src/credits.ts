@@ -3,29 +3,16 @@
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
 import { UnlinkedError } from "./final.js";
-import {
-  BUNDLE_TRANSFERS,
-  checkChain,
-  compare,
-  type Cursor,
-  farther,
-  Feed,
-  HoleError,
-  OtherChainError,
-} from "./incoming.js";
+import { BUNDLE_TRANSFERS, checkStart, compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
 import { reached } from "./outcome.js";
 import { BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
-
-/** How far the chain's dates may be ahead of the clock before a cursor is taken for another network's. */
-const CURSOR_SLACK_MS = 60_000;
 
 /** An audit finds the payments once they are confirmed. If they must have a higher status than they had, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
   const [{ gateways, cadence }, count] = [prover, prover.gateways.urls.length];
   const chain_id = prover.genesis.chainId;
-  let beganMs = Date.now();
-  checkChain(from, chain_id);
+  checkStart(from, chain_id);
   const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait);
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];
@@ -61,18 +48,6 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
 
   for (;;) {
     const latest = await prover.accountIfKnown(address, signal);
-    if (latest && audit.at.height === 0) beganMs = Math.max(beganMs, latest.header.timeMs); // the clock may be slow
-    // A balance was known only after its block was made, so a block that is newer than this call cannot come before that one.
-    if (
-      latest &&
-      isKnown(from) &&
-      !from.chain_id &&
-      from.height > latest.height + 1 &&
-      latest.header.timeMs - beganMs > CURSOR_SLACK_MS
-    )
-      throw new OtherChainError(
-        `the cursor is at block ${from.height}, and this network has reached only ${latest.height}`,
-      );
     if (latest && audit.at.height === 0) await begin(latest);
     while (latest && compare(audit.at, latest.next) < 0) {
       const entries = await audit.next(latest, signal).catch(async (error) => {

@@ -13,6 +13,6 @@ export interface Cursor {
    * block at `height`, where the account had this proven balance and next nonce.
    */
   gap?: { height: number; balance: string; nonce: number };
-  /** The network's, if it is known. */
+  /** The network's. `incoming` needs it for any place but the beginning. */
   chain_id?: string;
 }

@@ -15,7 +15,7 @@ export { type GatewayConfig, type Stale } from "./gateways.js";
 export { newerToken } from "./tokens.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
 export type { PocketAccount } from "./holds.js";
-export { type Cursor, HoleError, NoOpeningError, OmissionError, OtherChainError } from "./incoming.js";
+export { type Cursor, HoleError, NoChainIdError, NoOpeningError, OmissionError, OtherChainError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { Order, type OrderFile } from "./order.js";

@@ -9,7 +9,8 @@ import {
   Client,
   ConflictError,
   InsufficientFundsError,
-  OtherChainError,
+  type Cursor,
+  NoChainIdError,
   Pocket,
   Policy,
   PrivateKey,
@@ -357,23 +358,17 @@ test("a partner's key is never sent in the clear", () => {
     assert.throws(() => connect(url), /could read its partner key/);
 });
 
-test("a cursor with no chain id is foreign only once the chain's own dates have gone on below it", async (t) => {
-  const world = simulate(t, { unused: hanging });
-  const blockMs = 3_600_000; // the clock is an hour slow
-  const latest = { height: 5, header: { timeMs: blockMs }, next: { height: 6, index: 0 } };
+test("a cursor with no chain id is refused before any gateway is asked, unless it is the beginning", async () => {
   const prover = {
     genesis,
-    gateways: { urls: ["a"], preferred: 0, patienceMs: 4000 },
-    cadence: { pauseMs: 100 },
-    accountIfKnown: async () => latest,
+    gateways: { urls: ["a"], preferred: 0 },
+    accountIfKnown: () => Promise.reject(new Error("it was taken")),
   } as unknown as Prover;
-  let failure: unknown;
-  credits(prover, payer.address, { height: 900, index: 0, balance: "1", nonce: 0 }, "confirmed", world.signal())
-    .next()
-    .catch((error) => (failure = error));
-  await world.pass(120_000);
-  assert.equal(failure, undefined, "the gateway only lags");
-  latest.header.timeMs += 120_000;
-  await world.pass(1000);
-  assert.ok((failure as unknown) instanceof OtherChainError);
+  const start = (from: Cursor) =>
+    credits(prover, payer.address, from, "confirmed", new AbortController().signal).next();
+  const known = { balance: "1", nonce: 0 };
+  for (const from of [{ height: 900, ...known }, { height: 2 }, { index: 1 }, { gap: { height: 3, ...known } }])
+    await assert.rejects(start({ height: 1, index: 0, ...from }), NoChainIdError);
+  for (const from of [{ height: 0 }, {}, known, { height: 900, chain_id: genesis.chainId }])
+    await assert.rejects(start({ height: 1, index: 0, ...from }), /it was taken/);
 });

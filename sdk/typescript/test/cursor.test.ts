@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { type Cursor, OtherChainError, PrivateKey } from "../src/index.js";
+import { type Cursor, NoChainIdError, OtherChainError, PrivateKey } from "../src/index.js";
 import { PATIENCE_MS, startDevnet } from "./devnet.js";
 
 test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (t) => {
@@ -27,7 +27,7 @@ test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (
       client.statement(address, { from: { ...cursor, chain_id: "ab".repeat(32) } }),
       OtherChainError,
     );
-    for (const chain_id of [cursor.chain_id, undefined])
-      assert.equal((await firstPaid({ ...cursor, chain_id })).transfer.amount, 2n);
+    await assert.rejects(firstPaid({ ...cursor, chain_id: undefined }), NoChainIdError);
+    assert.equal((await firstPaid(cursor)).transfer.amount, 2n);
   }
 });

@@ -131,7 +131,11 @@ describe("an omitted payment", { concurrency: true }, () => {
     const first = (await honest.incoming(to).next()).value;
     const from: Cursor = JSON.parse(JSON.stringify(first.next));
     assert.equal(from.balance, "1");
-    for (const options of [{}, { from }, { from: { height: from.height, index: from.index } }]) {
+    for (const options of [
+      {},
+      { from },
+      { from: { height: from.height, index: from.index, chain_id: from.chain_id } },
+    ]) {
       await assert.rejects(credit(through(liar), to, options), OmissionError);
       assert.deepEqual((await credit(through(liar, truly), to, options)).slice(-2), [500n, 3n]);
     }
@@ -202,7 +206,10 @@ describe("an omitted payment", { concurrency: true }, () => {
   it("is shown by another gateway if no balance is known", slow, async () => {
     const to = PrivateKey.dev(52).address;
     const paid = (await pay(to, 1n, 500n, 3n)).slice(1);
-    const [lost, from] = [lostBelow(paid[0]!.height), { height: paid[0]!.height, index: 0 }];
+    const [lost, from] = [
+      lostBelow(paid[0]!.height),
+      { height: paid[0]!.height, index: 0, chain_id: honest.genesis.chainId },
+    ];
     const liar = skippingTo(paid[1]!.height);
     await assert.rejects(credit(through(both(lost, liar)), to, { from }), HoleError);
     assert.deepEqual(await creditAccepting(through(both(lost, liar), lost), to, { from }), [500n, 3n]);
@@ -348,7 +355,7 @@ describe("an omitted payment", { concurrency: true }, () => {
 
   it("is looked for again if one gateway refuses to list tenures while the other is busy", slow, async () => {
     const to = PrivateKey.dev(57).address;
-    const from = { height: (await pay(to, 1n, 3n))[1]!.height, index: 0 };
+    const from = { height: (await pay(to, 1n, 3n))[1]!.height, index: 0, chain_id: honest.genesis.chainId };
     assert.deepEqual(await creditAccepting(refusedWhileBusy("/v1/tenures", lostBelow(from.height)), to, { from }), [
       3n,
     ]);
