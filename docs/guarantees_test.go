@@ -45,7 +45,7 @@ func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
 	for _, p := range promises(t) {
 		words = fmt.Appendln(words, p.id, p.words)
 	}
-	require.Equal(t, "ddca0939514e089895adc3b601a8bbcb6e93ae6ff61eb31e85e92d623435c959", fmt.Sprintf("%x", sha256.Sum256(words)))
+	require.Equal(t, "4dd8a85ef3b06176e59615aa8b39b0d13d9e5dfb108183ac6853268700c5d6c0", fmt.Sprintf("%x", sha256.Sum256(words)))
 }
 
 func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {

@@ -2,6 +2,8 @@
 
 The chain shows a lost transfer. It does not show a lost cursor ([shops-3](bugs/bug-72e50e95-shops-3.md), [shops-13](bugs/bug-72e50e95-shops-13.md)) or a lost rejection ([shops-7](bugs/bug-72e50e95-shops-7.md)).
 
+All that this page says of cursors and skips has been replaced by [plans](receiving-plans.md). What it says of orders still holds.
+
 ## A missing cursor
 
 To a replica that has just started, a lost cursor looks like a new one.

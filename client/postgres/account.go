@@ -2,13 +2,14 @@
 // once. All of them can credit deposits, and each is credited once. Package client does not import it, so other wallets
 // neither link nor download its driver.
 //
-// schema.sql has the rules, which the TypeScript package shares. docs/services.md is the guide.
+// schema.sql and receive.sql have the rules, which the TypeScript package shares. docs/services.md is the guide.
 package postgres
 
 import (
 	"cmp"
 	"context"
 	_ "embed"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,16 +24,18 @@ import (
 var (
 	//go:embed upgrade.sql
 	upgradeSQL string
+	//go:embed receive.sql
+	receiveSQL string
 	//go:embed schema.sql
 	schemaSQL string
 )
 
 // Schema makes the tables and functions, or upgrades those of an earlier release. Open runs it when there is need, or you can
-// add it to your own migrations, in one transaction. It is safe to run again.
-var Schema = upgradeSQL + schemaSQL
+// add it to your own migrations, in one transaction. It is safe to run again. An upgrade gives each cursor's plan in a warning.
+var Schema = upgradeSQL + receiveSQL + schemaSQL
 
 const (
-	schemaVersion = 4
+	schemaVersion = 5
 	pollEvery     = 25 * time.Millisecond
 	retryEvery    = 250 * time.Millisecond
 	maxBatch      = 4096
@@ -40,24 +43,29 @@ const (
 
 // An Account is one account's part of a database. It is safe for concurrent use.
 type Account struct {
-	// OnError, if set before the first call, is told of each failure that Pay or SendAll will try to get past.
+	// OnError, if set before the first call, is told of each failure that Pay, SendAll or Receive will try to get past, and
+	// of the server's warnings, at most one a minute.
 	OnError func(error)
 
 	pool    *pgxpool.Pool
 	client  *client.Client
 	address ledger.Key
 	key     []byte // the chain's id and the address, by which every statement names the account
-	// mayHaveSkipped says, by name, whether a cursor was first seen beyond the beginning, or has been given to Skip.
-	mayHaveSkipped sync.Map
+
+	// outdated has, by its text, the error of each plan that was found to lack a skip.
+	outdated sync.Map
 
 	mu       sync.Mutex
 	waiters  map[*waiter]bool
 	entered  uint64 // counts waiters
 	watching bool
-	skips    map[string]string // by a cursor's name, as quillway_share_skips gives them
+	warnedAt time.Time
+	// failedAt has the orders that a payer has set aside, by ref. It outlasts a term, so that the next takes others first.
+	failedAt map[string]time.Time
 }
 
-// Open returns an account. It refuses one that another schema of the database has too. The pool stays the caller's, to use and to close.
+// Open returns an account. It refuses one that another schema of the database has too. If the tables need an upgrade, and a backup or
+// another long transaction keeps it waiting for 10 s, the error names that process. The pool stays the caller's, to use and to close.
 func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address ledger.Key) (*Account, error) {
 	const (
 		// The lock is for replicas that start together.
@@ -66,7 +74,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 			WHERE proname = 'quillway_version' AND nspname = ANY (current_schemas(false)))`
 	)
 	chainID := c.Genesis().ChainID()
-	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}, skips: map[string]string{}}
+	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}, failedAt: map[string]time.Time{}}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limit := time.AfterFunc(transactionTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -75,10 +83,10 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 		_, err := tx.Exec(ctx, lock)
 		var found, isUpToDate bool
 		if err == nil {
-			err = statement{sql: find, into: []any{&found}}.run(ctx, tx.Conn())
+			err = statement{sql: find, into: []any{&found}}.run(ctx, tx.Conn(), a.warn)
 		}
 		if err == nil && found {
-			err = statement{sql: "SELECT quillway_version() >= $1", args: []any{schemaVersion}, into: []any{&isUpToDate}}.run(ctx, tx.Conn())
+			err = statement{sql: "SELECT quillway_version() >= $1", args: []any{schemaVersion}, into: []any{&isUpToDate}}.run(ctx, tx.Conn(), a.warn)
 		}
 		if err == nil && !isUpToDate {
 			limit.Stop() // an upgrade takes as long as the tables need
@@ -88,7 +96,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 		if err != nil {
 			return err
 		}
-		return statement{sql: "SELECT quillway_open_account($1, $2, $3)", args: []any{a.key, schemaVersion, c.Genesis().Opening.Dev != nil}}.run(ctx, tx.Conn())
+		return statement{sql: "SELECT quillway_open_account($1, $2, $3)", args: []any{a.key, schemaVersion, c.Genesis().Opening.Dev != nil}}.run(ctx, tx.Conn(), a.warn)
 	})
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
@@ -99,6 +107,19 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 func (a *Account) report(err error) {
 	if a.OnError != nil {
 		a.OnError(err)
+	}
+}
+
+// warn passes on few of the server's warnings, since some come with every write.
+func (a *Account) warn(message string) {
+	a.mu.Lock()
+	isDue := a.OnError != nil && time.Since(a.warnedAt) > time.Minute
+	if isDue {
+		a.warnedAt = time.Now()
+	}
+	a.mu.Unlock()
+	if isDue {
+		a.report(fmt.Errorf("the database warned: %s", message))
 	}
 }
 

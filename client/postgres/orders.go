@@ -8,16 +8,25 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
-const maxRefBytes = 256
+const (
+	maxRefBytes     = 256
+	placeAgainAfter = 5 * time.Second
+)
+
+// mayBeOneOrders has the codes of bad data, a broken constraint, a limit on size, a statement's time limit, and a trigger's error.
+var mayBeOneOrders = regexp.MustCompile(`^(22|23|54|57014|P0)`)
 
 // An Order is a payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones.
 type Order struct {
@@ -102,6 +111,8 @@ type waiter struct {
 	number uint64 // orders are placed, and so paid, as they were given
 	result chan Result
 	placed bool // it has been seen in the database; only watch uses it
+	// refusedAt is when the database last refused this order alone, as a constraint or trigger of the service's may.
+	refusedAt time.Time
 }
 
 func (a *Account) enter(waiters []*waiter) (leave func()) {
@@ -156,20 +167,40 @@ func (a *Account) watch() {
 	}
 }
 
+// place halves a batch that the database refuses, if it takes an empty one. An order that is at fault is left for later.
+func (a *Account) place(ctx context.Context, waiters []*waiter) error {
+	refs, receivers, memos, amounts, evenIfFrozen := [][]byte{}, [][]byte{}, [][]byte{}, []uint64{}, []bool{}
+	for _, w := range waiters {
+		refs, receivers, amounts, memos = append(refs, []byte(w.Ref)), append(receivers, w.To[:]), append(amounts, w.Amount), append(memos, w.Memo)
+		evenIfFrozen = append(evenIfFrozen, w.EvenIfFrozen)
+	}
+	err := a.exec(ctx, "SELECT quillway_place($1, $2, $3, $4, $5, $6)", refs, receivers, amounts, memos, evenIfFrozen)
+	failure, isRefusal := errors.AsType[*pgconn.PgError](err)
+	if !isRefusal || !mayBeOneOrders.MatchString(failure.Code) || len(waiters) == 0 || a.place(ctx, nil) != nil {
+		return err
+	}
+	if len(waiters) == 1 {
+		waiters[0].refusedAt = time.Now()
+		a.report(fmt.Errorf("the order %q could not be placed, and will be tried again: %w", waiters[0].Ref, err))
+		return nil
+	}
+	if err := a.place(ctx, waiters[:len(waiters)/2]); err != nil {
+		return err
+	}
+	return a.place(ctx, waiters[len(waiters)/2:])
+}
+
 // serve places the orders that need it, and answers those that are decided.
 func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
-	var all, refs []string
-	var receivers, memos [][]byte
-	var amounts []uint64
-	var evenIfFrozen []bool
+	var all []string
+	var unplaced []*waiter
 	for _, w := range waiters {
-		if all = append(all, w.Ref); !w.placed {
-			refs, receivers, amounts, memos = append(refs, w.Ref), append(receivers, w.To[:]), append(amounts, w.Amount), append(memos, w.Memo)
-			evenIfFrozen = append(evenIfFrozen, w.EvenIfFrozen)
+		if all = append(all, w.Ref); !w.placed && time.Since(w.refusedAt) > placeAgainAfter {
+			unplaced = append(unplaced, w)
 		}
 	}
-	if refs != nil {
-		if err := a.exec(ctx, "SELECT quillway_place($1, $2, $3, $4, $5, $6)", asBytes(refs), receivers, amounts, memos, evenIfFrozen); err != nil {
+	if unplaced != nil {
+		if err := a.place(ctx, unplaced); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,7 @@ var (
 	errStalled     = errors.New("no order has been decided for 30 s")
 	errOtherWallet = errors.New("the wallet is of another account")
 	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
+	stopEveryOrder = append([]error{client.ErrBlocked, client.ErrUnknownAccount, client.ErrForeignStore}, needAPerson...)
 	refusals       = []error{
 		client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrReceiverFrozen,
 		client.ErrNotAllowed, client.ErrRefReused, client.ErrInvalidPayment,
@@ -35,6 +36,9 @@ var (
 
 // Pay pays the account's orders, whichever replica placed them. Run it in every replica that has the key. One pays at a time,
 // and if that one dies or freezes, another takes over within 4 s. It calls newWallet each time that it takes over.
+//
+// If the wallet's signer fails with client.ErrNotAllowed, the order is rejected. After any other failure it stays pending, and is
+// tried again while later orders go on.
 //
 // It returns when the context ends, or when a person must act: on a *client.StoreBehindError, ledger.ErrConflict or
 // ledger.ErrUnknownRules, or if a restore has taken this release's tables away.
@@ -45,8 +49,7 @@ func (a *Account) Pay(ctx context.Context, newWallet func(client.Store) *client.
 			s.onSaved, p.wallet = p.window.noteSaved, newWallet(s)
 			return p.run()
 		})
-		_, isBehind := errors.AsType[*client.StoreBehindError](err)
-		if ctx.Err() != nil || isBehind || isAny(err, needAPerson) {
+		if ctx.Err() != nil || isBehind(err) || isAny(err, needAPerson) {
 			return cmp.Or(ctx.Err(), err)
 		}
 		a.report(err)
@@ -58,7 +61,9 @@ func isAny(err error, kinds []error) bool {
 	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }
 
-// A payer is one term of Pay. Whatever goes wrong ends the term, and the next starts afresh from the database.
+func isBehind(err error) bool { return errors.As(err, new(*client.StoreBehindError)) }
+
+// A payer is one term of Pay. Whatever goes wrong for all orders ends the term, and the next starts afresh from the database.
 type payer struct {
 	*store
 	wallet *client.Wallet
@@ -66,6 +71,7 @@ type payer struct {
 	paying sync.WaitGroup
 	open   atomic.Int64 // orders that it has read, and not decided
 	moved  atomic.Bool  // some have been decided since endIfStalled last looked
+	aside  asideOrders
 }
 
 func (p *payer) run() error {
@@ -74,6 +80,7 @@ func (p *payer) run() error {
 	}
 	defer p.paying.Wait()
 	p.paying.Go(p.endIfStalled)
+	p.paying.Go(p.retrySetAside)
 	var last placedOrder
 	for more, rereadAt := true, time.Now(); more || sleep(p.ctx, pollEvery); {
 		if p.open.Load() == 0 && time.Since(rereadAt) > rereadEvery {
@@ -85,7 +92,8 @@ func (p *payer) run() error {
 			payments, last = append(payments, o.payment()), o
 		})
 		if err == nil && payments != nil {
-			err = p.start(payments)
+			p.open.Add(int64(len(payments)))
+			err = p.start(p.withoutFailed(payments))
 		}
 		if more = err == nil && len(payments) == maxBatch; err != nil {
 			p.end(err)
@@ -100,6 +108,8 @@ func (p *payer) endIfStalled() {
 			movedAt = time.Now()
 		} else if time.Since(movedAt) > stallAfter {
 			p.end(errStalled)
+		} else if count, err := p.aside.failures(); err != nil && count == p.open.Load() && time.Since(movedAt) > handOverAfter {
+			p.end(err)
 		}
 	}
 }
@@ -107,7 +117,6 @@ func (p *payer) endIfStalled() {
 // start returns once the wallet has been given all the payments: at once those that an earlier term has signed, and the rest
 // as the window admits them.
 func (p *payer) start(payments []client.Payment) error {
-	p.open.Add(int64(len(payments)))
 	signed, fresh, forget, err := p.remember(payments)
 	if err != nil {
 		return err
@@ -128,7 +137,7 @@ func (p *payer) start(payments []client.Payment) error {
 	return nil
 }
 
-// pay halves a batch that the wallet refuses, until it has found the orders that are at fault.
+// pay halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault.
 func (p *payer) pay(payments []client.Payment) {
 	outcomes, err := p.wallet.SendAll(p.ctx, payments, client.Options{})
 	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
@@ -137,7 +146,9 @@ func (p *payer) pay(payments []client.Payment) {
 		}
 	}
 	switch isRefused := isAny(err, refusals); {
-	case isRefused && len(payments) > 1:
+	case !isRefused && err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
+		p.end(err)
+	case err != nil && len(payments) > 1:
 		var halves sync.WaitGroup
 		halves.Go(func() { p.pay(payments[:len(payments)/2]) })
 		p.pay(payments[len(payments)/2:])
@@ -145,7 +156,7 @@ func (p *payer) pay(payments []client.Payment) {
 	case isRefused:
 		p.decide(payments, []client.Outcome{{Status: client.Rejected, Reason: err.Error()}})
 	case err != nil:
-		p.end(err)
+		p.setAside(payments[0], err)
 	default:
 		p.decide(payments, outcomes)
 	}
@@ -176,6 +187,7 @@ func (p *payer) decide(payments []client.Payment, outcomes []client.Outcome) {
 			undecided = fmt.Errorf("the order %q is still pending: %s", refs[i], o.Reason)
 		}
 	}
+	p.forgetFailures(refs)
 	const sql = "SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)"
 	if p.write(0, 1, sql, asBytes(refs), statuses, asBytes(reasons), ids, heights) == nil && undecided != nil {
 		p.end(cmp.Or(p.wallet.CheckStore(p.ctx), undecided))

@@ -1,4 +1,4 @@
--- What the replicas of a service share. The Go package and the TypeScript package both run this file, after upgrade.sql.
+-- What the replicas of a service share. The Go package and the TypeScript package both run this file, after upgrade.sql and receive.sql.
 --
 -- Any replica places orders. One at a time holds the account's lease, and pays them with an ordinary wallet. Every write of
 -- that replica names its term, so none can be committed once another has the lease. But for a cursor's, each lock lasts for
@@ -7,6 +7,8 @@
 -- Two statements of one replica may reach different servers, through a pooler, a failover or a restore. So each statement
 -- checks what it relies on. It names its account by key, which is the chain's id and then the address, since a restore can give
 -- an account's id to another. Refs, names and reasons are UTF-8 in bytea, which no encoding of a database or connection alters.
+--
+-- No function takes or returns a table's row type. It would keep `pg_restore --clean` of an older dump from dropping that table.
 
 CREATE TABLE IF NOT EXISTS quillway_accounts (
   id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
@@ -55,25 +57,15 @@ CREATE TABLE IF NOT EXISTS quillway_transfers (
 );
 CREATE INDEX IF NOT EXISTS quillway_transfers_account_alias_idx ON quillway_transfers (account, alias) WHERE alias IS NOT NULL;
 
--- Every payment to the account before a cursor has been credited. The balances and nonces are null where they are not known.
-CREATE TABLE IF NOT EXISTS quillway_cursors (
-  account integer,
-  name bytea,
-  height bigint NOT NULL DEFAULT 0,
-  index bigint NOT NULL DEFAULT 0,
-  balance bigint,
-  nonce bigint,
-  gap_height bigint,
-  gap_balance bigint,
-  gap_nonce bigint,
-  not_before timestamptz, -- if its first deposit is older, that may have been credited or skipped under a cursor that is lost
-  skips numrange[] NOT NULL DEFAULT '{}', -- the places that it has been moved over with no credit
-  origin text NOT NULL DEFAULT '', -- from quillway_trust_cursor
-  PRIMARY KEY (account, name)
-);
+-- A row of quillway_orders.
+DO $$ BEGIN
+  CREATE TYPE quillway_order_row AS (account integer, ref bytea, position bigint, receiver bytea, amount bigint, memo bytea, status text,
+    reason bytea, transfer_id text, height bigint, even_if_frozen boolean, alias bytea, origin text);
+EXCEPTION WHEN duplicate_object THEN
+END $$;
 
 -- Has this transaction survive a crash or a failover, whatever the server's default is. A warning is the only sign of a cancelled
--- wait for the standby, so both packages take one for a failure.
+-- wait for the standby, so both packages take that one for a failure.
 CREATE OR REPLACE FUNCTION quillway_durable() RETURNS void LANGUAGE sql AS $$
   SELECT set_config('client_min_messages', 'warning', true);
   SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'
@@ -90,15 +82,23 @@ BEGIN
   RETURN (SELECT id FROM quillway_accounts WHERE chain = substr(the_key, 1, 32) AND address = substr(the_key, 33));
 END $$;
 
--- Changes when the orders are moved to another table or cluster, and in its last part when a standby is promoted.
-CREATE OR REPLACE FUNCTION quillway_origin(with_timeline boolean) RETURNS text LANGUAGE sql AS $$
-  SELECT format('%s/%s/%s', system_identifier, 'quillway_orders'::regclass::oid,
-    CASE WHEN with_timeline THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END) FROM pg_control_system()
-$$;
+-- Changes when the orders are moved to another table, database or cluster, and when a standby is promoted. Some hosted servers do not
+-- show their log. There every start of a server counts. The database comes last, since earlier releases' stamps end before it.
+CREATE OR REPLACE FUNCTION quillway_origin() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  server text;
+BEGIN
+  BEGIN
+    server := format('%s/%s/%s', (pg_control_system()).system_identifier, 'quillway_orders'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8));
+  EXCEPTION WHEN feature_not_supported OR object_not_in_prerequisite_state OR insufficient_privilege OR undefined_function OR internal_error THEN
+    server := format('%s/%s', extract(epoch FROM pg_postmaster_start_time()), 'quillway_orders'::regclass::oid);
+  END;
+  RETURN format('%s/%s/', server, (SELECT oid FROM pg_database WHERE datname = current_database()));
+END $$;
 
 -- Names this transaction and this server. Any promotion counts, since a restore to a point in time looks like one that lost nothing.
 CREATE OR REPLACE FUNCTION quillway_stamp() RETURNS text LANGUAGE sql AS $$
-  SELECT format('%s@%s', txid_current() % 4294967296, quillway_origin(true))
+  SELECT format('%s@%s', txid_current() % 4294967296, quillway_origin())
 $$;
 
 -- Says whether a row is where it was written. A copy, however it was loaded, has another xmin than the transaction that it names.
@@ -107,7 +107,7 @@ CREATE OR REPLACE FUNCTION quillway_is_original(its_xmin xid, stamp text, the_or
 $$;
 
 -- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
-CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o quillway_orders, the_origin text DEFAULT quillway_origin(true)) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o record, the_origin text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF o.status <> 'pending' THEN
     RETURN false;
@@ -164,8 +164,8 @@ BEGIN
 END $$;
 
 -- The refs that a reconcile has named, or that were paid through the store itself. It leaves out those that wallets make for their own use.
-CREATE OR REPLACE FUNCTION quillway_unordered(the_account integer) RETURNS SETOF quillway_transfers LANGUAGE sql STABLE AS $$
-  SELECT * FROM quillway_transfers AS t WHERE account = the_account AND encode(ref, 'escape') !~ '^instead of [0-9a-f]{64}$'
+CREATE OR REPLACE FUNCTION quillway_unordered(the_account integer) RETURNS TABLE (account integer, ref bytea, alias bytea, transfer bytea) LANGUAGE sql STABLE AS $$
+  SELECT account, ref, alias, transfer FROM quillway_transfers AS t WHERE account = the_account AND encode(ref, 'escape') !~ '^instead of [0-9a-f]{64}$'
     AND NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND ref = t.ref)
 $$;
 
@@ -194,7 +194,7 @@ CREATE OR REPLACE FUNCTION quillway_carry_over(the_key bytea, earlier_chain text
 DECLARE
   the_account integer := quillway_add_account(the_key);
   earlier integer := quillway_account(decode(earlier_chain, 'hex') || substr(the_key, 33));
-  the_origin text := quillway_origin(true);
+  the_origin text := quillway_origin();
   again text := format('SELECT quillway_carry_over(decode(%L, ''hex''), %L, lacks_nothing => %%s, all_is_credited => %%s)', encode(the_key, 'hex'), earlier_chain);
   doubtful bytea;
   last_paid bytea;
@@ -224,10 +224,11 @@ BEGIN
     RAISE 'the order "%" is pending, and may have been paid after a backup was made; in quillway_orders, set the status of each such order of the account % to confirmed or rejected, or delete it if it was never decided',
       encode(doubtful, 'escape'), earlier;
   END IF;
-  SELECT string_agg(format('"%s" at height %s, index %s, with the balance %s', encode(name, 'escape'), height, index, coalesce(balance::text, 'unknown')), ', and ')
+  SELECT string_agg(format('"%s" at height %s, index %s, with the balance %s and %s deposits in set_aside', encode(name, 'escape'), height, index,
+      coalesce(balance::text, 'unknown'), (SELECT count(*) FROM jsonb_each(set_aside))), ', and ')
     INTO cursors FROM quillway_cursors WHERE account = earlier;
   IF all_is_credited IS NOT TRUE AND cursors IS NOT NULL THEN
-    RAISE 'crediting on the earlier network stopped for %. Any later deposit is in this network''s opening balance, and no replica will credit it. Compare the balances, and credit those by hand. Then run %',
+    RAISE 'crediting on the earlier network stopped for %. Any later deposit is in this network''s opening balance, and no replica will credit it. Compare the balances, and credit by hand those that its plan does not skip. Then run %',
       cursors, format(again, lacks_nothing::text, 'true');
   END IF;
   INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
@@ -260,12 +261,12 @@ BEGIN
 END $$;
 
 -- Gives a row if the lease was free. One that ends too far ahead was given before the clock went back. Terms keep any claim safe.
-CREATE OR REPLACE FUNCTION quillway_claim_lease(the_key bytea, the_term text) RETURNS SETOF quillway_accounts LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION quillway_claim_lease(the_key bytea, the_term text) RETURNS TABLE (saved bigint, decided bigint, checkpoint bigint) LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_need_account(the_key);
 BEGIN
-  RETURN QUERY UPDATE quillway_accounts SET term = the_term, leased_until = clock_timestamp() + interval '3 s'
-    WHERE id = the_account AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING *;
+  RETURN QUERY UPDATE quillway_accounts AS a SET term = the_term, leased_until = clock_timestamp() + interval '3 s'
+    WHERE id = the_account AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING a.saved, a.decided, a.checkpoint;
 END $$;
 
 -- Gives the account. It fails if the term is over, or if this server lacks something that the term has written.
@@ -302,7 +303,7 @@ $$;
 -- The loops, the limits and the settings below keep the planner to one probe of an index for each ref. A new table's statistics
 -- would have it read the whole table, for a minute in which that may grow by 300,000 rows.
 
-CREATE OR REPLACE FUNCTION quillway_order(the_account integer, the_ref bytea) RETURNS SETOF quillway_orders LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION quillway_order(the_account integer, the_ref bytea) RETURNS SETOF quillway_order_row LANGUAGE sql STABLE AS $$
   SELECT * FROM quillway_orders WHERE account = the_account AND ref = the_ref
   UNION ALL SELECT * FROM quillway_orders WHERE account = the_account AND alias = the_ref LIMIT 1
 $$;
@@ -346,7 +347,7 @@ CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers
   RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_need_account(the_key);
-  the_origin text := quillway_origin(true);
+  the_origin text := quillway_origin();
   lasting text := quillway_stamp();
   again bytea;
 BEGIN
@@ -375,12 +376,12 @@ BEGIN
 END $$;
 
 -- A rejection is given only once the standby has it, or a failover would open the order again. An order in doubt has the position 0.
-CREATE OR REPLACE FUNCTION quillway_find_orders(the_key bytea, refs bytea[]) RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+CREATE OR REPLACE FUNCTION quillway_find_orders(the_key bytea, refs bytea[]) RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
-  the_origin text := quillway_origin(true);
+  the_origin text := quillway_origin();
   found_as record;
-  placed quillway_orders;
+  placed quillway_order_row;
   any_rejected boolean := false;
 BEGIN
   FOR found_as IN SELECT wanted, o FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) AS o LOOP
@@ -415,10 +416,10 @@ END $$;
 
 -- Gives the orders after the last that the term has read. It fails if that one is lost, since new orders may then come before it.
 CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
-  RETURNS SETOF quillway_orders LANGUAGE plpgsql SET enable_seqscan = off AS $$
+  RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
-  the_origin text := quillway_origin(true);
+  the_origin text := quillway_origin();
 BEGIN
   IF after > 0 AND NOT EXISTS (SELECT FROM quillway_order(the_account, after_ref) WHERE position = after) THEN
     RAISE 'the database has lost orders that this replica had read';
@@ -432,7 +433,7 @@ END $$;
 
 -- The orders that a lost transfer may have paid. Signed ones count too, since a restored payer may have signed them a second time.
 CREATE OR REPLACE FUNCTION quillway_unsigned(the_key bytea, the_term text, was_saved bigint, was_decided bigint)
-  RETURNS SETOF quillway_orders LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+  RETURNS SETOF quillway_order_row LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
 BEGIN
@@ -443,7 +444,7 @@ END $$;
 CREATE OR REPLACE FUNCTION quillway_awaits_opener(the_key bytea, the_ref bytea) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
-  the_origin text := quillway_origin(true);
+  the_origin text := quillway_origin();
   small quillway_orders;
 BEGIN
   SELECT * INTO small FROM quillway_order(the_account, the_ref);
@@ -452,111 +453,9 @@ BEGIN
       AND NOT quillway_is_in_doubt(o, the_origin));
 END $$;
 
--- Notes that a cursor lacks no Skip. That holds until its row is copied or changed by hand, or a standby is promoted that may lack
--- commits. A person runs it after that. It writes the row first to learn its xmin, which under a savepoint is not the transaction's id.
-CREATE OR REPLACE FUNCTION quillway_trust_cursor(the_account integer, the_name bytea) RETURNS void LANGUAGE sql AS $$
-  SELECT quillway_durable();
-  UPDATE quillway_cursors SET origin = '' WHERE account = the_account AND name = the_name;
-  UPDATE quillway_cursors SET origin = format('%s@%s', xmin, quillway_origin(current_setting('synchronous_standby_names') = ''))
-    WHERE account = the_account AND name = the_name
+-- It comes last, since the packages take it to mean that all the rest is there. A dump of version 1 replaces the tables, and not this.
+CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('quillway_orders') AND attname = 'ref' AND atttypid = 'text'::regtype) THEN 1 ELSE 5 END
 $$;
-SELECT quillway_trust_cursor(account, name) FROM quillway_cursors WHERE origin = 'upgraded';
-
--- Locks a cursor until the transaction ends, which the server sees to if its replica stalls for 5 s.
---
--- A missing cursor is either new or lost. It passes for new if the account's deposits began within the hour, unless the replica
--- has known it and cannot tell where it began, or the service's own tables are missing too.
-CREATE OR REPLACE FUNCTION quillway_lock_cursor(the_key bytea, the_name bytea, may_have_skipped boolean) RETURNS SETOF quillway_cursors LANGUAGE plpgsql AS $$
-DECLARE
-  the_account integer := quillway_need_account(the_key);
-BEGIN
-  PERFORM set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true);
-  INSERT INTO quillway_cursors (account, name, not_before)
-    SELECT the_account, the_name, CASE WHEN may_have_skipped THEN 'infinity'
-      WHEN EXISTS (SELECT FROM pg_tables WHERE schemaname !~ '^(pg_|information_schema$)' AND tablename !~ '^quillway_') THEN now() - interval '1 hour'
-      ELSE now() END
-    WHERE NOT EXISTS (SELECT FROM quillway_cursors WHERE account = the_account AND name = the_name) ON CONFLICT (account, name) DO NOTHING;
-  IF FOUND THEN
-    PERFORM quillway_trust_cursor(the_account, the_name);
-  END IF;
-  RETURN QUERY SELECT * FROM quillway_cursors WHERE account = the_account AND name = the_name FOR UPDATE;
-END $$;
-
--- A cursor's place as one number. A deposit's place is that of the cursor just after it.
-CREATE OR REPLACE FUNCTION quillway_place_of(height bigint, index bigint) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT height * 1e19 + index';
-
--- The chain does not show a skip, so replicas remember a cursor's. This puts back any that a restore has lost, and gives them all.
--- The cursor is then no longer trusted, since the restore may have lost others.
-CREATE OR REPLACE FUNCTION quillway_share_skips(the_key bytea, the_name bytea, remembered text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-  the_account integer := quillway_account(the_key);
-  seen numrange[] := nullif(remembered, '');
-  kept numrange[] := (SELECT skips FROM quillway_cursors WHERE account = the_account AND name = the_name);
-BEGIN
-  IF NOT kept @> seen THEN
-    PERFORM quillway_durable();
-    UPDATE quillway_cursors SET skips = skips || ARRAY(SELECT unnest(seen) EXCEPT SELECT unnest(skips))
-      WHERE account = the_account AND name = the_name RETURNING skips INTO kept;
-  END IF;
-  RETURN coalesce(kept, '{}');
-END $$;
-
--- Fails if a cursor is before a place that it had reached. To go on would pass over the payments whose credits were lost.
--- It also fails if the cursor may have come from a backup, since nothing shows whether a Skip came after that.
-CREATE OR REPLACE FUNCTION quillway_check_cursor(the_key bytea, the_name bytea, the_height bigint, the_index bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  the_account integer := quillway_account(the_key);
-  kept record;
-BEGIN
-  SELECT height, index, quillway_is_original(xmin, origin, quillway_origin(true)) AS is_trusted INTO kept
-    FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) >= (the_height, the_index);
-  IF NOT FOUND THEN
-    RAISE 'the cursor has gone back, as after a restore from a backup; receive again to credit what was lost';
-  ELSIF kept.is_trusted IS NOT TRUE THEN
-    RAISE 'this cursor was restored, moved or changed by hand, so it may lack a Skip. It is at height %, index %. If you have ever skipped to a later place, credit by hand the deposits up to there that were not skipped, and repeat that Skip. In any case, then run %',
-      kept.height, kept.index, format('SELECT quillway_trust_cursor(%s, decode(%L, ''hex''))', the_account, encode(the_name, 'hex'));
-  END IF;
-END $$;
-
--- Says how many of the next deposits a cursor that has reached a place may credit, and fails if it may not credit the first.
--- It takes their places, and the date of the first in Unix milliseconds.
-CREATE OR REPLACE FUNCTION quillway_check_credit(the_key bytea, the_name bytea, the_height bigint, the_index bigint, dated bigint, heights bigint[], indexes bigint[])
-  RETURNS integer LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  the_account integer := quillway_account(the_key);
-  the_row text := format('account = %s AND name = decode(%L, ''hex'')', the_account, encode(the_name, 'hex'));
-  skipped record;
-BEGIN
-  PERFORM quillway_check_whole(), quillway_check_cursor(the_key, the_name, the_height, the_index);
-  PERFORM FROM quillway_cursors WHERE account = the_account AND name = the_name AND (height, index) = (0, 0) AND to_timestamp(dated / 1000.0) < not_before;
-  IF FOUND THEN
-    RAISE 'this cursor is new, and the account has older deposits, which may have been credited before. If a dump is yet to be loaded, stop all replicas and load it into an empty database. Otherwise skip to where crediting should begin, or to credit them all run: %',
-      'UPDATE quillway_cursors SET not_before = NULL, origin = quillway_stamp() WHERE ' || the_row;
-  END IF;
-  SELECT number, upper(skip) AS until INTO skipped
-    FROM quillway_cursors, unnest(skips) AS skip, unnest(heights, indexes) WITH ORDINALITY AS deposit (height, index, number)
-    WHERE account = the_account AND name = the_name AND upper(skip) > quillway_place_of(the_height, the_index)
-      AND skip @> quillway_place_of(deposit.height, deposit.index) ORDER BY number, until DESC LIMIT 1;
-  IF skipped.number = 1 THEN
-    RAISE 'the next deposit was skipped, and a restore has lost that. See that it has lost nothing which you credited by hand, and skip again to height %, index %. Or, to credit all that was skipped, stop all replicas and run: %',
-      div(skipped.until, 1e19), mod(skipped.until, 1e19), 'UPDATE quillway_cursors SET skips = DEFAULT, origin = quillway_stamp() WHERE ' || the_row;
-  END IF;
-  RETURN coalesce(skipped.number - 1, cardinality(heights));
-END $$;
-
--- Gives the cursor's skips. One that was not trusted stays so, since a person may have more Skips to repeat.
-CREATE OR REPLACE FUNCTION quillway_move_cursor(bytea, bytea, bigint, bigint, bigint, bigint, bigint, bigint, bigint, is_skip boolean) RETURNS text LANGUAGE sql AS $$
-  SELECT quillway_durable();
-  UPDATE quillway_cursors SET (height, index, balance, nonce, gap_height, gap_balance, gap_nonce) = ($3, $4, $5, $6, $7, $8, $9),
-    skips = skips || ARRAY(
-      SELECT numrange(quillway_place_of(height, index), quillway_place_of($3, $4), '(]') WHERE is_skip AND (height, index) < ($3, $4) EXCEPT SELECT unnest(skips)),
-    origin = CASE WHEN quillway_is_original(xmin, origin, quillway_origin(true)) THEN origin ELSE '' END
-    WHERE account = (SELECT quillway_account($1)) AND name = $2;
-  SELECT quillway_trust_cursor(account, name) FROM quillway_cursors WHERE account = (SELECT quillway_account($1)) AND name = $2 AND origin <> '';
-  SELECT skips::text FROM quillway_cursors WHERE account = (SELECT quillway_account($1)) AND name = $2
-$$;
-
--- It comes last, since the packages take it to mean that all the rest is there.
-CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql AS 'SELECT 4';
 
 SELECT set_config('search_path', path, true) FROM current_setting('quillway.search_path', true) AS path WHERE path <> '';

@@ -3,8 +3,10 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
@@ -20,7 +22,12 @@ const (
 	transactionTimeout = time.Minute
 	cancelTimeout      = time.Second
 	warningClass       = "01"
+	// standbyRoutine is the part of the server that warns of a cancelled wait for the standby. Its name is the same in every language.
+	standbyRoutine = "SyncRepWaitForLSN"
 )
+
+// keepAlive has the system end a connection within 10 s of its server's vanishing, even in a call that has no time limit.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
 
 // A statement scans each of its rows into some variables, and then calls each. The rows count only if it succeeds.
 type statement struct {
@@ -29,11 +36,11 @@ type statement struct {
 	each       func() error
 }
 
-// run takes a warning for a failure: if a commit's wait for the standby is cancelled, the server only warns. No later statement
+// run takes one warning for a failure: if a commit's wait for the standby is cancelled, the server only warns. No later statement
 // can make up for that, since it may reach another server. pgx gives warnings to the pool's owner alone, so run reads the reply itself.
 //
 // After a failure the rest of the reply is unread, and the connection must be closed.
-func (s statement) run(ctx context.Context, conn *pgx.Conn) error {
+func (s statement) run(ctx context.Context, conn *pgx.Conn, warn func(string)) error {
 	var params pgx.ExtendedQueryBuilder
 	if err := cmp.Or(ctx.Err(), params.Build(conn.TypeMap(), nil, s.args)); err != nil {
 		return err
@@ -50,7 +57,7 @@ func (s statement) run(ctx context.Context, conn *pgx.Conn) error {
 	wire.Frontend().SendSync(&pgproto3.Sync{})
 	err := wire.Frontend().Flush()
 	if err == nil {
-		err = s.readReply(conn)
+		err = s.readReply(conn, warn)
 	}
 	if !stop() {
 		return ctx.Err()
@@ -58,7 +65,7 @@ func (s statement) run(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-func (s statement) readReply(conn *pgx.Conn) (err error) {
+func (s statement) readReply(conn *pgx.Conn, warn func(string)) (err error) {
 	var fields []pgconn.FieldDescription
 	for err == nil {
 		var message pgproto3.BackendMessage
@@ -79,9 +86,13 @@ func (s statement) readReply(conn *pgx.Conn) (err error) {
 				return pgx.ErrTxCommitRollback
 			}
 		case *pgproto3.NoticeResponse:
-			if strings.HasPrefix(m.Code, warningClass) {
+			if !strings.HasPrefix(m.Code, warningClass) {
+				continue
+			}
+			if cmp.Or(m.Routine, standbyRoutine) == standbyRoutine { // one that names none may be that one
 				return fmt.Errorf("the database warned: %s", m.Message)
 			}
+			warn(m.Message)
 		case *pgproto3.ErrorResponse:
 			return pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.ReadyForQuery:
@@ -93,41 +104,80 @@ func (s statement) readReply(conn *pgx.Conn) (err error) {
 
 // borrow closes a connection on which anything has failed. That rolls back, and lets go of a server that is no longer the primary.
 func (a *Account) borrow(ctx context.Context, work func(*pgx.Conn) error) error {
-	return a.pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
-		err := work(pooled.Conn())
-		if err != nil {
-			closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
-			defer cancel()
-			if ctx.Err() != nil { // a server that waits for a lock or its standby does not notice a closed connection
-				_ = pooled.Conn().PgConn().CancelRequest(closing)
-			}
-			_ = pooled.Conn().Close(closing)
-		}
+	var pooled *pgxpool.Conn
+	err := a.briefly(ctx, func(ctx context.Context) (err error) {
+		pooled, err = a.pool.Acquire(ctx)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	defer pooled.Release()
+	watchPeer(pooled.Conn().PgConn().Conn())
+	if err = work(pooled.Conn()); err != nil {
+		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+		defer cancel()
+		if ctx.Err() != nil || errors.Is(err, errNoReply) { // a server that waits for a lock or its standby does not notice a closed connection
+			_ = pooled.Conn().PgConn().CancelRequest(closing)
+		}
+		_ = pooled.Conn().Close(closing)
+	}
+	return err
+}
+
+func watchPeer(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(keepAlive) // where the system lacks it, calls still have their time limits
+	}
+}
+
+var errNoReply = fmt.Errorf("a call to the database took too long: %w", context.DeadlineExceeded)
+
+// briefly gives a step callTimeout. If that runs out it closes the pool's connections, or each would take as long to show that its server is gone.
+func (a *Account) briefly(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errNoReply)
+	defer cancel()
+	err := step(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errNoReply) {
+		a.pool.Reset()
+		return errNoReply
+	}
+	return err
 }
 
 // transact names its level, since at a higher one it would not see what was committed while it waited for a lock.
 func (a *Account) transact(ctx context.Context, work func(pgx.Tx) error) error {
 	return a.borrow(ctx, func(conn *pgx.Conn) error {
-		tx, err := conn.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.ReadCommitted})
+		var tx pgx.Tx
+		err := a.briefly(ctx, func(ctx context.Context) (err error) {
+			tx, err = conn.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.ReadCommitted})
+			return err
+		})
+		if err == nil {
+			err = work(tx)
+		}
 		if err != nil {
 			return err
 		}
-		if err := work(tx); err != nil {
-			return err
-		}
-		return statement{sql: "COMMIT"}.run(ctx, conn)
+		return a.briefly(ctx, func(ctx context.Context) error { return statement{sql: "COMMIT"}.run(ctx, conn, a.warn) })
 	})
 }
 
 // query runs one statement, whose first parameter is the account.
 func (a *Account) query(ctx context.Context, sql string, args, into []any, each func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	return a.borrow(ctx, func(conn *pgx.Conn) error {
-		return statement{sql, append([]any{a.key}, args...), into, each}.run(ctx, conn)
+		return a.briefly(ctx, func(ctx context.Context) error {
+			return statement{sql, append([]any{a.key}, args...), into, each}.run(ctx, conn, a.warn)
+		})
 	})
+}
+
+// queryIn is query for a statement of a transaction, and its one row.
+func (a *Account) queryIn(ctx context.Context, tx pgx.Tx, sql string, args []any, into ...any) error {
+	return statement{sql: sql, args: append([]any{a.key}, args...), into: into}.run(ctx, tx.Conn(), a.warn)
 }
 
 func (a *Account) exec(ctx context.Context, sql string, args ...any) error {

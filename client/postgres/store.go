@@ -22,6 +22,14 @@ const (
 
 var errOtherSchema = errors.New("the database no longer has this release's tables, as after a restore from an older backup; open the account again")
 
+// unlessOtherSchema explains the failure of a statement whose function a restore has taken away.
+func unlessOtherSchema(err error) error {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFunction && !errors.As(err, new(*creditError)) {
+		return errOtherSchema
+	}
+	return err
+}
+
 // WithStore waits for the account's lease, and gives work the wallet's store. Pay does this itself; call it to cancel a
 // transfer or to reconcile, while no replica runs Pay. The context ends if the lease is lost, and the store then fails.
 func (a *Account) WithStore(ctx context.Context, work func(context.Context, client.Store) error) error {
@@ -84,10 +92,10 @@ func (s *store) claim() error {
 			s.checkpoint.Store(checkpoint)
 			return nil
 		})
-		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFunction || claimed && version < schemaVersion {
+		if claimed && version < schemaVersion {
 			return errOtherSchema
 		} else if err != nil || claimed {
-			return err
+			return unlessOtherSchema(err)
 		}
 		sleep(s.ctx, retryEvery)
 	}

@@ -751,6 +751,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
+- [Replicas assumed too much of their server](replicas-and-their-server.md)
+- [TypeScript's replicas paid an order to freeze](replicas-dropped-kind.md)
+- [One refused order or deposit held all others up](replicas-one-refusal.md)
+- [An upgrade of the tables waited for a backup, and stopped all replicas](replicas-upgrade-behind-a-backup.md)
 - [A row that said MXN was paid in dollars](unnamed-cells.md)
 
 <!-- end -->

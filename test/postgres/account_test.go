@@ -24,6 +24,7 @@ type paper struct {
 	*clienttest.Network
 	ctx    context.Context
 	client *client.Client
+	plan   string // the shop's, as its configuration has it
 }
 
 func onPaper(t *testing.T) *paper {
@@ -169,8 +170,8 @@ func TestARestoredDatabasePaysNothingUntilItIsReconciled(t *testing.T) {
 }
 
 func (p *paper) receive(credit func(context.Context, pgx.Tx, *client.Receipt) error) (ended <-chan error, stop func()) {
-	a := p.open(shop)
-	return p.background(func(ctx context.Context) error { return a.Receive(ctx, "shop", client.Confirmed, credit) })
+	a, plan := p.open(shop), p.shopsPlan()
+	return p.background(func(ctx context.Context) error { return a.Receive(ctx, plan, client.Confirmed, credit) })
 }
 
 // credited waits for the last of some memos, and then checks them all.
@@ -183,7 +184,7 @@ func (p *paper) credited(memos string) {
 func TestACreditAndItsCursorAreCommittedTogetherAndOnce(t *testing.T) {
 	p := onPaper(t)
 	p.Seal(p.sign(0, "z"))
-	require.NoError(t, p.open(shop).Skip(p.ctx, "shop", must(p.client.Account(p.ctx, dev(shop))).Next()))
+	p.plan = must(p.open(shop).AddCursor(p.ctx, "shop", p.present()))
 	p.Seal(p.sign(1, "a"), p.sign(2, "b"))
 	failure := errors.New("the ledger is closed")
 	ended, _ := p.receive(func(ctx context.Context, tx pgx.Tx, r *client.Receipt) error {
@@ -194,7 +195,6 @@ func TestACreditAndItsCursorAreCommittedTogetherAndOnce(t *testing.T) {
 		p.receive(creditMemo)
 	}
 	p.credited("ab")
-	require.NoError(t, p.open(shop).Skip(p.ctx, "shop", client.Cursor{}), "it never goes back")
 	for i, memo := range []string{"c", "d", "e"} {
 		p.Seal(p.sign(uint64(3+i), memo))
 		p.credited("abcde"[:3+i])
@@ -205,9 +205,10 @@ func TestACreditAndItsCursorAreCommittedTogetherAndOnce(t *testing.T) {
 func TestACursorThatHasGoneBackPassesOverNoDeposit(t *testing.T) {
 	p := onPaper(t)
 	ended, _ := p.receive(creditMemo)
+	restore := p.backUpCredits()
 	p.Seal(p.sign(0, "a"))
 	p.credited("a")
-	p.exec("TRUNCATE credits, quillway_cursors")
+	restore()
 	p.Seal(p.sign(1, "b"))
 	require.Eventually(t, func() bool { return len(ended) > 0 || must(p.text("SELECT count(*) FROM credits")) != "0" }, patience, 10*time.Millisecond)
 	p.receive(creditMemo)

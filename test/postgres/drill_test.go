@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/postgres"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 )
@@ -41,7 +42,7 @@ type service struct {
 	answers map[string]string
 }
 
-func newService(t testing.TB, options devnet.Options, receives string, languages ...string) *service {
+func newService(t testing.TB, options devnet.Options, receives bool, languages ...string) *service {
 	devnettest.Program(t)
 	s := &service{database: newDatabase(t), dueAt: map[string]time.Time{}, answers: map[string]string{}}
 	for _, language := range languages {
@@ -52,7 +53,11 @@ func newService(t testing.TB, options devnet.Options, receives string, languages
 	s.client = must(client.New(client.Config{Gateways: gateways, Genesis: s.network.Genesis}))
 	s.env = []string{
 		"DATABASE_URL=" + s.URL("postgres"), "GATEWAYS=" + strings.Join(gateways, ","), "GENESIS=" + filepath.Join(s.network.Dir, "genesis.json"),
-		fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop), "RECEIVES=" + receives,
+		fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop),
+	}
+	if receives {
+		account := must(postgres.Open(t.Context(), s.pool, s.client, dev(shop)))
+		s.env = append(s.env, "PLAN="+must(account.AddCursor(t.Context(), "deposits", client.Cursor{})))
 	}
 	s.logs = must(os.Create(filepath.Join(s.network.Dir, "replicas.log")))
 	t.Cleanup(func() { require.NoError(t, s.logs.Close()) })
@@ -156,7 +161,7 @@ func (s *service) leaseHolder() (i int) {
 func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *testing.T) {
 	for _, languages := range [][]string{{"Go"}, {"TypeScript"}, {"Go", "TypeScript"}} {
 		t.Run(strings.Join(languages, "+"), func(t *testing.T) {
-			s := newService(t, devnet.Options{}, "yes", languages...)
+			s := newService(t, devnet.Options{}, true, languages...)
 			var orders int
 			// flow gives each order to two replicas, until the database has confirmed some of the new ones.
 			flow := func() {
@@ -213,7 +218,7 @@ func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *te
 func BenchmarkOrders(b *testing.B) {
 	for _, language := range []string{"Go", "TypeScript"} {
 		b.Run(language, func(b *testing.B) {
-			s := newService(b, devnet.Options{BlockInterval: 2 * time.Second, BaseInterval: 20 * time.Second}, "", language)
+			s := newService(b, devnet.Options{BlockInterval: 2 * time.Second, BaseInterval: 20 * time.Second}, false, language)
 			const warming = 8
 			for n := range warming {
 				s.order(n, time.Now(), n)

@@ -72,7 +72,7 @@ func TestAnOrderIsPaidAndCreditedOnceWhicheverCommitAFailoverLoses(t *testing.T)
 			inBothLanguages(t, func(paper *paper, language string) {
 				p := newPair(paper)
 				awaitCaught, release := p.trap(change)
-				w := p.startTwin(language, "RECEIVES=shop")
+				w := p.startTwin(language, p.receiving())
 				w.orders <- "a 7\n"
 				awaitCaught()
 				p.cutStandbyOff()

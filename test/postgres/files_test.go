@@ -36,7 +36,7 @@ func (p *paper) backUpFilesAsTheGuideSays() (restore func()) {
 	restoreFiles := p.backUpFiles()
 	return func() {
 		restoreFiles()
-		for _, sql := range regexp.MustCompile(`(?m)^    UPDATE quillway_.*`).FindAll(must(os.ReadFile("../../docs/services.md")), -1) {
+		for _, sql := range regexp.MustCompile(`(?m)^ +UPDATE quillway_.*`).FindAll(must(os.ReadFile("../../docs/restore-postgresql.md")), -1) {
 			p.exec(durably + string(sql))
 		}
 	}
@@ -60,21 +60,6 @@ func TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore(t *testing
 		return
 	}
 	onPaper(t).paysNoRejectionThatIsLostBy((*paper).backUpFiles)
-}
-
-func TestRestoredFilesCreditNothingSkippedAfterTheGuidesSteps(t *testing.T) {
-	p := onPaper(t)
-	p.loseASkip(p.backUpFilesAsTheGuideSays)
-	require.ErrorContains(t, p.receiveNothing(p.open(shop)), "quillway_trust_cursor")
-}
-
-func TestRestoredFilesCreditNothingSkippedThoughNobodyTellsOfTheRestore(t *testing.T) {
-	if needsServer(t); knownbug.Expect(t, "a skipped deposit was credited") {
-		return
-	}
-	p := onPaper(t)
-	p.loseASkip(p.backUpFiles)
-	require.ErrorContains(t, p.receiveNothing(p.open(shop)), "quillway_trust_cursor")
 }
 
 func TestRestoredFilesAreNotCarriedOverUnasked(t *testing.T) {

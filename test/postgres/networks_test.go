@@ -105,17 +105,20 @@ func TestARefWithNoOrderStaysPaidOnANewNetwork(t *testing.T) {
 // A restore can take the account from under a replica that has opened it.
 func TestNoStatementOfARunningReplicaBeginsAfreshOnANewNetwork(t *testing.T) {
 	p := onPaper(t)
-	p.open(payer)
+	a := p.open(payer)
 	p.leave("wage", 5)
 	p.leaveNetwork("a")
 	chain, address := p.Genesis.ChainID(), dev(payer)
 	key := slices.Concat(chain[:], address[:])
-	statements := []string{"SELECT quillway_claim_lease($1, 'term')", "SELECT quillway_place($1, '{}', '{}', '{}', '{}', '{}')", "SELECT quillway_lock_cursor($1, 'shop', false)"}
+	statements := []string{"SELECT quillway_claim_lease($1, 'term')", "SELECT quillway_place($1, '{}', '{}', '{}', '{}', '{}')"}
 	for _, sql := range statements {
 		_, err := p.pool.Exec(p.ctx, sql, key)
 		require.ErrorContains(t, err, "has orders on another network", sql)
 	}
+	_, err := a.AddCursor(p.ctx, "deposits", client.Cursor{})
+	require.ErrorContains(t, err, "has orders on another network")
 	p.carryOverWhole(p.adviceOfOpen("quillway_carry_over"))
+	must(a.AddCursor(p.ctx, "deposits", client.Cursor{}))
 	for _, sql := range statements {
 		_, err := p.pool.Exec(p.ctx, sql, key)
 		require.NoError(t, err, sql)
@@ -241,7 +244,8 @@ func TestABackupFromBeforeTheFirstOpenIsNoticedOnANewNetwork(t *testing.T) {
 func TestAReceiverGoesOnOnANewNetworkOnlyOnceTheLastDepositsAreAccountedFor(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {
 		p.Seal()
-		at := p.skipAll()
+		at := p.present()
+		must(p.open(shop).AddCursor(p.ctx, "shop", at))
 		p.leaveNetwork("a")
 		p.exec(p.adviceOfOpen("quillway_add_account")) // the payer's, which a twin opens too
 		_, err := postgres.Open(p.ctx, p.pool, p.client, dev(shop))
@@ -249,16 +253,18 @@ func TestAReceiverGoesOnOnANewNetworkOnlyOnceTheLastDepositsAreAccountedFor(t *t
 		require.ErrorContains(p, err, "may lack refs")
 		_, err = p.pool.Exec(p.ctx, p.advice(err, "quillway_carry_over"))
 		require.ErrorContains(p, err, fmt.Sprintf(`"shop" at height %d, index 0, with the balance %d`, at.Height, at.Balance))
-		p.startTwin(language, "KEYLESS=1", "RECEIVES=shop").awaitLog("may have missed deposits")
+		p.startTwin(language, "KEYLESS=1", "PLAN=shop").awaitLog("may have missed deposits")
 		p.exec(p.advice(err, "quillway_carry_over"))
+		p.startTwin(language, "KEYLESS=1", p.receiving())
 		p.Seal(p.sign(0, "a"))
 		p.credited("a")
 	})
 }
 
-func TestNoCursorIsSkippedToAPlaceOnAnotherNetwork(t *testing.T) {
+func TestNoCursorStartsAtAPlaceOnAnotherNetwork(t *testing.T) {
 	p := onPaper(t)
-	require.ErrorIs(t, p.open(shop).Skip(p.ctx, "shop", client.Cursor{Height: 900, ChainID: ledger.Hash{1}}), client.ErrOtherChain)
+	_, err := p.open(shop).AddCursor(p.ctx, "shop", client.Cursor{Height: 900, ChainID: ledger.Hash{1}})
+	require.ErrorIs(t, err, client.ErrOtherChain)
 	p.receive(creditMemo)
 	p.Seal(p.sign(0, "a"))
 	p.credited("a")

@@ -2,8 +2,13 @@ package postgres_test
 
 import (
 	"context"
+	"crypto"
+	"errors"
 	"fmt"
+	"io"
 	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,6 +100,100 @@ func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
 		p.startTwin(language).sends("sound", 5, "confirmed")
 		p.await("SELECT count(*) = 2 FROM quillway_orders WHERE status = 'rejected'")
 	})
+}
+
+func TestOrdersThatTheSignerRefusesStopNoOthersAndArePaidOnceItRelents(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		var orders []postgres.Order
+		for i := range 30 {
+			orders = append(orders, postgres.Order{Ref: fmt.Sprint(i), To: dev(shop), Amount: 1, Memo: []byte([]string{"too large", "too large", "fine"}[i%3])})
+		}
+		p.place(orders)
+		w := p.startTwin(language, "REFUSES=too large")
+		p.await("SELECT count(*) = 10 FROM quillway_orders WHERE status = 'confirmed'")
+		w.sends("later", 100, "confirmed")
+		w.awaitLog(`the order "0" is set aside`)
+		require.Equal(p, "20", must(p.text("SELECT count(*) FROM quillway_orders WHERE status = 'pending'")))
+
+		p.Log("The payer hands over to a replica whose signer takes them.")
+		p.pay(p.open(payer))
+		p.await("SELECT every(status = 'confirmed') FROM quillway_orders")
+		require.EqualValues(p, 130, p.received())
+	})
+}
+
+// A flakyKey fails while it is down.
+type flakyKey struct {
+	crypto.Signer
+	isDown  *atomic.Bool
+	failure error
+}
+
+func (k flakyKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if k.isDown.Load() {
+		return nil, k.failure
+	}
+	return k.Signer.Sign(random, message, options)
+}
+
+// One at a time, they would take longer than the test's patience.
+func TestABacklogThatWasSetAsideIsPaidTogetherOnceTheSignerIsBack(t *testing.T) {
+	p := onPaper(t)
+	orders := make([]postgres.Order, 200)
+	for i := range orders {
+		orders[i] = order(fmt.Sprint(i), 1)
+	}
+	p.place(orders)
+	a, key := p.open(payer), flakyKey{ledger.DevKey(payer), new(atomic.Bool), errors.New("the key service is down")}
+	key.isDown.Store(true)
+	a.OnError = func(err error) {
+		if strings.Contains(err.Error(), `"199" is set aside`) {
+			key.isDown.Store(false)
+		}
+	}
+	p.background(func(ctx context.Context) error {
+		return a.Pay(ctx, func(s client.Store) *client.Wallet { return p.client.NewWallet(key, s) })
+	})
+	p.await("SELECT every(status = 'confirmed') FROM quillway_orders")
+	require.EqualValues(t, 200, p.received())
+}
+
+func TestASignerCanRejectAnOrder(t *testing.T) {
+	p := onPaper(t)
+	a, key := p.open(payer), flakyKey{ledger.DevKey(payer), new(atomic.Bool), fmt.Errorf("over the limit: %w", client.ErrNotAllowed)}
+	key.isDown.Store(true)
+	p.background(func(ctx context.Context) error {
+		return a.Pay(ctx, func(s client.Store) *client.Wallet { return p.client.NewWallet(key, s) })
+	})
+	result := must(a.Send(p.ctx, order("a", 1)))
+	require.Equal(t, client.Rejected, result.Status)
+	require.Contains(t, result.Reason, "over the limit")
+}
+
+func TestAnOrderThatTheDatabaseRefusesStopsNoOther(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.exec("ALTER TABLE quillway_orders ADD CONSTRAINT at_most CHECK (amount < 100)")
+		w := p.startTwin(language)
+		w.orders <- "large 100\n"
+		w.sends("small", 1, "confirmed")
+		w.awaitLog(`the order "large" could not be placed`)
+		p.exec("ALTER TABLE quillway_orders DROP CONSTRAINT at_most")
+		require.Equal(p, "large confirmed", w.answer())
+	})
+}
+
+func TestTypeScriptDropsNoFieldOfAnOrder(t *testing.T) {
+	p := onPaper(t)
+	w := p.startTwin("TypeScript")
+	for _, more := range []string{
+		`{"kind":"freeze"}`, `{"validUntil":9}`, `{"fee":1}`, `{"currency":"MXN"}`, `{"evenifFrozen":true}`, `{"evenIfFrozen":"true"}`,
+		`{"memo":77}`, `{"memo":[300]}`, `{} {"wait":"final"}`,
+	} {
+		w.orders <- "a 1 " + more + "\n"
+		require.Equal(t, "a error", w.answer(), more)
+	}
+	require.Equal(t, "0", must(p.text("SELECT count(*) FROM quillway_orders")))
+	w.sends("a", 1, "confirmed")
 }
 
 func TestNoStoreIsReconciledWhileAWaitingOrderMayBePaid(t *testing.T) {

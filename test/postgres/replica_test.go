@@ -38,19 +38,24 @@ func creditMemo(ctx context.Context, tx pgx.Tx, receipt *client.Receipt) error {
 	return err
 }
 
-type slowKey struct {
+type keyService struct {
 	crypto.Signer
-	delay time.Duration
+	delay   time.Duration
+	refuses string
 }
 
-func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+func (k keyService) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if k.refuses != "" && strings.Contains(string(message), k.refuses) {
+		return nil, errors.New("over the limit")
+	}
 	time.Sleep(k.delay)
 	return k.Signer.Sign(random, message, options)
 }
 
 // runGoReplica is one replica of a service. For each line "REF AMOUNT" it pays the shop, with the ref as the memo, and prints
-// "REF STATUS ID". It credits the shop's deposits under the name $RECEIVES, if there is one. With $KEYLESS it leaves paying to
-// others. Each signature takes $SIGN_MS. The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, for the ref $NAMES or none.
+// "REF STATUS ID". It credits the shop's deposits by the plan $PLAN, if there is one. With $KEYLESS it leaves paying to
+// others. Each signature takes $SIGN_MS, and fails if its message has the text $REFUSES.
+// The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, for the ref $NAMES or none.
 // sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
@@ -67,8 +72,8 @@ func runGoReplica() {
 		}
 	}
 	var key crypto.Signer = ledger.DevKey(payer)
-	if delay, err := time.ParseDuration(os.Getenv("SIGN_MS") + "ms"); err == nil {
-		key = slowKey{key, delay}
+	if delay, err := time.ParseDuration(os.Getenv("SIGN_MS") + "ms"); err == nil || os.Getenv("REFUSES") != "" {
+		key = keyService{key, delay, os.Getenv("REFUSES")}
 	}
 	paying, receiving, to := open(dev(payer)), open(dev(shop)), dev(shop)
 	if os.Getenv("RECONCILES") != "" {
@@ -87,8 +92,8 @@ func runGoReplica() {
 		}
 	}()
 	go func() {
-		for ; os.Getenv("RECEIVES") != ""; time.Sleep(100 * time.Millisecond) {
-			log.Print(receiving.Receive(ctx, os.Getenv("RECEIVES"), client.Confirmed, creditMemo))
+		for ; os.Getenv("PLAN") != ""; time.Sleep(100 * time.Millisecond) {
+			log.Print(receiving.Receive(ctx, os.Getenv("PLAN"), client.Confirmed, creditMemo))
 		}
 	}()
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

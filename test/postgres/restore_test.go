@@ -3,10 +3,8 @@ package postgres_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +14,6 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/postgres"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	labpostgres "github.com/tallyport/quillway/internal/lab/postgres"
 )
 
@@ -56,55 +53,8 @@ func TestADumpThatIsLoadedOverNewTablesIsNotCreditedAgain(t *testing.T) {
 		p.moveTo("UTF8")
 		p.open(shop)
 		p.load(dump)
-		p.startTwin(language, "KEYLESS=1", "RECEIVES=shop").refusesToCredit("load it again into an empty database", "1")
+		p.startTwin(language, "KEYLESS=1", p.receiving()).refusesToCredit("load it again into an empty database", "1")
 	})
-}
-
-func TestAReplicaThatStartsBeforeADumpIsLoadedCreditsNothingMeanwhile(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
-		p.Seal(p.sign(0, "a"))
-		p.exec("DROP TABLE credits")
-		w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
-		p.await("SELECT count(*) = 1 FROM quillway_cursors")
-		p.exec("CREATE TABLE credits (number serial, ref text)")
-		w.refusesToCredit("this cursor is new", "0")
-	})
-}
-
-func TestANewCursorCreditsOldDepositsOnlyWhenAPersonAllowsIt(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
-		p.Seal(p.sign(0, "a"))
-		p.exec(`CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.not_before := NEW.not_before + '2 hours'; RETURN NEW; END $$;
-			CREATE TRIGGER made_two_hours_later BEFORE INSERT ON quillway_cursors FOR EACH ROW EXECUTE FUNCTION later()`)
-		w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
-		w.refusesToCredit("'hex')", "0")
-		p.exec("SET LOCAL synchronous_commit = on; " + regexp.MustCompile(`UPDATE .*'hex'\)`).FindString(w.log()))
-		p.Seal(p.sign(1, "b"))
-		p.credited("ab")
-	})
-}
-
-func TestARestoreFromBeforeSkipCreditsNothingThatWasSkipped(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
-		p.Seal(p.sign(0, "z"))
-		start := must(p.client.Account(p.ctx, dev(shop))).Next()
-		require.NoError(p, p.open(shop).Skip(p.ctx, "shop", start))
-		w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
-		p.Seal(p.sign(1, "a"))
-		p.credited("a")
-		p.exec("TRUNCATE quillway_cursors, credits")
-		p.Seal(p.sign(2, "b"))
-		w.refusesToCredit("this cursor is new", "0")
-		require.NoError(p, p.open(shop).Skip(p.ctx, "shop", start))
-		p.credited("ab")
-	})
-}
-
-// skipAll moves the shop's cursor past every deposit so far.
-func (p *paper) skipAll() client.Cursor {
-	to := must(p.client.Account(p.ctx, dev(shop))).Next()
-	require.NoError(p, p.open(shop).Skip(p.ctx, "shop", to))
-	return to
 }
 
 // backUpCredits returns a function that puts the cursors and the credits back as they are now.
@@ -113,75 +63,6 @@ func (p *paper) backUpCredits() (restore func()) {
 	return func() {
 		p.exec(durably + "TRUNCATE quillway_cursors, credits; INSERT INTO quillway_cursors TABLE old_cursors; INSERT INTO credits TABLE old_credits")
 	}
-}
-
-func TestARestoredCursorCreditsUpToEachLostSkipAndNoFurther(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
-		p.Seal(p.sign(0, "a"))
-		_, stop := p.receive(creditMemo)
-		p.credited("a")
-		restore := p.backUpCredits()
-		p.Seal(p.sign(1, "b"))
-		p.credited("ab")
-		stop()
-		p.Seal(p.sign(2, "y"))
-		first := p.skipAll()
-		p.Seal(p.sign(3, "c"))
-		_, stop = p.receive(creditMemo)
-		p.credited("abc")
-		stop()
-		p.Seal(p.sign(4, "z"))
-		second := p.skipAll()
-		w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
-		p.Seal(p.sign(5, "d"))
-		p.credited("abcd")
-
-		restore()
-		p.Seal(p.sign(6, "e"))
-		w.trustCursor("1") // for a person who has forgotten the skips
-		stopsAt := func(skipped client.Cursor, memos string) {
-			p.credited(memos)
-			w.refusesToCredit(fmt.Sprintf("skip again to height %d, index %d", skipped.Height, skipped.Index), fmt.Sprint(len(memos)))
-		}
-		stopsAt(first, "ab")
-		w.kill()
-		w = p.startTwin(language, "KEYLESS=1", "RECEIVES=shop") // it knows only what the other has put back
-		require.NoError(p, p.open(shop).Skip(p.ctx, "shop", first))
-		stopsAt(second, "abc")
-		require.NoError(p, p.open(shop).Skip(p.ctx, "shop", second))
-		p.credited("abcde")
-	})
-}
-
-// loseASkip restores a backup from before a Skip, and returns the replica that made the Skip.
-func (p *paper) loseASkip(backUp func() (restore func())) *postgres.Account {
-	p.Seal(p.sign(0, "y"))
-	p.skipAll()
-	restore, skipper := backUp(), p.open(shop)
-	p.Seal(p.sign(1, "z"))
-	require.NoError(p, skipper.Skip(p.ctx, "shop", must(p.client.Account(p.ctx, dev(shop))).Next()))
-	restore()
-	return skipper
-}
-
-// receiveNothing runs Receive until it fails, or credits anything.
-func (p *paper) receiveNothing(a *postgres.Account) error {
-	return a.Receive(p.ctx, "shop", client.Confirmed, func(context.Context, pgx.Tx, *client.Receipt) error {
-		return errors.New("a skipped deposit was credited")
-	})
-}
-
-// trustCursor runs the statement that a twin's error gives.
-func (w *twin) trustCursor(credits string) {
-	w.refusesToCredit("'hex'))", credits)
-	w.paper.exec(w.paper.advice(errors.New(w.log()), "quillway_trust_cursor"))
-}
-
-func TestAReplicaRemembersItsOwnSkip(t *testing.T) {
-	p := onPaper(t)
-	skipper := p.loseASkip(p.backUpFiles)
-	p.exec(p.advice(p.receiveNothing(skipper), "quillway_trust_cursor"))
-	require.ErrorContains(t, p.receiveNothing(skipper), "skip again to height")
 }
 
 // backUpByDump returns a function that loads a dump of now into an empty database.
@@ -193,44 +74,11 @@ func (p *paper) backUpByDump() (restore func()) {
 	}
 }
 
-func TestASkipThatNobodyRemembersIsNotCredited(t *testing.T) {
-	t.Parallel()
-	for name, backUp := range map[string]func(*paper) func(){"dump": (*paper).backUpByDump, "rows": (*paper).backUpCredits} {
-		t.Run(name, func(t *testing.T) {
-			inBothLanguages(t, func(p *paper, language string) {
-				p.loseASkip(func() func() { return backUp(p) })
-				p.skipAll()
-				p.Seal(p.sign(2, "x")) // of a second Skip that is lost
-				w := p.startTwin(language, "KEYLESS=1", "RECEIVES=shop")
-				w.refusesToCredit("may lack a Skip", "0")
-				p.skipAll()
-				w.trustCursor("0")
-				p.Seal(p.sign(3, "a"))
-				p.credited("a")
-				p.Seal(p.sign(4, "b"))
-				p.credited("ab")
-			})
-		})
-	}
-}
-
-func TestACursorThatIsLostInItsFirstHourCreditsNothingThatWasSkipped(t *testing.T) {
-	if needsServer(t); knownbug.Expect(t, "a skipped deposit was credited") {
-		return
-	}
+func TestSavepointsUpkeepAndACrashStopNoReceiver(t *testing.T) {
+	const rewrite = "ALTER TABLE quillway_cursors SET UNLOGGED; ALTER TABLE quillway_cursors SET LOGGED"
 	p := onPaper(t)
-	restore := p.backUpByDump()
-	p.Seal(p.sign(0, "z"))
-	p.skipAll()
-	restore()
-	require.ErrorContains(t, p.receiveNothing(p.open(shop)), "this cursor is new")
-}
-
-// A row that is written under a savepoint has another xmin than its transaction's id.
-func TestSavepointsUpkeepAndACrashPutNoCursorInDoubt(t *testing.T) {
-	p := onPaper(t)
-	for i, upkeep := range []string{"VACUUM FREEZE quillway_cursors", "VACUUM FULL quillway_cursors", postgres.Schema, "SELECT"} {
-		p.Seal(p.sign(uint64(i), "abcd"[i:i+1]))
+	for i, upkeep := range []string{"VACUUM FREEZE quillway_cursors", "VACUUM FULL quillway_cursors", postgres.Schema, rewrite, "SELECT"} {
+		p.Seal(p.sign(uint64(i), "abcde"[i:i+1]))
 		ended, stop := p.receive(func(ctx context.Context, tx pgx.Tx, r *client.Receipt) error {
 			return creditMemo(ctx, must(tx.Begin(ctx)), r)
 		})
@@ -280,6 +128,25 @@ func TestAnOrderThatIsLoadedIntoItsOwnTableIsNotPaidByTheRestore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// backUpByTemplate returns a function that puts a copy of the database in its place.
+func (p *paper) backUpByTemplate() (restore func()) {
+	asAdministrator := func(statements ...string) {
+		p.connect(p.URL("template1"))
+		for _, sql := range statements {
+			p.exec(sql)
+		}
+		p.connect(p.url)
+	}
+	asAdministrator("CREATE DATABASE copy TEMPLATE postgres")
+	return func() {
+		asAdministrator("DROP DATABASE postgres WITH (FORCE)", "ALTER DATABASE copy RENAME TO postgres")
+	}
+}
+
+func TestACopyOfTheDatabasePaysNoRejectedOrder(t *testing.T) {
+	onPaper(t).paysNoRejectionThatIsLostBy((*paper).backUpByTemplate)
 }
 
 func TestUpkeepAndACrashPutNoOrderInDoubt(t *testing.T) {

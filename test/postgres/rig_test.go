@@ -21,6 +21,9 @@ import (
 // patience bounds every wait. Only a test that fails uses it up.
 const patience = 3 * time.Minute
 
+// tick is how often a wait looks.
+const tick = 10 * time.Millisecond
+
 func TestMain(m *testing.M) {
 	if os.Getenv(replicaVariable) != "" {
 		runGoReplica()

@@ -1,16 +1,23 @@
 package postgres_test
 
 import (
+	"bytes"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
+	"os/exec"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/client/postgres"
+	labpostgres "github.com/tallyport/quillway/internal/lab/postgres"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -23,6 +30,11 @@ var version1 string
 //
 //go:embed testdata/version2.sql
 var version2 string
+
+// version4 is the schema of the release 792f9efc, unchanged.
+//
+//go:embed testdata/version4.sql
+var version4 string
 
 // An elder fills the tables of version 1 through that version's own functions. The payer has the id 1, and the shop 2.
 type elder struct {
@@ -79,7 +91,7 @@ func (e *elder) creditAll(language, name string) {
 }
 
 const catalogue = `SELECT string_agg(line, E'\n' ORDER BY line) FROM (
-	SELECT concat_ws(' ', table_name, ordinal_position, column_name, data_type, is_nullable, is_identity, column_default)
+	SELECT concat_ws(' ', table_name, rank() OVER (PARTITION BY table_name ORDER BY ordinal_position), column_name, data_type, is_nullable, is_identity, column_default)
 		FROM information_schema.columns WHERE table_name ~ '^quillway'
 	UNION ALL SELECT indexdef FROM pg_indexes WHERE tablename ~ '^quillway'
 	UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname ~ '^quillway') AS lines (line)`
@@ -95,7 +107,7 @@ func TestTheTablesOfVersion1AreUpgradedWhole(t *testing.T) {
 		signed := e.order(language, "b", "signed")
 		e.order(language, "c", "placed")
 
-		w := p.startTwin(language, "RECEIVES=dépôts")
+		w := p.startTwin(language, "PLAN="+p.printedPlan(language, "dépôts"))
 		p.credited("ab") // "c" waits to be sent again, since these tables may be a dump's
 		for _, ref := range []string{`café\x41`, "a", "b", "c", "d"} {
 			w.sends(ref, 1, "confirmed")
@@ -135,7 +147,7 @@ func TestTheTablesOfVersion2AreUpgradedWhole(t *testing.T) {
 		p.exec(fmt.Sprintf(`SELECT quillway_lock_cursor('\x%x%x', 'shop', false);
 			SELECT quillway_move_cursor('\x%[1]x%x', 'shop', %d, %d, %d, %d, NULL, NULL, NULL)`, chain[:], to[:], at.Height, at.Index, at.Balance, at.Nonce))
 
-		w := p.startTwin(language, "RECEIVES=shop")
+		w := p.startTwin(language, "PLAN="+p.printedPlan(language, "shop"))
 		p.credited("a")
 		for _, ref := range []string{"paid", "a", "b", "c"} {
 			w.sends(ref, 1, "confirmed")
@@ -157,20 +169,6 @@ func TestAnOrderThatWasRejectedAfterABackupOfVersion1IsNotPaidByTheRestore(t *te
 		p.moveTo("LATIN1")
 		p.load(dump)
 		p.startTwin(language, "KEYLESS=1").paysOnlyWhatIsSentAgain()
-	})
-}
-
-func TestASkipAfterABackupOfVersion1IsNotCreditedByTheRestore(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
-		e := newElder(p, "UTF8")
-		e.order(language, "y", "confirmed")
-		e.creditAll(language, "shop")
-		dump := p.dump()
-		e.order(language, "z", "confirmed")
-		p.skipAll()
-		p.moveTo("LATIN1")
-		p.load(dump)
-		p.startTwin(language, "KEYLESS=1", "RECEIVES=shop").refusesToCredit("may lack a Skip", "0")
 	})
 }
 
@@ -214,7 +212,7 @@ func TestAnUpgradeKeepsARefPaidWhicheverLanguageSpeltIt(t *testing.T) {
 		e.order("TypeScript", "déjà", "sent")
 		e.creditAll("TypeScript", "dépôts")
 
-		w := p.startTwin(language, "RECEIVES=dépôts")
+		w := p.startTwin(language, "PLAN="+p.printedPlan(language, "dépôts"))
 		for _, ref := range []string{"thé", "crème", "Ã©", "café", "pâté", "déjà", "a"} {
 			w.sends(ref, 1, "confirmed")
 		}
@@ -257,26 +255,89 @@ func TestReplicasOfVersion1ChangeNothingAfterTheUpgrade(t *testing.T) {
 func TestAnUpgradeOutlastsADeadlockWithAReplicaOfVersion1(t *testing.T) {
 	p := onPaper(t)
 	newElder(p, "UTF8")
+	first := must(p.pool.Begin(p.ctx)) // the upgrade waits for this one, and then asks for its locks
+	defer func() { _ = first.Rollback(p.ctx) }()
+	must(first.Exec(p.ctx, "SELECT FROM quillway_cursors"))
+	opened, _ := p.background(func(ctx context.Context) error {
+		for {
+			if _, err := postgres.Open(ctx, p.pool, p.client, dev(payer)); !isLocked(err) {
+				return err
+			}
+		}
+	})
+	p.await("SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
 	old := must(p.pool.Begin(p.ctx))
 	defer func() { _ = old.Rollback(p.ctx) }() // it has been committed, unless the test fails
 	must(old.Exec(p.ctx, "SET LOCAL deadlock_timeout = '1h'; LOCK quillway_transfers IN ROW EXCLUSIVE MODE"))
-	reader := must(p.pool.Begin(p.ctx))
-	defer func() { _ = reader.Rollback(p.ctx) }()
-	must(reader.Exec(p.ctx, "SELECT FROM quillway_orders"))
-
-	opened, _ := p.background(func(ctx context.Context) error {
-		_, err := postgres.Open(ctx, p.pool, p.client, dev(payer))
-		return err
-	})
-	p.await("SELECT count(*) = 1 FROM pg_locks WHERE NOT granted")
-	saved, _ := p.background(func(ctx context.Context) error {
-		_, err := old.Exec(ctx, "LOCK quillway_accounts IN ROW EXCLUSIVE MODE; COMMIT")
-		return err
-	})
-	p.await("SELECT count(*) = 2 FROM pg_locks WHERE NOT granted")
-	require.NoError(t, reader.Commit(p.ctx))
-	require.NoError(t, <-saved)
+	require.NoError(t, first.Commit(p.ctx))
+	// It asks only briefly. On a busy machine the poll can miss that, and the replica then meets no deadlock.
+	p.await("SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted) OR now() > (SELECT min(xact_start) FROM pg_stat_activity) + interval '10 s'")
+	must(old.Exec(p.ctx, "LOCK quillway_accounts IN ROW EXCLUSIVE MODE; COMMIT"))
 	require.NoError(t, <-opened)
+}
+
+func isLocked(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == "55P03"
+}
+
+// holdAsABackup locks the tables as pg_dump does.
+func (p *paper) holdAsABackup() (end func()) {
+	backup := must(p.pool.Begin(p.ctx))
+	end = func() { _ = backup.Rollback(p.ctx) } // it may have ended
+	p.Cleanup(end)
+	must(backup.Exec(p.ctx, "SET LOCAL application_name = 'nightly'; LOCK quillway_accounts, quillway_orders, quillway_transfers, quillway_cursors IN ACCESS SHARE MODE"))
+	return end
+}
+
+func TestAnUpgradeThatWaitsForABackupHoldsNoReplicaUpAndNamesIt(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		newElder(p, "UTF8")
+		end := p.holdAsABackup()
+		w := p.startTwin(language)
+		var queued string
+		require.Eventually(p, func() bool {
+			queued = must(p.text("SELECT count(*) FROM pg_locks WHERE NOT granted"))
+			return queued != "0" || strings.Contains(w.log(), "(nightly)")
+		}, patience, 10*time.Millisecond)
+		require.Equal(p, "0", queued, "every statement would wait behind this request")
+		end()
+		w.sends("a", 1, "confirmed")
+	})
+}
+
+func TestTheSchemaRunsAgainBesideABackup(t *testing.T) {
+	p := onPaper(t)
+	p.holdAsABackup()
+	p.exec("SET LOCAL lock_timeout = '1min'; " + postgres.Schema)
+}
+
+func TestADumpOfAnyEarlierVersionReplacesTodaysTables(t *testing.T) {
+	t.Parallel()
+	for name, fill := range map[string]func(*paper){
+		"1": func(p *paper) { newElder(p, "UTF8").creditAll("Go", "shop") },
+		"4": func(p *paper) { p.moveToVersion4().move(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := onPaper(t)
+			fresh := must(p.text(catalogue))
+			p.Seal(p.sign(0, "z"))
+			fill(p)
+			dump := p.dump("--format=custom")
+			p.plan = p.printedPlan("Go", "shop")
+			a := p.open(shop)
+			restore := exec.CommandContext(p.ctx, must(labpostgres.Program("pg_restore")), "--clean", "--if-exists", "--single-transaction", "--dbname", p.url)
+			restore.Stdin = bytes.NewReader(dump)
+			output, err := restore.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+
+			require.ErrorContains(t, p.receiveNothing(a, p.plan), "open the account again")
+			p.Seal(p.sign(1, "a"))
+			p.receive(creditMemo)
+			p.credited("a")
+			require.Equal(t, fresh, must(p.text(catalogue)))
+		})
+	}
 }
 
 func TestAnUpgradeTrustsNoCheckpointThatPassedOverANonce(t *testing.T) {

@@ -63,7 +63,7 @@ func TestReplicasGoOnFromTheTablesThatAnOldReleaseLeft(t *testing.T) {
 
 	t.Log("The old release pays two orders, credits one of them, and dies with a third signed.")
 	ids := map[string][]byte{"credited": n.run(oldReplica, database, "pay", "credited")}
-	n.run(oldReplica, database, "credit", "credited")
+	n.run(oldReplica, database, "credit", "credited", "deposits")
 	ids["paid"] = n.run(oldReplica, database, "pay", "paid")
 	n.killAsItPosts(func(ctx context.Context, gateway string) *exec.Cmd {
 		command := n.command(ctx, oldReplica, database, "pay", "signed")
@@ -72,7 +72,7 @@ func TestReplicasGoOnFromTheTablesThatAnOldReleaseLeft(t *testing.T) {
 	})
 	require.Equal(t, "pending", text("SELECT status FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE ref = 'signed'"))
 
-	t.Log("Today's nodes and replicas finish all of it, and need no person.")
+	t.Log("Today's nodes and replicas finish all of it, by the plan that the upgrade has made.")
 	n.keepPorts()
 	n.stop()
 	n.start(next)
@@ -81,7 +81,7 @@ func TestReplicasGoOnFromTheTablesThatAnOldReleaseLeft(t *testing.T) {
 	}
 	n.run(nextReplica, database, "pay", "signed")
 	n.run(nextReplica, database, "pay", "new")
-	n.run(nextReplica, database, "credit", "new")
+	n.run(nextReplica, database, "credit", "new", text("SELECT plan::text FROM quillway_cursors"))
 	require.Equal(t, "credited paid signed new", text("SELECT string_agg(ref, ' ' ORDER BY number) FROM credits"))
 	require.Equal(t, fmt.Sprint(openingBalance+4*250), text("SELECT balance::text FROM quillway_cursors"))
 }

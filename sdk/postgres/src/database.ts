@@ -1,6 +1,7 @@
-// Calls to one account's part of the database. The rules are in the functions of schema.sql, which the Go package shares.
+// Calls to one account's part of the database. The rules are in the functions of schema.sql and receive.sql, which the Go package shares.
 
 import { readFile } from "node:fs/promises";
+import type { Socket } from "node:net";
 import { setTimeout } from "node:timers/promises";
 
 import pg, { type Pool, type PoolClient } from "pg";
@@ -9,7 +10,10 @@ import pg, { type Pool, type PoolClient } from "pg";
 export const CALL_TIMEOUT_MS = 15_000;
 const TRANSACTION_TIMEOUT_MS = 60_000;
 const CANCEL_TIMEOUT_MS = 1000;
-export const SCHEMA_VERSION = 4;
+export const SCHEMA_VERSION = 5;
+/** After so long a silence the system probes a connection, and ends it about 10 s later if its server has vanished. */
+const KEEP_ALIVE_MS = 2000;
+const WARN_EVERY_MS = 60_000;
 export const POLL_MS = 25;
 export const RETRY_MS = 250;
 export const MAX_BATCH = 4096;
@@ -41,6 +45,12 @@ async function cancel({ host, port, processID, secretKey }: Backend): Promise<vo
   canceller.stream.destroy();
 }
 
+/** Each would take as long as a call may to show that its server is gone. */
+function closeIdle(pool: Pool): void {
+  for (let left = pool.idleCount; left > 0; left--)
+    pool.connect((_, client) => client?.on("error", ignore).release(true));
+}
+
 /** Work on a connection. It may give itself a new time limit, or none. */
 type Work<T> = (connection: PoolClient, limit: (ms?: number) => void) => Promise<T>;
 
@@ -49,6 +59,10 @@ async function borrow<T>(pool: Pool, work: Work<T>): Promise<T> {
   // It listens at once. An error in the very packet that ends the login would come before a promise resolves, and end the process.
   const connection = await new Promise<PoolClient>((resolve, reject) =>
     pool.connect((error, client) => (client ? resolve(client.on("error", ignore)) : reject(error))),
+  );
+  (connection as unknown as pg.Client & { connection: { stream: Partial<Socket> } }).connection.stream.setKeepAlive?.(
+    true,
+    KEEP_ALIVE_MS,
   );
   let [failed, late] = [true, false];
   let timer: NodeJS.Timeout | undefined;
@@ -69,6 +83,7 @@ async function borrow<T>(pool: Pool, work: Work<T>): Promise<T> {
     return result;
   } finally {
     clearTimeout(timer);
+    if (late) closeIdle(pool);
     if (late) await cancel(connection as Backend).catch(ignore);
     if (!failed) connection.off("error", ignore);
     connection.release(failed);
@@ -76,15 +91,22 @@ async function borrow<T>(pool: Pool, work: Work<T>): Promise<T> {
 }
 
 const WARNING_CLASS = "01";
+/** The part of the server that warns of a cancelled wait for the standby. Its name is the same in every language. */
+const STANDBY_ROUTINE = "SyncRepWaitForLSN";
+type Warn = (warning: Error) => void;
 
 /**
- * Takes a warning for a failure: if a commit's wait for the standby is cancelled, the server only warns. No later statement
+ * Takes one warning for a failure: if a commit's wait for the standby is cancelled, the server only warns. No later statement
  * can make up for that, since it may reach another server.
  */
-async function queryStrictly(connection: PoolClient, text: string, values?: unknown[]) {
+async function queryStrictly(connection: PoolClient, warn: Warn, text: string, values?: unknown[]) {
   let warning: Error | undefined;
-  const hear = ({ code, message }: { code?: string; message?: string }) => {
-    if (code?.startsWith(WARNING_CLASS)) warning = new Error(`the database warned: ${message}`);
+  const hear = ({ code, message, routine }: { code?: string; message?: string; routine?: string }) => {
+    if (!code?.startsWith(WARNING_CLASS)) return;
+    const heard = new Error(`the database warned: ${message}`);
+    if (!routine || routine === STANDBY_ROUTINE)
+      warning = heard; // one that names none may be that one
+    else warn(heard);
   };
   connection.on("notice", hear);
   const result = await connection.query({ text, values, types }).finally(() => connection.off("notice", hear));
@@ -93,13 +115,13 @@ async function queryStrictly(connection: PoolClient, text: string, values?: unkn
 }
 
 /** It names its level, since at a higher one it would not see what was committed while it waited for a lock. */
-function transact<T>(pool: Pool, work: Work<T>): Promise<T> {
+function transact<T>(pool: Pool, warn: Warn, work: Work<T>): Promise<T> {
   return borrow(pool, async (tx, limit) => {
     await tx.query("BEGIN ISOLATION LEVEL READ COMMITTED");
     limit(TRANSACTION_TIMEOUT_MS);
     const result = await work(tx, limit);
     limit(CALL_TIMEOUT_MS);
-    const { command } = await queryStrictly(tx, "COMMIT");
+    const { command } = await queryStrictly(tx, warn, "COMMIT");
     if (command !== "COMMIT") throw new Error("a statement of the transaction failed, so it was rolled back");
     return result;
   });
@@ -109,10 +131,15 @@ export class Database {
   readonly #pool: Pool;
   /** The chain's id and the address, by which every statement names the account. */
   readonly #key: Buffer;
-  /** By name, whether a cursor was first seen beyond the beginning, or has been given to `skip`. */
-  readonly mayHaveSkipped = new Map<string, boolean>();
-  /** By a cursor's name, as `quillway_share_skips` gives them. */
-  readonly skips = new Map<string, string>();
+  /** Is told of each failure that a call will try to get past. */
+  report: (error: unknown) => void = ignore;
+  #warnedAt = -Infinity;
+  /** Passes on few of the server's warnings, since some come with every write. */
+  readonly #warn: Warn = (warning) => {
+    if (performance.now() - this.#warnedAt < WARN_EVERY_MS) return;
+    this.#warnedAt = performance.now();
+    this.report(warning);
+  };
 
   private constructor(pool: Pool, key: Buffer) {
     [this.#pool, this.#key] = [pool, key];
@@ -121,9 +148,10 @@ export class Database {
   static async open(pool: Pool, chain: Uint8Array, address: Uint8Array, isDevnet: boolean): Promise<Database> {
     // With no listener, a restart of the server would end the process.
     if (!pool.listeners("error").includes(ignore)) pool.on("error", ignore);
+    pool.options.connectionTimeoutMillis ||= CALL_TIMEOUT_MS; // or a silent server would keep a place in the pool for good
     const schema = await readFile(new URL("schema.sql", import.meta.url), "utf8");
     const key = Buffer.concat([chain, address]);
-    await transact(pool, async (tx, limit) => {
+    await transact(pool, ignore, async (tx, limit) => {
       // The lock is for replicas that start together.
       await tx.query(`SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL statement_timeout = 0;
         SELECT pg_advisory_xact_lock(hashtext('quillway_open'))`);
@@ -142,11 +170,11 @@ export class Database {
 
   /** Runs one statement, whose first parameter is the account. */
   async query<Row = unknown>(sql: string, values: unknown[] = [], tx?: PoolClient): Promise<Row[]> {
-    const run = (connection: PoolClient) => queryStrictly(connection, sql, [this.#key, ...values]);
+    const run = (connection: PoolClient) => queryStrictly(connection, this.#warn, sql, [this.#key, ...values]);
     return (await (tx ? run(tx) : borrow(this.#pool, run))).rows;
   }
 
-  transact<T>(work: (tx: PoolClient) => Promise<T>): Promise<T> {
-    return transact(this.#pool, work);
+  transact<T>(work: Work<T>): Promise<T> {
+    return transact(this.#pool, this.#warn, work);
   }
 }

@@ -8,6 +8,7 @@ import {
   type Deadline,
   fromHex,
   InvalidError,
+  onlyFields,
   OtherChainError,
   type Paid,
   parseAddress,
@@ -22,7 +23,7 @@ import type { Pool } from "pg";
 import { Database, RETRY_MS, sleep } from "./database.js";
 import { type Order, Orders, type Result } from "./orders.js";
 import { payOrders } from "./pay.js";
-import { type Credit, receive, skip } from "./receive.js";
+import { type Credit, Receiver } from "./receive.js";
 import { Lease, OtherSchemaError } from "./store.js";
 
 export type { Order, Result } from "./orders.js";
@@ -30,25 +31,33 @@ export type { Credit, Deposit } from "./receive.js";
 
 class OtherWalletError extends InvalidError {}
 
+/** The code of receive.sql for an outdated plan. */
+const LACKS_A_SKIP = "QW001";
 const NEED_A_PERSON = [StoreBehindError, ConflictError, UnknownRulesError, OtherWalletError, OtherSchemaError];
 
 /** One account's part of a database. */
 export class Account {
-  /** Told of each failure that `pay` or `send` will try to get past. */
+  /** Told of each failure that `pay`, `send` or `receive` will try to get past, and of the server's warnings, at most one a minute. */
   onError?: (error: unknown) => void;
   readonly address: string;
   readonly #client: Client;
   readonly #database: Database;
   readonly #orders: Orders;
+  /** By its text, the error of each plan that was found to lack a skip. */
+  readonly #outdated = new Map<string, unknown>();
+  readonly #failedAt = new Map<string, number>();
 
   private constructor(database: Database, client: Client, address: string) {
     [this.#database, this.#client, this.address] = [database, client, address];
-    this.#orders = new Orders(database, address, (error) => this.onError?.(error));
+    this.#orders = new Orders(database, address);
+    database.report = (error) => this.onError?.(error);
   }
 
   /**
    * Makes the tables, or upgrades those of an earlier release. It refuses an account that another schema of the database has
-   * too. The pool stays the caller's, to use and to end. Give it a `connectionTimeoutMillis`.
+   * too. If a backup or another long transaction keeps an upgrade waiting for 10 s, the error names that process.
+   *
+   * The pool stays the caller's, to use and to end. If it has no `connectionTimeoutMillis`, it gets 15 s.
    */
   static async open(pool: Pool, client: Client, address: string): Promise<Account> {
     const key = parseAddress(address);
@@ -75,15 +84,20 @@ export class Account {
    * Pays the account's orders, whichever replica placed them. Run it in every replica that has the key. One pays at a time,
    * and if that one dies or freezes, another takes over within 4 s. It calls `newWallet` each time that it takes over.
    *
+   * If the wallet's signer throws a `NotAllowedError`, the order is rejected. After any other failure it stays pending, and is
+   * tried again while later orders go on.
+   *
    * It resolves when the signal aborts. It throws when a person must act: a `StoreBehindError`, a `ConflictError` or an
    * `UnknownRulesError`, or if a restore has taken this release's tables away.
    */
-  async pay(newWallet: (store: Store) => Wallet, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+  async pay(newWallet: (store: Store) => Wallet, options: { signal?: AbortSignal } = {}): Promise<void> {
+    onlyFields(options, "the options of pay", ["signal"]);
+    const { signal } = options;
     do {
       await Lease.hold(this.#database, signal, (lease) => {
         const wallet = newWallet(lease);
         if (wallet.address !== this.address) throw new OtherWalletError("the wallet is of another account");
-        return payOrders(this.#database, lease, wallet, this.#client.genesis.chainId);
+        return payOrders(this.#database, lease, wallet, this.#client.genesis.chainId, this.#failedAt);
       }).catch((error) => {
         if (NEED_A_PERSON.some((kind) => error instanceof kind)) throw error;
         if (!signal?.aborted) this.onError?.(error);
@@ -95,33 +109,47 @@ export class Account {
    * Waits for the account's lease, and gives work the wallet's store. `pay` does this itself; call it to cancel a transfer
    * or to reconcile, while no replica runs `pay`. The signal that work gets aborts if the lease is lost.
    */
-  withStore<T>(work: (store: Store, signal: AbortSignal) => Promise<T>, { signal }: { signal?: AbortSignal } = {}) {
-    return Lease.hold(this.#database, signal, (lease) => work(lease, lease.signal));
+  async withStore<T>(work: (store: Store, signal: AbortSignal) => Promise<T>, options: { signal?: AbortSignal } = {}) {
+    onlyFields(options, "the options of withStore", ["signal"]);
+    return Lease.hold(this.#database, options.signal, (lease) => work(lease, lease.signal));
   }
 
   /**
-   * Credits each payment to the account exactly once, in the chain's order, however many replicas run it under one name. It
-   * calls `credit` in the transaction that moves the name's cursor. That transaction may yet fail, so `credit` must change
-   * nothing outside it. Other replicas wait for it, so the server ends it if it is idle for 5 s.
+   * Makes a cursor, and resolves with its plan. Keep that in the service's configuration, and give it to `receive`. The start
+   * `{ height: 0, index: 0 }` credits all of the account's history, and an account's `next` all after that balance.
+   *
+   * Call it once, and never when a replica starts: a cursor that is missing then may be in a dump that is still being loaded.
+   * It throws if the cursor exists.
+   */
+  async addCursor(name: string, start: Cursor): Promise<string> {
+    if (typeof start !== "object" || !start)
+      throw new InvalidError("a new cursor needs a start, such as { height: 0, index: 0 }");
+    const { chainId } = this.#client.genesis;
+    if ((start.chain_id ?? chainId) !== chainId) throw new OtherChainError("the cursor is of another network");
+    const sql = "SELECT quillway_add_cursor(quillway_new_plan($1, $2, $3)) AS plan";
+    return (await this.#database.query<{ plan: string }>(sql, [Buffer.from(name), JSON.stringify(start)]))[0]!.plan;
+  }
+
+  /**
+   * Credits each payment to the account exactly once, however many replicas run it, and after any restore or failover. It
+   * calls `credit` in the transaction that moves the plan's cursor.
+   *
+   * The plan is JSON text from the service's configuration. It names the cursor, its start, and the ranges whose deposits are
+   * skipped. `addCursor` makes one. Given the name of a cursor instead, as after an upgrade, it throws an error with its plan.
+   *
+   * Deposits come in the chain's order. But one whose credit has failed for 10 s is set aside if a later one can be credited,
+   * and is tried again until it passes. `onError` is told of those.
    *
    * It runs until the signal aborts or something fails, with the errors of `Client.incoming` too. Then call it again.
-   * A restore may have lost the cursor, so a new one credits no history that is over an hour old until a person allows it.
-   * A restored cursor may lack a `skip`, so it credits nothing until a person has run the statement in the error.
    */
-  async receive(name: string, credit: Credit, { wait, signal }: { wait?: Paid; signal?: AbortSignal } = {}) {
-    const ending = new AbortController();
-    const options = { wait, signal: AbortSignal.any([ending.signal, signal ?? ending.signal]) };
-    const incoming = (from: Cursor) => this.#client.incoming(this.address, { ...options, from });
-    await receive(this.#database, name, incoming, credit).finally(() => ending.abort());
-  }
-
-  /**
-   * Moves a cursor, unless that is beyond the place, and credits nothing on the way. Give it an account's `next` to start
-   * from today's balance, or a `HoleError`'s `next` to accept a gap. Then call `receive` again.
-   */
-  async skip(name: string, to: Cursor): Promise<void> {
-    const { chainId } = this.#client.genesis;
-    if ((to.chain_id ?? chainId) !== chainId) throw new OtherChainError("the cursor is of another network");
-    return skip(this.#database, name, to);
+  async receive(plan: string, credit: Credit, options: { wait?: Paid; signal?: AbortSignal } = {}): Promise<void> {
+    onlyFields(options, "the options of receive", ["wait", "signal"]);
+    if (typeof plan !== "string") throw new InvalidError("receiving needs a plan, as the text that addCursor gave");
+    const source = { client: this.#client, address: this.address, ...options };
+    if (this.#outdated.has(plan)) throw this.#outdated.get(plan);
+    await Receiver.run(this.#database, plan, source, credit).catch((error) => {
+      if (error?.code === LACKS_A_SKIP) this.#outdated.set(plan, error);
+      throw error;
+    });
   }
 }

@@ -5,6 +5,7 @@ import {
   type Deadline,
   InvalidError,
   isPocket,
+  onlyFields,
   parseAddress,
   RefReusedError,
   toAddress,
@@ -14,6 +15,9 @@ import { CALL_TIMEOUT_MS, type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } f
 
 const DEFAULT_TIMEOUT_MS = 60_000;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
+const PLACE_AGAIN_MS = 5000;
+/** The codes of bad data, a broken constraint, a limit on size, a statement's time limit, and a trigger's error. */
+const MAY_BE_ONE_ORDERS = /^(22|23|54|57014|P0)/;
 
 /** A payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones. */
 export interface Order {
@@ -68,10 +72,17 @@ interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> 
   evenIfFrozen: boolean;
   /** It has been seen in the database. */
   placed?: boolean;
+  /** When the database last refused this order alone, as a constraint or trigger of the service's may. */
+  refusedAt?: number;
   answer(result: Result): void;
 }
 
-function checked({ ref, to, amount, memo, evenIfFrozen }: Order, currency: number) {
+function checked(order: Order, currency: number) {
+  onlyFields(order, "an order to replicas", ["ref", "to", "amount", "memo", "evenIfFrozen"]);
+  const { ref, to, amount, memo, evenIfFrozen } = order;
+  if (typeof (memo ?? "") !== "string" && !((memo as unknown) instanceof Uint8Array))
+    throw new InvalidError("a memo is text or a Uint8Array");
+  if (typeof (evenIfFrozen ?? false) !== "boolean") throw new InvalidError("evenIfFrozen is true or false");
   const row = { receiver: Buffer.from(parseAddress(to)), amount: String(amount), memo: Buffer.from(memo ?? "") };
   if (typeof ref !== "string" || !ref || Buffer.byteLength(ref) > 256 || /[\0\p{Surrogate}]/u.test(ref))
     throw new InvalidError("an order needs a ref, which is text of at most 256 bytes");
@@ -97,15 +108,16 @@ function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
 export class Orders {
   readonly #database: Database;
   readonly #currency: number;
-  readonly #report: (error: unknown) => void;
   readonly #waiters = new Set<Waiter>();
   #watching = false;
 
-  constructor(database: Database, address: string, report: (error: unknown) => void) {
-    [this.#database, this.#currency, this.#report] = [database, currencyOf(address), report];
+  constructor(database: Database, address: string) {
+    [this.#database, this.#currency] = [database, currencyOf(address)];
   }
 
-  async sendAll(orders: Order[], { signal, timeoutMs }: Deadline): Promise<Result[]> {
+  async sendAll(orders: Order[], deadline: Deadline): Promise<Result[]> {
+    onlyFields(deadline, "a deadline", ["signal", "timeoutMs"]);
+    const { signal, timeoutMs } = deadline;
     const results = orders.map((): Result => ({ status: "pending" }));
     let [open, end] = [orders.length, () => {}];
     const waiters = orders.map((order, i): Waiter => ({
@@ -143,20 +155,39 @@ export class Orders {
         for (let i = 0; i < waiters.length; i += MAX_BATCH) await this.#serve(waiters.slice(i, i + MAX_BATCH));
       } catch (error) {
         decided = undefined;
-        this.#report(error);
+        this.#database.report(error);
         await sleep(RETRY_MS);
       }
     }
     this.#watching = false;
   }
 
+  /** Halves a batch that the database refuses, if it takes an empty one. An order that is at fault is left for later. */
+  async #place(waiters: Waiter[]): Promise<void> {
+    const columns = (["ref", "receiver", "amount", "memo", "evenIfFrozen"] as const).map((name) =>
+      waiters.map((w) => w[name]),
+    );
+    try {
+      await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5, $6)", columns);
+    } catch (cause) {
+      if (waiters.length === 0 || !MAY_BE_ONE_ORDERS.test((cause as { code?: string }).code ?? "")) throw cause;
+      await this.#place([]);
+      if (waiters.length === 1) {
+        waiters[0]!.refusedAt = performance.now();
+        const message = `the order "${waiters[0]!.ref}" could not be placed, and will be tried again: ${cause}`;
+        return this.#database.report(new Error(message, { cause }));
+      }
+      await this.#place(waiters.slice(0, waiters.length >> 1));
+      await this.#place(waiters.slice(waiters.length >> 1));
+    }
+  }
+
   /** Places the orders that need it, and answers those that are decided. */
   async #serve(waiters: Waiter[]): Promise<void> {
-    const fresh = waiters.filter(({ placed }) => !placed);
-    const columns = (["ref", "receiver", "amount", "memo", "evenIfFrozen"] as const).map((name) =>
-      fresh.map((w) => w[name]),
+    const fresh = waiters.filter(
+      ({ placed, refusedAt = -Infinity }) => !placed && performance.now() - refusedAt > PLACE_AGAIN_MS,
     );
-    if (fresh.length > 0) await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5, $6)", columns);
+    if (fresh.length > 0) await this.#place(fresh);
     const refs = waiters.map(({ ref }) => ref);
     const rows = await this.#database.query<OrderRow>("SELECT * FROM quillway_find_orders($1, $2)", [refs]);
     const found = new Map(rows.map((row) => [row.ref.toString(), row]));

@@ -16,6 +16,11 @@ export class OtherSchemaError extends Error {
     "the database no longer has this release's tables, as after a restore from an older backup; open the account again";
 }
 
+/** Explains the failure of a statement whose function a restore has taken away. */
+export function unlessOtherSchema(error: { code?: string }): never {
+  throw error.code === UNDEFINED_FUNCTION ? new OtherSchemaError() : error;
+}
+
 const parse = (bytes: Buffer) => Transfer.parse(Uint8Array.from(bytes));
 
 /**
@@ -71,9 +76,7 @@ export class Lease implements Store {
       type Row = { saved: string; decided: string; checkpoint: string | null; version: string };
       const [row] = await this.#database
         .query<Row>("SELECT *, quillway_version() AS version FROM quillway_claim_lease($1, $2)", [this.#term])
-        .catch((error) => {
-          throw error.code === UNDEFINED_FUNCTION ? new OtherSchemaError() : error;
-        });
+        .catch(unlessOtherSchema);
       if (!row) continue;
       if (Number(row.version) < SCHEMA_VERSION) throw new OtherSchemaError();
       [this.#saved, this.#decided] = [Number(row.saved), Number(row.decided)];

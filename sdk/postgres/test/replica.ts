@@ -9,10 +9,14 @@ import pg from "pg";
 
 import { Account, type Credit } from "../src/index.js";
 
-const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, RECEIVES, KEYLESS, SIGN_MS, EVEN_IF_FROZEN } = process.env;
+const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, PLAN, KEYLESS, REFUSES, SIGN_MS, EVEN_IF_FROZEN } = process.env;
 const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
 const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
-const pool = new pg.Pool({ connectionString: DATABASE_URL, max: 6, connectionTimeoutMillis: 15_000 });
+// With $CONNECTIONS the pool opens so many at once, and keeps them.
+const connections = Number(process.env.CONNECTIONS ?? 0);
+const pool = new pg.Pool({ connectionString: DATABASE_URL, max: connections || 6, min: connections });
+for (const connection of await Promise.all(Array.from({ length: connections }, () => pool.connect())))
+  connection.release();
 pg.types.setTypeParser(pg.types.builtins.INT8, Number); // as many services do
 const log = (error: unknown) => console.error(String(error));
 
@@ -24,7 +28,13 @@ async function open(address: string): Promise<Account> {
 }
 
 const [payer, receiver] = [await open(key.address), await open(shop)];
-const slowKey = { publicKey: key.publicKey, sign: (message: Uint8Array) => sleep(Number(SIGN_MS), key.sign(message)) };
+const keyService = {
+  publicKey: key.publicKey,
+  async sign(message: Uint8Array) {
+    if (REFUSES && Buffer.from(message).includes(REFUSES)) throw new Error("over the limit");
+    return sleep(Number(SIGN_MS ?? 0), key.sign(message));
+  },
+};
 if (process.env.RECONCILES)
   await payer
     .withStore(async (store) => {
@@ -33,20 +43,20 @@ if (process.env.RECONCILES)
       await wallet.reconcile(behind, paid);
     })
     .catch(log);
-if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS ? slowKey : key, store)); // if it throws, the process ends
+if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS || REFUSES ? keyService : key, store)); // if it throws, the process ends
 
 const credit: Credit = (tx, { transfer }) =>
   tx.query("INSERT INTO credits (ref) VALUES ($1)", [new TextDecoder().decode(transfer.memo)]);
 void (async () => {
-  for (; RECEIVES; await sleep(100)) await receiver.receive(RECEIVES, credit).catch(log);
+  for (; PLAN; await sleep(100)) await receiver.receive(PLAN, credit).catch(log);
 })();
 
 for await (const line of createInterface({ input: process.stdin })) {
-  const [ref, amount] = line.split(" ") as [string, string];
+  const [ref, amount, order = "{}", deadline = "{}"] = line.split(" ") as [string, string, string?, string?];
   payer
     .send(
-      { ref, to: shop, amount: BigInt(amount), memo: ref, evenIfFrozen: ref === EVEN_IF_FROZEN },
-      { timeoutMs: Infinity },
+      { ref, to: shop, amount: BigInt(amount), memo: ref, evenIfFrozen: ref === EVEN_IF_FROZEN, ...JSON.parse(order) },
+      { timeoutMs: Infinity, ...JSON.parse(deadline) },
     )
     .then(
       ({ status, id }) => process.stdout.write(`${ref} ${status} ${id ?? "-"}\n`),

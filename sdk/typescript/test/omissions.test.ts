@@ -304,7 +304,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     const { height, timeMs } = (await pay(to, 500n, 3n))[1]!;
     const holed = lostBelow(height);
     const [amounts, books] = await Promise.all([
-      creditAccepting(briskly(holed, dead), to, { from: { height, index: 0 } }),
+      creditAccepting(briskly(holed, dead), to, { from: { height, index: 0, chain_id: honest.genesis.chainId } }),
       briskly(holed, dead).statement(to, { since: timeMs, timeoutMs: PATIENCE_MS }),
     ]);
     assert.deepEqual([amounts, books.movements.length, books.complete], [[3n], 1, false]);
@@ -318,7 +318,9 @@ describe("an omitted payment", { concurrency: true }, () => {
     const statement = (since: number) =>
       briskly(holed, skippingTo(height)).statement(to, { since, timeoutMs: PATIENCE_MS });
     const [amounts, books] = await Promise.all([
-      creditAccepting(briskly(holed, skippingTo(height)), to, { from: { height, index: 0 } }),
+      creditAccepting(briskly(holed, skippingTo(height)), to, {
+        from: { height, index: 0, chain_id: honest.genesis.chainId },
+      }),
       statement(timeMs),
       assert.rejects(statement(paid[0]!.timeMs), OmissionError),
     ]);

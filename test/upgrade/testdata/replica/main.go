@@ -1,7 +1,7 @@
 // Command replica is a user's program, written from the guide to replicas of 72e50e95. It must build unchanged against every later client.
 //
-//	replica DATABASE_URL pay REF      pays the till, and prints the transfer's id
-//	replica DATABASE_URL credit REF   credits the till's deposits until it has this one
+//	replica DATABASE_URL pay REF           pays the till, and prints the transfer's id
+//	replica DATABASE_URL credit REF PLAN   credits the till's deposits until it has this one; 72e50e95 takes a name for the plan
 package main
 
 import (
@@ -43,7 +43,7 @@ func main() {
 	account := must(postgres.Open(ctx, pool, c, till))
 	go func() {
 		for ; ; time.Sleep(time.Second) {
-			log.Print(account.Receive(ctx, "deposits", client.Confirmed, func(ctx context.Context, tx pgx.Tx, r *client.Receipt) error {
+			log.Print(account.Receive(ctx, os.Args[4], client.Confirmed, func(ctx context.Context, tx pgx.Tx, r *client.Receipt) error {
 				_, err := tx.Exec(ctx, "INSERT INTO credits (ref) VALUES ($1)", string(r.Transfer.Memo()))
 				return err
 			}))
