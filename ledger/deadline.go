@@ -11,8 +11,8 @@ const (
 	// MaxDeadlineMillis is the latest deadline, in the year 10889. Every language's numbers hold it exactly.
 	MaxDeadlineMillis = 1<<48 - 1
 
-	// DeadlineGrace is how far past a transfer's deadline a signer's clock may be when it pledges for a new block that has
-	// the transfer. It leaves time for the block to reach the signers.
+	// DeadlineGrace is how far past a transfer's deadline a signer's clock may be when it is offered a new block that has
+	// the transfer, unless the network's slack is longer. It leaves time for the block to reach the signers.
 	DeadlineGrace = 2 * time.Second
 
 	// hurryAllowance keeps blocks that come a little early, as after a hand-off, from ending a transfer before its deadline.
@@ -25,6 +25,16 @@ func (t Transfer) DeadlineMillis() uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(t[t.extensionAt()-deadlineBytes:])
+}
+
+// EarliestDeadline is the latest date of a block with these transfers, or 0 if none has a deadline.
+func EarliestDeadline(transfers []Transfer) (millis uint64) {
+	for _, t := range transfers {
+		if deadline := t.DeadlineMillis(); deadline != 0 && (millis == 0 || deadline < millis) {
+			millis = deadline
+		}
+	}
+	return millis
 }
 
 // ValidUntil is the last height that may include the transfer, or 0 for none.

@@ -44,6 +44,8 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.Uint64Var(&o.Reserve, "reserve", d.Reserve, "what a new account must receive, and a sender keep")
 	flags.BoolVar(&o.Money, "money", d.Money, "have dollars and pesos, with fees, reserves, and roles whose keys everyone knows")
 	flags.Uint32Var(&o.RuleVersion, "rule-version", d.RuleVersion, "the version of the rules on which the network is founded")
+	flags.Uint32Var(&o.RefWindow.Blocks, "ref-window-blocks", 0, "shrink the window of refs to so many blocks, so that claims lapse sooner (default 4096)")
+	flags.Uint32Var(&o.RefWindow.Stubs, "ref-window-stubs", 0, "shrink the window of refs to so many refs (default 16777216)")
 	flags.BoolVar(&o.AnySimulator, "any-simulator", d.AnySimulator, "name no key for the simulated base chain, so that a simulator of your own can stand in for it")
 	flags.Func("keepers", "the first `n` gateways are keepers; with 0, signers keep every block (default: all, if they have two buckets)", func(text string) error {
 		n, err := strconv.Atoi(text)

@@ -48,6 +48,7 @@ type Options struct {
 	PromisedRate                uint32
 	MinFee, Reserve             uint64
 	RuleVersion                 uint32
+	RefWindow                   ledger.RefWindow // a small one makes claims lapse within a test
 	// Money founds ledger.DevCurrencies. It funds their issuers and freezers, and a ledger.DevPesos and a
 	// ledger.DevShared for each of the Accounts.
 	Money bool
@@ -143,6 +144,10 @@ func (o Options) check() error {
 		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
 	case o.Money && !ledger.Money.In(o.RuleVersion):
 		return errors.New("rule version 1 has no currencies; leave out --money")
+	case o.RefWindow != ledger.RefWindow{} && !ledger.RefTransfers.In(o.RuleVersion):
+		return fmt.Errorf("only rule version %d or later has a window of refs; add --rule-version %[1]d", ledger.RefTransfers.Since())
+	case o.RefWindow.Blocks > ledger.MaxWindowBlocks || o.RefWindow.Stubs > ledger.MaxWindowStubs:
+		return fmt.Errorf("--ref-window-blocks must be at most %d, and --ref-window-stubs at most %d", ledger.MaxWindowBlocks, ledger.MaxWindowStubs)
 	case o.Keepers != nil && !ledger.NamedKeepers.In(o.RuleVersion):
 		return errors.New("rule version 1 names no keepers; leave out --keepers")
 	case o.keepers() != 0 && (o.keepers() < ledger.MinKeepers || o.keepers() > o.Gateways):

@@ -172,6 +172,14 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 	if keys := s.Additions().Joining; len(keys) > 0 {
 		joining = strings.Trim(fmt.Sprint(keys), "[]")
 	}
+	window := None
+	if s.Has(ledger.RefTransfers) {
+		window = fmt.Sprintf("%d blocks, %d refs", s.RefWindow().Blocks, s.RefWindow().Stubs)
+	}
+	earlier := None
+	if e := s.Additions().Earlier; e != (ledger.EarlierChain{}) {
+		earlier = fmt.Sprintf("%s, after block %d", e.ChainID, e.Height)
+	}
 	return []field{
 		{"rule version", fmt.Sprint(s.RuleVersion)},
 		{"block interval", s.BlockInterval(genesis).String()},
@@ -183,6 +191,8 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"own rates", ownRates(s)},
 		{"simulator key", simulator},
 		{"joining", joining},
+		{"window of refs", window},
+		{"earlier chain", earlier},
 	}
 }
 
