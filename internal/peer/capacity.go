@@ -27,7 +27,7 @@ const (
 
 	firstBytesPerSecond = 512 << 10
 	leastBytesPerSecond = 256 << 10
-	// A fresh estimate is at least frameMargin times what frames have lately taken. Operators provide 1.5 times that.
+	// The estimate is at least frameMargin times what frames have lately taken. Operators provide 1.5 times that.
 	frameMargin = 1.25
 	frameMemory = 4 // beats
 	// fallMemory after its last fall, the estimate is fresh again, since the cause may have been a pause.
@@ -52,13 +52,17 @@ type capacity struct {
 
 func newCapacity() capacity { return capacity{found: firstBytesPerSecond, step: startStep} }
 
-func (c *capacity) bytesPerSecond() float64 { return max(c.found, leastBytesPerSecond) }
+// bytesPerSecond never falls to what frames alone are taking. Busy signers echo late on any link, and would otherwise talk
+// the estimate down until replies got nothing. On a link that is really full, late probes still stop the replies.
+func (c *capacity) bytesPerSecond() float64 { return max(c.found, leastBytesPerSecond, c.forFrames()) }
+
+func (c *capacity) forFrames() float64 { return frameMargin * c.frames / beatInterval.Seconds() }
 
 func (c *capacity) beat(frameBytes int64) {
 	c.frames += (float64(frameBytes-c.framesSeen) - c.frames) / frameMemory
 	c.framesSeen = frameBytes
 	if time.Since(c.fellAt) >= fallMemory {
-		c.found, c.step = max(c.found, frameMargin*c.frames/beatInterval.Seconds()), startStep
+		c.found, c.step = max(c.found, c.forFrames()), startStep
 	}
 }
 

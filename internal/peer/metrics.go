@@ -12,8 +12,11 @@ type metrics struct {
 	lanes            [laneCount]struct{ sentBytes, receivedBytes, dropped prometheus.Counter }
 }
 
-func newMetrics(registry prometheus.Registerer) *metrics {
+func newMetrics(registry prometheus.Registerer, u *uplink) *metrics {
 	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quillway_peer_uplink_bytes_per_second", Help: "This node's estimate of its uplink, by which it paces replies. It is only a lower bound until replies have filled the link.",
+	}, u.bytesPerSecond)
 	counter := func(name, help string, labels prometheus.Labels) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels})
 	}

@@ -210,6 +210,12 @@ func (u *uplink) shareOf(l *link) float64 {
 	return equal / float64(max(strangers, 1))
 }
 
+func (u *uplink) bytesPerSecond() float64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.capacity.bytesPerSecond()
+}
+
 // usedBytes counts frames and replies since the start.
 func (u *uplink) usedBytes() int64 {
 	u.mu.Lock()

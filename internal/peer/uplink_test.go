@@ -27,8 +27,11 @@ type site struct {
 	slowestFrame atomic.Int64
 	fetchedBytes atomic.Int64
 	downs        atomic.Int64
-	dawdles      atomic.Bool // it takes as long over a frame as there is until the next
+	dawdles      atomic.Bool  // it takes as long over a frame as there is until the next
+	starved      atomic.Int64 // unless it is 0, it runs for only every other starvedFor, and this much later than others
 }
+
+const starvedFor = 100 * time.Millisecond
 
 var zeros = make([]byte, peer.MaxReplyBytes)
 
@@ -37,6 +40,9 @@ func (s *site) Down(ledger.Key) { s.downs.Add(1) }
 func (s *site) Receive(_ ledger.Key, frame []byte) {
 	if s.dawdles.Load() {
 		time.Sleep(time.Second / 2)
+	}
+	if shift := s.starved.Load(); shift != 0 {
+		time.Sleep(starvedFor - time.Duration(time.Now().UnixNano()+shift)%(2*starvedFor))
 	}
 	s.slowestFrame.Store(max(s.slowestFrame.Load(), time.Now().UnixNano()-int64(binary.BigEndian.Uint64(frame))))
 }
@@ -197,4 +203,49 @@ func TestCallersDoNotStarveWhileEveryProbeIsLate(t *testing.T) {
 		s.sendFrames(framesPerSecond, 10*time.Second)
 		require.Greater(t, s.callers[4].fetchedBytes.Load(), int64(10*framesPerSecond/16))
 	})
+}
+
+// streamFrames is sendFrames, in frames as small and frequent as a block's parcels.
+func (s *star) streamFrames(bytesPerSecond int, length time.Duration) {
+	const every = 10 * time.Millisecond
+	for range length / every {
+		frame := make([]byte, bytesPerSecond/int(time.Second/every)/4)
+		binary.BigEndian.PutUint64(frame, uint64(time.Now().UnixNano()))
+		for _, to := range s.callers[:4] {
+			s.server.Send(to.key, peer.Bulk, frame)
+		}
+		time.Sleep(every)
+	}
+}
+
+// A node that has fallen behind needs all that frames carry, and more, from some signers together.
+func TestSignersThatAreShortOfTimeDoNotStopANodeServingBlocks(t *testing.T) {
+	playStar(t, 1000, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+		const framesPerSecond, seconds = 2 << 20, 20
+		for i, signer := range s.callers[:4] {
+			signer.starved.Store(int64(1 + i*int(starvedFor)/8))
+		}
+		s.keepFetching(s.callers[4], 64<<10)
+		s.streamFrames(framesPerSecond, 5*time.Second)
+		before := s.callers[4].fetchedBytes.Load()
+		s.streamFrames(framesPerSecond, seconds*time.Second)
+		share := float64(s.callers[4].fetchedBytes.Load()-before) / seconds / framesPerSecond
+		t.Logf("replies got %.3f of what frames took", share)
+		require.Greater(t, share, 0.1)
+	})
+}
+
+func TestRepliesHoldNoFrameUpOnALinkThatFramesNearlyFill(t *testing.T) {
+	for _, mbit := range []int{5, 50} {
+		for _, framesPercent := range []int{70, 85} {
+			playStar(t, mbit, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+				link := mbit * 1e6 / 8
+				s.keepFetching(s.callers[4], link/20)
+				s.streamFrames(link*framesPercent/100, 20*time.Second)
+				slowest := time.Duration(s.callers[0].slowestFrame.Load())
+				t.Logf("%d Mbit/s, %d%% frames: the slowest took %v, and replies got %.3f", mbit, framesPercent, slowest, float64(s.callers[4].fetchedBytes.Load())/20/float64(link))
+				require.Less(t, slowest, 600*time.Millisecond)
+			})
+		}
+	}
 }
