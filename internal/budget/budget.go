@@ -77,6 +77,13 @@ func (b Budget) KeptBytes(untilSeal time.Duration) int {
 	return min(b.Promised(catchUp*untilSeal)*ledger.WeightBytes, int(evenly))
 }
 
+// SealMargin is the most that a producer allows for a block's being sealed late, when it chooses which deadlines the block can meet.
+func (b Budget) SealMargin() time.Duration { return b.settings.Slack() / 2 }
+
+// DeadlineLead is how soon after a block's date a deadline may be, and yet have been too soon for that block as it was filled.
+// A block may be sealed up to an interval early, to clear a backlog.
+func (b Budget) DeadlineLead() time.Duration { return b.interval + b.SealMargin() }
+
 // StreamBytes is the most that a block's stream may carry: the block, and once more after a restart.
 func (b Budget) StreamBytes() int { return 2*int(b.settings.MaxBlockBytes) + restartBytes }
 

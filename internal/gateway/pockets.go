@@ -35,17 +35,17 @@ func (req *request) refuseLoneLegs(parsed []*lookup) {
 	}
 }
 
-// pocketFeeRefusal returns nil unless the outbox has refused a fee for a reason that only a pocket's transfers have.
+// pocketFeeRefusal returns nil unless the outbox has refused a fee for a reason that only a pocket's transfers and closes have.
 func (req *request) pocketFeeRefusal(err error, t ledger.Transfer) *api.Problem {
 	if !errors.Is(err, accounts.ErrFeeNotLeast) && (t.Kind() != ledger.Hold || !errors.Is(err, accounts.ErrFeeTooLow)) {
 		return nil
 	}
 	currency := req.chain.Tip().Settings.Currencies().Of(t.Currency())
 	if t.Kind() != ledger.Hold {
-		return api.Needs(api.CodeFeeTooHigh, currency.MinFee, fmt.Sprintf("%v, which is now %s; sign the same nonce again with that fee", err, currency.Format(currency.MinFee)))
+		return api.Needs(api.CodeFeeTooHigh, currency.MinFee, fmt.Sprintf("%v, which is now %s; sign the same %s again with that fee", err, currency.Format(currency.MinFee), usedOnce(t)))
 	}
 	pocket, _ := req.chain.Account(t.To())
 	fee := currency.HoldFee(pocket.Deadline == 0)
 	return api.Needs(api.CodeFeeTooLow, fee, fmt.Sprintf(
-		"this hold's least fee is now %s; sign the same nonce again with that fee, and never a new nonce, since this transfer may still confirm if the fee falls", currency.Format(fee)))
+		"this hold's least fee is now %s; %s", currency.Format(fee), raiseFeeAdvice(t)))
 }

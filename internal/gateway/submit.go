@@ -103,10 +103,9 @@ func (req *request) resolveInMemory(l *lookup) bool {
 	if s.view.Halted || s.tip.Height < req.seen.height || s.token.work.Compare(req.seen.work) < 0 {
 		return false
 	}
-	account, height := req.chain.Account(l.transfer.From())
-	if account.Nonce <= l.transfer.SignedNonce() {
-		l.absent = height
-		return !l.transfer.ExpiredAt(height+1) && !req.isSuspect()
+	if r := pool.ReadOne(req.chain, l.transfer); r.Spent(l.transfer) == nil {
+		l.absent = r.Height
+		return r.Ended(l.transfer) == nil && !req.isSuspect()
 	}
 	l.entry = req.history.FindInMemory(l.id, chain.Span{First: 1, Last: s.tip.Height})
 	return l.entry != nil && bytes.Equal(l.entry.Transfer, l.transfer)
@@ -182,14 +181,14 @@ func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 // are read together, and for nearly all that is enough.
 func (req *request) stillOpen(parsed []*lookup) []*lookup {
 	open := slices.DeleteFunc(slices.Clone(parsed), func(l *lookup) bool { return !l.open() })
-	transfers, senders := make([]ledger.Transfer, len(open)), make([]accounts.Account, len(open))
+	transfers := make([]ledger.Transfer, len(open))
 	for i, l := range open {
 		transfers[i] = l.transfer
 	}
-	height := req.chain.Senders(transfers, senders)
+	readings := pool.Read(req.chain, transfers)
 	for i, l := range open {
-		if senders[i].Nonce <= l.transfer.SignedNonce() && !l.transfer.ExpiredAt(height+1) {
-			l.absent = height
+		if r := &readings[i]; r.RuledOut(l.transfer) == nil {
+			l.absent = r.Height
 		} else if req.advance(l); !l.open() {
 			req.checkDecided(l)
 		}
@@ -233,9 +232,12 @@ func (req *request) settle(l *lookup, err error) {
 
 var (
 	errBadSignature = api.NewProblem(api.CodeBadSignature, pool.ErrBadSignature.Error())
-	errRuledOut     = map[string]*api.Problem{
-		api.CodeExpired:   api.NewProblem(api.CodeExpired, "the chain is past valid_until; sign a new transfer"),
-		api.CodeNonceUsed: api.NewProblem(api.CodeNonceUsed, "another transfer has used this nonce; read the account for its next"),
+	ruledOutDetails = map[string]string{
+		api.CodeExpired:   "the chain is past valid_until or the deadline; sign a new transfer",
+		api.CodeNonceUsed: "another transfer has used this nonce; read the account for its next",
+		api.CodeRefUsed:   "another transfer has paid or closed this ref; get that transfer's receipt, and do not pay again",
+		api.CodeLapsed:    "the claim is too old to show that the ref is unused; read what the account has sent since, and sign a newer claim if the ref is not there",
+		api.CodeFenced:    "the account has begun to use refs, so it can send no transfer with a tag; upgrade this wallet",
 	}
 	outboxCodes = map[error]string{
 		pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
@@ -257,7 +259,8 @@ func (req *request) checkDecided(l *lookup) {
 		l.refusal = errBadSignature
 		req.punishForgery()
 	case l.rejected != "" && req.held(l.id) == nil:
-		l.refusal = errRuledOut[l.rejected]
+		l.refusal = api.NewProblem(l.rejected, ruledOutDetails[l.rejected])
+		l.refusal.Winner = l.winner
 	}
 }
 
@@ -266,10 +269,10 @@ func outboxRefusal(err error, settings *ledger.Settings, t ledger.Transfer) *api
 	switch {
 	case errors.Is(err, pool.ErrFeeTooLow):
 		return api.Needs(api.CodeFeeTooLow, currency().MinFee, fmt.Sprintf(
-			"the least fee is now %s; sign the same nonce again with that fee, and never a new nonce, since this transfer may still confirm if the fee falls", currency().Format(currency().MinFee)))
+			"the least fee is now %s; %s", currency().Format(currency().MinFee), raiseFeeAdvice(t)))
 	case errors.Is(err, pool.ErrSpendsReserve), errors.Is(err, pool.ErrOpensBelowReserve):
 		return api.Needs(api.CodeBelowReserve, currency().Reserve, fmt.Sprintf(
-			"%v, which is now %s; replace the transfer only at the same nonce, since it may still confirm", err, currency().Format(currency().Reserve)))
+			"%v, which is now %s; replace the transfer only with the same %s, since it may still confirm", err, currency().Format(currency().Reserve), usedOnce(t)))
 	}
 	for cause, code := range outboxCodes {
 		if errors.Is(err, cause) {
@@ -277,6 +280,18 @@ func outboxRefusal(err error, settings *ledger.Settings, t ledger.Transfer) *api
 		}
 	}
 	return problem(err)
+}
+
+// usedOnce names what a replacement must share with a transfer, so that only one of them is paid.
+func usedOnce(t ledger.Transfer) string {
+	if t.HasRef() {
+		return "ref"
+	}
+	return "nonce"
+}
+
+func raiseFeeAdvice(t ledger.Transfer) string {
+	return fmt.Sprintf("sign the same %[1]s again with that fee, and never a new %[1]s, since this transfer may still confirm if the fee falls", usedOnce(t))
 }
 
 // wait replies once the transfers have met the goal, or time is up.
@@ -326,7 +341,7 @@ func (req *request) results(lookups []*lookup) ([]api.Result, *state) {
 		results[i] = v.Result
 		if refusal != nil {
 			req.metrics.refusals.WithLabelValues(refusal.Code).Inc()
-			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed}
+			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed, Winner: refusal.Winner}
 			if l.transfer != nil {
 				results[i].ID = v.ID
 			}

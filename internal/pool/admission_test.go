@@ -152,7 +152,7 @@ func TestASenderWhoseNoncesAreSpreadIsPaidThroughAFlood(t *testing.T) {
 func TestOwedTransfersPassSpareOnesOnTheLinkAndInTheChecks(t *testing.T) {
 	var owed, spare, none list[entry]
 	owner := new(sender)
-	f := newForwarder(ledger.Key{'p'}, [...]*list[entry]{&owed, &spare, &none}, moment{})
+	f := newForwarder(ledger.Key{'p'}, [...]*list[entry]{new(list[entry]), &owed, &spare, &none}, moment{})
 	for range 2 * window {
 		e := &entry{sender: owner, executable: true}
 		spare.pushBack(&e.state, e)

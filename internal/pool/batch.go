@@ -6,7 +6,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -17,63 +16,32 @@ import (
 // warmBatch is how many transfers wait for memory together.
 const warmBatch = 32
 
-// A reading is an account as it was at a height.
-type reading struct {
-	accounts.Account
-	height uint64
-}
-
-// readSenders reads the account of each transfer's sender. It needs no lock.
-func readSenders(chain Ledger, transfers []ledger.Transfer) []reading {
-	readings, found := make([]reading, 0, len(transfers)), make([]accounts.Account, min(len(transfers), pieceSteps))
-	for piece := range slices.Chunk(transfers, pieceSteps) {
-		height := chain.Senders(piece, found)
-		for _, account := range found[:len(piece)] {
-			readings = append(readings, reading{account, height})
-		}
-	}
-	return readings
-}
-
-// read is for a caller that holds the lock.
-func (set *pendingSet) read(key ledger.Key) reading {
-	account, height := set.ledger.Account(key)
-	set.newest = max(set.newest, height)
-	return reading{account, height}
-}
-
-// follow gives a sender a reading of its account, and returns the height. If the set has seen a later height since, the
-// account is read again. Otherwise the sender could go back in time, or take a transfer whose block has been settled.
-func (set *pendingSet) follow(s *sender, r reading) uint64 {
-	if r.height < set.newest {
-		r = set.read(s.key)
-	}
-	s.follow(r.Account)
-	set.newest = max(set.newest, r.height)
-	return r.height
-}
-
 // An arrival is a signed transfer on its way into a pending set.
 type arrival struct {
 	entry   *entry
-	reading reading
+	reading Reading
 	sender  *sender // to use if the set has none; nil if it probably has
 }
 
 // prepare needs no lock.
 func prepare(chain Ledger, transfers []ledger.Transfer) []arrival {
 	arrivals := make([]arrival, len(transfers))
-	for i, r := range readSenders(chain, transfers) {
-		arrivals[i] = arrival{entry: newEntry(transfers[i]), reading: r}
-		if transfers[i].SignedNonce() == r.Nonce {
-			arrivals[i].sender = &sender{key: transfers[i].From()}
+	for i, r := range Read(chain, transfers) {
+		t := transfers[i]
+		arrivals[i] = arrival{entry: newEntry(t), reading: r}
+		if t.SignedNonce() == r.Nonce && (i == 0 || transfers[i-1].From() != t.From()) {
+			arrivals[i].sender = &sender{key: t.From()}
 		}
 	}
 	return arrivals
 }
 
-// senderOf returns an arrival's sender as of the returned height. One with no entries is not in the pending set.
-func (set *pendingSet) senderOf(a *arrival) (*sender, uint64) {
+// senderOf returns an arrival's sender as of its reading. That is taken again if the set has seen a later height since, or
+// the set could take a transfer whose block has been settled. A sender with no entries is not in the pending set.
+func (set *pendingSet) senderOf(a *arrival) *sender {
+	if a.reading.Height < set.newest {
+		a.reading = ReadOne(set.ledger, a.entry.transfer())
+	}
 	key := a.entry.transfer().From()
 	s := set.senders.get(key)
 	if s == nil && a.sender != nil {
@@ -81,10 +49,11 @@ func (set *pendingSet) senderOf(a *arrival) (*sender, uint64) {
 	} else if s == nil {
 		s = &sender{key: key}
 	}
-	return s, set.follow(s, a.reading)
+	set.follow(s, a.reading)
+	return s
 }
 
-// warmed yields the transfers, having brought into the cache what the set holds of their senders and nonces. The
+// warmed yields the transfers, having brought into the cache what the set holds of their senders, nonces and refs. The
 // caller holds the lock, and may let go of it in between.
 func (set *pendingSet) warmed(transfers []ledger.Transfer) iter.Seq2[int, ledger.Transfer] {
 	return func(yield func(int, ledger.Transfer) bool) {
@@ -113,9 +82,17 @@ func (set *pendingSet) warm(transfers []ledger.Transfer) {
 			sum += readLines(s)
 		}
 	}
-	held := make([]*entry, 0, warmBatch)
+	var found [warmBatch]*entry
+	refs := hashes[:0]
+	for _, t := range transfers {
+		if t.HasRef() {
+			refs = append(refs, hashOf(refNameOf(t)))
+		}
+	}
+	set.refs.likely(refs, found[:])
+	held := slices.DeleteFunc(found[:len(refs)], func(e *entry) bool { return e == nil })
 	for i, t := range transfers {
-		if senders[i] == nil {
+		if senders[i] == nil || t.HasRef() {
 			continue
 		}
 		if replacements := senders[i].at(t.SignedNonce()); len(replacements) > 0 {
@@ -124,6 +101,11 @@ func (set *pendingSet) warm(transfers []ledger.Transfer) {
 	}
 	for _, e := range held {
 		sum += readLines(e)
+	}
+	for _, e := range held {
+		if e.ref != nil {
+			sum += readLines(e.ref)
+		}
 	}
 	runtime.KeepAlive(sum)
 	set.warmIDs(len(held), func(i int) *entry { return held[i] })

@@ -47,6 +47,7 @@ func (p *Pool) sentAgain(e *entry, g *gateway, owed bool, now moment) {
 		return
 	}
 	to := c.holder
+	p.offer(e)
 	if c.takenAt = now.time; !e.executable {
 		// The gateway may be a block ahead, and have found it executable. So it is now the last that it lets go of.
 		to.queued.remove(&c.held)
@@ -95,7 +96,7 @@ func (p *Pool) chargeAsOwed(e *entry, g *gateway) {
 		p.letGo(e, g.spare)
 		return
 	}
-	p.letGo(p.surplusAt(e.sender, e.nonce, g.owed), g.owed)
+	p.dropSurplus(e.sender, e, g.owed)
 	e.end(e)
 	e.holder = g.owed
 	g.owed.count += e.weight()
@@ -103,7 +104,7 @@ func (p *Pool) chargeAsOwed(e *entry, g *gateway) {
 
 // addCharge bounds the spare extras of all gateways by the pool's capacity. trimOwed bounds the owed ones.
 func (p *Pool) addCharge(e *entry, to *holder) {
-	p.letGo(p.surplusAt(e.sender, e.nonce, to), to)
+	p.dropSurplus(e.sender, e, to)
 	if !to.owed && to.extras.length >= p.equalShare() {
 		p.letGo(to.extras.front().ordered.owner, to)
 	}
@@ -182,6 +183,7 @@ func (p *Pool) counted(e *entry) {
 	for c := e.extra; c != nil; c = c.next {
 		c.holder.queued.remove(&c.held)
 	}
+	p.offer(e)
 }
 
 func (p *Pool) uncounted(e *entry) {
@@ -192,6 +194,7 @@ func (p *Pool) uncounted(e *entry) {
 
 func (p *Pool) removed(e *entry, _ fate) {
 	e.holder.arrivals.remove(&e.ordered)
+	e.leaveLane()
 	for e.extra != nil {
 		p.takeExtra(e, e.extra.holder).end(e)
 	}

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,7 +24,8 @@ type stage struct {
 	pool   *Pool
 	outbox *Outbox
 	locks  [2]*watchedLock
-	reads  int // of accounts
+	reads  int    // of accounts
+	client uint64 // for orders that take many blocks, each of which costs a step for each client
 }
 
 func (s *stage) Account(key ledger.Key) (accounts.Account, uint64) {
@@ -75,13 +77,13 @@ func (s *stage) look() {
 	}
 }
 
-// add gives each transfer a client of its own.
+// add gives each transfer a client of its own, unless the stage has only one.
 func (s *stage) add(transfers ...ledger.Transfer) {
 	for batch := range slices.Chunk(transfers, maxBatchTransfers) {
 		s.pool.add(ledger.Key{'g'}, false, batch)
 		s.outbox.mu.Lock()
 		for _, t := range batch {
-			_ = s.outbox.admitUnsigned(t, Client{ID: uint64(1 + s.outbox.pending.count)})
+			_ = s.outbox.admitUnsigned(t, Client{ID: cmp.Or(s.client, uint64(1+s.outbox.pending.count))})
 		}
 		s.outbox.mu.Unlock()
 		s.look()
@@ -153,6 +155,51 @@ var hostileOrders = map[string]func(s *stage, n int){
 		s.block(take(s.pool, s.Draft(), ample)...)
 		s.holds(0, 0)
 	},
+	"a sender's refs are taken, given back and confirmed": func(s *stage, n int) {
+		s.block()
+		s.add(refs(n, 1, func(int) claim { return claim{since: 1} })...)
+		require.Len(s, take(s.pool, s.Draft(), ample), n)
+		s.pool.Rewind()
+		s.block(take(s.pool, s.Draft(), ample)...)
+		s.holds(0, 0)
+	},
+	"refs are stranded, and many small payments free one each": func(s *stage, n int) {
+		s.client = 1
+		s.block()
+		s.add(refs(n, 1, func(int) claim { return claim{since: 1} })...)
+		s.block(unsigned(key(0), key(1), balance, 0, 0))
+		s.holds(0, n)
+		for i := range n / 256 {
+			s.block(unsigned(key(1), key(0), 1, uint64(i), 0))
+		}
+		s.holds(n/256, n-n/256)
+	},
+	"claims of many heights and nonces come true one by one": func(s *stage, n int) {
+		s.client = 1
+		s.add(refs(n, 1, func(i int) claim { return claim{uint64(n - i), uint64(n - i - 1)} })...)
+		for i := range n / 256 {
+			s.block(unsigned(key(0), key(1), 1, uint64(i), 0))
+		}
+		s.holds(n/256, n-n/256)
+	},
+	"a deep queue of refs lapses in one block": func(s *stage, n int) {
+		s.shrinkWindow(2)
+		s.block()
+		s.add(refs(n, 1, func(int) claim { return claim{since: 1} })...)
+		s.block(withRef(key(0), key(1), 1, uint64(n), claim{since: 1}))
+		s.block()
+		s.holds(n, 0)
+		s.block()
+		s.holds(0, 0)
+	},
+}
+
+// refs returns one sender's payments, each with a ref of its own.
+func refs(count int, amount uint64, claimOf func(int) claim) (transfers []ledger.Transfer) {
+	for i := range count {
+		transfers = append(transfers, withRef(key(0), key(1), amount, uint64(i), claimOf(i)))
+	}
+	return transfers
 }
 
 func TestNoOrderOfTransfersHoldsALockForLongOrCostsMoreThanInProportion(t *testing.T) {

@@ -62,7 +62,11 @@ func (l *latecomers) note(e *entry) {
 		return
 	}
 	if place, kept := l.places[hashOf(e.sender.key)]; kept {
-		heap.Push(&l.waiting, lateEntry{e, place + time.Duration(bits.Len64(e.nonce-e.sender.account.Nonce))*doublingStep})
+		before := e.nonce - e.sender.account.Nonce
+		if e.byRef() {
+			before = uint64(e.sender.refs.counted.length - e.weight())
+		}
+		heap.Push(&l.waiting, lateEntry{e, place + time.Duration(bits.Len64(before))*doublingStep})
 	}
 }
 

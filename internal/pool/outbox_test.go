@@ -258,7 +258,7 @@ func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
 		e := &entry{sender: owner, nonce: nonce}
 		owed.pushBack(&e.ordered, e)
 	}
-	f := newForwarder(ledger.Key{'p'}, [...]*list[entry]{&owed, &none, &none}, moment{})
+	f := newForwarder(ledger.Key{'p'}, [...]*list[entry]{new(list[entry]), &owed, &none, &none}, moment{})
 	send := func(now moment) (serials []uint64, count int) {
 		for m := f.nextBatch(now, budget.Gateway{}); len(m.transfers) > 0; m = f.nextBatch(now, budget.Gateway{}) {
 			serials, count = append(serials, m.serial), count+len(m.transfers)

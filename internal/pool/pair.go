@@ -65,7 +65,7 @@ func (set *pendingSet) pairAllows(e *entry) bool {
 	}
 	s := partner.sender
 	hasNoRun := s.end == s.account.Nonce && s.cutEnd <= s.end
-	return hasNoRun && partner.nonce == s.end && obstacle(set.ledger, set.rules, partner.transfer(), s.account.Frozen, s.account.Balance) == nil
+	return hasNoRun && !partner.lastMinute && partner.nonce == s.end && obstacle(set.ledger, set.rules, partner.transfer(), s.account.Frozen, s.account.Balance) == nil
 }
 
 // pairWait says what an entry waits for that pairAllows has kept out of its run.

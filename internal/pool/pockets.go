@@ -12,11 +12,12 @@ import (
 
 // A watch is what a pending set holds for one pocket.
 type watch struct {
-	pocket  ledger.Key
-	entries int
-	holds   map[*entry]bool // all are from its home
-	returns []*entry
-	alarm   uint64 // the deadline under which it is in watches.alarms
+	pocket    ledger.Key
+	entries   int
+	holds     map[*entry]bool // all are from its home
+	hasParked bool            // one of those may wait by ref for a change in the pocket
+	returns   []*entry
+	alarm     uint64 // the deadline under which it is in watches.alarms
 }
 
 type watches struct {
@@ -114,17 +115,21 @@ func (set *pendingSet) review(w *watch, emptied bool, touch func(*sender)) {
 	}
 	cutIfSpoilt := func(e *entry) {
 		if e != nil && e.executable && (emptied || checkPrice(set.ledger, set.rules, e.transfer(), e.sender.account.Frozen) != nil) {
-			e.sender.cut(e)
+			set.uncount(e)
 		}
 	}
 	if s := set.senders.get(w.pocket); s != nil {
 		cutIfSpoilt(s.counted(s.account.Nonce)) // the whole run needs the pocket in one state
 		touch(s)
 	}
-	takesAnyHold := !emptied && pocket.height < pocket.Deadline && pocket.Nonce < ledger.MaxPocketUses
+	takesAnyHold := !emptied && pocket.Height < pocket.Deadline && pocket.Nonce < ledger.MaxPocketUses
+	hadParked := w.hasParked
+	w.hasParked = false
 	for e := range w.holds {
-		if touch(e.sender); takesAnyHold {
+		if touch(e.sender); takesAnyHold && !hadParked {
 			break
+		} else if e.ref != nil && e.ref.stage == stageParked {
+			set.doubt(e)
 		}
 		cutIfSpoilt(e)
 		set.yield()

@@ -17,7 +17,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	set.newest = max(set.newest, block.Height)
 	var touched []*sender
 	touch := func(s *sender) {
-		if s != nil && s.count > 0 && !s.touched {
+		if s != nil && s.size() > 0 && !s.touched {
 			s.touched, touched = true, append(touched, s)
 		}
 	}
@@ -26,6 +26,9 @@ func (set *pendingSet) settle(block *ledger.Block) {
 		awaiting := set.awaitingReceiver[key]
 		delete(set.awaitingReceiver, key)
 		for e := range awaiting {
+			if !e.gone() && e.ref != nil && e.ref.stage == stageParked {
+				set.doubt(e)
+			}
 			touch(e.sender)
 			set.yield()
 		}
@@ -42,7 +45,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 		if t.Kind().ByFreezer() {
 			// The run is cut even if a later block has undone this, since the producer was held up meanwhile.
 			if s := set.senders.get(t.To()); s != nil {
-				s.cutAll()
+				s.spoil()
 				touch(s)
 			}
 		}
@@ -50,30 +53,33 @@ func (set *pendingSet) settle(block *ledger.Block) {
 			set.watches.stir(t)
 		}
 		if s := set.senders.get(t.From()); s != nil {
-			set.spend(s, t.SignedNonce()+1, t)
+			set.sent(s, t, block.Height)
 			touch(s)
 		}
 		set.yield()
 	}
-	if skipped, repriced := block.Height > set.height+1, set.reprice(); skipped || repriced {
+	skipped, repriced := block.Height > set.height+1, set.reprice()
+	if skipped || repriced {
 		for s := range set.senders.all {
 			touch(s)
 			if repriced {
-				s.cutAll()
+				s.spoil()
 			}
 			if skipped {
-				set.spend(s, set.read(s.key).Nonce, nil)
+				s.refs.assured = 0
+				set.spend(s, set.read(s.key).Nonce, nil, fateSpentUnseen)
 			}
 			set.yield()
 		}
 	}
-	set.reviewPockets(block, touch)
-	for ; len(set.expiring) > 0 && set.expiring[0].transfer().ExpiredAt(block.Height+1); set.yield() {
-		s := set.expiring[0].sender
-		touch(s)
-		set.remove(set.expiring[0], fateExpired)
-		set.release(s)
+	if skipped {
+		set.dropUsedRefs()
 	}
+	set.reviewPockets(block, touch)
+	set.expire(&block.Header, touch)
+	set.floor, _ = set.ledger.Window(nil, nil)
+	set.eachUpTo(&set.byHeight, block.Height, touch, set.ringAlarm)
+	set.eachUpTo(&set.byFloor, set.floor, touch, set.ringAlarm)
 	set.height = block.Height
 	now := set.now()
 	for some := range slices.Chunk(touched, warmBatch) {
@@ -82,35 +88,88 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	set.reconcileLoosened(now)
 }
 
+// eachUpTo acts on each entry of a timetable up to a number, and touches its sender. The act must take the entry out of
+// that part of the timetable. It may let go of the lock.
+func (set *pendingSet) eachUpTo(table *timetable, limit uint64, touch func(*sender), act func(*entry)) {
+	for e := table.upTo(limit); e != nil; e = table.upTo(limit) {
+		s := e.sender
+		touch(s)
+		act(e)
+		set.release(s)
+		set.yield()
+	}
+}
+
+// sent follows a transfer of a sender's in the block being settled. It may let go of the lock.
+func (set *pendingSet) sent(s *sender, t ledger.Transfer, height uint64) {
+	s.servedAt = height
+	if !WaitsByRef(t) {
+		set.spend(s, t.SignedNonce()+1, t, set.fateBefore(height))
+	} else if s.count > 0 { // the block does not say which nonce it took
+		s.outrun = true
+		s.cutAll()
+	}
+	set.useRef(s, t)
+	set.debit(s, t.Cost(), height)
+}
+
+// fateBefore is that of an entry whose nonce was used earlier in a block, or in those before it.
+func (set *pendingSet) fateBefore(height uint64) fate {
+	if height > set.height+1 {
+		return fateSpentUnseen
+	}
+	return fateOutrun
+}
+
 // refresh reads the accounts of senders that a block has touched, and reconciles them. It may let go of the lock.
 func (set *pendingSet) refresh(touched []*sender, now moment) {
-	senders, firsts := make([]*sender, 0, warmBatch), make([]ledger.Transfer, 0, warmBatch)
+	var senders [warmBatch]*sender
+	var found [warmBatch]accounts.Account
+	firsts := make([]ledger.Transfer, 0, warmBatch)
 	for _, s := range touched {
-		if s.touched = false; s.count > 0 {
-			senders, firsts = append(senders, s), append(firsts, s.first().transfer())
+		if s.touched = false; s.size() > 0 {
+			senders[len(firsts)], firsts = s, append(firsts, s.any().transfer())
 		}
 	}
-	for i, r := range readSenders(set.ledger, firsts) {
-		if s := senders[i]; s.count > 0 {
-			set.follow(s, r)
+	if len(firsts) == 0 {
+		return
+	}
+	height := set.ledger.Senders(firsts, found[:])
+	for i, s := range senders[:len(firsts)] {
+		if s.size() > 0 {
+			set.follow(s, Reading{Account: found[i], Height: height})
+			if s.outrun {
+				set.dropOutrun(s)
+			}
 			set.reconcile(s, now)
 		}
 		set.yield()
 	}
 }
 
-// spend removes a sender's entries below a nonce. The last of those nonces went to confirmed, if that is known.
-// It may let go of the lock.
-func (set *pendingSet) spend(s *sender, below uint64, confirmed ledger.Transfer) {
-	if s.account.Nonce < below {
-		s.servedAt = set.height + 1
+// dropOutrun removes a sender's entries below its account's nonce. A reading from a block that has yet to be settled
+// does not show whether they were confirmed. It may let go of the lock.
+func (set *pendingSet) dropOutrun(s *sender) {
+	why := fateOutrun
+	if s.outrun = false; set.newest > set.height {
+		why = fateSpentUnseen
+	}
+	set.spend(s, s.account.Nonce, nil, why)
+}
+
+// spend removes a sender's entries below a nonce. The last of those nonces went to confirmed, if that is known, and
+// the entries before it have the given fate. It may let go of the lock.
+func (set *pendingSet) spend(s *sender, below uint64, confirmed ledger.Transfer, earlier fate) {
+	if account := s.account; account.Nonce < below {
+		s.servedAt = max(s.servedAt, set.height+1)
 		// Until the account is read, its old balance stands in. That errs only towards what a block has yet to decide.
-		s.follow(accounts.Account{Nonce: below, Balance: s.account.Balance, Frozen: s.account.Frozen})
+		account.Nonce = below
+		s.follow(account)
 	}
 	for e := s.first(); e != nil && e.nonce < below; e = s.first() {
 		switch {
 		case confirmed == nil || e.nonce < confirmed.SignedNonce():
-			set.remove(e, fateNonceSpent)
+			set.remove(e, earlier)
 		case sameID(e.transfer(), confirmed):
 			set.remove(e, fateConfirmed)
 		default:
@@ -119,30 +178,4 @@ func (set *pendingSet) spend(s *sender, below uint64, confirmed ledger.Transfer)
 		set.release(s)
 		set.yield()
 	}
-}
-
-// expiryHeap is a container/heap of the entries that have a last height, soonest first.
-type expiryHeap []*entry
-
-func (h expiryHeap) Len() int { return len(h) }
-
-func (h expiryHeap) Less(i, j int) bool {
-	return h[i].transfer().ValidUntil() < h[j].transfer().ValidUntil()
-}
-
-func (h expiryHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].expiryAt, h[j].expiryAt = int32(i), int32(j)
-}
-
-func (h *expiryHeap) Push(x any) {
-	e := x.(*entry)
-	e.expiryAt, *h = int32(len(*h)), append(*h, e)
-}
-
-func (h *expiryHeap) Pop() any {
-	last := len(*h) - 1
-	e := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return e
 }

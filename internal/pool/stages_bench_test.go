@@ -19,17 +19,20 @@ var stageAccounts = flag.Uint64("stage-accounts", 2_000_000, "the size of the st
 // BenchmarkStages takes blocks of 500,000 through an outbox and a pool, on one goroutine and with no signatures. It
 // reports each step in nanoseconds for a transfer. Only part of a step is under a lock.
 func BenchmarkStages(b *testing.B) {
-	b.Run("every sender differs", func(b *testing.B) { timeStages(b, 1) })
-	b.Run("bulk senders", func(b *testing.B) { timeStages(b, 250) })
+	for _, by := range []string{"nonce", "ref"} {
+		b.Run("every sender differs, by "+by, func(b *testing.B) { timeStages(b, 1, by == "ref") })
+		b.Run("bulk senders, by "+by, func(b *testing.B) { timeStages(b, 250, by == "ref") })
+	}
 }
 
-func timeStages(b *testing.B, perSender uint64) {
+func timeStages(b *testing.B, perSender uint64, byRef bool) {
 	const count, scatter, callTransfers = 500_000, 2654435761, 500
 	state, err := accounts.Derive(*stageAccounts, ledger.DevOpening{Balance: 1 << 30})
 	require.NoError(b, err)
 	defer state.Close()
 	l := ledgerOn(state, genesis)
 	l.settings.Load().PromisedRate = 1e6
+	l.commit(b) // so that a claim has a height to name
 	config := Config{Genesis: genesis, Ledger: fixedTip{l, l.Tip()}, Network: nowhere{}, MaxTransfers: 4 * count}
 	p, o, d := NewPool(config), NewOutbox(config), l.Draft()
 	o.Direct(ledger.Turn{}, ledger.Key{'p'})
@@ -46,8 +49,12 @@ func timeStages(b *testing.B, perSender uint64) {
 		var body []byte
 		for end := next + count; next < end; next++ {
 			from := ledger.IdleAccount(next / perSender * scatter % state.Len())
-			account, _ := state.Account(from)
-			body = append(body, unsigned(from, ledger.IdleAccount(rand.Uint64N(state.Len())), 1, account.Nonce+next%perSender, 0)...)
+			to := ledger.IdleAccount(rand.Uint64N(state.Len()))
+			if account, height := state.Account(from); byRef {
+				body = append(body, withRef(from, to, 1, next, claim{height, account.Nonce})...)
+			} else {
+				body = append(body, unsigned(from, to, 1, account.Nonce+next%perSender, 0)...)
+			}
 		}
 		transfers, _ := ledger.SplitTransfers(nil, body)
 		timed("outbox-admit", transfers, callTransfers, func(batch []ledger.Transfer) {

@@ -8,14 +8,14 @@ import (
 // tableSeed is a secret of this process, so nobody can choose keys that collide.
 var tableSeed = maphash.MakeSeed()
 
-func hashOf(key [32]byte) uint64 { return maphash.Bytes(tableSeed, key[:]) }
+func hashOf[N comparable](name N) uint64 { return maphash.Comparable(tableSeed, name) }
 
-// A table finds a value by the 32 bytes that it is named by. Unlike a Go map, it lets a batch of look-ups wait for
+// A table finds a value by its name. Unlike a Go map, it lets a batch of look-ups wait for
 // memory together: see likely.
 //
 // It is split into parts that grow by themselves, so no insertion moves more than a few thousand values.
-type table[T any] struct {
-	nameOf func(*T) *[32]byte
+type table[N comparable, T any] struct {
+	nameOf func(*T) N
 	parts  [256]tablePart[T]
 }
 
@@ -30,8 +30,8 @@ type slot[T any] struct {
 	value *T // nil if the slot is free
 }
 
-func newTable[T any](nameOf func(*T) *[32]byte) *table[T] {
-	t := &table[T]{nameOf: nameOf}
+func newTable[N comparable, T any](nameOf func(*T) N) *table[N, T] {
+	t := &table[N, T]{nameOf: nameOf}
 	free := make([]slot[T], 1) // never written, since a part grows before it takes its first value
 	for i := range t.parts {
 		t.parts[i].slots = free
@@ -39,22 +39,23 @@ func newTable[T any](nameOf func(*T) *[32]byte) *table[T] {
 	return t
 }
 
-func (t *table[T]) part(hash uint64) *tablePart[T] { return &t.parts[hash>>56] }
+func (t *table[N, T]) part(hash uint64) *tablePart[T] { return &t.parts[hash>>56] }
 
 func (p *tablePart[T]) at(i uint64) *slot[T] { return &p.slots[i&uint64(len(p.slots)-1)] }
 
 // get returns nil if no value has the name.
-func (t *table[T]) get(name [32]byte) *T {
-	hash := hashOf(name)
+func (t *table[N, T]) get(name N) *T { return t.find(name, hashOf(name)) }
+
+func (t *table[N, T]) find(name N, hash uint64) *T {
 	for p, i := t.part(hash), hash; ; i++ {
-		if s := p.at(i); s.value == nil || s.hash == hash && *t.nameOf(s.value) == name {
+		if s := p.at(i); s.value == nil || s.hash == hash && t.nameOf(s.value) == name {
 			return s.value
 		}
 	}
 }
 
 // likely sets each of up to warmBatch values to what get would almost surely return, and does not read the values.
-func (t *table[T]) likely(hashes []uint64, values []*T) {
+func (t *table[N, T]) likely(hashes []uint64, values []*T) {
 	var homes [warmBatch]slot[T]
 	for i, hash := range hashes {
 		homes[i] = *t.part(hash).at(hash)
@@ -68,9 +69,13 @@ func (t *table[T]) likely(hashes []uint64, values []*T) {
 	}
 }
 
-// add takes a value whose name is new.
-func (t *table[T]) add(value *T) {
-	hash := hashOf(*t.nameOf(value))
+// add takes a value, unless another has its name. Then it returns that one.
+func (t *table[N, T]) add(value *T) (other *T) {
+	name := t.nameOf(value)
+	hash := hashOf(name)
+	if other = t.find(name, hash); other != nil {
+		return other
+	}
 	p := t.part(hash)
 	if p.count++; 2*p.count > len(p.slots) {
 		old := p.slots
@@ -82,6 +87,7 @@ func (t *table[T]) add(value *T) {
 		}
 	}
 	p.place(slot[T]{hash, value})
+	return nil
 }
 
 func (p *tablePart[T]) place(s slot[T]) {
@@ -93,8 +99,8 @@ func (p *tablePart[T]) place(s slot[T]) {
 }
 
 // remove does nothing to a value that is not in the table.
-func (t *table[T]) remove(value *T) {
-	hole := hashOf(*t.nameOf(value))
+func (t *table[N, T]) remove(value *T) {
+	hole := hashOf(t.nameOf(value))
 	p := t.part(hole)
 	for ; p.at(hole).value != value; hole++ {
 		if p.at(hole).value == nil {
@@ -112,7 +118,7 @@ func (t *table[T]) remove(value *T) {
 }
 
 // all yields every value that stays in the table meanwhile, once. It may also yield some that come or go.
-func (t *table[T]) all(yield func(*T) bool) {
+func (t *table[N, T]) all(yield func(*T) bool) {
 	for i := range t.parts {
 		if t.parts[i].count == 0 {
 			continue

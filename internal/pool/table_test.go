@@ -12,7 +12,7 @@ import (
 
 func TestATableAgreesWithAMap(t *testing.T) {
 	const names = 5000
-	table, model := newTable(func(name *[32]byte) *[32]byte { return name }), map[[32]byte]*[32]byte{}
+	table, model := newTable(func(name *[32]byte) [32]byte { return *name }), map[[32]byte]*[32]byte{}
 	for range 40 * names {
 		name := new([32]byte)
 		binary.BigEndian.PutUint64(name[:], rand.Uint64N(names))

@@ -1,0 +1,146 @@
+package pool
+
+import "github.com/tallyport/quillway/ledger"
+
+// A Pool tries each entry that waits by ref once, in order of arrival, whether or not it seems executable here: a gateway
+// may count on an entry whose funds or ref the pool has put down to another gateway's.
+//
+// An entry that the draft refuses is tried again when it next becomes executable, here or at a gateway, which then sends it
+// again. That is soon enough for blame, since whatever made the draft refuse it also stops its clock at every gateway.
+
+// A lane has entries that wait by ref, and have yet to be tried. Each source of owed entries has one lane, since its gateway
+// has put them in a fair order. Spare entries are in their senders' lanes, which take turns, so that a payout delays no wallet.
+type lane struct {
+	entries list[entry]
+	line    link[lane]
+	waitsAt *holder // the source whose line it is in, while it has entries
+}
+
+// offer has Take try an entry again, unless a draft has it.
+func (p *Pool) offer(e *entry) {
+	if e.ref == nil || e.ref.taken {
+		return
+	}
+	l := &e.sender.lane
+	if e.holder.owed {
+		l = &e.holder.lane
+	}
+	if e.ref.refused = false; !e.ref.byRef || e.ref.lane == l {
+		return
+	}
+	e.leaveLane()
+	e.ref.lane = l
+	if l.entries.pushBack(&e.ref.line, e); l.waitsAt == nil {
+		p.queueLane(l)
+	}
+}
+
+// queueLane puts a lane at the back of the line of its first entry's source.
+func (p *Pool) queueLane(l *lane) {
+	l.leaveLine()
+	if first := l.entries.front(); first != nil {
+		l.waitsAt = first.holder
+		l.waitsAt.lanes.pushBack(&l.line, l)
+		p.turnsOf(l.waitsAt).pushBack(&l.waitsAt.turn, l.waitsAt)
+	}
+}
+
+func (l *lane) leaveLine() {
+	if l.waitsAt != nil {
+		l.waitsAt.lanes.remove(&l.line)
+		l.waitsAt = nil
+	}
+}
+
+func (e *entry) leaveLane() {
+	if e.ref == nil || e.ref.lane == nil {
+		return
+	}
+	l := e.ref.lane
+	e.ref.lane = nil
+	if l.entries.remove(&e.ref.line); l.entries.length == 0 {
+		l.leaveLine()
+	}
+}
+
+// markTaken follows a draft's applying an entry, or the pick that expects it to.
+func (e *entry) markTaken() {
+	if e.ref != nil {
+		e.leaveLane()
+		e.ref.taken = true
+	}
+}
+
+// takeByRef picks an entry that is in a lane, or a close that cancels it, unless there is no room.
+func (h *haul) takeByRef(e *entry) {
+	l, t := e.ref.lane, e.transfer()
+	if h.full = !h.fits(t, e.holder.owed); h.full {
+		return
+	}
+	if h.takeCloseOf(e, e.holder.owed) {
+		e.leaveLane()
+	} else if !h.full {
+		e.markTaken()
+		h.picks = append(h.picks, pick{sender: e.sender, transfer: t, byRef: e})
+		h.spend(t)
+	}
+	if !h.full && l.waitsAt != nil && !l.waitsAt.owed {
+		h.queueLane(l)
+	}
+}
+
+// takeCloseOf applies a close of an entry's ref in that entry's turn, if there is one that executes. So a cancel wins
+// wherever it came from, and the payment's gateway waits no longer for that. It sets full if the close does not fit.
+func (h *haul) takeCloseOf(e *entry, owed bool) bool {
+	if !e.hasRivals() || e.isClose() {
+		return false
+	}
+	for rival := range e.ring() {
+		if !rival.isClose() || rival.ref.taken || rival.ref.refused {
+			continue
+		}
+		h.applyPicks() // which go first
+		h.settlePicks()
+		t := rival.transfer()
+		if !rival.byRef() && rival.nonce != h.draft.Account(t.From()).Nonce {
+			continue
+		}
+		if h.full = !h.fits(t, owed); h.full {
+			return false
+		}
+		if rival.ref.refused = h.draft.Apply(t) != nil; !rival.ref.refused {
+			rival.markTaken()
+			h.spend(t)
+			h.took(rival.sender, t)
+			h.raisedNonce(rival.sender)
+			return true
+		}
+	}
+	return false
+}
+
+// raisedNonce follows a draft's applying a transfer out of its sender's order of nonces, which makes another nonce the next.
+func (h *haul) raisedNonce(s *sender) {
+	if s.count > 0 {
+		s.tried = true
+		h.wake(s)
+	}
+}
+
+// Cancels reports whether the pool has a close for the ref of one of these transfers, other than that transfer itself.
+func (p *Pool) Cancels(transfers []ledger.Transfer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pending.closes == 0 {
+		return false
+	}
+	for _, t := range p.pending.warmed(transfers) {
+		for e := range p.pending.rivalsOf(t).ring() {
+			if e.isClose() && !t.IsClose() {
+				return true
+			}
+		}
+		p.pending.yield()
+	}
+	return false
+}
