@@ -48,10 +48,14 @@ func (b *Builder) carryOver(tip *ledger.Tip) {
 	if len(transfers) < progressStep || !carriesOver(tip) || b.sealed == f.height && f.mandate.Turn.HandOffsSince(tip.Turn) > 1 {
 		return
 	}
+	if b.followsStall(tip) && b.pool.Cancels(transfers) {
+		return
+	}
 	now, _, draft := b.chain.Next()
 	draft.ReserveAsBefore()
+	draft.DateAtLeast(b.dating.leastDeadline(f))
 	if _, err := draft.ApplyAll(transfers); err != nil || now.Hash != f.parent {
-		return // they were for another parent, or their producer was hostile
+		return // they were for another parent, a deadline has passed, or their producer was hostile
 	}
 	f.carried = carried{
 		from: earlier.id, count: len(transfers), unchecked: len(transfers),

@@ -16,10 +16,6 @@ func (w *world) ordered(from uint64, name string, edits ...func(*ledger.Payment)
 	return w.pay(from, 99, account.Nonce, append([]func(*ledger.Payment){claim}, edits...)...)
 }
 
-func lastHeight(height uint64) func(*ledger.Payment) {
-	return func(p *ledger.Payment) { p.ValidUntil = height }
-}
-
 func TestARefTransferIsPendingUntilItsOwnBlockWhateverElseItsSenderPays(t *testing.T) {
 	w := newWorld(t)
 	s := w.open()
