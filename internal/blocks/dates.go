@@ -39,7 +39,9 @@ func (d *dating) leastDeadline(f *filling) uint64 {
 // dateOf returns the date that the open block can be given for a seal, and false if there is none.
 func (f *filling) dateOf(seal *tenure.Seal) (millis uint64, ok bool) {
 	earliest := f.draft.EarliestDeadline()
-	if earliest == 0 || earliest >= seal.TimeMillis {
+	if earliest != 0 && earliest < seal.LeastDeadlineMillis {
+		return 0, false
+	} else if earliest == 0 || earliest >= seal.TimeMillis {
 		return seal.TimeMillis, true
 	}
 	return earliest, earliest > f.parentMillis && seal.TimeMillis-earliest <= uint64(mostBackdating.Milliseconds())

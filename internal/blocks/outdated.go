@@ -45,7 +45,7 @@ func (b *Builder) refill(mandate *ledger.Mandate, seal *tenure.Seal) {
 	b.void()
 	b.follow(mandate)
 	redate(seal)
-	b.open.refilledMillis = seal.TimeMillis
+	b.open.refilledMillis = max(seal.TimeMillis, seal.LeastDeadlineMillis)
 }
 
 // An unsignedBlock is one that this builder has sealed in the present turn.

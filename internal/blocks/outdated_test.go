@@ -85,6 +85,18 @@ func TestABlockIsNeverDatedAfterADeadlineInIt(t *testing.T) {
 	}
 }
 
+func TestABlockHasNoDeadlineBeforeTheLeastThatTheRulesAskFor(t *testing.T) {
+	story := storyOf(t, 1)
+	withClock(t, story, func(t *testing.T, w *workshop) {
+		least := time.Now().Add(time.Minute)
+		w.send(dueAt(least.Add(-time.Millisecond)))
+		lasting := w.send(dueAt(least))
+		w.Seal(tenure.Seal{Parent: w.chain.Tip(), TimeMillis: uint64(time.Now().UnixMilli()), LeastDeadlineMillis: uint64(least.UnixMilli())})
+		sealed := (<-w.events).(tenure.Sealed)
+		require.Equal(t, ledger.TransferRoot([]ledger.Transfer{lasting}), sealed.Head.TransferRoot)
+	})
+}
+
 func TestAfterALateSealABlockTakesOnlyDeadlinesThatAllowForAnother(t *testing.T) {
 	const late = 800 * time.Millisecond
 	story := storyOf(t, 1)

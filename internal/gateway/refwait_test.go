@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,10 @@ func (w *world) ordered(from uint64, name string, edits ...func(*ledger.Payment)
 	return w.pay(from, 99, account.Nonce, append([]func(*ledger.Payment){claim}, edits...)...)
 }
 
+func lastHeight(height uint64) func(*ledger.Payment) {
+	return func(p *ledger.Payment) { p.ValidUntil = height }
+}
+
 func TestARefTransferIsPendingUntilItsOwnBlockWhateverElseItsSenderPays(t *testing.T) {
 	w := newWorld(t)
 	s := w.open()
@@ -28,6 +33,38 @@ func TestARefTransferIsPendingUntilItsOwnBlockWhateverElseItsSenderPays(t *testi
 	w.seal(payment)
 	require.EqualValues(t, 3, as[api.Result](reply()).Height)
 	require.EqualValues(t, 3, as[api.Result](s.send(payment, "")).Height)
+}
+
+// More machines wait than the outbox holds transfers for one ref.
+func TestEveryWaiterWhoseRivalWonIsToldWhichThatWas(t *testing.T) {
+	const machines = 8
+	for name, since := range map[string]uint64{"by ref": 1, "by nonce": 0} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			s := w.open()
+			w.seal()
+			form := func(p *ledger.Payment) { p.Since = since }
+			var rivals []ledger.Transfer
+			var replies []func() answer
+			for i := range uint64(machines) {
+				rival := w.ordered(0, "invoice", form, lastHeight(100+i))
+				rivals, replies = append(rivals, rival), append(replies, later(func() answer { return s.send(rival, "?wait=confirmed") }))
+				s.eventually(func() bool { _, held := s.outbox.Lookup(rival.ID(s.chainID)); return held })
+			}
+			winner, late := w.ordered(0, "invoice", form), w.ordered(0, "invoice", form, memo("late"))
+			w.seal(winner)
+			for i, reply := range replies {
+				require.Equal(t, api.Result{ID: w.id(rivals[i]), Status: api.Rejected, Reason: api.CodeRefUsed, Winner: w.id(winner)}, as[api.Result](reply()))
+			}
+			looked := as[api.Transfer](s.about(rivals[0], ""))
+			require.Equal(t, []string{api.Rejected, api.CodeRefUsed, w.id(winner)}, []string{looked.Status, looked.Reason, looked.Winner})
+
+			refused := s.send(late, "")
+			require.Equal(t, []any{api.CodeRefUsed, w.id(winner), false}, []any{refused.Code, refused.Winner, refused.Retry})
+			batch := as[api.BatchReply](s.post("/v1/transfers/batch", api.BatchRequest{Transfers: []string{hex.EncodeToString(late), hex.EncodeToString(winner)}})).Results
+			require.Equal(t, []string{api.CodeRefUsed, w.id(winner), api.Confirmed}, []string{batch[0].Code, batch[0].Winner, batch[1].Status})
+		})
+	}
 }
 
 func TestAPaidRefTransferIsStillConfirmedWhenItsClaimHasLapsed(t *testing.T) {

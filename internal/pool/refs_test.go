@@ -3,12 +3,15 @@ package pool
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func (l testLedger) change(edit func(*ledger.Settings)) {
@@ -318,6 +321,52 @@ func TestAFreezeStopsTheClocksOfRefsUntilTheUnfreeze(t *testing.T) {
 		r.requireNobodyIsBlamed()
 		r.blockOf(freezing(ledger.Unfreeze, 1))
 		require.Equal(r, []ledger.Transfer{payment}, r.block())
+	})
+}
+
+func TestAHoldWithARefWaitsForItsPocketToBeRefunded(t *testing.T) {
+	withPurses(t, 4, func(r *rig, m ledgertest.Market) {
+		hold := m.Hold(dollars, 10, 600, func(p *ledger.Payment) {
+			p.Ref, p.Since = ledger.Ref{1}, 1
+			p.Fee = currencies[ledger.DevUSD].HoldFee(true)
+		})
+		r.submit(0, hold)
+		for r.waitOf(hold) == WaitBlock {
+			r.blockOf()
+		}
+		require.Equal(r, WaitPocket, r.waitOf(hold))
+		r.requireNobodyIsBlamed()
+		r.blockOf(m.Return(dollars))
+		require.Equal(r, []ledger.Transfer{hold}, r.block())
+	})
+}
+
+func TestADeepQueueOfRefsIsRefusedWhileTheOutboxIsNearlyFull(t *testing.T) {
+	withRefs(t, options{outbox: 2 * deepQueue}, func(r *rig) {
+		r.setTamper(func([]byte) []byte { return nil }) // the payout has no signatures
+		all := refs(2*deepQueue, 1, func(int) claim { return claim{since: 1} })
+		errs := r.gateways[0].add(all, make([]Client, len(all)))
+		require.Equal(r, 2*deepQueue*3/4, slices.Index(errs, ErrOverloaded))
+		r.submit(0, r.order(1, "a wallet's"))
+	})
+}
+
+// A committingLedger commits a block after its accounts are first read.
+type committingLedger struct {
+	testLedger
+	commit func()
+}
+
+func (l committingLedger) Senders(transfers []ledger.Transfer, into []accounts.Account) uint64 {
+	defer l.commit()
+	return l.testLedger.Senders(transfers, into)
+}
+
+func TestAnAccountAndItsRefAreReadAllAtOneHeight(t *testing.T) {
+	withRefs(t, options{}, func(r *rig) {
+		payment := r.order(0, "invoice")
+		reading := ReadOne(committingLedger{r.testLedger, sync.OnceFunc(func() { r.commit(r, payment) })}, payment)
+		require.Equal(r, []any{uint64(2), uint64(1), ErrRefUsed}, []any{reading.Height, reading.Nonce, reading.Spent(payment)})
 	})
 }
 
