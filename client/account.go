@@ -21,6 +21,7 @@ type Account struct {
 	Proof                  *ledger.BalanceProof // it has been checked
 	Frozen                 bool                 // its owner cannot send, though it can be paid
 	Unadmitted             bool                 // it is Frozen only because it was born so, and an admission would end that
+	Fenced                 bool                 // it has sent a ref transfer, which ended all that its owner had signed with a tag
 	Deadline               uint64               // of a pocket: the last height at which its takers can send
 
 	chainID ledger.Hash
@@ -135,7 +136,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 		return Account{}, err
 	}
 	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted, Deadline: held.Deadline}
-	account.chainID = c.config.Genesis.ChainID()
+	account.Fenced, account.chainID = held.Fenced, c.config.Genesis.ChainID()
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
 	c.held.Store(proof.Held())
 	c.noteExists(key)

@@ -43,7 +43,7 @@ func timed(work func()) time.Duration {
 }
 
 func TestAnAccountThatGatewaysDoNotKnowIsNoBalanceOfZero(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.Seal(r.sign(0, ledger.Payment{To: dev(customer), Amount: 500}))
 		c := r.connect(r.Gateway(denyingCustomer))
 		_, accountErr := c.Account(r.minute(), dev(customer))
@@ -120,7 +120,7 @@ func TestADenialCountsForNothingAgainstAProof(t *testing.T) {
 
 func TestANewWalletWaitsForFundsAndPays(t *testing.T) {
 	for _, third := range []clienttest.Trick{nil, beingDown} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			c := r.connect(r.honest, r.Gateway(third), r.Gateway(nil))
 			wallet := c.NewWallet(ledger.DevKey(customer), nil)
 			require.NoError(r, wallet.Prepare(r.minute()))
@@ -160,7 +160,7 @@ func TestALiarThatIsListedFirstGivesANewClientNoOldBalance(t *testing.T) {
 }
 
 func TestAProofWithAnOldDateHasTheOtherGatewaysAsked(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		liar := r.showing(r.Fork(r.Seal()))
 		reader, payer := r.connect(liar, r.honest), r.connect(liar, r.honest)
 		must(reader.Account(r.minute(), shop))

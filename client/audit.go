@@ -38,7 +38,7 @@ var (
 
 // An audit reads an account's movements, and holds them to its proven balances.
 //
-// Nonces show any payment from the account that is missing. All other movements add to the balance, and each is proven. So
+// Each payment from the account raises its nonce by 1, so the nonce shows any that is missing. All other movements add to the balance, and each is proven. So
 // if those that a gateway gave lead from a known balance to a proven one, it has left none out.
 //
 // No movement is given on before that is shown. A backlog that is too long to hold is first only added up. Once the sum is
@@ -92,20 +92,29 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 	if patient {
 		goal = decision.Fetch
 	}
+	record, err := c.opening(ctx, account, goal)
+	beginning.Balance, beginning.Nonce = record.Balance, record.Nonce
+	return beginning, err
+}
+
+// opening returns an account of the genesis as it was there. Its nonce is above 0 only on a refounded network.
+func (c *Client) opening(ctx context.Context, account ledger.Key, goal decision.Goal) (record ledger.Account, _ error) {
 	_, err := call(ctx, c, request{path: "/v1/accounts/" + account.String() + "/opening", tokenless: true, goal: goal}, func(reply *api.Opening) (err error) {
-		beginning.Balance, err = fromHex(reply.Proof, func(data []byte) (balance uint64, err error) {
+		record, err = fromHex(reply.Proof, func(data []byte) (_ ledger.Account, err error) {
 			var proof ledger.AccountProof
 			if err = proof.UnmarshalBinary(data); err == nil {
-				balance, _, err = proof.Check(opening.Root, account)
+				_, _, err = proof.Check(c.config.Genesis.Opening.Root, account)
 			}
-			return balance, err
+			return proof.Claim(), err
 		})
 		return err
 	})
 	if isRefusal(err) || isUnavailable(err) {
-		err = fmt.Errorf("%w (%w)", ErrNoOpening, err)
+		return ledger.Account{}, fmt.Errorf("%w (%w)", ErrNoOpening, err)
+	} else if err != nil {
+		return ledger.Account{}, err
 	}
-	return beginning, err
+	return record, nil
 }
 
 // isInGenesis tells from a proven account's position, since accounts never move.
@@ -261,7 +270,7 @@ func (c Cursor) pass(movements []Movement) (kept []Movement, _ Cursor, _ error) 
 		switch {
 		case m.belowReserve && c.Balance == 0 && c.Nonce == 0:
 			continue // those fees went to the network
-		case m.pays && m.nonce < c.Nonce:
+		case m.pays && m.isExact && m.nonce < c.Nonce:
 			return nil, c, errCursor
 		case m.pays && m.nonce > c.Nonce:
 			return nil, c, errMissing(c.Nonce)

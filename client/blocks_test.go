@@ -178,7 +178,7 @@ func TestTheFeedOfBlocksDoesNotKeepGoingBackToAGatewayThatHangs(t *testing.T) {
 }
 
 func TestOnlyAPaymentFromAnotherInTheAccountsCurrencyIsADeposit(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.Seal(r.sign(0, ledger.Payment{To: court.Address(), Amount: 777})) // before pesos exist
 		r.listPesos()
 		r.pays(r.walletOf(ana), client.Payment{To: ana.Address(), Amount: 1})
@@ -207,7 +207,7 @@ func TestOnlyAPaymentFromAnotherIsADepositEvenWithNoFee(t *testing.T) {
 }
 
 func TestAllThatLeavesAnAccountIsInItsActivity(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.listPesos()
 		books := map[ledger.Key]uint64{ana.Address(): r.balance(ana), freezer.Address(): r.balance(freezer)}
 		from := client.BlockCursor{Height: r.Seal() + 1}

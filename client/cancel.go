@@ -2,25 +2,32 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// An EarlierOpenError says that nothing was cancelled, because payments with lower nonces are still open. Nonces are used in
-// order, so those must be paid first, or be cancelled too.
-type EarlierOpenError struct {
-	Transfers []ledger.Transfer // by nonce
-}
+// Why a ref was closed. Each is the memo of the close, and the Reason of every order that it rejects.
+const (
+	ReasonCancelled = once.Cancelled
+	ReasonExpired   = once.Expired
+	ReasonNoFunds   = once.NoFunds
+	ReasonRefused   = once.Refused
+)
 
-func (e *EarlierOpenError) Error() string {
-	return fmt.Sprintf("nothing was cancelled, since earlier payments are still open (%d, from nonce %d); cancel those too, or send them first",
-		len(e.Transfers), e.Transfers[0].SignedNonce())
-}
+// ReasonRefReused is the Reason of a rejected payment whose ref has paid other terms. A wallet that knows so beforehand returns ErrRefReused.
+const ReasonRefReused = once.Reused
 
-// Cancel races a pending transfer with a payment of 1 to the wallet itself, under the same nonce, and returns what became of
-// the transfer: Rejected, or confirmed after all. It sends no other payment, so if earlier ones are open the error is
-// an *EarlierOpenError. While the store is behind, a transfer that has lost stays Pending, as it does in Send.
+// Cancel races a pending transfer with a close of its ref, and returns what became of the payment: Rejected, or confirmed
+// after all. The close costs the least fee. While it cannot be paid, as from a frozen account, the payment stays Pending.
+//
+// Below rule version 4 the rival is a payment of 1 to the wallet itself, under the same nonce. No other payment is sent, so if
+// earlier ones are open the error is an *EarlierOpenError. While the store is behind, a transfer that has lost stays Pending.
 func (w *Wallet) Cancel(ctx context.Context, t ledger.Transfer) (Outcome, error) {
 	outcomes, err := w.CancelAll(ctx, []ledger.Transfer{t})
 	if len(outcomes) == 0 {
@@ -31,5 +38,203 @@ func (w *Wallet) Cancel(ctx context.Context, t ledger.Transfer) (Outcome, error)
 
 // CancelAll is Cancel for many transfers at once, with outcomes in their order.
 func (w *Wallet) CancelAll(ctx context.Context, transfers []ledger.Transfer) ([]Outcome, error) {
-	return w.legacy.cancelAll(ctx, transfers)
+	for _, t := range transfers {
+		if err := w.client.checkSigned(t); err != nil {
+			return nil, err
+		}
+		if t.From() != w.Key() {
+			return nil, errors.New("only a transfer's sender can cancel it")
+		}
+	}
+	if !w.usesRefs(ctx) && !slices.ContainsFunc(transfers, ledger.Transfer.HasRef) {
+		if outcomes, err := w.legacy.cancelAll(ctx, transfers); !w.usesRefs(ctx) {
+			return outcomes, err
+		}
+	}
+	return w.closeAll(ctx, transfers)
+}
+
+// CloseRefs is Cancel for one who has only the refs, on any machine and whether or not they have been ordered. A ref that is
+// Rejected is never paid, and each later order for it has the same reason, which is one of ReasonCancelled, ReasonExpired,
+// ReasonNoFunds and ReasonRefused. It needs rule version 4.
+func (w *Wallet) CloseRefs(ctx context.Context, reason string, refs ...string) ([]Outcome, error) {
+	payments := make([]Payment, len(refs))
+	for i, ref := range refs {
+		payments[i].Ref = ref
+	}
+	if !once.IsReason(reason) || slices.Contains(refs, "") {
+		return nil, fmt.Errorf("a close needs a ref, and one of the reasons %s, %s, %s and %s", ReasonCancelled, ReasonExpired, ReasonNoFunds, ReasonRefused)
+	}
+	if err := errors.Join(w.badKey, checkPayments(payments)); err != nil {
+		return nil, err
+	}
+	if err := w.needRefs(ctx); err != nil {
+		return nil, err
+	}
+	return w.carryOut(ctx, Options{}, func() (orders []*order) {
+		for _, ref := range refs {
+			o := w.newOrder(ref)
+			o.Cancel(reason)
+			orders = append(orders, o)
+		}
+		return orders
+	})
+}
+
+// ErrNoRefs refuses what only a ledger with refs can do.
+var ErrNoRefs = errors.New("the network has not switched to rule version 4")
+
+func (w *Wallet) needRefs(ctx context.Context) error {
+	if w.usesRefs(ctx) {
+		return nil
+	}
+	if err := w.refreshIfVouched(ctx, time.Now()); err != nil {
+		return w.asRefusal(err)
+	} else if !w.usesRefs(ctx) {
+		return ErrNoRefs
+	}
+	return nil
+}
+
+// closeAll is CancelAll where the ledger has refs.
+func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]Outcome, error) {
+	outcomes, all := w.client.newOutcomes(transfers)
+	if w.badKey != nil {
+		return outcomes, w.badKey
+	}
+	texts, knowsAll := w.textsOf(transfers)
+	// A transfer for an exact nonce says nothing of the blocks since that nonce was used, unless its text is known.
+	var exact, refless []*Outcome
+	for i, o := range all {
+		if t := o.Transfer; texts[i] == "" && isExact(t) && !t.Ref().IsNamed() {
+			exact = append(exact, o)
+		}
+	}
+	if _, err := w.proveOrRemember(ctx); err != nil {
+		return outcomes, w.asRefusal(err)
+	}
+	account := w.provenAccount() // a transfer whose nonce was free here is closed from here
+	if err := w.lookUp(ctx, exact); err != nil {
+		return outcomes, err
+	}
+	places, closing := map[ledger.Ref][]int{}, []int(nil)
+	for i, o := range all {
+		t, ref := o.Transfer, o.Transfer.Ref()
+		if texts[i] != "" {
+			ref = ledger.NamedRef(w.key, texts[i])
+		}
+		switch {
+		case o.Status != Pending, texts[i] == "" && t.HasRef() && !ref.IsNamed() && isExact(t) && t.SignedNonce() < account.Nonce:
+		case ref.IsZero():
+			refless = append(refless, o)
+		case places[ref] == nil:
+			closing = append(closing, i)
+			fallthrough
+		default:
+			places[ref] = append(places[ref], i)
+		}
+	}
+	var refs []ledger.Ref
+	closed, err := w.carryOut(ctx, Options{}, func() (orders []*order) {
+		refs = nil
+		for _, i := range closing {
+			o := w.orderToClose(transfers[i], texts[i], account)
+			orders, refs = append(orders, o), append(refs, o.ref)
+		}
+		return orders
+	})
+	for n, outcome := range closed {
+		for _, i := range places[refs[n]] {
+			if !outcome.Paid() {
+				outcome.Transfer, outcome.ID = outcomes[i].Transfer, outcomes[i].ID
+			}
+			outcomes[i] = outcome
+		}
+	}
+	if err == nil {
+		err = w.endRefless(ctx, refless)
+	}
+	for _, o := range exact {
+		if !knowsAll {
+			w.client.withholdIfFenced(o)
+		}
+	}
+	w.client.keepFinal(ctx, exact...)
+	return outcomes, err
+}
+
+// orderToClose begins from what a transfer's own claim says, unless its text is known. The nonce of an unnamed transfer that has
+// no height in its claim is still free in the account.
+func (w *Wallet) orderToClose(t ledger.Transfer, text string, account Account) *order {
+	o := &order{ref: t.Ref(), Order: once.Order{Naming: once.Minted, Clear: claimOf(t)}, isClear: true}
+	switch {
+	case text != "":
+		o = w.newOrder(text)
+	case !t.Ref().IsNamed():
+		if o.Naming, o.Expiry = once.Unnamed, (once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}); isExact(t) {
+			o.Clear = account.checkpoint()
+		}
+		o.Signed = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}
+	case isExact(t): // an earlier release may have signed for its ref too, and that transfer had these terms
+		o.Naming, o.Clear, o.isClear, o.likeOld = once.Named, once.Checkpoint{}, false, t
+	}
+	o.Cancel(ReasonCancelled)
+	return o
+}
+
+// endRefless uses up the account's next nonce with a close, which ends a transfer for that nonce and all that have a tag.
+func (w *Wallet) endRefless(ctx context.Context, outcomes []*Outcome) error {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	if err := w.refresh(ctx, time.Now()); err != nil {
+		return err
+	}
+	account := w.provenAccount()
+	for _, o := range outcomes {
+		if t := o.Transfer; !isFencedOff(t) && t.SignedNonce() > account.Nonce {
+			return fmt.Errorf("nothing was cancelled, since nonce %d comes first; cancel the transfer that has it", account.Nonce)
+		}
+	}
+	if err := w.closeUnnamed(ctx, ReasonCancelled); err != nil && ctx.Err() == nil {
+		return err
+	}
+	_ = w.lookUp(ctx, outcomes) // what it cannot decide stays pending
+	return nil
+}
+
+// closeUnnamed returns once a close with this memo, and a ref of no payment's, is confirmed.
+func (w *Wallet) closeUnnamed(ctx context.Context, memo string) error {
+	outcomes, err := w.carryOut(ctx, Options{}, func() []*order {
+		o := w.newOrder("")
+		o.Cancel(memo)
+		return []*order{o}
+	})
+	if err == nil && outcomes[0].Status == Pending {
+		return fmt.Errorf("a close is still pending (%s)", outcomes[0].Reason)
+	}
+	return err
+}
+
+// NewRef returns a ref that no transfer can have had yet. Save it with the order. A wallet pays such a ref without reading the
+// account's earlier transfers, so it suits a machine with no store, and an account with a long past. Its text says from which
+// block to look, so take it only from your own systems. Below rule version 4 it is an ordinary random text.
+func (c *Client) NewRef(ctx context.Context, account ledger.Key) (string, error) {
+	return c.newWallet(account, ledger.Policy{}, nil).NewRef(ctx)
+}
+
+// NewRef is Client.NewRef for the wallet's account. It takes no request if the wallet has proven that in the last minute.
+func (w *Wallet) NewRef(ctx context.Context) (string, error) {
+	since := time.Now().Add(-trustFor)
+	if !w.wasReadSince(since) && !w.mustRemember(ctx, since) {
+		if err := w.refreshIfVouched(ctx, since); err != nil && !errors.Is(err, ErrUnknownAccount) {
+			return "", err
+		}
+	}
+	var random [16]byte
+	_, _ = rand.Read(random[:]) // it never fails
+	if !w.usesRefs(ctx) {
+		return fmt.Sprintf("ref-%x", random), nil
+	}
+	return once.Mint(w.client.Genesis().ChainID(), w.key, w.provenAccount().checkpoint(), random), nil
 }

@@ -75,7 +75,7 @@ func TestATransferThatIsSentAgainIsStillFinal(t *testing.T) {
 }
 
 func TestANewPaymentWaitsForNoStatusWhateverATokenSays(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		config := r.config(r.honest)
 		config.Base, config.Token = baseFunc(holdsAll), "00000000ffffffff-ff"
 		r.pays(must(client.New(config)).NewWallet(ledger.DevKey(0), nil), five)
@@ -127,7 +127,7 @@ func TestTheSavedFinalBlockKeepsEveryEarlierTransferFinal(t *testing.T) {
 		"fails":    baseFunc(func(context.Context) (bool, error) { return false, errors.New("down") }),
 		"hangs":    baseFunc(func(ctx context.Context) (bool, error) { <-ctx.Done(); return false, ctx.Err() }),
 	} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			config, transfers := r.savedFinal()
 			config.Base = base
 			r.Age(0, 1, 1) // a change of signers takes nothing back either

@@ -61,7 +61,7 @@ func TestAGatewayThatLagsCannotUnproveAnything(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onPaper(t, func(r *rig) {
+			onBothPapers(t, func(r *rig) {
 				lagging := r.Gateway(having(r.Fork(r.Seal()), 1))
 				r.Seal(r.sign(0, ledger.Payment{To: dev(newcomer), Amount: 500}))
 				paid := r.paying(newcomer, 0)
@@ -548,7 +548,7 @@ func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
 }
 
 func TestADeadGatewayHoldsUpNoCallAboutAnAccountThatWasNeverPaid(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(0, 3)
 		c := r.connect(r.Gateway(always(hanging)), r.honest)
 		unfunded := r.sign(101, ledger.Payment{To: shop, Amount: 5, ValidUntil: 1})

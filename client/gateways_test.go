@@ -74,7 +74,7 @@ func TestAClientKeepsTryingAFailingGatewayButEverMoreSeldom(t *testing.T) {
 }
 
 func TestATokenFromTheFutureStopsNoPaymentAndNoCredit(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(1, 100)
 		config := r.config(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			if request.Header.Get(api.SeenHeader) != "" {

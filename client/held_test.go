@@ -46,7 +46,7 @@ func TestAProofThatLeavesOutWhatIsHeldIsCheckedAsAWhole(t *testing.T) {
 }
 
 func TestAShortReceiptIsCheckedAsAWhole(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		var seen []string
 		w := r.wallet(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			if strings.HasSuffix(request.URL.Path, "/receipt") {

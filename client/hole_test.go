@@ -59,7 +59,7 @@ func (r *rig) firstIncoming(from client.Cursor, gateways ...*clienttest.Gateway)
 }
 
 func TestAHoleIsReportedOnlyIfEveryGatewayHasItAndNeverPassedOver(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		first, second := r.send(wallet, client.Payment{To: shop, Amount: 1}), r.send(wallet, client.Payment{To: shop, Amount: 2})
 		actual := api.Hole{FirstHeight: 1, LastHeight: first.Height, Lost: true}
@@ -86,7 +86,7 @@ func TestAHoleIsReportedOnlyIfEveryGatewayHasItAndNeverPassedOver(t *testing.T) 
 }
 
 func TestAHoleThatIsBeingFilledIsWaitedForAWhile(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		paid := r.send(r.wallet(r.honest), client.Payment{To: shop, Amount: 1})
 		hole := api.Hole{FirstHeight: 1, LastHeight: paid.Height}
 		filling := r.Gateway(lacking(hole))
@@ -101,7 +101,7 @@ func TestAHoleThatIsBeingFilledIsWaitedForAWhile(t *testing.T) {
 }
 
 func TestNoHoleSendsAFeedBackToPaymentsThatItHasGiven(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		paid := r.send(r.wallet(r.honest), client.Payment{To: shop, Amount: 1})
 		endless := api.Hole{FirstHeight: paid.Height + 1, LastHeight: math.MaxUint64, Lost: true} // after which comes height 0
 		_, err := r.firstIncoming(paid.Receipt.Next(), r.Gateway(lacking(endless)))

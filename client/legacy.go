@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -23,6 +25,10 @@ type legacyWallet struct {
 	unblocking sync.Mutex              // one caller at a time does it for all
 	leftOver   atomic.Bool             // the store held open transfers, which may never have been sent
 	listed     atomic.Pointer[listing] // what Missing last gave its caller
+
+	// life ends when the wallet has seen that the ledger has refs.
+	life   context.Context
+	retire context.CancelFunc
 
 	// Wallet.mu guards the rest.
 
@@ -58,15 +64,19 @@ type legacyWallet struct {
 }
 
 func newLegacyWallet(w *Wallet, hasNoStore bool) *legacyWallet {
+	life, retire := context.WithCancel(context.Background())
 	return &legacyWallet{
-		Wallet: w, open: map[uint64][]ledger.Transfer{}, unpriced: map[uint64]bool{}, pursued: map[uint64]ledger.Transfer{}, setAside: map[string]Record{},
+		Wallet: w, life: life, retire: retire,
+		open: map[uint64][]ledger.Transfer{}, unpriced: map[uint64]bool{}, pursued: map[uint64]ledger.Transfer{}, setAside: map[string]Record{},
 		checking: make(chan struct{}, 1), tally: tally{off: hasNoStore}, forgets: hasNoStore, tallied: make(chan struct{}, 1), expired: map[uint64]bool{},
 	}
 }
 
 // noteRead follows each proof of the account. The caller holds w.mu.
 func (w *legacyWallet) noteRead(isOfThePresent bool) {
-	if w.reviewed = false; isOfThePresent {
+	if w.reviewed = false; w.hasSeenRefs() {
+		w.retire()
+	} else if isOfThePresent {
 		w.tally.notePresent(w.account.Nonce)
 	}
 }
@@ -74,14 +84,23 @@ func (w *legacyWallet) noteRead(isOfThePresent bool) {
 // shareKey is called with w.mu held.
 func (w *legacyWallet) shareKey() { w.tally.off, w.forgets = true, false }
 
+// errSwitched stops all work here once the wallet has seen that the ledger has refs. No caller of the package gets it.
+var errSwitched = errors.New("the network has switched to rule version 4")
+
+// sendAll hands over whatever it has not seen paid, if it finds that the network has switched.
 func (w *legacyWallet) sendAll(ctx context.Context, payments []Payment, options Options) ([]Outcome, error) {
 	began, recalled := time.Now(), map[uint64]bool{}
 	transfers, err := w.sign(ctx, payments, recalled)
-	if err != nil {
+	if errors.Is(err, errSwitched) || err != nil && !errors.Is(err, ErrMayBeStored) && w.usesRefs(ctx) {
+		return w.payAll(ctx, withTimeLeft(payments, began), options)
+	} else if err != nil {
 		return nil, err
 	}
-	outcomes := w.client.pursue(ctx, transfers, options.Wait, func(all []*Outcome) {
-		w.deliver(ctx, began, all, options.Progress)
+	outcomes := w.client.pursue(ctx, transfers, "", func(all []*Outcome) {
+		untilSwitch, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(w.life, cancel)()
+		w.deliver(untilSwitch, began, all, options.Progress)
 		for _, o := range all {
 			o.mayBeAnchored = o.mayBeAnchored || recalled[o.Transfer.SignedNonce()]
 		}
@@ -91,5 +110,54 @@ func (w *legacyWallet) sendAll(ctx context.Context, payments []Payment, options 
 		w.distrust() // its nonce is used by somebody else, or free again
 		w.withholdRejections(ctx, outcomes)
 	}
+	if w.usesRefs(ctx) {
+		w.handOver(ctx, withTimeLeft(payments, began), outcomes, options)
+	}
+	_ = w.client.Await(ctx, outcomes, options.Wait) // SendAll has checked that status
 	return outcomes, nil
+}
+
+// withTimeLeft takes from each payment's time what has passed since it was ordered.
+func withTimeLeft(payments []Payment, orderedAt time.Time) []Payment {
+	payments = slices.Clone(payments)
+	for i, p := range payments {
+		if p.Expires > 0 {
+			payments[i].Expires = max(p.Expires-time.Since(orderedAt), time.Millisecond)
+		}
+	}
+	return payments
+}
+
+// handOver has the ledger decide the payments that the switch found unpaid. The store has the transfer of each that has a ref. One
+// that has none is ordered anew only once the fence is proven to have ended its transfer.
+func (w *legacyWallet) handOver(ctx context.Context, payments []Payment, outcomes []Outcome, options Options) {
+	var unnamed []*Outcome
+	for i, o := range outcomes {
+		if !o.Paid() {
+			if outcomes[i].Status, outcomes[i].Reason = Pending, errSwitched.Error(); payments[i].Ref == "" {
+				unnamed = append(unnamed, &outcomes[i])
+			}
+		}
+	}
+	if w.lookUp(ctx, unnamed) == nil {
+		explain(unnamed, w.endRefless(ctx, pendingOf(unnamed)))
+	}
+	var again []Payment
+	var places []*Outcome
+	for i, o := range outcomes {
+		if o.Status == Pending && payments[i].Ref != "" || o.Status == Rejected && o.Reason == api.CodeFenced {
+			again, places = append(again, payments[i]), append(places, &outcomes[i])
+		}
+	}
+	if again == nil {
+		return
+	}
+	anew, err := w.payAll(ctx, again, Options{Progress: options.Progress})
+	for i, o := range places {
+		if err == nil {
+			*o = anew[i]
+		} else if o.Status == Pending {
+			o.Reason = err.Error()
+		}
+	}
 }

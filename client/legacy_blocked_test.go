@@ -14,7 +14,7 @@ import (
 )
 
 func TestALostTransferIsSentAgainThoughEveryDeadlineIsShort(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		g := r.Gateway(losingPosts)
 		wallet := r.device().start(g)
 		require.Equal(r, client.Pending, must(wallet.Send(r.within(time.Second), order("a", 1), client.Options{})).Status)
@@ -27,7 +27,7 @@ func TestALostTransferIsSentAgainThoughEveryDeadlineIsShort(t *testing.T) {
 func TestATransferThatItsReceiverCannotTakeIsCancelledOnceOthersWait(t *testing.T) {
 	newcomer := ledger.Key{1}
 	for _, unpayable := range []ledger.Payment{{To: newcomer, Amount: 99}, {To: ledger.NetworkAccountOf(1), Amount: 100}} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			r.SetCurrencies(func(list ledger.Currencies) ledger.Currencies { list[0].Reserve = 100; return list })
 			store, stuck := r.store(), r.sign(0, unpayable)
 			require.NoError(r, store.Save([]client.Record{{Ref: "stuck", Transfer: stuck}}))
@@ -49,7 +49,7 @@ func TestATransferThatItsReceiverCannotTakeIsCancelledOnceOthersWait(t *testing.
 }
 
 func TestAPaymentBehindOneWhoseFeeIsTooLowIsRefusedUntilThatMayBeRaised(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(2, 0)
 		wallet, _ := r.left(ledger.Payment{Amount: 7, Fee: 1})
 		r.refuses(wallet, client.ErrBlocked.Error(), five)
@@ -61,7 +61,7 @@ func TestAPaymentBehindOneWhoseFeeIsTooLowIsRefusedUntilThatMayBeRaised(t *testi
 
 func TestAPaymentBehindAFirstHoldWhoseFeeIsTooLowIsRefusedUntilThatMayBeRaised(t *testing.T) {
 	for _, rise := range []func(*ledger.Currency){func(c *ledger.Currency) { c.MinFee++ }, func(c *ledger.Currency) { c.Reserve++ }} {
-		withPesos(t, func(r *rig) {
+		withOldPesos(t, func(r *rig) {
 			store, later := r.store(), client.Payment{To: bo.Address(), Amount: 5}
 			open := func(g *clienttest.Gateway) *client.Wallet {
 				return r.connect(g).NewPolicyWallet(ana.Policy, pesos, store, ana.Signers...)
@@ -86,7 +86,7 @@ func TestARememberedFeeIsCorrectedInEveryBatchOfALongList(t *testing.T) {
 	if testing.Short() {
 		t.Skip("signs over 16,000 transfers")
 	}
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		r.pays(wallet, five)
 		r.SetPrices(1, 0)
@@ -96,7 +96,7 @@ func TestARememberedFeeIsCorrectedInEveryBatchOfALongList(t *testing.T) {
 }
 
 func TestARunningWalletSignsNothingOnceItIsFrozen(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetCurrencies(func(list ledger.Currencies) ledger.Currencies { list[0].Freezer = dev(1); return list })
 		wallet := r.wallet(r.honest)
 		r.pays(wallet, five)
@@ -112,7 +112,7 @@ func TestARunningWalletSignsNothingOnceItIsFrozen(t *testing.T) {
 func TestAWalletRefusesTheStoreOfAnotherAccountOrNetwork(t *testing.T) {
 	for _, kind := range []string{"account", "network"} {
 		for _, checkpoint := range []uint64{0, 1} {
-			onPaper(t, func(r *rig) {
+			onOldPaper(t, func(r *rig) {
 				rent := ledger.Payment{To: shop, Amount: 5000}
 				old, store := r.sign(1, rent), r.store()
 				if kind == "network" {
@@ -132,7 +132,7 @@ func TestAWalletRefusesTheStoreOfAnotherAccountOrNetwork(t *testing.T) {
 }
 
 func TestATransferOfAnotherNetworkIsNeverSignedAgain(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(2, 0)
 		wallet, store := r.left(ledger.Payment{Amount: 1})
 		foreign := ledger.Payment{To: shop, Amount: 5000, Nonce: 1}.Sign(ledger.Hash{1}, ledger.DevKey(0))
@@ -144,7 +144,7 @@ func TestATransferOfAnotherNetworkIsNeverSignedAgain(t *testing.T) {
 }
 
 func TestLaterHoldsInANewPocketHoldUpNoOtherPayment(t *testing.T) {
-	withPesos(t, func(r *rig) {
+	withOldPesos(t, func(r *rig) {
 		wallet, hold := r.wallet(r.honest), holdIn(forShop, 30, time.Hour)
 		for _, want := range [][]uint64{{0, 2, 1}, {3, 4, 5}} {
 			var nonces []uint64
@@ -158,14 +158,14 @@ func TestLaterHoldsInANewPocketHoldUpNoOtherPayment(t *testing.T) {
 }
 
 func TestAWalletSignsNoHoldUnderTheFirstRules(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		require.EqualValues(r, ledger.FirstRuleVersion, r.Genesis.Settings.RuleVersion)
 		r.refuses(r.wallet(r.honest), client.ErrNotAllowed.Error(), holdIn(forShop, 30, time.Hour))
 	})
 }
 
 func TestARejectedPaymentOpensNoAccountForASmallOneInItsList(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(0, 100)
 		d, wage := r.device(), client.Payment{Ref: "wage", To: ledger.Key{1}, Amount: 5000, ValidUntil: 2}
 		r.send(d.start(r.Gateway(losingPosts)), wage)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,14 +10,6 @@ import (
 )
 
 func (w *legacyWallet) cancelAll(ctx context.Context, transfers []ledger.Transfer) ([]Outcome, error) {
-	for _, t := range transfers {
-		if err := w.client.checkSigned(t); err != nil {
-			return nil, err
-		}
-		if t.From() != w.Key() {
-			return nil, errors.New("only a transfer's sender can cancel it")
-		}
-	}
 	outcomes, all := w.client.newOutcomes(transfers)
 	defer w.withholdRejections(ctx, outcomes)
 	defer w.client.keepFinal(ctx, all...)
@@ -108,4 +99,15 @@ func (w *legacyWallet) raiseFees(transfers []ledger.Transfer) {
 		}
 	}
 	_ = w.save(signed) // one that is not saved is not followed
+}
+
+// An EarlierOpenError says that nothing was cancelled, because payments with lower nonces are still open. Nonces are used in
+// order, so those must be paid first, or be cancelled too.
+type EarlierOpenError struct {
+	Transfers []ledger.Transfer // by nonce
+}
+
+func (e *EarlierOpenError) Error() string {
+	return fmt.Sprintf("nothing was cancelled, since earlier payments are still open (%d, from nonce %d); cancel those too, or send them first",
+		len(e.Transfers), e.Transfers[0].SignedNonce())
 }

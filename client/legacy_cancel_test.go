@@ -13,7 +13,7 @@ import (
 )
 
 func TestCancellingOnePaymentPaysNoOther(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		var rows []ledger.Transfer
 		for _, o := range must(d.start(r.Gateway(losingPosts)).SendAll(r.minute(), []client.Payment{order("a", 1), order("b", 2), order("c", 4)}, client.Options{})) {
@@ -36,7 +36,7 @@ func TestCancellingOnePaymentPaysNoOther(t *testing.T) {
 }
 
 func TestCancelCallsNoOrderRejectedThatAMissingTransferMayHavePaid(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		again := r.send(d.start(r.Gateway(losingPosts)), order("rent", 250))
 		r.pays(r.wallet(r.honest), order("rent", 250))
@@ -47,7 +47,7 @@ func TestCancelCallsNoOrderRejectedThatAMissingTransferMayHavePaid(t *testing.T)
 }
 
 func TestACancellationPaysNoFeeThatOnlyAnOldProofAsksFor(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.Skew = -time.Minute
 		r.SetPrices(500, 0)
 		wallet, store := r.left(ledger.Payment{Amount: 7, Fee: 500})

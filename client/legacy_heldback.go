@@ -12,7 +12,10 @@ import (
 // It sends the heads, so that those payments may leave with the next one. If the store proves to be behind, a missing transfer may
 // have paid their refs. It then stores a filler to leave in the place of each, and returns how many it has cancelled so.
 func (w *Wallet) ResolveHeldBack(ctx context.Context) (cancelled int, _ error) {
-	return w.legacy.resolveHeldBack(ctx)
+	if cancelled, err := w.legacy.resolveHeldBack(ctx); !w.usesRefs(ctx) {
+		return cancelled, err
+	}
+	return 0, nil // the fence ends them
 }
 
 func (w *legacyWallet) resolveHeldBack(ctx context.Context) (cancelled int, _ error) {
@@ -23,7 +26,7 @@ func (w *legacyWallet) resolveHeldBack(ctx context.Context) (cancelled int, _ er
 	if err := w.refreshIfVouched(ctx, began); err != nil {
 		return 0, w.asRefusal(err)
 	}
-	for {
+	for !w.usesRefs(ctx) {
 		w.mu.Lock()
 		held, err := w.heldBack()
 		w.mu.Unlock()
@@ -39,6 +42,7 @@ func (w *legacyWallet) resolveHeldBack(ctx context.Context) (cancelled int, _ er
 			return 0, fmt.Errorf("the account's earlier payments come first, and cannot leave yet: %w", err)
 		}
 	}
+	return 0, errSwitched
 }
 
 // heldBack returns the open payments and holds that may not leave yet. The caller holds w.mu.

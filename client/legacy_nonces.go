@@ -115,6 +115,8 @@ func dearest(replacements []ledger.Transfer) (most uint64) {
 func (w *legacyWallet) save(records []Record) error {
 	if len(records) == 0 {
 		return nil
+	} else if w.hasSeenRefs() {
+		return errSwitched
 	}
 	if err := w.store.Save(records); err != nil {
 		w.loaded = false // it may have kept some, whose nonces are then taken

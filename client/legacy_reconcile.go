@@ -122,33 +122,6 @@ func (w *legacyWallet) fillRounds(end uint64) ([]ledger.Transfer, error) {
 	return w.fillUpTo(end, nil)
 }
 
-// checkNamed checks what the caller of Reconcile says, and returns the transfer that the store has for each ref, or nil.
-func (w *legacyWallet) checkNamed(behind *StoreBehindError, paid []Record) ([]ledger.Transfer, error) {
-	orders, named := make([]Payment, len(paid)), map[uint64]bool{}
-	for i, r := range paid {
-		t := r.Transfer
-		if w.client.checkSigned(t) != nil || t.From() != w.Key() || t.SignedNonce() < behind.First || t.SignedNonce() >= behind.End {
-			return nil, fmt.Errorf("the transfer for %q is not one of the missing", r.Ref)
-		}
-		if named[t.SignedNonce()] {
-			return nil, fmt.Errorf("the transfer for %q is named twice, and can have paid only one ref", r.Ref)
-		}
-		orders[i], named[t.SignedNonce()] = Payment{Ref: r.Ref, Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
-		orders[i].HoldFor = time.Duration(t.HoldSeconds()) * time.Second
-	}
-	if err := checkPayments(orders); err != nil {
-		return nil, err
-	}
-	earlier := make([]ledger.Transfer, len(paid))
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if behind.End == 0 || behind.End > w.account.Nonce {
-		return nil, fmt.Errorf("the account has used %d nonces, so the store cannot be reconciled up to %d", w.account.Nonce, behind.End)
-	}
-	_, err := w.recall(orders, earlier)
-	return earlier, err
-}
-
 // recordsFor returns the records that the store needs for what was paid. A ref has an earlier transfer if it was signed
 // again before the wallet could know that its store was behind.
 func (w *legacyWallet) recordsFor(ctx context.Context, paid []Record, earlier []ledger.Transfer) (records []Record, _ error) {

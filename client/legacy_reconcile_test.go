@@ -69,7 +69,7 @@ func (r *rig) stops(w *client.Wallet, p client.Payment) *client.StoreBehindError
 
 func TestAStoreFromABackupPaysNoRefTwice(t *testing.T) {
 	for _, kind := range []string{"the file alone", "the whole folder", "a database"} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			d := r.device()
 			d.plain = kind == "a database"
 			r.pays(d.start(r.honest), order("milk", 1))
@@ -98,7 +98,7 @@ func TestAStoreFromABackupPaysNoRefTwice(t *testing.T) {
 }
 
 func TestANewStoreForAUsedKeyPaysOnceItIsReconciled(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.payEach(shop, 1, 2, 3)
 		wallet := r.device().start(r.honest)
 		require.Equal(r, &client.StoreBehindError{First: 0, End: 3}, wallet.Prepare(r.minute()))
@@ -113,7 +113,7 @@ func TestANewStoreForAUsedKeyPaysOnceItIsReconciled(t *testing.T) {
 }
 
 func TestABackupWhoseLastTransferExpiredPaysNoRefTwice(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		r.send(d.start(r.Gateway(losingPosts)), client.Payment{Ref: "late", To: shop, Amount: 1, ValidUntil: 1})
 		restore := d.backUp()
@@ -126,7 +126,7 @@ func TestABackupWhoseLastTransferExpiredPaysNoRefTwice(t *testing.T) {
 
 func TestAnOldProofThatHidesTheMissingTransfersHasNoRefCalledRejected(t *testing.T) {
 	for _, rows := range []int{1, 2, 20} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			d, liar := r.device(), r.showingOnce()
 			rent := r.pays(r.wallet(r.honest), order("rent", 250))
 			payments := []client.Payment{order("rent", 250)}
@@ -149,7 +149,7 @@ func TestAnOldProofThatHidesTheMissingTransfersHasNoRefCalledRejected(t *testing
 
 func TestAnExpiredRefIsRejectedOnlyOnceTheStoreIsProvenWhole(t *testing.T) {
 	for wasPaid, want := range map[bool]client.Status{true: client.Pending, false: client.Rejected} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			d, orders := r.device(), invoices(0, 1)
 			until := r.Seal() + 20
 			orders[0].ValidUntil, orders[1].ValidUntil = until, until
@@ -175,7 +175,7 @@ func TestAnExpiredRefIsRejectedOnlyOnceTheStoreIsProvenWhole(t *testing.T) {
 }
 
 func TestWalletsThatShareAKeyGoOnPaying(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		first, second := r.device().start(r.honest), r.device().start(r.honest)
 		first.ShareKey()
 		second.ShareKey()
@@ -188,7 +188,7 @@ func TestWalletsThatShareAKeyGoOnPaying(t *testing.T) {
 
 func TestAWholeStoreIsNeverTakenForAnOldOne(t *testing.T) {
 	for _, plain := range []bool{false, true} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			d := r.device()
 			d.plain = plain
 			for _, rows := range []int{1, 20} { // they are confirmed after the wallet has stopped waiting
@@ -217,7 +217,7 @@ func TestAWholeStoreIsNeverTakenForAnOldOne(t *testing.T) {
 }
 
 func TestACheckpointSparesANewWalletEveryLookUp(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d, g := r.device(), r.Gateway(nil)
 		r.pays(d.start(r.honest), five)
 		r.pays(d.start(g), five)
@@ -232,7 +232,7 @@ func TestACheckpointSparesANewWalletEveryLookUp(t *testing.T) {
 
 func TestAHoleHidesNoTransferThatABackupLacks(t *testing.T) {
 	for _, kept := range [][]string{nil, {".checkpoint"}} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			d := r.device()
 			r.send(d.start(r.Gateway(losingPosts)), client.Payment{Ref: "late", To: shop, Amount: 1, ValidUntil: 1})
 			restore := d.backUp(kept...)
@@ -249,7 +249,7 @@ func TestAHoleHidesNoTransferThatABackupLacks(t *testing.T) {
 
 func TestAnOldProofGivesAPaidRefNoUnusedNonce(t *testing.T) {
 	for _, together := range []bool{true, false} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			old := api.Account{Proof: hex.EncodeToString(must(r.connect(r.honest).Account(r.minute(), dev(0))).Proof.Bytes())}
 			d, liar := r.device(), r.saying(map[string]any{dev(0).String(): old})
 			r.pays(r.wallet(r.honest), order("rent", 250))
@@ -267,7 +267,7 @@ func TestAnOldProofGivesAPaidRefNoUnusedNonce(t *testing.T) {
 }
 
 func TestAStoreWhoseLastTransferLiesInAHolePaysOnceItIsReconciled(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		d.plain = true
 		r.pays(d.start(r.honest), five)
@@ -292,7 +292,7 @@ func TestAStoreWhoseLastTransferLiesInAHolePaysOnceItIsReconciled(t *testing.T) 
 }
 
 func TestReconcileRefusesWhatCannotBeTrue(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		own := r.pays(d.start(r.honest), order("own", 5))
 		other := r.pays(r.wallet(r.honest), five).Transfer

@@ -168,7 +168,7 @@ func (w *legacyWallet) isHeldForWantOfProof(t ledger.Transfer) bool {
 // decide sends transfers until each is decided, and tallies them.
 func (w *legacyWallet) decide(ctx context.Context, since time.Time, outcomes []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
 	defer w.notePursued(outcomes)()
-	w.client.decideAll(ctx, since, outcomes, options, stuck)
+	w.client.decideAll(ctx, since, outcomes, options, watch{stuck: stuck})
 }
 
 // awaitRound waits until the first of some transfers may leave or has expired, and returns how many may leave. Of the calls

@@ -106,7 +106,7 @@ func (s *listStore) Since(nonce uint64) (transfers []ledger.Transfer, _ error) {
 func TestARestoredWalletPaysNoRefTwiceThoughAGatewayKeptWhatItLost(t *testing.T) {
 	for name, trick := range map[string]clienttest.Trick{"with the head": losingPosts, "without the head": losingPayments} {
 		for _, again := range [][]int{{2}, {2, 1, 0}} {
-			onPaper(t, func(r *rig) {
+			onOldPaper(t, func(r *rig) {
 				keeper := r.Gateway(trick)
 				must(r.device().start(keeper).SendAll(r.minute(), invoices(0, 1, 2), client.Options{}))
 
@@ -123,7 +123,7 @@ func TestARestoredWalletPaysNoRefTwiceThoughAGatewayKeptWhatItLost(t *testing.T)
 }
 
 func TestOnlySeveralPaymentsWithRefsTakeAHead(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(2, 0)
 		wallet := r.device().start(r.honest)
 		cost := func(orders []client.Payment) [2]int {
@@ -148,7 +148,7 @@ func TestNoMixOfRestoresAndLateTransfersPaysARefTwice(t *testing.T) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			onPaper(t, func(r *rig) { r.playRestores(rand.New(rand.NewPCG(seed, 0))) })
+			onOldPaper(t, func(r *rig) { r.playRestores(rand.New(rand.NewPCG(seed, 0))) })
 		})
 	}
 }
@@ -211,7 +211,7 @@ func (r *rig) playRestores(random *rand.Rand) {
 }
 
 func TestPaymentsAreConfirmedInTheOrderInWhichTheyWereGiven(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.Seal()
 		wallet, _ := r.left(ledger.Payment{Amount: 7, ValidUntil: 1}, ledger.Payment{Amount: 1, Nonce: 1})
 		require.EqualValues(r, 2, r.pays(wallet, five).Transfer.SignedNonce(), "it took the expired nonce")
@@ -220,7 +220,7 @@ func TestPaymentsAreConfirmedInTheOrderInWhichTheyWereGiven(t *testing.T) {
 }
 
 func TestARoundWhoseHeadsNonceWasSeizedGetsANewHead(t *testing.T) {
-	withPesos(t, func(r *rig) {
+	withOldPesos(t, func(r *rig) {
 		open := func(g *clienttest.Gateway, store client.Store) *client.Wallet {
 			return r.connect(g).NewPolicyWallet(ana.Policy, pesos, store, ana.Signers...)
 		}
@@ -245,7 +245,7 @@ func TestARoundWhoseHeadsNonceWasSeizedGetsANewHead(t *testing.T) {
 func TestOverlappingOrdersShareRoundsAndKeepUpWhateverTheirDeadlines(t *testing.T) {
 	const orders, perBlock = 80, 10
 	for _, deadline := range []time.Duration{time.Second, 4 * time.Second, 8 * time.Second, time.Minute} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			r.Interval = 5 * time.Second
 			store := new(listStore)
 			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), store)
@@ -263,7 +263,7 @@ func TestOverlappingOrdersShareRoundsAndKeepUpWhateverTheirDeadlines(t *testing.
 }
 
 func TestAPayoutThatIsRunAgainSendsItsRowsTogether(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.Interval = 2 * time.Second
 		device, rows := r.device(), invoices(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
 		must(device.start(r.Gateway(losingPayments)).SendAll(r.minute(), rows, client.Options{}))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +15,6 @@ import (
 
 // sign returns each payment's transfer, which is in the store by then. It adds to recalled the nonces of those that were there before.
 func (w *legacyWallet) sign(ctx context.Context, payments []Payment, recalled map[uint64]bool) ([]ledger.Transfer, error) {
-	if err := checkPayments(payments); err != nil {
-		return nil, err
-	}
 	transfers := make([]ledger.Transfer, len(payments))
 	// If every payment was signed before, no gateway is needed here, so a retry ends Pending at worst and
 	// never in an error.
@@ -26,19 +24,25 @@ func (w *legacyWallet) sign(ctx context.Context, payments []Payment, recalled ma
 		err = ErrNoStore
 	}
 	w.mu.Unlock()
+	if errors.Is(err, ErrNoStore) { // unless the network has switched
+		if failure := w.refreshIfVouched(ctx, time.Now().Add(-trustFor/6)); failure != nil && !errors.Is(failure, ErrUnknownAccount) {
+			return nil, errors.Join(err, failure)
+		}
+	}
 	for _, t := range transfers {
-		if t != nil {
+		if t != nil && t.HasRef() {
+			return nil, errSwitched
+		} else if t != nil {
 			recalled[t.SignedNonce()] = true
 		}
 	}
 	if err != nil || missing == 0 {
 		return transfers, err
 	}
+	if err := w.checkNew(payments, transfers); err != nil {
+		return nil, err
+	}
 	for i, p := range payments {
-		// A stored payment is exempt, since the rules that it was signed under may have allowed it.
-		if err := p.check(w.key); err != nil && transfers[i] == nil {
-			return nil, invalidPaymentError{fmt.Errorf("payment %d: %w", i+1, err)}
-		}
 		if p.To == w.key && transfers[i] == nil && bytes.HasPrefix(p.Memo, []byte(headMemo)) {
 			return nil, invalidPaymentError{fmt.Errorf("payment %d: in a payment to itself, a memo that begins with %q is the wallet's own", i+1, headMemo)}
 		}
@@ -46,16 +50,11 @@ func (w *legacyWallet) sign(ctx context.Context, payments []Payment, recalled ma
 	if err := w.client.verifier.Err(); err != nil {
 		return nil, err // no outcome could be proven
 	}
-	since := time.Now().Add(-w.memorySpan())
-	remembers := w.wasReadSince(since) || w.mustRemember(ctx, since)
-	if !remembers {
-		err = w.refreshIfVouched(ctx, since)
-		remembers = err == nil && !w.wasReadSince(since)
-	}
+	remembers, err := w.proveOrRemember(ctx)
 	if remembers {
 		// What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come.
 		err = w.signFromAccount(ctx, payments, transfers, true)
-		if !slices.ContainsFunc(mayPass, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		if !errors.Is(err, ErrBlocked) && !slices.ContainsFunc(mayPass, func(refusal error) bool { return errors.Is(err, refusal) }) {
 			return transfers, err
 		}
 		err = w.refresh(ctx, time.Now())
@@ -125,24 +124,6 @@ func (w *legacyWallet) signFromAccount(ctx context.Context, payments []Payment, 
 	return w.signMissing(payments, transfers, at, remembered)
 }
 
-// recall fills in the transfers that were signed before, and counts the others. The caller holds w.mu.
-func (w *legacyWallet) recall(payments []Payment, transfers []ledger.Transfer) (missing int, err error) {
-	for i, p := range payments {
-		if p.Ref != "" && transfers[i] == nil {
-			transfers[i], err = w.find(p.Ref)
-			if err != nil {
-				return 0, err
-			}
-		}
-		if t := transfers[i]; t == nil {
-			missing++
-		} else if t.From() != w.Key() || !p.wasSignedAs(t) {
-			return 0, fmt.Errorf("%w: %q was to %s %s, with the amount %s and memo %q", ErrRefReused, p.Ref, t.Kind(), t.To().Address(), w.currency.Format(t.Amount()), t.Memo())
-		}
-	}
-	return missing, w.checkOwn(slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool { return t == nil })...)
-}
-
 // signingOrder puts last each payment below the reserve whose receiver an earlier one may open, and each later hold in a new pocket.
 // Gateways refuse it until the earlier one is confirmed, so in its own place each would hold up all the rest for a whole wait.
 func signingOrder(payments []Payment, reserve uint64) []int {
@@ -207,4 +188,31 @@ func (w *legacyWallet) checkAffordable(payments []Payment, transfers []ledger.Tr
 		cost += min(w.currency.MinFee, (math.MaxUint64-cost)/fillers) * fillers
 	}
 	return w.checkFunds(cost, w.funds)
+}
+
+// complete fills in what a payment leaves to the wallet. The caller holds w.mu.
+func (w *legacyWallet) complete(p Payment, nonce uint64) ledger.Payment {
+	return ledger.Payment{
+		Kind: p.Kind, To: p.To, Amount: p.Amount, Fee: max(p.Fee, w.leastFee(p)), Nonce: nonce, ValidUntil: w.expiry(p, nonce), Memo: p.Memo, Tag: ledger.NewTag(),
+		Pocket: p.Pocket, HoldSeconds: p.holdSeconds(),
+	}
+}
+
+// expiry is a height, since these rules know no other.
+func (w *legacyWallet) expiry(p Payment, nonce uint64) uint64 {
+	if p.Expires > 0 {
+		byTime := w.lastHeight(Payment{}, uint64((p.Expires-1)/w.settings.BlockInterval(w.client.Genesis()))+1)
+		return min(cmp.Or(w.lastHeight(p, 0), byTime), byTime)
+	} else if !w.mayFreeze() && !p.holds() {
+		return w.lastHeight(p, 0)
+	}
+	return w.lastHeight(p, w.blocksIn(DefaultLifetime+time.Duration(nonce-w.account.Nonce)*lifetimePerQueued))
+}
+
+// completeOrder is complete for NewOrder.
+func (w *legacyWallet) completeOrder(p Payment, nonce uint64) ledger.Payment {
+	if p.Expires == 0 {
+		p.ValidFor = cmp.Or(p.ValidFor, w.blocksIn(OrderLifetime))
+	}
+	return w.complete(p, nonce)
 }

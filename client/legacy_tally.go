@@ -85,8 +85,11 @@ func (w *legacyWallet) checkStore(ctx context.Context) error {
 	w.mu.Lock()
 	w.resumeTally()
 	off, begun, end := w.tally.off || w.account.Proof == nil, w.tally.begun, w.account.Nonce
+	hasSwitched := w.hasSeenRefs()
 	w.mu.Unlock()
-	if off {
+	if hasSwitched {
+		return errSwitched
+	} else if off {
 		return nil
 	}
 	if !begun {
@@ -317,7 +320,10 @@ func (w *legacyWallet) withholdRejections(ctx context.Context, outcomes []Outcom
 	w.mu.Lock()
 	off := w.tally.off
 	w.mu.Unlock()
-	if off || !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Status == Rejected }) {
+	if !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Status == Rejected }) {
+		return
+	} else if off {
+		_ = w.tryRefresh(ctx, time.Now()) // the network may have switched
 		return
 	}
 	err := w.proveStore(ctx)

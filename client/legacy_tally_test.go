@@ -40,7 +40,7 @@ func (d *device) setOldCheckpoint(records int, last ledger.Transfer) {
 }
 
 func TestAnEarlierReleasesCheckpointAnswersForStoredTransfersInAHole(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		d.setOldCheckpoint(1, r.pays(d.start(r.honest), five).Transfer)
 		problem := api.NewProblem(api.CodeUnavailable, "block 1 cannot be read")
@@ -53,7 +53,7 @@ func TestAnEarlierReleasesCheckpointAnswersForStoredTransfersInAHole(t *testing.
 
 func TestAStoreThatHasTheLastTransferIsNotTrustedWithTheEarlierOnes(t *testing.T) {
 	for _, kind := range []string{"no checkpoint", "a checkpoint of 72e50e95", "a database"} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			r.pays(r.wallet(r.honest), order("rent", 250))
 			d := r.device()
 			d.plain = kind == "a database"
@@ -69,7 +69,7 @@ func TestAStoreThatHasTheLastTransferIsNotTrustedWithTheEarlierOnes(t *testing.T
 }
 
 func TestACheckOfTheStoreGoesOnFromWhereItsDeadlineEndedIt(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d := r.device()
 		for _, o := range must(d.start(r.Gateway(losingPosts)).SendAll(r.within(time.Second), payout(80), client.Options{})) {
 			r.Seal(o.Transfer)
@@ -87,7 +87,7 @@ func TestACheckOfTheStoreGoesOnFromWhereItsDeadlineEndedIt(t *testing.T) {
 }
 
 func TestTransfersThatAWalletOnlyFollowedAreNotLookedUpByTheNext(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d, g := r.device(), r.Gateway(nil)
 		must(d.start(r.Gateway(losingPayments)).SendAll(r.within(time.Second), numbered(20), client.Options{}))
 		require.True(r, must(d.start(r.honest).SendAll(r.minute(), numbered(20), client.Options{}))[19].Paid())
@@ -101,7 +101,7 @@ func TestTransfersThatAWalletOnlyFollowedAreNotLookedUpByTheNext(t *testing.T) {
 }
 
 func TestReconcileReadsTheHistoryOnceForAllRefsThatWereSignedTwice(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		d, g, orders := r.device(), r.Gateway(nil), numbered(50)
 		must(d.start(r.Gateway(losingPosts)).SendAll(r.within(time.Second), orders, client.Options{}))
 		var paid []client.Record

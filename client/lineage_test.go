@@ -82,7 +82,7 @@ func TestAClientThatSawKeysRetireDoesNotBelieveTheirForger(t *testing.T) {
 }
 
 func TestAnyGatewayRenewsAReceiptWhoseSignersHaveRetired(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		c := r.connect(r.honest)
 		paid := r.pays(c.NewWallet(ledger.DevKey(0), nil), five)
 		r.handOver(1)
@@ -106,7 +106,7 @@ func TestAnyGatewayRenewsAReceiptWhoseSignersHaveRetired(t *testing.T) {
 
 func TestANewClientThatMeetsTheForgerFirstStopsAtTheTrueSwitch(t *testing.T) {
 	for _, forgesASwitch := range []bool{false, true} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			r.handOver(1)
 			r.Seal()
 			fork := r.Fork(0)
@@ -157,7 +157,7 @@ func TestAListOfSwitchesIsNotTakenFromAmongRivals(t *testing.T) {
 }
 
 func TestAClientStopsAtOnceAtRulesThatItDoesNotKnow(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		require.NoError(r, wallet.Prepare(r.minute()))
 		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion, s.More = 99, ledger.More("more") })
@@ -215,7 +215,7 @@ func TestNothingFromBelowAKnownSwitchIsCurrent(t *testing.T) {
 }
 
 func TestAWalletTakesOnlyTheSettingsThatItsHeaderNames(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(3, 0)
 		bare := clienttest.Editing(dev(0).String(), func(a *api.Account) { a.Settings = "" })
 		with := func(trick clienttest.Trick) *clienttest.Gateway {
@@ -404,7 +404,7 @@ func TestRetiredKeysCannotHaveTheListOfSwitchesAskForAnUpgrade(t *testing.T) {
 }
 
 func TestAPaymentUnderWayStopsAtTheSwitchToUnknownRules(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending}))))
 		require.NoError(r, wallet.Prepare(r.minute()))
 		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion = 99 })

@@ -29,7 +29,7 @@ func (r *rig) deposits(c *client.Client, account ledger.Key, from client.Cursor)
 }
 
 func TestMoneyThatWasSentToAnAddressBeforeItsCurrencyExistedIsNeverCredited(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		require.EqualValues(r, ledger.FirstRuleVersion, r.Genesis.Settings.RuleVersion)
 		store, early := r.store(), r.sign(0, ledger.Payment{To: court.Address(), Amount: 777})
 		require.NoError(r, store.Save([]client.Record{{Ref: "early", Transfer: early}}))

@@ -28,7 +28,15 @@ var (
 
 // withPesos lists a second currency, in which the freezer, ana and bo each hold 1,000.
 func withPesos(t *testing.T, test func(*rig)) {
-	onPaper(t, func(r *rig) {
+	withOldPesos(t, test)
+	withPesosUnder(t, ledger.NewestRuleVersion, test)
+}
+
+// withOldPesos is withPesos where the ledger has no refs.
+func withOldPesos(t *testing.T, test func(*rig)) { withPesosUnder(t, ledger.FirstRuleVersion, test) }
+
+func withPesosUnder(t *testing.T, ruleVersion uint32, test func(*rig)) {
+	under(t, ruleVersion, func(r *rig) {
 		r.listPesos()
 		test(r)
 	})
@@ -137,7 +145,12 @@ func TestCoSignersSignCopiesOfAnOrderThatIsPaidOnce(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		c, draft := r.connect(r.honest), client.Draft{Policy: issuer.Policy, Payment: client.Payment{To: bo.Address(), Amount: 500}}
 		order, rival := must(c.NewOrder(r.minute(), draft)), must(c.NewOrder(r.minute(), draft))
-		require.EqualValues(r, 2+3*24*60*30, order.Preview().ValidUntil())
+		if draft := order.Preview(); r.hasRefs() {
+			require.EqualValues(r, time.Now().Add(client.OrderLifetime).UnixMilli(), draft.DeadlineMillis())
+			require.True(r, draft.HasRef() && draft.Since() == 0, "it never lapses")
+		} else {
+			require.EqualValues(r, 2+3*24*60*30, draft.ValidUntil())
+		}
 		signedBy := func(order *ledger.Order, signers ...int) ledger.Transfer {
 			var merged, other ledger.Order
 			require.NoError(r, json.Unmarshal(must(json.Marshal(order)), &merged))
@@ -228,7 +241,7 @@ func (r *rig) failNextOwnRead() {
 }
 
 func TestAPaymentThatAFreezeStopsIsPendingUntilItsDefaultExpiry(t *testing.T) {
-	withPesos(t, func(r *rig) {
+	withOldPesos(t, func(r *rig) {
 		wallet, payment := r.walletOf(ana), client.Payment{Ref: "rent", To: bo.Address(), Amount: 5}
 		require.NoError(r, wallet.Prepare(r.minute()))
 		r.set(ledger.Freeze, ana)
@@ -244,7 +257,7 @@ func TestAPaymentThatAFreezeStopsIsPendingUntilItsDefaultExpiry(t *testing.T) {
 }
 
 func TestAProofFromAGatewayThatIsCutOffDoesNotMakeAPaymentExpire(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	fromGenesisOfBoth(t, func(r *rig) {
 		r.Seal()
 		cutOff := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 			if !losingPosts(w, request, nil) {
@@ -305,7 +318,9 @@ func TestASeizureNeedsTheSeizerAndAFreezeAndLeavesTheReserve(t *testing.T) {
 		require.True(r, r.submit(c, r.seizure(ana, 100)).Paid())
 		r.set(ledger.Unfreeze, ana)
 		r.failNextOwnRead()
-		require.Equal(r, client.Rejected, r.send(owner, client.Payment{To: bo.Address(), Amount: 5}).Status, "it remembers the nonce that was seized")
+		if !r.hasRefs() {
+			require.Equal(r, client.Rejected, r.send(owner, client.Payment{To: bo.Address(), Amount: 5}).Status, "it remembers the nonce that was seized")
+		}
 		r.pays(owner, client.Payment{To: bo.Address(), Amount: 5})
 
 		r.set(ledger.Freeze, ana)
@@ -315,7 +330,7 @@ func TestASeizureNeedsTheSeizerAndAFreezeAndLeavesTheReserve(t *testing.T) {
 }
 
 func TestASeizureDoesNotPutItsOwnersStoreBehindAndHidesNoLostPayment(t *testing.T) {
-	withPesos(t, func(r *rig) {
+	withOldPesos(t, func(r *rig) {
 		open := func(store client.Store) *client.Wallet {
 			return r.connect(r.honest).NewPolicyWallet(ana.Policy, pesos, store, ana.Signers...)
 		}
@@ -340,7 +355,7 @@ func TestASeizureDoesNotPutItsOwnersStoreBehindAndHidesNoLostPayment(t *testing.
 }
 
 func TestAGatewayCannotPassALostPaymentOffAsASeizure(t *testing.T) {
-	withPesos(t, func(r *rig) {
+	withOldPesos(t, func(r *rig) {
 		r.pays(r.walletOf(ana), client.Payment{To: bo.Address(), Amount: 5})
 		forged := must(ledger.Payment{Kind: ledger.Seize, To: bo.Address(), Amount: 5}.SignAs(r.Genesis.ChainID(), ana.Address(), seizer.Policy, seizer.Signers...))
 		liar := r.Gateway(clienttest.Editing("/transfers", func(h *api.History) { h.Transfers[0].Raw = hex.EncodeToString(forged) }))

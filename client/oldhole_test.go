@@ -48,7 +48,7 @@ func (r *rig) withOldHole() clienttest.Trick {
 }
 
 func TestAnOldHoleLeavesNoNewTransferUndecided(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		old := r.paying(0, 0)
 		r.Seal(old)
 		c := r.connect(r.Gateway(r.withOldHole()), r.Gateway(r.withOldHole()))

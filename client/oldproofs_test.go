@@ -24,7 +24,7 @@ func readingFrom(past http.Handler) clienttest.Trick {
 }
 
 func TestNoFeeIsPaidThatOnlyAnOldProofAsksFor(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(500, 0)
 		r.honest.Play(readingFrom(r.Fork(r.Seal())))
 		r.SetPrices(1, 0)
@@ -40,7 +40,7 @@ func TestNoFeeIsPaidThatOnlyAnOldProofAsksFor(t *testing.T) {
 }
 
 func TestAReceiptUnderOtherSettingsEndsARememberedFee(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(500, 0)
 		wallet := r.wallet(r.honest)
 		require.NoError(r, wallet.Prepare(r.minute()))

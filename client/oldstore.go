@@ -2,23 +2,34 @@ package client
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
+	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
+
+// Below rule version 4 only a wallet's store says which ref a transfer has paid. This file reads such stores, and never writes one.
 
 const (
 	// maxMissing bounds the transfers that Missing reads.
 	maxMissing = 1 << 20
 	// reconciledMemo marks the record with which Reconcile settles all nonces up to the record's own.
 	reconciledMemo = "reconciled"
+	// insteadOfPrefix begins the refs that insteadOf gives.
+	insteadOfPrefix = "instead of "
 )
 
-// A StoreBehindError says that the account has made transfers which the wallet's store does not have: the store is an
-// old copy or a new one, or another wallet has used the key. Any of them may have paid a ref that the store takes for
-// new, so the wallet signs no new payment until Reconcile is called.
+// A StoreBehindError says that the account has made transfers of which the wallet cannot tell what refs they paid. Either they
+// were signed below rule version 4, and the store lacks them: it is an old copy or a new one, or another wallet has used the
+// key. Or they are in a hole of history, or on the earlier network, and the book lacks them. Any of them may have paid a ref
+// that looks new, so the wallet signs no new named ref until Reconcile is called.
 type StoreBehindError struct {
 	First, End uint64 // the missing transfers have nonces from First up to, and not including, End
 	// InHole says that the gateways lack blocks which the check needs, so the store may be whole after all.
@@ -52,7 +63,7 @@ func isReconciledMark(t ledger.Transfer) bool {
 // insteadOf is the ref under which Reconcile saves what paid a rejected transfer's order, since a store takes no second
 // transfer for the order's own ref.
 func (w *Wallet) insteadOf(rejected ledger.Transfer) string {
-	return "instead of " + rejected.ID(w.client.Genesis().ChainID()).String()
+	return insteadOfPrefix + rejected.ID(w.client.Genesis().ChainID()).String()
 }
 
 // find returns the transfer that pays a ref, or nil. The caller holds w.mu.
@@ -87,7 +98,7 @@ func (w *Wallet) storedSince(first uint64) (map[uint64][]ledger.Transfer, error)
 	transfers, err := w.store.Since(first)
 	stored := map[uint64][]ledger.Transfer{}
 	for _, t := range transfers {
-		if t.From() == w.Key() {
+		if t.From() == w.Key() && !t.HasRef() {
 			stored[t.SignedNonce()] = append(stored[t.SignedNonce()], t)
 		}
 	}
@@ -102,10 +113,274 @@ func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
 // checkOwn returns ErrForeignStore unless some stored transfers are the wallet's. Only a signature shows the network, and a
 // long list has too many to check, so it checks the first and the last.
 func (w *Wallet) checkOwn(stored ...ledger.Transfer) error {
+	isForNetwork := func(t ledger.Transfer) bool {
+		earlier := w.client.earlierChain().ChainID
+		return t.Verify(w.client.Genesis().ChainID()) || earlier != ledger.Hash{} && t.Verify(earlier)
+	}
 	for i, t := range stored {
-		if isEnd := i == 0 || i == len(stored)-1; t.From() != w.key || isEnd && !t.Verify(w.client.Genesis().ChainID()) {
+		if isEnd := i == 0 || i == len(stored)-1; t.From() != w.key || isEnd && !isForNetwork(t) {
 			return ErrForeignStore
 		}
 	}
 	return nil
+}
+
+// storedEnd returns the nonce below which the store accounts for every transfer, as an earlier release has proven. The account has
+// used the nonces below next.
+func (w *Wallet) storedEnd(next uint64) (end uint64, _ error) {
+	if store, ok := w.store.(CheckpointStore); ok {
+		w.mu.Lock()
+		if checkpoint, found := store.Checkpoint(); found {
+			end = checkpoint
+		}
+		w.mu.Unlock()
+	}
+	for back, isMarked := uint64(2*noncesPerMark), false; !isMarked; back *= 2 {
+		first := max(next-min(next, back), end-min(end, 1))
+		w.mu.Lock()
+		stored, err := w.store.Since(first)
+		w.mu.Unlock()
+		if err := cmp.Or(err, w.checkOwn(stored...)); err != nil {
+			return 0, err
+		}
+		for _, t := range stored {
+			if isReconciledMark(t) {
+				end, isMarked = max(end, t.SignedNonce()+1), true
+			}
+		}
+		isMarked = isMarked || first == 0 || first < end
+	}
+	return end, nil
+}
+
+// heightOfStored returns the height of the stored transfer that used the nonce before this one, or else 0.
+func (w *Wallet) heightOfStored(ctx context.Context, nonce uint64) uint64 {
+	if nonce == 0 {
+		return 0
+	}
+	stored, _ := w.storedSince(nonce - 1)
+	for _, t := range slices.Backward(stored[nonce-1]) {
+		if receipt, err := w.client.receipt(ctx, t.ID(w.client.Genesis().ChainID()), "", request{tokenless: true, goal: decision.Try}); err == nil {
+			return receipt.Height
+		}
+	}
+	return 0
+}
+
+// strangers returns the book's tagged transfers from a nonce on that the store lacks. Any of them may have paid a ref.
+func (w *Wallet) strangers(ctx context.Context, first uint64) ([]Entry, error) {
+	_, refless, err := w.findInBook(ctx, []ledger.Ref{{}})
+	refless = slices.DeleteFunc(refless, func(e Entry) bool {
+		return !isFencedOff(e.Transfer) || e.Transfer.SignedNonce() < first || e.Height > 0 && !w.client.predatesRefs()
+	})
+	if err != nil || len(refless) == 0 {
+		return nil, err
+	}
+	stored, err := w.storedSince(first)
+	return slices.DeleteFunc(refless, func(e Entry) bool { return hasTransfer(stored[e.Transfer.SignedNonce()], e.Transfer) }), err
+}
+
+// checkAnswered returns a *StoreBehindError unless the book and the store show every ref that was paid up to a checkpoint.
+func (w *Wallet) checkAnswered(ctx context.Context, book once.Checkpoint) error {
+	w.mu.Lock()
+	last, sharesKey := w.answered, w.sharesKey
+	w.mu.Unlock()
+	// No tagged transfer follows a fence, so the answer then stands for as long as the book has not been put back.
+	isSame := last != nil && book.Height >= last.Height && book.Unread == last.Unread && book.Settled >= last.Settled
+	if sharesKey || book.Settled >= book.Nonce || isSame && (last.Fenced || last.Nonce == book.Nonce) {
+		return nil
+	}
+	stored, err := w.storedEnd(book.Nonce)
+	if err != nil {
+		return err
+	}
+	strangers, err := w.strangers(ctx, max(stored, book.Settled))
+	if err != nil {
+		return err
+	}
+	nonces := make([]uint64, len(strangers))
+	for i, e := range strangers {
+		nonces[i] = e.Transfer.SignedNonce()
+	}
+	if first, end := once.Unanswered(book, stored, nonces); end > 0 {
+		return &StoreBehindError{First: first, End: end}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.answered = &book
+	return nil
+}
+
+// judgeOld finds out what had become, by a checkpoint of the book, of the transfers that an earlier release signed for some orders.
+func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkpoint) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	_, refless, err := w.findInBook(ctx, []ledger.Ref{{}})
+	if err != nil {
+		return err
+	}
+	earlier, users := w.client.earlierChain(), map[uint64]Entry{}
+	isRefounded := earlier.ChainID != ledger.Hash{}
+	for _, e := range refless {
+		if e.Height == 0 || !isRefounded { // the store's transfers were signed for the earlier network
+			users[e.Transfer.SignedNonce()] = e
+		}
+	}
+	var unread []*order
+	for _, o := range orders {
+		if o.old == nil {
+			w.noteOld(o, once.Old{Fate: fateOfLike(o.likeOld, users)})
+			continue
+		}
+		user, isUsed := users[o.old.SignedNonce()]
+		switch outcome := w.client.newOutcome(o.old); {
+		case isUsed && slices.Equal(user.Transfer.Unsigned(), o.old.Unsigned()):
+			w.noteUse(o, use{Entry: user})
+		case isUsed:
+			outcome.yieldTo(new(user.outcome()))
+			w.noteFate(o, outcome)
+		case o.old.SignedNonce() < book.Unread:
+			unread = append(unread, o)
+		case !isRefounded:
+			w.noteOld(o, once.Old{Fate: once.Open, ValidUntil: o.old.ValidUntil()})
+		case o.old.ExpiredAt(earlier.Height + 1):
+			w.noteOld(o, once.Old{Fate: once.Displaced})
+		default:
+			w.noteOld(o, once.Old{Fate: once.Open})
+		}
+	}
+	if isRefounded {
+		return w.judgeByStore(unread)
+	}
+	return w.judgeByChain(ctx, unread)
+}
+
+// fateOfLike is for a ref whose text is not known. Any old transfer with its terms that was confirmed meanwhile may have paid it.
+func fateOfLike(t ledger.Transfer, users map[uint64]Entry) once.Fate {
+	for nonce, user := range users {
+		if nonce >= t.SignedNonce() && haveSameTerms(user.Transfer, t) {
+			return once.Unknown
+		}
+	}
+	return once.Open
+}
+
+// judgeByChain looks up old transfers that are below the book's beginning, and notes those that paid.
+func (w *Wallet) judgeByChain(ctx context.Context, orders []*order) error {
+	slices.SortFunc(orders, func(a, b *order) int { return cmp.Compare(a.old.SignedNonce(), b.old.SignedNonce()) })
+	all := make([]*Outcome, len(orders))
+	for i, o := range orders {
+		all[i] = new(w.client.newOutcome(o.old))
+	}
+	err := w.client.confirmByReceipts(ctx, all)
+	if err == nil {
+		err = w.lookUp(ctx, all)
+	}
+	var paid []Entry
+	for i, o := range orders {
+		if w.noteFate(o, *all[i]); all[i].Paid() {
+			paid = append(paid, all[i].entry(o.ref))
+		}
+	}
+	if w.addToBook(ctx, paid); holeAt(err, Cursor{}) != nil || len(pendingOf(all)) == 0 {
+		return nil
+	}
+	return err
+}
+
+// judgeByStore is for old transfers whose nonces were used on the earlier network, which cannot be asked. The store's checkpoint
+// says that one of its own transfers, or a seizure, used each.
+func (w *Wallet) judgeByStore(orders []*order) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	stored, err := w.storedSince(0)
+	if err != nil {
+		return err
+	}
+	end, err := w.storedEnd(0)
+	w.mu.Lock()
+	mayFreeze := w.mayFreeze()
+	w.mu.Unlock()
+	for _, o := range orders {
+		nonce := o.old.SignedNonce()
+		hasRival := slices.ContainsFunc(stored[nonce], func(t ledger.Transfer) bool { return !samePayment(t, o.old) })
+		if err == nil && nonce < end && nonce >= afterLastMark(stored) && !hasRival && !mayFreeze {
+			w.noteUse(o, use{Entry: Entry{Ref: o.ref, ID: o.old.ID(w.client.earlierChain().ChainID), Transfer: o.old}})
+		} else {
+			w.noteOld(o, once.Old{Fate: once.Unknown})
+		}
+	}
+	return err
+}
+
+func (o *Outcome) entry(ref ledger.Ref) Entry {
+	return Entry{Ref: ref, ID: o.ID, Transfer: o.Transfer, Height: o.Height, BlockHash: o.BlockHash, Time: o.Time}
+}
+
+// noteFate takes the outcome of an order's old transfer, whose nonce is used.
+func (w *Wallet) noteFate(o *order, outcome Outcome) {
+	switch {
+	case outcome.Paid():
+		w.noteUse(o, use{outcome.entry(o.ref), outcome.Receipt})
+	case outcome.Status == Pending:
+		w.noteOld(o, once.Old{Fate: once.Unknown})
+	case outcome.Reason == api.CodeFenced:
+		w.noteOld(o, once.Old{Fate: once.Open, ValidUntil: o.old.ValidUntil()})
+	default:
+		w.noteOld(o, once.Old{Fate: once.Displaced, ValidUntil: o.old.ValidUntil()})
+	}
+}
+
+func (w *Wallet) noteOld(o *order, old once.Old) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	o.Old = &old
+}
+
+// A listingStore is a Store that can list its refs, as FileStore does.
+type listingStore interface {
+	ByRef() map[string]ledger.Transfer
+}
+
+// textsOf returns the text of each transfer's ref, where the wallet or its store knows one, and whether the store would have said so.
+func (w *Wallet) textsOf(transfers []ledger.Transfer) (texts []string, knowsAll bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	byRef, byTag := map[ledger.Ref]string{}, map[string]string{}
+	store, knowsAll := w.store.(listingStore)
+	if knowsAll {
+		for text, t := range store.ByRef() {
+			if byRef[ledger.NamedRef(w.key, text)] = text; len(t.Tag()) > 0 && !strings.HasPrefix(text, insteadOfPrefix) {
+				byTag[string(t.Tag())] = text
+			}
+		}
+	}
+	for _, t := range transfers {
+		text := cmp.Or(byRef[t.Ref()], byTag[string(t.Tag())])
+		if open := w.orders.byRef[t.Ref()]; open != nil {
+			text = cmp.Or(text, open.text)
+		}
+		texts = append(texts, text)
+	}
+	return texts, knowsAll
+}
+
+// recall fills in the transfers that were signed before, and counts the others. The caller holds w.mu.
+func (w *Wallet) recall(payments []Payment, transfers []ledger.Transfer) (missing int, err error) {
+	for i, p := range payments {
+		if p.Ref != "" && transfers[i] == nil {
+			transfers[i], err = w.find(p.Ref)
+			if err != nil {
+				return 0, err
+			}
+		}
+		if t := transfers[i]; t == nil {
+			missing++
+		} else if t.From() != w.Key() || !p.wasSignedAs(t) {
+			return 0, w.errReused(p.Ref, t)
+		}
+	}
+	return missing, w.checkOwn(slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool { return t == nil })...)
 }

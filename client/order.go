@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -67,7 +68,6 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if (d.Kind == ledger.Take || d.Kind == ledger.Seize) && d.Amount == 0 {
 		d.Amount = max(w.spare()-min(w.spare(), max(d.Fee, w.currency.MinFee)), 1)
 	}
-	d.ValidFor = cmp.Or(d.ValidFor, w.blocksIn(OrderLifetime))
 	unsigned := []ledger.Transfer{nil}
 	payments, err := w.checkReceivers(ctx, []Payment{d.Payment}, unsigned)
 	if err == nil {
@@ -80,5 +80,20 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if err := cmp.Or(err, w.checkFunds(cost, w.spare())); err != nil {
 		return nil, err
 	}
-	return w.complete(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
+	if !w.hasSeenRefs() {
+		return w.legacy.completeOrder(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
+	}
+	return w.completeOrder(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
+}
+
+// completeOrder fills in what a draft leaves out. An order needs its exact nonce, so that it never lapses while it waits for
+// signatures. It has a ref where it can, since an account that has used one can send nothing with a tag.
+func (w *Wallet) completeOrder(p Payment, nonce uint64) ledger.Payment {
+	expiry, _ := w.expiryOf(p, time.Now(), OrderLifetime)
+	o := order{ref: ledger.NewUnnamedRef(), payment: &p, Order: once.Order{Expiry: expiry}}
+	t := w.transferOf(&o, once.Draft{Nonce: nonce, Fee: max(p.Fee, w.leastFee(p))})
+	if !p.kind().MayHaveRef() {
+		t.Ref, t.Tag = ledger.Ref{}, ledger.NewTag()
+	}
+	return t
 }

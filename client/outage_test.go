@@ -149,7 +149,7 @@ func TestStuckTransfersKeepNoOtherFromBeingSent(t *testing.T) {
 
 // A busy sender has more calls than a queue has requests, so in an outage some wait unsent. That is not the gateway's doing.
 func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		const calls, apart, perBlock = 300, 200 * time.Millisecond, 75
 		var mu sync.Mutex
 		var held [calls]ledger.Transfer

@@ -32,15 +32,17 @@ func (s Status) Reached(goal Status) bool {
 	return slices.Index(ladder, s) >= max(slices.Index(ladder, goal), 0)
 }
 
-// An Outcome is what has become of a transfer. If it was replaced by one with the same tag and another fee,
+// An Outcome is what has become of a transfer. If it was signed again with the same ref or tag,
 // the two are one payment, and Transfer and ID are those of whichever was confirmed.
 type Outcome struct {
 	Transfer ledger.Transfer
 	ID       ledger.Hash
 	Status   Status
-	// Reason says why it was rejected: expired or nonce_used. While it is pending, this
-	// is the last thing heard about it, for people, and unproven.
-	Reason    string
+	// Reason says why it was rejected: expired, nonce_used, or one of the constants whose names begin with Reason.
+	// While it is pending, this is the last thing heard about it, for people, and unproven.
+	Reason string
+	// Rival is the id of the confirmed transfer that has used the ref of a rejected payment. Its receipt proves "never".
+	Rival     ledger.Hash
 	Height    uint64      // of its block, once confirmed
 	BlockHash ledger.Hash // of its block, once confirmed
 	Time      time.Time   // of its block, once confirmed

@@ -118,7 +118,7 @@ func TestAPaidTransferIsNeverCalledRejected(t *testing.T) {
 }
 
 func TestARejectionIsProven(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		c := r.connect(r.honest)
 		must(c.NewWallet(ledger.DevKey(0), nil).SendAll(r.minute(), payout(1001), client.Options{}))
 		for reason, loser := range map[string]ledger.Transfer{

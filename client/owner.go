@@ -3,15 +3,20 @@ package client
 import (
 	"cmp"
 	"crypto"
+	"crypto/ed25519"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/ledger"
 )
 
 // NewWallet returns the wallet of a key: an ed25519.PrivateKey, or any signer of ed25519, such as a
-// hardware module's. The wallet calls it from one goroutine at a time. With a nil store it remembers
-// only until the process ends, so it refuses a Ref with ErrNoStore, and never stops with a *StoreBehindError.
+// hardware module's. The wallet calls it from one goroutine at a time. The store may be nil. A BookStore saves
+// each new wallet from reading all that the account has sent. Below rule version 4, a wallet with no store refuses a Ref with ErrNoStore.
 func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 	key, err := ledger.AccountOf(signer)
 	w := c.newWallet(key, ledger.Policy{}, store)
@@ -45,4 +50,29 @@ func (w *Wallet) signPayment(p ledger.Payment) (ledger.Transfer, error) {
 		return p.SignWith(chainID, w.signers[0])
 	}
 	return p.SignAs(chainID, w.key, w.policy, w.signers[:w.policy.Needed]...)
+}
+
+// signPayments signs all or none. Keys that are at hand sign on every core, and any others from one goroutine.
+func (w *Wallet) signPayments(payments []ledger.Payment) ([]ledger.Transfer, error) {
+	const paymentsPerTask = 256
+	var signing errgroup.Group
+	signing.SetLimit(runtime.GOMAXPROCS(0))
+	for _, signer := range w.signers {
+		if _, isAtHand := signer.(ed25519.PrivateKey); !isAtHand {
+			signing.SetLimit(1)
+		}
+	}
+	signed, hasFailed := make([]ledger.Transfer, len(payments)), atomic.Bool{}
+	for first := 0; first < len(payments); first += paymentsPerTask {
+		signing.Go(func() (err error) {
+			for i := first; i < min(first+paymentsPerTask, len(payments)) && !hasFailed.Load(); i++ {
+				if signed[i], err = w.signPayment(payments[i]); err != nil {
+					hasFailed.Store(true)
+					return fmt.Errorf("payment %d: %w", i+1, err)
+				}
+			}
+			return nil
+		})
+	}
+	return signed, signing.Wait()
 }

@@ -88,7 +88,7 @@ func (c *Client) Pockets(ctx context.Context, home ledger.Key) ([]PocketAccount,
 		return nil, err
 	}
 	sent := slices.DeleteFunc(books.Movements, func(m Movement) bool { return !m.pays })
-	if uint64(len(sent)) < books.Latest.Nonce {
+	if !books.Complete && uint64(len(sent)) < books.Latest.Nonce {
 		return nil, errMissing(0) // a statement that is not Complete may lack the first
 	}
 	var pockets []PocketAccount

@@ -161,7 +161,7 @@ func TestAHoldFollowsARiseOfTheFeeThroughARestartAndIsPaidOnce(t *testing.T) {
 }
 
 func TestAHoldThatAStoreLacksIsReconciledAndNotMadeAgain(t *testing.T) {
-	withPesos(t, func(r *rig) {
+	withOldPesos(t, func(r *rig) {
 		hold := holdIn(forShop, 100, time.Hour)
 		hold.Ref = "one"
 		first := r.pays(r.wallet(r.honest), hold)

@@ -9,8 +9,8 @@ import (
 )
 
 // LimitFee sets the most that the wallet may pay for one transfer. Up to that, it answers a rise of
-// the least fee by signing its open transfers again at the same nonces, so that only one of each
-// pair can be confirmed. With no limit it signs a new payment at the fee in force, and replaces nothing
+// the least fee by signing its open payments again, and only one transfer of each
+// can be confirmed. With no limit it signs a new payment at the fee in force, and replaces nothing
 // once it has seen that fee proven.
 func (w *Wallet) LimitFee(most uint64) {
 	w.mu.Lock()
@@ -57,12 +57,15 @@ func (w *Wallet) feeFor(p Payment) (uint64, error) {
 	return fee, nil
 }
 
-// samePayment reports whether two transfers were signed for one payment. Only a tag can show that.
-func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalButForFee(a, b) }
+// samePayment reports whether two transfers were signed for one payment. Only a tag or a ref can show that.
+func samePayment(a, b ledger.Transfer) bool {
+	return len(a.Tag()) > 0 && equalButForFee(a, b) || a.HasRef() && a.Ref() == b.Ref() && haveSameTerms(a, b)
+}
 
 // equalButForFee compares the kinds too, since a seizure can copy every other field of the owner's payment. No leg of
 // an exchange stands for another, since their partners may differ.
 func equalButForFee(a, b ledger.Transfer) bool {
 	return a.Kind() == b.Kind() && a.From() == b.From() && a.SignedNonce() == b.SignedNonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
-		!isLeg(a) && a.HoldSeconds() == b.HoldSeconds() && a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
+		!isLeg(a) && a.HoldSeconds() == b.HoldSeconds() && a.ValidUntil() == b.ValidUntil() && a.DeadlineMillis() == b.DeadlineMillis() && a.Ref() == b.Ref() &&
+		bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
 }

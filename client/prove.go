@@ -64,7 +64,7 @@ func (c *Client) confirmByBlock(ctx context.Context, receipt *Receipt, outcomes 
 // proveRejected looks for proof that a sender's transfers can never be confirmed. There are two
 // kinds: a balance proof that shows the nonce still unused when the transfer had expired, and proof
 // that another transfer with that nonce is confirmed. A used nonce alone proves nothing, since this
-// very transfer may have used it.
+// very transfer may have used it. A transfer with a ref may need others: see proveRefs.
 func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed []*Outcome) error {
 	account, err := c.account(ctx, sender, request{goal: decision.ProveAbsent, tokenless: true}, anyAge)
 	if errors.Is(err, ErrUnknownAccount) {
@@ -72,12 +72,25 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 	} else if err != nil {
 		return err
 	}
+	withRefs := slices.DeleteFunc(slices.Clone(claimed), func(o *Outcome) bool { return !o.Transfer.HasRef() })
+	if err := c.proveRefs(ctx, account.Account, sender, withRefs); err != nil {
+		return err
+	}
 	used := map[uint64][]*Outcome{}
-	for _, o := range claimed {
-		if nonce := o.Transfer.SignedNonce(); nonce < account.Nonce {
+	for _, o := range pendingOf(claimed) {
+		switch t, nonce := o.Transfer, o.Transfer.SignedNonce(); {
+		case !isExact(t) || t.Ref().IsNamed():
+		case nonce < account.Nonce:
 			used[nonce] = append(used[nonce], o)
-		} else if o.Transfer.ExpiredAt(account.Height + 1) {
+		case account.Fenced && isFencedOff(t):
+			o.reject(api.CodeFenced)
+		case t.ExpiredAfter(&account.Proof.Header):
 			o.reject(api.CodeExpired)
+		}
+	}
+	if account.Fenced && len(used) > 0 {
+		if err := c.proveByCount(ctx, account.Account, sender, used); err != nil {
+			return err
 		}
 	}
 	blocks, unfinished := c.findUsers(ctx, sender, used)
@@ -101,6 +114,8 @@ func (o *Outcome) yieldTo(user *Outcome) {
 	case !user.Paid():
 	case user.ID == o.ID || samePayment(user.Transfer, o.Transfer): // calling it rejected would have it paid again
 		*o = *user
+	case user.Transfer.HasRef():
+		o.lostToRef()
 	case equalButForFee(user.Transfer, o.Transfer):
 		o.Reason = fmt.Sprintf("its nonce was used by %s, which differs only in its fee; neither has a tag, so only the sender knows whether they are one payment", user.ID)
 	default:
@@ -123,7 +138,7 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 	skipped, err := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
 		for _, entry := range entries {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
-			if err != nil || t.From() != sender || t.SignedNonce() >= reached {
+			if err != nil || t.From() != sender || !isExact(t) || t.SignedNonce() >= reached {
 				continue
 			}
 			reached = t.SignedNonce()

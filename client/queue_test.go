@@ -50,7 +50,7 @@ func noncesAt(g *clienttest.Gateway, from time.Time) (nonces []uint64) {
 }
 
 func TestABusySenderBatchesAndWaitsNoLongerForIt(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.Interval = 2 * time.Second
 		longest := r.stream(r.wallet(r.honest), 400, 10*time.Millisecond)
 		require.LessOrEqual(r, len(posts(r.honest)), 101)
@@ -59,7 +59,7 @@ func TestABusySenderBatchesAndWaitsNoLongerForIt(t *testing.T) {
 }
 
 func TestAGatewayThatAnswersNothingIsSentOnlySoMuch(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		g := r.Gateway(onPosts(hanging))
 		time.AfterFunc(7*time.Second, func() {
 			assert.Len(r, posts(g), 64)
@@ -90,7 +90,7 @@ func TestNoBatchIsLargerThanAGatewayTakes(t *testing.T) {
 }
 
 func TestAStuckTransferDoesNotHoldUpFreshOnes(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		c := r.connect(r.honest)
 		var stuck sync.WaitGroup
 		stuck.Go(func() { r.submit(c, r.sign(1, ledger.Payment{To: shop, Amount: 5, Nonce: 1})) })
@@ -146,7 +146,7 @@ func TestOneCallerLeavingEndsNobodyElsesRequestAndItsUnsentTransferStaysUnsent(t
 
 func TestASenderWaitsOutAnOverloadAndThenSendsItsOldestFirst(t *testing.T) {
 	for _, refusal := range []func(http.ResponseWriter, *http.Request){refusing(api.CodeOverloaded, "1"), eachResult(api.Result{Code: api.CodeOverloaded})} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			full, ends := r.Gateway(onPosts(func(w http.ResponseWriter, request *http.Request) {
 				time.Sleep(30 * time.Millisecond)
 				refusal(w, request)
@@ -184,14 +184,14 @@ func TestALonePaymentThatIsRefusedInAnothersBatchLeavesAtOnce(t *testing.T) {
 }
 
 func TestALonePaymentLeavesAnOverloadedGatewayAtOnce(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		require.Zero(r, r.stream(r.wallet(r.Gateway(onPosts(refusing(api.CodeOverloaded, "1"))), r.honest), 1, 0))
 	})
 }
 
 func TestNoGatewayCanKeepASenderByAskingItToWait(t *testing.T) {
 	for _, retryAfter := range []string{"0", "1", "3600", ""} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			began := time.Now()
 			must(r.wallet(r.Gateway(onPosts(refusing(api.CodeOverloaded, retryAfter))), r.honest).SendAll(r.minute(), payout(2), client.Options{}))
 			require.EqualValues(r, 10, r.received())
@@ -201,7 +201,7 @@ func TestNoGatewayCanKeepASenderByAskingItToWait(t *testing.T) {
 }
 
 func TestASenderMovesWholeAndAtOnce(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		dying, third := r.Gateway(onPosts(hanging)), r.Gateway(nil)
 		time.AfterFunc(time.Second, func() { dying.Play(losingPosts) })
 		require.Less(r, r.stream(r.wallet(dying, r.honest, third), 150, 10*time.Millisecond), 1200*time.Millisecond)
@@ -210,7 +210,7 @@ func TestASenderMovesWholeAndAtOnce(t *testing.T) {
 }
 
 func TestASenderThatIsBeingServedStaysThoughOneOfItsWaitsRunsOut(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		other := r.Gateway(nil)
 		c := r.connect(r.honest, other)
 		var ahead sync.WaitGroup
@@ -244,7 +244,7 @@ func TestOneSendersTroubleMovesNoOther(t *testing.T) {
 }
 
 func TestTheNextPaymentBeginsWhereTheLastOneGotThrough(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		swallowing := r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending})))
 		wallet := r.wallet(swallowing, r.honest)
 		r.pays(wallet, five)
@@ -279,7 +279,7 @@ func TestEveryCallObeysRetryAfter(t *testing.T) {
 }
 
 func TestARefusedReadHoldsBackNoPayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		c := r.connect(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			return request.URL.Path == "/v1/status" && always(refusing(api.CodeBehind, "60"))(w, request, honest)
 		}))
@@ -307,7 +307,7 @@ func (p *pipe) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1),
 func (p *pipe) Close() error   { p.done.Do(func() { close(p.conns) }); return nil }
 
 func TestTransfersWaitForCreditAndOpenNoOtherConnection(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.Interval = time.Second
 		listener := &pipe{conns: make(chan net.Conn)}
 		server := &httptest.Server{Listener: listener, EnableHTTP2: true, Config: &http.Server{Handler: r.Network, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4}}}
@@ -351,7 +351,7 @@ func TestAGatewayThatConfirmsOneTransferAtATimeKeepsASenderForAMinute(t *testing
 }
 
 func TestAWalletThatIsKeptWaitingDoesNotSendItsBacklogTwice(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.Interval = 7 * time.Second
 		r.stream(r.wallet(r.honest), 10, 100*time.Millisecond)
 		require.LessOrEqual(r, len(noncesAt(r.honest, time.Time{})), 2*10, "once for each of two polls")

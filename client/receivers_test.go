@@ -80,7 +80,7 @@ func TestAHungSpareGatewayIsWaitedForOnlyOnceAboutNewReceivers(t *testing.T) {
 }
 
 func TestAPaymentWithNoReceiverIsRefused(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		_, err := wallet.Send(r.minute(), client.Payment{Amount: 5000}, client.Options{})
 		require.ErrorContains(r, err, "no receiver")

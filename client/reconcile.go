@@ -3,24 +3,53 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/ledger"
 )
 
-// ShareKey lets the wallet go on paying when the account has made transfers that its store lacks. Several wallets can
-// then use one key, at the price of a rejection whenever two take the same nonce. It is off by default, because such a
-// wallet cannot notice that its store was lost or restored, and then pays refs again. Call it only if something else
-// keeps you from ordering a paid ref. It also lets a wallet with no store take refs. See journal/restored-stores.md.
+// ShareKey lets the wallet go on paying when the account has made transfers below rule version 4 that its store lacks. It is
+// off by default, because such a wallet cannot notice that its store was lost or restored, and then pays those refs again. Call
+// it only if something else keeps you from ordering one of them. See journal/restored-stores.md.
+//
+// Below rule version 4 it is also what lets several wallets use one key, at the price of a rejection whenever two take the
+// same nonce, and what lets a wallet with no store take refs.
 func (w *Wallet) ShareKey() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.sharesKey = true
 	w.legacy.shareKey()
 }
 
+var errBeyondReach = errors.New("they are in a hole of history, or on the network from which this one was refounded")
+
+// missingFromBook is Missing where the ledger has refs. Only a transfer with a tag can have paid a ref that the chain does not show.
+func (w *Wallet) missingFromBook(ctx context.Context, behind *StoreBehindError) (missing []Outcome, unread error) {
+	book, _, err := w.findInBook(ctx, nil)
+	if err != nil || book == nil {
+		return nil, cmp.Or(err, ErrBookBehind)
+	}
+	if below := min(book.Unread, behind.End); behind.First < below && w.client.predatesRefs() {
+		missing, unread = w.readMissing(ctx, &StoreBehindError{First: behind.First, End: below})
+	} else if behind.First < below || behind.InHole {
+		unread = fmt.Errorf("some of the account's transfers could not be read: %w", errBeyondReach)
+	}
+	strangers, err := w.strangers(ctx, max(behind.First, book.Unread))
+	for _, e := range strangers {
+		if e.Transfer.SignedNonce() < behind.End {
+			missing = append(missing, e.outcome())
+		}
+	}
+	slices.SortFunc(missing, func(a, b Outcome) int { return cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce()) })
+	return missing, cmp.Or(err, unread)
+}
+
+// readMissing reads transfers that lie below any ref transfer, and so say which nonces they used.
 func (w *Wallet) readMissing(ctx context.Context, behind *StoreBehindError) (missing []Outcome, _ error) {
 	stored, err := w.storedSince(behind.First)
 	if err != nil {
@@ -90,31 +119,168 @@ func (w *Wallet) checkWaitingOrders(ctx context.Context, behind *StoreBehindErro
 
 // readWithinReach is readMissing, with no error for the transfers that no try could read.
 func (w *Wallet) readWithinReach(ctx context.Context, behind *StoreBehindError) ([]Outcome, error) {
-	missing, err := w.readMissing(ctx, behind)
-	if isBeyondReach := holeAt(err, Cursor{}) != nil || behind.End-behind.First > maxMissing; err != nil && (!isBeyondReach || ctx.Err() != nil) {
+	read := w.readMissing
+	if w.usesRefs(ctx) {
+		read = w.missingFromBook
+	}
+	missing, err := read(ctx, behind)
+	if isBeyondReach := holeAt(err, Cursor{}) != nil || errors.Is(err, errBeyondReach) || behind.End-behind.First > maxMissing; err != nil && (!isBeyondReach || ctx.Err() != nil) {
 		return nil, err
 	}
 	return missing, nil
 }
 
-// CheckStore proves the account, and returns a *StoreBehindError if the store lacks any of its transfers. Send checks
-// the same before it signs. For an account that the gateways do not know, the error is an *UnknownAccountError.
+// CheckStore proves the account, brings the book up to date, and returns a *StoreBehindError if neither that nor the store shows
+// what some transfer has paid. Send checks the same before it signs a named ref. For an account that the gateways do not know,
+// the error is an *UnknownAccountError.
 func (w *Wallet) CheckStore(ctx context.Context) error {
-	return w.legacy.proveStore(ctx)
+	if w.badKey != nil {
+		return w.badKey
+	}
+	if err := w.refresh(ctx, time.Now()); err != nil {
+		return err
+	}
+	if !w.usesRefs(ctx) {
+		if err := w.legacy.checkStore(ctx); !w.usesRefs(ctx) {
+			return err
+		}
+	}
+	if err := w.advanceBook(ctx, w.provenAccount()); err != nil {
+		return err
+	}
+	book, _, err := w.findInBook(ctx, nil)
+	if err != nil || book == nil {
+		return cmp.Or(err, ErrBookBehind)
+	}
+	return w.checkAnswered(ctx, *book)
 }
 
 // Missing returns the confirmed transfers that the store lacks, each proven, oldest first. If it cannot read them all,
 // as when some lie in a hole, it returns an error with those that it could read.
 func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) ([]Outcome, error) {
-	return w.legacy.missing(ctx, behind)
+	if !w.usesRefs(ctx) {
+		return w.legacy.missing(ctx, behind)
+	}
+	return w.missingFromBook(ctx, behind)
 }
 
 // Reconcile lets the wallet pay again after a StoreBehindError. In paid, name the ref of each missing transfer that you
 // might order again: Send then follows that transfer, and pays nothing. By calling it you declare that the other missing
 // transfers paid for nothing that this wallet will be asked to pay. So a new store that gets only new orders needs none.
+// A lost transfer may yet be confirmed, and the store is then behind again, so call CheckStore afterwards.
 //
-// It first cancels whatever is still open, at a fee for each nonce: the store's own transfers, and those that were sent together
-// with the missing ones. One of those may be confirmed instead. The store is then behind again, so call CheckStore afterwards.
+// Below rule version 4 it first cancels whatever is still open, at a fee for each nonce: the store's own transfers, and those that
+// were sent together with the missing ones. Otherwise it only writes to the book.
 func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid []Record) error {
-	return w.legacy.reconcile(ctx, behind, paid)
+	if !w.usesRefs(ctx) {
+		if err := w.legacy.reconcile(ctx, behind, paid); err == nil || !w.usesRefs(ctx) {
+			return err
+		}
+	}
+	err := w.CheckStore(ctx)
+	now, isBehind := errors.AsType[*StoreBehindError](err)
+	if err != nil && !isBehind {
+		return err
+	}
+	if _, err := w.checkNamed(behind, paid); err != nil {
+		return err
+	} else if err := w.checkWaitingOrders(ctx, behind, paid); err != nil {
+		return err
+	}
+	names, err := w.proveNamed(ctx, paid)
+	if err != nil {
+		return err
+	}
+	from, _, err := w.findInBook(ctx, nil)
+	if err != nil || from == nil {
+		return cmp.Or(err, ErrBookBehind)
+	}
+	to := *from
+	if isBehind && now.InHole {
+		account := w.provenAccount()
+		if !behind.InHole || account.Nonce != behind.End { // the caller has not been told of all that would be given up
+			return now
+		}
+		to = account.checkpoint()
+		to.Unread = to.Nonce
+	}
+	to.Settled = min(behind.End, to.Nonce)
+	if err := w.book.Advance(ctx, from.Height, w.checkpointOf(to), names); err != nil {
+		return err
+	}
+	return w.noteNamed(paid)
+}
+
+// proveNamed returns the book's entries for what the caller of Reconcile has named. One that no gateway has gets the height 0.
+func (w *Wallet) proveNamed(ctx context.Context, paid []Record) ([]Entry, error) {
+	all := make([]*Outcome, len(paid))
+	for i, r := range paid {
+		all[i] = new(w.client.newOutcome(r.Transfer))
+	}
+	ours := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return w.client.checkSigned(o.Transfer) != nil })
+	err := w.client.confirmByReceipts(ctx, ours)
+	if err == nil {
+		err = w.lookUp(ctx, ours)
+	}
+	if err != nil && holeAt(err, Cursor{}) == nil {
+		return nil, err
+	}
+	names := make([]Entry, len(paid))
+	for i, o := range all {
+		if o.Status == Rejected {
+			return nil, fmt.Errorf("the transfer for %q was never confirmed", paid[i].Ref)
+		} else if !o.Paid() && w.client.checkSigned(o.Transfer) != nil {
+			o.ID = o.Transfer.ID(w.client.earlierChain().ChainID)
+		}
+		names[i] = o.entry(ledger.NamedRef(w.key, paid[i].Ref))
+	}
+	return names, nil
+}
+
+// noteNamed tells a Journal of the refs that it lacks.
+func (w *Wallet) noteNamed(paid []Record) error {
+	journal, isJournal := w.store.(Journal)
+	if !isJournal {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	paid = slices.DeleteFunc(slices.Clone(paid), func(r Record) bool {
+		found, err := journal.Find(r.Ref)
+		return err != nil || found != nil
+	})
+	if len(paid) == 0 {
+		return nil
+	}
+	return journal.Note(paid)
+}
+
+// checkNamed checks what the caller of Reconcile says, and returns the transfer that the store has for each ref, or nil.
+func (w *Wallet) checkNamed(behind *StoreBehindError, paid []Record) ([]ledger.Transfer, error) {
+	orders, named := make([]Payment, len(paid)), map[uint64]bool{}
+	for i, r := range paid {
+		t := r.Transfer
+		if _, err := ledger.ParseTransfer(t); err != nil || w.checkOwn(t) != nil || isExact(t) && t.SignedNonce() < behind.First || t.SignedNonce() >= behind.End {
+			return nil, fmt.Errorf("the transfer for %q is not one of the missing", r.Ref)
+		}
+		if t.HasRef() && t.Ref() != ledger.NamedRef(w.key, r.Ref) {
+			return nil, fmt.Errorf("the transfer for %q has another ref", r.Ref)
+		}
+		if named[t.SignedNonce()] && !t.HasRef() {
+			return nil, fmt.Errorf("the transfer for %q is named twice, and can have paid only one ref", r.Ref)
+		}
+		orders[i], named[t.SignedNonce()] = Payment{Ref: r.Ref, Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, !t.HasRef()
+		orders[i].HoldFor = time.Duration(t.HoldSeconds()) * time.Second
+	}
+	if err := checkPayments(orders); err != nil {
+		return nil, err
+	}
+	earlier := make([]ledger.Transfer, len(paid))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if behind.End == 0 || behind.End > w.account.Nonce {
+		return nil, fmt.Errorf("the account has used %d nonces, so the store cannot be reconciled up to %d", w.account.Nonce, behind.End)
+	}
+	_, err := w.recall(orders, earlier)
+	return earlier, err
 }

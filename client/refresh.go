@@ -78,7 +78,7 @@ func (w *Wallet) awaitsFirstVouched() bool {
 }
 
 // trustFor is how long a wallet signs from the account that it last proved, without asking again. Nothing but time
-// rides on it: only this wallet spends from the account, and a payment with a used nonce is proven rejected.
+// rides on it: a payment that an old proof has let go is refused by the ledger, or waits.
 const trustFor = time.Minute
 
 // memorySpan is trustFor, unless the account can be frozen: a payment signed after a freeze would go through at the unfreeze.
@@ -135,6 +135,7 @@ func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale
 	}
 	isRecent := began.Sub(account.Proof.Header.Time()) <= w.client.oldestProof()
 	w.pricesProven = w.pricesProven || isRecent
+	w.provenAt = time.Now()
 	if w.account = account; read.isVouched {
 		w.readAt = began
 	}
@@ -144,3 +145,14 @@ func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale
 
 var errOnlyOldProofs = errors.New("the account's proof is out of date, so the chain has stopped, the gateway lies, or this machine's clock is ahead; " +
 	"until it has a recent proof the wallet signs only one payment at a time, since its store may lack later ones")
+
+// proveOrRemember gets the account to sign from, and reports whether that is older than this call.
+func (w *Wallet) proveOrRemember(ctx context.Context) (remembers bool, err error) {
+	since := time.Now().Add(-w.memorySpan())
+	remembers = w.wasReadSince(since) || w.mustRemember(ctx, since)
+	if !remembers {
+		err = w.refreshIfVouched(ctx, since)
+		remembers = err == nil && !w.wasReadSince(since)
+	}
+	return remembers, err
+}

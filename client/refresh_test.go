@@ -32,7 +32,7 @@ func (r *rig) walletInAnOutage() *client.Wallet {
 }
 
 func TestAWalletThatKnowsItsNoncePaysWhileReadsAreRefused(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.walletInAnOutage()
 		require.NoError(r, wallet.Prepare(r.minute()))
 		var paying sync.WaitGroup
@@ -44,7 +44,7 @@ func TestAWalletThatKnowsItsNoncePaysWhileReadsAreRefused(t *testing.T) {
 }
 
 func TestAWalletSendsItsEarlierPaymentsWhileReadsAreRefused(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		r.honest.Play(losingPosts)
 		require.Equal(r, client.Pending, r.send(wallet, five).Status)
@@ -54,7 +54,7 @@ func TestAWalletSendsItsEarlierPaymentsWhileReadsAreRefused(t *testing.T) {
 }
 
 func TestNoPaymentIsRefusedFromMemoryWhileReadsAreRefused(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.walletInAnOutage()
 		var waiting sync.WaitGroup
 		for _, p := range []client.Payment{{To: shop, Amount: 2 * clienttest.Opening}, {To: ledger.Key{1}, Amount: 5}} {
@@ -70,7 +70,7 @@ func TestNoPaymentIsRefusedFromMemoryWhileReadsAreRefused(t *testing.T) {
 }
 
 func TestAnUnvouchedGatewayHidesNoReceiver(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	fromGenesisOfBoth(t, func(r *rig) {
 		r.SetPrices(0, 100)
 		behind := unvouched(r.Fork(1))
 		r.honest.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
@@ -82,7 +82,7 @@ func TestAnUnvouchedGatewayHidesNoReceiver(t *testing.T) {
 }
 
 func TestANewWalletHandsOverItsPaymentWhileReadsAreRefused(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.honest.Play(unvouched(r.Network))
 		wallet := r.device().start(r.honest)
 		require.NoError(r, wallet.Prepare(r.minute()))
@@ -98,7 +98,7 @@ func TestANewWalletHandsOverItsPaymentWhileReadsAreRefused(t *testing.T) {
 func TestAnOldProofLetsNoRestoredStorePayTwice(t *testing.T) {
 	rent := client.Payment{To: shop, Amount: 700, Ref: "rent"}
 	for _, orders := range [][][]client.Payment{{{five, rent}}, {{five}, {rent}}} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			before := unvouched(r.Fork(r.Seal()))
 			r.pays(r.wallet(r.honest), rent)
 			r.honest.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
@@ -115,7 +115,7 @@ func TestAnOldProofLetsNoRestoredStorePayTwice(t *testing.T) {
 }
 
 func TestAnOldDenialOfItsAccountRefusesNoPayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.honest.Play(unvouched(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { clienttest.Reply(w, api.Account{}) })))
 		_, err := r.wallet(r.honest).Send(r.minute(), five, client.Options{})
 		require.ErrorIs(r, err, context.DeadlineExceeded)
@@ -124,7 +124,7 @@ func TestAnOldDenialOfItsAccountRefusesNoPayment(t *testing.T) {
 
 // Signers vouch again as soon as an outage ends, and the first block comes a moment later.
 func TestANewWalletsBatchWaitsForTheFirstBlockAfterAnOutage(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.Stalled = true
 		r.Seal()
 		time.Sleep(time.Minute)
@@ -137,7 +137,7 @@ func TestANewWalletsBatchWaitsForTheFirstBlockAfterAnOutage(t *testing.T) {
 
 // On the old proof the wallet may sign the first order, but not the second.
 func TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.honest.Play(unvouched(r.Network))
 		time.AfterFunc(5*time.Second, func() { r.honest.Play(nil) })
 		d := r.device()
@@ -149,7 +149,7 @@ func TestABatchThatWaitedForAnOutageToEndIsStoredWholeAndPaidOnce(t *testing.T) 
 }
 
 func TestABatchThatWaitedWithNoRefsIsSentOnlyOnceItIsStoredWhole(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.honest.Play(unvouched(r.Network))
 		d, end := r.device(), time.Now().Add(5*time.Second)
 		time.AfterFunc(time.Until(end), func() { r.honest.Play(nil) })
@@ -161,7 +161,7 @@ func TestABatchThatWaitedWithNoRefsIsSentOnlyOnceItIsStoredWhole(t *testing.T) {
 
 // The store passes its check on an old proof. While the order then waits to hear of its receiver, another call gets a new proof.
 func TestAProofThatComesAfterTheStoresCheckLetsNoRefBePaidTwice(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		rent := client.Payment{To: dev(1), Amount: 70, Ref: "rent"}
 		r.SetPrices(1, 100)
 		before := unvouched(r.Fork(r.Seal()))
@@ -187,7 +187,7 @@ func TestAProofThatComesAfterTheStoresCheckLetsNoRefBePaidTwice(t *testing.T) {
 // The first order takes the old proof's nonce, and still waits when a new proof shows the second that this nonce is used.
 func TestAnOrderThatWaitsOnAnOldProofHidesNoLostTransfer(t *testing.T) {
 	for _, isRestored := range []bool{true, false} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			rent := client.Payment{To: shop, Amount: 700, Ref: "rent"}
 			before, ends := unvouched(r.Fork(r.Seal())), time.Now().Add(10*time.Second)
 			if isRestored {

@@ -52,7 +52,7 @@ func TestARepeatedTransferStaysFinalThroughARestartThatSavedNothing(t *testing.T
 }
 
 func TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		store, rent := r.store(), client.Payment{Ref: "rent", To: shop, Amount: 5}
 		for _, want := range []client.Status{client.Confirmed, client.Final} { // a new payment asks for no receipt
 			wallet := r.withBase(holdsAll, r.Gateway(r.finalReceipts())).NewWallet(ledger.DevKey(0), store)

@@ -35,7 +35,7 @@ func (r *rig) requestsToPay(w *client.Wallet, p client.Payment) int {
 }
 
 func TestANewWalletPaysInTwoRequestsAndThenInOne(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		require.Equal(r, 2, r.requestsToPay(wallet, five))
 		time.Sleep(59 * time.Second)
@@ -48,7 +48,7 @@ func TestANewWalletPaysInTwoRequestsAndThenInOne(t *testing.T) {
 }
 
 func TestAPaymentCostsTheSameAfterManyChanges(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		costs := func() (requests [2]int, bytes int) {
 			wallet := r.wallet(r.honest)
 			requests[0] = r.requestsToPay(wallet, five)
@@ -69,7 +69,7 @@ func TestAPaymentCostsTheSameAfterManyChanges(t *testing.T) {
 }
 
 func TestFalseSettingsBesideABalanceAreFetchedInstead(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		dear := r.Genesis.Settings
 		dear.MinFee = 1000
 		r.SetPrices(5, 0)
@@ -81,7 +81,7 @@ func TestFalseSettingsBesideABalanceAreFetchedInstead(t *testing.T) {
 }
 
 func TestAPreparedWalletPaysInOneRequest(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(1, 100) // so a small payment needs to know that its receiver's account is open
 		wallet := r.wallet(r.honest)
 		for range 2 {
@@ -95,7 +95,7 @@ func TestAPreparedWalletPaysInOneRequest(t *testing.T) {
 }
 
 func TestAPayoutTakesTwoRequests(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		var decided []int
 		requests, _ := r.cost(func() {
 			options := client.Options{Progress: func(done, _ int) { decided = append(decided, done) }}
@@ -109,7 +109,7 @@ func TestAPayoutTakesTwoRequests(t *testing.T) {
 }
 
 func TestConcurrentPaymentsShareOneProofOfTheAccount(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		slow := r.Gateway(func(http.ResponseWriter, *http.Request, http.Handler) bool {
 			time.Sleep(100 * time.Millisecond)
 			return false
@@ -126,7 +126,7 @@ func TestConcurrentPaymentsShareOneProofOfTheAccount(t *testing.T) {
 }
 
 func TestOnlyANewProofMayRefuseAPayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(9, 100)
 		wallet := r.wallet(r.honest)
 		require.NoError(r, wallet.Prepare(r.minute()))
@@ -140,7 +140,7 @@ func TestOnlyANewProofMayRefuseAPayment(t *testing.T) {
 }
 
 func TestARememberedFeeIsCorrectedOnce(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		g := r.Gateway(nil)
 		wallet := r.wallet(g)
 		require.NoError(r, wallet.Prepare(r.minute()))
@@ -159,7 +159,7 @@ func TestARememberedFeeIsCorrectedOnce(t *testing.T) {
 }
 
 func TestAFeeThatWasAskedForIsNeverCorrected(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		require.NoError(r, wallet.Prepare(r.minute()))
 		r.SetPrices(3, 0)
@@ -172,7 +172,7 @@ func TestAMissingOrBadProofInTheReplyIsFetchedInstead(t *testing.T) {
 		func(reply *api.BatchReply) { reply.Bundle = "" },
 		func(reply *api.BatchReply) { reply.Bundle = "00" },
 	} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			g := r.Gateway(clienttest.Editing("/batch", edit))
 			r.pays(r.wallet(g), five)
 			require.True(r, strings.HasSuffix(g.Heard()[2].URL.Path, "/receipt"))

@@ -31,10 +31,46 @@ type rig struct {
 // shop is an account that is open, and pays nobody.
 var shop = dev(9)
 
+// onPaper plays the newest rules.
 func onPaper(t *testing.T, test func(*rig)) {
 	t.Helper()
+	under(t, ledger.NewestRuleVersion, test)
+}
+
+// onOldPaper plays the first rules, where the ledger has no refs.
+func onOldPaper(t *testing.T, test func(*rig)) {
+	t.Helper()
+	under(t, ledger.FirstRuleVersion, test)
+}
+
+// onBothPapers is for a promise that each of the wallet's two engines keeps in its own way.
+func onBothPapers(t *testing.T, test func(*rig)) {
+	t.Helper()
+	onOldPaper(t, test)
+	onPaper(t, func(r *rig) {
+		r.Seal() // a claim of height 0 needs its exact nonce
+		test(r)
+	})
+}
+
+// fromGenesisOfBoth is onBothPapers for a test that makes the first block itself.
+func fromGenesisOfBoth(t *testing.T, test func(*rig)) {
+	t.Helper()
+	onOldPaper(t, test)
+	onPaper(t, test)
+}
+
+func (r *rig) hasRefs() bool { return r.Genesis.Settings.Has(ledger.RefTransfers) }
+
+func under(t *testing.T, ruleVersion uint32, test func(*rig)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		network := clienttest.New(nil)
+		t.Cleanup(func() {
+			if t.Failed() {
+				t.Log("under rule version", ruleVersion)
+			}
+		})
+		network := clienttest.NewUnder(ruleVersion, nil)
 		test(&rig{T: t, Network: network, honest: network.Gateway(nil)})
 	})
 }

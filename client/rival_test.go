@@ -169,7 +169,7 @@ func TestAFinalReceiptRaisesNoTransferOfARival(t *testing.T) {
 }
 
 func TestANewPaymentInARivalOfAFinalBlockIsNotConfirmed(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		fork, transfers := r.Fork(0), r.sealPayments(r.Network, 0, 2)
 		c := r.keeping(transfers[1], r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			if request.Method == http.MethodPost {

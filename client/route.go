@@ -22,6 +22,7 @@ var (
 // next nonces, so a sender that is spread over gateways gets about one run of them in each block.
 type route struct {
 	client *Client
+	calls  int // that use it; the client's lock guards this
 
 	mu        sync.Mutex
 	stop      *stop
@@ -52,6 +53,11 @@ func (c *Client) routeFor(transfers []ledger.Transfer) (r *route, release func()
 	if !slices.ContainsFunc(transfers, func(t ledger.Transfer) bool { return t.From() != transfers[0].From() }) {
 		sender = transfers[0].From()
 	}
+	return c.routeOf(sender, len(transfers))
+}
+
+// routeOf is routeFor for so many transfers of one sender.
+func (c *Client) routeOf(sender ledger.Key, transfers int) (r *route, release func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r = c.routes[sender]
@@ -59,21 +65,22 @@ func (c *Client) routeFor(transfers []ledger.Transfer) (r *route, release func()
 		r = &route{client: c, stop: newStop(c.preferred.Load())}
 		c.routes[sender] = r
 	}
-	r.add(len(transfers))
+	r.add(transfers)
+	r.calls++
 	return r, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if r.add(-len(transfers)) == 0 {
+		r.add(-transfers)
+		if r.calls--; r.calls == 0 {
 			delete(c.routes, sender)
 		}
 	}
 }
 
-func (r *route) add(transfers int) (total int) {
+func (r *route) add(transfers int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.transfers += transfers
-	return r.transfers
 }
 
 func (r *route) now() (_ *stop, misses int) {

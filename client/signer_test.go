@@ -32,7 +32,7 @@ func (m *module) Sign(random io.Reader, message []byte, options crypto.SignerOpt
 }
 
 func TestASignerThatFailsCostsNoNonceOrRef(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		signer := &module{Signer: ledger.DevKey(0), unplugged: true}
 		wallet, payment := r.connect(r.honest).NewWallet(signer, r.store()), client.Payment{Ref: "rent", To: shop, Amount: 5}
 		_, err := wallet.Send(r.minute(), payment, client.Options{})

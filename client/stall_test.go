@@ -78,7 +78,7 @@ func TestAReadInAnOutageAsksNoMoreOftenForHavingMoreGateways(t *testing.T) {
 // The gateway is honest, but cut off with signers who tell it that the chain has stopped. Some lie: they helped to confirm
 // the rent. Whatever it passes on of that, only a quorum's word may let the wallet sign a second payment.
 func TestAStallThatIsAPartitionLetsNoRestoredStorePayTwice(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		rent, height := order("rent", 700), r.Seal()
 		before := r.Fork(height)
 		r.pays(r.wallet(r.honest), rent)
@@ -129,7 +129,7 @@ func TestAGatewayThatAnswersLateIsSentLessUntilItIsPromptAgain(t *testing.T) {
 
 // A request is answered once all its transfers are confirmed, so the first payment would hear only with the last.
 func TestPaymentsThatAnOutageKeptUnsignedAreSentByTheirAge(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		height := r.Seal()
 		r.honest.Play(inAStall(func() uint64 { return height }))
 		wallet, ctx := r.device().start(r.honest), r.minute()
@@ -150,7 +150,7 @@ func TestPaymentsThatAnOutageKeptUnsignedAreSentByTheirAge(t *testing.T) {
 }
 
 func TestAWalletDoesNotReadItsAccountJustBecauseAStallHasEnded(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		first := r.Gateway(nil)
 		wallet := r.wallet(first, r.honest)
 		require.NoError(r, wallet.Prepare(r.minute(), shop))

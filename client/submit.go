@@ -32,7 +32,7 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 		return nil, err
 	}
 	return c.pursue(ctx, transfers, options.Wait, func(all []*Outcome) {
-		c.decideAll(ctx, time.Now(), all, options, func(context.Context, []*Outcome) {})
+		c.decideAll(ctx, time.Now(), all, options, watch{stuck: func(context.Context, []*Outcome) {}})
 		for _, o := range all { // unlike a wallet, it cannot know that a transfer is new
 			o.mayBeAnchored = true
 		}
@@ -52,6 +52,7 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 	for misses := 0; ; misses++ {
 		outcome, err := c.checkOnce(ctx, t, paying)
 		if !isUnavailable(err) {
+			c.withholdIfFenced(&outcome)
 			c.keepFinal(ctx, &outcome)
 			return outcome, err
 		}
@@ -131,6 +132,13 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal S
 	proven := max(c.prove(0), c.provenFinal().Height)
 	slices.SortStableFunc(all, sendingOrder)
 	send(all)
+	c.conclude(ctx, all, proven, goal)
+	return outcomes
+}
+
+// conclude gives decided transfers their present status, and waits for the confirmed to reach a goal. Proven is the height that had
+// been proven when their call began.
+func (c *Client) conclude(ctx context.Context, all []*Outcome, proven uint64, goal Status) {
 	// A new payment never waits for these two: its block is above all that had been proven when the call began, and has
 	// no anchor. After a restart, send must mark a payment that may be old, since a saved token is unproven.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.mayBeAnchored })
@@ -141,12 +149,19 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal S
 	c.keepFinal(ctx, repeated...)
 	joinLegs(all)
 	c.settle(ctx, all, goal)
-	return outcomes
 }
 
-// decideAll sends transfers until each is proven confirmed or rejected. After a pass that decided nothing it calls stuck, which may
-// point outcomes at replacements. The transfers were ordered at since: calls that an outage kept from signing must not count as equally old.
-func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
+// A watch is what a wallet does about transfers that are not confirmed. Either function may point outcomes at replacements.
+type watch struct {
+	// stuck is called after a pass that decided nothing.
+	stuck func(context.Context, []*Outcome)
+	// disputed, if set, takes the place of the search for proof that transfers are rejected. It gets the gateway's code for each.
+	disputed func(_ context.Context, _ []*Outcome, codes []string)
+}
+
+// decideAll sends transfers until each is proven confirmed or rejected. The transfers were ordered at since:
+// calls that an outage kept from signing must not count as equally old.
+func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome, options Options, w watch) {
 	if len(all) == 0 {
 		return
 	}
@@ -167,7 +182,7 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 				return
 			}
 			batch, rest = rest[:len(a.results)], rest[len(a.results):]
-			c.decide(ctx, batch, rest, a, len(all) <= transfersPerReceipt)
+			c.decide(ctx, batch, rest, a, len(all) <= transfersPerReceipt, w)
 			left, rest = left-len(rest), pendingOf(rest)
 			if err := c.verifier.Err(); err != nil {
 				for _, o := range pendingOf(all) {
@@ -199,7 +214,7 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 		p.misses = min(p.misses+1, maxMisses)
 		// When a stall ends, every sender would read its account at once, with no wait open to hear of its block.
 		if !stays && !stayed || slices.ContainsFunc(last.results, needsMoreThanABlock) {
-			stuck(ctx, pending)
+			w.stuck(ctx, pending)
 		}
 		stayed = stays
 	}
@@ -213,10 +228,14 @@ func transfersOf(outcomes []*Outcome) []ledger.Transfer {
 	return transfers
 }
 
+// finalCodes are those with which a gateway says that a well-formed transfer can never be confirmed.
+var finalCodes = []string{api.CodeExpired, api.CodeNonceUsed, api.CodeRefUsed, api.CodeLapsed, api.CodeFenced}
+
 // decide takes the proofs in an answer. The gateway's results decide nothing: they only say which other proofs to
 // ask for. A large payout keeps no receipts, which would take a kilobyte each.
-func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer, keepReceipts bool) {
+func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer, keepReceipts bool, w watch) {
 	blocks, senders := map[uint64][]*Outcome{}, map[ledger.Key][]*Outcome{}
+	codes := map[*Outcome]string{}
 	for i, result := range a.results {
 		o := batch[i]
 		o.mayBeAnchored = Status(result.Status).Reached(Anchored)
@@ -228,7 +247,8 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 			}
 		case status.Reached(Confirmed):
 			o.Reason, blocks[result.Height] = "", append(blocks[result.Height], o)
-		case status == Rejected || result.Code == api.CodeExpired || result.Code == api.CodeNonceUsed:
+		case status == Rejected || slices.Contains(finalCodes, result.Code):
+			codes[o] = cmp.Or(result.Reason, result.Code)
 			o.Reason = fmt.Sprintf("a gateway says %.40s, which is not proven", cmp.Or(result.Reason, result.Code))
 			senders[o.Transfer.From()] = append(senders[o.Transfer.From()], o)
 		case status == Pending:
@@ -247,7 +267,15 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 		}
 	}
 	for sender, claimed := range senders {
-		explain(claimed, c.proveRejected(ctx, sender, claimed))
+		if w.disputed == nil {
+			explain(claimed, c.proveRejected(ctx, sender, claimed))
+			continue
+		}
+		said := make([]string, len(claimed))
+		for i, o := range claimed {
+			said[i] = cmp.Or(codes[o], api.CodeLapsed) // a gateway with a hole cannot say whether the ref is used too
+		}
+		w.disputed(ctx, claimed, said)
 	}
 	joinLegs(batch)
 }

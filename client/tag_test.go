@@ -31,7 +31,7 @@ func (r *rig) showingOnce() *clienttest.Gateway {
 // Two stores of one key are shown the same proof, ten seconds apart, so both sign nonce 0.
 func TestAnEqualEarlierPaymentNeverPassesForThisOne(t *testing.T) {
 	for _, fee := range []uint64{0, 2} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			first, second := r.showingOnce(), r.showingOnce()
 			rent := client.Payment{Ref: "rent", To: shop, Amount: 500}
 			r.pays(r.connect(first).NewWallet(ledger.DevKey(0), r.store()), rent)
@@ -50,7 +50,7 @@ func TestAnEqualEarlierPaymentNeverPassesForThisOne(t *testing.T) {
 }
 
 func TestARememberedNonceNeverTakesAnEqualEarlierPayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		first, second, rent := r.wallet(r.honest), r.wallet(r.honest), client.Payment{To: shop, Amount: 500}
 		require.NoError(r, second.Prepare(r.minute()))
 		r.pays(first, rent)
@@ -64,7 +64,7 @@ func TestARememberedNonceNeverTakesAnEqualEarlierPayment(t *testing.T) {
 
 func TestAWalletPaysWithAClockTenMinutesWrong(t *testing.T) {
 	for _, ahead := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
-		onPaper(t, func(r *rig) {
+		onBothPapers(t, func(r *rig) {
 			r.Skew = ahead
 			r.Seal() // so that the first proof has such a date too
 			stored, storeless := r.device().start(r.honest), r.wallet(r.honest)
@@ -76,7 +76,7 @@ func TestAWalletPaysWithAClockTenMinutesWrong(t *testing.T) {
 }
 
 func TestAWalletPaysOnceThroughAnOutage(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		g := r.Gateway(nil)
 		wallet := r.wallet(g)
 		require.NoError(r, wallet.Prepare(r.minute()))
@@ -88,7 +88,7 @@ func TestAWalletPaysOnceThroughAnOutage(t *testing.T) {
 }
 
 func TestAnEqualEarlierPayoutNeverPassesForThisOne(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		liar, rows := r.showingOnce(), []client.Payment{{Ref: "a", To: shop, Amount: 5}, {Ref: "b", To: shop, Amount: 5}}
 		must(r.wallet(r.honest).SendAll(r.minute(), rows, client.Options{}))
 		for _, outcome := range must(r.wallet(liar).SendAll(r.minute(), rows, client.Options{})) {
@@ -98,7 +98,7 @@ func TestAnEqualEarlierPayoutNeverPassesForThisOne(t *testing.T) {
 }
 
 func TestCancellingAPaymentThatLooksLikeACancellationRejectsIt(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		unsent := r.sign(0, ledger.Payment{To: dev(0), Amount: 1})
 		require.Equal(r, client.Rejected, must(r.wallet(r.honest).Cancel(r.minute(), unsent)).Status)
 	})
@@ -118,7 +118,7 @@ func TestOnlyATagShowsThatTwoFeesAreOnePayment(t *testing.T) {
 }
 
 func TestAPaymentKeepsItsTagAtAHigherFee(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		store, order := r.store(), client.Payment{Ref: "order", To: shop, Amount: 5}
 		first := r.send(r.connect(r.Gateway(losingPosts)).NewWallet(ledger.DevKey(0), store), order)
 		r.SetPrices(3, 0)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// DefaultLifetime is how long a payment that names no expiry stays valid, in a currency that has a freezer: 300 blocks
-	// of 2 s. Without an end, a payment that a freeze has stopped would go through at the unfreeze, perhaps years later.
+	// DefaultLifetime is how long a payment that names no expiry stays valid, in a currency that has a freezer.
+	// Without an end, a payment that a freeze has stopped would go through at the unfreeze, perhaps years later.
 	DefaultLifetime = 10 * time.Minute
 	// lifetimePerQueued is added for each transfer that is ahead, so that the end of a large payout does not expire.
 	lifetimePerQueued = 10 * time.Millisecond
@@ -39,18 +39,21 @@ type invalidPaymentError struct{ error }
 func (e invalidPaymentError) Unwrap() []error { return []error{e.error, ErrInvalidPayment} }
 
 // mayPass are the refusals that a newer proof of the account could lift.
-var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, ErrBlocked, errOnlyOldProofs}
+var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, errOnlyOldProofs}
 
 // A Payment is an order to a Wallet.
 type Payment struct {
-	// Ref is your own name for the payment, such as an order number. It is not sent. A wallet gives
-	// each Ref one nonce, ever: ordering it again only finds out what became of the first.
+	// Ref is your own name for the payment, such as an order number. It is paid at most once, ever: ordering it again only
+	// finds out what became of the first. Its hash is public, so keep personal data out of it. See also Client.NewRef.
 	Ref    string
 	To     ledger.Key // in the wallet's currency
 	Amount uint64     // of the currency's smallest unit
 	Fee    uint64     // 0 for the least in force; any other is raised to that only within LimitFee
 	Memo   []byte     // public; at most 64 bytes
-	// ValidUntil is the last height that may include it, or Never. If it is 0, ValidFor counts blocks from now. With neither,
+	// Expires is how long it may take. The wallet then closes its ref, and the outcome is a proof of paid or of never. Below
+	// rule version 4 it is turned into blocks, which an outage stretches.
+	Expires time.Duration
+	// ValidUntil is the last height that may include it, or Never. If it is 0, ValidFor counts blocks from now. With none of the three,
 	// the payment lasts for DefaultLifetime if its currency has a freezer, and otherwise for ever.
 	ValidUntil, ValidFor uint64
 	// Kind is ledger.Pay if it is left out. The wallet of a currency's freezer may also Freeze, Unfreeze and Admit, which
@@ -85,6 +88,8 @@ func (p Payment) check(from ledger.Key) error {
 		return errors.New("the payment names no receiver")
 	case p.Amount == 0 && p.kind() == ledger.Pay:
 		return errors.New("the amount must be above 0")
+	case p.Expires < 0 || p.Expires > 0 && p.ValidUntil == Never:
+		return errors.New("a payment that expires needs a time above 0, and cannot also be valid for ever")
 	case len(p.Memo) > ledger.MaxMemoBytes:
 		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
 	case p.To.Currency() != from.Currency():
@@ -155,28 +160,21 @@ func (w *Wallet) errFrozen() error {
 // mayFreeze reports whether anyone can freeze the currency's accounts. The caller holds w.mu.
 func (w *Wallet) mayFreeze() bool { return w.currency.Freezer != ledger.Key{} }
 
-func (w *Wallet) blocksIn(d time.Duration) uint64 {
-	return uint64(d / w.settings.BlockInterval(w.client.Genesis()))
-}
-
-// complete fills in what a payment leaves to the wallet. The caller holds w.mu.
-func (w *Wallet) complete(p Payment, nonce uint64) ledger.Payment {
-	return ledger.Payment{
-		Kind: p.Kind, To: p.To, Amount: p.Amount, Fee: max(p.Fee, w.leastFee(p)), Nonce: nonce, ValidUntil: w.expiry(p, nonce), Memo: p.Memo, Tag: ledger.NewTag(),
-		Pocket: p.Pocket, HoldSeconds: p.holdSeconds(),
-	}
-}
-
-func (w *Wallet) expiry(p Payment, nonce uint64) uint64 {
+// lastHeight returns the last that a payment allows, or 0 for none. The usual number of blocks, if that is above 0, is for a
+// payment that names no height. The caller holds w.mu.
+func (w *Wallet) lastHeight(p Payment, usual uint64) uint64 {
 	switch {
 	case p.ValidUntil == Never:
 		return 0
-	case p.ValidUntil != 0 || p.ValidFor == 0 && !w.mayFreeze() && !p.holds():
+	case p.ValidUntil != 0 || p.ValidFor == 0 && usual == 0:
 		return p.ValidUntil
 	}
 	// It counts from where the chain can be by now, since the proof may be old, and the payment must not be born expired.
 	// A clock that is ahead makes the payment last longer, by at most a day.
 	now := w.account.Height + w.blocksIn(min(max(time.Since(w.account.Proof.Header.Time()), 0), 24*time.Hour))
-	usual := w.blocksIn(DefaultLifetime + time.Duration(nonce-w.account.Nonce)*lifetimePerQueued)
 	return now + min(cmp.Or(p.ValidFor, usual), math.MaxInt64)
+}
+
+func (w *Wallet) blocksIn(d time.Duration) uint64 {
+	return uint64(d / w.settings.BlockInterval(w.client.Genesis()))
 }

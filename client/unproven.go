@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // tryUnproven returns the next movements after a place with no known balance: in a gap that the caller of Incoming has
@@ -95,12 +96,12 @@ func (a *audit) workBack(movements []Movement, latest Account) ([]Movement, erro
 		m := &movements[i]
 		m.next.Nonce = nonce
 		if m.pays {
-			if nonce--; m.nonce != nonce {
+			if nonce--; m.nonce > nonce || m.isExact && m.nonce != nonce {
 				return nil, errMissing(nonce)
 			}
 		}
 	}
-	if a.at == (Cursor{Height: 1}) && nonce > 0 {
+	if a.at == (Cursor{Height: 1}) && nonce > 0 && a.feed.client.earlierChain().ChainID == (ledger.Hash{}) {
 		return nil, errMissing(nonce - 1)
 	}
 	a.workedBack = &Statement{Latest: latest}

@@ -325,7 +325,7 @@ func oddPolicyTransfers(chainID ledger.Hash) (odd []transferVector) {
 }
 
 func TestTheSharedMoneyVectorsPass(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		v := r.moneyVectors()
 		requireSaved(r.T, moneyVectorsFile, v)
 		for _, policy := range v.BadPolicies {

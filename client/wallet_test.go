@@ -46,7 +46,7 @@ func order(ref string, amount uint64) client.Payment {
 }
 
 func TestAWalletSignsNoneOfAnOrderThatHasABadPayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	fromGenesisOfBoth(t, func(r *rig) {
 		r.Seal()
 		wallet := r.wallet(r.honest)
 		r.refuses(wallet, "payment 2: the amount must be above 0", five, order("", 0))
@@ -64,7 +64,7 @@ func TestAWalletSignsNoneOfAnOrderThatHasABadPayment(t *testing.T) {
 }
 
 func TestARefIsPaidOnceAndNamesOnePayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		store, rent := r.store(), order("rent", 5)
 		for _, kept := range []client.Store{store, nil} {
 			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), kept)
@@ -84,7 +84,7 @@ func TestARefIsPaidOnceAndNamesOnePayment(t *testing.T) {
 }
 
 func TestARefOrderedTwiceAtOnceIsPaidOnce(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.Gateway(func(http.ResponseWriter, *http.Request, http.Handler) bool {
 			time.Sleep(time.Second)
 			return false
@@ -99,7 +99,7 @@ func TestARefOrderedTwiceAtOnceIsPaidOnce(t *testing.T) {
 }
 
 func TestAWalletSignsNothingThatItCannotCover(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(2, 100)
 		const free = clienttest.Opening - 100 - 1003
 		wallet, _ := r.left(ledger.Payment{Amount: 1000, Fee: 3}, ledger.Payment{Amount: 1000, Fee: 2})
@@ -114,7 +114,7 @@ func TestAWalletSignsNothingThatItCannotCover(t *testing.T) {
 }
 
 func TestWhatAWalletHasSpentCountsUntilItsNextProof(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		r.pays(wallet, order("", clienttest.Opening-5))
 		r.refuses(wallet, client.ErrInsufficientFunds.Error(), order("", 6))
@@ -123,7 +123,7 @@ func TestWhatAWalletHasSpentCountsUntilItsNextProof(t *testing.T) {
 }
 
 func TestAnEarlierProcessesTransferKeepsItsNonceAndGoesWithTheNextPayment(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		wallet, _ := r.left(ledger.Payment{Amount: 7})
 		began := time.Now()
 		require.Equal(r, []uint64{1, 12}, []uint64{r.pays(wallet, five).Transfer.SignedNonce(), r.received()})
@@ -132,7 +132,7 @@ func TestAnEarlierProcessesTransferKeepsItsNonceAndGoesWithTheNextPayment(t *tes
 }
 
 func TestATransferThatAGatewayLostIsSentAgainByThePaymentBehindIt(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		g := r.Gateway(losingPosts)
 		wallet := r.wallet(g)
 		require.Equal(r, client.Pending, r.send(wallet, five).Status)
@@ -145,7 +145,7 @@ func TestATransferThatAGatewayLostIsSentAgainByThePaymentBehindIt(t *testing.T) 
 
 func TestOnlyAProofOfExpiryFreesANonce(t *testing.T) {
 	for blocks, want := range []uint64{1, 0} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			for range blocks + 1 {
 				r.Seal()
 			}
@@ -157,7 +157,7 @@ func TestOnlyAProofOfExpiryFreesANonce(t *testing.T) {
 
 func TestAGapThatAnExpiredTransferLeftIsFilledWithinTheLimit(t *testing.T) {
 	for limit, want := range map[uint64]client.Status{1: client.Pending, 2: client.Confirmed} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			r.SetPrices(2, 0)
 			wallet, _ := r.left(ledger.Payment{Amount: 7, ValidUntil: 1}, ledger.Payment{Amount: 5, Fee: 2, Nonce: 1})
 			wallet.LimitFee(limit)
@@ -168,7 +168,7 @@ func TestAGapThatAnExpiredTransferLeftIsFilledWithinTheLimit(t *testing.T) {
 }
 
 func TestAWalletKeepsTheFeesOfTheGapsThatItMustFill(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(2, 0)
 		expired := func(nonce uint64) ledger.Payment { return ledger.Payment{Amount: 7, Nonce: nonce, ValidUntil: 1} }
 		wallet, _ := r.left(expired(0), expired(1), ledger.Payment{Amount: 5, Fee: 2, Nonce: 2})
@@ -198,7 +198,7 @@ func (s *shakyStore) Save(records []client.Record) (err error) {
 
 func TestAWalletSendsNothingThatItCouldNotStoreAndReusesNoNonceThatItMayHave(t *testing.T) {
 	for _, keeps := range []bool{false, true} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), &shakyStore{Store: r.store(), keeps: keeps})
 			r.refuses(wallet, client.ErrMayBeStored.Error()+": "+io.ErrShortWrite.Error(), order("a", 10))
 			r.pays(wallet, five)
@@ -209,7 +209,7 @@ func TestAWalletSendsNothingThatItCouldNotStoreAndReusesNoNonceThatItMayHave(t *
 }
 
 func TestAWalletSendsNothingThatTakesTheNonceOfAFailedSaveWithNoRef(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), &shakyStore{Store: r.store(), keeps: true})
 		r.refuses(wallet, client.ErrMayBeStored.Error(), order("", 10))
 		require.EqualValues(r, 1, r.pays(wallet, five).Transfer.SignedNonce())
@@ -226,7 +226,7 @@ func (s unreadableStore) Find(string) (ledger.Transfer, error)    { return nil, 
 func (s unreadableStore) Since(uint64) ([]ledger.Transfer, error) { return nil, s.since }
 
 func TestAStoreThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		for _, store := range []unreadableStore{{r.store(), io.ErrClosedPipe, nil}, {r.store(), nil, io.ErrClosedPipe}} {
 			r.refuses(r.connect(r.honest).NewWallet(ledger.DevKey(0), store), io.ErrClosedPipe.Error(), order("a", 5))
 		}
@@ -234,7 +234,7 @@ func TestAStoreThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 }
 
 func TestAWalletPaysTheFeeInForceAndNeverMoreThanItMay(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(5, 0)
 		wallet, dear := r.wallet(r.honest), client.ErrFeeAboveLimit.Error()
 		require.EqualValues(r, 5, r.pays(wallet, five).Transfer.Fee())
@@ -253,7 +253,7 @@ func TestALowFeeIsRaisedOnlyWithinTheLimitAndTheFunds(t *testing.T) {
 		limit, amount uint64
 		signed        int
 	}{{0, 5, 1}, {4, 5, 1}, {5, clienttest.Opening - 4, 1}, {5, clienttest.Opening - 5, 2}} {
-		onPaper(t, func(r *rig) {
+		onOldPaper(t, func(r *rig) {
 			r.SetPrices(5, 0)
 			wallet, store := r.left(ledger.Payment{Amount: c.amount, Fee: 1})
 			if c.limit > 0 {
@@ -266,7 +266,7 @@ func TestALowFeeIsRaisedOnlyWithinTheLimitAndTheFunds(t *testing.T) {
 }
 
 func TestRaisedFeesShareTheFunds(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(5, 0)
 		wallet, store := r.left(ledger.Payment{Amount: 1}, ledger.Payment{Amount: clienttest.Opening - 10, Nonce: 1})
 		wallet.LimitFee(5)
@@ -276,7 +276,7 @@ func TestRaisedFeesShareTheFunds(t *testing.T) {
 }
 
 func TestAFeeThatIsHighEnoughIsNotSignedAgain(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		store := r.store()
 		wallet := r.connect(r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending})))).NewWallet(ledger.DevKey(0), store)
 		wallet.LimitFee(5)
@@ -286,7 +286,7 @@ func TestAFeeThatIsHighEnoughIsNotSignedAgain(t *testing.T) {
 }
 
 func TestAPaymentNeverFollowsAnotherPaymentWithItsNonce(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(2, 0)
 		wallet, _ := r.left(ledger.Payment{Amount: 5}, ledger.Payment{Amount: 5, Fee: 2})
 		time.AfterFunc(10*time.Second, func() { r.Seal() })
@@ -295,7 +295,7 @@ func TestAPaymentNeverFollowsAnotherPaymentWithItsNonce(t *testing.T) {
 }
 
 func TestAFirstPaymentToAnAccountMustCoverTheReserve(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		r.SetPrices(0, 100)
 		wallet, opening, small := r.wallet(r.honest), client.Payment{To: ledger.Key{1}, Amount: 100}, client.Payment{To: ledger.Key{1}, Amount: 99}
 		require.NoError(r, wallet.Prepare(r.minute(), small.To))
@@ -306,7 +306,7 @@ func TestAFirstPaymentToAnAccountMustCoverTheReserve(t *testing.T) {
 }
 
 func TestCancelSaysWhatBecameOfTheTransfer(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		paid := r.pays(wallet, five)
 		require.True(r, must(wallet.Cancel(r.minute(), paid.Transfer)).Paid())
@@ -321,7 +321,7 @@ func TestCancelSaysWhatBecameOfTheTransfer(t *testing.T) {
 }
 
 func TestACancellationNeverSendsThePaymentThatItCancels(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onBothPapers(t, func(r *rig) {
 		store, rent := r.store(), r.sign(0, ledger.Payment{To: shop, Amount: 500, Tag: ledger.NewTag()})
 		require.NoError(r, store.Save([]client.Record{{Ref: "rent", Transfer: rent}}))
 		forgetful := r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending})))
@@ -331,7 +331,7 @@ func TestACancellationNeverSendsThePaymentThatItCancels(t *testing.T) {
 }
 
 func TestACancellationIsStoredBeforeItIsSent(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		_, err := r.connect(r.honest).NewWallet(ledger.DevKey(0), &shakyStore{Store: r.store()}).Cancel(r.minute(), r.sign(0, ledger.Payment{To: shop, Amount: 5}))
 		require.ErrorIs(r, err, io.ErrShortWrite)
 		require.Empty(r, posts(r.honest))
@@ -387,7 +387,7 @@ func (s *lateStore) Since(uint64) (all []ledger.Transfer, _ error) {
 }
 
 func TestASaveThatIsCommittedAfterItsTimeoutGivesItsRefNoSecondTransfer(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		wallet, order := r.connect(r.honest).NewWallet(ledger.DevKey(0), new(lateStore)), client.Payment{Ref: "order-1", To: shop, Amount: 500}
 		_, err := wallet.Send(r.minute(), order, client.Options{})
 		require.ErrorContains(r, err, "same ref")
@@ -411,7 +411,7 @@ func (s *narrowStore) Save(records []client.Record) error {
 }
 
 func TestARecordThatTheStoreNeverTakesStopsNoOtherPaymentAndItsRefGetsNoSecondTransfer(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		store := &narrowStore{width: 1}
 		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), store)
 		orders := []client.Payment{{Ref: "too long", To: shop, Amount: 500}, {Ref: "a", To: shop, Amount: 20}}
@@ -432,7 +432,7 @@ func TestARecordThatTheStoreNeverTakesStopsNoOtherPaymentAndItsRefGetsNoSecondTr
 }
 
 func TestAnOutageOfTheStoreHasNoOrderRejected(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		store := &narrowStore{width: -1}
 		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), store)
 		order := func(ref string) client.Payment { return client.Payment{Ref: ref, To: shop, Amount: 1} }
@@ -453,7 +453,7 @@ func TestAnOutageOfTheStoreHasNoOrderRejected(t *testing.T) {
 
 // Gateways refuse such a payment until its receiver exists, and hold every later nonce behind it.
 func TestSmallPaymentsToAccountsThatAPayoutOpensHoldUpNoOther(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	onOldPaper(t, func(r *rig) {
 		r.SetPrices(0, 100)
 		payments := []client.Payment{{To: dev(100), Amount: 100}, {To: dev(100), Amount: 99}, five, five, {To: dev(101), Amount: 100}}
 		var nonces []uint64

@@ -41,6 +41,7 @@ type Network struct {
 	blocks   []block // by height
 	sealedAt time.Time
 	places   map[ledger.Hash]place
+	refs     map[ledger.Stub][]place // a ref has a second only if a wallet has signed a false claim
 	pool     []ledger.Transfer
 	gateways map[string]*Gateway // by host
 }
@@ -57,8 +58,14 @@ type place struct {
 	position int
 }
 
-// New founds a network with these signers. With nil it has one, which is the quickest. The genesis also has the empty accounts.
+// New founds a network under the first rules, with these signers. With nil it has one, which is the quickest. The genesis
+// also has the empty accounts.
 func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
+	return NewUnder(ledger.FirstRuleVersion, signers, empty...)
+}
+
+// NewUnder is New for any version of the rules.
+func NewUnder(ruleVersion uint32, signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 	if signers == nil {
 		signers = ledgertest.NewSigners(0, 1)
 	}
@@ -69,13 +76,25 @@ func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 	for _, key := range empty {
 		opening = append(opening, account{key: key})
 	}
-	genesis := signers.Founding(ledger.FirstRuleVersion)
+	return found(signers.Founding(ruleVersion), signers, opening)
+}
+
+// Refound returns a new network that opens with the balances, nonces and fences after a block of this one.
+func (n *Network) Refound(height uint64) *Network {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	genesis := n.signers.Founding(ledger.NewestRuleVersion)
+	genesis.Settings.SetEarlierChain(ledger.EarlierChain{ChainID: n.Genesis.ChainID(), Height: height})
+	return found(genesis, n.signers, n.blocks[height].state)
+}
+
+func found(genesis *ledger.Genesis, signers *ledgertest.Signers, opening state) *Network {
 	genesis.TimeMillis = uint64(time.Now().UnixMilli())
 	_, root := opening.prove(0)
 	genesis.Opening = ledger.Opening{Accounts: uint64(len(opening)), Supply: Funded * Opening, Root: root}
 	return &Network{
 		Genesis: genesis, tip: genesis.Tip(), signers: signers, blocks: []block{{Signed: genesis.Tip().Signed, state: opening}},
-		sealedAt: time.Now(), places: map[ledger.Hash]place{}, gateways: map[string]*Gateway{},
+		sealedAt: time.Now(), places: map[ledger.Hash]place{}, refs: map[ledger.Stub][]place{}, gateways: map[string]*Gateway{},
 	}
 }
 
@@ -152,11 +171,14 @@ func (n *Network) Fork(height uint64) *Network {
 	defer n.mu.Unlock()
 	fork := &Network{
 		Genesis: n.Genesis, Stalled: true, tip: n.Genesis.Tip(), signers: n.signers, blocks: slices.Clone(n.blocks[:height+1]),
-		sealedAt: time.Now(), places: maps.Clone(n.places), gateways: map[string]*Gateway{},
+		sealedAt: time.Now(), places: maps.Clone(n.places), refs: map[ledger.Stub][]place{}, gateways: map[string]*Gateway{},
 	}
 	maps.DeleteFunc(fork.places, func(_ ledger.Hash, at place) bool { return at.height > height })
 	for _, b := range fork.blocks[1:] {
 		fork.tip = fork.tip.After(b.Signed)
+		for position, t := range b.transfers {
+			fork.noteRef(t, place{b.Height, position})
+		}
 	}
 	if height < n.tip.Height {
 		fork.signers = n.blocks[height+1].signers
@@ -177,6 +199,7 @@ func (n *Network) state() state { return n.blocks[n.tip.Height].state }
 func (n *Network) seal(change *ledger.Switch) {
 	next := block{state: slices.Clone(n.state()), signers: n.signers}
 	currencies := n.tip.Settings.Currencies()
+	slices.SortStableFunc(n.pool, closesFirst)
 	for executed := -1; executed < len(next.transfers); {
 		executed = len(next.transfers)
 		waiting := slices.Clone(n.pool)
@@ -184,6 +207,7 @@ func (n *Network) seal(change *ledger.Switch) {
 			code := n.obstacle(next.state, t)
 			if code == "" && !n.isLoneLeg(&next, t, waiting) {
 				n.places[t.ID(n.Genesis.ChainID())] = place{n.tip.Height + 1, len(next.transfers)}
+				n.noteRef(t, place{n.tip.Height + 1, len(next.transfers)})
 				next.state, next.transfers = next.state.apply(t, currencies), append(next.transfers, t)
 				n.extend(next.state, t)
 			}
@@ -193,7 +217,7 @@ func (n *Network) seal(change *ledger.Switch) {
 	head := n.signers.Next(n.tip, next.transfers...).Head
 	next.state = n.finish(next.state, next.transfers, head.Producer, change)
 	_, head.StateRoot = next.state.prove(0)
-	head.TimeMillis = uint64(time.Now().Add(n.Skew).UnixMilli())
+	head.TimeMillis = n.date()
 	head.History = ledger.MerkleRoot(n.ancestors(n.tip.Height + 1))
 	if change != nil {
 		head.SetSwitch(change)
@@ -210,3 +234,6 @@ func (n *Network) ancestors(height uint64) (leaves []ledger.Hash) {
 	}
 	return leaves
 }
+
+// date is that of a block that is sealed now.
+func (n *Network) date() uint64 { return uint64(time.Now().Add(n.Skew).UnixMilli()) }

@@ -54,6 +54,8 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		reply = n.history(key, query)
 	case "GET accounts/receipts":
 		reply = n.receipts(key, query)
+	case "GET accounts/refs":
+		reply = n.winner(key, path[5], query)
 	case "GET blocks/":
 		if height := number(subject); height <= n.tip.Height {
 			reply = n.block(height, query)
@@ -171,7 +173,7 @@ func (n *Network) keepTime() {
 func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 	n.keepTime()
 	a := n.state().get(key)
-	reply := api.Account{Balance: a.Balance, Nonce: a.Nonce, Currency: key.Currency(), Frozen: a.Frozen, Height: n.tip.Height}
+	reply := api.Account{Balance: a.Balance, Nonce: a.Nonce, Currency: key.Currency(), Frozen: a.Frozen, Fenced: a.Fenced, Height: n.tip.Height}
 	if position := n.state().find(key); position >= 0 && query.Get("proof") == "true" {
 		proof := ledger.BalanceProof{Header: n.tip.Header, Certificate: n.tip.Certificate}
 		_, proof.Switches = n.attest(n.tip.Height, query)
@@ -331,7 +333,9 @@ func (n *Network) history(key ledger.Key, query url.Values) api.History {
 
 func (n *Network) receipts(key ledger.Key, query url.Values) api.Bundle {
 	from := place{number(query.Get("from_height")), int(number(query.Get("from_index")))}
-	places := slices.DeleteFunc(n.placesOf(key, query.Get("incoming") == "true"), func(at place) bool { return at.compare(from) < 0 })
+	places := slices.DeleteFunc(n.placesOf(key, query.Get("incoming") == "true"), func(at place) bool {
+		return at.compare(from) < 0 || query.Get("sent") == "true" && n.blocks[at.height].transfers[at.position].From() != key
+	})
 	reply := api.Bundle{NextHeight: max(n.tip.Height+1, from.height)}
 	if limit := int(min(number(query.Get("limit")), ledger.MaxBundleBlocks)); limit < len(places) {
 		reply.NextHeight, reply.NextIndex, reply.More = places[limit].height, uint32(places[limit].position), true

@@ -11,11 +11,11 @@ import (
 // obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.
 func (n *Network) obstacle(s state, t ledger.Transfer) string {
 	sender, currency, seizes := s.get(t.From()), n.tip.Settings.Currencies().Of(t.Currency()), t.Kind() == ledger.Seize
-	ofPocket := n.pocketObstacle(s, t, currency)
+	ofPocket, ofPlace := n.pocketObstacle(s, t, currency), n.placeObstacle(sender, t)
 	switch {
-	case t.SignedNonce() < sender.Nonce:
-		return api.CodeNonceUsed
-	case t.ExpiredAt(n.tip.Height + 1):
+	case ofPlace != "":
+		return ofPlace
+	case t.ExpiredAt(n.tip.Height+1) || t.ExpiredOn(n.date()):
 		return api.CodeExpired
 	case t.CheckRules(n.tip.Settings.RuleVersion) != nil || !currency.Allows(t):
 		return api.CodeNotAllowed
@@ -27,11 +27,13 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 		return ofPocket
 	case t.Fee() < currency.MinFee && t.Kind() != ledger.Return:
 		return api.CodeFeeTooLow
+	case t.IsClose() && t.Fee() > currency.MinFee:
+		return api.CodeFeeTooHigh
 	case t.Cost() > sender.Balance:
 		return api.CodeInsufficientFunds
-	case sender.Balance-t.Cost() < currency.Reserve && !t.From().IsPocket() || s.find(t.To()) < 0 && t.Kind() != ledger.Hold && t.Amount() < max(currency.Reserve, 1):
+	case sender.Balance-t.Cost() < currency.Reserve && !t.From().IsPocket() && !t.IsClose() || s.find(t.To()) < 0 && t.Kind() != ledger.Hold && t.Amount() < max(currency.Reserve, 1):
 		return api.CodeBelowReserve
-	case t.SignedNonce() > sender.Nonce:
+	case t.SignedNonce() > sender.Nonce || t.Since() > n.tip.Height:
 		return api.CodeNonceTooFar
 	}
 	return ""
@@ -60,6 +62,7 @@ func (s state) get(key ledger.Key) account {
 func (s state) apply(t ledger.Transfer, currencies ledger.Currencies) state {
 	sender := &s[s.find(t.From())]
 	sender.Balance, sender.Nonce, sender.Unadmitted = sender.Balance-t.Cost(), sender.Nonce+1, false
+	sender.Fenced = sender.Fenced || t.HasRef()
 	return s.credit(t.To(), t.Amount(), currencies)
 }
 

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyport/quillway/client/internal/once"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Publish puts on the chain what became of each ref that was decided below rule version 4, at the least fee for each. Any
+// wallet with the key then answers for those refs with no store. It returns how many it has closed. Run it again after a failure.
+//
+// The store must be able to list its refs, with a ByRef method like FileStore's.
+func (w *Wallet) Publish(ctx context.Context) (closed int, _ error) {
+	store, canList := w.store.(listingStore)
+	if !canList {
+		return 0, errors.New("the store cannot list its refs")
+	}
+	if err := errors.Join(w.badKey, w.needRefs(ctx)); err != nil {
+		return 0, err
+	}
+	w.mu.Lock()
+	sharesKey := w.sharesKey
+	w.mu.Unlock()
+	if sharesKey {
+		return 0, errors.New("a wallet that shares its key cannot know that its store has every ref")
+	}
+	if err := w.CheckStore(ctx); err != nil {
+		return 0, err
+	}
+	if account := w.provenAccount(); !account.Fenced && account.Nonce > 0 { // so that no old transfer is confirmed afterwards
+		if err := w.closeUnnamed(ctx, ReasonCancelled); err != nil {
+			return 0, err
+		} else if err := w.CheckStore(ctx); err != nil {
+			return 0, err
+		}
+	}
+	memos, book, err := w.oldVerdicts(ctx, store)
+	if err != nil {
+		return 0, err
+	}
+	outcomes, err := w.carryOut(ctx, Options{}, func() (orders []*order) {
+		for ref, memo := range memos {
+			orders = append(orders, &order{ref: ref, publishes: true, Order: once.Order{Naming: once.Named, Closing: memo}})
+		}
+		return orders
+	})
+	if i := slices.IndexFunc(outcomes, func(o Outcome) bool { return o.Status == Pending }); i >= 0 {
+		return 0, fmt.Errorf("not every close is confirmed yet (%s)", outcomes[i].Reason)
+	} else if err != nil || book.Nonce == 0 {
+		return 0, err
+	}
+	return len(memos), w.closeUnnamed(ctx, once.SettledMemo(book.Nonce))
+}
+
+// oldVerdicts returns the memo of the close for each ref that an earlier release decided, and that no ref transfer has.
+func (w *Wallet) oldVerdicts(ctx context.Context, store listingStore) (map[ledger.Ref]string, *once.Checkpoint, error) {
+	var orders []*order
+	w.mu.Lock()
+	for text, t := range store.ByRef() {
+		if !t.HasRef() && !strings.HasPrefix(text, insteadOfPrefix) {
+			orders = append(orders, w.newOrder(text))
+		}
+	}
+	w.mu.Unlock()
+	if _, err := w.newAdmission(orders); err != nil {
+		return nil, nil, err
+	} else if err := w.consultBook(ctx, orders); err != nil {
+		return nil, nil, err
+	}
+	book, _, err := w.findInBook(ctx, nil)
+	if err != nil || book == nil {
+		return nil, nil, errors.Join(err, ErrBookBehind)
+	}
+	memos := map[ledger.Ref]string{}
+	for _, o := range orders {
+		switch step := o.Next(once.View{Followed: true}); {
+		case o.isUsed() && o.use.Transfer != nil && !o.use.Transfer.HasRef():
+			memos[o.ref] = once.PaidEarlier + string(o.use.ID[:])
+		case step.Reason == once.ForOld:
+			return nil, nil, fmt.Errorf("no gateway shows what became of the ref %q", o.text)
+		case !o.isUsed() && o.Closing != "":
+			memos[o.ref] = o.Closing
+		}
+	}
+	entries, err := w.book.From(ctx, 0)
+	for _, e := range entries {
+		if !e.Ref.IsZero() && !e.Transfer.HasRef() {
+			memos[e.Ref] = once.PaidEarlier + string(e.ID[:])
+		}
+	}
+	for _, e := range entries {
+		if e.Transfer.HasRef() {
+			delete(memos, e.Ref)
+		}
+	}
+	return memos, book, err
+}
