@@ -58,14 +58,14 @@ type Target struct {
 func (t *Target) Scout(ctx context.Context) error {
 	const fullBlocks, mostBlocks = 3, 100
 	var status api.Status
-	err := web.Call(ctx, t.URL+"/v1/status", nil, &status)
+	err := web.Read(ctx, t.URL+"/v1/status", &status)
 	if err == nil && (t.Genesis.Opening.Dev == nil || status.ChainID != t.Genesis.ChainID().String()) {
 		return fmt.Errorf("%s is not a gateway of this devnet, and no other may be attacked", t.URL)
 	}
 	mentions := map[ledger.Key]int{}
 	for height, full := status.Height, 0; err == nil && height > 0 && full < fullBlocks && status.Height-height < mostBlocks; height-- {
 		var block api.Block
-		err = web.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?transfers=true", t.URL, height), nil, &block)
+		err = web.Read(ctx, fmt.Sprintf("%s/v1/blocks/%d?transfers=true", t.URL, height), &block)
 		full += min(len(block.Transfers), 1)
 		for _, text := range block.Transfers {
 			t.old, _ = hex.DecodeString(text) // a devnet's gateway does not lie

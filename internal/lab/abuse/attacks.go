@@ -277,7 +277,7 @@ func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey, life *time.Duration
 	const piece = 4096
 	began := time.Now()
 	var status api.Status
-	err := web.Call(a.ctx, a.URL+"/v1/status", nil, &status)
+	err := web.Read(a.ctx, a.URL+"/v1/status", &status)
 	if err != nil {
 		return err
 	}

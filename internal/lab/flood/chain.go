@@ -20,14 +20,14 @@ type Blocks struct {
 // BlocksBetween reads the blocks that were sealed in a period. The target's first gateway must have them all.
 func (t Target) BlocksBetween(ctx context.Context, from, to time.Time) (b Blocks, err error) {
 	var status api.Status
-	if err := web.Call(ctx, t.Gateways[0]+"/v1/status", nil, &status); err != nil {
+	if err := t.get(ctx, "/v1/status", &status); err != nil {
 		return b, err
 	}
 	var last, next api.Block
 	transfers := 0
 	for height := status.Height; height > 0; height-- {
 		var block api.Block
-		if err := web.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d", t.Gateways[0], height), nil, &block); err != nil {
+		if err := t.get(ctx, fmt.Sprintf("/v1/blocks/%d", height), &block); err != nil {
 			return b, err
 		}
 		if int64(block.TimeMs) < from.UnixMilli() {

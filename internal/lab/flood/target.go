@@ -23,7 +23,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -40,7 +39,7 @@ func Scout(ctx context.Context, gateways []string) (Target, error) {
 	var status api.Status
 	var settings api.Settings
 	t := Target{Gateways: gateways}
-	err := errors.Join(web.Call(ctx, gateways[0]+"/v1/status", nil, &status), t.get(ctx, "/v1/settings", &settings))
+	err := errors.Join(t.get(ctx, "/v1/status", &status), t.get(ctx, "/v1/settings", &settings))
 	if err != nil {
 		return t, err
 	}
@@ -85,14 +84,9 @@ func (t Target) read(ctx context.Context, a *account) error {
 	return err
 }
 
-// get asks the first gateway, and again for as long as that is overloaded or behind.
+// get asks the first gateway.
 func (t Target) get(ctx context.Context, path string, reply any) error {
-	for {
-		err := web.Call(ctx, t.Gateways[0]+path, nil, reply)
-		if !errors.Is(err, web.ErrOverloaded) && !web.IsBehind(err) || !wait.For(ctx, 100*time.Millisecond) {
-			return err
-		}
-	}
+	return web.Read(ctx, t.Gateways[0]+path, reply)
 }
 
 // sink is paid by all that moves no money worth following.

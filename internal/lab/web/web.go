@@ -1,4 +1,4 @@
-// Package web makes the lab's plain requests to gateways: once, with no retry, token or proof.
+// Package web makes the lab's plain requests to gateways, with no token or proof. Only Read asks more than once.
 package web
 
 import (
@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const maxReplyBytes = 16 << 20
@@ -31,6 +33,16 @@ func Call(ctx context.Context, url string, body, reply any) error {
 		return err
 	}
 	return json.Unmarshal(data, reply)
+}
+
+// Read makes a GET, and again for as long as the gateway is overloaded or behind, as it may rightly be on a busy machine.
+func Read(ctx context.Context, url string, reply any) error {
+	for {
+		err := Call(ctx, url, nil, reply)
+		if !errors.Is(err, ErrOverloaded) && !IsBehind(err) || !wait.For(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
 }
 
 // Fetch makes a POST of body in JSON, or a GET if that is nil, with a read token if one is given. A refusal is an error.
