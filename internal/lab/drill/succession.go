@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
 	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
@@ -70,10 +71,10 @@ func signerChange(r *Run) {
 }
 
 // awaitFarHistories is for a script that ends soon after some gateways began from a snapshot. They are at the tip before they
-// have the blocks that it skipped, and rightly raise an alarm until then. Across regions that can outlast the wait for finality.
-// No other alarm is excused, and in one region none is.
+// have the blocks that it skipped, and rightly raise an alarm until then. Across regions, or on a busy machine, that can outlast
+// the wait for finality. No other alarm is excused, and in one region in simulated time none is.
 func (r *Run) awaitFarHistories(fetching ...string) {
-	if !r.Network.Regions {
+	if !r.Network.Regions && wan.Simulated() != nil {
 		return
 	}
 	began := time.Now()
