@@ -7,16 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestBalancesCanBeReadThoughEveryGatewaysDiskCrawls(t *testing.T) {
 	withCrawlingDisks(t, "gateway")
 }
 
-// Its waits can vary widely with the scheduling.
 func TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay(t *testing.T) {
-	knownbug.Rare(t)
 	withCrawlingDisks(t, "signer")
 }
 
