@@ -11,9 +11,12 @@
 //	a vote is sent unsaved
 //	  replace save(v)            any text, which may go on in more "replace" lines
 //	  with    _ = v              likewise; with none, the text is removed
-//	  run     TestAVoteIsSaved   optional: only these tests, which is quicker
+//	  run     TestAVoteIsSaved   the tests that catch it, as -run takes them; without this line, all are tried
 //
 // The text must be in the file exactly once, whatever its spacing.
+//
+// A bug is caught if its tests fail twice with it, and pass without it. One failure could be chance, and tests that
+// hang have shown nothing.
 //
 // To compile and link costs far more than most tests do, so a package's bugs share one build. Each is
 // planted in a copy of its function, and an environment variable diverts calls there (build.go).
@@ -28,10 +31,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -53,8 +54,8 @@ func main() {
 	var o options
 	flag.StringVar(&o.only, "run", "", "only the mutants whose file or name contains this")
 	flag.IntVar(&o.parallel, "p", max(1, runtime.GOMAXPROCS(0)/2), "how many to try at once")
-	flag.BoolVar(&o.apply, "apply", false, "only check that each still fits its file")
-	flag.DurationVar(&o.timeout, "timeout", 90*time.Second, "tests that hang for this long have caught the bug")
+	flag.BoolVar(&o.apply, "apply", false, "only check that each still fits its file, and that its tests exist")
+	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "how long one bug's tests may take")
 	flag.Parse()
 	folders := flag.Args()
 	if len(folders) == 0 {
@@ -83,12 +84,15 @@ func (o options) check(ctx context.Context, out io.Writer, folders []string) err
 		return err
 	}
 	defer os.RemoveAll(scratch)
+	if err := os.Chmod(scratch, 0o711); err != nil { // root's tests run PostgreSQL as nobody
+		return err
+	}
 	t := &trial{options: o, scratch: scratch, sharing: map[string][]*mutant{}}
 	var failures []error
 	var fitting []*mutant
 	for i, m := range mutants {
 		m.id = strconv.Itoa(i)
-		if err := m.locate(); err != nil {
+		if err := errors.Join(m.locate(), t.findTests(m)); err != nil {
 			failures = append(failures, fmt.Errorf("FAILED  %s: %w", m, err))
 		} else if !o.apply {
 			fitting = append(fitting, m)
@@ -104,7 +108,7 @@ func (o options) check(ctx context.Context, out io.Writer, folders []string) err
 	for _, m := range interleave(fitting) {
 		group.Go(func() error {
 			began := time.Now()
-			catcher, err := t.try(ctx, m)
+			caught, err := t.try(ctx, m)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -112,8 +116,10 @@ func (o options) check(ctx context.Context, out io.Writer, folders []string) err
 				fmt.Fprintf(out, "skipped %s: %v\n", m, err)
 			case err != nil:
 				failures = append(failures, fmt.Errorf("FAILED  %s: %w", m, err))
+			case caught.misses > 0:
+				fmt.Fprintf(out, "unsteady %s (%s missed it in %d runs of %d)\n", m, caught.by, caught.misses, caught.misses+catchesNeeded)
 			default:
-				fmt.Fprintf(out, "caught  %s (%s, %.0f s)\n", m, catcher, time.Since(began).Seconds())
+				fmt.Fprintf(out, "caught  %s (%s, %.0f s)\n", m, caught.by, time.Since(began).Seconds())
 			}
 			return nil
 		})
@@ -158,89 +164,4 @@ func load(folders []string) (mutants []*mutant, err error) {
 		}
 	}
 	return mutants, nil
-}
-
-// A trial is one run of the command.
-type trial struct {
-	options
-	scratch string
-	sharing map[string][]*mutant // by folder: those that have twins
-	results sync.Map             // for once
-}
-
-// once does a piece of work for the first who asks for it, and gives the others its result.
-func (t *trial) once(work func() (string, error), key ...string) (string, error) {
-	result, _ := t.results.LoadOrStore(strings.Join(key, "\n"), sync.OnceValues(work))
-	return result.(func() (string, error))()
-}
-
-var (
-	failure = regexp.MustCompile(`(?m)^(?:--- FAIL: (\S+)|(panic: .{0,60}|fatal error: .*))`)
-
-	// errUntestable is also how a test's reason for skipping must begin, to excuse a bug in code that cannot run here.
-	errUntestable = errors.New("this processor has no")
-)
-
-// try returns what caught a mutant.
-func (t *trial) try(ctx context.Context, m *mutant) (string, error) {
-	verdict := errors.New("it SURVIVED; write a test that fails with it")
-	for _, pkg := range m.packages {
-		planted, control, err := t.programs(ctx, m, pkg)
-		if err != nil {
-			return "", err
-		}
-		output, err := t.test(ctx, planted, m, pkg, m.id, t.timeout)
-		if planted != control {
-			_ = os.Remove(planted) // it goes with the scratch folder anyway
-		}
-		if err == nil {
-			if _, lacks, skipped := strings.Cut(output, errUntestable.Error()); skipped {
-				lacks, _, _ = strings.Cut(lacks, "\n")
-				verdict = fmt.Errorf("%w%s", errUntestable, lacks)
-			}
-			continue
-		}
-		caught := failure.FindStringSubmatch(output)
-		if caught == nil {
-			return "", fmt.Errorf("its tests did not run: %w\n%s", err, output)
-		}
-		// If the tests fail with no bug too, their failing proves nothing.
-		// On a busy machine they can be slow, so they get more time, unless it was the time that caught the bug.
-		timeout := t.timeout
-		if !strings.Contains(caught[2], "test timed out") {
-			timeout *= 10
-		}
-		output, err = t.once(func() (string, error) { return t.test(ctx, control, m, pkg, "", timeout) }, "control", control, m.run, timeout.String())
-		if err != nil {
-			return "", fmt.Errorf("its tests fail with no bug planted:\n%s", output)
-		}
-		return caught[1] + caught[2], nil
-	}
-	return "", verdict
-}
-
-// programs returns the tests of pkg with the mutant in them, and with no bug. A shared build is both.
-func (t *trial) programs(ctx context.Context, m *mutant, pkg string) (planted, control string, err error) {
-	compile := func(files overlay) (string, error) { return build(ctx, t.scratch, m.dir, pkg, files) }
-	control, err = t.once(func() (string, error) { return compile(together(t.sharing[m.dir])) }, "shared", m.dir, pkg)
-	if err == nil && m.twin != nil {
-		return control, control, nil
-	}
-	if err != nil { // some bug does not compile, and building each alone shows which
-		control, err = t.once(func() (string, error) { return compile(nil) }, "plain", m.dir, pkg)
-		if err != nil {
-			return "", "", err
-		}
-	}
-	planted, err = compile(overlay{m.file: m.patch.apply(0, len(m.patch.source))})
-	return planted, control, err
-}
-
-func (t *trial) test(ctx context.Context, program string, m *mutant, pkg, chosen string, timeout time.Duration) (string, error) {
-	command := exec.CommandContext(ctx, program, "-test.v", "-test.short", "-test.failfast", "-test.timeout", timeout.String(), "-test.run", m.run)
-	command.Dir = filepath.Join(m.dir, pkg)
-	// A property test must neither spend time on shrinking its failure, nor leave it in testdata.
-	command.Env = append(command.Environ(), chooser+"="+chosen, "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
-	output, err := command.CombinedOutput()
-	return string(output), err
 }
