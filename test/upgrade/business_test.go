@@ -31,7 +31,7 @@ func devAddress(n uint64) string { return ledger.KeyOf(ledger.DevKey(n)).Address
 
 func TestABusinessGoesOnFromWhatAnOldReleaseLeftHalfDone(t *testing.T) {
 	skipWithoutHistory(t, moneyRelease)
-	old, next := released(t, moneyRelease), today(t)
+	next, old := today(t), released(t, moneyRelease) // today skips a short test, before anything is compiled
 	t.Parallel()
 	u := &upgrade{books: &books{network: found(t, old, "--money")}, old: old, next: next, amount: "2.50", orders: map[string][2]string{}}
 

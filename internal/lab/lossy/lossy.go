@@ -37,6 +37,9 @@ type FS struct {
 	// The real time that this saves was not measured. It is off because drills on real processes must wait for a real
 	// disk. Turn it on only in simulated time. See journal/simulated-time.md.
 	InstantSyncs bool
+	// SyncTime is added to every sync. On tmpfs a sync takes no time, so no kill would fall between a write and its sync.
+	// Set it before any use.
+	SyncTime time.Duration
 
 	full, warns, failing, hung atomic.Bool
 	delay                      atomic.Int64 // of each sync, in nanoseconds
@@ -68,7 +71,7 @@ func (l *FS) SetDelay(delay time.Duration) { l.delay.Store(int64(delay)) }
 
 // beginSync waits for as long as the disk hangs, and returns an error if this sync is to fail.
 func (l *FS) beginSync(name string) error {
-	time.Sleep(time.Duration(l.delay.Load()))
+	time.Sleep(l.SyncTime + time.Duration(l.delay.Load()))
 	for l.hung.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -47,10 +47,12 @@ type Server struct {
 	exited  chan struct{}
 }
 
-// Start serves the objects in a folder, on a free port unless one is given. The first call on a
-// machine builds the server, which takes about 13 minutes of processor time.
+// Build returns the server's path. The first call on a machine compiles it, which takes about 13 minutes of processor time.
+func Build(ctx context.Context) (string, error) { return weed.Build(ctx) }
+
+// Start builds the server, and serves the objects in a folder, on a free port unless one is given.
 func Start(ctx context.Context, dir, port string) (_ *Server, err error) {
-	program, err := weed.Build(ctx)
+	program, err := Build(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -45,8 +45,14 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// programVariable names a program that is already built. internal/lab/check sets it, since it gives each test a process.
+const programVariable = "QUILLWAY_TEST_PROGRAM"
+
 // build gives the nodes the race detector if the test has it, and has a race stop them.
 var build = sync.OnceValues(func() (string, error) {
+	if program := os.Getenv(programVariable); program != "" {
+		return program, nil
+	}
 	program := filepath.Join(programFolder, "quillway")
 	command := exec.Command("go", "build", "-o", program)
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
