@@ -166,7 +166,8 @@ func (w *world) open() book {
 }
 
 func (w *world) order() {
-	ref, b := w.IntN(w.refs), book{}
+	var b book
+	ref := w.IntN(w.refs)
 	if w.IntN(8) == 0 {
 		w.unnamed--
 		ref = w.unnamed
