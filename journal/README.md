@@ -162,8 +162,10 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
+- [Counting payments by order](counting-payments-by-order.md)
 - [Receiving follows a plan](receiving-plans.md)
 - [The work that CI refused](refused-work.md)
+- [Replaying a seed](replaying-a-seed.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
 - [Suspected wrong answers about gateways](suspicions-about-gateways.md)
 - [Suspicions about storage](suspicions-about-storage.md)

@@ -190,7 +190,8 @@ func (r *Run) audit(forbidAlarms bool) error {
 	if err != nil {
 		return err
 	}
-	r.Say("auditing")
+	last := r.watch.latest()
+	r.Say("auditing up to block %d, %s", last.Height, last.Hash)
 	config.Histories, config.GatewayWait, config.Beyond = []string{r.Load.History}, waitTimeout, r.beyond
 	found, err := audit.Run(r.ctx, config)
 	if found == nil {

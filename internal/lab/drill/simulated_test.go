@@ -13,6 +13,7 @@ import (
 
 // simulated keeps the intervals that the targets are for. Only work costs real time, so the load is light.
 func simulated(t *testing.T, d *Drill, seed uint64) Config {
+	fixChance(t, seed)
 	config := d.Defaults()
 	network, traffic := &config.Network, &config.Load.Traffic
 	network.Dir, network.Signers, network.Accounts, network.LinkMbit = devnettest.Folder(t), max(4, d.MinSigners), 1000, 100

@@ -107,7 +107,10 @@ func (m *Machine) reconcile(ctx context.Context, w *client.Wallet, behind *clien
 		}
 	}
 	m.Books.count(Reconciled)
-	return w.Reconcile(ctx, behind, paid)
+	if err := w.Reconcile(ctx, behind, paid); ctx.Err() == nil {
+		return err
+	}
+	return nil // it was cut short, and the next life tries again
 }
 
 // work makes overlapping calls until the machine crashes.

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -33,6 +34,12 @@ const (
 )
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Simulated says that the process has a loopback to itself, in memory, so that it needs no real ports.
+var Simulated atomic.Bool
+
+// simulatedPorts counts those given out there.
+var simulatedPorts atomic.Int64
 
 // A Claim holds ports in a row until it is closed.
 type Claim struct {
@@ -57,6 +64,9 @@ func (c *Claim) Close() (err error) {
 
 // Find claims count free ports in a row.
 func Find(count int) (c *Claim, err error) {
+	if Simulated.Load() {
+		return &Claim{First: lowest + int(simulatedPorts.Add(int64(count))) - count, count: count}, nil
+	}
 	starts := (end-lowest-count)/blockSize + 1
 	for _, block := range rand.Perm(max(starts, 1)) {
 		c, err = claim(lowest+block*blockSize, count)
@@ -86,6 +96,9 @@ func claim(first, count int) (*Claim, error) {
 // Reclaim takes ports that Find once gave. A listener there is refused at
 // once, since it may be a node that outlived its devnet.
 func Reclaim(first, count int) (*Claim, error) {
+	if Simulated.Load() {
+		return &Claim{First: first, count: count}, nil
+	}
 	return patiently(func() (*Claim, error) { return use(first, count) })
 }
 
@@ -94,6 +107,9 @@ func (c *Claim) Keep() (*Claim, error) { return Keep(c.First, c.count) }
 
 // Keep is Claim.Keep, for ports that another process has claimed.
 func Keep(first, count int) (*Claim, error) {
+	if Simulated.Load() {
+		return &Claim{First: first, count: count}, nil
+	}
 	return patiently(func() (*Claim, error) { return markBlocks(first, count, kept) })
 }
 

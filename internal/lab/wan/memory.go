@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/dial"
+	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
@@ -60,6 +61,7 @@ var simulated atomic.Pointer[Memory]
 func Simulate() (end func()) {
 	m := NewMemory()
 	simulated.Store(m)
+	ports.Simulated.Store(true)
 	return func() {
 		m.mu.Lock()
 		hosts := slices.Clone(m.hosts)
@@ -69,6 +71,7 @@ func Simulate() (end func()) {
 		}
 		time.Sleep(5 * lingerLimit) // a bubble may not be left while anything in it still sleeps
 		simulated.Store(nil)
+		ports.Simulated.Store(false)
 	}
 }
 
@@ -115,8 +118,8 @@ type Host struct {
 	bytesPerSecond int64 // each way; 0 is unlimited
 	window         int
 
-	streams          map[*stream]struct{} // that are open
-	sending          []*stream            // that have bytes for the uplink, in turn
+	streams          []*stream // that are open, oldest first; a map of pointers has no order that a seed could repeat
+	sending          []*stream // that have bytes for the uplink, in turn
 	upFree, downFree time.Time
 	pumping          bool
 	frozen, dead     bool
@@ -133,7 +136,7 @@ func (m *Memory) Host(ip netip.Addr, mbit int) *Host {
 }
 
 func (m *Memory) host(ip netip.Addr, mbit int) *Host {
-	h := &Host{memory: m, ip: ip, bytesPerSecond: int64(mbit) * 1e6 / 8, window: unreadBytes, streams: map[*stream]struct{}{}}
+	h := &Host{memory: m, ip: ip, bytesPerSecond: int64(mbit) * 1e6 / 8, window: unreadBytes}
 	m.hosts = append(m.hosts, h)
 	return h
 }
@@ -144,7 +147,7 @@ func (h *Host) Freeze(frozen bool) {
 	defer h.memory.mu.Unlock()
 	h.frozen = frozen
 	h.pump()
-	for s := range h.streams {
+	for _, s := range slices.Clone(h.streams) {
 		s.readable.cond.Broadcast()
 	}
 }
@@ -163,7 +166,7 @@ func (h *Host) Kill() {
 			delete(h.memory.listeners, address)
 		}
 	}
-	for s := range h.streams {
+	for _, s := range slices.Clone(h.streams) {
 		s.close()
 	}
 }

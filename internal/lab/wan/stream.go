@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -53,7 +54,7 @@ func (s *signal) wait(until time.Time) {
 func (h *Host) newStream() *stream {
 	s := &stream{host: h}
 	s.readable.cond.L, s.writable.cond.L = &h.memory.mu, &h.memory.mu
-	h.streams[s] = struct{}{}
+	h.streams = append(h.streams, s)
 	return s
 }
 
@@ -153,7 +154,7 @@ func (s *stream) end() {
 func (s *stream) close() {
 	s.end()
 	s.closed, s.arriving = true, nil
-	delete(s.host.streams, s)
+	s.host.streams = slices.DeleteFunc(s.host.streams, func(open *stream) bool { return open == s })
 	s.readable.cond.Broadcast()
 	s.writable.cond.Broadcast()
 	s.peer.writable.cond.Broadcast()
