@@ -99,12 +99,12 @@ func TestAGatewayWithNoHistoryAnswersFromAKeepersBucket(t *testing.T) {
 	chaintest.Jump(t, fresh, w.chain, 0, 3*archive.SegmentBlocks)
 	require.NoError(t, fresh.Close())
 	s := w.openWith(disk, func(p *parts) { p.keeper = keeper }).settle()
-	w.eventually(func() bool { return s.now().view.FinalHeight == w.chain.Tip().Height })
+	w.eventually(func() bool { return s.now().view.FinalHeight == w.chain.Tip().Mark.Final })
 	for few := range slices.Chunk(paid, 20) {
 		s.requireProvenFinal(few[0])
 	}
 	var proven int
-	for from := uint64(1); from <= w.chain.Tip().Height; {
+	for from := uint64(1); from <= w.chain.Tip().Mark.Final; {
 		reply := as[api.Bundle](s.get(fmt.Sprint("/v1/accounts/", key(1), "/receipts?status=final&from_height=", from)))
 		bundle, err := ledger.ParseBundle(unhex(t, reply.Bundle))
 		require.NoError(t, err)

@@ -75,6 +75,7 @@ type past struct {
 
 func newPast(t *testing.T, disk vfs.FS) past {
 	w := newWorld(t)
+	w.marksWait = true
 	w.seal()
 	p := past{site: w.openOn(disk), transfer: w.pay(0, 1, 0)}
 	w.mine(1)
@@ -89,6 +90,7 @@ func newPast(t *testing.T, disk vfs.FS) past {
 		w.seal()
 	}
 	w.mine(400)
+	w.seal()
 	p.settle().stop()
 	p.site = w.openWith(disk, func(p *parts) { p.lies = []ledger.Mandate{lie} }).settle()
 	p.eventually(p.hasJudgedThePast)

@@ -117,7 +117,7 @@ func TestAStreamResumesAnywhereWithNoTransferMissedOrRepeated(t *testing.T) {
 
 func TestAReorgAndItsAdoptionShowInEventsAndTenures(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
+	s := newWorld(t, ownReadings).open()
 	next, _ := s.listen("", "")
 	s.trade(1)
 	s.anchor(1)
@@ -252,7 +252,7 @@ func (s *site) eventsUntil(query, last string) (names []string) {
 
 func TestAResumedStreamHearsOfAReorgOnEveryGateway(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
+	w := newWorld(t, ownReadings)
 	first := w.open()
 	w.seal()
 	w.anchor(1)
@@ -314,7 +314,7 @@ func TestAStreamThatLagsHearsOfTheReorgOfAnAnchorThatItShowed(t *testing.T) {
 
 func TestAStreamThatLagsHearsAgainOfAnAnchorWhoseForkCameBack(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
+	s := newWorld(t, ownReadings).open()
 	s.seal()
 	s.anchor(1)
 	s.eventually(func() bool { return s.now().caughtUp && s.now().view.AnchoredHeight == 1 })

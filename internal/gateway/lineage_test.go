@@ -141,6 +141,7 @@ func TestEveryProofOfARetiredSetsBlockComesWithThePathToItsRetirement(t *testing
 	transfer := s.pay(0, 1, 0)
 	s.seal(transfer)
 	s.seal()
+	s.marksWait = true
 	s.anchor(1)
 	s.amend(nil)
 	s.amend(s.signers.Replacing(1))

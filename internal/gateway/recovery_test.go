@@ -47,7 +47,7 @@ func TestATokenIsNeverAnsweredFromAnOlderState(t *testing.T) {
 
 func TestOnlyWhatIsSaidAboutAnchorsWaitsForTheBaseChain(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
+	w := newWorld(t, ownReadings)
 	ahead, blind := w.open(), w.open()
 	old, fresh := w.pay(0, 1, 0), w.pay(0, 1, 1)
 	w.seal(old)
@@ -122,7 +122,7 @@ func TestAHaltedGatewayRulesNoTransferOut(t *testing.T) {
 	s := newWorld(t).open()
 	s.seal()
 	s.anchor(ledger.FinalDepth)
-	outrun, expiring := s.pay(0, 1, 0), s.pay(3, 1, 0, func(p *ledger.Payment) { p.ValidUntil = 2 })
+	outrun, expiring := s.pay(0, 1, 0), s.pay(3, 1, 0, func(p *ledger.Payment) { p.ValidUntil = s.world.chain.Tip().Height + 1 })
 	rival := s.signers.Sign(s.genesis.ChainID(), s.draft(outrun, expiring).Head)
 	s.seal(s.pay(0, 2, 0))
 	s.halt(rival)
@@ -290,12 +290,14 @@ func TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent(t *test
 	t.Parallel()
 	w := newWorld(t)
 	var transfers []ledger.Transfer
+	w.marksWait = true
 	for nonce := range uint64(30) {
 		transfers = append(transfers, w.pay(0, 1, nonce))
 		w.seal(transfers[nonce])
 		w.anchor(1)
 	}
 	w.mine(400)
+	w.seal()
 	var away atomic.Bool
 	s := w.openOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "base") && away.Load() {

@@ -125,7 +125,7 @@ func TestOldRefsAndWhatWasSentAreFoundInABucketAndThroughAKeeper(t *testing.T) {
 	chaintest.Jump(t, fresh, w.chain, 0, 3*archive.SegmentBlocks)
 	require.NoError(t, fresh.Close())
 	borrower := w.openWith(disk, func(p *parts) { p.keeper = keeper }).settle()
-	w.eventually(func() bool { return borrower.now().view.FinalHeight == w.chain.Tip().Height })
+	w.eventually(func() bool { return borrower.now().view.FinalHeight == w.chain.Tip().Mark.Final })
 	for _, s := range []*site{keeper, borrower} {
 		s.requireWinner(2, w.pay(2, 3, 300, forInvoice(2, 300)))
 		require.Equal(t, api.CodeNotFound, s.aboutRef(2, invoiceRef(2, 9999)).Code)

@@ -55,12 +55,13 @@ func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	}
 }
 
-// awaitMarkedStatuses treats a repeated payment's status as any read of it. For a new payment, the word of the nearest signers
-// is enough, if they were heard, so that neither a far quorum nor a lost base node holds it up.
+// awaitMarkedStatuses treats a repeated payment's status as any read of it, but takes the word of the nearest signers in a stall,
+// since to send again must always be possible. A new payment waits only if the chain may have gone on without the gateway.
 func (req *request) awaitMarkedStatuses(lookups []*lookup, old uint64, heard bool) {
-	s, mark := req.now(), req.chain.Tip().Mark
+	view, s, tip := req.standing(), req.now(), req.chain.Tip()
+	stalled, leftBehind := heard && view.Lapsed, !heard && (s.cutOff || view.OthersHeight > tip.Height)
 	inDoubt := func(l *lookup) bool {
-		return l.refusal == nil && req.mayHaveShownMore(l) && (!heard || l.entry.Place.Height() <= old || s.lacks(mark, blockOf(l)))
+		return l.refusal == nil && req.mayHaveShownMore(l) && (leftBehind || l.entry.Place.Height() <= old && !stalled || s.lacks(tip.Mark, blockOf(l)))
 	}
 	doubted := slices.DeleteFunc(slices.Clone(lookups), func(l *lookup) bool { return !inDoubt(l) })
 	if len(doubted) == 0 {

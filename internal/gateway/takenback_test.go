@@ -30,7 +30,7 @@ func TestAPaymentIsPendingOnlyOnceAQuorumHasVouchedSinceItCame(t *testing.T) {
 
 func TestATokenBuysNoOldStatusOfAResentTransferFromAGatewayThatHasLostItsBaseNode(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
+	w := newWorld(t, ownReadings)
 	s, paid := w.open(), w.pay(0, 1, 0)
 	w.seal(paid)
 	seen := s.settle().send(paid, "").seen

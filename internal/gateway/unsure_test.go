@@ -246,7 +246,7 @@ func TestAGatewayWithNoBaseNodeGivesNoStatusThatMayHaveRisenElsewhere(t *testing
 		"one signer has more": func(s *site) { s.claimed.Store(1) },
 		"no quorum is heard":  func(s *site) { s.level.Store(true); s.unsure.Store(true) },
 	} {
-		s := newWorld(t).open()
+		s := newWorld(t, ownReadings).open()
 		paid := s.pay(0, 1, 0)
 		s.seal(paid)
 		s.settle().baseLost.Store(true)
@@ -270,7 +270,7 @@ func TestAGatewayWithNoBaseNodeGivesNoStatusThatMayHaveRisenElsewhere(t *testing
 
 func TestOneLiarHoldsUpNoNewPaymentWhileTheBaseNodeIsDown(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
+	s := newWorld(t, ownReadings).open()
 	s.baseLost.Store(true)
 	s.claimed.Store(chain.MaxHeight)
 	fresh := s.pay(0, 1, 0)
@@ -285,7 +285,7 @@ func TestOneLiarHoldsUpNoNewPaymentWhileTheBaseNodeIsDown(t *testing.T) {
 
 func TestAGatewayThatLagsOnTheBaseChainShowsNoAnchorThatSignersHaveLost(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
+	s := newWorld(t, ownReadings).open()
 	paid := s.pay(0, 1, 0)
 	s.seal(paid)
 	s.anchor(1)
@@ -301,7 +301,7 @@ func TestAGatewayThatLagsOnTheBaseChainShowsNoAnchorThatSignersHaveLost(t *testi
 
 func TestABlockThatAGatewayFetchesAsItWakesIsNotTakenForANewOne(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
+	s := newWorld(t, ownReadings).open()
 	s.baseLost.Store(true)
 	s.claimed.Store(1)
 	s.vouchedAt.Store(new(time.Now().Add(-time.Hour)))
@@ -315,7 +315,7 @@ func TestABlockThatAGatewayFetchesAsItWakesIsNotTakenForANewOne(t *testing.T) {
 
 func TestTheStatusTellsALostBaseNodeFromAnOutageOfSigners(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).open()
+	s := newWorld(t, ownReadings).open()
 	s.seal()
 	s.settle().baseLost.Store(true)
 	baseLags := func() bool { return as[api.Status](s.get(allowingStale("/v1/status"))).BaseLags }

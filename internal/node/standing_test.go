@@ -184,7 +184,7 @@ func TestAGatewayAsksItsBaseNodeAgainOnceSignersSayThatMoreIsFinal(t *testing.T)
 
 func TestSignersReportTheirFinalHeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
+		c := newClusterUnder(t, ledger.SignedStatus.Since()-1, 1)
 		c.start()
 		c.confirm(0)
 		for c.gateway.Tracker().View().FinalHeight == 0 {
@@ -288,7 +288,9 @@ func (s stuckSource) Tip(_ context.Context, known ledger.Hash) (uint64, ledger.H
 func noticesAStuckBaseNode(t *testing.T, intervals time.Duration) (noticed bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const baseInterval = 3 * time.Second
-		c := newClusterWith(t, func(g *ledger.Genesis) { g.Base.IntervalMillis = uint64(baseInterval.Milliseconds()) }, 25, 75)
+		c := newClusterWith(t, func(g *ledger.Genesis) {
+			g.Base.IntervalMillis, g.Settings.RuleVersion = uint64(baseInterval.Milliseconds()), ledger.SignedStatus.Since()-1
+		}, 25, 75)
 		end, source := time.Now().Add(intervals*baseInterval), c.gateway.config.Source
 		height, tip, err := source.Tip(t.Context(), ledger.Hash{})
 		require.NoError(t, err)

@@ -147,8 +147,9 @@ func (m *Machine) weigh(now time.Time) tally {
 		v.VouchedAt = later(v.VouchedAt, said.lastHeld(tip.Signers.IsQuorum, func(c claim) bool { return c.isCoveredBy(tip) }))
 		v.LevelAt = later(v.LevelAt, v.VouchedAt)
 	}
-	if overtaken := v.OthersHeight > tip.Height; !overtaken { // or liars and one late signer could say this
+	if overtaken := v.OthersHeight > tip.Height; !overtaken { // or liars and one late signer could say these
 		v.LevelAt = later(v.LevelAt, said.lastHeld(said.includesHonest, func(c claim) bool { return c.Height <= tip.Height }))
+		v.UnpassedAt = later(v.UnpassedAt, said.lastHeld(said.includesHonest, func(c claim) bool { return c.isCoveredBy(tip) }))
 	}
 
 	// In a stall a gateway may have all that there is, and not be current.
