@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ const (
 	// that is following the chain sends one for each block.
 	streamSilence = 15 * time.Second
 	maxEventBytes = 4 << 20 // a switch block of the largest signer set, in hex, with room to spare
+	// maxAccountsInURL keeps a query under the 2 kB that the strictest of the usual proxies takes.
+	maxAccountsInURL = 24
+	maxEventIDBytes  = 256
 )
 
 // A Subscription says which events to stream.
@@ -72,7 +76,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			if _, place, ok := strings.Cut(s.After, "."); ok && own != "" {
 				from.After = token + "." + place // the id's own token may be from the future too
 			}
-			err := c.stream(ctx, gateway, request{path: from.path(), token: token}, func(event Event) bool {
+			err := c.stream(ctx, gateway, from, token, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
 				c.noteShown(event.shows())
 				s.After, failures, delivered = event.ID, 0, true
@@ -128,10 +132,11 @@ func lostThrough(err error) uint64 {
 	return math.MaxUint64
 }
 
-func (s Subscription) path() string {
+// path leaves out the accounts if they go in a body.
+func (s Subscription) path(withAccounts bool) string {
 	query := url.Values{}
-	for _, account := range s.Accounts {
-		query.Add("account", account.String())
+	if withAccounts {
+		query["account"] = s.addresses()
 	}
 	if s.After != "" {
 		query.Set("last_event_id", s.After)
@@ -141,13 +146,33 @@ func (s Subscription) path() string {
 	return "/v1/events?" + query.Encode()
 }
 
+func (s Subscription) addresses() (addresses []string) {
+	for _, account := range s.Accounts {
+		addresses = append(addresses, account.String())
+	}
+	return addresses
+}
+
+// openStream posts a long list of accounts, which no proxy would take in a URL. If that is refused too, as by a gateway of an
+// earlier release, the URL is all that is left.
+func (c *Client) openStream(ctx context.Context, gateway string, s Subscription, token string) (*http.Response, error) {
+	if len(s.Accounts) > maxAccountsInURL {
+		body, _ := json.Marshal(api.EventsRequest{Accounts: s.addresses()}) // it has only strings
+		response, err := c.open(ctx, gateway, request{path: s.path(false), body: body, token: token})
+		if problem, _ := errors.AsType[*api.Problem](err); refusedStatus(err)/100 != 4 && (problem == nil || problem.Code != api.CodeNotFound) {
+			return response, err
+		}
+	}
+	return c.open(ctx, gateway, request{path: s.path(true), token: token})
+}
+
 // stream reads one connection until it ends or falls silent, or deliver says to stop.
-func (c *Client) stream(ctx context.Context, gateway string, r request, deliver func(Event) bool) error {
+func (c *Client) stream(ctx context.Context, gateway string, s Subscription, token string, deliver func(Event) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(c.config.Patience, cancel)
 	defer watchdog.Stop()
-	response, err := c.open(ctx, gateway, r)
+	response, err := c.openStream(ctx, gateway, s, token)
 	if err != nil {
 		return err
 	}
@@ -169,6 +194,8 @@ func readEvents(r io.Reader, deliver func(Event) bool) error {
 	lines.Buffer(nil, maxEventBytes)
 	for event := (Event{}); lines.Scan(); {
 		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
+		case field == "id" && len(value) > maxEventIDBytes: // no other gateway could be asked to resume from it
+			return errors.New("an event's id is too long")
 		case field == "id":
 			event.ID = value
 		case field == "event":

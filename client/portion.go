@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -41,7 +43,7 @@ func leading(transfers []ledger.Transfer, weight int) []ledger.Transfer {
 	return transfers
 }
 
-// note quarters the portion after a large request that failed slowly, and doubles it after a quick answer.
+// note quarters the portion after a large request that failed slowly or was cut, and doubles it after a quick answer.
 func (p *portion) note(ctx context.Context, count int, took, patience time.Duration, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -49,7 +51,13 @@ func (p *portion) note(ctx context.Context, count int, took, patience time.Durat
 	switch {
 	case err == nil && took < patience:
 		p.halvings = max(p.halvings-1, 0)
-	case err != nil && took >= patience && count > leastPortion && ctx.Err() == nil && (!isProblem || problem.Code != api.CodeOverloaded):
+	case err != nil && (took >= patience || wasCut(err)) && count > leastPortion && ctx.Err() == nil && (!isProblem || problem.Code != api.CodeOverloaded):
 		p.halvings = min(p.halvings+2, maxHalvings)
 	}
+}
+
+// wasCut reports whether the other end hung up. A proxy may do that to a body that is too large, before its 413 can be read.
+func wasCut(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op != "dial" || errors.Is(err, io.EOF)
 }

@@ -86,6 +86,7 @@ type queue struct {
 	gateway     string
 	multiplexed atomic.Bool // the gateway speaks HTTP/2
 	portion     portion
+	ceiling     ceiling
 	// proofTooLong says that the reply to a post which cannot be made smaller ran out of time. A first proof may be so long.
 	// The next post asks for no proof, which is then fetched apart, with more time.
 	proofTooLong atomic.Bool
@@ -190,7 +191,7 @@ func (q *queue) dispatch() {
 // drains over several blocks, and the oldest must not wait to hear of theirs until the newest are confirmed too.
 func (q *queue) take() *batch {
 	b, full := &batch{ended: make(chan struct{})}, false
-	now, patience, most := time.Now(), q.client.config.Patience, q.portion.of(api.MaxBatch)
+	now, patience, most := time.Now(), q.client.config.Patience, q.mostWeight()
 	alike := func(first, t *ticket) bool {
 		return t.terms == first.terms && (t.since.Sub(first.since) <= patience || now.Sub(t.since) > ancientPatiences*patience)
 	}
@@ -245,38 +246,38 @@ func (q *queue) resize(b *batch) {
 	q.window.flying -= b.load()
 }
 
-// exchange sends a batch as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as
+// exchangePiece sends transfers as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as
 // soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
-func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
-	c, terms := q.client, b.tickets[0].terms
-	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(b.weight) * timePerTransfer, tokenless: true}
+func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, terms terms) (a answer, err error) {
+	c, weight := q.client, ledger.TotalWeight(transfers)
+	r := request{path: "/v1/transfers/batch", body: batchBody(transfers), extra: time.Duration(weight) * timePerTransfer, tokenless: true}
 	if terms.wait {
 		r = r.waiting(Confirmed, terms.hold(c.config.Patience))
 		if !q.proofTooLong.Swap(false) {
 			r.path += "&proof=true"
 			r = r.withKnownSigners()
-			if len(b.transfers) == 1 {
-				r.lone = b.transfers[0]
+			if len(transfers) == 1 {
+				r.lone = transfers[0]
 			}
 		}
 	}
 	var reply api.BatchReply
 	began := time.Now()
 	s, err := c.askStamped(ctx, q.gateway, r, &reply)
-	q.portion.note(ctx, b.weight, time.Since(began), c.config.Patience, err)
-	if errors.Is(err, errSlowReply) && b.weight <= leastPortion {
+	q.portion.note(ctx, weight, time.Since(began), c.config.Patience, err)
+	if errors.Is(err, errSlowReply) && weight <= leastPortion {
 		q.proofTooLong.Store(true)
 	}
 	switch {
+	case err != nil && q.ceiling.note(transfers, err):
+		return a, errSmallerNext
 	case err != nil:
 		return a, err
-	case len(reply.Results) != len(b.transfers):
-		return a, fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(b.transfers))
-	case all(reply.Results, isOverloaded):
-		return a, later(errOverloaded, overloadRest)
+	case len(reply.Results) != len(transfers):
+		return a, fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(transfers))
 	}
 	a.results, a.unvouched = reply.Results, s.stale != nil
-	a.receipts, err = c.checkAttached(ctx, &reply, len(b.transfers))
+	a.receipts, err = c.checkAttached(ctx, &reply, len(transfers))
 	if err != nil { // the results say which receipts to fetch instead
 		_ = c.report(ctx, q.gateway, err)
 	}

@@ -260,7 +260,7 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	}
 	problem := new(api.Problem)
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(problem) != nil || problem.Code == "" {
-		return nil, withRetryAfter(fmt.Errorf("it answered %s", response.Status), response)
+		return nil, withRetryAfter(statusError{response.StatusCode, response.Status}, response)
 	}
 	return nil, withRetryAfter(problem, response)
 }

@@ -185,6 +185,9 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 		p.misses = max(p.misses, misses)
 		q := c.queues[at.gateway%uint64(len(c.queues))]
 		a, err := r.postAt(ctx, at, q, p)
+		if errors.Is(err, errSmallerNext) {
+			continue
+		}
 		if err != nil && !errors.Is(err, errMoved) && (ctx.Err() == nil || last == nil) {
 			last = c.report(ctx, q.gateway, err)
 		}
@@ -222,7 +225,7 @@ func asksToWait(err error) bool {
 
 // postAt sends transfers once. A request's own timeout begins only when it leaves the queue.
 func (r *route) postAt(ctx context.Context, at *stop, q *queue, p posting) (answer, error) {
-	p.transfers = leading(p.transfers, q.portion.of(api.MaxBatch))
+	p.transfers = leading(p.transfers, q.mostWeight())
 	t := q.join(ctx, p)
 	defer q.leave(t)
 	patience := time.NewTicker(r.client.config.Patience)

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
-
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // emulator returns a program that can stand in for an x86-64 processor without ADX.
@@ -22,11 +20,10 @@ func emulator(t *testing.T) string {
 
 func TestAPlainGoBuildRunsOnAnOldProcessor(t *testing.T) {
 	qemu := emulator(t)
-	if knownbug.Expect(t, "SIGILL in blst_cgo_init") {
-		return
-	}
 	t.Setenv("CGO_CFLAGS", "")
 	program := filepath.Join(t.TempDir(), "quillway")
 	run(t, "the program was", "go", "build", "-o", program, "../cmd/quillway")
 	run(t, "the program was", qemu, "-cpu", "qemu64", program, "version")
+	// These make keys, sign, add up and check.
+	run(t, "the client was", "go", "test", "-count=1", "-exec", qemu+" -cpu qemu64", "../client/vectors_test.go", "../client/vectors_make_test.go")
 }

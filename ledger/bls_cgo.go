@@ -1,6 +1,7 @@
 //go:build cgo
 
-// BLS signatures by blst, which nodes use for its speed. bls_nocgo.go must accept exactly the same.
+// BLS signatures by blst, which nodes use for its speed. Where it cannot run, each function hands over to bls_plain.go,
+// which must accept exactly the same.
 
 package ledger
 
@@ -8,25 +9,50 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/tallyport/quillway/ledger/blstcpu"
 )
 
+// HasFastVotes says that BLS signatures are blst's. Without it they take several times as long.
+var HasFastVotes = blstcpu.CanRun
+
 // VoteSecret is a signer's BLS private key.
-type VoteSecret struct{ scalar *blst.SecretKey }
+type VoteSecret struct {
+	scalar *blst.SecretKey
+	plain  *plainSecret
+}
 
 // NewVoteSecret derives a key from 32 secret bytes.
-func NewVoteSecret(seed [32]byte) *VoteSecret { return &VoteSecret{blst.KeyGen(seed[:])} }
+func NewVoteSecret(seed [32]byte) *VoteSecret {
+	if !blstcpu.CanRun {
+		return &VoteSecret{plain: newPlainSecret(seed)}
+	}
+	return &VoteSecret{scalar: blst.KeyGen(seed[:])}
+}
 
 // Key returns the public key.
-func (s *VoteSecret) Key() VoteKey { return VoteKey(new(blst.P2Affine).From(s.scalar).Compress()) }
+func (s *VoteSecret) Key() VoteKey {
+	if !blstcpu.CanRun {
+		return s.plain.key()
+	}
+	return VoteKey(new(blst.P2Affine).From(s.scalar).Compress())
+}
 
 func (s *VoteSecret) sign(message, suite []byte) VoteSignature {
+	if !blstcpu.CanRun {
+		return s.plain.sign(message, suite)
+	}
 	return VoteSignature(new(blst.P1Affine).Sign(s.scalar, message, suite).Compress())
 }
 
 // SumVotes adds up signatures of one statement. It does not check them.
 func SumVotes(signatures []VoteSignature) (VoteSignature, error) {
+	if !blstcpu.CanRun {
+		return plainSumVotes(signatures)
+	}
 	var sum blst.P1Aggregate
 	var point blst.P1Affine
 	for i := range signatures {
@@ -37,33 +63,63 @@ func SumVotes(signatures []VoteSignature) (VoteSignature, error) {
 	return VoteSignature(sum.ToAffine().Compress()), nil
 }
 
-type keyPoint = blst.P2Affine
-
-// decodeKey returns nil for a key that is not a point.
-func decodeKey(key VoteKey) *keyPoint { return new(keyPoint).Uncompress(key[:]) }
-
-func isPublicKey(key *keyPoint) bool { return key.KeyValidate() }
-
-func sumKeys(keys []*keyPoint) *keyPoint {
-	var sum blst.P2Aggregate
-	for _, key := range keys {
-		sum.Add(key, false)
-	}
-	return sum.ToAffine()
+// A keyPoint has one of its two fields.
+type keyPoint struct {
+	fast  *blst.P2Affine
+	plain *plainKey
 }
 
-var minusGenerator = new(blst.P2).Sub(blst.P2Generator()).ToAffine()
+// decodeKey returns nil for a key that is not a point.
+func decodeKey(key VoteKey) *keyPoint {
+	var point keyPoint
+	if blstcpu.CanRun {
+		point.fast = new(blst.P2Affine).Uncompress(key[:])
+	} else {
+		point.plain = decodePlainKey(key)
+	}
+	if point == (keyPoint{}) {
+		return nil
+	}
+	return &point
+}
+
+func isPublicKey(key *keyPoint) bool {
+	if !blstcpu.CanRun {
+		return !key.plain.IsIdentity()
+	}
+	return key.fast.KeyValidate()
+}
+
+func sumKeys(keys []*keyPoint) *keyPoint {
+	if !blstcpu.CanRun {
+		plain := make([]*plainKey, len(keys))
+		for i, key := range keys {
+			plain[i] = key.plain
+		}
+		return &keyPoint{plain: sumPlainKeys(plain)}
+	}
+	var sum blst.P2Aggregate
+	for _, key := range keys {
+		sum.Add(key.fast, false)
+	}
+	return &keyPoint{fast: sum.ToAffine()}
+}
+
+var minusGenerator = sync.OnceValue(func() *blst.P2Affine { return new(blst.P2).Sub(blst.P2Generator()).ToAffine() })
 
 // verifyVote stays on the calling goroutine, unlike blst's own Verify, and runs both pairings in one Miller loop,
 // unlike its CoreVerify.
 func verifyVote(key *keyPoint, message, suite []byte, signature VoteSignature) error {
+	if !blstcpu.CanRun {
+		return plainVerifyVote(key.plain, message, suite, signature)
+	}
 	point := new(blst.P1Affine).Uncompress(signature[:])
 	if point == nil || !point.SigValidate(true) || !isPublicKey(key) {
 		return errBadVote
 	}
 	pairs := blst.PairingCtx(false, nil)
-	blst.PairingRawAggregate(pairs, minusGenerator, point)
-	blst.PairingRawAggregate(pairs, key, blst.HashToG1(message, suite).ToAffine())
+	blst.PairingRawAggregate(pairs, minusGenerator(), point)
+	blst.PairingRawAggregate(pairs, key.fast, blst.HashToG1(message, suite).ToAffine())
 	product, one := blst.PairingAsFp12(pairs), blst.Fp12One()
 	if product.FinalExp(); !product.Equals(&one) {
 		return errBadVote
@@ -79,6 +135,9 @@ const factorBits = 64
 //
 //	e(Σ rσ, generator) = Π e(Σ rH over the certificates that name the signer, its key)
 func (s *SignerSet) verifyTogether(chainID Hash, anchors []Anchor) error {
+	if !blstcpu.CanRun {
+		return s.verifyEach(chainID, anchors)
+	}
 	factors := make([]byte, len(anchors)*factorBits/8)
 	rand.Read(factors)
 	signatures, messages := make(blst.P1Affines, len(anchors)), make(blst.P1s, len(anchors))
@@ -123,7 +182,7 @@ func (s *SignerSet) pairWithKeys(anchors []Anchor, messages blst.P1Affines) (*bl
 		} else if s.point(signer) == nil {
 			return errBadVote
 		}
-		pairings[signer] = *blst.Fp12MillerLoop(s.point(signer), blst.P1AffinesAdd(signed).ToAffine())
+		pairings[signer] = *blst.Fp12MillerLoop(s.point(signer).fast, blst.P1AffinesAdd(signed).ToAffine())
 		return nil
 	})
 	product := blst.Fp12One()

@@ -35,6 +35,11 @@ type BatchRequest struct {
 	Transfers []string `json:"transfers" maxItems:"8192" nullable:"false" doc:"Signed transfers, in hex."`
 }
 
+// EventsRequest is the body of POST /v1/events.
+type EventsRequest struct {
+	Accounts []string `json:"accounts" maxItems:"1000" nullable:"false" doc:"The addresses whose transfers to send."`
+}
+
 // Result is what became of a submitted transfer. In a batch, a refused
 // transfer has a Code and Retry in place of a Status.
 type Result struct {

@@ -45,13 +45,14 @@ func Known() map[string][]string { return systemNames.all() }
 // Recall takes what Known returned in an earlier run, for use while DNS is down. Call it before the first dial.
 func Recall(known map[string][]string) { systemNames.recall(known) }
 
-// Default is for connections that need no options.
-var Default = New(new(net.Dialer))
+// Default is for connections that send no pings of their own.
+var Default = New(&net.Dialer{KeepAliveConfig: keepAlive, Control: GiveUpAfter(goneAfter)})
 
 // Transport returns an HTTP transport that dials with Default, uses no proxy, and keeps so many idle connections for so long.
 func Transport(idle int, idleFor time.Duration) *http.Transport {
 	return &http.Transport{
 		DialContext: Default.DialContext, ForceAttemptHTTP2: true, TLSHandshakeTimeout: limit, MaxIdleConnsPerHost: idle, IdleConnTimeout: idleFor,
+		HTTP2: Pings(),
 	}
 }
 

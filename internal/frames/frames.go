@@ -65,6 +65,7 @@ const (
 	CallRelease          = 0x5d // rollcall
 	CallCondition        = 0x5f // rollcall
 	CallBorrow           = 0x60 // history
+	CallReach            = 0x67 // rollcall
 	MarkVote             = 0x68 // marks
 	MarkProof            = 0x69 // marks
 )

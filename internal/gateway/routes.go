@@ -120,6 +120,9 @@ func (g *Gateway) routes() *http.ServeMux {
 	r.events()
 	r.genesis()
 	describeAmounts(config.Components.Schemas)
+	for _, body := range []string{"SubmitRequest", "BatchRequest", "SwitchRequest", "EventsRequest"} {
+		config.Components.Schemas.Map()[body].AdditionalProperties = false // only replies may gain fields
+	}
 	serveDescription(mux, config.OpenAPI)
 
 	explorer.Mount(mux)

@@ -18,6 +18,7 @@ import (
 const (
 	maxBodyBytes   = 16 << 10
 	maxSwitchBytes = 1 << 20
+	maxEventsBytes = 96 * maxStreamAccounts
 	// A batch has room for its largest transfers in hex, each with quotes, a comma and a line of its own.
 	maxBatchBytes = api.MaxBatch * (2*ledger.MaxTransferBytes + 32)
 )
@@ -41,6 +42,8 @@ func (*handler) MaxBodyBytes(r *front.Request) int {
 		return maxBatchBytes
 	case "/v1/signers/switch":
 		return maxSwitchBytes
+	case "/v1/events":
+		return maxEventsBytes
 	}
 	return maxBodyBytes
 }
@@ -99,6 +102,10 @@ func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
 	switch reason {
 	case front.TooLarge:
 		refusal = api.NewProblem(api.CodeTooLarge, "the request is larger than this call takes; /openapi.json says what it does")
+		if r.TooLarge {
+			refusal.Status, refusal.Detail = http.StatusRequestHeaderFieldsTooLarge, "the request's URL and headers are too long, or too many"
+			refusal.Title = http.StatusText(refusal.Status)
+		}
 	case front.Malformed:
 		refusal = malformed("this is not an HTTP request, or its body's chunks are not well formed")
 	case front.TooSlow:

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/standing"
@@ -199,12 +198,9 @@ func (w *wall) Receive(from ledger.Key, frame []byte) {
 }
 
 func TestASignerThatNoListedGatewayReachesDoesNotCountAsReady(t *testing.T) {
-	if knownbug.Expect(t, "it counts as ready") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		shut := c.signers[0]
+		c := newCluster(t, 1, 1, 1, 1)
+		shut, asker := c.signers[0], c.signers[1]
 		for h, other := range map[*host]*host{shut: c.gateway, c.gateway: shut} {
 			h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
 				w := &wall{Handler: handler, beyond: other.key()}
@@ -216,6 +212,14 @@ func TestASignerThatNoListedGatewayReachesDoesNotCountAsReady(t *testing.T) {
 		c.confirm(0)
 		c.until("it has caught up", shut.caughtUp)
 		c.awaitBlocks(10)
-		require.NotEqual(t, standing.Ready, new(shut.Condition()).Unfit(shut.voteKey), "it counts as ready")
+		tip := asker.Chain().Tip()
+		isReady := func(h *host, next *ledger.SignerSet) bool {
+			return asker.offers.IsReadyFor(t.Context(), ledger.Signer{Key: h.key(), VoteKey: h.voteKey}, &ledger.Switch{Signers: next, Settings: tip.Settings})
+		}
+		require.True(t, isReady(c.signers[2], tip.Signers))
+		require.False(t, isReady(shut, tip.Signers), "it counts as ready")
+		require.True(t, isReady(shut, nil), "a change of settings leaves it no worse off")
+		c.gateway.stop()
+		c.until("a dead gateway holds no change up", func() bool { return isReady(shut, tip.Signers) })
 	})
 }

@@ -120,9 +120,18 @@ func (b *Book) IsReadyFor(ctx context.Context, signer ledger.Signer, change *led
 	if c := m.Condition; c != nil && c.Fetching > 0 && b.Chain.HasBody(c.Fetching) {
 		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
 	}
+	if change.Signers != nil && m.Condition != nil && b.isOutOfGatewaysReach(ctx, m.Key) {
+		return false
+	}
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.BlockInterval())
 	return c != nil && c.UnfitForSwitch(signer.VoteKey, change.Signers != nil) == standing.Ready && c.Height >= tip.Height-min(tip.Height, lag) &&
 		(m.Release == nil || m.Release.NewestRules >= ruleVersion)
+}
+
+// isOutOfGatewaysReach reports whether a signer says that it has no listed gateway, though this one has. A set of such signers would
+// vouch for no gateway, so nobody could pay or undo the change. If this signer has none either, they may all be dead, and must be replaceable.
+func (b *Book) isOutOfGatewaysReach(ctx context.Context, key ledger.Key) bool {
+	return key != b.Roll.Self && !b.Roll.Condition().NoGateway && (rollcall.SaysNoGateway(ctx, b.Network, key) || ctx.Err() != nil)
 }
 
 // ReportChecked gives the rules a block's verdict. A signer holds its pledge for a switch block back until the next set

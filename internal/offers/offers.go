@@ -179,8 +179,12 @@ func whoMustRun(tip *ledger.Tip, change *ledger.Switch) (set *ledger.SignerSet, 
 // asks reports whether this node dials and asks those that offers wait for. It does not while the base chain shows it to be
 // behind, or retired keys could make any number of strangers its members.
 func (b *Book) asks() bool {
+	return b.Role == tenure.Signer && b.isUpToDate()
+}
+
+func (b *Book) isUpToDate() bool {
 	view := b.Tracker.View()
-	return b.Role == tenure.Signer && view.Settled && b.Chain.Tip().Height >= view.Needed
+	return view.Settled && b.Chain.Tip().Height >= view.Needed
 }
 
 // holdSwitch returns the offer of a switch that has been checked against the tip.
@@ -231,7 +235,8 @@ func (b *Book) Prompt() (changes []*ledger.Switch) {
 
 // ToAsk returns the nodes that this signer must stay connected to, in order to ask whether they are ready.
 func (b *Book) ToAsk() (members []peer.Member) {
-	if !b.asks() {
+	// The next signers must have a listed gateway before the switch, and cannot dial one that does not listen.
+	if isListed := b.Chain.Tip().Settings.Gateways.Has(b.Roll.Self); !b.asks() && (!isListed || !b.isUpToDate()) {
 		return nil
 	}
 	for _, o := range b.lookAtOffers() {

@@ -1,12 +1,13 @@
 // Package rollcall asks nodes what they say of themselves: their software, and their standing.Condition. The doctor shows
 // the replies, and signers put off a switch by them. Nothing proves a reply, so no block's validity depends on one.
 //
-// Anyone may make either call. Neither does any work on disk, and a reply has at most 1 KiB. In the notation of
-// docs/reference/formats.md, the replies to the single bytes 0x5d and 0x5f are:
+// Anyone may make these calls. None does any work on disk, and a reply has at most 1 KiB. In the notation of
+// docs/reference/formats.md, the replies to the single bytes 0x5d, 0x5f and 0x67 are:
 //
 //	release = newest_rule_version:u32 | height:u64 | version:string
 //	condition = phase:u8 | height:u64 | base_height:u64 | time_ms:u64 | base_read:u8 | needs_accounts:u8 | lost_votes:u8 | halted:u8 | disk_full:u8 | vote_key:96 | fetching:u64 | list of awaited:32
 //		| disk_wait_ms:u64 | slowest_disk_ms:u64 | step_ms:u64
+//	reach = no_gateway:u8
 //
 // The phases, from 0, are asking, catching up, sitting out, wary and active. `fetching` is the highest block whose transfers
 // a signer is still fetching, or 0. `awaited` has up to 24 of the members for which its cold start waits.
@@ -43,6 +44,12 @@ func AskCondition(ctx context.Context, network Caller, key ledger.Key) (*standin
 	return condition, codec.Decode(reply, condition)
 }
 
+// SaysNoGateway asks a signer for its Condition's NoGateway. One that does not know the call says nothing.
+func SaysNoGateway(ctx context.Context, network Caller, key ledger.Key) bool {
+	reply, err := network.Call(ctx, key, []byte{frames.CallReach}, maxReportBytes)
+	return err == nil && slices.Equal(reply, []byte{1})
+}
+
 // Member is what a roll call found of one signer or producer.
 type Member struct {
 	Name      string              `json:"name,omitempty"`
@@ -77,6 +84,10 @@ func (r *Roll) Serve(request []byte) (reply []byte, ok bool) {
 		return codec.Encode(new(r.Release())), true
 	case request[0] == callCondition:
 		return codec.Encode(new(r.Condition())), true
+	case request[0] == frames.CallReach && r.Condition().NoGateway:
+		return []byte{1}, true
+	case request[0] == frames.CallReach:
+		return []byte{0}, true
 	}
 	return nil, false
 }

@@ -30,6 +30,9 @@ type Condition struct {
 	DiskWaitMillis    uint64 `json:"disk_wait_ms,omitzero"`    // the age of the oldest call to its disk that has not returned
 	SlowestDiskMillis uint64 `json:"slowest_disk_ms,omitzero"` // the time of the slowest that lately has
 	StepMillis        uint64 `json:"step_ms,omitzero"`         // how long its rules have been busy with one event
+
+	// NoGateway says that a signer has a link to none of the listed gateways. Code leaves it out, since a node of 792f9efc takes no further field.
+	NoGateway bool `json:"no_gateway,omitzero"`
 }
 
 // hungMillis is several times what a busy disk takes to sync the largest block.

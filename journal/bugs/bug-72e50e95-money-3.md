@@ -8,8 +8,16 @@
 
 **Fix.** Releases, `make build` and `make demo` set that flag, and blst then chooses at run time.
 
-**What is left.** A plain `go build` or `go install` still dies, and so does a wallet that is built that way with cgo. A `#cgo` line applies only to its own package, so this module cannot set the flag for blst. Nor can it fall back to the Go code, since blst's constructor runs first. That would take a fork of blst.
+**A plain `go build`** still died, since a `#cgo` line applies only to its own package, and blst's constructor runs before any Go code. That was thought to need a fork of blst.
 
-**Test.** `TestTheReleasedPackagePays/on_an_old_processor`. `TestAPlainGoBuildRunsOnAnOldProcessor` is expected to fail. Both are skipped without QEMU.
+| Option | Verdict |
+|---|---|
+| Choose blst by a build tag that `make` sets | Every plain build, test and benchmark would get the slower Go code on every processor, unless each remembered the tag. |
+| Copy blst's 3 MB of C and assembly into the module | A fork to keep. |
+| Have the linker skip the constructor's one call, and choose at run time | Chosen. `ledger/blstcpu` links with `--wrap=blst_fp_sqr`, which cgo allows. A processor with ADX gets blst as before, and any other the Go code. |
+
+Apple's linker has no `--wrap`, so this covers only Linux. The auditor now checks certificates with the Go library on every processor. That is slower, and makes it independent of the nodes' library.
+
+**Test.** `TestTheReleasedPackagePays/on_an_old_processor`, and `TestAPlainGoBuildRunsOnAnOldProcessor`, which also plays the shared vectors there. Both are skipped without QEMU.
 
 **Cost.** None that shows above the noise. In three alternate runs of `BenchmarkCertificate` on a shared machine with ADX, a check took 1.23 to 1.36 ms without the flag, and 1.29 to 1.43 ms with it. `make build` no longer shares compiled code with the tests.

@@ -3,6 +3,7 @@ package python_test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,4 +109,17 @@ func TestThePythonClientDropsNoFieldOfAGenesis(t *testing.T) {
 		output, _ := exec.CommandContext(t.Context(), python, "quillway.py", file, "", "00", "00", "1").CombinedOutput()
 		require.Contains(t, string(output), want)
 	}
+}
+
+func TestThePythonClientLeavesAConnectionThatHasFallenSilent(t *testing.T) {
+	var posts atomic.Int64
+	status, output := payThrough(t, python(t), clienttest.New(nil), "quillway.SILENCE_SECONDS = 2", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if r.Method != http.MethodPost || posts.Add(1) > 1 {
+			return false
+		}
+		_, _ = io.Copy(io.Discard, r.Body) // so that the server sees the client go
+		<-r.Context().Done()
+		return true
+	})
+	require.Zero(t, status, output)
 }

@@ -75,7 +75,31 @@ func newAnchoring(t *testing.T, feeRate, most int64) func(bytes int) float64 {
 
 func TestALongerAnchorPaysAHigherRateThanTheOneThatItReplaces(t *testing.T) {
 	post := newAnchoring(t, 100, defaultMaxFeeRate)
-	require.Equal(t, []float64{100, 101, 102}, []float64{post(200), post(205), post(205)})
+	last := post(200)
+	require.InDelta(t, 100, last, 0)
+	for range 2 {
+		rate := post(205)
+		require.GreaterOrEqual(t, rate, last+1)
+		require.Less(t, rate, last+1.4, "which allows for a short signature's byte")
+		last = rate
+	}
+}
+
+func TestAReplacementPaysAHigherRateThanTheTransactionWhoseCoinItSpends(t *testing.T) {
+	spent := coin{satoshis: satoshisPerBitcoin}
+	anchor := func(bytes int, fee int64, signatureBytes int) *wire.MsgTx {
+		witness := wire.TxWitness{make([]byte, signatureBytes), make([]byte, 33)}
+		return &wire.MsgTx{TxIn: []*wire.TxIn{{Witness: witness}}, TxOut: []*wire.TxOut{{PkScript: make([]byte, bytes)}, {Value: spent.satoshis - fee}}}
+	}
+	const fee = 120_000
+	for signatureBytes, witnessVBytes := range map[int]int{70: 27, 72: 28} {
+		for _, bytes := range []int{100, 200, 240} {
+			old, tx := anchor(200, fee, signatureBytes), anchor(bytes, 0, 72)
+			offered := feeToReplace(tx, old, spent, fee+300)
+			require.GreaterOrEqual(t, offered, fee+300+vBytes(tx))
+			require.Greater(t, float64(offered)/float64(vBytes(tx)), float64(fee)/float64(old.SerializeSizeStripped()+witnessVBytes))
+		}
+	}
 }
 
 func TestNoAnchorPaysARateThatBitcoinCoreRefusesToSend(t *testing.T) {

@@ -140,6 +140,9 @@ func call(ctx context.Context, client *http.Client, address string, body, reply 
 	}
 	response, err := client.Do(request)
 	if err != nil {
+		if ctx.Err() == nil {
+			client.CloseIdleConnections() // each may be as dead, and would cost a timeout of its own
+		}
 		return err
 	}
 	defer response.Body.Close()

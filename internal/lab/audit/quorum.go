@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math/big"
 
-	blst "github.com/supranational/blst/bindings/go"
+	curve "github.com/cloudflare/circl/ecc/bls12381"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -19,17 +19,16 @@ var (
 type jury struct {
 	*ledger.SignerSet
 	chainID ledger.Hash
-	keys    []*blst.P2Affine // nil where a signer has not proved that it holds its key
+	keys    []*curve.G2 // nil where a signer has not proved that it holds its key
 }
 
 // newJury also returns why the set is unfit to sign, if it is.
 func newJury(chainID ledger.Hash, set *ledger.SignerSet) (*jury, error) {
-	j := &jury{SignerSet: set, chainID: chainID, keys: make([]*blst.P2Affine, len(set.Signers))}
+	j := &jury{SignerSet: set, chainID: chainID, keys: make([]*curve.G2, len(set.Signers))}
 	var unfit error
 	for i, signer := range set.Signers {
-		key := new(blst.P2Affine).Uncompress(signer.VoteKey[:])
-		proof := new(blst.P1Affine).Uncompress(signer.Possession[:])
-		if key == nil || proof == nil || !proof.Verify(true, key, true, signer.VoteKey[:], possessionSuite) {
+		key := new(curve.G2)
+		if key.SetBytes(signer.VoteKey[:]) != nil || !signs(key, signer.VoteKey[:], possessionSuite, signer.Possession) {
 			unfit = fmt.Errorf("signer %d has no proof of possession", i)
 			continue
 		}
@@ -64,16 +63,26 @@ func (j *jury) certified(statement ledger.Statement, certificate ledger.Certific
 
 // voted checks that the signature is the sum of these signers' votes.
 func (j *jury) voted(statement ledger.Statement, voters []int, signature ledger.VoteSignature) error {
-	var keys []*blst.P2Affine
+	var sum curve.G2
+	sum.SetIdentity()
 	for _, i := range voters {
 		if i >= len(j.keys) || j.keys[i] == nil {
 			return fmt.Errorf("it names signer %d, who cannot vote", i)
 		}
-		keys = append(keys, j.keys[i])
+		sum.Add(&sum, j.keys[i])
 	}
-	sum := new(blst.P1Affine).Uncompress(signature[:])
-	if sum == nil || len(keys) == 0 || !sum.FastAggregateVerify(true, keys, statement.Message(j.chainID), voteSuite) {
+	if !signs(&sum, statement.Message(j.chainID), voteSuite, signature) {
 		return errors.New("its signature is not that of the signers it names")
 	}
 	return nil
+}
+
+// signs checks a BLS signature with another library than nodes use, and one that runs on any processor.
+func signs(key *curve.G2, message, suite []byte, signature ledger.VoteSignature) bool {
+	var point, hashed curve.G1
+	if point.SetBytes(signature[:]) != nil || point.IsIdentity() || key.IsIdentity() {
+		return false
+	}
+	hashed.Hash(message, suite)
+	return curve.ProdPairFrac([]*curve.G1{&hashed, &point}, []*curve.G2{new(*key), curve.G2Generator()}, []int{1, -1}).IsIdentity()
 }

@@ -190,7 +190,7 @@ func (n *Stopped) HighestAnchor(aboveBase uint64) (uint64, error) {
 func (n *Stopped) JudgeAnchors(following []ledger.Head) (view *finality.View, whole bool, err error) {
 	s := n.service
 	tracker, err := finality.New(finality.Config{
-		Genesis: s.genesis, Self: n.Key, Chain: n.Chain, Base: n.base, TraceBlocks: s.config.TraceBlocks, FS: s.env.FS, Dir: n.path(node.FinalityDir),
+		Genesis: s.genesis, Self: n.Key, Chain: n.Chain, Base: n.base, TraceBlocks: s.config.TraceBlocks, Trusted: s.config.TrustedBlock, FS: s.env.FS, Dir: n.path(node.FinalityDir),
 	})
 	if err != nil {
 		return nil, false, fmt.Errorf("reading the anchors: %w", err)

@@ -36,7 +36,7 @@ func newSender(config Config, concurrency int) *sender {
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: dial.Default.DialContext, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxIdleConnsPerHost: 2 * concurrency, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout, MaxResponseHeaderBytes: maxReplyBytes,
-			HTTP2: &http.HTTP2Config{SendPingTimeout: requestTimeout},
+			HTTP2: dial.Pings(),
 		},
 		// A redirect would turn the post into a get, whose success would pass for a delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -48,7 +48,7 @@ func TestAProposalKeepsTheKeepersUnlessItSaysOtherwise(t *testing.T) {
 		"two join where none keep": {keeping(2, ""), SettingsEdits{Gateways: swap("c", "de")}, "", "signers keep every block"},
 		"none":                     {keeping(2, "ab"), SettingsEdits{Keepers: []string{None}}, "", "- keeper a leaves"},
 	} {
-		proposal, err := Propose(c.before, nil, Edits{Settings: c.edits})
+		proposal, err := draft(c.before, nil, Edits{Settings: c.edits})
 		require.NoError(t, err, name)
 		proposal = must(ParseProposal(c.before, proposal.Bytes()))
 		require.Equal(t, gateways(c.keepers).Keys(), proposal.Settings.Keepers().Keys(), name)

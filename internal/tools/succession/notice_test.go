@@ -35,7 +35,7 @@ func TestOneRoundOfApprovalsCoversANoticeAndItsChange(t *testing.T) {
 }
 
 func TestUnderEarlierRulesAnApproverIsToldThatNewMembersGetNoNotice(t *testing.T) {
-	proposal := addHeir(t)
+	proposal := must(draft(firstRules, nil, Edits{Add: heirs.Set.Signers[:1]}))
 	require.Nil(t, proposal.Notice)
 	require.Contains(t, proposal.Describe(), "Switch to rule version 3 first")
 }

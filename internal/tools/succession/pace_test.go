@@ -14,9 +14,9 @@ var oneGateway = []ledger.Member{{Name: "g", Key: ledger.Key{7}}}
 func TestAnApproverSeesANewPace(t *testing.T) {
 	edits := SettingsEdits{RuleVersion: new(uint32(2)), Pace: PaceEdits{new(250 * time.Millisecond), new(time.Second)}}
 	edits.Gateways.Add, edits.Keepers, edits.PromisedRate = oneGateway, []string{None}, new(uint32(100))
-	p, err := Propose(genesis, nil, Edits{Settings: edits})
+	p, err := draft(firstRules, nil, Edits{Settings: edits})
 	require.NoError(t, err)
-	p, err = ParseProposal(genesis, p.Bytes())
+	p, err = ParseProposal(firstRules, p.Bytes())
 	require.NoError(t, err)
 	for _, shown := range []string{"2s -> 250ms", "2s -> 1s", "14400 blocks an hour, in place of 1800", "silent for 500ms"} {
 		require.Contains(t, p.Describe(), shown)

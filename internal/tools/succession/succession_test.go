@@ -22,7 +22,9 @@ import (
 var (
 	founders = ledgertest.NewSigners(0, 30, 20, 20, 15, 15)
 	heirs    = ledgertest.NewSigners(1, 10, 10, 10, 10)
-	genesis  = withSupply(founders.Founding(ledger.FirstRuleVersion))
+	genesis  = withSupply(founders.Genesis())
+	// firstRules is for the tests of what only earlier versions do.
+	firstRules = withSupply(founders.Founding(ledger.FirstRuleVersion))
 )
 
 func withSupply(g *ledger.Genesis) *ledger.Genesis {
@@ -47,7 +49,7 @@ func approve(t testing.TB, p *Proposal, founder int) Approval {
 }
 
 func TestSeventyPercentOfWeightMakeASwitchAndLessDoNot(t *testing.T) {
-	proposal, err := ParseProposal(genesis, addHeir(t).Bytes())
+	proposal, err := ParseProposal(genesis, propose(t, Edits{Weights: map[string]uint64{"signer-0-4": 16}}).Bytes())
 	require.NoError(t, err)
 	tally := proposal.NewTally()
 	for _, founder := range []int{0, 1, 1, 0} {
@@ -143,7 +145,7 @@ func TestAProposerCannotMisstateTheCurrentSet(t *testing.T) {
 func TestNobodyIsReadyWhoIsSilentOrBehindOrLacksTheRules(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	roll, err := propose(t, Edits{Settings: SettingsEdits{RuleVersion: new(uint32(2))}}).CallRoll(ctx, 100)
+	roll, err := must(Propose(firstRules, nil, Edits{Settings: SettingsEdits{RuleVersion: new(uint32(2))}})).CallRoll(ctx, 100)
 	require.NoError(t, err)
 	answer := func(key ledger.Key, height uint64, rules uint32) {
 		roll.noteHeight(key, height)
@@ -179,7 +181,7 @@ func TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady(t *testing.T) {
 		"other rules":     {SettingsEdits{RuleVersion: new(uint32(2))}, true},
 		"one more":        {SettingsEdits{Gateways: MemberEdits{Add: ledger.Members{fresh}}}, false},
 	} {
-		proposal := must(Propose(listing, nil, Edits{Settings: c.edits}))
+		proposal := must(draft(listing, nil, Edits{Settings: c.edits}))
 		roll := must(proposal.CallRoll(ctx, 0))
 		for _, signer := range founders.Set.Signers {
 			roll.noteHeight(signer.Key, 0)
@@ -338,5 +340,17 @@ func TestNoSignerIsProposedWithTheKeyOfAProducerOrAGateway(t *testing.T) {
 	} {
 		_, err := Propose(genesis, nil, edits)
 		require.ErrorContains(t, err, "has the key of a standing producer or a listed gateway")
+	}
+}
+
+func TestNoMemberIsAddedUnderRulesThatGiveNoNotice(t *testing.T) {
+	for version := range uint32(ledger.NewestRuleVersion) {
+		old := withSupply(founders.Founding(version + 1))
+		for _, edits := range []Edits{{Add: heirs.Set.Signers[:1]}, {Replace: map[string]ledger.Signer{"signer-0-1": heirs.Set.Signers[0]}}} {
+			_, err := Propose(old, nil, edits)
+			require.Equal(t, ledger.Notices.In(version+1), err == nil, "version %d: %v", version+1, err)
+		}
+		_, err := Propose(old, nil, Edits{Weights: map[string]uint64{"signer-0-1": 21}})
+		require.NoError(t, err)
 	}
 }

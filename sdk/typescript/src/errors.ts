@@ -25,6 +25,22 @@ export class ProblemError extends Error {
   }
 }
 
+/** A refusal that is no gateway's, and so probably a proxy's. */
+export class StatusError extends Error {
+  readonly status: number;
+
+  constructor(url: string, status: number) {
+    super(`${url} answered ${status}`);
+    this.status = status;
+  }
+}
+
+/** The HTTP status of a refusal, or 0. */
+export function refusedStatus(error: unknown): number {
+  if (error instanceof ProblemError && error.code === "too_large") return 413;
+  return error instanceof StatusError ? error.status : 0;
+}
+
 /** The deadline came before any gateway gave a good answer. `cause` is the last bad one. */
 export class UnreachableError extends Error {
   override name = "UnreachableError";

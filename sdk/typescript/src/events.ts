@@ -3,7 +3,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { isBehind, isRefusal, ProblemError, retryAt } from "./errors.js";
+import { isBehind, isNotFound, isRefusal, ProblemError, refusedStatus, retryAt } from "./errors.js";
 import { type Gateways, readText, SEEN_HEADER } from "./gateways.js";
 import { TokenDoubt } from "./tokens.js";
 import { parseAddress } from "./keys.js";
@@ -11,6 +11,10 @@ import { mendValidUntil } from "./transfer.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
 const MAX_EVENT_BYTES = 4 << 20;
+/** Keeps a query under the 2 kB that the strictest of the usual proxies takes. */
+const MAX_ACCOUNTS_IN_URL = 24;
+/** No other gateway could be asked to resume from a longer id. */
+const MAX_ID_BYTES = 256;
 
 export interface Subscription {
   /** Whose transfers to include; up to 1,000. */
@@ -42,7 +46,7 @@ export async function* resume(
   silenceMs: number,
 ): AsyncGenerator<Event> {
   const { accounts = [], from, signal } = subscription;
-  const query = new URLSearchParams(accounts.map((address) => ["account", toHex(parseAddress(address))]));
+  const [keys, query] = [accounts.map((address) => toHex(parseAddress(address))), new URLSearchParams()];
   if (from) query.set("from", String(from));
   gateways.tokens.restore(subscription.after?.split(".", 1)[0] ?? "");
   // `before` is where the last gateway that gave events began.
@@ -64,7 +68,7 @@ export async function* resume(
     let delivered = false;
     const watchdog = new Watchdog(signal, gateways.patienceMs);
     try {
-      const response = await gateways.open(i, { path: `/v1/events?${query}`, token }, watchdog.signal);
+      const response = await open(gateways, i, keys, query, token, watchdog.signal);
       gateways.tokens.keep(response.headers.get(SEEN_HEADER) ?? "");
       watchdog.reset(silenceMs);
       for await (const event of readEvents(response)) {
@@ -104,6 +108,33 @@ export async function* resume(
   }
 }
 
+/**
+ * Posts a long list of accounts, which no proxy would take in a URL. If that is refused too, as by a gateway of an
+ * earlier release, the URL is all that is left.
+ */
+async function open(
+  gateways: Gateways,
+  gateway: number,
+  accounts: string[],
+  query: URLSearchParams,
+  token: string | undefined,
+  signal: AbortSignal,
+): Promise<Response> {
+  if (accounts.length > MAX_ACCOUNTS_IN_URL) {
+    try {
+      return await gateways.open(
+        gateway,
+        { path: `/v1/events?${query}`, body: JSON.stringify({ accounts }), token },
+        signal,
+      );
+    } catch (error) {
+      if (Math.floor(refusedStatus(error) / 100) !== 4 && !isNotFound(error)) throw error;
+    }
+  }
+  const whole = new URLSearchParams([...accounts.map((key) => ["account", key]), ...query]);
+  return gateways.open(gateway, { path: `/v1/events?${whole}`, token }, signal);
+}
+
 async function* readEvents(response: Response): AsyncGenerator<Event> {
   const messages: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => messages.push(message) });
@@ -113,6 +144,7 @@ async function* readEvents(response: Response): AsyncGenerator<Event> {
     unfinished = messages.length > 0 ? 0 : unfinished + chunk.length;
     if (unfinished > MAX_EVENT_BYTES) throw new Error("an event is too large");
     for (const { id, event, data } of messages.splice(0)) {
+      if (id && id.length > MAX_ID_BYTES) throw new Error("an event's id is too long");
       if (id) yield { id, name: event, data: JSON.parse(data) } as Event;
     }
   }

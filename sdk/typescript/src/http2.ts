@@ -3,6 +3,8 @@
 
 import type { ClientHttp2Session, IncomingHttpHeaders } from "node:http2";
 
+import { isTimeout } from "./errors.js";
+
 const IDLE_MS = 30_000;
 const PING_MS = 4_000;
 /** What a server allows until it has said. */
@@ -110,7 +112,7 @@ function request(session: ClientHttp2Session, connection: Connection, url: URL, 
     stream.on("error", reject);
     stream.once("close", () => {
       if (--connection.open === 0) session.unref();
-      if (!answered) checkAlive(session, connection);
+      if (!answered || isTimeout(init.signal?.reason)) checkAlive(session, connection); // as after a stream's silence
       reject(new Error(`${url.origin} closed the request`));
     });
     stream.once("response", (reply) => {

@@ -52,6 +52,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{address}/refs/{ref}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The receipt of the transfer that paid or closed one of an account's refs. */
+        get: operations["getRef"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{address}/transfers": {
         parameters: {
             query?: never;
@@ -203,7 +220,8 @@ export interface paths {
          */
         get: operations["streamEvents"];
         put?: never;
-        post?: never;
+        /** The same stream, for more accounts than a proxy takes in a URL. */
+        post: operations["streamEventsOfMany"];
         delete?: never;
         options?: never;
         head?: never;
@@ -555,8 +573,6 @@ export interface components {
         BatchRequest: {
             /** @description Signed transfers, in hex. */
             transfers: string[];
-        } & {
-            [key: string]: unknown;
         };
         Block: {
             /** @description The first anchor that covers it. */
@@ -739,6 +755,10 @@ export interface components {
             supply: string;
         } & {
             [key: string]: unknown;
+        };
+        EventsRequest: {
+            /** @description The addresses whose transfers to send. */
+            accounts: string[];
         };
         Evidence: {
             /** @description The keys of those who signed both, or who signed the mandate. */
@@ -1195,8 +1215,6 @@ export interface components {
         SubmitRequest: {
             /** @description The signed transfer, in hex. */
             transfer: string;
-        } & {
-            [key: string]: unknown;
         };
         Switch: {
             /** @description False if it changed only the settings. */
@@ -1228,8 +1246,6 @@ export interface components {
         SwitchRequest: {
             /** @description Raw: the epoch, any new set, and the settings, with the approval of 70% of the old weight. */
             switch: string;
-        } & {
-            [key: string]: unknown;
         };
         Tenure: {
             /** @description It is orphaned, and a tenure of the heaviest fork has built on its blocks. */
@@ -1519,6 +1535,8 @@ export interface operations {
                 from_index?: number;
                 /** @description Only payments to the account from others. */
                 incoming?: boolean;
+                /** @description Only transfers from the account, which are those that raise its nonce. */
+                sent?: boolean;
                 /** @description The most transfers to give. */
                 limit?: number;
                 /** @description Only blocks that have reached this status. Beyond confirmed, each comes with its anchor. */
@@ -1549,6 +1567,56 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Bundle"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getRef: {
+        parameters: {
+            query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description The sender: bech32m, or 64 hex digits. */
+                address: string;
+                /** @description In hex: the 16 bytes that the transfer has, and not the name that they were made from. */
+                ref: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Receipt"];
                 };
             };
             /** @description Error */
@@ -1982,6 +2050,88 @@ export interface operations {
             cookie?: never;
         };
         requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/event-stream": {
+                        data: components["schemas"]["Block"];
+                        /** @enum {string} */
+                        event: "block";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Transfer"];
+                        /** @enum {string} */
+                        event: "transfer";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Tenure"];
+                        /** @enum {string} */
+                        event: "tenure";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Anchor"];
+                        /** @enum {string} */
+                        event: "anchor";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Anchor"];
+                        /** @enum {string} */
+                        event: "final";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Reorg"];
+                        /** @enum {string} */
+                        event: "reorg";
+                        id: string;
+                    };
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    streamEventsOfMany: {
+        parameters: {
+            query?: {
+                /** @description Up to 1,000 addresses whose transfers to send: repeat it, or separate them with commas. */
+                account?: string[];
+                /** @description Another name for account. */
+                accounts?: string[];
+                /** @description The height to start at. By default a stream opens with the newest block's event, and its transfers start after it. */
+                from?: number;
+                /** @description Last-Event-ID, for clients that cannot set a header. */
+                last_event_id?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The id of the last event received, to go on after it. */
+                "Last-Event-ID"?: string;
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["EventsRequest"];
+            };
+        };
         responses: {
             /** @description OK */
             200: {

@@ -16,7 +16,7 @@ export class Portion {
     return Math.min(limit, Math.max(limit >> this.#halvings, LEAST_PORTION));
   }
 
-  /** Quarters the portion after a large request that fails slowly, and doubles it after a quick answer. */
+  /** Quarters the portion after a large request that fails slowly or is cut, and doubles it after a quick answer. */
   async note<T>(count: number, patienceMs: number, signal: AbortSignal, request: Promise<T>): Promise<T> {
     const began = performance.now();
     const isSlow = () => performance.now() - began >= patienceMs;
@@ -26,11 +26,22 @@ export class Portion {
       return reply;
     } catch (error) {
       const isOverloaded = error instanceof ProblemError && error.code === "overloaded";
-      if (isSlow() && count > LEAST_PORTION && !signal.aborted && !isOverloaded)
+      if ((isSlow() || wasCut(error)) && count > LEAST_PORTION && !signal.aborted && !isOverloaded)
         this.#halvings = Math.min(this.#halvings + 2, MAX_HALVINGS);
       throw error;
     }
   }
+}
+
+/**
+ * Whether a request may have been cut. A proxy may hang up on a body that is too large, and a browser tells a page
+ * nothing of a 413 that comes with no CORS header.
+ */
+function wasCut(error: unknown): boolean {
+  const { code = "" } = (((error as Error)?.cause ?? error) as { code?: string } | undefined) ?? {};
+  return (
+    /^(ECONNRESET|EPIPE|UND_ERR_SOCKET|ERR_HTTP2_STREAM_ERROR)$/.test(code) || (error instanceof TypeError && !code)
+  );
 }
 
 export const totalWeight = (transfers: { weight: number }[]) => transfers.reduce((sum, t) => sum + t.weight, 0);

@@ -1,11 +1,11 @@
 // Keeping each sender at one gateway.
 
-import { MAX_BATCH } from "./api.js";
 import { demand, equal, toHex } from "./codec.js";
 import { within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
 import { asksToWait, overloaded, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
+import { SMALLER_NEXT } from "./pieces.js";
 import { leading } from "./portion.js";
 import { type Answer, holdMs, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
 import type { Transfer } from "./transfer.js";
@@ -193,6 +193,7 @@ export class Route {
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
         return { ...answer, at };
       } catch (error) {
+        if (error === SMALLER_NEXT) continue;
         // The queue waits as long as it was told to.
         round.replies.push(asksToWait(error) && this.#bearsOverload() ? { kind: "early" } : classify(error));
         const { action } = next("pay", round);
@@ -226,7 +227,7 @@ export class Route {
           signal.removeEventListener("abort", ticket.reject);
           settle(value);
         };
-      const transfers = leading(posting.transfers, queue.portion.of(MAX_BATCH));
+      const transfers = leading(posting.transfers, queue.mostWeight);
       const ticket: Ticket = { ...posting, transfers, resolve: leaving(resolve), reject: leaving(reject) };
       const patience = setInterval(() => {
         if (!this.#isHeldUp(at, ticket) || this.#bearsOverload() || this.#queues.length === 1) return;

@@ -62,6 +62,11 @@ test("a file has no field that would look as if it counted", () => {
   assert.throws(() => Trade.parse(`{"legs":[${text},${text}],"unsigned":"00"}`), /"unsigned" is no field/);
 });
 
+test("a devnet's genesis may have fields that only its root covers", () => {
+  const [{ opening }, dev] = [genesis.file, { keyed: 1, balance: "1", money: true, gap: 2 }];
+  assert.ok(new Genesis({ ...genesis.file, opening: { ...opening, dev } }));
+});
+
 test("no number of 64 bits is rounded", async (t) => {
   const transfer = Transfer.sign(genesis.chainId, key, { ...payment, nonce: 0, validUntil: HUGE });
   assert.equal(Transfer.parse(transfer.hex).validUntil, HUGE);

@@ -67,7 +67,7 @@ test("a far gateway can send a whole bundle in one round trip", { timeout: PATIE
 });
 
 // The relay forgets its first connection, as a NAT may. The post is more than the kernel's buffers take.
-const silenceScript = (dir: string) => `
+const silenceScript = (dir: string, underAStream = false) => `
   import { once } from "node:events";
   import { readFileSync } from "node:fs";
   import { createSecureServer } from "node:http2";
@@ -75,7 +75,7 @@ const silenceScript = (dir: string) => `
   import { setTimeout as sleep } from "node:timers/promises";
   import { sharedFetch } from ${JSON.stringify(here("dist/src/http2.js"))};
   const [cert, key] = ${JSON.stringify(["tls.crt", "tls.key"].map((name) => join(dir, "gateway-0", name)))}.map((path) => readFileSync(path));
-  const server = createSecureServer({ cert, key, settings: { initialWindowSize: 1 << 30 } }, (_, response) => response.end("ok"));
+  const server = createSecureServer({ cert, key, settings: { initialWindowSize: 1 << 30 } }, ({ url }, response) => url === "/" ? response.end("ok") : response.write("."));
   server.on("session", (session) => session.setLocalWindowSize(1 << 30));
   await once(server.listen(0, "127.0.0.1"), "listening");
   const relayed = [];
@@ -94,17 +94,27 @@ const silenceScript = (dir: string) => `
   };
   await answer();
   await answer(); // the server's settings are there by the second request
+  const silence = new AbortController();
+  if (${underAStream}) await sharedFetch("https://127.0.0.1:" + relay.address().port + "/stream", { signal: silence.signal });
   for (const near of relayed) near.unpipe().pause();
-  await ask({ method: "POST", body: "x".repeat(64 << 20), signal: AbortSignal.timeout(1000) }).catch(() => {});
+  if (${underAStream}) {
+    silence.abort(new DOMException("time is up", "TimeoutError"));
+    await once(relayed[0].on("data", () => {}).resume(), "close"); // with no further request to show the silence
+  } else await ask({ method: "POST", body: "x".repeat(64 << 20), signal: AbortSignal.timeout(1000) }).catch(() => {});
   console.log(await answer());
   process.exit();
 `;
 
-test("a connection that dies in silence under a large post is replaced", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet("--tls"); // for its certificate
-  t.after(() => devnet.stop());
-  const { stdout } = await run(process.execPath, ["--input-type=module", "-e", silenceScript(devnet.dir)], {
-    env: { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") },
-  });
-  assert.equal(stdout.trim(), "ok");
-});
+test(
+  "a connection that dies in silence under a large post or a stream is replaced",
+  { timeout: PATIENCE_MS },
+  async (t) => {
+    const devnet = await startDevnet("--tls"); // for its certificate
+    t.after(() => devnet.stop());
+    const env = { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") };
+    const tries = [false, true].map((underAStream) =>
+      run(process.execPath, ["--input-type=module", "-e", silenceScript(devnet.dir, underAStream)], { env }),
+    );
+    for (const { stdout } of await Promise.all(tries)) assert.equal(stdout.trim(), "ok");
+  },
+);

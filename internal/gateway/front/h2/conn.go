@@ -5,7 +5,7 @@
 // a refusal as on an answer. Here a reply is a few bytes added to a buffer, and all that is in the
 // buffer leaves in one write. It keeps no bodies and bounds no memory: its caller does both.
 //
-// It has no push, no priorities and no interim replies, and it drops trailers. It remembers nothing of a
+// It has no push and no priorities, its only interim reply is 100, and it drops trailers. It remembers nothing of a
 // stream that has closed, so late frames for one are ignored, even where RFC 9113 calls them an error.
 package h2
 
@@ -15,6 +15,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,9 @@ const (
 	flushBytes  = 32 << 10
 
 	creditUnusedAfter = 250 * time.Millisecond
+
+	// warningTime is the most that a connection waits for the requests that a client sent before it heard that the server is leaving.
+	warningTime = 500 * time.Millisecond
 )
 
 // Config describes how connections are served. Every field is required.
@@ -96,6 +100,7 @@ type Conn struct {
 	decoder                  *hpack.Decoder
 	expanding                *headers // which it is decoding
 	fragments                []byte   // of headers that go on in further frames
+	hasSettings              bool     // the client has sent its first frame, which must be SETTINGS
 	fields                   int      // that the client has sent, until they are more than fewFields
 	bufferBytes, tablesBytes int      // that the host has been told of
 
@@ -103,6 +108,7 @@ type Conn struct {
 	streams openStreams
 	lastID  uint32
 	allowed int  // the limit on streams that the client was last told
+	warned  bool // it has said that it will leave, and takes requests until the client has heard
 	leaving bool // it has said GOAWAY, and closes when its streams have ended
 	hungUp  bool // it has sent all that it ever will
 
@@ -208,17 +214,24 @@ func (c *Conn) Serve() (idle bool) {
 	return false
 }
 
-// Leave opens no more streams, and hangs up once the open ones have ended.
+// Leave tells the client to open no more streams, and hangs up once the open ones have ended. As RFC 9113 advises in 6.8,
+// it first waits a round trip for the requests that are on their way, since not every client or proxy sends a refused one again.
 func (c *Conn) Leave() {
 	c.mu.Lock()
 	defer c.unlock()
-	c.leave(http2.ErrCodeNo)
+	if c.warned || c.leaving {
+		return
+	}
+	c.warned = true
+	_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+	_ = c.framer.WritePing(false, [8]byte{})
+	c.idleTimer.Reset(warningTime)
 }
 
 func (c *Conn) leaveIfIdle() {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.leaving || c.quietAt == int64(c.lastID) {
+	if c.warned || c.leaving || c.quietAt == int64(c.lastID) {
 		c.leave(http2.ErrCodeNo)
 		return
 	}
@@ -251,6 +264,9 @@ func (c *Conn) read(in *input) error {
 		header, err := in.nextFrame(h.id == 0)
 		if err != nil {
 			return err
+		}
+		if c.hasSettings = c.hasSettings || header.Type == http2.FrameSettings; !c.hasSettings {
+			return errProtocol
 		}
 		heldBytes := c.bufferBytes + c.tablesBytes
 		if header.Length > smallFrameBytes {
@@ -345,6 +361,8 @@ func (c *Conn) receive(frame http2.Frame) (none arrival, err error) {
 	case *http2.PingFrame:
 		if !f.IsAck() {
 			return none, c.framer.WritePing(true, f.Data)
+		} else if c.warned {
+			c.leave(http2.ErrCodeNo)
 		}
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {
@@ -371,6 +389,9 @@ func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
 	})
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(c.streams, func(n numbered) bool { return n.stream != nil && c.streamSendWindow+n.stream.sendCredit > math.MaxInt32 }) {
+		return errFlowControl
 	}
 	defer c.resumeWriters() // after the acknowledgement, before which a client may hold us to its old window
 	return c.framer.WriteSettingsAck()

@@ -142,6 +142,7 @@ func dialRaw(t testing.TB, config *Config, h *host) raw {
 	r := raw{http2.NewFramer(near, near), near, ended}
 	require.NoError(t, near.SetDeadline(time.Now().Add(time.Minute)))
 	t.Cleanup(func() { _ = near.Close() })
+	require.NoError(t, r.WriteSettings())
 	return r
 }
 

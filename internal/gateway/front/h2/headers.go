@@ -2,6 +2,7 @@ package h2
 
 import (
 	"net/http"
+	"net/textproto"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,6 +39,7 @@ type headers struct {
 	scheme     string
 	pseudo     uint8 // a bit for each of pseudoNames that it has
 	malformed  bool
+	hasCookie  bool
 	fields     int
 	leftBytes  int
 }
@@ -62,6 +64,7 @@ func (h *headers) add(field hpack.HeaderField) {
 	h.fields, h.leftBytes = h.fields+1, h.leftBytes-int(field.Size())
 	switch {
 	case h.malformed || h.TooLarge:
+	case h.leftBytes >= 0 && h.hasCookie && field.Name == "cookie": // a client may send each in a field of its own, and no route reads any
 	case h.leftBytes < 0 || len(h.Header) == MaxFields:
 		h.TooLarge = true
 	case !isValid(field) || onlyForHTTP1(field):
@@ -76,11 +79,12 @@ func (h *headers) add(field hpack.HeaderField) {
 	default:
 		h.Header = append(h.Header, field)
 	}
+	h.hasCookie = h.hasCookie || field.Name == "cookie"
 }
 
 func isValid(field hpack.HeaderField) bool {
 	return httpguts.ValidHeaderFieldName(strings.TrimPrefix(field.Name, ":")) && field.Name == strings.ToLower(field.Name) &&
-		httpguts.ValidHeaderFieldValue(field.Value)
+		httpguts.ValidHeaderFieldValue(field.Value) && len(textproto.TrimString(field.Value)) == len(field.Value)
 }
 
 func onlyForHTTP1(field hpack.HeaderField) bool {
@@ -88,7 +92,7 @@ func onlyForHTTP1(field hpack.HeaderField) bool {
 	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 		return true
 	}
-	return field.Name == "te" && field.Value != "trailers"
+	return field.Name == "te" && !strings.EqualFold(field.Value, "trailers")
 }
 
 // gather takes a frame of headers, which the framer has seen to be in order, and reports whether they are whole.
@@ -137,13 +141,20 @@ func (c *Conn) receiveHeaders(h *headers) (none arrival, err error) {
 
 func (c *Conn) open(h *headers) (none arrival, err error) {
 	s := &Stream{conn: c, id: h.id, headOnly: h.Method == http.MethodHead, receiveWindow: window{size: streamWindowBytes}}
-	if h.malformed || !h.TooLarge && (h.Method == "" || h.Target == "" || h.scheme == "") {
+	isWhole := h.Method != "" && h.Target != "" && h.scheme != ""
+	if h.Method == http.MethodConnect { // which names only a host, as in HTTP/1.1
+		isWhole, h.Target = h.Host != "" && h.Target == "" && h.scheme == "", h.Host
+	}
+	if h.malformed || !h.TooLarge && !isWhole {
 		return none, s.violation(http2.ErrCodeProtocol)
 	}
 	h.Length = -1
-	if text := h.Get("content-length"); text != "" {
-		length, err := strconv.ParseUint(text, 10, 63)
-		if err != nil || length > 0 && h.endsStream {
+	for _, field := range h.Header {
+		if field.Name != "content-length" {
+			continue
+		}
+		length, err := strconv.ParseUint(field.Value, 10, 63)
+		if err != nil || length > 0 && h.endsStream || h.Length >= 0 && h.Length != int64(length) {
 			return none, s.violation(http2.ErrCodeProtocol)
 		}
 		h.Length = int64(length)

@@ -33,6 +33,8 @@ func TestMalformedHeadersCostOnlyTheirOwnStream(t *testing.T) {
 		"a capital":        {{Name: "Accept"}},
 		"no name":          {{}},
 		"a newline":        {{Name: "a", Value: "b\r\nc: d"}},
+		"a padded value":   {{Name: "a", Value: " b"}},
+		"two lengths":      {{Name: "content-length", Value: "0"}, {Name: "content-length", Value: "5"}},
 		"a second path":    {{Name: ":path", Value: "/other"}},
 		"a late host":      {{Name: "a"}, {Name: ":authority", Value: "late"}},
 		"a reply's status": {{Name: ":status", Value: "200"}},
