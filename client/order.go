@@ -37,6 +37,9 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if d.Payment = d.addressed(); d.Pocket != nil && d.holds() {
 		d.From = cmp.Or(d.From, d.Pocket.Home)
 	} else if d.Pocket != nil {
+		if cmp.Or(d.From, d.Pocket.Address()) != d.Pocket.Address() || !d.Policy.IsZero() && d.Policy.Address(0) != d.Pocket.Takers.Address(0) {
+			return nil, errors.New("a take is from its pocket, and is signed by the pocket's takers")
+		}
 		d.From, d.Policy = d.Pocket.Address(), d.Pocket.Takers
 	}
 	switch {

@@ -258,6 +258,14 @@ func TestAnExchangeLastsThirtySecondsHoweverShortTheBlocksAre(t *testing.T) {
 	})
 }
 
+func TestATakeThatNamesAnotherSenderIsRefused(t *testing.T) {
+	withPesos(t, func(r *rig) {
+		r.pays(r.walletOf(ana), holdIn(forBo, 500, time.Hour))
+		_, err := r.connect(r.honest).NewOrder(r.minute(), client.Draft{From: forShop.Address(), Payment: client.Payment{Kind: ledger.Take, Pocket: forBo}})
+		require.ErrorContains(r, err, "a take is from its pocket")
+	})
+}
+
 func TestAnOldFullPocketGetsNoSecondTakeConfirmed(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		past := r.Fork(r.pays(r.walletOf(ana), holdIn(forBo, 500, time.Hour)).Height)

@@ -15,4 +15,4 @@ Every long-lived connection was checked.
 | The explorer's stream | Never | 15 s |
 | Python | 150 s, and then it gave up | It waits in polls of 10 s, and asks again after 20 s of silence |
 
-**Tests.** `client/dial/alive_linux_test.go`, `http2.test.ts` and `TestThePythonClientLeavesAConnection…`.
+**Tests.** `client/dial/alive_linux_test.go`, `http2.test.ts`, `TestAStreamThatFallsSilent…` and `TestThePythonClientLeavesAConnection…`.

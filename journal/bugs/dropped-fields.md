@@ -10,9 +10,11 @@
 | A genesis in TypeScript and Python | Any unknown field | Refused |
 | TypeScript's payments, orders, legs, owners, pockets, config and options | `currency`, `valid_until`, a `ref` among the options; a take's `from` | Refused |
 | The explorer's tables | The last digits of an amount, beyond a phone's edge | A table that is too wide folds its rows |
-| Query parameters, TOML configs, saved receipts, CSV headers | Nothing | |
+| A node's config | `data`, if `Data` followed | Refused |
+| Go's `NewOrder` | A take's `From` and `Policy` | Refused, unless they are the pocket's |
+| Query parameters, saved receipts, CSV headers | Nothing | |
 
-Gateways' replies stay open to new fields, since a client must outlive a gateway's upgrade, and believes only proofs.
+Gateways' replies stay open to new fields, since a client must outlive a gateway's upgrade, and believes only proofs. So do the lab's traces and histories, which other programs write and annotate.
 
 **For the explorer,** wrapping the digits was rejected, since half a number on each line also reads as another. Folding at a fixed width would miss long codes, so the page measures each table.
 

@@ -197,6 +197,11 @@ func edit[T any](v *visitor, path string, change func(*T)) {
 		response.Header.Del("Content-Length")
 		return err
 	}
+	v.serve(proxy)
+}
+
+// serve has the visitor go through a proxy.
+func (v *visitor) serve(proxy http.Handler) {
 	server := httptest.NewServer(proxy)
 	v.t.Cleanup(func() {
 		_ = server.Listener.Close() // or the page would open its event stream again
