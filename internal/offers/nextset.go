@@ -112,16 +112,18 @@ func holdsOfEnough(ctx context.Context, asked []ledger.Signer, holds func(contex
 // IsReadyFor asks a node whether it follows the chain, knows a switch's rules, and holds its vote key, which is zero in other roles.
 func (b *Book) IsReadyFor(ctx context.Context, signer ledger.Signer, change *ledger.Switch) bool {
 	tip, m, ruleVersion := b.Chain.Tip(), rollcall.Member{Key: signer.Key}, change.Settings.RuleVersion
+	isOutOfReach := make(chan bool, 1) // asked side by side, since a switch block's pledge waits for the answers
+	go func() { isOutOfReach <- change.Signers != nil && b.isOutOfGatewaysReach(ctx, signer.Key) }()
 	if ruleVersion != tip.Settings.RuleVersion || m.Key == b.Roll.Self {
 		b.Roll.Ask(ctx, &m)
 	} else if c, err := rollcall.AskCondition(ctx, b.Network, m.Key); err == nil { // one that follows the chain knows its rules
 		m.Condition = c
 	}
+	if <-isOutOfReach {
+		return false
+	}
 	if c := m.Condition; c != nil && c.Fetching > 0 && b.Chain.HasBody(c.Fetching) {
 		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
-	}
-	if change.Signers != nil && m.Condition != nil && b.isOutOfGatewaysReach(ctx, m.Key) {
-		return false
 	}
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.BlockInterval())
 	return c != nil && c.UnfitForSwitch(signer.VoteKey, change.Signers != nil) == standing.Ready && c.Height >= tip.Height-min(tip.Height, lag) &&

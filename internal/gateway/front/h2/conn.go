@@ -390,7 +390,9 @@ func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(c.streams, func(n numbered) bool { return n.stream != nil && c.streamSendWindow+n.stream.sendCredit > math.MaxInt32 }) {
+	if slices.ContainsFunc(c.streams, func(n numbered) bool {
+		return n.stream != nil && c.streamSendWindow+n.stream.sendCredit > math.MaxInt32
+	}) {
 		return errFlowControl
 	}
 	defer c.resumeWriters() // after the acknowledgement, before which a client may hold us to its old window
