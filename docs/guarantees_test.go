@@ -45,7 +45,7 @@ func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
 	for _, p := range promises(t) {
 		words = fmt.Appendln(words, p.id, p.words)
 	}
-	require.Equal(t, "4dd8a85ef3b06176e59615aa8b39b0d13d9e5dfb108183ac6853268700c5d6c0", fmt.Sprintf("%x", sha256.Sum256(words)))
+	require.Equal(t, "ae8128b71e7eaa6efbcb88d70fb0138723fcbf85df42fc1732dc3d71d2869700", fmt.Sprintf("%x", sha256.Sum256(words)))
 }
 
 func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {

@@ -142,7 +142,7 @@ func (p past) walk() (refused int) {
 	for _, methods := range as[struct {
 		Paths map[string]map[string]struct{ OperationID string }
 	}](p.get("/openapi.json")).Paths {
-		if op, posts := methods["post"]; posts {
+		if op, posts := methods["post"]; posts && op.OperationID != "streamEventsOfMany" { // which has the handler of streamEvents
 			require.Contains(p.t, requests, op.OperationID)
 		}
 	}

@@ -750,7 +750,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
+- [Some connections took minutes to notice that the other end was gone](dead-connections.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
+- [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
+- [What we sent did not get through a proxy's limit on size](limits-on-size.md)
+- [A member could be added under rules that give no notice](members-with-no-notice.md)
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
 - [Replicas assumed too much of their server](replicas-and-their-server.md)
 - [TypeScript's replicas paid an order to freeze](replicas-dropped-kind.md)
