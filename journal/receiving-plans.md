@@ -30,6 +30,10 @@ A cursor that was moved by an `UPDATE` by hand left no range in any release. Its
 
 The first draft let any plan from an upgrade start after its cursor. Then a person who moved `start` forward, in order to skip, would have had those very deposits credited. So such a plan repeats its start as `upgraded_at`, and is refused if the two differ.
 
+## What it costs
+
+One run on four busy cores, with Go and a network on paper: a backlog of 3,000 deposits took 0.44 s with no skip, and 1.4 s with 500 skips that the cursor had not yet seen. Taking the cursor, once for each commit, took 0.4 ms and 3.4 ms. The old code was not timed.
+
 ## What was deleted
 
 `Skip` in both languages, and the replicas' memory of skips and of cursors. The columns `not_before`, `skips` and `origin`. `quillway_trust_cursor`, `quillway_share_skips`, `quillway_check_credit`, and the upgrade's comparison of a row's age with its primary key's. Receiving no longer reads `xmin`, the timeline, the log's position or the standby's name. The scripts' shop in `test/openbugs`, which called `Skip` and which no script used, is gone too.

@@ -158,6 +158,7 @@ BEGIN
   -- Each cursor gets a plan that starts where it is. From version 3 on a cursor recorded its skips, as ranges of height * 1e19 + index.
   had_skips := EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'quillway_cursors'::regclass AND attname = 'skips');
   ALTER TABLE quillway_cursors ADD IF NOT EXISTS skips numrange[], ADD plan jsonb NOT NULL DEFAULT '{}', ADD failing_since timestamptz, ADD set_aside jsonb NOT NULL DEFAULT '{}';
+  UPDATE quillway_cursors SET nonce = 0 WHERE balance IS NOT NULL AND nonce IS NULL; -- as earlier replicas read it
   FOR upgraded IN UPDATE quillway_cursors AS c SET plan = jsonb_strip_nulls(jsonb_build_object(
       'name', encode(name, 'escape'), 'account', encode(address, 'hex'), 'chain_id', encode(chain, 'hex'),
       'start', jsonb_build_object('height', height, 'index', index, 'balance', balance::text, 'nonce', nonce,

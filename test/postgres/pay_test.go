@@ -110,9 +110,10 @@ func TestOrdersThatTheSignerRefusesStopNoOthersAndArePaidOnceItRelents(t *testin
 		}
 		p.place(orders)
 		w := p.startTwin(language, "REFUSES=too large")
+		w.awaitLog("over the limit")
+		require.Contains(p, w.log(), `the order "0" is set aside`)
 		p.await("SELECT count(*) = 10 FROM quillway_orders WHERE status = 'confirmed'")
 		w.sends("later", 100, "confirmed")
-		w.awaitLog(`the order "0" is set aside`)
 		require.Equal(p, "20", must(p.text("SELECT count(*) FROM quillway_orders WHERE status = 'pending'")))
 
 		p.Log("The payer hands over to a replica whose signer takes them.")
@@ -175,8 +176,10 @@ func TestAnOrderThatTheDatabaseRefusesStopsNoOther(t *testing.T) {
 		p.exec("ALTER TABLE quillway_orders ADD CONSTRAINT at_most CHECK (amount < 100)")
 		w := p.startTwin(language)
 		w.orders <- "large 100\n"
-		w.sends("small", 1, "confirmed")
-		w.awaitLog(`the order "large" could not be placed`)
+		w.orders <- "small 1\n"
+		w.awaitLog("at_most")
+		require.Contains(p, w.log(), `the order "large" could not be placed`)
+		require.Equal(p, "small confirmed", w.answer())
 		p.exec("ALTER TABLE quillway_orders DROP CONSTRAINT at_most")
 		require.Equal(p, "large confirmed", w.answer())
 	})

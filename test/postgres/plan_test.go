@@ -227,12 +227,13 @@ func TestAChangeOfPlanThatCouldLoseACreditNeedsAPerson(t *testing.T) {
 	p.plan = must(p.open(shop).AddCursor(p.ctx, "shop", start))
 	p.deposit("a")
 	p.creditUpTo("Go", "a")
+	credited := between(start, p.present())
 	p.deposit("b")
 	a, sound := p.open(shop), p.plan
 	for _, start := range []client.Cursor{{}, p.present()} {
 		require.ErrorContains(t, p.receiveNothing(a, edited(sound, "start", func(any) any { return start })), "start is not the cursor's")
 	}
-	require.ErrorContains(t, p.receiveNothing(a, withSkip(sound, between(start, p.present()))), "may hold deposits that are credited")
+	require.ErrorContains(t, p.receiveNothing(a, withSkip(sound, credited)), "may hold deposits that are credited")
 
 	t.Log("A skip that was mistyped has passed over nothing for good.")
 	p.plan = withSkip(sound, between(client.Cursor{Height: start.Height + 1}, client.Cursor{Height: 9000, Known: true}))
@@ -249,7 +250,7 @@ func TestNoPartOfAPlanIsDropped(t *testing.T) {
 	p.deposit("a")
 	a, plan := p.open(shop), p.shopsPlan()
 	skips := func(list string) string { return strings.Replace(plan, `"skips": []`, `"skips": `+list, 1) }
-	to := func(place string) string { return skips(`[{"from": {"height": 1}, "to": ` + place + `}]`) }
+	to := func(place string) string { return skips(`[{"from": {"height": 3}, "to": ` + place + `}]`) }
 	other := func(any) any { return strings.Repeat("ab", 32) }
 	for bad, reason := range map[string]string{
 		"":                 "needs a plan",
@@ -262,7 +263,7 @@ func TestNoPartOfAPlanIsDropped(t *testing.T) {
 		skips(`{}`):                                   "must be a list",
 		skips(`[{"from": {"height": 1}}]`):            `lacks the field "to"`,
 		to(`5`):                                       "must be an object",
-		to(`{"height": 1}`):                           "holds no transfer",
+		to(`{"height": 3}`):                           "holds no transfer",
 		to(`{"height": 5, "idx": 2}`):                 `field "idx"`,
 		to(`{"height": -5}`):                          "whole number",
 		to(`{"height": 5.5}`):                         "whole number",
@@ -390,6 +391,32 @@ func TestABackupOfVersion4GoesOnByThePlanOfTheUpgradeWithNoPerson(t *testing.T) 
 		p.loadAnew(dump)
 		p.creditUpTo(language, "abcd")
 	})
+}
+
+// TypeScript's Skip took a balance with no nonce, for a nonce of 0.
+func TestAnUpgradeGivesASoundPlanToEveryFormOfCursor(t *testing.T) {
+	p := onPaper(t)
+	v := p.moveToVersion4()
+	p.deposit("z")
+	at := p.present()
+	forms := map[string]string{
+		"no balance": "NULL, NULL, NULL, NULL, NULL", "no nonce": fmt.Sprint(at.Balance, ", NULL, NULL, NULL, NULL"),
+		"in a gap": fmt.Sprint("NULL, NULL, ", at.Height+1, ", ", at.Balance+1, ", 0"),
+	}
+	for name, form := range forms {
+		p.exec(fmt.Sprintf("SELECT quillway_lock_cursor(%s, '%s', false); SELECT quillway_move_cursor(%[1]s, '%[2]s', %d, 0, %s, true)", v.key, name, at.Height, form))
+	}
+	p.deposit("a")
+	p.open(shop)
+	for name := range forms {
+		p.exec("TRUNCATE credits")
+		p.plan = must(p.text("SELECT plan FROM quillway_cursors WHERE name = '" + name + "'"))
+		ended, stop := p.receive(creditMemo)
+		require.Eventually(t, func() bool { return len(ended) > 0 || must(p.text("SELECT count(*) FROM credits")) != "0" }, patience, tick)
+		stop()
+		require.ErrorIs(t, <-ended, context.Canceled, name)
+		p.credited("a")
+	}
 }
 
 func TestAnUpgradeFromVersion4LeavesWaitingOrdersToBePaid(t *testing.T) {

@@ -53,7 +53,9 @@ func TestADumpThatIsLoadedOverNewTablesIsNotCreditedAgain(t *testing.T) {
 		p.moveTo("UTF8")
 		p.open(shop)
 		p.load(dump)
-		p.startTwin(language, "KEYLESS=1", p.receiving()).refusesToCredit("load it again into an empty database", "1")
+		w := p.startTwin(language, "KEYLESS=1", p.receiving())
+		w.refusesToCredit("into an empty database", "1")
+		require.Contains(p, w.log(), "load it again")
 	})
 }
 

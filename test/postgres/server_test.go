@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -158,7 +159,11 @@ func TestAWarningOfTheServersIsPassedOnAndStopsNothing(t *testing.T) {
 			CREATE TRIGGER warn AFTER INSERT OR UPDATE ON quillway_orders EXECUTE FUNCTION warn();
 			CREATE TRIGGER warn AFTER UPDATE ON quillway_cursors EXECUTE FUNCTION warn()`)
 		w := p.startTwin(language, p.receiving())
-		w.sends("a", 1, "confirmed")
+		w.orders <- "a 1\n"
+		warnings := func() int { return strings.Count(w.log(), "it must be vacuumed") }
+		require.Eventually(p, func() bool { return len(w.answers) > 0 || warnings() > 10 }, patience, tick)
+		require.NotEmpty(p, w.answers, "it takes the warning for a failure")
+		require.Equal(p, "a confirmed", w.answer())
 		p.credited("a")
 		w.awaitLog("it must be vacuumed")
 	})
