@@ -30,7 +30,8 @@ The acting producer:
   silence_producer  for_ms            sends heartbeats and mandates, but no blocks
   equivocate        split for_ms      sends each side its own version of every block;
                                       nodes=NAME in place of split names the producer, in a partition
-  bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root, replay or omit_orphaned
+  bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root, replay, omit_orphaned,
+                                      repeated_ref or late_payment
   bad_stripes       tactic for_ms     makes good blocks, but its stripes equivocate, or it may miscode them,
                                       or starve half of the signers of their parcels, or swamp the heaviest with junk
   censor            account for_ms    leaves out a sender, given by index or address

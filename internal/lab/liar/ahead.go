@@ -73,7 +73,8 @@ func (l *Liar) spoilAhead(lie *Lie, p *tenure.Proposal, parent *ledger.Block) ([
 		}
 		draft = draft.Next(tip.Settings)
 	}
-	block := &ledger.Block{Head: p.Head, Transfers: []ledger.Transfer{l.flawedTransfer(lie.Flaw, draft)}}
+	block := &ledger.Block{Head: p.Head}
+	block.Transfers = []ledger.Transfer{l.flawedTransfer(lie.Flaw, draft, &block.Head, parent.TimeMillis)}
 	_ = draft.Apply(block.Transfers[0]) // which takes a bad signature, and refuses an overdraft
 	var err error
 	if block.StateRoot, err = draft.FinishAhead(l.self); err != nil {

@@ -51,7 +51,7 @@ func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 	}
 	var chunk []byte
 	if lie.Flaw != "bad_root" {
-		added := l.flawedTransfer(lie.Flaw, draft)
+		added := l.flawedTransfer(lie.Flaw, draft, &block.Head, l.chain().Tip().TimeMillis)
 		chunk = blocks.Payload(false, []ledger.Transfer{added})
 		_ = draft.Apply(added) // which takes a bad signature, and refuses an overdraft
 		block.Transfers = append(slices.Clip(block.Transfers), added)
@@ -80,19 +80,28 @@ func (l *Liar) ownTransfers(count int) []ledger.Transfer {
 	return transfers
 }
 
-// flawedTransfer pays the liar from the last of the devnet's accounts.
-func (l *Liar) flawedTransfer(flaw string, draft *accounts.Draft) ledger.Transfer {
+// RepeatedRef names the ref that the flaw repeated_ref pays. The last of the devnet's accounts must have used it already.
+const RepeatedRef = "repeated"
+
+// flawedTransfer pays the liar from the last of the devnet's accounts. For a late payment it dates the block back too.
+func (l *Liar) flawedTransfer(flaw string, draft *accounts.Draft, head *ledger.Head, parentMillis uint64) ledger.Transfer {
 	genesis, victim := l.chain().Tip().Genesis, l.Key
 	if dev := genesis.Opening.Dev; dev != nil && dev.Keyed > 0 {
 		victim = ledger.DevKey(dev.Keyed - 1)
 	}
 	account := draft.Account(ledger.KeyOf(victim))
 	payment := ledger.Payment{To: l.self, Amount: 1, Fee: l.chain().Tip().Settings.MinFee, Nonce: account.Nonce}
-	if flaw == "overdraft" {
+	switch flaw {
+	case "overdraft":
 		payment.Amount = account.Balance + 1
-		return payment.Sign(l.chainID(), victim)
+	case "repeated_ref":
+		payment.Ref = ledger.NamedRef(ledger.KeyOf(victim), RepeatedRef)
+	case "late_payment":
+		head.TimeMillis, payment.DeadlineMillis = parentMillis+1, parentMillis+1
+	default:
+		return payment.Sign(ledger.Hash{}, victim) // well formed, so only checking it can tell
 	}
-	return payment.Sign(ledger.Hash{}, victim) // well formed, so only checking it can tell
+	return payment.Sign(l.chainID(), victim)
 }
 
 // rebuild starts a block that is new in the proposal's turn, and applies its transfers.
