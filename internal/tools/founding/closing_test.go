@@ -165,6 +165,9 @@ func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T)
 		require.NoError(t, err)
 		require.Equal(t, old, opened)
 		require.Equal(t, ledger.EarlierChain{ChainID: earlier.ChainID(), Height: 9}, genesis.Settings.Additions().Earlier)
+		require.NoError(t, Check(t.Context(), genesis, Balances{CSV: write(t, whole)}, t.TempDir()))
+		genesis.Settings.SetEarlierChain(ledger.EarlierChain{ChainID: earlier.ChainID(), Height: 8})
+		require.ErrorContains(t, Check(t.Context(), genesis, Balances{CSV: write(t, whole)}, t.TempDir()), "another earlier chain")
 	}
 
 	for damaged, why := range map[string]string{
@@ -179,4 +182,32 @@ func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T)
 	}
 	_, _, err := refoundUnder(t, ledger.RefTransfers.Since()-1, file, terms)
 	require.ErrorContains(t, err, "--rule-version 4")
+}
+
+func TestOnlyANetworkThatNamesAnEarlierChainOpensWithNonces(t *testing.T) {
+	earlier := ledger.EarlierChain{ChainID: ledger.Hash{1}}
+	for _, c := range []struct {
+		account ledger.Account
+		earlier ledger.EarlierChain
+		opens   bool
+	}{
+		{ledger.Account{Nonce: 1, Fenced: true}, earlier, true},
+		{ledger.Account{Nonce: 1}, ledger.EarlierChain{}, false},
+		{ledger.Account{Fenced: true}, earlier, false},
+		{ledger.Account{Nonce: ledger.MaxOpeningNonce + 1}, earlier, false},
+	} {
+		builder, err := accounts.NewBuilder(1)
+		require.NoError(t, err)
+		defer builder.Close()
+		require.NoError(t, builder.Open(ledger.IdleAccount(0), c.account))
+		var file strings.Builder
+		genesis := ledgertest.NewSigners(0, 1).Genesis()
+		genesis.Settings.SetEarlierChain(c.earlier)
+		genesis.Opening, err = builder.Finish(&file)
+		require.NoError(t, err)
+		state, err := accounts.Load(strings.NewReader(file.String()), 0, genesis.Opening.Root)
+		require.NoError(t, err)
+		defer state.Close()
+		require.Equal(t, c.opens, state.CheckOpening(genesis) == nil, "%+v", c)
+	}
 }
