@@ -163,7 +163,9 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
 - [Counting payments by order](counting-payments-by-order.md)
+- [A deadline is a time](deadlines.md)
 - [Receiving follows a plan](receiving-plans.md)
+- [The ledger pays a ref once](refs-in-the-ledger.md)
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)

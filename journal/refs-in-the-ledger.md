@@ -46,7 +46,11 @@ That is the price: such payments use twice their share of a gateway's promise.
 
 | For a transfer | Plain | With a ref |
 |---|---|---|
-BENCHROWS
+| Execute | 848 to 987 ns | 1,208 to 1,491 ns |
+| Root | 1,930 to 1,974 ns | 2,047 to 2,205 ns |
+| Commit | 212 to 228 ns | 293 to 327 ns |
+
+A ref added 0.6 to 0.8 µs in all, which is 5 to 6% of a signer's 13 µs. The full window took 401 MB, and 1.6 to 2.3 s of one core to load. The ceiling itself was not measured with refs.
 
 `BenchmarkExecution` of plain payments ran in turn with the release before: 662 to 710 ns there and 501 to 782 here, streamed. That is noise, so any cost to plain payments is below what that machine could show. No quiet machine could be had for these commits.
 
