@@ -40,12 +40,20 @@ func promises(t *testing.T) (all []promise) {
 	return all
 }
 
+// testdata/promises.sum has a line for each promise that has been released, with the start of its words' hash.
 func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
-	var words []byte
+	sums := map[string]string{}
 	for _, p := range promises(t) {
-		words = fmt.Appendln(words, p.id, p.words)
+		require.NotContains(t, sums, p.id, "two rows have this id")
+		sums[p.id] = fmt.Sprintf("%.8x", sha256.Sum256([]byte(p.words)))
 	}
-	require.Equal(t, "ae8128b71e7eaa6efbcb88d70fb0138723fcbf85df42fc1732dc3d71d2869700", fmt.Sprintf("%x", sha256.Sum256(words)))
+	released := 0
+	for line := range strings.Lines(read(t, "docs/testdata/promises.sum")) {
+		id, sum, _ := strings.Cut(strings.TrimSpace(line), " ")
+		assert.Equal(t, sum, sums[id], "the words of %s have changed; the top of docs/reference/promises.md says when they may", id)
+		released++
+	}
+	require.GreaterOrEqual(t, released, 242)
 }
 
 func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {
