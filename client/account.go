@@ -49,8 +49,8 @@ func (e *UnknownAccountError) Unwrap() error { return ErrUnknownAccount }
 // errNoAccount is one gateway's denial.
 var errNoAccount = api.NewProblem(api.CodeNotFound, "it knows no such account")
 
-// Account returns a proven balance. It is no older than any block that this client has been shown, and its block is dated
-// within the last 30 s, or six block intervals if that is longer. For an account that the gateways do not know, the error
+// Account returns a proven balance. It is no older than any block that this client has been shown, and its block was the newest
+// within the last 30 s, or six block intervals if that is longer, by its date or by the signers' word. For an account that the gateways do not know, the error
 // is an *UnknownAccountError.
 func (c *Client) Account(ctx context.Context, key ledger.Key) (Account, error) {
 	read, err := c.account(ctx, key, request{goal: decision.ProveAbsent}, c.oldestProof())
@@ -60,11 +60,11 @@ func (c *Client) Account(ctx context.Context, key ledger.Key) (Account, error) {
 // LastKnownAccount is Account for showing a balance during an outage. If no gateway has a current proof, it returns the
 // newest that any has, and how old that is. Otherwise the second result is nil.
 func (c *Client) LastKnownAccount(ctx context.Context, key ledger.Key) (Account, *api.Stale, error) {
-	read, err := c.account(ctx, key, request{path: "&" + api.AllowStale + "=true", goal: decision.ProveAbsent}, anyAge)
+	read, err := c.account(ctx, key, request{path: "&" + api.AllowStale + "=true", goal: decision.ProveAbsent, prefersRecent: true}, anyAge)
 	if err != nil || !read.isOld {
 		return read.Account, nil, err
 	}
-	return read.Account, &api.Stale{Height: read.Height, Age: max(time.Since(read.Proof.Header.Time()), 0)}, nil
+	return read.Account, &api.Stale{Height: read.Height, Age: max(c.ageOf(&read.Proof.Header, time.Now()), 0)}, nil
 }
 
 // An accountRead is an account, and what else its reply has shown.
@@ -92,6 +92,9 @@ func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge 
 			return c.checkDenial(key, &api.Account{Height: reply.Height}, floor, isStale)
 		} else if err != nil {
 			return err
+		}
+		if maxAge != anyAge || r.prefersRecent {
+			c.proveIfOld(ctx, &read.Proof.Header, s)
 		}
 		err = c.checkCurrent(&read.Proof.Header, floor, s, maxAge)
 		if err == nil && s.stale != nil {

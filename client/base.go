@@ -56,8 +56,18 @@ func (n BaseNode) From(ctx context.Context, block ledger.Hash) (blocks []ledger.
 	return blocks, nil
 }
 
+// HeightOf implements ledger.NumberedBaseChain.
+func (n BaseNode) HeightOf(ctx context.Context, block ledger.Hash, _ ledger.BaseHeights) (uint64, error) {
+	header, err := n.header(ctx, block)
+	if header.Confirmations <= 0 {
+		return 0, err
+	}
+	return header.Height, nil
+}
+
 // An rpcHeader is what getblockheader says of a block. It is zero for one that the node denies.
 type rpcHeader struct {
+	Height                           uint64
 	Confirmations, Time              int64
 	PreviousBlockHash, NextBlockHash ledger.Hash
 }

@@ -204,7 +204,7 @@ func (c *Client) blockHeader(ctx context.Context, height uint64) (*Block, error)
 		block.Header = *header
 		return nil
 	}
-	r := c.proving(request{path: fmt.Sprintf("/v1/blocks/%d?proof=true", height), tokenless: true, goal: decision.Search})
+	r := c.proving(request{path: fmt.Sprintf("/v1/blocks/%d?proof=true", height), tokenless: true, showsNoStatus: true, goal: decision.Search})
 	_, err := call(ctx, c, r, check)
 	if isUnavailable(err) { // one gateway's word makes no hole
 		r.goal = decision.Fetch

@@ -115,12 +115,20 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 		r.hold = c.config.Patience << min(holds, maxHolds)
 		r.extra += r.hold
 	}
+	takesOld := r.showsNoStatus && isBehind(k.failures[gateway])
+	if takesOld {
+		r = r.allowingStale()
+	}
 	r.token = k.doubt.tokenAfter(gateway, k.doubt.test(ctx, gateway))
 	a, surveyed := attempt[T]{gateway: gateway, askedAt: time.Now(), body: new(T)}, c.survey.newest()
 	a.stamp, a.err = c.askStamped(ctx, gateway, r, a.body)
 	c.silent.note(gateway, a.err, time.Since(a.askedAt) >= c.config.Patience/4)
 	if a.err == nil {
 		a.err = k.check(a.body, a.stamp)
+	} else if takesOld && isRefusal(a.err) { // an old denial is none, so the next try asks for a current one
+		a.Kind, a.err = decision.Busy, k.failures[gateway]
+		delete(k.failures, gateway)
+		return a
 	}
 	a.Reply = classify(a.err)
 	switch ranOut := errors.Is(a.err, errSlowReply) || r.listed > 0 && errors.Is(a.err, context.DeadlineExceeded); {

@@ -10,7 +10,7 @@ import (
 )
 
 // An old proof is still true, and nothing in it says that later blocks exist. So a proof of the present is also held to the
-// blocks that the client knows of, and to the client's clock.
+// blocks that the client knows of, and to the client's clock. If that clock finds a block too old, the signers are asked: see present.go.
 
 // anyAge is for a wallet's own account, and for Incoming, which a wrong clock must not stop. Wallet.maySign and
 // Wallet.checkPricesProven say what may be signed from an old proof.
@@ -35,13 +35,13 @@ func (c *Client) checkCurrent(header *ledger.Header, floor uint64, s stamp, maxA
 		return fmt.Errorf("%w: %w", errOutdated, err)
 	}
 	c.cadence.note(header, time.Now())
-	switch age := s.askedAt.Sub(header.Time()); { // a long proof may take minutes on a slow link
+	switch age := c.ageOf(header, s.askedAt); { // a long proof may take minutes on a slow link
 	case header.Height < floor:
 		return fmt.Errorf("%w: it is from block %d, and block %d has been seen", errOutdated, header.Height, floor)
 	case header.Height < c.survey.newest():
 		return fmt.Errorf("%w than %d", errOvertaken, header.Height)
 	case age > maxAge:
-		return fmt.Errorf("%w: block %d is dated %s ago, so the chain has stopped, the gateway lies, or this machine's clock is ahead",
+		return fmt.Errorf("%w: block %d is dated %s ago, and no quorum has said that it is the newest, so the chain has stopped or the gateway lies",
 			errOutdated, header.Height, age.Round(time.Second))
 	case age > c.currentWithin():
 		return oldAnswerError{header.Height}

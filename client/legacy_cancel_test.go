@@ -48,12 +48,12 @@ func TestCancelCallsNoOrderRejectedThatAMissingTransferMayHavePaid(t *testing.T)
 
 func TestACancellationPaysNoFeeThatOnlyAnOldProofAsksFor(t *testing.T) {
 	onOldPaper(t, func(r *rig) {
-		r.Skew = -time.Minute
+		r.Skew, r.Stalled = -time.Minute, true
 		r.SetPrices(500, 0)
 		wallet, store := r.left(ledger.Payment{Amount: 7, Fee: 500})
 		_, err := wallet.Cancel(r.minute(), must(store.Find("a")))
 		require.ErrorContains(r, err, "may have been lowered")
-		r.Skew = 0
+		r.Skew, r.Stalled = 0, false
 		r.SetPrices(1, 0)
 		require.Equal(r, client.Rejected, must(wallet.Cancel(r.minute(), must(store.Find("a")))).Status)
 	})

@@ -251,7 +251,7 @@ func TestAnOldProofGivesAPaidRefNoUnusedNonce(t *testing.T) {
 	for _, together := range []bool{true, false} {
 		onOldPaper(t, func(r *rig) {
 			old := api.Account{Proof: hex.EncodeToString(must(r.connect(r.honest).Account(r.minute(), dev(0))).Proof.Bytes())}
-			d, liar := r.device(), r.saying(map[string]any{dev(0).String(): old})
+			d, liar := r.device(), r.saying(map[string]any{dev(0).String(): old, "/v1/present": api.Present{}})
 			r.pays(r.wallet(r.honest), order("rent", 250))
 			time.Sleep(time.Minute)
 			orders := []client.Payment{order("bread", 4), order("rent", 250)} // the first gets the nonce that rent has used

@@ -113,7 +113,7 @@ func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale
 	settings := w.settings
 	w.mu.Unlock()
 	known := settings.Hash()
-	r := request{path: "&known_settings=" + known.String(), goal: goal, tokenless: true, oldProofWillDo: allowStale}
+	r := request{path: "&known_settings=" + known.String(), goal: goal, tokenless: true, oldProofWillDo: allowStale, prefersRecent: true}
 	read, err := w.client.account(ctx, w.Key(), r, anyAge)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale
 	if settings != w.settings {
 		w.settings, w.currency, w.pricesProven = settings, currencyOf(settings, w.key), false
 	}
-	isRecent := began.Sub(account.Proof.Header.Time()) <= w.client.oldestProof()
+	isRecent := w.client.ageOf(&account.Proof.Header, began) <= w.client.oldestProof()
 	w.pricesProven = w.pricesProven || isRecent
 	w.provenAt = time.Now()
 	if w.account = account; read.isVouched {

@@ -53,6 +53,11 @@ type request struct {
 	tokenless bool
 	// oldProofWillDo takes an account's proof, but not its denial, from a gateway that the signers do not vouch for.
 	oldProofWillDo bool
+	// prefersRecent has the present proven if an account's proof looks old, though any age will do.
+	prefersRecent bool
+	// showsNoStatus says that the reply is of the past, and that the caller is shown no status from it. So a gateway that will
+	// not give a status, as in a stall, is asked again for an old answer.
+	showsNoStatus bool
 	// skipsSilent passes over gateways that have lately hung, in its first round.
 	skipsSilent bool
 	// proves says that the reply will be believed on the signers' word.

@@ -25,6 +25,7 @@ func (c *Client) currentSettings(ctx context.Context) (settings *ledger.Settings
 		if err != nil {
 			return err
 		}
+		c.proveIfOld(ctx, header, s)
 		age := c.checkCurrent(header, floor, s, c.oldestProof())
 		if errors.Is(age, errOutdated) {
 			return age

@@ -142,11 +142,12 @@ func (c *Client) conclude(ctx context.Context, all []*Outcome, proven uint64, go
 	// A new payment never waits for these two: its block is above all that had been proven when the call began, and has
 	// no anchor. After a restart, send must mark a payment that may be old, since a saved token is unproven.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.mayBeAnchored })
-	c.recheck(ctx, repeated)
+	doubted := c.recheck(ctx, repeated)
 	for _, o := range all {
 		o.mayBeAnchored = false // callers may compare outcomes
 	}
 	c.keepFinal(ctx, repeated...)
+	c.withholdFinal(ctx, doubted)
 	joinLegs(all)
 	c.settle(ctx, all, goal)
 }
@@ -321,8 +322,9 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 }
 
 // recheck reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a post
-// proves no anchor. It waits no longer than Config.Patience for a node that is down.
-func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
+// proves no anchor. It waits no longer than Config.Patience for a node that is down. It returns those that no gateway has shown
+// to be less than final.
+func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) (doubted []*Outcome) {
 	type group struct {
 		height  uint64
 		receipt *Receipt // an outcome that has one needs a new one of its own
@@ -366,6 +368,12 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 			o.raise(receipt)
 		}
 	}
+	for _, g := range order {
+		if receipt := read[blocks[g][0].BlockHash]; receipt == nil || receipt.Claimed() == api.Final {
+			doubted = append(doubted, blocks[g]...)
+		}
+	}
+	return doubted
 }
 
 func needsMoreThanABlock(r api.Result) bool { return r.WaitingFor != "block" }

@@ -41,6 +41,13 @@ func (s *survey) newest() uint64 {
 	return s.height
 }
 
+// raise notes a block that has been proven in another way.
+func (s *survey) raise(height uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.height = max(s.height, height)
+}
+
 // lateness is negative until a survey is due. It goes by the wall clock too, since the monotonic one stands still while a phone sleeps.
 // The caller holds s.mu.
 func (s *survey) lateness() time.Duration {

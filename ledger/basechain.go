@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -23,6 +24,43 @@ type LinkedBaseChain interface {
 	BaseChain
 	// From returns a block of the heaviest fork and those above it, FinalDepth at most. For any other block it returns none.
 	From(ctx context.Context, block Hash) ([]DatedBlock, error)
+}
+
+// A NumberedBaseChain also knows the heights of its blocks. Under SignedStatus it takes one to bear out a receipt that was
+// saved before its signers retired.
+type NumberedBaseChain interface {
+	BaseChain
+	// HeightOf returns the height of a block of the heaviest fork, or 0 if that is not known. It may go by some landmarks.
+	HeightOf(ctx context.Context, block Hash, landmarks BaseHeights) (uint64, error)
+}
+
+// BaseHeights is a NumberedBaseChain that knows only these blocks. A height may be 0 for one that is not known.
+type BaseHeights map[Hash]uint64
+
+// Holds implements BaseChain.
+func (b BaseHeights) Holds(_ context.Context, block Hash) (bool, error) {
+	_, held := b[block]
+	return held, nil
+}
+
+// HeightOf implements NumberedBaseChain.
+func (b BaseHeights) HeightOf(_ context.Context, block Hash, _ BaseHeights) (uint64, error) {
+	return b[block], nil
+}
+
+// Add takes a hash as Checkpoints.Add does, which may be followed by @ and the block's height.
+func (b BaseHeights) Add(text string) (err error) {
+	text, digits, numbered := strings.Cut(text, "@")
+	var height uint64
+	if height, err = strconv.ParseUint(digits, 10, 64); numbered && err != nil {
+		return fmt.Errorf("a checkpoint's height must be a number, not %.40q", digits)
+	}
+	hashes := Checkpoints{}
+	err = hashes.Add(text)
+	for hash := range hashes {
+		b[hash] = height
+	}
+	return err
 }
 
 // A DatedBlock is a base block, with the date that its miner gave it.
@@ -72,6 +110,17 @@ func (f *HeaderFile) From(_ context.Context, block Hash) ([]DatedBlock, error) {
 		return nil, nil
 	}
 	return slices.Clone(f.blocks[i:min(i+FinalDepth, len(f.blocks))]), nil
+}
+
+// HeightOf implements NumberedBaseChain. A header does not give its height, so the file must reach one of the landmarks.
+func (f *HeaderFile) HeightOf(_ context.Context, block Hash, landmarks BaseHeights) (uint64, error) {
+	place, held := f.places[block]
+	for landmark, height := range landmarks {
+		if from, reached := f.places[landmark]; held && reached {
+			return uint64(max(int64(height)+int64(place-from), 0)), nil
+		}
+	}
+	return 0, nil
 }
 
 // Checkpoints is a BaseChain that knows only these blocks.

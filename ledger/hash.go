@@ -79,6 +79,23 @@ func MerklePath(leaves []Hash, index int) []Hash {
 	return append(MerklePath(leaves[split:], index-split), MerkleRoot(leaves[:split]))
 }
 
+// MerklePaths returns the root, and the path of every leaf, for the cost of one.
+func MerklePaths(leaves []Hash) (root Hash, paths [][]Hash) {
+	if len(leaves) <= 1 {
+		return MerkleRoot(leaves), make([][]Hash, len(leaves))
+	}
+	split := leftSize(len(leaves))
+	left, leftPaths := MerklePaths(leaves[:split])
+	right, rightPaths := MerklePaths(leaves[split:])
+	for _, path := range leftPaths {
+		paths = append(paths, append(path, right))
+	}
+	for _, path := range rightPaths {
+		paths = append(paths, append(path, left))
+	}
+	return MerkleRoot([]Hash{left, right}), paths
+}
+
 // CheckMerklePath checks that leaf is number index of the count leaves under root.
 func CheckMerklePath(root, leaf Hash, index, count uint64, path []Hash) error {
 	if count >= 1<<62 || index >= count {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -43,7 +42,7 @@ func (v *Verifier) Header(p *HeaderProof) error {
 	if _, err := v.checkHeader(known, &p.Header, p.Certificate); err != nil {
 		return err
 	}
-	_, err = v.believe(&p.Header, p.Retirement, time.Time{})
+	_, err = v.believe(&p.Header, p.Retirement, finality{})
 	return err
 }
 

@@ -192,24 +192,53 @@ func (r *Receipt) Bytes() []byte { return codec.Encode(r) }
 func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) { return NewVerifier(genesis).Receipt(r) }
 
 // Receipt checks a receipt. Its error is ErrRetired for one that may be true, and has to be renewed.
-func (v *Verifier) Receipt(r *Receipt) (*Proven, error) { return v.receipt(r, time.Time{}) }
+func (v *Verifier) Receipt(r *Receipt) (*Proven, error) { return v.receipt(r, finality{}) }
 
 // SavedReceipt is Receipt for one that may be older than a change of signers. If the base chain shows that the receipt was
 // final before its signers retired, it needs no renewal: they signed it while in office. For its status, call CheckBase.
+// Under SignedStatus that takes a NumberedBaseChain.
 func (v *Verifier) SavedReceipt(ctx context.Context, r *Receipt, trusted BaseChain) (*Proven, error) {
 	p, verdict := v.Receipt(r)
 	s := r.Settlement
 	if !errors.Is(verdict, ErrRetired) || trusted == nil || s == nil {
 		return p, verdict
 	}
-	switch burial, err := s.burialOn(ctx, trusted); {
-	case err != nil:
+	final, err := v.finalityOn(ctx, s, trusted)
+	if err != nil {
 		return nil, fmt.Errorf("%w (the base chain might prove it, but %w)", verdict, err)
-	case len(burial) < FinalDepth:
-		return nil, verdict
-	default:
-		return v.receipt(r, minedBy(burial))
 	}
+	return v.receipt(r, final)
+}
+
+// A finality is the base block that made a receipt final. Either field is zero if it is not known.
+type finality struct {
+	baseHeight uint64
+	minedBy    time.Time
+}
+
+// precedes reports whether the receipt was final while the signers who retired in a block were in office. Under SignedStatus
+// that block says which base block they had read. Before, only its date tells.
+func (f finality) precedes(retirement *Signed) bool {
+	if retirement.Epoch.Has(SignedStatus) {
+		return f.baseHeight > 0 && f.baseHeight <= retirement.Mark.BaseHeight
+	}
+	return !f.minedBy.IsZero() && !f.minedBy.After(retirement.Time())
+}
+
+func (v *Verifier) finalityOn(ctx context.Context, s *Settlement, trusted BaseChain) (f finality, _ error) {
+	burial, err := s.burialOn(ctx, trusted)
+	if err != nil || len(burial) < FinalDepth {
+		return f, err
+	}
+	f.minedBy = minedBy(burial)
+	if numbered, ok := trusted.(NumberedBaseChain); ok {
+		landmarks := BaseHeights{v.genesis.Base.Header.Hash(): v.genesis.Base.Height}
+		for _, block := range v.Lineage() {
+			landmarks[block.Mark.BaseHash] = block.Mark.BaseHeight
+		}
+		f.baseHeight, err = numbered.HeightOf(ctx, burial[FinalDepth-1].Hash, landmarks)
+	}
+	return f, err
 }
 
 // burialOn returns the anchor's block and those above it, as a base chain bears them out.
@@ -240,8 +269,8 @@ func minedBy(blocks []DatedBlock) (latest time.Time) {
 	return latest
 }
 
-// receipt takes the date by which the base chain has shown the receipt to be final, or zero.
-func (v *Verifier) receipt(r *Receipt, finalBy time.Time) (*Proven, error) {
+// receipt takes what the base chain has shown of when the receipt became final.
+func (v *Verifier) receipt(r *Receipt, final finality) (*Proven, error) {
 	chainID := v.genesis.ChainID()
 	if _, err := ParseTransfer(r.Transfer); err != nil {
 		return nil, err
@@ -270,7 +299,7 @@ func (v *Verifier) receipt(r *Receipt, finalBy time.Time) (*Proven, error) {
 		}
 	}
 	// The top block's history root vouches for the transfer's block, even if the signers of that have retired.
-	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement, finalBy); err != nil {
+	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement, final); err != nil {
 		return nil, err
 	}
 	if err := CheckRules(r.Header.Epoch.RuleVersion); err != nil {

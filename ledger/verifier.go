@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 )
 
 // The verdicts on a proof that are neither "proven" nor "false".
@@ -227,8 +226,8 @@ func (v *Verifier) checkCertificate(signers *SignerSet, header *Header, certific
 }
 
 // believe is the last step of every proof, and decides whether to take the word of those who certified its highest
-// block. It returns the switch blocks that the proof rests on. If finalBy is not zero, the block was final by then.
-func (v *Verifier) believe(top *Header, retirement []Hash, finalBy time.Time) (Lineage, error) {
+// block. It returns the switch blocks that the proof rests on.
+func (v *Verifier) believe(top *Header, retirement []Hash, final finality) (Lineage, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.conflict != nil {
@@ -244,7 +243,7 @@ func (v *Verifier) believe(top *Header, retirement []Hash, finalBy time.Time) (L
 			return nil, fmt.Errorf("block %d has a path to a later switch block, and needs none", top.Height)
 		}
 	case len(retirement) == 0:
-		if finalBy.IsZero() || finalBy.After(later[0].Time()) {
+		if !final.precedes(&later[0]) {
 			return nil, fmt.Errorf("block %d: %w", top.Height, ErrRetired)
 		}
 	case CheckMerklePath(later[0].History, LeafHash(shown.hash[:]), top.Height, later[0].Height, retirement) != nil:

@@ -232,3 +232,10 @@ type Reorg struct {
 
 // KnownSignersParam names the query parameter by which a client has a proof leave out the changes of signers that it knows.
 const KnownSignersParam = "known_signers"
+
+// Present proves which block is the newest.
+type Present struct {
+	Height uint64 `json:"height" doc:"No higher block had been confirmed when the request came."`
+	TimeMs uint64 `json:"time_ms" doc:"The date of that block."`
+	Proof  string `json:"proof" doc:"The signers' answers to the nonce, and a proof of that block's header, in hex."`
+}

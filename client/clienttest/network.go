@@ -38,7 +38,8 @@ type Network struct {
 	mu       sync.Mutex
 	tip      *ledger.Tip
 	signers  *ledgertest.Signers
-	blocks   []block // by height
+	mark     ledger.Mark // the newest, which the next block brings unless the tip has it
+	blocks   []block     // by height
 	sealedAt time.Time
 	places   map[ledger.Hash]place
 	refs     map[ledger.Stub][]place // a ref has a second only if a wallet has signed a false claim
@@ -219,11 +220,22 @@ func (n *Network) seal(change *ledger.Switch) {
 	_, head.StateRoot = next.state.prove(0)
 	head.TimeMillis = n.date()
 	head.History = ledger.MerkleRoot(n.ancestors(n.tip.Height + 1))
+	if n.mark.Supersedes(n.tip.Mark) {
+		n.signers.SetMark(n.Genesis.ChainID(), &head, n.mark)
+	}
 	if change != nil {
 		head.SetSwitch(change)
 	}
 	next.Signed = n.signers.Sign(n.Genesis.ChainID(), head)
 	n.tip, n.blocks, n.sealedAt = n.tip.After(next.Signed), append(n.blocks, next), time.Now()
+}
+
+// SealMark adds a block that brings a mark. No base chain bears that out, so receipts get no anchors.
+func (n *Network) SealMark(mark ledger.Mark) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.mark = mark
+	n.seal(nil)
 }
 
 // ancestors returns the leaves under the history root of the block at a height.

@@ -67,7 +67,9 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case "GET genesis/":
 		reply = n.Genesis
 	case "GET status/":
-		reply = api.Status{ChainID: n.Genesis.ChainID().String(), Height: n.tip.Height, TimeMs: n.tip.TimeMillis}
+		reply = api.Status{ChainID: n.Genesis.ChainID().String(), Height: n.tip.Height, TimeMs: n.tip.TimeMillis, RuleVersion: n.tip.Settings.RuleVersion}
+	case "GET present/":
+		reply = n.present(query)
 	case "GET signers/":
 		reply = n.signerHistory(query)
 	case "GET lineage/":
@@ -184,6 +186,20 @@ func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 		}
 	}
 	return reply
+}
+
+// present has no quorum to ask while the network is Stalled.
+func (n *Network) present(query url.Values) any {
+	var nonce ledger.Hash
+	if err := nonce.UnmarshalText([]byte(query.Get("nonce"))); err != nil {
+		return api.NewProblem(api.CodeMalformed, err.Error())
+	} else if n.Stalled {
+		return api.NewProblem(api.CodeBehind, "too few signers answer")
+	}
+	proof := n.signers.Attest(n.Genesis.ChainID(), nonce, n.tip.Height)
+	proof.Header = ledger.HeaderProof{Header: n.tip.Header, Certificate: n.tip.Certificate}
+	proof.Header.Retirement, proof.Header.Switches = n.attest(n.tip.Height, query)
+	return api.Present{Height: n.tip.Height, TimeMs: n.tip.TimeMillis, Proof: hex.EncodeToString(codec.Encode(proof))}
 }
 
 // attest returns the last two fields of a proof whose highest block is top.

@@ -25,7 +25,7 @@ func (f *baseFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.node, "base", "", "the `URL` of your own base node, which proves anchored and final (default: $QUILLWAY_BASE"+forLab(", or the devnet's)", ")"))
 	flags.StringVar(&f.headers, "base-headers", "", "in place of --base: a `file` of base headers that you trust, 80 bytes each, end to end or in hex")
-	flags.StringSliceVar(&f.checkpoints, "base-checkpoint", nil, "in place of --base: the `hash` of a base block that you trust")
+	flags.StringSliceVar(&f.checkpoints, "base-checkpoint", nil, "in place of --base: the `hash` of a base block that you trust; add @HEIGHT for a receipt whose signers have retired")
 	cmd.MarkFlagsMutuallyExclusive("base", "base-headers")
 	cmd.MarkFlagsMutuallyExclusive("base", "base-checkpoint")
 }
@@ -43,7 +43,7 @@ func (f *baseFlags) trusted(local localDevnet) (ledger.BaseChain, error) {
 }
 
 func (f *baseFlags) readCheckpoints() (ledger.BaseChain, error) {
-	known := ledger.Checkpoints{}
+	known := ledger.BaseHeights{}
 	for _, hash := range f.checkpoints {
 		if err := known.Add(hash); err != nil {
 			return nil, err
@@ -65,12 +65,13 @@ func (f *baseFlags) readCheckpoints() (ledger.BaseChain, error) {
 
 type headersAndCheckpoints struct {
 	*ledger.HeaderFile
-	checkpoints ledger.Checkpoints
+	checkpoints ledger.BaseHeights
 }
 
 func (b headersAndCheckpoints) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	held, err := b.HeaderFile.Holds(ctx, block)
-	return held || b.checkpoints[block], err
+	_, named := b.checkpoints[block]
+	return held || named, err
 }
 
 // anyBaseBlock is a base chain that accepts every block. It lets a command wait for a receipt that claims
@@ -95,4 +96,14 @@ func fetchReceipt(ctx context.Context, config client.Config, id ledger.Hash, wai
 		receipt.Depth = 0
 	}
 	return receipt, err
+}
+
+func (b headersAndCheckpoints) HeightOf(ctx context.Context, block ledger.Hash, landmarks ledger.BaseHeights) (uint64, error) {
+	for hash, height := range b.checkpoints {
+		if height > 0 {
+			landmarks[hash] = height
+		}
+	}
+	height, err := b.HeaderFile.HeightOf(ctx, block, landmarks)
+	return cmp.Or(b.checkpoints[block], height), err
 }

@@ -27,7 +27,7 @@ const overview = `Fast confirmations that settle on a base chain. Hashes, keys a
 
 Every reply has the header Quillway-Seen. A request that sends it back is never answered from an older state, on any gateway: it waits briefly or gets 503 behind. The id of an event may be sent in its place.
 
-A read of the present, such as a balance, the status, a list or not_found, is answered only while signers with 70% of the weight vouch that the gateway has missed no block. Otherwise it gets 503 behind, unless it has allow_stale=true. Blocks, receipts and confirmed transfers are served all the same, and transfers are still taken.
+A read of the present, such as a balance, the status, a list or not_found, is answered only while signers with 70% of the weight vouch that the gateway has missed no block. Otherwise it gets 503 behind, unless it has allow_stale=true. Blocks, receipts and confirmed transfers are served all the same, and transfers are still taken. But from rule version 4, a status below final then needs a token or allow_stale=true, since it may have risen.
 
 A query parameter that a call does not have gets malformed, and so does such a field in a body, or one that is given twice.
 
@@ -103,6 +103,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)
 	route(r, "GET /v1/accounts/{address}/refs/{ref}", "getRef", "The receipt of the transfer that paid or closed one of an account's refs.", (*request).refReceipt)
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*request).status)
+	route(r, "GET /v1/present", "getPresent", "A proof of which block is the newest, which rests on no clock.", (*request).proveThePresent)
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*request).listBlocks)
 	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*request).block)
 	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*request).blockTransfers)

@@ -32,7 +32,9 @@ func (s *site) everyRead(transfer ledger.Transfer) map[string]string {
 		if op, isRead := methods["get"]; isRead {
 			var query []string
 			for _, p := range op.Parameters {
-				if p.In == "query" && p.Required {
+				if p.Name == "nonce" && p.Required {
+					query = append(query, "nonce="+ledger.Hash{1}.String())
+				} else if p.In == "query" && p.Required {
 					query = append(query, p.Name+"=3")
 				} else if p.Name == "from_height" {
 					query = append(query, "from_height=2")

@@ -20,6 +20,7 @@ type surveyor struct {
 	readWaits chan struct{} // a read has begun to wait for the signers
 	dueSooner chan struct{} // a message has brought the machine's next step forward
 	answers   allowance.Table
+	polls     sync.Map // the channel of each call of Attest, by its question
 
 	mu      sync.Mutex
 	machine *standing.Machine // nil at other roles
@@ -112,7 +113,7 @@ func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {
 		return nil
 	}
 	s := &n.surveyor
-	if s.machine == nil {
+	if answer, ok := message.(*standing.Answer); s.machine == nil || ok && s.givePoll(from, answer) {
 		return nil
 	}
 	s.mu.Lock()

@@ -10,7 +10,6 @@
 //   - a signer asks once more before it pledges, since the producer may be hostile.
 //
 // A switch that adds members waits in the same way until its notice is final: see ledger.Notices.
-// One that changes the signers also waits while blocks are dated ahead of the signers' clocks, or the simulator's.
 //
 // A node checks each saved switch again when it starts, and ignores a damaged file.
 package offers

@@ -2,7 +2,6 @@ package standing
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
@@ -16,8 +15,6 @@ const (
 	frameRelayRequest = frames.StandingRelayRequest
 )
 
-const answerTag = "quillway/answer/v1"
-
 // A Message passes between two nodes. It may be lost, late or repeated.
 type Message interface {
 	codec.Value
@@ -30,7 +27,7 @@ type Nonce [16]byte
 // A Question asks a node how far it has got.
 type Question struct {
 	Nonce   Nonce
-	Relayed bool // the sender asks for another gateway, so the answer must be signed
+	Relayed bool // the sender asks for another gateway or for clients, so the answer must be signed
 }
 
 // An Answer replies to a Question.
@@ -117,18 +114,19 @@ func (r *RelayRequest) Code(c *codec.Codec) { c.Fixed(r.Nonce[:]) }
 
 // Code implements codec.Value.
 func (r *Report) Code(c *codec.Codec) {
-	c.U64(&r.Height)
-	c.U64(&r.Anchored)
-	c.U64(&r.Final)
-	c.U64(&r.Base)
-	c.U64(&r.LastSigned)
-	c.Bool(&r.CatchingUp)
-	c.Bool(&r.InTouch)
-	c.Bool(&r.Forwards)
-	c.Bool(&r.Unfit)
+	w := r.wire()
+	if w.Code(c); c.Decoding() {
+		*r = Report{Progress{w.Height, w.Anchored, w.Final, w.Base}, w.LastSigned, w.CatchingUp, w.InTouch, w.Forwards, w.Unfit}
+	}
+}
+
+// wire returns the report in the form that is signed, which clients read too.
+func (r *Report) wire() *ledger.Report {
+	return &ledger.Report{
+		Height: r.Height, Anchored: r.Anchored, Final: r.Final, Base: r.Base, LastSigned: r.LastSigned,
+		CatchingUp: r.CatchingUp, InTouch: r.InTouch, Forwards: r.Forwards, Unfit: r.Unfit,
+	}
 }
 
 // signedText is what an Attestation signs.
-func (a *Answer) signedText(chainID ledger.Hash) []byte {
-	return codec.Append(slices.Concat([]byte(answerTag), chainID[:], a.Nonce[:]), &a.Report)
-}
+func (a *Answer) signedText(chainID ledger.Hash) []byte { return a.wire().Message(chainID, a.Nonce) }

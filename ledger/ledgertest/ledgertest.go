@@ -168,6 +168,22 @@ func (s *Signers) SwitchTo(chainID ledger.Hash, head *ledger.Head, next *ledger.
 	head.SetSwitch(s.Approve(chainID, head.Epoch.Number+1, next, settings))
 }
 
+// Attest returns a proof of the present that lacks only its header. The given signers have answered, or else the Voters, or else all.
+func (s *Signers) Attest(chainID, nonce ledger.Hash, height uint64, signers ...int) *ledger.PresentProof {
+	proof := &ledger.PresentProof{Root: ledger.LeafHash(nonce[:]), Count: 1}
+	if signers == nil {
+		signers = s.Voters
+	}
+	for i, key := range s.Keys {
+		if signers == nil || slices.Contains(signers, i) {
+			a := ledger.Attestation{Signer: uint32(i), Report: ledger.Report{Height: height, LastSigned: height}}
+			a.Signature = ledger.Sign(key, a.Message(chainID, proof.Question()))
+			proof.Attestations = append(proof.Attestations, a)
+		}
+	}
+	return proof
+}
+
 // Sign certifies a head.
 func (s *Signers) Sign(chainID ledger.Hash, head ledger.Head) ledger.Signed {
 	return ledger.Signed{Head: head, Certificate: s.Certify(chainID, ledger.Signing(head.Height, head.Hash()))}

@@ -90,6 +90,19 @@ class Vectors(unittest.TestCase):
         for fork in (reorg(0), reorg(3)[:5], reorg(3, b"\xff" * 4)):
             self.assertRaises(Retired, network.receipt, saved, fork)
 
+    def test_retired_keys_are_believed_by_base_heights(self):
+        status = json.loads((folder / "../../ledger/testdata/status.json").read_text(encoding="utf-8"))
+        chain = Network(status["genesis"])
+        for vector in status["saved_receipts"]:
+            with self.subTest(vector["name"]):
+                saved, fork = unhex(vector["receipt"]), [unhex(header) for header in vector["fork"]]
+                heights = {digest(digest(header)): i for i, header in enumerate(fork, status["genesis"]["base"]["height"] + 1)}
+                self.assertRaises(Retired, chain.receipt, saved, fork)
+                if vector["holds"]:
+                    self.assertEqual(chain.receipt(saved, fork, heights)["status"], "final")
+                else:
+                    self.assertRaises(Retired, chain.receipt, saved, fork, heights)
+
     def test_proofs(self):
         for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches
             with self.subTest(vector["name"]):

@@ -15,6 +15,7 @@ export type Bundle = Schemas["Bundle"];
 export type History = Replacing<Schemas["History"], "transfers", Transfer[]>;
 export type Lineage = Schemas["Lineage"];
 export type Opening = Schemas["Opening"];
+export type Present = Schemas["Present"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];
 export type Reorg = Schemas["Reorg"];

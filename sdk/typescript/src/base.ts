@@ -17,6 +17,11 @@ export interface BaseChain {
    * holds though a reorg has replaced its upper base headers, if the anchor's own block has stayed.
    */
   from?(block: string, most: number, signal?: AbortSignal): Promise<DatedBlock[]>;
+  /**
+   * The height of a block of the heaviest fork, if that is known or follows from those of some landmarks. From rule
+   * version 4, a receipt that was saved before its signers retired holds only with this.
+   */
+  heightOf?(block: string, landmarks: ReadonlyMap<string, number>, signal?: AbortSignal): Promise<number | undefined>;
 }
 
 /** A base block, and the end of the second in which its miner dated it, in Unix milliseconds. */
@@ -26,6 +31,7 @@ export interface DatedBlock {
 }
 
 interface RpcHeader {
+  height?: number;
   time?: number;
   previousblockhash?: string;
   nextblockhash?: string;
@@ -58,6 +64,7 @@ export function baseNode(address: string, send: typeof fetch = (...args) => fetc
   };
   return {
     holds: async (block, signal) => (await headerOf(block, signal)) !== undefined,
+    heightOf: async (block, _, signal) => (await headerOf(block, signal))?.height,
     async from(hash, most, signal) {
       const blocks: DatedBlock[] = [];
       while (hash && blocks.length < most) {
@@ -72,11 +79,15 @@ export function baseNode(address: string, send: typeof fetch = (...args) => fetc
   };
 }
 
-/** Knows only the blocks with these hashes, in hex in either order. */
-export function checkpoints(...hashes: string[]): BaseChain {
-  for (const hash of hashes) demand(/^[0-9a-f]{64}$/i.test(hash), "a checkpoint is the hash of a base block");
-  const blocks = new Set(hashes.flatMap((hash) => [hash.toLowerCase(), reversed(hash)]));
-  return { holds: async (block) => blocks.has(block) };
+/** Knows only the blocks with these hashes, in hex in either order. Each may be followed by `@` and its height. */
+export function checkpoints(...blocks: string[]): BaseChain {
+  const heights = new Map<string, number | undefined>();
+  for (const text of blocks) {
+    const [, hash, height] = /^([0-9a-f]{64})(?:@(\d{1,15}))?$/i.exec(text) ?? [];
+    demand(hash, "a checkpoint is the hash of a base block, or HASH@HEIGHT");
+    for (const key of [hash.toLowerCase(), reversed(hash)]) heights.set(key, height ? Number(height) : undefined);
+  }
+  return { holds: async (block) => heights.has(block), heightOf: async (block) => heights.get(block) };
 }
 
 /** Knows the blocks of a header file: consecutive base headers of 80 bytes, end to end or in hex. */
@@ -93,6 +104,10 @@ export function baseHeaders(file: Uint8Array | string): BaseChain {
   const places = new Map(blocks.map(({ hash }, i) => [hash, i]));
   return {
     holds: async (block) => places.has(block),
+    async heightOf(block, landmarks) {
+      const [landmark, height] = [...landmarks].find(([hash]) => places.has(hash)) ?? [];
+      return landmark && places.has(block) ? height! + places.get(block)! - places.get(landmark)! : undefined;
+    },
     async from(block, most) {
       const first = places.get(block) ?? blocks.length;
       return blocks.slice(first, first + most);

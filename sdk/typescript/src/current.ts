@@ -1,8 +1,8 @@
 // An old proof is still true, and nothing in it says that later blocks exist. So a proof of the present is also held to
-// the blocks that the client knows of, and to the client's clock.
+// the blocks that the client knows of, and to the client's clock. If that finds a block too old, the signers are asked:
+// see present.ts.
 
 import { OutdatedError, OvertakenError } from "./errors.js";
-import type { Stamp } from "./gateways.js";
 import type { Header } from "./proofs.js";
 
 export interface Bounds {
@@ -13,18 +13,13 @@ export interface Bounds {
   maxAgeMs: number;
 }
 
-/** Returns how old a checked header was when it was asked for, since a long proof may take minutes on a slow link. */
-export function checkCurrent(
-  { height, timeMs }: Header,
-  { askedAtMs }: Stamp,
-  { floor, surveyed, maxAgeMs }: Bounds,
-): number {
-  const ageMs = askedAtMs - timeMs;
+/** Takes the age that a checked header had when it was asked for, since a long proof may take minutes on a slow link. */
+export function checkCurrent({ height }: Header, ageMs: number, { floor, surveyed, maxAgeMs }: Bounds): number {
   if (height < floor) throw new OutdatedError(`it is from block ${height}, and block ${floor} has been seen`);
   if (height < surveyed) throw new OvertakenError(`another gateway has a later block than ${height}`);
   if (ageMs > maxAgeMs)
     throw new OutdatedError(
-      `block ${height} is dated ${Math.round(ageMs / 1000)} s ago, so the chain has stopped, the gateway lies, or this machine's clock is ahead`,
+      `block ${height} is dated ${Math.round(ageMs / 1000)} s ago, and no quorum has said that it is the newest, so the chain has stopped or the gateway lies`,
     );
   return Math.max(ageMs, 0);
 }

@@ -201,6 +201,19 @@ export class Lineage {
     return this.below(height).at(-1)?.header.nextSigners ?? new Uint8Array(32);
   }
 
+  /** The set that signs the block after a checked header. */
+  signersAfter({ height, nextSigners }: Header): SignerSet {
+    const { set, hash } = this.#signersAt(height + 1);
+    demand(equal(hash, nextSigners), `no switch that is known or shown leads to the signers after block ${height}`);
+    return set;
+  }
+
+  /** The base blocks whose heights the known switch blocks give. */
+  landmarks(): Map<string, number> {
+    const marks = this.#known.flatMap(({ mark }) => (mark?.baseHeight ? [mark] : []));
+    return new Map(marks.map(({ baseHash, baseHeight }) => [toHex(baseHash), baseHeight]));
+  }
+
   #signersAt(height: number) {
     const last = this.below(height).at(-1);
     return last
@@ -317,9 +330,9 @@ export class Lineage {
   /**
    * The last step of every proof, which decides whether to take the word of those who certified its highest
    * block. It goes by what is known now, which another proof may have added to since the certificate was
-   * checked. It returns the switch blocks that the proof rests on. The base chain may have shown the block final by some date.
+   * checked. It returns the switch blocks that the proof rests on. The base chain may have shown when the block was final.
    */
-  believe(top: Header, retirement: Uint8Array[], finalByMs = Infinity): SwitchBlock[] {
+  believe(top: Header, retirement: Uint8Array[], final?: Finality): SwitchBlock[] {
     this.#demandNoConflict();
     const count = this.below(top.height).length;
     const last = this.#known[count]?.header;
@@ -327,7 +340,11 @@ export class Lineage {
     if (!last || equal(last.hash, top.hash)) {
       demand(retirement.length === 0, `block ${top.height} has a path to a later switch block, and needs none`);
     } else if (retirement.length === 0) {
-      if (finalByMs > last.timeMs) throw new RetiredError(top.height);
+      const { mark } = this.#known[count]!;
+      const wasInOffice = mark
+        ? (final?.baseHeight ?? Infinity) <= mark.baseHeight
+        : final && final.byMs <= last.timeMs;
+      if (!wasInOffice) throw new RetiredError(top.height);
     } else {
       demand(
         onPath(last.history, leafHash(top.hash), top.height, last.height, retirement),
@@ -344,6 +361,12 @@ export class Lineage {
   checkCurrent({ height }: Header): void {
     if (height < (this.#known.at(-1)?.header.height ?? 0)) throw new RetiredError(height);
   }
+}
+
+/** The base block that made a receipt final: its height, if that is known, and a date by which it was mined. */
+export interface Finality {
+  baseHeight?: number;
+  byMs: number;
 }
 
 export function checkRules(version: number): void {

@@ -296,6 +296,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/present": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A proof of which block is the newest, which rests on no clock. */
+        get: operations["getPresent"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/settings": {
         parameters: {
             query?: never;
@@ -907,6 +924,22 @@ export interface components {
             balance: string;
             /** @description The binary opening proof, in hex. It leads to the root in the genesis. */
             proof: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Present: {
+            /**
+             * Format: int64
+             * @description No higher block had been confirmed when the request came.
+             */
+            height: number;
+            /** @description The signers' answers to the nonce, and a proof of that block's header, in hex. */
+            proof: string;
+            /**
+             * Format: int64
+             * @description The date of that block.
+             */
+            time_ms: number;
         } & {
             [key: string]: unknown;
         };
@@ -2332,6 +2365,53 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Lineage"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getPresent: {
+        parameters: {
+            query: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
+                /** @description 32 random bytes in hex, which you have never used before. */
+                nonce: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Present"];
                 };
             };
             /** @description Error */

@@ -1,9 +1,9 @@
 // The layouts of receipts and balance proofs. Nothing here checks what they claim.
 
 import { MAX_CARRIER_BYTES } from "./base.js";
-import { demand, hashOf, type Reader } from "./codec.js";
+import { demand, equal, hashOf, type Reader } from "./codec.js";
 import { readSettings } from "./settings.js";
-import { MAX_ADDRESS_BYTES, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
+import { MAX_ADDRESS_BYTES, MAX_SIGNERS, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
 import { MAX_TRANSFER_BYTES, Transfer } from "./transfer.js";
 
 export const FINAL_DEPTH = 6;
@@ -87,6 +87,37 @@ export function readHeaderProof(r: Reader) {
   return { header: readHeader(r), certificate: readCertificate(r), retirement: readPath(r), switches: readLineage(r) };
 }
 export type HeaderProof = ReturnType<typeof readHeaderProof>;
+
+/** One signer's signed report. Of its five heights and four flags, a client needs only these. */
+function readAttestation(r: Reader) {
+  const signer = r.u32();
+  const [fields, report] = r.spanned(() => {
+    const [height, , lastSigned, catchingUp] = [r.u64(), r.take(3 * 8), r.u64(), r.u8() !== 0, r.take(3)];
+    return { highest: height > lastSigned ? height : lastSigned, catchingUp };
+  });
+  return { signer, ...fields, report, signature: r.take(64) };
+}
+export type Attestation = ReturnType<typeof readAttestation>;
+
+export function readPresentProof(r: Reader) {
+  r.mark("QWp1");
+  const question = { root: r.hash(), position: r.u32(), count: r.u32(), path: readPath(r) };
+  return { ...question, attestations: r.list(MAX_SIGNERS, readAttestation), block: readHeaderProof(r) };
+}
+
+/** A head and its certificate, for the sake of its mark. Nothing checks the certificate, or the switch. */
+export function readMarkedHead(r: Reader) {
+  const header = readHeader(r);
+  const [mark, extras] = r.spanned(() => {
+    r.optional(skipMandate);
+    r.optional(() => [r.count(), r.optional(() => new SignerSet(r)), readSettings(r), readCertificate(r)]);
+    return readMark(r, header);
+  });
+  readCertificate(r);
+  const named = extras.some(Boolean) ? hashOf("extras", extras) : new Uint8Array(32);
+  demand(equal(header.extras, named), "the head's mark is not the one in its header");
+  return { header, mark };
+}
 
 /** An anchor, which its producer may have signed. That signature matters only to nodes. */
 export function readPosting(r: Reader) {

@@ -6,7 +6,7 @@ import { yieldIfDue } from "./deadline.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const MAX_SIGNERS = 1024;
+export const MAX_SIGNERS = 1024;
 const MAX_WEIGHT = 1n << 48n;
 const KIND_SIGN = 4;
 const KIND_APPROVE = 5;
@@ -92,6 +92,17 @@ export class SignerSet {
       `the certificate has weight ${weight} of ${this.total}, which is under 70%`,
     );
     return weight;
+  }
+
+  /** Returns the node keys of some signers, whose indexes must rise, and throws unless they are a quorum. */
+  keysOfQuorum(indexes: number[]): Uint8Array[] {
+    const bitmap = new Uint8Array(Math.ceil(this.#signers.length / 8));
+    for (const [place, i] of indexes.entries()) {
+      demand(i < this.#signers.length && i > (indexes[place - 1] ?? -1), `signer ${i} is out of place`);
+      bitmap[i >> 3]! |= 1 << (i & 7);
+    }
+    this.quorum({ bitmap, signature: new Uint8Array() });
+    return indexes.map((i) => this.#signers[i]!.key);
   }
 
   /** Returns what must hold for a quorum to have signed a message. The set must be known to be fit. */

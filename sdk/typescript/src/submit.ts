@@ -40,8 +40,9 @@ export async function pursue(
   // no anchor. After a restart, `send` must mark a payment that may be old, since a saved token is unproven.
   const highest = Math.max(proven, await finalHeight);
   const repeated = outcomes.filter((o) => reached(o.status) && (o.height! <= highest || mayBeAnchored.has(o)));
-  await recheck(prover, repeated, await finalHeight, signal);
+  const doubted = await recheck(prover, repeated, await finalHeight, signal);
   await prover.final.keep(repeated, signal);
+  await withholdFinal(prover, doubted, signal);
   joinLegs(outcomes);
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
   return outcomes;
@@ -172,9 +173,15 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
 
 /**
  * Reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a
- * post proves no anchor. It waits no longer than the patience for a node that is down.
+ * post proves no anchor. It waits no longer than the patience for a node that is down. It returns those that no
+ * gateway has shown to be less than final.
  */
-async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number, signal: AbortSignal): Promise<void> {
+async function recheck(
+  prover: Prover,
+  outcomes: Outcome[],
+  finalHeight: number,
+  signal: AbortSignal,
+): Promise<Outcome[]> {
   const blocks = new Map<string | number | undefined, Outcome[]>();
   for (const o of outcomes)
     if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, mayBeAnchored.has(o) ? o.height : finalHeight))
@@ -192,4 +199,26 @@ async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number,
   }
   // A block's transfers have one status, even if only one receipt could be read.
   for (const outcome of outcomes) raise(outcome, read.get(outcome.blockHash));
+  return [...blocks.values()].flat().filter((o) => (read.get(o.blockHash)?.claimed ?? "final") === "final");
+}
+
+/**
+ * Takes repeated payments that an earlier run may have shown as final, and that the base chain has not borne out in this
+ * one. Those that the signers have marked final are left pending, and never called merely confirmed. A new payment lies
+ * above the mark, so it waits for no base node.
+ */
+async function withholdFinal(prover: Prover, doubted: Outcome[], signal: AbortSignal): Promise<void> {
+  const unproven = doubted.filter((o) => reached(o.status) && o.status !== "final");
+  if (unproven.length === 0) return;
+  const brief = { signal, timeoutMs: prover.gateways.patienceMs };
+  const final = await within(brief, (signal) => prover.markedFinal(signal)).catch(() =>
+    Math.max(...prover.gateways.tokens.held.map((token) => token.final)),
+  );
+  for (const o of unproven.filter((o) => o.height! <= final)) {
+    [o.status, o.reason] = [
+      "pending",
+      "it is paid, and may be final, but the base node has not borne that out; try again",
+    ];
+    o.height = o.blockHash = o.timeMs = o.receipt = undefined;
+  }
 }

@@ -42,14 +42,28 @@ async function stops(call: Promise<unknown>): Promise<StoreBehindError> {
 
 after(() => devnet.stop());
 
+const provingNoPresent: typeof fetch = async (url, init) =>
+  String(url).includes("/v1/present") ? Response.json({ proof: "" }) : fetch(url, init);
+
 describe("a wallet whose proofs all look old", () => {
   it("signs only the next nonce, since its store may lack later transfers", slow, async (t) => {
     const now = Date.now;
     t.mock.method(Date, "now", () => now() + 600_000);
-    await running("old", 6, async (wallet) => {
+    const work = async (wallet: Wallet) => {
       await assert.rejects(wallet.sendAll([newOrder("bread"), newOrder("rent")]), /one payment at a time/);
       for (const ref of ["bread", "rent"]) assert.ok(reached((await wallet.send(newOrder(ref))).status));
-    });
+    };
+    await running("old", 6, work, provingNoPresent);
+  });
+
+  it("pays several at once if the signers prove the present", slow, async (t) => {
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + 600_000);
+    const client = devnet.connect();
+    const { height } = await client.present();
+    assert.ok((await client.account(PrivateKey.dev(78).address)).height >= height);
+    const outcomes = await running("proven", 78, (wallet) => wallet.sendAll([newOrder("bread"), newOrder("rent")]));
+    assert.ok(outcomes.every(({ status }) => reached(status)));
   });
 
   it("waits a moment for a recent one, as after an outage", slow, async (t) => {
@@ -58,7 +72,7 @@ describe("a wallet whose proofs all look old", () => {
     t.mock.method(Date, "now", () => now() + (proofs < 4 ? 600_000 : 0));
     const counting: typeof fetch = (url, init) => {
       if (String(url).includes("known_settings")) proofs++;
-      return fetch(url, init);
+      return provingNoPresent(url, init);
     };
     const outcomes = await running("prompt", 7, (w) => w.sendAll([newOrder("bread"), newOrder("rent")]), counting);
     assert.ok(outcomes.every(({ status }) => reached(status)));
