@@ -14,3 +14,7 @@
 A batch's pieces go side by side, up to 32. Sent in turn, each would wait for a block: 20,000 rows through a limit of 100 kB would take 78 blocks. A limit is forgotten after five minutes, so a passing 403 does not slow a client for good.
 
 **Tests.** `client/pieces_test.go`, `sizes.test.ts` and `TestAStreamTakesItsAccountsInABody`.
+
+**On real processes,** behind HAProxy with a limit of 100 kB, a payout of 10,000 rows took 6.6 s, and 4,000 payments from TypeScript 4.3 s. Each was one run.
+
+**What is left.** A stream of many accounts cannot pass a proxy that refuses both its URL and its body, such as one of 1,000 accounts where bodies end at 64 kB. Nor can a switch pass a limit below its own size.

@@ -333,6 +333,7 @@ func TestWhatAClientWillNotSendOrTakeCostsOnlyItself(t *testing.T) {
 				_ = http2.NewFramer(&pings, nil).WritePing(false, [8]byte{})
 			}
 			_, _ = io.WriteString(conn, http2.ClientPreface)
+			_ = http2.NewFramer(conn, nil).WriteSettings() // or it would be cut off for that
 			return writeUntilCutOff(conn, pings.Bytes())
 		},
 	} {

@@ -44,10 +44,17 @@ func TestEveryEntryGetsThroughALimitOnSizeInOrderAndThroughAPowerCut(t *testing.
 	for _, status := range []int{http.StatusRequestEntityTooLarge, http.StatusForbidden} {
 		t.Run(http.StatusText(status), func(t *testing.T) {
 			f := newFirm(t)
-			f.play(answering(status, func(request *http.Request, _ payload) bool { return request.ContentLength > 2000 }))
+			var whole atomic.Int64 // tries of the first webhook as it was made
+			f.play(answering(status, func(request *http.Request, p payload) bool {
+				if len(p.Data.Entries) == maxEntries && p.Data.Entries[0].Amount == 1 {
+					whole.Add(1)
+				}
+				return request.ContentLength > 2000
+			}))
 			f.pay([]uint64{1}, upTo(150)...)
 			stop := f.start()
-			f.await(func() bool { return len(f.taken["ana"]) > 10 })
+			f.await(func() bool { return len(f.taken["ana"]) > 10 || whole.Load() > patience })
+			require.LessOrEqual(t, whole.Load(), int64(patience))
 			f.cutPower(stop)
 			f.pay([]uint64{1}, 151)
 			f.start()
