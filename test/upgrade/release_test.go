@@ -40,7 +40,8 @@ func released(t *testing.T, commit string) release {
 	mustRun(t, "git", "-C", repository, "archive", "--output", filepath.Join(dir, "source.tar"), commit)
 	mustRun(t, "tar", "-C", dir, "-xf", filepath.Join(dir, "source.tar"))
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "cmd", "wallet"), os.DirFS(walletSource)))
-	mustRun(t, "go", "-C", dir, "build", "-buildvcs=false", "-o", "bin/", "./cmd/quillway", "./cmd/wallet")
+	// With -trimpath the new folder changes nothing, so Go's cache has the release after its first build.
+	mustRun(t, "go", "-C", dir, "build", "-trimpath", "-buildvcs=false", "-o", "bin/", "./cmd/quillway", "./cmd/wallet")
 	return release{dir, filepath.Join(dir, "bin", "quillway"), filepath.Join(dir, "bin", "wallet")}
 }
 

@@ -90,7 +90,7 @@ func TestTheLongestJobsStartFirstAndTheCoresAreNotOverfilled(t *testing.T) {
 		var jobs []*job
 		for i := range 200 {
 			wall := float64(1 + i*7%50)
-			jobs = append(jobs, &job{realTime: i%2 == 0, expected: cost{wall: wall, cpu: wall * float64(i%5)}})
+			jobs = append(jobs, &job{realTime: i%2 == 0, expected: cost{wall: wall, cpu: wall * float64(i%5) / float64(4-i%2*3)}})
 		}
 		var mu sync.Mutex
 		var running load

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"time"
 )
 
@@ -68,7 +69,7 @@ func (j *job) run(ctx context.Context, f *folders) outcome {
 	return outcome{err, output, log}
 }
 
-// attempt sends the output to a file. A pipe would stay open for as long as any server that the job has left behind.
+// attempt sends the output to a file. A pipe would stay open for as long as any server that the job has started.
 func (j *job) attempt(ctx context.Context, f *folders, log string) ([]byte, error) {
 	file, err := os.Create(log)
 	if err != nil {
@@ -83,10 +84,12 @@ func (j *job) attempt(ctx context.Context, f *folders, log string) ([]byte, erro
 	command.Dir, command.Stdout, command.Stderr = j.dir, file, file
 	command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
 	command.Env = append(append(command.Env, f.environment(j.realDisk)...), j.env...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 
 	began := time.Now()
 	err = command.Run()
 	if state := command.ProcessState; state != nil {
+		_ = syscall.Kill(-state.Pid(), syscall.SIGKILL) // whatever it has left running; usually nothing
 		j.took = cost{wall: time.Since(began).Seconds(), cpu: (state.UserTime() + state.SystemTime()).Seconds()}
 	}
 	output, readErr := os.ReadFile(log)

@@ -11,7 +11,7 @@ const (
 	overbooking = 1.25
 	// realTimeShare is how much of the machine jobs in real time may need on average. They come first on every core,
 	// so the rest is their room for bursts.
-	realTimeShare = 0.5
+	realTimeShare = 0.35
 	// leastRealTimeCores bounds how many networks run at once, however idle they are.
 	leastRealTimeCores = 0.3
 )
