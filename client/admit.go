@@ -35,6 +35,7 @@ type admission struct {
 func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 	a := &admission{Wallet: w, began: time.Now(), orders: orders}
 	var stored []ledger.Transfer
+	isRefounded := w.client.earlierChain().ChainID != ledger.Hash{}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, o := range orders {
@@ -48,6 +49,7 @@ func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 			return nil, err
 		case t == nil:
 			continue
+		case t.HasRef() && isRefounded && !t.Verify(w.client.Genesis().ChainID()): // it still gives the ref's terms
 		case t.HasRef():
 			o.noted = t
 		default:

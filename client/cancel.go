@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,21 +78,6 @@ func (w *Wallet) CloseRefs(ctx context.Context, reason string, refs ...string) (
 		}
 		return orders
 	})
-}
-
-// ErrNoRefs refuses what only a ledger with refs can do.
-var ErrNoRefs = errors.New("the network has not switched to rule version 4")
-
-func (w *Wallet) needRefs(ctx context.Context) error {
-	if w.usesRefs(ctx) {
-		return nil
-	}
-	if err := w.refreshIfVouched(ctx, time.Now()); err != nil {
-		return w.asRefusal(err)
-	} else if !w.usesRefs(ctx) {
-		return ErrNoRefs
-	}
-	return nil
 }
 
 // closeAll is CancelAll where the ledger has refs.
@@ -214,27 +198,4 @@ func (w *Wallet) closeUnnamed(ctx context.Context, memo string) error {
 		return fmt.Errorf("a close is still pending (%s)", outcomes[0].Reason)
 	}
 	return err
-}
-
-// NewRef returns a ref that no transfer can have had yet. Save it with the order. A wallet pays such a ref without reading the
-// account's earlier transfers, so it suits a machine with no store, and an account with a long past. Its text says from which
-// block to look, so take it only from your own systems. Below rule version 4 it is an ordinary random text.
-func (c *Client) NewRef(ctx context.Context, account ledger.Key) (string, error) {
-	return c.newWallet(account, ledger.Policy{}, nil).NewRef(ctx)
-}
-
-// NewRef is Client.NewRef for the wallet's account. It takes no request if the wallet has proven that in the last minute.
-func (w *Wallet) NewRef(ctx context.Context) (string, error) {
-	since := time.Now().Add(-trustFor)
-	if !w.wasReadSince(since) && !w.mustRemember(ctx, since) {
-		if err := w.refreshIfVouched(ctx, since); err != nil && !errors.Is(err, ErrUnknownAccount) {
-			return "", err
-		}
-	}
-	var random [16]byte
-	_, _ = rand.Read(random[:]) // it never fails
-	if !w.usesRefs(ctx) {
-		return fmt.Sprintf("ref-%x", random), nil
-	}
-	return once.Mint(w.client.Genesis().ChainID(), w.key, w.provenAccount().checkpoint(), random), nil
 }

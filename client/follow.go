@@ -43,12 +43,16 @@ func (w *Wallet) findInBook(ctx context.Context, refs []ledger.Ref) (*once.Check
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("the book cannot be read: %w", err)
-	case newest == nil, newest.Account == w.key && newest.ChainID == w.client.earlierChain().ChainID:
+	case newest == nil:
+		return nil, nil, nil
+	case newest.Account == w.key && newest.ChainID == w.client.earlierChain().ChainID:
+		w.ownsBook.Store(true)
 		return nil, nil, nil
 	case newest.Account != w.key || newest.ChainID != w.client.Genesis().ChainID():
 		return nil, nil, ErrForeignStore
 	}
 	w.hasBook.Store(true)
+	w.ownsBook.Store(true)
 	return new(newest.plain()), entries, nil
 }
 

@@ -359,6 +359,8 @@ func TestACancellationEndsTheCallThatWaitsAndNoOther(t *testing.T) {
 		keeper.Play(nil)
 		waiting.Wait()
 
+		unordered := must(wallet.CloseRefs(r.minute(), client.ReasonCancelled, "one", "another"))
+		require.Equal(r, []any{client.Rejected, ledger.Transfer(nil)}, []any{unordered[1].Status, unordered[1].Transfer})
 		_, err := wallet.CloseRefs(r.minute(), "because", "a ref")
 		require.ErrorContains(r, err, "one of the reasons")
 	})

@@ -148,6 +148,9 @@ var errOnlyOldProofs = errors.New("the account's proof is out of date, so the ch
 
 // proveOrRemember gets the account to sign from, and reports whether that is older than this call.
 func (w *Wallet) proveOrRemember(ctx context.Context) (remembers bool, err error) {
+	if w.readAhead.Swap(false) && w.wasReadSince(time.Now().Add(-time.Second)) {
+		return false, nil
+	}
 	since := time.Now().Add(-w.memorySpan())
 	remembers = w.wasReadSince(since) || w.mustRemember(ctx, since)
 	if !remembers {

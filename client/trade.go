@@ -41,7 +41,11 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 		if leg.Amount == 0 {
 			return nil, fmt.Errorf("leg %d: the amount must be above 0", i+1)
 		}
-		take, err := c.NewOrder(ctx, Draft{Payment: Payment{Kind: ledger.Take, Pocket: leg.Pocket, Amount: leg.Amount, Memo: leg.Memo, EvenIfFrozen: leg.EvenIfFrozen}})
+		payment := Payment{Kind: ledger.Take, Pocket: leg.Pocket, Amount: leg.Amount, Memo: leg.Memo, EvenIfFrozen: leg.EvenIfFrozen, ValidFor: blocks}
+		if blocks == 0 {
+			payment.Expires = TradeLife
+		}
+		take, err := c.NewOrder(ctx, Draft{Payment: payment})
 		if err != nil {
 			return nil, fmt.Errorf("leg %d: %w", i+1, err)
 		}
@@ -53,7 +57,7 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 	}
 	// It counts from a proven height and not by the clock, so that an old proof can only shorten it.
 	end := c.prove(0) + blocks
-	legs[0].ValidUntil, legs[1].ValidUntil = end, end
+	legs[0].ValidUntil, legs[1].ValidUntil, legs[0].DeadlineMillis = end, end, legs[1].DeadlineMillis
 	return ledger.NewTrade(c.Genesis().ChainID(), legs[0], legs[1])
 }
 
@@ -82,6 +86,8 @@ func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uin
 		return err
 	case end <= now.Height:
 		return fmt.Errorf("the exchange expired after block %d, and the chain is at %d", end, now.Height)
+	case legs[0].ExpiredAfter(&now.Proof.Header):
+		return fmt.Errorf("the exchange expired at %s", time.UnixMilli(int64(legs[0].DeadlineMillis())).UTC().Format(ledger.TimeLayout))
 	case end-now.Height > most:
 		return fmt.Errorf("the exchange is valid for %d more blocks, and not at most %d; whoever signs last could wait so long for the rate to move", end-now.Height, most)
 	}
@@ -100,7 +106,7 @@ func (c *Client) tradeBlocks(ctx context.Context, chosen uint64) (uint64, error)
 	return max(TradeBlocks, uint64(TradeLife/settings.BlockInterval(c.Genesis()))), nil
 }
 
-func isLeg(t ledger.Transfer) bool { return t.Kind() == ledger.Exchange }
+func isLeg(t ledger.Transfer) bool { return t != nil && t.Kind() == ledger.Exchange }
 
 // checkLegs lets an exchange be sent only by itself, so that no request can end between its legs.
 func checkLegs(transfers []ledger.Transfer) error {

@@ -18,23 +18,25 @@ type cancelFlags struct {
 	networkFlags
 	payerFlags
 	all bool
+	ref string
 }
 
 func newCancelCommand() *cobra.Command {
 	var f cancelFlags
 	command := &cobra.Command{
-		Use:   "cancel (ID | --all)",
+		Use:   "cancel (ID | --ref NAME | --all)",
 		Short: "Try to stop a pending transfer, or all of an account's",
-		Long: `Race a pending transfer with a payment of 1 to yourself under the same nonce, and
-say which won. It succeeds only if the transfer is proven rejected.
+		Long: `Race a pending payment with a close of its ref, and say which won. It succeeds only
+if the payment is proven rejected. The close costs the least fee, and the ref is then
+never paid, from any machine. --all cancels every pending payment that this machine
+has signed for the account, such as the rest of a wrong payout.
 
-It sends no other payment. An account's transfers are confirmed in order, so if earlier
-ones are pending it names them and stops. --all cancels every pending transfer of the
-account, such as the rest of a wrong payout, at a fee for each.`,
-		Example: "  quillway cancel 9f2c... --from shop\n  quillway cancel --all --from shop",
+Below rule version 4 the rival is a payment of 1 to yourself under the same nonce. Those
+are confirmed in order, so if earlier transfers are pending it names them and stops.`,
+		Example: "  quillway cancel 9f2c... --from shop\n  quillway cancel --ref order-1042 --from shop\n  quillway cancel --all --from shop",
 		Args: func(_ *cobra.Command, args []string) error {
-			if f.all && len(args) != 0 || !f.all && len(args) != 1 {
-				return errors.New("give a transfer's id, or else --all; see `quillway cancel --help`")
+			if ways := slices.DeleteFunc([]bool{f.all, f.ref != "", len(args) == 1}, func(is bool) bool { return !is }); len(ways) != 1 || len(args) > 1 {
+				return errors.New("give a transfer's id, or else --ref or --all; see `quillway cancel --help`")
 			}
 			return nil
 		},
@@ -43,6 +45,7 @@ account, such as the rest of a wrong payout, at a fee for each.`,
 	f.bind(command, time.Minute)
 	f.bindPayer(command, defaultKey, fromUsage)
 	command.Flags().BoolVar(&f.all, "all", false, "cancel every transfer that this machine has signed for the account, and that is still pending")
+	command.Flags().StringVar(&f.ref, "ref", "", "cancel the payment that has this `name`, even if it has yet to be ordered")
 	command.Flags().StringVar(&f.maxFee, "max-fee", "", "the greatest `amount` to pay for each cancellation (default: whatever the least fee is)")
 	return command
 }
@@ -53,16 +56,7 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 		return err
 	}
 	defer p.store.Close()
-	var unwanted []ledger.Transfer
-	if f.all {
-		unwanted, err = p.openPayments(ctx, c)
-	} else {
-		unwanted, err = p.signedAs(c, args[0])
-	}
-	if err != nil {
-		return err
-	}
-	outcomes, err := p.CancelAll(ctx, unwanted)
+	outcomes, err := f.cancelNamed(ctx, p, args)
 	if earlier, ok := errors.AsType[*client.EarlierOpenError](err); ok {
 		return fmt.Errorf("%w. With --all it cancels every one.%s", err, listPayments(c, earlier.Transfers, p.shown()))
 	}
@@ -80,6 +74,28 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 		return errors.New("it is too late: the transfer is confirmed")
 	}
 	return nil
+}
+
+func (f *cancelFlags) cancelNamed(ctx context.Context, p *payer, args []string) (_ []client.Outcome, err error) {
+	var unwanted []ledger.Transfer
+	switch signed := p.signedByRef()[f.ref]; {
+	case f.all:
+		unwanted, err = p.openPayments(ctx)
+	case f.ref == "":
+		unwanted, err = p.signedAs(ctx, args[0])
+	case signed != nil && signed.Verify(p.client.Genesis().ChainID()):
+		unwanted = []ledger.Transfer{signed}
+	default:
+		outcomes, err := p.CloseRefs(ctx, client.ReasonCancelled, f.ref)
+		if errors.Is(err, client.ErrNoRefs) {
+			err = fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
+		}
+		return outcomes, p.adviseReconciling(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.CancelAll(ctx, unwanted)
 }
 
 func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, currency currencyReport) error {
@@ -103,33 +119,70 @@ func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, curr
 	return show(cmd, f.asJSON, report, "%s%d of %d pending transfers are cancelled. Any that were paid before this run stay paid.\n", &text, report.Cancelled, len(outcomes))
 }
 
-// signedAs returns the stored transfer that has an id.
-func (p *payer) signedAs(c *client.Client, id string) ([]ledger.Transfer, error) {
+// signedAs returns the account's transfer that has an id. One with a ref may have been signed on any machine.
+func (p *payer) signedAs(ctx context.Context, id string) ([]ledger.Transfer, error) {
 	signed, err := p.store.Since(0)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(signed, func(t ledger.Transfer) bool { return t.ID(c.Genesis().ChainID()).String() == id })
-	if i < 0 {
-		return nil, fmt.Errorf("%q signed no such transfer on this machine; name its sender with --from, and any currency but the first as NAME@CODE", p.name)
+	if i := slices.IndexFunc(signed, func(t ledger.Transfer) bool { return t.ID(p.client.Genesis().ChainID()).String() == id }); i >= 0 {
+		return signed[i : i+1], nil
 	}
-	return signed[i : i+1], nil
+	if hash := new(ledger.Hash); hash.UnmarshalText([]byte(id)) == nil {
+		brief, cancel := context.WithTimeout(ctx, dryRunPatience)
+		defer cancel()
+		if o, _ := p.client.Lookup(brief, *hash); o.Transfer != nil && o.Transfer.HasRef() && o.Transfer.From() == p.Key() {
+			return []ledger.Transfer{o.Transfer}, nil
+		}
+	}
+	return nil, fmt.Errorf("%q signed no such transfer on this machine; name its sender with --from, and any currency but the first as NAME@CODE", p.name)
 }
 
-// openPayments returns one transfer for each stored payment to another account that could still be confirmed.
-func (p *payer) openPayments(ctx context.Context, c *client.Client) ([]ledger.Transfer, error) {
-	account, err := c.Account(ctx, p.Key())
+// openPayments returns one transfer for each stored payment to another account that could still be made.
+func (p *payer) openPayments(ctx context.Context) (open []ledger.Transfer, _ error) {
+	book, err := p.readBook(ctx)
 	if err != nil {
 		return nil, err
+	} else if book == nil {
+		account, err := p.client.Account(ctx, p.Key())
+		if err != nil {
+			return nil, err
+		}
+		return p.openAfter(account)
 	}
-	return p.openAfter(account)
+	texts := map[string]string{} // by payment
+	for text, t := range p.signedByRef() {
+		texts[paymentOf(t)] = text
+	}
+	signed, err := p.store.Since(0)
+	seen := map[string]bool{}
+	for _, t := range signed {
+		text := texts[paymentOf(t)]
+		name := paymentOf(t)
+		if text != "" {
+			name = ledger.NamedRef(p.Key(), text).String()
+		}
+		if !seen[name] && t.To() != t.From() && p.isUndecided(book, text, t) && t.Verify(p.client.Genesis().ChainID()) {
+			open, seen[name] = append(open, t), true
+		}
+	}
+	return open, err
 }
 
+// paymentOf is the same for all the transfers that were signed for one payment.
+func paymentOf(t ledger.Transfer) string {
+	if t.HasRef() {
+		return t.Ref().String()
+	}
+	return fmt.Sprint(t.SignedNonce(), t.Tag())
+}
+
+// openAfter is openPayments below rule version 4.
 func (p *payer) openAfter(account client.Account) ([]ledger.Transfer, error) {
 	signed, err := p.store.Since(account.Nonce)
 	seen := map[string]bool{}
 	return slices.DeleteFunc(signed, func(t ledger.Transfer) bool {
-		payment := fmt.Sprint(t.SignedNonce(), t.Tag()) // the same at any fee
+		payment := paymentOf(t)
 		isLeftOut := seen[payment] || t.To() == t.From() || t.ExpiredAt(account.Height+1)
 		seen[payment] = seen[payment] || !isLeftOut
 		return isLeftOut

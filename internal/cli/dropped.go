@@ -13,7 +13,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// refuseOpen fails if a row that has left the file can still be paid, since the wallet would send it with the rest.
+// refuseOpen fails if a row that has left the file can still be paid, since a gateway may hold it.
 func (p *payer) refuseOpen(ctx context.Context, read payoutFile, isDryRun bool) (err error) {
 	if read.Kin, err = p.folder.KinOf(read.Name, read.OwnRefs()); err != nil {
 		return err
@@ -24,27 +24,30 @@ func (p *payer) refuseOpen(ctx context.Context, read payoutFile, isDryRun bool) 
 	if isOffline := isDryRun && cmp.Or(p.unproven, p.proveAccount(ctx)) != nil; isOffline { // it goes on to say so
 		return nil
 	}
-	account, err := p.client.Account(ctx, p.Key())
+	open, err := p.openPayments(ctx)
 	if err != nil && slices.ContainsFunc(read.Rows, func(row payout.Row) bool { return read.Signed[row.Ref] != nil }) {
 		return exitError{err, exitUndecided}
-	} else if err != nil {
-		return err
 	}
-	open, err := p.openAfter(account)
-	dropped := read.Dropped(read.File, func(t ledger.Transfer) bool {
-		return t.SignedNonce() >= account.Nonce && !t.ExpiredAt(account.Height+1)
-	})
+	isOpen := map[string]bool{}
+	for _, t := range open {
+		isOpen[paymentOf(t)] = true
+	}
+	dropped := read.Dropped(read.File, func(t ledger.Transfer) bool { return isOpen[paymentOf(t)] })
 	if err != nil || len(dropped) == 0 {
 		return err
 	}
 	first := dropped[max(0, slices.IndexFunc(dropped, func(d payout.Dropped) bool { return d.Line != 0 }))]
 	stop := fmt.Sprintf("`quillway cancel %s --from %s`", first.ID(p.client.Genesis().ChainID()), p.asFrom())
-	if slices.ContainsFunc(open, func(t ledger.Transfer) bool { return t.SignedNonce() < first.SignedNonce() }) {
+	fate := "may yet be paid"
+	if p.book == nil {
+		fate = "would be paid with the rest"
+	}
+	if p.book == nil && slices.ContainsFunc(open, func(t ledger.Transfer) bool { return t.SignedNonce() < first.SignedNonce() }) {
 		stop = fmt.Sprintf("`quillway cancel --all --from %s`, since others are pending before it. That stops all %d", p.asFrom(), len(open))
 	}
-	return atLine(first.Line, fmt.Errorf("an earlier run signed %s to %s, which is no row of this file, but is still pending and would be paid with the rest. Nothing was sent. "+
+	return atLine(first.Line, fmt.Errorf("an earlier run signed %s to %s, which is no row of this file, but is still pending and %s. Nothing was sent. "+
 		"If that payment is right, first run its command or file again, as it was. If not, stop it with %s. Then run this again",
-		p.amounts.Currency.Format(first.Amount()), first.To().Address(), stop))
+		p.amounts.Currency.Format(first.Amount()), first.To().Address(), fate, stop))
 }
 
 // tellOfUnpaid names the lines that look like rows, but that this run will not pay. It returns what earlier runs signed for

@@ -131,6 +131,9 @@ func (s *guardedStore) Save(records []client.Record) (err error) {
 	return errors.Join(refusal, err)
 }
 
+// Note implements client.Journal.
+func (s *guardedStore) Note(records []client.Record) error { return s.Save(records) }
+
 // exclusively runs a function that signs payments. Just before they are saved it runs the check, if there is one, under a lock of the
 // whole wallet, since another account may have started at the same time. The lock is never held while a gateway is asked.
 func (p *payer) exclusively(ctx context.Context, check, sign func() error) error {

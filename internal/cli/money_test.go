@@ -24,7 +24,7 @@ import (
 
 func TestMoney(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
+	network := devnettest.Start(t, devnet.Options{RuleVersion: ledger.NewestRuleVersion, Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
 	play := func(name string, test func(*shell)) {
 		t.Run(name, func(t *testing.T) { test(newShell(t, network)) })
 	}
@@ -155,8 +155,8 @@ func closedCurrency(s *shell) {
 
 	var books struct{ Currencies []circulationReport }
 	s.json(0, "currencies", &books)
-	require.Equal(s, []uint64{850_050, 550, 49_400}, []uint64{*books.Currencies[2].Unissued, *books.Currencies[2].Fees, *books.Currencies[2].Circulating})
-	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 494.00 PHP in circulation")
+	require.Equal(s, []uint64{850_050, 500, 49_450}, []uint64{*books.Currencies[2].Unissued, *books.Currencies[2].Fees, *books.Currencies[2].Circulating})
+	require.Contains(s, s.quillway(0, "audit --dir devnet"), "9000.00 PHP = 494.50 PHP in circulation")
 }
 
 // admissionReleasesNoThief follows a freeze of bo, who has never sent anything. It costs one fee.

@@ -114,6 +114,14 @@ func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencie
 	if t.ValidUntil() > 0 {
 		expiry = fmt.Sprint("after block ", t.ValidUntil())
 	}
+	if deadline := formatTime(time.UnixMilli(int64(t.DeadlineMillis()))); t.DeadlineMillis() > 0 && t.ValidUntil() > 0 {
+		expiry = "at " + deadline + ", or " + expiry
+	} else if t.DeadlineMillis() > 0 {
+		expiry = "at " + deadline
+	}
+	if t.Since() > 0 || t.Ref().IsNamed() { // no order of this program's has either
+		expiry += fmt.Sprintf("\n  ref     %s, claimed unused up to block %d. It may be paid beside another order with its nonce.", t.Ref(), t.Since())
+	}
 	text += fmt.Sprintf("\n  expires %s\n  id      %s\n\nIt needs %d more of these keys:\n", expiry, order.ID(), order.Missing())
 	for _, key := range maySign(t) {
 		text += "  " + key.Address()
@@ -293,7 +301,10 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 				return exitError{fmt.Errorf("its fee does not fit the least now in force; replace it with a new order that has --nonce %d, so that only one can be paid", t.SignedNonce()), exitUndecided}
 			}
 			// A replacement is a new order with a tag of its own, so no proof shows that it is for the same debt.
-			if o := outcomes[0]; o.Status == client.Rejected && o.Reason == api.CodeNonceUsed {
+			if o := outcomes[0]; o.Status == client.Rejected && o.Reason == api.CodeFenced {
+				return exitError{fmt.Errorf("the account has paid by ref since this order was written, so it can never be confirmed. If another order replaced it, its receiver has been paid; "+
+					"read `quillway statement %s` before you write a new order", t.From().Address()), exitRejected}
+			} else if o.Status == client.Rejected && o.Reason == api.CodeNonceUsed {
 				return exitError{fmt.Errorf("another transfer has used nonce %d, so this order can never be confirmed. If that one replaced it, its receiver has been paid; "+
 					"read `quillway statement %s` before you write a new order", t.SignedNonce(), t.From().Address()), exitRejected}
 			}

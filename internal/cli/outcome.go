@@ -36,6 +36,7 @@ type outcomeReport struct {
 	Reason    string        `json:"reason,omitempty"`
 	Height    uint64        `json:"height,omitempty"`
 	BlockHash ledger.Hash   `json:"block_hash,omitzero"`
+	Rival     ledger.Hash   `json:"rival,omitzero"` // whose receipt proves a rejection
 	TimeMs    int64         `json:"time_ms,omitempty"`
 	transferReport
 	Transfer string `json:"transfer,omitempty"`
@@ -53,6 +54,10 @@ type transferReport struct {
 	Memo       string `json:"memo,omitempty"` // in hex
 	Tag        string `json:"tag,omitempty"`  // in hex
 
+	Ref        ledger.Ref `json:"ref_hash,omitzero"`
+	Since      uint64     `json:"since,omitempty"`
+	DeadlineMs uint64     `json:"deadline_ms,omitempty"`
+
 	Pocket      *ledger.Pocket `json:"pocket,omitempty"`
 	HoldSeconds uint32         `json:"hold_seconds,omitempty"`
 	Refund      bool           `json:"refund,omitempty"`
@@ -61,12 +66,13 @@ type transferReport struct {
 func reportTransfer(t ledger.Transfer, currency currencyReport) transferReport {
 	return transferReport{
 		t.Kind(), t.From().Address(), t.To().Address(), t.Amount(), t.Fee(), currency,
-		t.SignedNonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t.Tag()), t.Pocket(), t.HoldSeconds(), t.IsRefund(),
+		t.SignedNonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t.Tag()),
+		t.Ref(), t.Since(), t.DeadlineMillis(), t.Pocket(), t.HoldSeconds(), t.IsRefund(),
 	}
 }
 
 func reportOutcome(o client.Outcome, currency currencyReport) outcomeReport {
-	r := outcomeReport{ID: o.ID, Status: o.Status, Reason: o.Reason, Height: o.Height, BlockHash: o.BlockHash}
+	r := outcomeReport{ID: o.ID, Status: o.Status, Reason: o.Reason, Rival: o.Rival, Height: o.Height, BlockHash: o.BlockHash}
 	if o.Paid() {
 		r.TimeMs = o.Time.UnixMilli()
 	}
@@ -88,6 +94,12 @@ func describeOutcome(o client.Outcome, currency currencyReport) string {
 	if o.Transfer != nil {
 		text += describeTransfer(o.Transfer, currency, false)
 	}
+	if o.Rival != (ledger.Hash{}) {
+		text += fmt.Sprint("\n  proof   the receipt of ", o.Rival)
+	}
+	if o.ID == (ledger.Hash{}) { // a ref that was closed before anything was signed for it
+		return text + "\n"
+	}
 	return fmt.Sprintf("%s\n  id      %s\n", text, o.ID)
 }
 
@@ -106,6 +118,8 @@ var kindsInWords = map[ledger.TransferKind]string{
 func describeTransfer(t ledger.Transfer, currency currencyReport, all bool) (text string) {
 	if t.IsRefund() {
 		text = "\n  kind    refund: a pocket pays its own home, and its payee gets nothing"
+	} else if t.IsClose() {
+		text = "\n  kind    close: it pays nothing, and its ref is never paid"
 	} else if all || t.Kind() != ledger.Pay {
 		text = "\n  kind    " + kindsInWords[t.Kind()]
 	}
@@ -139,6 +153,9 @@ func waitsForReconciling(o client.Outcome) bool {
 func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
 	for _, o := range outcomes {
 		switch {
+		case o.Reason == client.ReasonRefReused:
+			err = exitError{fmt.Errorf("a ref has paid other terms, in %s; look at that payment before you pay anew", o.Rival), exitRejected}
+		case o.Status == client.Rejected && err != nil:
 		case o.Status == client.Rejected:
 			err = exitError{errors.New("what is rejected can never be confirmed, so it is safe to pay it anew"), exitRejected}
 		case waitsForReconciling(o):

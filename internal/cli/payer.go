@@ -52,6 +52,11 @@ type payer struct {
 	folder  keyring.Account
 	store   *client.FileStore
 	guarded guardedStore
+	book    *sentBook // nil until readBook has read it
+	// earlier is the account on the network that this one was refounded from, whose record the store has taken over.
+	earlier   keyring.Account
+	sharesKey bool
+	unreached error // why proveAccount failed
 	// These narrow what signedElsewhere looks at.
 	separateRefs, separateNetwork bool // the latter sets every other network aside
 	trials                        trials
@@ -131,6 +136,9 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 		return nil, err
 	}
 	p := &payer{source: from, client: c, folder: ring.Account(c.Genesis().ChainID(), from.address)}
+	if err := p.inherit(ctx); err != nil {
+		return nil, err
+	}
 	p.store, err = client.OpenFileStore(ctx, p.folder.StorePath())
 	if err != nil {
 		return nil, err

@@ -32,9 +32,13 @@ import (
 // neverFinal asks for a status that no base chain will bear out.
 var neverFinal = " --wait final --base-checkpoint " + ledger.Hash{1}.String()
 
-func TestAFirmsCommands(t *testing.T) {
+func TestAFirmsCommands(t *testing.T) { playAFirm(t, ledger.NewestRuleVersion) }
+
+func TestAFirmsCommandsBeforeRefs(t *testing.T) { playAFirm(t, beforeRefs) }
+
+func playAFirm(t *testing.T, ruleVersion uint32) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
+	network := devnettest.Start(t, devnet.Options{RuleVersion: ruleVersion, Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
 	for name, test := range map[string]func(*shell){
 		"total a file with no funds or no network":          dryRunAlone,
 		"pay a ref once from two accounts at once":          racingAccounts,
@@ -132,8 +136,10 @@ func reconcilingPesos(s *shell) {
 	s.write("pay.csv", s.address("dev:31@MXN")+",1.00\n")
 	s.quillway(0, send)
 	s.env = append(s.env, "HOME="+s.TempDir())
-	require.Contains(s, s.quillway(1, send), "`quillway reconcile --from dev:30@MXN`")
-	s.quillway(0, "reconcile --from dev:30 --accept 0 --csv pay.csv --ref friday --nonces 0")
+	if !s.hasRefs() {
+		require.Contains(s, s.quillway(1, send), "`quillway reconcile --from dev:30@MXN`")
+		s.quillway(0, "reconcile --from dev:30 --accept 0 --csv pay.csv --ref friday --nonces 0")
+	}
 	require.Contains(s, s.quillway(0, send), "signed nothing new")
 }
 
@@ -163,7 +169,7 @@ func secondOrRetry(s *shell) {
 		status, output := end(true)
 		require.Equal(s, exitUndecided, status, output)
 	}
-	follow := regexp.MustCompile(` --ref \w+-\w+`).FindString(s.quillway(1, send))
+	follow := regexp.MustCompile(` --ref \w+-[-\w]+`).FindString(s.quillway(1, send))
 	s.quillway(0, send+" --ref second")
 	require.Contains(s, s.quillway(1, send+neverFinal), "a retry or a second payment")
 	require.Contains(s, s.quillway(0, send+follow), "not paying again")
@@ -187,7 +193,7 @@ func secondAfterAnUpgrade(s *shell) {
 	require.Len(s, endings, 1)
 	require.NoError(s, os.Remove(endings[0]))
 	s.quillway(0, "send dev:1 2.00 --from dev:94") // which follows the first
-	follow := regexp.MustCompile(` --ref \w+-\w+`).FindString(s.quillway(1, send))
+	follow := regexp.MustCompile(` --ref \w+-[-\w]+`).FindString(s.quillway(1, send))
 	require.Contains(s, s.quillway(0, send+follow), "not paying again")
 }
 
@@ -197,7 +203,7 @@ func droppedRow(s *shell) {
 	s.write("pay.csv", wrong)
 	s.cutShort(os.Kill, false, send+" --valid-for 0")
 	s.write("pay.csv", right)
-	require.Contains(s, s.quillway(1, send), "is still pending and would be paid")
+	require.Contains(s, s.quillway(1, send), "is still pending and")
 	s.quillway(0, "cancel --all --from dev:51")
 	s.quillway(0, send)
 	require.Equal(s, s.account("dev:52").Balance+100, s.account("dev:53").Balance)
@@ -211,13 +217,17 @@ func droppedFromACopy(s *shell) {
 	s.cutShort(os.Kill, false, send+"pay.csv")
 	for _, mended := range []string{right, right, s.address("dev:62") + ",5.00,,inv-3\n"} {
 		s.write("mended.csv", mended)
-		require.Contains(s, s.quillway(1, send+"mended.csv"), "is still pending and would be paid")
+		require.Contains(s, s.quillway(1, send+"mended.csv"), "is still pending and")
 	}
 	s.write("mended.csv", right+"# "+wrong)
 	refusal := s.quillway(1, send+"mended.csv")
 	require.Contains(s, refusal, "line 2: an earlier run signed 50.00 USD")
 	s.quillway(0, regexp.MustCompile("`quillway (cancel.*?)`").FindStringSubmatch(refusal)[1])
-	require.Contains(s, s.quillway(exitRejected, send+"mended.csv"), "line 2 is a note, and is not paid")
+	status := exitRejected
+	if s.hasRefs() { // where the wrong row alone can be cancelled
+		status = 0
+	}
+	require.Contains(s, s.quillway(status, send+"mended.csv"), "line 2 is a note, and is not paid")
 	require.Equal(s, before, s.account("dev:62").Balance)
 }
 
@@ -228,7 +238,7 @@ func droppedUnderAFormerName(s *shell) {
 	s.quillway(0, send+"pay.csv")
 	s.write("new.csv", right+s.address("dev:2")+",50.00,,inv-2\n")
 	s.cutShort(os.Kill, false, send+"new.csv")
-	require.Contains(s, s.quillway(1, send+"pay.csv"), "is still pending and would be paid")
+	require.Contains(s, s.quillway(1, send+"pay.csv"), "is still pending and")
 	s.quillway(0, send+"new.csv")
 	s.quillway(0, send+"pay.csv")
 }
@@ -248,7 +258,7 @@ func besideAnUnrelatedPayment(s *shell) {
 
 	s.write("copy.csv", tuesday+s.address("dev:93")+",50.00,,\n")
 	s.cutShort(os.Kill, false, send+"--csv copy.csv")
-	require.Contains(s, s.quillway(1, send+"--csv tuesday.csv"), "is still pending and would be paid", "a copy's row with no ref")
+	require.Contains(s, s.quillway(1, send+"--csv tuesday.csv"), "is still pending and", "a copy's row with no ref")
 }
 
 func paidNote(s *shell) {
@@ -268,6 +278,9 @@ func besideAPendingPayout(s *shell) {
 	s.write("wages.csv", s.address("dev:66")+",2.00\n")
 	s.cutShort(os.Kill, false, send+"rent.csv")
 	s.quillway(0, send+"wages.csv")
+	if s.hasRefs() { // where no payment goes along with another
+		s.quillway(0, send+"rent.csv")
+	}
 	require.Equal(s, s.account("dev:69").Balance+100, s.account("dev:66").Balance)
 }
 
@@ -343,5 +356,9 @@ func rejectedStatus(s *shell) {
 	require.NoError(s, json.Unmarshal(stdout, &sent))
 	s.env = append(s.env, "HOME="+s.TempDir())
 	s.quillway(0, "send dev:1 1.00 --from dev:9 --ref rent")
+	if s.hasRefs() {
+		s.quillway(0, "status "+sent.Transfer)
+		return
+	}
 	require.Contains(s, s.quillway(exitRejected, "status "+sent.Transfer), "another may have paid the same order")
 }

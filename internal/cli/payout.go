@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,12 @@ type rowReport struct {
 }
 
 func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, file []byte, terms client.Payment) error {
+	f.readBook = func() (*sentBook, error) {
+		if p.unproven != nil || f.dryRun && p.proveAccount(ctx) != nil {
+			return nil, nil // it goes on to say so
+		}
+		return p.readBook(ctx)
+	}
 	read, err := f.readPayout(p, file, func(read payoutFile) error { return p.refuseOpen(ctx, read, f.dryRun) })
 	if err != nil {
 		return err
@@ -50,7 +57,7 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		payments[i] = row.Payment
 		payments[i].Fee, payments[i].ValidUntil, payments[i].EvenIfFrozen = terms.Fee, terms.ValidUntil, terms.EvenIfFrozen
 		report.Total += row.Amount
-		if earlier, _ := p.store.Find(row.Ref); earlier != nil {
+		if read.Signed[row.Ref] != nil {
 			report.SignedEarlier++
 		} else {
 			report.TotalToSign, unsigned = report.TotalToSign+row.Amount, append(unsigned, row)
@@ -82,6 +89,10 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		return show(cmd, f.asJSON, &report, "%s", report.plan()+nothingSent)
 	}
 	cmd.PrintErr(report.plan())
+	left := f.timeLeft()
+	for i := range payments {
+		payments[i].Expires = left
+	}
 	outcomes, err := p.confirm(ctx, payments, func() error { return cmp.Or(p.checkAgain(read), p.refuseUnchecked()) }, client.Options{Wait: f.wait, Progress: func(decided, total int) {
 		cmd.PrintErrf("  %d of %d done\n", decided, total)
 	}})
@@ -102,11 +113,15 @@ const readsAtOnce = 512
 // dryRunPatience is short, since a dry run can check its file with no network.
 const dryRunPatience = 10 * time.Second
 
+// proveAccount is for a dry run, which waits for the network only once.
 func (p *payer) proveAccount(ctx context.Context) error {
+	if p.unreached != nil {
+		return p.unreached
+	}
 	ctx, cancel := context.WithTimeout(ctx, dryRunPatience)
 	defer cancel()
-	_, err := p.client.Account(ctx, p.Key())
-	return err
+	_, p.unreached = p.client.Account(ctx, p.Key())
+	return p.unreached
 }
 
 // rehearse makes the checks of the chain that a payout would make before it signs these rows.
@@ -139,6 +154,7 @@ func withFrozenLines(err error, rows []payout.Row) error {
 type payoutFile struct {
 	*payout.File
 	payout.Past
+	paidElsewhere map[string]bool // the refs in Signed that only the book has
 }
 
 // readPayout reads a file, and compares it with what its payout has signed. With no --ref, it recognises a file that was
@@ -158,7 +174,10 @@ func (f *sendFlags) readPayout(p *payer, data []byte, checks ...func(payoutFile)
 		if err != nil {
 			return err
 		}
-		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", IsReconciled: reconciledAs != "" || f.onlyMatches, Signed: p.signedByRef(), MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave}
+		// A row that another machine has paid is taken for this payout's, since nothing says that it is another's.
+		read.paidElsewhere = map[string]bool{}
+		mayHaveHad := func(ref string) bool { return read.paidElsewhere[ref] || roster.MayHave(ref) }
+		read.Past = payout.Past{Name: name, IsGiven: f.ref != "", IsReconciled: reconciledAs != "" || f.onlyMatches, Signed: p.signedByRef(), MayHaveHad: mayHaveHad, MayBeCut: unended.MayHave}
 		if err := f.checkPayout(p, data, &read); err != nil {
 			return fmt.Errorf("%s: %w", f.csv, err)
 		}
@@ -188,6 +207,13 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile) (err er
 	if err == nil && !f.onlyMatches {
 		err = read.Settle(f.expectTotal)
 	}
+	var book *sentBook
+	if err == nil && f.readBook != nil && slices.ContainsFunc(read.Rows, func(row payout.Row) bool { return read.Signed[row.Ref] == nil }) {
+		book, err = f.readBook()
+	}
+	if err == nil && book != nil {
+		p.learnRows(book, read)
+	}
 	if err == nil {
 		read.Recognise(read.Rows)
 	}
@@ -197,7 +223,10 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile) (err er
 	if err != nil {
 		return err
 	}
-	return read.Compare(read.Rows, p.amounts.Currency)
+	if err := read.Compare(read.Rows, p.amounts.Currency); err != nil || book == nil {
+		return err
+	}
+	return p.refuseUnknown(book, read, f.dryRun)
 }
 
 // errDryRun keeps a dry run from noting which payout its file belongs to, since later runs would go by that.

@@ -108,7 +108,7 @@ func TestAPayoutThatGainsARowWhichWasPaidByHandStops(t *testing.T) {
 	const begun = "to,amount,memo,ref\nANN,5,inv-1,inv-1\n"
 	c := newClerk(t, 0)
 	c.pays(1, "jan", begun)
-	invented, err := c.payer.folder.InventRef([]byte("a send with no --ref"))
+	invented, err := c.payer.folder.InventRef([]byte("a send with no --ref"), nil)
 	require.NoError(t, err)
 	byHand := ledger.Payment{To: ledger.Key{2}, Amount: 7, Nonce: 2, Memo: []byte("inv-2")}.Sign(ledger.Hash{1}, ledger.DevKey(1))
 	require.NoError(t, c.payer.store.Save([]client.Record{{Ref: invented, Transfer: byHand}}))

@@ -22,6 +22,7 @@ type reconcileFlags struct {
 	paid, files, payouts, nonces []string
 	accept                       uint64
 	trials                       trials
+	publish                      bool
 	recordChecked                bool
 	contents                     [][]byte // of the files
 }
@@ -31,10 +32,11 @@ func newReconcileCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile",
 		Short: "Pay again from a key whose record here is old or new",
-		Long: `List the payments that a key has made and that this machine's record lacks. That
-happens after a restore from a backup, on a new machine, or if the key was used
-elsewhere. Refs are not on the chain, so "quillway send" cannot tell whether those
-payments paid an order that you give it. It stops until you have said.
+		Long: `List the payments that a key made below rule version 4, and that this machine's record
+lacks. That happens after a restore from a backup, on a new machine, or if the key was
+used elsewhere. Their refs are not on the chain, so "quillway send" cannot tell whether
+they paid an order that you give it. It stops until you have said. It also stops if the
+record lacks payments in a hole of history, or on the network before a refounding.
 
 Wait until the payments of any other machine have settled, and run this to see the
 list. Then run it with --accept. Name each ref that you might order again with
@@ -43,12 +45,15 @@ you do not name would be paid again if you ordered it. One month's payout looks 
 another's, so find its payments in the list by their times, and give their --nonces.
 Each of those payments must then be a row of the file.
 
---accept also cancels the payments that are still pending, at a fee for each.
+Below rule version 4, --accept also cancels the payments that are still pending, at a
+fee for each. From then on, run --publish once on the machine whose record is whole. It
+puts those refs on the chain, at a fee for each, and no machine stops for them again.
 
 Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		Example: `  quillway reconcile --from shop
   quillway reconcile --from shop --accept 41
-  quillway reconcile --from shop --accept 41 --paid 9f2c...=rent --csv payroll.csv --ref 2027-01 --nonces 12-40`,
+  quillway reconcile --from shop --accept 41 --paid 9f2c...=rent --csv payroll.csv --ref 2027-01 --nonces 12-40
+  quillway reconcile --from shop --publish`,
 		Args: cobra.NoArgs,
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
 			if len(f.payouts) > 0 && len(f.payouts) != len(f.files) {
@@ -63,6 +68,9 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 			}
 			defer p.store.Close()
 			p.trials, p.separateNetwork, p.isRecordChecked = f.trials, c.Genesis().Opening.Dev != nil, f.recordChecked
+			if f.publish {
+				return f.publishRefs(ctx, cmd, p)
+			}
 			return f.reconcile(ctx, cmd, p)
 		}),
 	}
@@ -75,7 +83,25 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 	flags.StringArrayVar(&f.files, "csv", nil, "a payout `file` whose rows may be among the missing payments; may be repeated")
 	flags.StringArrayVar(&f.payouts, "ref", nil, "the `name` that each --csv is sent under")
 	flags.StringArrayVar(&f.nonces, "nonces", nil, "the `nonces` of the missing payments that each --csv made, such as 12-40, or 12-40,45, or none")
+	flags.BoolVar(&f.publish, "publish", false, "put the refs that were decided below rule version 4 on the chain, so that no machine needs this one's record")
+	flags.StringVar(&f.maxFee, "max-fee", "", "the greatest `amount` to pay for each transfer that it sends (default: whatever the least fee is)")
+	for _, flag := range []string{"accept", "paid", "csv"} {
+		command.MarkFlagsMutuallyExclusive("publish", flag)
+	}
 	return command
+}
+
+func (f *reconcileFlags) publishRefs(ctx context.Context, cmd *cobra.Command, p *payer) error {
+	var report struct {
+		Published int `json:"published"`
+	}
+	var err error
+	if report.Published, err = p.Publish(ctx); errors.As(err, new(*client.StoreBehindError)) {
+		return exitError{p.adviseReconciling(err), exitUndecided}
+	} else if err != nil {
+		return err
+	}
+	return show(cmd, f.asJSON, report, "Published %d refs. Any machine with the key can now pay from %s.\n", report.Published, p.Key().Address())
 }
 
 // open reads the files, and opens the account that would pay them.
@@ -146,7 +172,10 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	text := describeMissing(missing, refs, report.Unread, p.shown())
 	if !accepts {
 		report.Accept = new(behind.End - 1)
-		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again. That cancels any pending payments", *report.Accept)
+		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again", *report.Accept)
+		if usesRefs, _ := p.UsesRefs(ctx); !usesRefs {
+			advice = fmt.Errorf("%w. That cancels any pending payments", advice)
+		}
 		return errors.Join(show(cmd, f.asJSON, report, "%s", text), doubt, exitError{advice, exitUndecided})
 	}
 	if len(f.files) > 0 && report.Unread != "" {

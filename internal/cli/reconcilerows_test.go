@@ -15,7 +15,7 @@ import (
 
 func TestRowsThatASpareMachinePaidAreKnownAsPaidThoughThisOneSignedThemToo(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
+	network := devnettest.Start(t, devnet.Options{RuleVersion: beforeRefs, Money: true, Accounts: 300, Signers: 1, BlockInterval: 200 * time.Millisecond})
 	for i, nonces := range []string{"the same", "later", "later and cancelled"} {
 		t.Run(nonces, func(t *testing.T) {
 			s, from, bob := newShell(t, network), fmt.Sprint(" --from dev:", 60+i), fmt.Sprint("dev:", 70+i)

@@ -38,7 +38,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	addGroup(root, "Use a network:",
-		newKeysCommand(), newSendCommand(), newCancelCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
+		newKeysCommand(), newSendCommand(), newCancelCommand(), newRefCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
 		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(), newNotifyCommand(),
 	)
 	addGroup(root, "Share an account, or govern a currency:", append(newFreezeCommands(), newSeizeCommand(), newOrderCommand(), newCurrenciesCommand())...)

@@ -22,8 +22,12 @@ import (
 type sendFlags struct {
 	networkFlags
 	payerFlags
-	memo, ref, csv, order           string
-	fee, expectTotal                string
+	memo, ref, csv, order string
+	fee, expectTotal      string
+	// readBook, if set, is asked when a payout has rows that this machine has not signed.
+	readBook                        func() (*sentBook, error)
+	expires                         time.Duration
+	began                           time.Time // the command, from which --expires counts
 	validFor, nonce                 uint64
 	dryRun, sharedKey, evenIfFrozen bool
 	separateRefs, recordChecked     bool
@@ -38,7 +42,17 @@ func (f *sendFlags) bindTerms(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.memo, "memo", "", "a public note of up to 64 bytes")
 	flags.StringVar(&f.fee, "fee", "", "the `amount` of each transfer's fee (default: the network's least)")
-	flags.Uint64Var(&f.validFor, "valid-for", 0, "let it expire after this many `blocks`, or with 0 never (default: never; ten minutes if the currency has a freezer; three days for an order)")
+	flags.DurationVar(&f.expires, "expires", 0, "let it expire after this `time`, such as 7s (default: never; ten minutes if the currency has a freezer; three days for an order)")
+	flags.Uint64Var(&f.validFor, "valid-for", 0, "let it expire after this many `blocks`, or with 0 never")
+	cmd.MarkFlagsMutuallyExclusive("expires", "valid-for")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if f.began = time.Now(); f.expires <= 0 && flags.Changed("expires") {
+			return errors.New("--expires must be above 0; for a payment that never expires, give --valid-for 0")
+		} else if !flags.Changed("timeout") && f.order == "" {
+			f.timeout += f.expires // so that it sees the end
+		}
+		return nil
+	}
 	flags.StringVar(&f.order, "order", "", "sign nothing, but write this `file` for co-signers; see \"quillway order\"")
 	flags.Uint64Var(&f.nonce, "nonce", 0, "with --order: its nonce, to follow or replace another order (default: the account's next)")
 }
@@ -81,10 +95,14 @@ The receiver's address decides the currency. Write an amount as 12.50, 12.50USD 
 12USD. In a currency with decimals, 1200 could be dollars or cents, so it is refused
 unless --amounts says which.
 
-A script should give each payment a --ref, such as an order number. That ref is
-then paid once, ever, whichever of this wallet's accounts is asked to pay it. If the
-key has made payments that this machine has no record of, as after a restore from a
-backup, it stops: see "quillway reconcile".
+A script should give each payment a --ref, such as an order number. The account then
+pays that ref once, ever, from whichever machine it is ordered. On this machine no
+other account pays it either. See also "quillway ref". If the key made payments below
+rule version 4 that this machine has no record of, it stops: see "quillway reconcile".
+
+With --expires 7s the command gives the payment up after that time, and exits as
+soon as a block proves that it is paid or that it never will be. That costs the least
+fee, and the ref cannot be used again.
 
 A CSV file has the columns to,amount and perhaps memo and ref, with or without a
 header. Each row is paid once, ever, even if the file is sorted or added to. Rows
@@ -98,11 +116,12 @@ and total are shown before anything is paid. --dry-run stops there, and
 could be read in two ways, or whose last line has no end, is paid only with that flag.
 
 If the network's least fee rises while a payment is pending, it stays pending. Run
-the same command with --max-fee to sign it again, at the same nonce, with that fee.
+the same command with --max-fee to sign it again with that fee.
 
 ` + exitHelp,
 		Example: `  quillway send alice 250 --memo "lunch"
   quillway send qw1... 250 --from shop --ref order-1042 --wait final --timeout 2h
+  quillway send qw1... 250 --from shop --ref till-3/88 --expires 7s
   quillway send --csv payroll.csv --ref 2027-01 --dry-run
   quillway send --csv payroll.csv --ref 2027-01 --expect-total 1284000
   quillway send qw1... 50000USD --from treasury --order topup.json`,
@@ -132,7 +151,7 @@ the same command with --max-fee to sign it again, at the same nonce, with that f
 
 func (f *sendFlags) bindSharedKey(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.sharedKey, "shared-key", os.Getenv("QUILLWAY_SHARED_KEY") == "1",
-		"pay even if other machines have used the key, so that a restore from a backup goes unnoticed; or set QUILLWAY_SHARED_KEY=1")
+		"pay even if other machines have made payments that this one has no record of, so that a restore from a backup goes unnoticed; or set QUILLWAY_SHARED_KEY=1")
 }
 
 func (f *sendFlags) bindRef(cmd *cobra.Command, usage string) {
@@ -147,7 +166,7 @@ func bindRefounding(cmd *cobra.Command, separate *trials, recordChecked *bool) {
 	cmd.Flags().StringSliceVar((*[]string)(separate), "separate-network", nil,
 		"take a ref even if this wallet has signed it on the networks with these `ids`; with none, on its only other network")
 	cmd.Flag("separate-network").NoOptDefVal = onlyOther
-	cmd.Flags().BoolVar(recordChecked, "record-checked", false, "on a refounded network: you will send no ref that was paid on the earlier one, and that this wallet's record lacks")
+	cmd.Flags().BoolVar(recordChecked, "record-checked", false, "you have made sure that nothing here repeats a payment that this machine has no record of; it asks for this when it needs it")
 }
 
 // send takes a receiver and an amount, or with --csv neither. If asHold is set, it turns the payment into a hold for that receiver.
@@ -200,7 +219,7 @@ func (f *sendFlags) send(ctx context.Context, cmd *cobra.Command, c *client.Clie
 
 func (f *sendFlags) narrowChecks(p *payer) {
 	p.separateRefs, p.trials, p.isRecordChecked = f.separateRefs, f.trials, f.recordChecked || f.sharedKey
-	if f.sharedKey {
+	if p.sharesKey = f.sharedKey; f.sharedKey {
 		p.ShareKey()
 	}
 }
@@ -224,7 +243,9 @@ func (f *sendFlags) terms(ctx context.Context, cmd *cobra.Command, c *client.Cli
 		return terms, errors.New("--nonce goes with --order; otherwise the wallet chooses it")
 	}
 	terms = client.Payment{Ref: f.ref, Memo: []byte(f.memo), EvenIfFrozen: f.evenIfFrozen}
-	if f.validFor > 0 {
+	if f.expires > 0 {
+		terms.Expires = f.expires
+	} else if f.validFor > 0 {
 		account, err := c.Account(ctx, from.address)
 		if err != nil {
 			return terms, err
@@ -235,6 +256,14 @@ func (f *sendFlags) terms(ctx context.Context, cmd *cobra.Command, c *client.Cli
 	}
 	terms.Fee, err = from.optionalAmount("fee", f.fee)
 	return terms, err
+}
+
+// timeLeft is what remains of --expires, or 0 without it.
+func (f *sendFlags) timeLeft() time.Duration {
+	if f.expires == 0 {
+		return 0
+	}
+	return max(f.expires-time.Since(f.began), time.Millisecond)
 }
 
 // sendOne makes one payment. If it has no ref, it gets a temporary one that is kept on disk until the
@@ -254,6 +283,7 @@ func (f *sendFlags) sendOne(ctx context.Context, cmd *cobra.Command, p *payer, p
 	} else if p.unproven != nil {
 		return p.unproven
 	}
+	payment.Expires = f.timeLeft()
 	outcomes, err := p.confirm(ctx, []client.Payment{payment}, func() error { return cmp.Or(check(), p.refuseUnchecked()) }, client.Options{Wait: f.wait})
 	if err != nil {
 		return err

@@ -253,5 +253,5 @@ func checkedPayout(s *shell) {
 	require.Contains(s, s.quillway(0, send+" --dry-run"), "leaves 4200 to pay")
 	require.Contains(s, s.quillway(0, send+" --expect-total 4200"), "2 rows, with a total of 4200")
 	require.Contains(s, s.quillway(0, send+" --expect-total 4200 --dry-run"), "leaves 0 to pay")
-	s.spent("dev:93", 4200, 2+head)
+	s.spent("dev:93", 4200, 2+s.head())
 }

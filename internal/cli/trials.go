@@ -23,7 +23,7 @@ func (p *payer) othersThatCount() ([]keyring.Account, error) {
 	delete(chains, p.folder.Chain())
 	areAllSeparate := p.separateNetwork || len(chains) == 1 && slices.Contains(p.trials, onlyOther)
 	return slices.DeleteFunc(others, func(other keyring.Account) bool {
-		return chains[other.Chain()] && (areAllSeparate || slices.Contains(p.trials, other.Chain()) || slices.Contains(p.trials, shortChain(other)))
+		return other == p.earlier || chains[other.Chain()] && (areAllSeparate || slices.Contains(p.trials, other.Chain()) || slices.Contains(p.trials, shortChain(other)))
 	}), err
 }
 

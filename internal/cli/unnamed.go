@@ -51,7 +51,7 @@ func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client
 		return nil, fmt.Errorf("an earlier run signed an equal payment and gave up waiting for it, so this could be a retry or a second payment. Nothing was sent. "+
 			"To pay anew, add a new --ref. To follow the earlier one, add --ref %s; once that has finished, this question is not asked again", last.Ref)
 	}
-	order.ref, err = p.folder.InventRef(order.mark)
+	order.ref, err = p.folder.InventRef(order.mark, minter{p, ctx})
 	if err == nil && (last == nil || !last.IsPaid) { // in case this run is killed
 		err = order.end(client.Outcome{Status: client.Pending}, f.wait)
 	}

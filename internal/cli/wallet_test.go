@@ -43,9 +43,18 @@ type shell struct {
 	env     []string
 }
 
-func TestTheWallet(t *testing.T) {
+// beforeRefs is the last version of the rules under which only a wallet's record keeps a ref from being paid twice.
+var beforeRefs = ledger.RefTransfers.Since() - 1
+
+func (s *shell) hasRefs() bool { return s.network.Genesis.Settings.Has(ledger.RefTransfers) }
+
+func TestTheWallet(t *testing.T) { playTheWallet(t, ledger.NewestRuleVersion) }
+
+func TestTheWalletBeforeRefs(t *testing.T) { playTheWallet(t, beforeRefs) }
+
+func playTheWallet(t *testing.T, ruleVersion uint32) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{BaseInterval: time.Second})
+	network := devnettest.Start(t, devnet.Options{BaseInterval: time.Second, RuleVersion: ruleVersion})
 	for name, test := range map[string]func(*shell){
 		"does what the guide says in a shell":        guideInAShell,
 		"does what the guide says in Go":             guideInGo,
@@ -117,8 +126,13 @@ func (s *shell) write(name, content string) {
 	require.NoError(s, os.WriteFile(filepath.Join(s.dir, name), []byte(content), 0o600))
 }
 
-// head counts the transfer to itself with which a wallet begins several payments that have refs.
-const head = 1
+// head counts the transfer to itself with which a wallet begins several payments that have refs, where the ledger has none.
+func (s *shell) head() uint64 {
+	if s.hasRefs() {
+		return 0
+	}
+	return 1
+}
 
 // spent checks what an account has paid. Its wallet's next payment is confirmed only after all
 // that it signed before, so one is made first, to itself.
@@ -186,7 +200,7 @@ func killedPayout(s *shell) {
 	s.write("pay.csv", fmt.Sprintf("%s,6\n", ledger.Key{7}))
 	require.Contains(s, s.quillway(1, send+"pay.csv"), "--ref")
 	s.quillway(0, send+"pay.csv --ref bonus")
-	s.spent("dev:10", 2*rows+5+6, rows+2+head)
+	s.spent("dev:10", 2*rows+5+6, rows+2+s.head())
 }
 
 func reusedPayoutFile(s *shell) {
@@ -220,7 +234,7 @@ func refusedPayout(s *shell) {
 	s.write("pay.csv", longer)
 	require.Contains(s, s.quillway(1, send+"pay.csv"), `the payout "pay.csv"`)
 	s.quillway(0, send+"pay.csv --ref pay.csv")
-	s.spent("dev:36", 125, 3+head)
+	s.spent("dev:36", 125, 3+s.head())
 }
 
 func sortedPayout(s *shell) {
@@ -231,16 +245,20 @@ func sortedPayout(s *shell) {
 	s.quillway(0, send)
 	s.write("pay.csv", fmt.Sprintf("%s,3\n%[1]s,6\n%[1]s,7\n", ledger.Key{1}))
 	require.Contains(s, s.quillway(1, send), "put that row back")
-	s.spent("dev:31", 15, 3+head)
+	s.spent("dev:31", 15, 3+s.head())
 }
 
 // The disk fills while a payout is being written down. None of its rows goes with the next payment.
 func fullDisk(s *shell) {
 	s.write("pay.csv", strings.Repeat(ledger.Key{1}.Address()+",100\n", 50))
-	s.expect(exitUndecided, s.command(s.Context(), "sh", "-c", "ulimit -f 8; quillway send --from dev:32 --csv pay.csv"))
+	status := exitUndecided
+	if s.hasRefs() { // where nothing goes with the next payment, even if it was written down
+		status = 1
+	}
+	s.expect(status, s.command(s.Context(), "sh", "-c", "ulimit -f 8; quillway send --from dev:32 --csv pay.csv"))
 	s.spent("dev:32", 0, 0)
 	s.quillway(0, "send --from dev:32 --csv pay.csv")
-	s.spent("dev:32", 50*100, 1+50+head)
+	s.spent("dev:32", 50*100, 1+50+s.head())
 }
 
 // inFront returns the flags for a gateway that gives its own answers on some paths, and passes the rest on.
@@ -330,12 +348,16 @@ func cancelledPayout(s *shell) {
 	var sent struct{ Rows []struct{ ID string } }
 	_, stdout := s.cutShort(os.Interrupt, false, send)
 	require.NoError(s, json.Unmarshal(stdout, &sent))
-	require.Contains(s, s.quillway(1, cancel+sent.Rows[1].ID), sent.Rows[0].ID)
-	s.quillway(0, cancel+sent.Rows[0].ID)
+	if s.hasRefs() {
+		s.quillway(0, cancel+sent.Rows[1].ID)
+	} else {
+		require.Contains(s, s.quillway(1, cancel+sent.Rows[1].ID), sent.Rows[0].ID)
+		s.quillway(0, cancel+sent.Rows[0].ID)
+	}
 	require.Contains(s, s.quillway(0, cancel+"--all"), "2 of 2 pending")
 	require.Contains(s, s.quillway(0, cancel+"--all"), "0 of 0 pending")
 	s.quillway(exitRejected, send)
-	s.spent("dev:48", 0, 3+head)
+	s.spent("dev:48", 0, 3+s.head())
 }
 
 func neverOrPossible(s *shell) {
@@ -346,7 +368,7 @@ func neverOrPossible(s *shell) {
 	s.quillway(exitUndecided, "status "+sent.ID)
 	s.quillway(exitUndecided, "status "+sent.Transfer)
 	s.quillway(0, "cancel --from dev:12 "+sent.ID)
-	require.Contains(s, s.quillway(exitRejected, "status "+sent.Transfer), "nonce_used")
+	require.Contains(s, s.quillway(exitRejected, "status "+sent.Transfer), map[bool]string{true: "cancelled", false: "nonce_used"}[s.hasRefs()])
 	s.quillway(exitRejected, "send dev:20 7 --from dev:12")
 	s.spent("dev:12", 0, 1)
 }
@@ -595,6 +617,11 @@ func repeatOnOldProof(s *shell, account uint64, order string) {
 	s.env = append(s.env, "HOME="+s.TempDir())
 	lying.Store(true)
 	send := fmt.Sprintf("send %s --from %s --gateways %s --genesis devnet/genesis.json", order, from, liar.URL)
+	if s.hasRefs() { // so the second order is paid, by a transfer of its own
+		s.quillway(0, send+" --record-checked")
+		s.spent(from, 1000+2*uint64(strings.Count(order, "--fee")), 2)
+		return
+	}
 	require.Contains(s, s.quillway(exitUndecided, send), "quillway reconcile")
 	s.quillway(0, "reconcile --accept 0 --from "+from)
 	s.quillway(exitRejected, send)

@@ -65,7 +65,7 @@ func TestAPayoutThatAnEarlierBuildNotedMustBeNamed(t *testing.T) {
 
 func TestADamagedRefIsNotTakenForANewOne(t *testing.T) {
 	account, order := Account(filepath.Join(t.TempDir(), "account")), []byte("order")
-	ref, err := account.InventRef(order)
+	ref, err := account.InventRef(order, nil)
 	require.NoError(t, err)
 	damages := []string{"", strings.Repeat("\x00", len(ref))}
 	for at := range ref {
@@ -73,12 +73,12 @@ func TestADamagedRefIsNotTakenForANewOne(t *testing.T) {
 	}
 	for _, damaged := range damages {
 		require.NoError(t, os.WriteFile(account.refPath(order), []byte(damaged), 0o600))
-		_, err := account.InventRef(order)
+		_, err := account.InventRef(order, nil)
 		require.ErrorContains(t, err, "is damaged", "%q", damaged)
 	}
 	for _, whole := range []string{ref, "ANEARLIERBUILDINVENTEDTHIS"} {
 		require.NoError(t, os.WriteFile(account.refPath(order), []byte(whole), 0o600))
-		again, err := account.InventRef(order)
+		again, err := account.InventRef(order, nil)
 		require.NoError(t, err)
 		require.Equal(t, whole, again)
 	}

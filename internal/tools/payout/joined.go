@@ -40,7 +40,7 @@ func (p Past) hasBegun() bool {
 }
 
 // inventedRef matches the ref that a wallet gives a single payment which came with none.
-var inventedRef = regexp.MustCompile(`^([0-9a-f]{8}-)?[A-Z2-7]{26}$`)
+var inventedRef = regexp.MustCompile(`^([0-9a-f]{8}-)?[A-Z2-7]{26}$|^qr1-[-0-9a-f]+$`)
 
 // linesEqualTo finds those of a receiver's rows that have the amount and memo of one of its payments, however a spreadsheet spells
 // the memo. Two refs that the user chose say that the payments are two.

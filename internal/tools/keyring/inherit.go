@@ -1,0 +1,71 @@
+package keyring
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// On returns the same address on another chain.
+func (a Account) On(chainID ledger.Hash) Account {
+	return Account(filepath.Join(a.chains(), chainID.String(), a.Address()))
+}
+
+// Inherit begins an account's record on a refounded network as a copy of its record on the earlier one, unless it has begun.
+// The store comes last, so a copy that is cut short is made again. The caller must be Alone.
+func (a Account) Inherit(earlier Account) error {
+	if _, err := os.Stat(a.StorePath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err := os.Stat(earlier.StorePath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var files []string
+	for _, suffix := range []string{".refs", ".payouts", ".jsonl.book", ".jsonl.checkpoint", ".jsonl"} {
+		err := filepath.WalkDir(string(earlier)+suffix, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				files = append(files, path)
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, from := range slices.DeleteFunc(files, func(path string) bool { return strings.HasSuffix(path, ".lock") }) {
+		to := string(a) + strings.TrimPrefix(from, string(earlier))
+		data, err := os.ReadFile(from)
+		if err == nil {
+			err = durable.MakeDir(vfs.Default, filepath.Dir(to))
+		}
+		if err == nil {
+			err = durable.WriteFile(vfs.Default, to, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a Account) checkedPath() string { return string(a) + ".checked" }
+
+// Checked returns the height up to which a person has compared the payments that other machines made with their own books, and
+// whether one has. A note that is lost or damaged only has them asked again.
+func (a Account) Checked() (height uint64, isChecked bool) {
+	data, err := os.ReadFile(a.checkedPath())
+	isChecked = err == nil && json.Unmarshal(data, &height) == nil
+	return height, isChecked
+}
+
+// NoteChecked durably replaces what Checked returns.
+func (a Account) NoteChecked(height uint64) error { return writeJSON(a.checkedPath(), height) }
