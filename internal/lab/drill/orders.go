@@ -9,23 +9,35 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/firm"
 	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 
 func init() {
 	register(&Drill{
-		Name: "orders", About: "Firms pay by ref from machines that crash and go back to backups, among overlapping faults drawn from --seed",
+		Name: "orders", About: "Machines that share keys pay, cancel and repeat orders while they crash and lose their disks, among faults drawn from --seed",
 		Script: orders, Weights: quarters, MinSigners: 4,
-		Tune: func(config *Config) { config.Load.Traffic.FirstAccount = ownAccounts + firms },
+		Tune: func(config *Config) {
+			config.Load.Traffic.FirstAccount = ownAccounts + firms
+			config.Network.RuleVersion, config.Network.RefWindow.Blocks = ledger.NewestRuleVersion, 4 // so that claims lapse
+		},
+	}, &Drill{
+		Name: "orders-across-a-switch", About: "Firms pay by ref through crashes, restores and faults, while the network switches to refs on the chain",
+		Script: ordersAcrossASwitch, Weights: quarters, MinSigners: 4,
+		Tune: func(config *Config) {
+			config.Load.Traffic.FirstAccount, config.Network.RuleVersion = ownAccounts+firms, ledger.RefTransfers.Since()-1
+		},
 	})
 }
 
-// firms have the first accounts after those that every drill may use. The last has a clerk, and the others machines.
+// firms have the first accounts after those that every drill may use.
 const firms = 3
 
 // A worker pays a firm's orders until its context ends, and can then bring each to a definite end.
@@ -34,10 +46,8 @@ type worker interface {
 	Settle(context.Context) error
 }
 
-func orders(r *Run) {
-	frail := r.Inject("backup weight_share=0.3").Victims
-	var staff []worker
-	var books []*firm.Books
+// foundFirms gives the last firm a clerk, and each of the others a machine.
+func (r *Run) foundFirms() (staff []worker, books []*firm.Books) {
 	for account := uint64(ownAccounts); account < ownAccounts+firms; account++ {
 		b := &firm.Books{Account: ledger.KeyOf(ledger.DevKey(account)), Receiver: ledger.KeyOf(ledger.DevKey(3))}
 		if books = append(books, b); len(books) < firms {
@@ -46,8 +56,46 @@ func orders(r *Run) {
 			staff = append(staff, r.newClerk(account, b))
 		}
 	}
+	return staff, books
+}
+
+func orders(r *Run) {
+	frail := r.Inject("backup weight_share=0.3").Victims
+	staff, books := r.foundFirms()
+	for i, b := range books {
+		b.RefsAreOnTheChain()
+		for twin := range 2 {
+			staff = append(staff, r.newMachine(fmt.Sprintf("twin-%d-%d", i, twin), ownAccounts+uint64(i), b))
+		}
+	}
 	stop := r.employ(staff...)
 	r.Scene("overlapping faults", Outage, func() { r.overlapFaults(frail, r.drawFault) })
+	stop()
+	r.closeBooks(staff, books)
+}
+
+func ordersAcrossASwitch(r *Run) {
+	frail := r.Inject("backup weight_share=0.3").Victims
+	staff, books := r.foundFirms()
+	stop := r.employ(staff...)
+	r.AwaitBlocks(12)
+	r.Scene("overlapping faults, and the switch among them", Outage, func() {
+		await := r.change(succession.Edits{Settings: succession.SettingsEdits{RuleVersion: new(ledger.RefTransfers.Since())}})
+		tellFirms := func() {
+			for _, b := range books {
+				if ledger.RefTransfers.In(r.Status().RuleVersion) {
+					b.RefsAreOnTheChain()
+				}
+			}
+		}
+		r.overlapFaults(frail, func(frail string) (fault.Spec, time.Duration) {
+			tellFirms()
+			return r.drawFault(frail)
+		})
+		await()
+		tellFirms()
+		r.AwaitBlocks(8)
+	})
 	stop()
 	r.closeBooks(staff, books)
 }
@@ -71,6 +119,7 @@ func (r *Run) newClerk(account uint64, books *firm.Books) *firm.Clerk {
 	home := filepath.Join(r.Net.Dir, "firms", "clerk")
 	return &firm.Clerk{
 		Name: "the clerk", Books: books, Folder: home, Interval: r.Net.Genesis.BlockInterval(), Random: rand.New(rand.NewPCG(r.Random.Uint64(), 0)),
+		NeedsOldStore: !r.Net.Genesis.Settings.Has(ledger.RefTransfers),
 		Send: func(ctx context.Context, args ...string) (output, complaints []byte) {
 			output, complaints, _ = r.try(ctx, home, append([]string{"send", "--dir", r.Net.Dir, "--from", fmt.Sprint("dev:", account)}, args...)...)
 			return output, complaints // which say all that its exit status does

@@ -25,10 +25,6 @@ type Order struct {
 	onTheChain bool // the ledger kept refs when it was first ordered
 }
 
-func (o Order) payment() client.Payment {
-	return client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: []byte(o.Memo)}
-}
-
 // An answer is a definite end that a machine was told.
 type answer struct {
 	machine string

@@ -20,6 +20,8 @@ type Clerk struct {
 	Books *Books
 	// Folder is the wallet's home. It goes back to backups only once the ledger keeps refs, since a clerk never reconciles.
 	Folder string
+	// NeedsOldStore says that the account has paid under earlier rules, so that the folder is never lost altogether.
+	NeedsOldStore bool
 	// Send runs the command from the firm's account, with that home, and returns what it printed.
 	Send     func(ctx context.Context, args ...string) (output, complaints []byte)
 	Interval time.Duration
@@ -34,7 +36,7 @@ type sendReport struct {
 
 // Run gives one command after another, until the context ends.
 func (c *Clerk) Run(ctx context.Context) error {
-	home := disk{folder: c.Folder}
+	home := disk{folder: c.Folder, neverLost: c.NeedsOldStore}
 	if err := os.MkdirAll(c.Folder, 0o700); err != nil {
 		return err
 	}

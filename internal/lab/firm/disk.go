@@ -16,8 +16,9 @@ const (
 
 // A disk is the folder of a machine's wallet, and its backups.
 type disk struct {
-	folder  string
-	backups []string
+	folder    string
+	backups   []string
+	neverLost bool
 }
 
 // befall does to a stopped machine's disk whatever chance has in store.
@@ -29,7 +30,7 @@ func (d *disk) befall(random *rand.Rand, books *Books) error {
 	case draw < 6 && len(d.backups) > 0:
 		books.restored()
 		return errors.Join(d.wipe(), os.CopyFS(d.folder, os.DirFS(d.backups[random.IntN(len(d.backups))])))
-	case draw == 6:
+	case draw == 6 && !d.neverLost:
 		books.restored()
 		return d.wipe()
 	}

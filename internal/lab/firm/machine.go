@@ -114,14 +114,14 @@ func (m *Machine) reconcile(ctx context.Context, w *client.Wallet, behind *clien
 }
 
 // work makes overlapping calls until the machine crashes.
-func (m *Machine) work(ctx context.Context, _ *client.Client, w *client.Wallet) error {
+func (m *Machine) work(ctx context.Context, c *client.Client, w *client.Wallet) error {
 	failures := make([]error, 1+m.Random.IntN(3))
 	var callers sync.WaitGroup
 	for i := range failures {
 		random := rand.New(rand.NewPCG(m.Random.Uint64(), 0))
 		callers.Go(func() {
 			for failures[i] == nil && wait.For(ctx, m.intervals(random, 1)) {
-				_, failures[i] = m.pay(ctx, w, m.Books.draw(random, 1+random.IntN(2)*random.IntN(8)), 0)
+				failures[i] = m.call(ctx, c, w, random)
 			}
 		})
 	}
@@ -132,11 +132,40 @@ func (m *Machine) work(ctx context.Context, _ *client.Client, w *client.Wallet) 
 	return errors.Join(failures...)
 }
 
+// call pays some orders. If the ledger keeps all their refs, it may withdraw them or give them a deadline instead.
+func (m *Machine) call(ctx context.Context, c *client.Client, w *client.Wallet, random *rand.Rand) (err error) {
+	orders := m.Books.draw(random, 1+random.IntN(2)*random.IntN(8))
+	var expires time.Duration
+	switch draw := random.IntN(8); {
+	case slices.ContainsFunc(orders, func(o Order) bool { return !o.onTheChain }):
+	case draw == 0:
+		m.Books.count(Cancelled)
+		var refs []string
+		for _, order := range orders {
+			refs = append(refs, order.Ref)
+		}
+		outcomes, err := w.CloseRefs(ctx, client.ReasonCancelled, refs...)
+		m.record(orders, outcomes)
+		return err
+	case draw == 1:
+		m.Books.count(Cancelled)
+		expires = time.Second + m.intervals(random, 2)
+	case draw == 2:
+		ref, err := c.NewRef(ctx, m.Books.Account)
+		if err != nil {
+			return err
+		}
+		orders = append(orders, m.Books.add(ref))
+	}
+	_, err = m.pay(ctx, w, orders, expires)
+	return err
+}
+
 // pay returns the orders that are still open.
-func (m *Machine) pay(ctx context.Context, w *client.Wallet, orders []Order, _ time.Duration) (open []Order, err error) {
+func (m *Machine) pay(ctx context.Context, w *client.Wallet, orders []Order, expires time.Duration) (open []Order, err error) {
 	payments := make([]client.Payment, len(orders))
 	for i, order := range orders {
-		payments[i] = order.payment()
+		payments[i] = client.Payment{Ref: order.Ref, To: order.To, Amount: order.Amount, Memo: []byte(order.Memo), Expires: expires}
 	}
 	outcomes, err := w.SendAll(ctx, payments, client.Options{})
 	return m.record(orders, outcomes), err
