@@ -31,6 +31,8 @@ type Network struct {
 	Interval time.Duration
 	// Skew is how far the dates of blocks are ahead of the clients' clock.
 	Skew time.Duration
+	// Dated, if set, is the date of the next blocks, whatever the clock says.
+	Dated time.Time
 	// Stalled stops the empty block that a read of a balance or the settings brings about when the last block is 10 s old.
 	// A Fork begins stalled.
 	Stalled bool
@@ -248,4 +250,4 @@ func (n *Network) ancestors(height uint64) (leaves []ledger.Hash) {
 }
 
 // date is that of a block that is sealed now.
-func (n *Network) date() uint64 { return uint64(time.Now().Add(n.Skew).UnixMilli()) }
+func (n *Network) date() uint64 { return uint64(cmp.Or(n.Dated, time.Now().Add(n.Skew)).UnixMilli()) }

@@ -23,6 +23,8 @@ import (
 const (
 	inboxName    = "inbox"
 	changeSuffix = ".change"
+	// A change's name says whose date it has.
+	byClock, byChain = "", "chain-"
 )
 
 // HasFolder reports whether accounts have ever been added to a folder.
@@ -51,7 +53,7 @@ func (list List) AddTo(dir string) error {
 // RemoveFrom undoes AddTo. Webhooks that the accounts are still owed wait until they are added again.
 func (list List) RemoveFrom(dir string) error { return list.putInto(dir, list.removals()) }
 
-// Asking has a network's gateways check the clock, if the folder's notifier has noted none. It must be the folder's own network.
+// Asking has a network's gateways date the change, if the folder's notifier has noted none. It must be the folder's own network.
 // A folder that is of none yet takes only one that the user has chosen, and not one that was merely found on this machine.
 func (list List) Asking(dir string, config client.Config, isChosen bool) (List, error) {
 	isNamed, err := inbox{vfs.Default, dir}.checkChain(config.Genesis.ChainID())
@@ -62,9 +64,7 @@ func (list List) Asking(dir string, config client.Config, isChosen bool) (List, 
 }
 
 func (list List) putInto(dir string, change *pebble.Batch) error {
-	ctx, cancel := context.WithTimeout(context.Background(), askClockFor)
-	defer cancel()
-	return inbox{vfs.Default, dir}.putIfClockIsRight(ctx, nil, list.fallback, change)
+	return inbox{vfs.Default, dir}.putDated(context.Background(), nil, list.fallback, change)
 }
 
 func (list List) additions() *pebble.Batch {
@@ -147,13 +147,16 @@ func (in inbox) waiting() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, changeSuffix) }), err
 }
 
-// parse reads a change's name. A date that is yet to come is of a clock that has since been set back.
+// parse reads a change's name. A date by this machine's clock that is yet to come shows that the clock has since been set back.
 func (in inbox) parse(name string) (number uint64, putAt time.Time, _ error) {
 	var millis int64
 	if _, err := fmt.Sscanf(name, "%d-%d-", &number, &millis); err != nil {
 		return 0, putAt, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
 	}
-	return number, time.UnixMilli(min(millis, time.Now().UnixMilli())), nil
+	if !strings.Contains(name, byChain) {
+		millis = min(millis, time.Now().UnixMilli())
+	}
+	return number, time.UnixMilli(millis), nil
 }
 
 // oldest returns when the first change that waits was put, or else the present.
@@ -166,8 +169,11 @@ func (in inbox) oldest() (time.Time, error) {
 	return putAt, err
 }
 
-// put numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
-func (in inbox) put(change *pebble.Batch) error {
+// put dates a change by this machine's clock.
+func (in inbox) put(change *pebble.Batch) error { return in.putAt(time.Now(), byClock, change) }
+
+// putAt numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
+func (in inbox) putAt(date time.Time, by string, change *pebble.Batch) error {
 	names, err := in.waiting()
 	if err != nil {
 		return err
@@ -178,7 +184,7 @@ func (in inbox) put(change *pebble.Batch) error {
 			return err
 		}
 	}
-	draft := fmt.Sprintf("%020d-%d-%s", last+1, time.Now().UnixMilli(), rand.Text())
+	draft := fmt.Sprintf("%020d-%d-%s%s", last+1, date.UnixMilli(), by, rand.Text())
 	return in.write(draft, draft+changeSuffix, binary.BigEndian.AppendUint32(change.Repr(), crc32.ChecksumIEEE(change.Repr())))
 }
 

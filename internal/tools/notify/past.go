@@ -80,7 +80,7 @@ func mendURL(batch *pebble.Batch, account ledger.Key, past []period, l listing) 
 
 // periodAt picks the period of a block's date. The last of the periods is the present one.
 //
-// Changes are dated by this machine's clock and blocks by the chain's, so a listing reaches clockSlack into a time with none.
+// A change that needs no date may have one by this machine's clock, as do all of earlier releases. So a listing reaches clockSlack into a time with none.
 // An account that comes back with the same ref has had no other holder, so a replay can make up for its removal.
 func periodAt(periods []period, date time.Time) period {
 	i := len(periods) - 1

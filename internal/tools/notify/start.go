@@ -9,7 +9,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// clockSlack is twice what this machine's clock may be ahead of the chain's before a client refuses every proof as old.
+// clockSlack allows for a date by this machine's clock that is ahead of the chain's.
 const clockSlack = time.Minute
 
 // begin moves the cursor only for a From that is new, so a service may keep the flag through its restarts.
@@ -49,21 +49,35 @@ func (n *notifier) firstPlace(ctx context.Context) (client.BlockCursor, error) {
 	if err != nil {
 		return place, err
 	}
+	if place.Height > 1 {
+		newest, err := n.dateOf(ctx, client.BlockCursor{Height: place.Height - 1})
+		if err != nil {
+			return place, err
+		}
+		addedAt = addedAt.Add(-max(time.Since(newest), 0)) // the chain's dates may be far behind this clock
+	}
 	// The steps back double, and then halve, so it asks for no block that is much older than it needs.
 	for earlier, step := uint64(0), uint64(1); earlier+1 < place.Height; {
 		step = min(2*step, (place.Height-earlier)/2)
 		probe := client.BlockCursor{Height: place.Height - step}
-		for block, err := range n.Client.Blocks(ctx, probe, client.Confirmed) {
-			switch {
-			case err != nil:
-				return place, fmt.Errorf("the block from when the first accounts were added was not found; name it with --from: %w", err)
-			case block.Time().Before(addedAt.Add(-clockSlack)):
-				earlier = probe.Height
-			default:
-				place = probe
-			}
-			break
+		switch date, err := n.dateOf(ctx, probe); {
+		case err != nil:
+			return place, err
+		case date.Before(addedAt.Add(-clockSlack)):
+			earlier = probe.Height
+		default:
+			place = probe
 		}
 	}
 	return place, nil
+}
+
+func (n *notifier) dateOf(ctx context.Context, place client.BlockCursor) (time.Time, error) {
+	for block, err := range n.Client.Blocks(ctx, place, client.Confirmed) {
+		if err != nil {
+			return time.Time{}, fmt.Errorf("the block from when the first accounts were added was not found; name it with --from: %w", err)
+		}
+		return block.Time(), nil
+	}
+	return time.Time{}, ctx.Err()
 }
