@@ -77,7 +77,7 @@ func newPast(t *testing.T, disk vfs.FS) past {
 	w := newWorld(t)
 	w.marksWait = true
 	w.seal()
-	p := past{site: w.openOn(disk), transfer: w.pay(0, 1, 0)}
+	p := past{site: w.openOn(disk), transfer: w.pay(0, 1, 0, forInvoice(0, 1))}
 	w.mine(1)
 	w.seal(p.transfer)
 	w.anchor(1)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ func (s *site) everyRead(transfer ledger.Transfer) map[string]string {
 			Required bool
 		}
 	}
-	fill, reads := strings.NewReplacer("{address}", key(1).String(), "{id}", s.id(transfer), "{height}", "2"), map[string]string{}
+	ofRef := fmt.Sprint(transfer.From(), "/refs/", transfer.Ref())
+	fill, reads := strings.NewReplacer("{address}/refs/{ref}", ofRef, "{address}", key(1).String(), "{id}", s.id(transfer), "{height}", "2"), map[string]string{}
 	for path, methods := range as[struct {
 		Paths map[string]map[string]operation
 	}](s.get("/openapi.json")).Paths {
