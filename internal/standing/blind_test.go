@@ -14,7 +14,7 @@ var lastSeen = Progress{Height: 5, Anchored: 3, Final: 1, Base: 8}
 
 // newBlindRig has another listed gateway, which is the helper.
 func newBlindRig(t *testing.T) *rig {
-	r := newRig(t, 25, 25, 25, 25)
+	r := newReadingRig(t, 25, 25, 25, 25)
 	r.facts.Tip.Settings.Gateways = ledger.Members{{Key: self}, {Key: helper}}
 	r.config.Peers = nil
 	r.facts.Anchored, r.facts.Final, r.facts.Base, r.facts.BaseLost = lastSeen.Anchored, lastSeen.Final, lastSeen.Base, true

@@ -92,7 +92,7 @@ func TestAGatewayIsSettledOnlyIfSignersHaveNoMoreBlocksAndNoMoreThatAreFinal(t *
 		{}: true, {Height: 1}: false, {Final: 1}: false,
 		{Anchored: 1}: true, {Anchored: 1, Base: 1 << 20}: false, // with no more of the base chain, they have yet to read a reorg
 	} {
-		r := newRig(t, 30, 70)
+		r := newReadingRig(t, 30, 70)
 		r.sayAll(vouching(0))
 		r.run(time.Second + tick/2)
 		r.say(Report{Progress: leap, LastSigned: 1}, 1)
@@ -107,7 +107,7 @@ func TestAGatewayIsSettledOnlyIfSignersHaveNoMoreBlocksAndNoMoreThatAreFinal(t *
 // No block is made, so nothing else in the signers' answers changes.
 func TestAGatewayKnowsThatItsBaseChainLagsOnceOverThirtyPercentHaveLongHadMore(t *testing.T) {
 	for ahead, lags := range map[uint64]bool{30: false, 31: true} {
-		r := newRig(t, ahead, 100-ahead)
+		r := newReadingRig(t, ahead, 100-ahead)
 		r.sayAll(vouching(0))
 		r.run(time.Second)
 		r.say(Report{Progress: Progress{Base: 1}}, 0)
@@ -124,7 +124,7 @@ func TestAGatewayKnowsThatItsBaseChainLagsOnceOverThirtyPercentHaveLongHadMore(t
 
 func TestLiarsCannotMakeAGatewayThinkThatItIsBehind(t *testing.T) {
 	for ahead, want := range map[uint64]Progress{30: {}, 31: {Height: 10, Final: 5}} {
-		r := newRig(t, 20, ahead-20, 100-ahead)
+		r := newReadingRig(t, 20, ahead-20, 100-ahead)
 		r.say(Report{Progress: Progress{Height: 900, Final: 900}}, 0)
 		r.say(Report{Progress: Progress{Height: 10, Final: 5}}, 1)
 		r.run(time.Second)
@@ -193,7 +193,7 @@ func TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock(t *testing.T) {
 }
 
 func TestOneSignersStatusesCountOnlyAtAGatewayThatCannotLookForItself(t *testing.T) {
-	r := newRig(t, 25, 75)
+	r := newReadingRig(t, 25, 75)
 	r.commit(5)
 	r.sayAll(vouching(5))
 	r.say(Report{Progress: Progress{Height: 5, Anchored: 4, Final: 3, Base: 9}}, 0)

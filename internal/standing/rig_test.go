@@ -47,11 +47,20 @@ type arrival struct {
 }
 
 func newRig(t testing.TB, weights ...uint64) *rig {
+	return newRigUnder(t, ledger.NewestRuleVersion, weights...)
+}
+
+// newReadingRig plays the last rules under which each gateway reads statuses from its own base node.
+func newReadingRig(t testing.TB, weights ...uint64) *rig {
+	return newRigUnder(t, ledger.SignedStatus.Since()-1, weights...)
+}
+
+func newRigUnder(t testing.TB, ruleVersion uint32, weights ...uint64) *rig {
 	r := &rig{
 		t: t, now: dawn, keys: ledgertest.NewSigners(0, weights...), reports: map[ledger.Key]Report{},
 		asked: map[ledger.Key]int{}, askedThrough: map[ledger.Key]int{}, passedOn: map[ledger.Key][]*Answer{},
 	}
-	genesis := r.keys.Genesis()
+	genesis := r.keys.Founding(ruleVersion)
 	genesis.Settings.Gateways = ledger.Members{{Key: self}}
 	for _, signer := range r.keys.Set.Signers {
 		r.signers = append(r.signers, signer.Key)
