@@ -134,7 +134,7 @@ func (a *Archive) sumOfBlocks(ctx context.Context, segment uint64, missing block
 func (a *Archive) markSound(ctx context.Context, run *manifest) {
 	sound := *run
 	sound.sound = true
-	if run.count > 1 && a.mayWrite() {
+	if run.count > 1 {
 		if err := a.endorse(ctx, run); err != nil { // a bucket that is full must still answer
 			a.log.Warn("cannot note in the bucket that an index was checked, so the next start checks it again", "index", run.folder(), "error", err)
 		}
@@ -150,6 +150,6 @@ func (a *Archive) discardFalse(ctx context.Context, run *manifest) error {
 	if run.count > 1 {
 		return a.dissolve(ctx, run)
 	}
-	a.damage.update(segmentItem(run.first), func(f *finding) { f.suspected, f.falseIndex = true, true })
+	a.table.update(segmentItem(run.first), func(f *finding) { f.suspected, f.falseIndex = true, true })
 	return nil
 }

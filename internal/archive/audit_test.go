@@ -236,8 +236,8 @@ func TestSegmentsThatAreLostUnderAMergedIndexAreNoticedWithoutTheScrub(t *testin
 		s, in := tell(20, 1), newBucket()
 		x := s.open(t, in, "a").settle().emptied().settle()
 		require.NoError(t, in.DeleteAll(t.Context(), span{17, 1}.folder()))
-		require.True(t, x.IsChecking())
-		for x.run(noPeers{}); x.IsChecking(); {
+		require.True(t, x.Verdict().Checking)
+		for x.run(noPeers{}); x.Verdict().Checking; {
 			time.Sleep(time.Millisecond)
 		}
 		require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))

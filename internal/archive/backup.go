@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -28,10 +29,11 @@ type Node interface {
 	ReadSnapshot(height uint64, take func(piece []byte) error) error
 }
 
-// backsUp reports whether this gateway is to write the backup now. One that is not listed leaves that to the keepers.
+// backsUp reports whether this gateway is to write the backup now. One that is not listed knows by its first segment whether it is a guest.
 func (a *Archive) backsUp() bool {
-	return a.config.Node != nil && !a.config.InData && a.config.Node.CaughtUp() && a.catalog.Load().known &&
-		(len(a.chain.Tip().Settings.Gateways) == 0 || a.everListed(a.self))
+	c := a.catalog.Load()
+	return a.config.Node != nil && !a.config.InData && a.config.Node.CaughtUp() && c.known &&
+		(len(a.chain.Tip().Settings.Gateways) == 0 || a.isListed() || c.segments() > 0 && !a.isGuest())
 }
 
 // cachedRecords is how many segments' and tail objects' heads a Backup keeps in memory.
@@ -41,21 +43,22 @@ const cachedRecords = 256
 // hole hides a later one. It takes any key's manifests, since such a chain cannot know which gateways were listed later.
 // So its caller must check all that it gives, as it would a peer's answers. It is safe for concurrent use.
 type Backup struct {
-	archive *Archive // that trusts anyone, and is never run
+	archive *Archive // that trusts anyone, has no chain, and is never run
 
 	tail      atomic.Pointer[tail] // nil until the bucket has been listed
+	end       atomic.Uint64        // of the segments, if there is no tail
 	snapshots atomic.Pointer[[]savedSnapshot]
 	records   *lru.Cache[string, []blockRecord] // by the name of a segment's folder or a tail object
 }
 
 // NewBackup reads nothing until it is refreshed.
-func NewBackup(in bucket.Bucket, genesis *ledger.Genesis, of Chain) *Backup {
-	return newBackup(&bucket.Limited{Bucket: in}, genesis, of)
+func NewBackup(in bucket.Bucket, genesis *ledger.Genesis) *Backup {
+	return newBackup(&bucket.Limited{Bucket: in}, genesis)
 }
 
-func newBackup(in *bucket.Limited, genesis *ledger.Genesis, of Chain) *Backup {
+func newBackup(in *bucket.Limited, genesis *ledger.Genesis) *Backup {
 	nobody := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // it signs nothing
-	b := &Backup{archive: newArchive(Config{Genesis: genesis, Chain: of, Key: nobody}, in)}
+	b := &Backup{archive: newArchive(Config{Genesis: genesis, Key: nobody}, in)}
 	b.archive.trustsAnyone = true
 	b.snapshots.Store(new([]savedSnapshot))
 	b.records, _ = lru.New[string, []blockRecord](cachedRecords) // only a size of zero is an error
@@ -78,7 +81,7 @@ func (b *Backup) Refresh(ctx context.Context) error {
 	}
 	t, err := b.listTail(ctx)
 	if err == nil && len(t.objects) == 0 && !b.archive.catalog.Load().known { // an earlier release wrote this bucket
-		err = b.archive.discover(ctx)
+		err = b.findLastSegment(ctx)
 	}
 	if err == nil {
 		b.tail.Store(t)
@@ -88,9 +91,62 @@ func (b *Backup) Refresh(ctx context.Context) error {
 
 // Top returns the height of the newest block that the bucket seems to have.
 func (b *Backup) Top() uint64 {
-	end, _ := b.archive.Next()
 	newest, _ := b.Newest()
-	return max(max(end, 1)-1, newest.Height)
+	return max(max(b.end.Load(), 1)-1, newest.Height)
+}
+
+// Reached returns the height of the newest block that the bucket's writer is known to have had. Whoever begins a segment has
+// the block after it.
+func (b *Backup) Reached() uint64 { return max(b.end.Load(), b.Top()) }
+
+func (b *Backup) findLastSegment(ctx context.Context) error {
+	folders, err := b.archive.bucket.List(ctx, "segments") // it sees past lost manifests, but years of segments are too many to list
+	if err == nil {
+		err = b.archive.discover(ctx)
+	}
+	end, _ := b.archive.Next()
+	for _, name := range folders {
+		if first, err := strconv.ParseUint(name, 10, 64); err == nil && first < chain.MaxHeight {
+			end = max(end, first+SegmentBlocks)
+		}
+	}
+	b.end.Store(end)
+	return err
+}
+
+// ErrEmpty means that nothing shows a bucket to be this chain's.
+var ErrEmpty = errors.New("it has neither a genesis nor any block; check its address")
+
+// Open is Refresh for a bucket that somebody has named, perhaps by mistake. It fails if nothing there is of this chain.
+// It returns the bucket's name, which a copy shares until a gateway starts on it, or zero if that is lost.
+func (b *Backup) Open(ctx context.Context) (name ledger.Hash, _ error) {
+	if err := b.Refresh(ctx); err != nil {
+		return name, err
+	}
+	if b.Top() == 0 && b.archive.checkGenesis(ctx) != nil {
+		return name, ErrEmpty
+	}
+	data, err := b.archive.get(ctx, nameObject, 0, int64(len(name)))
+	if copy(name[:], data); errors.Is(err, ErrDamaged) {
+		return name, nil
+	}
+	return name, err
+}
+
+// Block returns the first sound copy of a block whose head passes a test, or nil. An error means that there may be one.
+func (b *Backup) Block(ctx context.Context, height uint64, passes func(*ledger.Signed) bool) (*ledger.Block, *ledger.Signed, error) {
+	records, failure := b.readRecords(ctx, chain.Span{First: height, Last: height})
+	for _, record := range records {
+		if !record.hasPages(pagesOf(record.Count)) || !passes(&record.Signed) {
+			continue
+		}
+		if block, err := record.read(ctx, b.archive); err == nil {
+			return block, &record.Signed, nil
+		} else if !errors.Is(err, ErrDamaged) {
+			failure = err
+		}
+	}
+	return nil, nil, failure
 }
 
 // Newest returns the highest certificate in the tail, unchecked. It reports false until the bucket has been listed, and if the

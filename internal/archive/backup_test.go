@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
@@ -53,7 +55,7 @@ func (n *liveNode) growTo(height uint64, interval time.Duration) {
 }
 
 // live runs a keeper whose chain has got to a height.
-func (s *story) live(t *testing.T, in *testBucket, height uint64) (*site, *liveNode) {
+func (s *story) live(t *testing.T, in bucket.Bucket, height uint64) (*site, *liveNode) {
 	n := new(liveNode)
 	n.changed.Store(new(make(chan struct{})))
 	x := s.open(t, in, "a", func(c *Config) { c.Node, c.NoParquet = n, true })
@@ -72,9 +74,7 @@ func (b *testBucket) list(t *testing.T, folder string) []string {
 
 // restored reads a bucket as a node with no chain does, and requires every block up to the bucket's top.
 func (s *story) restored(t *testing.T, in *testBucket) *Backup {
-	empty := &disk{story: s}
-	empty.unsigned.Store(uint64(len(s.blocks)) - 1)
-	b := NewBackup(in, s.genesis, empty)
+	b := NewBackup(in, s.genesis)
 	require.NoError(t, b.Refresh(t.Context()))
 	for i, head := range b.Heads(t.Context(), chain.Span{First: 1, Last: b.Top()}) {
 		want := s.blocks[i+1]
@@ -241,5 +241,28 @@ func TestASnapshotThatLacksAPieceIsNotOfferedAndIsWrittenAgain(t *testing.T) {
 		n.behind.Store(false)
 		time.Sleep(2 * relistInterval)
 		require.Len(t, s.restored(t, in).Snapshots(), 2)
+	})
+}
+
+// A narrowBucket refuses large objects.
+type narrowBucket struct{ *testBucket }
+
+func (b narrowBucket) Put(ctx context.Context, name string, data []byte) error {
+	if len(data) > 4<<10 && strings.HasPrefix(name, tailFolder) {
+		return bucket.ErrTooLarge
+	}
+	return b.testBucket.Put(ctx, name, data)
+}
+
+func TestABlockThatTheBucketRefusesForItsSizeKeepsNoOtherOutOfTheTail(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 1), newBucket()
+		x, n := s.live(t, narrowBucket{in}, 0)
+		n.growTo(60, 50*time.Millisecond)
+		time.Sleep(2 * failureGrace)
+		for i, head := range x.Backup().Heads(t.Context(), chain.Span{First: 1, Last: 60}) {
+			require.Equal(t, s.blocks[i+1].Count > PageTransfers, head == nil, "block %d", i+1)
+		}
+		require.Contains(t, x.config.Alarms.List()[0].Detail, "6 MB")
 	})
 }

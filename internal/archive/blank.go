@@ -247,37 +247,30 @@ func (a *Archive) footingAt(end uint64) (_ *footing, err error) {
 
 // forgetInBlank drops a finding from before there was a blank.
 func (a *Archive) forgetInBlank(it item) {
-	a.damage.update(it, func(f *finding) {
-		if a.catalog.Load().inBlank(it.first) { // the digger may just have got to it
+	a.table.update(it, func(f *finding) {
+		if a.catalog.Load().inBlank(it.first) { // dig may just have got to it
 			*f = finding{}
 		}
 	})
 }
 
-// A digger looks for the heads of the blank's last segment, and gives that to the repairer.
-type digger struct {
-	*Archive
-	peers  Peers
-	failed time.Time
-	lowest *ledger.Signed // the last that it found, which may not be in the bucket yet
-}
-
-func (d *digger) step(ctx context.Context) (worked bool, err error) {
-	c := d.catalog.Load()
-	if c.blank == nil || c.checked < c.blank.end() || time.Since(d.failed) < lastRepairRetry {
-		return false, nil
+// dig looks for the heads of the blank's last segment, and puts that into the table.
+func (r *repairer) dig(ctx context.Context) (found bool) {
+	c := r.catalog.Load()
+	if c.blank == nil || c.checked < c.blank.end() || time.Since(r.digFailed) < lastRepairRetry {
+		return false
 	}
 	segment := c.blank.end() - 1
-	heads := d.findHeads(ctx, segment)
+	heads := r.findHeads(ctx, segment)
 	if heads == nil {
-		d.failed = time.Now()
-		return false, nil
+		r.digFailed = time.Now()
+		return false
 	}
-	d.catalogMu.Lock()
-	defer d.catalogMu.Unlock()
-	next := *d.catalog.Load()
+	r.catalogMu.Lock()
+	defer r.catalogMu.Unlock()
+	next := *r.catalog.Load()
 	if next.blank != c.blank {
-		return true, nil
+		return true
 	}
 	runs := []*manifest{{span: span{segment, 1}, missing: allBlocks, marks: []mark{markOf(heads)}, sound: true, wasBlank: true}}
 	if segment > c.blank.first {
@@ -287,15 +280,15 @@ func (d *digger) step(ctx context.Context) (worked bool, err error) {
 	next.runs, next.tree = slices.Concat(next.runs[:at], runs, next.runs[at+1:]), slices.Clone(next.tree)
 	next.setRoot(segment, markOf(heads).root)
 	next.findHoles()
-	d.catalog.Store(&next)
-	d.damage.update(segmentItem(segment), func(f *finding) { f.suspected, f.missing = true, allBlocks })
-	d.lowest = &heads[0]
-	return true, nil
+	r.catalog.Store(&next)
+	r.table.update(segmentItem(segment), func(f *finding) { f.suspected, f.missing = true, allBlocks })
+	r.lowest = &heads[0]
+	return true
 }
 
 // findHeads returns nil unless the disk, the bucket or a peer has those that lead up to the next segment.
-func (d *digger) findHeads(ctx context.Context, segment uint64) []ledger.Signed {
-	above, err := d.headAt(ctx, (segment+1)*SegmentBlocks)
+func (r *repairer) findHeads(ctx context.Context, segment uint64) []ledger.Signed {
+	above, err := r.headAt(ctx, (segment+1)*SegmentBlocks)
 	if err != nil {
 		return nil
 	}
@@ -309,25 +302,25 @@ func (d *digger) findHeads(ctx context.Context, segment uint64) []ledger.Signed 
 		}
 		return len(heads) == SegmentBlocks
 	}
-	if heads, _ := d.headsOnDisk(segment); leadUp(heads) {
+	if heads, _ := r.headsOnDisk(segment); leadUp(heads) {
 		return heads
 	}
-	m, _ := d.readManifest(ctx, span{segment, 1}, 0)
+	m, _ := r.readManifest(ctx, span{segment, 1}, 0)
 	if m == nil {
-		m, _ = d.readFullestPartial(ctx, segment)
+		m, _ = r.readFullestPartial(ctx, segment)
 	}
 	if m != nil && leadUp(m.heads()) {
 		return m.heads()
 	}
-	heads, _ := d.peers.FetchHeads(ctx, segment*SegmentBlocks, SegmentBlocks, leadUp)
+	heads, _ := r.peers.FetchHeads(ctx, segment*SegmentBlocks, SegmentBlocks, leadUp)
 	return heads
 }
 
-func (d *digger) headAt(ctx context.Context, height uint64) (*ledger.Signed, error) {
-	if d.lowest != nil && d.lowest.Height == height {
-		return d.lowest, nil
-	} else if head, err := d.chain.Signed(height); err == nil {
+func (r *repairer) headAt(ctx context.Context, height uint64) (*ledger.Signed, error) {
+	if r.lowest != nil && r.lowest.Height == height {
+		return r.lowest, nil
+	} else if head, err := r.chain.Signed(height); err == nil {
 		return head, nil
 	}
-	return d.Signed(ctx, height)
+	return r.Signed(ctx, height)
 }

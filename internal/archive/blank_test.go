@@ -36,7 +36,7 @@ func (x *site) requireOnlyTheBlankIsMissing() {
 	require.Equal(t, []uint64{0, 1, 2, 3, 4}, x.lost())
 	require.Nil(t, x.MissingBelow(x.disk.last()))
 	require.Empty(t, x.config.Alarms.List())
-	require.False(t, x.IsChecking())
+	require.False(t, x.Verdict().Checking)
 	require.NoError(t, x.proveHistory(oldestHead+3*SegmentBlocks))
 	_ = x.proveHistory(oldestHead) // it may lack a node for that, but gives no false path
 	_, unknown := x.find(ledger.Hash{1})

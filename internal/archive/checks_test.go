@@ -17,7 +17,6 @@ import (
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
-	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // sign returns a manifest's object, with a preface that may be changed before it is signed.
@@ -149,55 +148,6 @@ func TestAWriteCountsOnlyIfTheSameBytesComeBack(t *testing.T) {
 	})
 }
 
-func TestAGatewayThatIsNotListedDoesNotWriteTheFirstManifestOfTheListedOnesBucket(t *testing.T) {
-	far(t, func(t *testing.T) {
-		s, in := tell(2, 1), newBucket()
-		s.genesis.Settings.Gateways = ledger.Members{{Name: "a", Key: ledger.KeyOf(ledgertest.Key("a"))}}
-		listed, unlisted := s.open(t, in, "a"), s.open(t, in, "b")
-		for _, x := range []*site{unlisted, listed} {
-			x.disk.unsigned.Store(2 * SegmentBlocks)
-			x.settle().disk.unsigned.Store(0)
-		}
-		require.ErrorIs(t, unlisted.drain(unlisted.sealer.step), errUnlisted)
-		require.Equal(t, s.last(), listed.settle().Through())
-	})
-}
-
-func TestAGatewayThatIsNotListedKeepsOutOfTheListedOnesBucketOnceItIsEmptied(t *testing.T) {
-	far(t, func(t *testing.T) {
-		s, in := tell(2, 1), newBucket()
-		s.genesis.Settings.Gateways = ledger.Members{{Name: "a", Key: ledger.KeyOf(ledgertest.Key("a"))}}
-		listed := s.open(t, in, "a").settle().emptied()
-		emptiedAt := time.Now().Add(5 * time.Second)
-		in.onPut = func(name string) (bool, error) {
-			if late := time.Since(emptiedAt); name == listedObject && 0 <= late && late < 3*time.Second {
-				return false, errors.New("the claim comes late")
-			}
-			return false, nil
-		}
-		listed.run(heldPeers{s, make(chan struct{})})
-		time.Sleep(time.Until(emptiedAt))
-		require.NoError(t, in.DeleteAll(t.Context(), ""))
-		unlisted := s.open(t, in, "b")
-		require.NoError(t, unlisted.drain(unlisted.namer.step))
-		require.ErrorIs(t, unlisted.drain(unlisted.sealer.step), errUnlisted)
-	})
-}
-
-func TestAGatewayThatIsNotListedWritesNothingIntoTheListedOnesBucket(t *testing.T) {
-	far(t, func(t *testing.T) {
-		s, in := tell(8, 1), newBucket()
-		s.genesis.Settings.Gateways = ledger.Members{{Name: "a", Key: ledger.KeyOf(ledgertest.Key("a"))}}
-		(&story{s.genesis, s.blocks[:2*SegmentBlocks+1]}).open(t, in, "a").settle()
-		unlisted := s.open(t, in, "b")
-		require.ErrorIs(t, unlisted.drain(unlisted.sealer.step), errUnlisted)
-		require.Equal(t, s.last(), s.open(t, in, "a").settle().Through())
-
-		choosy := s.open(t, in, "b", func(c *Config) { c.Trust = []ledger.Key{{1}} })
-		require.ErrorContains(t, choosy.drain(choosy.sealer.step), "add that key", "being listed is not enough once archive.trust is set")
-	})
-}
-
 func TestAnObjectThatEndsEarlyIsDamaged(t *testing.T) {
 	far(t, func(t *testing.T) {
 		x := tell(1, 1).open(t, newBucket(), "a")
@@ -323,7 +273,9 @@ func TestWhileABucketIsDownTheBlocksThatOnlyItHasAreMissing(t *testing.T) {
 func TestAHistoryTakesFourRoundTripsHoweverManyIndexesThereAre(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s := tell(16+12+3, 1)
-		x := s.open(t, newBucket(), "a").settle().emptied().settle()
+		x := s.open(t, newBucket(), "a")
+		x.indexes.PartPages = indexSizes.PartPages // or by chance one account's entries lie in two of the tests' tiny parts
+		x = x.settle().emptied().settle()
 		require.Equal(t, 7, x.Indexes())
 		q := chain.Query{Account: account(7), Memo: []byte("a"), High: chain.At(s.last()+1, 0), Limit: readsAtOnce, Backward: true}
 		began := time.Now()

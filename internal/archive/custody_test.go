@@ -171,7 +171,7 @@ func TestAPartialSegmentIsTheRepairersFromTheStart(t *testing.T) {
 		_, _, x := holed(t)
 		fresh := x.emptied()
 		require.NoError(t, fresh.discover(t.Context()))
-		_, due := fresh.damage.next()
+		_, due := fresh.table.next()
 		require.True(t, due)
 	})
 }
@@ -204,9 +204,9 @@ func TestALossIsNoticedThoughManySegmentsWereWrittenAfterIt(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, in := tell(4+readsAtOnce, 1), newBucket()
 		x := s.open(t, in, "a").settle()
-		x.namer.seenEnd = 2 // its last look was before a long outage
 		in.lose(t, 1)
-		require.NoError(t, x.namer.watchNewest(t.Context()))
+		k := &checker{Archive: x.Archive, watchedEnd: 2, toured: time.Now()} // its last look was before a long outage
+		require.NoError(t, x.drain(k.step))
 		require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
 	})
 }
@@ -234,23 +234,30 @@ func TestAManifestThatIsRefusedRaisesAnAlarmAndHidesNoLoss(t *testing.T) {
 			x.disk.first.Store(x.disk.last() + 1)
 			in.lose(t, lost)
 			time.Sleep(3 * time.Second)
-			require.NotZero(t, x.damage.get(segmentItem(lost)), "segment %d", lost)
+			require.NotZero(t, x.table.get(segmentItem(lost)), "segment %d", lost)
 			time.Sleep(time.Second)
 			require.True(t, lost == 1 || x.bucketName() != ledger.Hash{}, "it still vouches for the rest")
 		})
 	}
 }
 
-// In a large bucket the census may not come by for days.
-func TestAManifestThatIsRefusedRaisesAnAlarmWithoutTheCensus(t *testing.T) {
+// In a large bucket the tour may not come by for days.
+func TestTheNewestManifestRaisesAnAlarmSoonAfterItIsRefused(t *testing.T) {
 	far(t, func(t *testing.T) {
-		in := newBucket()
+		in, refusedFrom := newBucket(), time.Now().Add(time.Minute)
+		in.onRead = func(name string, data []byte) ([]byte, error) {
+			if name == segmentItem(1).manifestName(0) && time.Now().After(refusedFrom) {
+				return nil, errors.New("403 Forbidden")
+			}
+			return data, nil
+		}
 		x := tell(2, 1).open(t, in, "a").settle()
-		in.onRead = func(string, []byte) ([]byte, error) { return nil, errors.New("403 Forbidden") }
-		x.namer.watch(t.Context())
+		k := &checker{Archive: x.Archive, toured: time.Now().Add(time.Hour)}
+		go x.repeat(t.Context(), checking, k.step)
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		time.Sleep(time.Until(refusedFrom) + failureGrace/2)
 		require.Empty(t, x.config.Alarms.List())
 		time.Sleep(failureGrace)
-		x.namer.watch(t.Context())
 		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
 	})
 }

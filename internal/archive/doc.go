@@ -21,10 +21,10 @@ package archive
 //	indexes/FIRST-LAST/checked-KEY    that gateway's signed note that the index is sound (endorse.go), or one byte once withdrawn
 //	switches/HEIGHT                   Merkle roots over the blocks of its segment before a change of signers, largest first; proofs use them if that segment is lost
 //	transfers/date=DAY/FIRST.parquet
-//	damaged-KEY                       that gateway's signed list of what it has yet to make again (findings.go); its data has a copy
+//	damaged-KEY                       that gateway's signed list of what it has yet to make again (table.go); its data has a copy
 //	name                              32 random bytes
 //	listed                            one byte, by which a listed gateway claims a bucket, which may have no manifest yet
-//	shares-KEY                        one byte: that unlisted gateway has seen a listed one use the bucket (tenant.go)
+//	guests/KEY/...                    whatever a gateway that is not listed writes in a listed one's bucket, but for the name (guest.go)
 //	blank-KEY                         that gateway's signed note of where its archive goes on after lost heads (blank.go)
 //	strays/HEIGHT-HASH                a whole block that was on the disk among lost heads; the hash is the block's (strays.go)
 //	probe                             random bytes, written only to learn whether a server that fails to read an object works otherwise

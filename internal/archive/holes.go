@@ -96,7 +96,7 @@ func (a *Archive) firstHeadless(c *catalog, q chain.Query) *chain.Missing {
 		case high <= q.Low || q.High <= low:
 		case a.firstHole(c, max(low, q.Low), min(high, q.High), q.Backward) != nil:
 			return nil
-		case run.count == 1 && a.damage.get(segmentItem(run.first)).headless:
+		case run.count == 1 && a.table.get(segmentItem(run.first)).headless:
 			return a.hole(chain.Span{First: max(run.firstHeight(), 1), Last: run.lastHeight()})
 		}
 	}

@@ -353,7 +353,7 @@ func TestDamageThatNobodyCanMendStopsNeitherPruningNorMerging(t *testing.T) {
 		time.Sleep(20 * time.Minute)
 		// The scrub starts at random, and a segment's first repair rightly asks for all its blocks. Only later tries are counted.
 		for segment, givesUp := uint64(0), time.Now().Add(time.Hour); segment < 8; {
-			if f := x.damage.get(segmentItem(segment)); f.retry > 0 && !f.suspected {
+			if f := x.table.get(segmentItem(segment)); f.retry > 0 && !f.suspected {
 				segment++
 				continue
 			}
@@ -466,7 +466,7 @@ func TestALongHoleHoldsUpNeitherAStartNorAnotherRepair(t *testing.T) {
 		time.Sleep(firstRepairRetry)
 		_, err = x.repairer.step(t.Context())
 		require.NoError(t, err)
-		require.Zero(t, x.damage.get(segmentItem(lost)), "the second try waits for the whole hole")
+		require.Zero(t, x.table.get(segmentItem(lost)), "the second try waits for the whole hole")
 	})
 }
 

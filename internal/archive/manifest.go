@@ -286,11 +286,11 @@ func (a *Archive) readManifestAt(ctx context.Context, name string, s span, missi
 		return nil, otherChain(name, p.chainID)
 	case !a.trusts(p.key):
 		return nil, fmt.Errorf("%s is signed by %s; add that key to archive.trust, or give this gateway a bucket of its own", name, p.key)
-	case p.bodyBytes > maxManifestBytes+min(s.count, a.chain.Tip().Height/SegmentBlocks)*maxManifestBytesPerSegment:
+	case p.bodyBytes > maxManifestBytes+min(s.count, a.reachedSegments())*maxManifestBytesPerSegment:
 		return nil, fmt.Errorf("%s is larger than the chain so far could need; if this gateway has caught up, delete it and distrust %s", name, p.key)
 	}
 	if p.key != a.self {
-		a.shared.Store(true)
+		a.bucket.claimed.Store(true)
 	}
 	body := data[prefaceBytes:]
 	if rest := int64(p.bodyBytes) - int64(len(body)); rest > 0 {
@@ -306,6 +306,14 @@ func (a *Archive) readManifestAt(ctx context.Context, name string, s span, missi
 	}
 	m.signer, m.sound = p.key, s.count == 1 && p.key == a.self
 	return m, nil
+}
+
+// reachedSegments is how many the chain has. A Backup has no chain, and allows for manifests of 272 MiB.
+func (a *Archive) reachedSegments() uint64 {
+	if a.trustsAnyone {
+		return 1 << 17
+	}
+	return a.chain.Tip().Height / SegmentBlocks
 }
 
 // listPartial returns what each of a segment's partial manifests lacks, those that lack least first.

@@ -59,9 +59,6 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 	if found, err := m.adopt(ctx, whole); found || err != nil {
 		return found, err
 	}
-	if !m.mayWrite() {
-		return false, errUnlisted
-	}
 	if m.begun == nil {
 		m.begun = map[span]*runs.Merge{}
 	}
@@ -75,7 +72,7 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 // one by one only until they are merged.
 func (m *merger) completeNextTable(ctx context.Context, c *catalog) (worked bool, err error) {
 	i := slices.IndexFunc(c.runs, func(run *manifest) bool {
-		return run.count == 1 && run.sound && run.missing == 0 && run.end() <= c.checked && !run.hasTable && !m.damage.get(segmentItem(run.first)).suspected
+		return run.count == 1 && run.sound && run.missing == 0 && run.end() <= c.checked && !run.hasTable && !m.table.get(segmentItem(run.first)).suspected
 	})
 	if i < 0 || m.config.NoParquet {
 		return false, nil

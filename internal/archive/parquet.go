@@ -66,10 +66,8 @@ func (a *Archive) newParquetWriter() *parquetWriter {
 
 // newTableChecker returns a writer that fails with ErrDamaged unless the bucket has its files already.
 func (a *Archive) newTableChecker() *parquetWriter {
-	return &parquetWriter{uploader: a.newUploader(1), off: !a.keepsTable(), checks: true}
+	return &parquetWriter{uploader: a.newUploader(1), off: a.config.NoParquet, checks: true}
 }
-
-func (a *Archive) keepsTable() bool { return !a.config.NoParquet && a.mayWrite() }
 
 func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.Hash) error {
 	if w.off || len(b.Transfers) == 0 {
@@ -202,7 +200,7 @@ func (a *Archive) completeTable(ctx context.Context, segment uint64) error {
 
 // fillTable gives a writer the blocks of a whole segment that is in the bucket.
 func (a *Archive) fillTable(ctx context.Context, table *parquetWriter, m *manifest) (err error) {
-	if !a.keepsTable() {
+	if a.config.NoParquet {
 		return nil
 	}
 	return a.readInto(ctx, table, m)

@@ -123,14 +123,9 @@ var errNobodyHasIt = errors.New("no peer has it")
 
 type noPeers struct{}
 
-// BucketOf has every gateway answer, with a bucket that no site uses.
-func (*story) BucketOf(context.Context, ledger.Key) (ledger.Hash, bool) { return ledger.Hash{1}, true }
-
 func (noPeers) FetchHeads(context.Context, uint64, uint64, func([]ledger.Signed) bool) ([]ledger.Signed, error) {
 	return nil, errNobodyHasIt
 }
-
-func (noPeers) BucketOf(context.Context, ledger.Key) (ledger.Hash, bool) { return ledger.Hash{}, false }
 
 func (noPeers) FetchBody(context.Context, *ledger.Head) (*ledger.Block, error) {
 	return nil, errNobodyHasIt
@@ -372,7 +367,7 @@ func (x *site) repair(peers Peers) {
 	x.repairer.peers = peers
 	for range 3 {
 		time.Sleep(lastRepairRetry)
-		for range len(x.damage.items) {
+		for range len(x.table.findings) {
 			_, _ = x.repairer.step(x.t.Context()) // the alarms and the reads show what came of it
 		}
 	}

@@ -58,7 +58,7 @@ func (s *scrubber) readBucket(ctx context.Context) (worked bool, err error) {
 	if time.Since(s.readBack) >= SegmentBlocks/readBackSpeed*s.config.Chain.Tip().BlockInterval() {
 		if segment, ok := s.wanted(c.checked); ok {
 			s.readBack = time.Now()
-			_, err := s.verifySegment(ctx, segment, s.damage.get(segmentItem(segment)).missing)
+			_, err := s.verifySegment(ctx, segment, s.table.get(segmentItem(segment)).missing)
 			return true, s.suspect(err, segmentItem(segment))
 		}
 	}
@@ -82,7 +82,7 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 		}
 		s.listedAt, s.leaving = checked, slices.DeleteFunc(slices.Compact(heights), func(n uint64) bool { return n < s.released || n >= checked })
 	}
-	if len(s.leaving) == 0 || s.damage.get(segmentItem(s.leaving[0])).suspected || time.Since(s.doubted) < damagePatience {
+	if len(s.leaving) == 0 || s.table.get(segmentItem(s.leaving[0])).suspected || time.Since(s.doubted) < damagePatience {
 		return false, nil
 	}
 	it := segmentItem(s.leaving[0])
@@ -104,7 +104,7 @@ func (s *scrubber) checkLeaving(ctx context.Context, it item) error {
 	if s.catalog.Load().inBlank(it.first) {
 		return s.saveStrays(ctx, it.first)
 	}
-	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
+	m, err := s.verifySegment(ctx, it.first, s.table.get(it).missing)
 	if err == nil {
 		err = s.checkLacking(m)
 	}
@@ -149,7 +149,7 @@ func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
 		items = append(items, item{c.runs[rand.IntN(len(c.runs))].span, noPart})
 	}
 	for _, it := range items {
-		if s.damage.get(it).suspected {
+		if s.table.get(it).suspected {
 			continue
 		}
 		if err := s.verify(ctx, it); err != nil {
@@ -165,10 +165,10 @@ func (a *Archive) verify(ctx context.Context, it item) (err error) {
 	switch run := a.catalog.Load().runAt(it.first); {
 	case run == nil || run.isBlank || it.count > 1 && (run.span != it.span || it.part >= len(run.parts)):
 	case it.count == 1:
-		table, missing := a.newTableChecker(), a.damage.get(it).missing
+		table, missing := a.newTableChecker(), a.table.get(it).missing
 		table.off = table.off || missing != 0 || !run.sound // a copied segment gets its files once it has been audited
 		var m *manifest
-		if m, err = a.verifyWithTable(ctx, it.first, missing, table); err == nil && a.mayWrite() {
+		if m, err = a.verifyWithTable(ctx, it.first, missing, table); err == nil {
 			err = a.writePeaks(ctx, m.heads())
 		}
 	case it.part == noPart:

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -122,34 +121,6 @@ func (s *sealer) together(next, due uint64) (count uint64) {
 	return count
 }
 
-const (
-	// listedObject says that a listed gateway uses the bucket. Before the first manifest, nothing else does.
-	listedObject = "listed"
-	// claimPatience is how long a listed gateway may take to claim a bucket that has just been emptied, or come back.
-	claimPatience = lastRetry + nameInterval
-)
-
-func (a *Archive) claim(ctx context.Context) error {
-	if !a.everListed(a.self) {
-		return nil
-	}
-	return a.bucket.Put(ctx, listedObject, []byte{claimMade})
-}
-
-// heedClaim comes before a bucket's first manifest is written.
-func (s *sealer) heedClaim(ctx context.Context) error {
-	if !s.waited && len(s.chain.Tip().Settings.Gateways) > 0 && s.config.Trust == nil && !s.everListed(s.self) {
-		s.waited = wait.For(ctx, claimPatience)
-	}
-	_, err := s.get(ctx, listedObject, 0, 1)
-	if errors.Is(err, ErrDamaged) {
-		return nil
-	} else if err == nil {
-		s.shared.Store(true)
-	}
-	return err
-}
-
 func (a *Archive) sealFromDisk(ctx context.Context, segment uint64) (*manifest, error) {
 	heads, err := a.headsOnDisk(segment)
 	if err != nil {
@@ -202,11 +173,8 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 // seal writes a segment, which is partial if the source lacks some of it. The manifest comes last, so a crash
 // before it leaves only objects that the next try writes again.
 func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (*manifest, error) {
-	if !a.mayWrite() { // put would say so only once the work was done
-		return nil, errUnlisted
-	}
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}, sound: true}
-	noteReadBack := a.beginReading(m.first)
+	noteReadBack, noteSized := a.beginReading(m.first), a.table.beginCheck(m.first, false)
 	pages, table := &pageWriter{uploader: a.newUploader(objectsAtOnce), manifest: m}, a.newParquetWriter()
 	entries, err := a.sealBlocks(ctx, heads, source, pages, table)
 	if err := cmp.Or(err, pages.finish(), table.finish()); err != nil {
@@ -224,6 +192,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 	if err := a.writeManifest(ctx, m); err != nil {
 		return nil, err
 	}
+	noteSized()
 	return m, noteReadBack(ctx)
 }
 

@@ -37,21 +37,3 @@ func TestNoSegmentIsSealedInVainWhileAnEarlierOneLacksHeads(t *testing.T) {
 		require.Equal(t, s.last(), x.settle().Through())
 	})
 }
-
-func TestAGatewayThatMayNotWriteSealsAndMergesNothing(t *testing.T) {
-	far(t, func(t *testing.T) {
-		s, in, read := tell(fanOut+1, 1).listing("a"), newBucket(), new(countedChain)
-		listed := (&story{s.genesis, s.blocks[:fanOut*SegmentBlocks+1]}).open(t, in, "a")
-		require.NoError(t, listed.drain(listed.sealer.step))
-
-		x := s.open(t, in, "b", read.wrap)
-		require.ErrorIs(t, x.drain(x.sealer.step), errUnlisted)
-		require.Zero(t, read.blocks.Load())
-
-		require.NoError(t, x.drain(x.auditor.step))
-		require.ErrorIs(t, x.drain(x.merger.step), errUnlisted)
-		before := in.reads.Load()
-		require.ErrorIs(t, x.drain(x.merger.step), errUnlisted)
-		require.EqualValues(t, 1, in.reads.Load()-before, "it should only look whether another has made the merge")
-	})
-}

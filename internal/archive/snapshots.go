@@ -280,7 +280,8 @@ func (w *snapshotWriter) prune(ctx context.Context, unfinished []string) (err er
 		folders = append(folders, s.folder())
 	}
 	for _, folder := range folders {
-		err = errors.Join(err, w.bucket.DeleteAll(ctx, folder))
+		// The manifest goes first, so that what is left is never taken for a damaged snapshot.
+		err = errors.Join(err, w.bucket.Delete(ctx, folder+"/manifest"), w.bucket.DeleteAll(ctx, folder))
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -150,18 +151,6 @@ func (o tailObject) has(records []blockRecord) bool {
 
 func (o tailObject) endsWith(hash ledger.Hash) bool { return o.hash == [16]byte(hash[:16]) }
 
-// blockInTail returns the block behind a checked head, or nil.
-func (b *Backup) blockInTail(ctx context.Context, head *ledger.Head) *ledger.Block {
-	for _, o := range b.tail.Load().meeting(chain.Span{First: head.Height, Last: head.Height}) {
-		if records, _ := b.tailRecords(ctx, o); records != nil && records[head.Height-o.First].Hash() == head.Hash() {
-			if block, err := records[head.Height-o.First].read(ctx, b.archive); err == nil {
-				return block
-			}
-		}
-	}
-	return nil
-}
-
 // isRivalTail reports whether the chain has another block than the one with which an object ends.
 func (a *Archive) isRivalTail(o tailObject) bool {
 	hash, err := a.chain.HashAt(o.Last)
@@ -198,13 +187,18 @@ func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 	}
 	wait.For(ctx, tailInterval-time.Since(w.began))
 	w.began = time.Now()
+	var refused error
 	for _, heights := range slices.Backward(w.unsaved()) {
-		for heights.Len() > 0 && err == nil {
-			heights.First, err = w.write(ctx, heights)
+		for heights.Len() > 0 {
+			if heights.First, err = w.write(ctx, heights); errors.Is(err, bucket.ErrTooLarge) {
+				refused = err // which must not keep later blocks out
+			} else if err != nil {
+				return false, err
+			}
 		}
 	}
-	if err != nil {
-		return false, err
+	if refused != nil {
+		return false, refused
 	}
 	w.tailLag.Observe(time.Since(w.even).Seconds())
 	w.noteLag(time.Since(w.even))
@@ -256,7 +250,9 @@ func (w *tailWriter) write(ctx context.Context, heights chain.Span) (next uint64
 	last, heads := records[len(records)-1].Anchor(), codec.Encode(&records)
 	o := tailObject{chain.Span{First: heights.First, Last: last.Height}, [16]byte(last.Hash[:16])}
 	data := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(heads))), heads, pages)
-	if err := w.bucket.Put(ctx, o.name(), data); err != nil {
+	if err := w.bucket.Put(ctx, o.name(), data); errors.Is(err, bucket.ErrTooLarge) && len(records) > 1 {
+		return w.write(ctx, chain.Span{First: o.First, Last: o.First + o.Len()/2 - 1})
+	} else if err != nil {
 		return next, err
 	}
 	w.writtenBytes.Add(float64(len(data)))
@@ -303,10 +299,10 @@ func (a *Archive) trimTail(ctx context.Context) (worked bool, err error) {
 // isSafeInSegments reads back those of some blocks' segments that this process has not.
 func (a *Archive) isSafeInSegments(ctx context.Context, heights chain.Span) (bool, error) {
 	for segment := heights.First / SegmentBlocks; segment <= heights.Last/SegmentBlocks; segment++ {
-		if a.damage.get(segmentItem(segment)) != (finding{}) || a.catalog.Load().inBlank(segment) {
+		if a.table.get(segmentItem(segment)) != (finding{}) || a.catalog.Load().inBlank(segment) {
 			return false, nil
 		}
-		if !a.custody.hasReadBack(segment) {
+		if !a.table.wasRead(segment) {
 			if _, err := a.verifySegment(ctx, segment, 0); err != nil {
 				return false, a.suspect(err, segmentItem(segment))
 			}

@@ -141,7 +141,7 @@ func (a *Archive) examine(ctx context.Context) (worked bool, _ error) {
 	if read == nil {
 		return false, nil
 	}
-	_, err := a.bucket.GetPatiently(ctx, name, read.offset, read.length)
+	_, err := a.bucket.first(ctx, a.bucket.GetPatiently, name, read.offset, read.length)
 	stalled, patience := isStall(err), unreadablePatience
 	if !errors.Is(err, bucket.ErrUnreadable) {
 		patience = stalledPatience

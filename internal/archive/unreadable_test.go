@@ -103,14 +103,14 @@ func TestAnObjectOnWhichAServerHangsForEverIsMended(t *testing.T) {
 	t.Run("the newest manifest, at a restart", func(t *testing.T) { restartWithBadManifest(t, errHangs, 15*time.Minute) })
 }
 
-// The census reads only the end of such a file.
+// The checker reads only the end of such a file.
 func TestAFileForSQLOnWhichAServerHangsIsMendedThoughOnlyItsEndWasRead(t *testing.T) {
 	far(t, func(t *testing.T) {
 		in := &checkingServer{testBucket: newBucket()}
 		x := tell(fanOut, 42).open(t, in, "a").settle().emptied().settle()
 		name := in.named("transfers/")[0]
 		in.bad.Store(name, errHangs)
-		require.ErrorIs(t, x.drain((&census{Archive: x.Archive}).step), context.DeadlineExceeded)
+		require.ErrorIs(t, x.drain((&checker{Archive: x.Archive}).step), context.DeadlineExceeded)
 		x.examineFor(10 * time.Minute)
 		x.repair(noPeers{})
 		_, bad := in.bad.Load(name)
@@ -168,7 +168,7 @@ func TestABucketThatIsTooSlowForLargeReadsIsNotDamaged(t *testing.T) {
 			_, err := x.get(t.Context(), name, 0, largeReadBytes)
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 		}
-		require.Empty(t, x.damage.items)
+		require.Empty(t, x.table.findings)
 	})
 }
 
@@ -212,7 +212,7 @@ func TestASlowOrFailingBucketIsNotDamaged(t *testing.T) {
 					_, err := x.get(t.Context(), name, 0, 1)
 					require.NotErrorIs(t, err, ErrDamaged)
 				}
-				require.Empty(t, x.damage.items)
+				require.Empty(t, x.table.findings)
 			})
 		})
 	}

@@ -68,14 +68,6 @@ func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, r request) 
 	})
 }
 
-// BucketOf asks a gateway for its bucket's name, which is zero if it has none apart from its data.
-func (s *Syncer) BucketOf(ctx context.Context, gateway ledger.Key) (name ledger.Hash, known bool) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	bucket, err := AskBucket(ctx, s.network, gateway)
-	return bucket.Name, err == nil && (!bucket.Apart || bucket.Name != ledger.Hash{})
-}
-
 // FetchHeads returns so many committed heads from a height on, which accept must recognise by their
 // hashes. It checks their certificates. Block 0 is the genesis.
 func (s *Syncer) FetchHeads(ctx context.Context, first, count uint64, accept func([]ledger.Signed) bool) (heads []ledger.Signed, err error) {

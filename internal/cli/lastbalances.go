@@ -28,7 +28,7 @@ Stop every signer, producer and gateway. Run "tip" on each, and gather the files
 Then run "write" with all of them, on the node that has the newest block.`,
 	}
 	command.PersistentFlags().StringP("config", "c", "config.toml", "the stopped node's config `file`")
-	command.PersistentFlags().StringArray("bucket", nil, "first add the later blocks in another gateway's bucket, a folder or s3:// `URL`; may be repeated")
+	command.PersistentFlags().StringArray("bucket", nil, "also read a gateway's bucket, a folder or s3:// `URL`; may be repeated")
 	command.AddCommand(newTipCommand(), newWriteBalancesCommand())
 	return command
 }
@@ -54,7 +54,7 @@ func newTipCommand() *cobra.Command {
 	var out string
 	command := &cobra.Command{
 		Use:     "tip",
-		Short:   "Write a small public file that says how far a stopped node's chain goes",
+		Short:   "Write a public file that says how far a stopped node's chain goes",
 		Example: "  quillway last-balances tip --config signer/config.toml --out acme.tip",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -89,7 +89,7 @@ no old block and no running node but the base chain's.
 
 It writes nothing if the disk may lack a confirmed block. So every other signer, listed
 gateway and standing producer needs its tip or a place in --lost, and neither a tip nor
-an anchor may show a later block.`,
+an anchor may show a later block. Give --bucket for each keeper that has no tip.`,
 		Example: "  quillway last-balances write tips/*.tip --config signer/config.toml --lost acme,bolt --out last.csv",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			for _, path := range paths {

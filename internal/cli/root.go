@@ -43,7 +43,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 	)
 	addGroup(root, "Share an account, or govern a currency:", append(newFreezeCommands(), newSeizeCommand(), newOrderCommand(), newCurrenciesCommand())...)
 	addGroup(root, "Run a network:",
-		newInitCommand(), newGenesisCommand(), newSignersCommand(), newSettingsCommand(), newDoctorCommand(), newLastBalancesCommand(), newSignerCommand(),
+		newInitCommand(), newGenesisCommand(), newSignersCommand(), newSettingsCommand(), newDoctorCommand(), newBucketCommand(), newLastBalancesCommand(), newSignerCommand(),
 		newRoleCommand(service.Producer, "Bid for tenures, and order transfers into blocks"),
 		newRoleCommand(service.Gateway, "Follow and check the chain, and serve wallets"),
 		newRoleCommand(service.Base, "Mine the simulated base chain"),

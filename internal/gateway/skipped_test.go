@@ -23,10 +23,6 @@ import (
 
 type headlessPeers struct{ emptyPeers }
 
-func (headlessPeers) BucketOf(context.Context, ledger.Key) (ledger.Hash, bool) {
-	return ledger.Hash{}, false
-}
-
 func (headlessPeers) FetchHeads(context.Context, uint64, uint64, func([]ledger.Signed) bool) ([]ledger.Signed, error) {
 	return nil, chain.ErrPruned
 }

@@ -13,6 +13,9 @@ var ErrMissing = errors.New("the bucket has no such object")
 // ErrUnreadable means that a server or a disk fails to read an object, or refuses to. It may say so of every object, or only once.
 var ErrUnreadable = errors.New("the bucket's server cannot read it")
 
+// ErrTooLarge means that a server refuses an object for its size, even in parts.
+var ErrTooLarge = errors.New("the bucket's server, or a proxy before it, refuses so large a request; have it take bodies of 6 MB")
+
 // A Bucket is safe for concurrent use. Names are paths with slashes.
 type Bucket interface {
 	// Put replaces an object in one step, and returns once that would survive a power loss.

@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -48,6 +49,7 @@ func (t boundedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 type S3 struct {
 	core         *minio.Core
 	name, prefix string
+	needsParts   atomic.Bool
 }
 
 // IsS3 reports whether a location is meant for OpenS3, and is not a folder.
@@ -100,12 +102,33 @@ func (s *S3) Create(ctx context.Context) error {
 	return s.core.MakeBucket(ctx, s.name, minio.MakeBucketOptions{})
 }
 
-// Put implements Bucket.
+// partBytes is the least that S3 allows in each part of an upload.
+const partBytes = 5 << 20
+
+// Put implements Bucket. It sends an object in one request, until a server or a proxy has refused one for its size.
 func (s *S3) Put(ctx context.Context, name string, data []byte) error {
-	// A bucket with Object Lock refuses an upload that has no checksum.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ContentType: "application/octet-stream"}
-	_, err := s.core.Client.PutObject(ctx, s.name, path.Join(s.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	put := func(inParts bool) error {
+		// A bucket with Object Lock refuses an upload that has no checksum.
+		options := minio.PutObjectOptions{DisableMultipart: !inParts, PartSize: partBytes, NumThreads: 1, SendContentMd5: true, ContentType: "application/octet-stream"}
+		_, err := s.core.Client.PutObject(ctx, s.name, path.Join(s.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+		return err
+	}
+	inParts := s.needsParts.Load()
+	err := put(inParts)
+	// A proxy may close the connection on a body that is too large, before its refusal can be read.
+	if refusal := minio.ToErrorResponse(err); err != nil && ctx.Err() == nil && !inParts && len(data) > partBytes && (isTooLarge(refusal) || refusal.StatusCode == 0) {
+		if err = put(true); err == nil {
+			s.needsParts.Store(true)
+		}
+	}
+	if isTooLarge(minio.ToErrorResponse(err)) {
+		return fmt.Errorf("%s, of %d bytes: %w", name, len(data), ErrTooLarge)
+	}
 	return err
+}
+
+func isTooLarge(refusal minio.ErrorResponse) bool {
+	return refusal.StatusCode == http.StatusRequestEntityTooLarge || refusal.Code == minio.EntityTooLarge
 }
 
 // Get implements Bucket.

@@ -125,3 +125,50 @@ func TestOnlyAServersOwnFailureOrRefusalMakesAnObjectUnreadable(t *testing.T) {
 		require.Equal(t, unreadable, errors.Is(err, bucket.ErrUnreadable), status)
 	}
 }
+
+// AWS sends these with the statuses that otherwise refuse one object.
+func TestARefusalWhoseCodeSaysNothingOfTheObjectDoesNotMakeItUnreadable(t *testing.T) {
+	for code, c := range map[string]struct {
+		status     int
+		unreadable bool
+	}{
+		"ExpiredToken": {400, false}, "RequestTimeout": {400, false}, "Throttling": {400, false}, "RequestTimeTooSkewed": {403, false},
+		"InvalidAccessKeyId": {403, false}, "NoSuchBucket": {404, false}, "InvalidObjectState": {403, true}, "AccessDenied": {403, true},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(c.status)
+			_, _ = io.WriteString(w, "<Error><Code>"+code+"</Code></Error>")
+		}))
+		t.Cleanup(server.Close)
+		s, err := bucket.OpenS3("s3://history?region=here&endpoint=" + server.URL)
+		require.NoError(t, err)
+		_, err = s.Get(t.Context(), "object", 0, 4)
+		require.Error(t, err)
+		require.Equal(t, c.unreadable, errors.Is(err, bucket.ErrUnreadable), code)
+	}
+}
+
+func TestAnObjectThatIsRefusedForItsSizeGoesInParts(t *testing.T) {
+	for limit, want := range map[int64]error{6 << 20: nil, 1 << 20: bucket.ErrTooLarge} {
+		var taken atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			bytes, _ := io.Copy(io.Discard, r.Body)
+			switch {
+			case bytes > limit:
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			case r.URL.Query().Has("uploads"):
+				_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+			case r.Method == http.MethodPost:
+				_, _ = io.WriteString(w, "<CompleteMultipartUploadResult><Bucket>history</Bucket></CompleteMultipartUploadResult>")
+			default:
+				taken.Add(bytes)
+				w.Header().Set("ETag", `"0"`)
+			}
+		}))
+		t.Cleanup(server.Close)
+		s, err := bucket.OpenS3("s3://history?region=here&endpoint=" + server.URL)
+		require.NoError(t, err)
+		require.ErrorIs(t, s.Put(t.Context(), "object", make([]byte, 12<<20)), want)
+		require.Equal(t, want == nil, taken.Load() >= 12<<20)
+	}
+}

@@ -68,3 +68,12 @@ func (h SetHash) Sum(entries []Entry) (sum uint64) {
 	}
 	return sum
 }
+
+// CheckSize reads a part's directory, and the last byte of its last page.
+func (s *Store) CheckSize(ctx context.Context, run Run, part int) error {
+	d, err := s.readDirectory(ctx, run, part)
+	if err == nil {
+		_, err = s.read(ctx, run, part, run.Parts[part].DirectoryBytes+d.start(len(d))-1, 1)
+	}
+	return err
+}

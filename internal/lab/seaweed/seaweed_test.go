@@ -1,6 +1,7 @@
 package seaweed
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -49,6 +50,11 @@ func checkBucket(t *testing.T, b bucket.Bucket) {
 	names, err := b.List(ctx, "top")
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"one", "one=two"}, names)
+
+	require.NoError(t, errors.Join(b.Put(ctx, "top/z", []byte("012")), b.Put(ctx, "top/gone", []byte("0")), b.Delete(ctx, "top/gone"), b.Delete(ctx, "top/never")))
+	sizes, err := b.Sizes(ctx, "top")
+	require.NoError(t, err)
+	require.Equal(t, map[string]int64{"z": 3}, sizes)
 
 	require.NoError(t, b.DeleteAll(ctx, "top/one"))
 	_, err = b.Get(ctx, "top/one/y", 0, 1)

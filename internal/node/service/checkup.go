@@ -92,7 +92,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	signers, producers := n.RollCall(ctx)
 	s.explainAbsence(signers)
 	s.explainAbsence(producers)
-	checking := n.Archive() != nil && n.Archive().IsChecking() // before the alarms, which a check raises before it ends
+	checking := n.Archive() != nil && n.Archive().Verdict().Checking // before the alarms, which a check raises before it ends
 	view := n.Tracker().View()
 	alarms := slices.Clone(view.Alarms)
 	for _, a := range n.Alarms().List() {

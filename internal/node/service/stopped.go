@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
@@ -23,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/internal/votes/locked"
+	"github.com/tallyport/quillway/internal/votes/recent"
 	"github.com/tallyport/quillway/internal/votes/register"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -36,12 +38,11 @@ type Stopped struct {
 	Signed finality.Block
 	// VotesLost says that a signer may have signed more: its votes are missing, damaged, or a copy of unknown age.
 	VotesLost bool
-	// OtherBuckets are folders or s3:// URLs for ReplayBuckets, besides any bucket of the node's own.
+	Recent    *recent.Log      // a signer's newest blocks; nil for other roles
+	Archive   *archive.Options // nil unless it is a gateway that keeps history
+	// OtherBuckets are the addresses of more buckets to read.
 	OtherBuckets []string
-	// ReplayBuckets sets these. BucketEnd is the block after the buckets' last, which whoever wrote that one had. WentBack
-	// says that the disk was behind its own bucket, and BucketUnread that this bucket may have more than could be read.
-	BucketEnd              uint64
-	WentBack, BucketUnread bool
+	Log          *slog.Logger
 
 	service *service
 	secret  ed25519.PrivateKey // nil if the key file is lost
@@ -57,7 +58,10 @@ func OpenStopped(config *Config, release Release, log *slog.Logger) (*Stopped, e
 	if err != nil {
 		return nil, err
 	}
-	n := &Stopped{Role: config.Role, service: &service{config: config, env: Env{Release: release, FS: vfs.Default}, genesis: genesis, log: log}}
+	n := &Stopped{Role: config.Role, Log: log, service: &service{config: config, env: Env{Release: release, FS: vfs.Default}, genesis: genesis, log: log}}
+	if n.Archive, err = config.archiveOptions(vfs.Default); err != nil {
+		return nil, err
+	}
 	for _, open := range []func() error{n.openChain, n.openBase, n.readKey, n.readVotes} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, n.Close())
@@ -71,7 +75,7 @@ func (n *Stopped) path(name string) string { return filepath.Join(n.service.conf
 func (n *Stopped) openChain() error {
 	s := n.service
 	if _, err := os.Stat(n.path("chain")); err != nil {
-		if _, noVotes := os.Stat(s.config.Votes); noVotes != nil || n.Role != Signer { // a signer's votes alone say how far it got
+		if _, noVotes := os.Stat(s.config.Votes); (noVotes != nil || n.Role != Signer) && n.Archive == nil { // votes or a bucket alone say how far it got
 			return fmt.Errorf("this node has no chain: %w", err)
 		}
 	}
@@ -128,6 +132,10 @@ func (n *Stopped) readVotes() error {
 		return err
 	}
 	n.closers = append(n.closers, lock)
+	if n.Recent, err = recent.Open(vfs.Default, n.service.config.Votes, n.Chain); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Recent)
 	if n.Signed.Height, n.Signed.Hash, n.VotesLost, err = guard.Last(vfs.Default, n.service.config.Votes); errors.Is(err, register.ErrLost) {
 		n.VotesLost = true
 		return nil
@@ -135,9 +143,9 @@ func (n *Stopped) readVotes() error {
 	return err
 }
 
-// SignedCopy returns the copy of the Signed block that a signer keeps beside its votes, or nil.
-func (n *Stopped) SignedCopy() *ledger.Block {
-	return locked.Open(vfs.Default, n.service.config.Votes, nil).Find(n.Signed.Hash)
+// LockedCopy returns one of the two blocks that a signer last locked on, or nil.
+func (n *Stopped) LockedCopy(hash ledger.Hash) *ledger.Block {
+	return locked.Open(vfs.Default, n.service.config.Votes, nil).Find(hash)
 }
 
 // ReadBase brings the node's copy of the base chain up to date.

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,8 +14,10 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/votes/recent"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -24,7 +27,7 @@ func (r *ruin) archived() string { return r.archivedBy(gateway, r.Chain()) }
 
 func (r *ruin) archivedBy(writer string, blocks archive.Chain) string {
 	const end = 2 * archive.SegmentBlocks
-	r.Grow(end + 1).Chain().SetFinal(end)
+	r.Grow(end + 1)
 	r.post(r.Anchor(end + 1))
 	dir := r.t.TempDir()
 	keeper := archive.New(archive.Config{
@@ -168,4 +171,90 @@ func (c falseChain) Signed(height uint64) (*ledger.Signed, error) {
 func TestNoBlockIsReplayedWithoutItsCertificate(t *testing.T) {
 	r := newRuin(t)
 	require.EqualValues(t, 19, tips(r.keeper(r.archivedBy(gateway, falseChain{r.Chain(), 20}), 0))[0].Height)
+}
+
+// backedUp is a keeper's chain.
+type backedUp struct{ *chain.Chain }
+
+func (backedUp) CaughtUp() bool { return true }
+
+// backedUp returns a bucket with every block of a chain of 129, and a snapshot at block 128 or 64.
+func (r *ruin) backedUp() string {
+	const last = 2*archive.SegmentBlocks + 1
+	blocks, dir := r.Grow(last).Open(vfs.NewMem()), r.t.TempDir()
+	keeper := archive.New(archive.Config{
+		Options: archive.Options{Bucket: bucket.Folder{FS: vfs.Default, Dir: dir}, NoParquet: true},
+		Genesis: r.Genesis, Chain: blocks, Node: backedUp{blocks}, Key: ledgertest.Key(gateway), Alarms: alarm.NewBoard(nil, nil),
+	})
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(r.t.Context())
+	defer stop()
+	running.Go(func() { _ = blocks.Run(ctx) })
+	r.Tell(blocks, last)
+	require.Eventually(r.t, func() bool { return len(blocks.Snapshots()) > 0 }, 5*time.Minute, 10*time.Millisecond)
+	running.Go(func() { _ = keeper.Run(ctx, nil) })
+	require.Eventually(r.t, func() bool {
+		report, err := archive.Verify(ctx, archive.Options{Bucket: bucket.Folder{FS: vfs.Default, Dir: dir}}, nil, true)
+		return err == nil && len(report.Faults) == 0 && report.Through == last && len(report.Snapshots) > 0 && keeper.Through() == last-2
+	}, 5*time.Minute, 50*time.Millisecond)
+	return dir
+}
+
+func TestASnapshotInABucketLeadsPastAHoleAndTheTailToTheLastBlock(t *testing.T) {
+	r := newRuin(t)
+	dir, signer := r.backedUp(), r.survivor(ana, 3)
+	objects, _ := filepath.Glob(filepath.Join(dir, "segments", "000000000000", "blocks-*"))
+	require.NoError(t, os.Remove(objects[0]))
+	tail, _ := filepath.Glob(filepath.Join(dir, "tail", "*"))
+	for _, object := range tail[:len(tail)-1] {
+		require.NoError(t, os.Remove(object))
+	}
+	signer.buckets = []string{dir}
+	signer.writes(129, Survey{Lost: []string{bo, producer, gateway}})
+}
+
+func TestTheBlocksBesideASignersVotesLeadOnFromABucketsEnd(t *testing.T) {
+	r := newRuin(t)
+	keeper := r.keeper(r.archived(), 0)
+	onlyVotes, blocks := r.Grow(140).Open(vfs.NewMem()), r.survivor(bo, 0).havingSigned(140)
+	log, err := recent.Open(vfs.Default, blocks.config.Votes, onlyVotes)
+	require.NoError(t, err)
+	for height := uint64(120); height <= 140; height++ {
+		r.Tell(onlyVotes, height)
+		require.NoError(t, log.Save())
+	}
+	require.NoError(t, errors.Join(log.Close(), os.RemoveAll(blocks.config.Data)))
+	keeper.writes(140, Survey{Tips: tips(blocks), Lost: []string{ana, producer, gateway}})
+}
+
+func TestNoFlagPassesOverABucketThatGoesFurther(t *testing.T) {
+	r := newRuin(t)
+	whole, signer := r.archived(), r.survivor(ana, 70)
+	further := r.without(whole, "000000000000/blocks-*")
+	survey := Survey{Tips: tips(r.keeper(further, 0), signer), Lost: []string{bo, producer, gateway}, GiveUpAfter: 70}
+	signer.refuses("goes up to block 127", survey)
+	signer.buckets = []string{r.without(whole, "000000000064")}
+	signer.refuses("goes up to block 127", survey)
+
+	t.Log("Nor does an address at which there is no bucket.")
+	empty := bucket.Folder{FS: vfs.Default, Dir: t.TempDir()}
+	require.NoError(t, empty.Mark())
+	signer.buckets = []string{empty.Dir}
+	signer.refuses("neither a genesis nor any block", survey)
+}
+
+func TestALostKeepersBucketIsAskedForBeforeAnyLossIsAdvised(t *testing.T) {
+	const west = "gateway-west"
+	r := newRuinWith(t, func(s *ledger.Settings) {
+		s.Gateways = append(s.Gateways, ledger.Member{Name: west, Key: ledger.KeyOf(ledgertest.Key(west))})
+		s.SetKeepers(s.Gateways.Keys())
+	})
+	survivor, survey := r.survivor(producer, 7), Survey{Lost: []string{ana, bo, gateway, west}}
+	survivor.refuses(`gateway "gateway-west"`, survey)
+	whole := r.archived()
+	survivor.buckets = []string{r.without(whole, "000000000064")}
+	survivor.refuses("could not be read or was not given", survey)
+	survivor.buckets = append(survivor.buckets, whole)
+	survivor.refuses("--give-up-after 127", survey)
 }

@@ -38,7 +38,7 @@ func (d *disk) members() (all members) {
 
 func (all *members) add(signers *ledger.SignerSet, settings *ledger.Settings) {
 	add := func(m member) {
-		if !slices.ContainsFunc(*all, func(other member) bool { return other.key == m.key }) {
+		if !all.has(m.key) {
 			*all = append(*all, m)
 		}
 	}
@@ -56,6 +56,10 @@ func (all *members) add(signers *ledger.SignerSet, settings *ledger.Settings) {
 	for _, key := range settings.Additions().Joining { // a block that no survivor has may have made it a member
 		add(member{role: "newcomer", key: key})
 	}
+}
+
+func (all members) has(key ledger.Key) bool {
+	return slices.ContainsFunc(all, func(m member) bool { return m.key == key })
 }
 
 // of names the node of a tip, which need not be a member.

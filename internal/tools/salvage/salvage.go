@@ -36,23 +36,27 @@ func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Wri
 	if err != nil {
 		return nil, err
 	}
-	tip := node.Chain.Tip()
-	books := closing.Books{Genesis: tip.Genesis, Settings: tip.Settings}
+	books := closing.Books{Genesis: node.Chain.Tip().Genesis, Settings: d.settings()}
 	if books.Height, err = d.lastHeight(survey); err != nil {
 		return nil, err
 	}
 	if err := d.checkCertificate(); err != nil {
 		return nil, err
 	}
-	for _, block := range d.signed {
-		if block.Switch != nil {
-			books.Settings = block.Switch.Settings
-		}
-	}
 	return books.Settings, node.Chain.LastAccounts(d.signed, func(state *accounts.State) error {
 		books.Accounts = state
 		return books.Write(out)
 	})
+}
+
+// settings returns those in force after the last block that has been found.
+func (d *disk) settings() *ledger.Settings {
+	for _, block := range slices.Backward(d.signed) {
+		if block.Switch != nil {
+			return block.Switch.Settings
+		}
+	}
+	return d.Chain.Tip().Settings
 }
 
 // lastHeight returns the height of the last block that may have been confirmed, if this disk has that block.
@@ -77,7 +81,7 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 		if t.HoldsSigned {
 			height++
 		}
-		for t.Height > 0 && carrier(tips, height+1) != nil {
+		for t.Height > 0 && carries(tips, height+1) {
 			height++
 		}
 		return height
@@ -88,15 +92,20 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 			best = t
 		}
 	}
-	last := reach(d.tip)
+	last := d.end()
 	if reach(best) > last {
-		return 0, fmt.Errorf("this disk is behind: it ends at block %d, and that of %s at block %d. Run this command there", last, all.of(best), reach(best))
+		return 0, fmt.Errorf("this disk is behind: it ends at block %d, and that of %s at block %d. Run this command there, or here with --bucket for each keeper's bucket", last, all.of(best), reach(best))
 	}
 	if err := all.checkHeard(tips, lost); err != nil {
 		return 0, err
 	}
-	if err := d.checkBuckets(all, tips, last, wanted > last || d.maySignUnseen(tips, lost)); err != nil && survey.GiveUpAfter == 0 {
+	if err := d.checkFurther(all, survey.Tips, last); err != nil {
 		return 0, err
+	}
+	if survey.GiveUpAfter == 0 && (wanted > last || d.maySignUnseen(tips, lost)) { // or else no bucket can have more
+		if err := d.checkUnread(all, tips, last, wanted > last); err != nil {
+			return 0, err
+		}
 	}
 	const advice = "Look for a disk that has more. If there is none, --give-up-after %d leaves out every payment that this one lacks"
 	switch {

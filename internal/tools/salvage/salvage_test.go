@@ -19,7 +19,6 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/internal/votes/locked"
@@ -38,15 +37,28 @@ type ruin struct {
 	server *httptest.Server
 }
 
-func newRuin(t *testing.T) *ruin {
-	story := chaintest.NewUnder(t, ledger.FirstRuleVersion, simchain.NewGenesis(time.Minute), 3, 1, 1).Amend(func(s *ledger.Settings) {
+func newRuin(t *testing.T) *ruin { return newRuinWith(t, func(*ledger.Settings) {}) }
+
+func newRuinWith(t *testing.T, amend func(*ledger.Settings)) *ruin {
+	list := func(s *ledger.Settings) {
 		s.Gateways = ledger.Members{{Name: gateway, Key: ledger.KeyOf(ledgertest.Key(gateway))}}
-	}).Grow(10)
+		s.SetKeepers(nil)
+		s.DropNotice()
+		amend(s)
+	}
+	story := chaintest.New(t, simchain.NewGenesis(time.Minute), 3, 1, 1).Amend(func(s *ledger.Settings) {
+		listed := *s
+		list(&listed)
+		additions := s.Additions()
+		additions.Joining = slices.SortedFunc(slices.Values(listed.Gateways.Keys()), func(a, b ledger.Key) int { return slices.Compare(a[:], b[:]) })
+		s.More = additions.More()
+	}).Amend(list).Grow(10)
 	base, err := simchain.Open(simchain.Config{Genesis: story.Genesis})
 	require.NoError(t, err)
 	r := &ruin{story, t, base, httptest.NewServer(base.Handler())}
 	t.Cleanup(r.server.Close)
 	r.post(r.Anchor(1))
+	r.post(r.Anchor(2))
 	return r
 }
 
@@ -292,12 +304,12 @@ func TestAnAnchorThatTheBaseChainDroppedStillShowsALaterBlock(t *testing.T) {
 	early.writes(7, survey)
 	r.post(r.Anchor(9))
 	late.refuses("reached block 9", survey)
-	late.withNewBase(3)
+	late.withNewBase(4)
 	late.refuses("reached block 9", survey)
 	require.EqualValues(t, 9, tips(late)[0].CertifiedHeight)
 
 	t.Log("An ordinary reorg is no reason to refuse.")
-	early.withNewBase(3)
+	early.withNewBase(4)
 	early.writes(7, survey)
 }
 
@@ -389,9 +401,6 @@ func TestABlockThatOnlyAProducerHoldsIsCountedIfAVoteOrAnAnchorNamesIt(t *testin
 }
 
 func TestTheParentOfASignedBlockIsCountedWhereverItIsLeft(t *testing.T) {
-	if knownbug.Expect(t, "the chain may have reached block 9") {
-		return
-	}
 	r := newRuin(t)
 	votesWith := func(heights ...uint64) Survey {
 		s := r.survivor(bo, 0).havingSigned(9)

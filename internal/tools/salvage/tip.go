@@ -35,10 +35,16 @@ type Tip struct {
 	VotesLost    bool        `json:"votes_lost,omitempty"`
 	// WentBack says that a gateway's disk was behind its bucket, and so may not be the one that it last ran on.
 	WentBack bool `json:"went_back,omitempty"`
-	// BucketEnd is the height after the last segment in the node's buckets, which may have holes. BucketUnread says that its own
-	// bucket could not be read, and so may go further.
-	BucketEnd    uint64 `json:"bucket_end,omitempty"`
-	BucketUnread bool   `json:"bucket_unread,omitempty"`
+	// BucketEnd is the height after the last block in the node's own bucket, which may have holes, and BucketName tells that bucket
+	// from others. BucketUnread says that it could not be read, and so may go further.
+	BucketEnd    uint64      `json:"bucket_end,omitempty"`
+	BucketName   ledger.Hash `json:"bucket_name,omitzero"`
+	BucketUnread bool        `json:"bucket_unread,omitempty"`
+
+	// Later has the newest certified blocks that the disk or the votes have above Height. Another node may have the accounts before them.
+	Later []carriedBlock `json:"later,omitempty"`
+	// SignedParent is the parent of SignedBlock, if that is in the votes and not among those.
+	SignedParent []byte `json:"signed_parent,omitempty"`
 	// SignedBlock is the block at SignedHeight, if the votes have it and the disk lacks the accounts before it. Another disk may have those.
 	SignedBlock []byte `json:"signed_block,omitempty"`
 }
@@ -62,6 +68,7 @@ type disk struct {
 	*service.Stopped
 	tip        Tip
 	signed     []*ledger.Block // those after the tip, each of which some signer has signed
+	buckets    []*openBucket
 	anchors    *finality.View
 	allAnchors bool // none is left that could not be matched with the chain
 }
@@ -75,69 +82,42 @@ func TipOf(ctx context.Context, node *service.Stopped) (Tip, error) {
 	return d.tip, nil
 }
 
-// carrier returns a tip that has the block at a height, or nil.
-func carrier(tips []Tip, height uint64) *Tip {
-	if i := slices.IndexFunc(tips, func(t Tip) bool { return t.SignedBlock != nil && t.SignedHeight == height }); i >= 0 {
-		return &tips[i]
-	}
-	return nil
-}
-
-// findSigned looks for the signed blocks that follow the disk's last: the first on the disk, and then all in the tips.
+// findSigned looks for the signed blocks that follow the disk's last, and whose certificates nobody has.
 func (d *disk) findSigned(others []Tip) (err error) {
 	if d.anchors, d.allAnchors, err = d.JudgeAnchors(nil); err != nil {
 		return err
 	}
-	if held := d.findHeld(others); held != nil {
-		d.signed, d.tip.HoldsSigned = append(d.signed, held), true
-	}
-	if d.tip.SignedHeight > d.end() {
-		if block := d.SignedCopy(); block != nil {
-			d.tip.SignedBlock = codec.Encode(block)
-		}
+	if err := d.carry(); err != nil {
+		return err
 	}
 	tips := append([]Tip{d.tip}, others...)
-	for from := carrier(tips, d.end()+1); from != nil && !d.Chain.NeedsSnapshot(); from = carrier(tips, d.end()+1) {
-		block, err := from.block(d.tip.ChainID)
+	var carried []*ledger.Block
+	named := make([]ledger.Hash, 0, len(tips))
+	for _, t := range tips {
+		blocks, err := t.signedBlocks(d.tip.ChainID)
 		if err != nil {
-			return fmt.Errorf("the block in the tip of signer %s: %w", from.Node.Short(), err)
+			return fmt.Errorf("the block in the tip of signer %s: %w", t.Node.Short(), err)
 		}
-		d.signed = append(d.signed, block)
+		if carried, named = append(carried, blocks...), append(named, t.SignedHash); len(blocks) > 0 {
+			named = append(named, blocks[0].Parent)
+		}
+	}
+	for _, want := range d.anchors.Wanted {
+		named = append(named, want.Hash)
+	}
+	for _, hash := range named {
+		if held := d.Chain.Held(hash); held != nil && !d.tip.HoldsSigned {
+			d.signed, d.tip.HoldsSigned = append(d.signed, held), true
+		}
+	}
+	for isNext := func(b *ledger.Block) bool { return b.Height == d.end()+1 }; slices.ContainsFunc(carried, isNext) && !d.Chain.NeedsSnapshot(); {
+		d.signed = append(d.signed, carried[slices.IndexFunc(carried, isNext)])
 	}
 	return nil
 }
 
 // end is the height of the last block that has been found.
 func (d *disk) end() uint64 { return d.tip.Height + uint64(len(d.signed)) }
-
-// findHeld returns the block after the disk's last, if the disk holds one that a signer's votes or an anchor names.
-func (d *disk) findHeld(others []Tip) *ledger.Block {
-	for _, t := range append([]Tip{d.tip}, others...) {
-		if held := d.Chain.Held(t.SignedHash); held != nil {
-			return held
-		}
-	}
-	for _, want := range d.anchors.Wanted {
-		if held := d.Chain.Held(want.Hash); held != nil {
-			return held
-		}
-	}
-	return nil
-}
-
-// block checks the signatures in a tip's block, since anybody may have written that file. The chain checks the rest as it executes it.
-func (t *Tip) block(chainID ledger.Hash) (*ledger.Block, error) {
-	block := new(ledger.Block)
-	if codec.Decode(t.SignedBlock, block) != nil || block.Hash() != t.SignedHash {
-		return nil, errors.New("it is not the one that it signed; make that tip again")
-	}
-	for _, transfer := range block.Transfers {
-		if !transfer.Verify(chainID) {
-			return nil, errors.New("it has a transfer that its payer did not sign")
-		}
-	}
-	return block, nil
-}
 
 // judgeSigned judges the anchors again, since they may name blocks that have been found.
 func (d *disk) judgeSigned() (err error) {
@@ -152,15 +132,15 @@ func (d *disk) judgeSigned() (err error) {
 }
 
 func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, error) {
-	if err := node.ReplayBuckets(ctx); err != nil {
+	d := &disk{Stopped: node, tip: Tip{
+		ChainID: node.Chain.Tip().Genesis.ChainID(), Role: node.Role, Node: node.Key,
+		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost,
+	}}
+	if err := d.walk(ctx, others); err != nil {
 		return nil, err
 	}
 	last := node.Chain.Tip()
-	d := &disk{Stopped: node, tip: Tip{
-		ChainID: last.Genesis.ChainID(), Role: node.Role, Node: node.Key, Height: last.Height, Hash: last.Hash,
-		SignedHeight: node.Signed.Height, SignedHash: node.Signed.Hash, VotesLost: node.VotesLost, WentBack: node.WentBack,
-		BucketEnd: node.BucketEnd, BucketUnread: node.BucketUnread,
-	}}
+	d.tip.Height, d.tip.Hash = last.Height, last.Hash
 	if err := d.findSigned(others); err != nil {
 		return nil, err
 	}
@@ -178,7 +158,13 @@ func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, e
 	if err != nil {
 		return nil, err
 	}
-	certified = max(certified, unjudged, node.BucketEnd)
+	certified = max(certified, unjudged)
+	for _, b := range d.buckets {
+		certified = max(certified, b.Reached())
+	}
+	if node.Recent != nil {
+		certified = max(certified, node.Recent.Top())
+	}
 	if reached != nil {
 		certified = max(certified, reached.Height)
 	}

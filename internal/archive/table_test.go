@@ -19,7 +19,7 @@ import (
 // checked waits for as long as the doctor would.
 func (x *site) checked() *site {
 	x.t.Helper()
-	for began := time.Now(); x.IsChecking(); time.Sleep(time.Millisecond) {
+	for began := time.Now(); x.Verdict().Checking; time.Sleep(time.Millisecond) {
 		require.Less(x.t, time.Since(began), scrubInterval/2)
 	}
 	return x

@@ -11,8 +11,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/sys/alarm"
-
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func (b *testBucket) contents(t *testing.T, name string) []byte {
@@ -24,10 +22,11 @@ func (b *testBucket) contents(t *testing.T, name string) []byte {
 // A harm returns what is left of an object, or nil if it is gone.
 type harm func([]byte) []byte
 
-func gone([]byte) []byte      { return nil }
-func blank([]byte) []byte     { return []byte{} }
-func halved(b []byte) []byte  { return b[:len(b)/2] }
-func flipped(b []byte) []byte { b[20] ^= 1; return b }
+func gone([]byte) []byte           { return nil }
+func blank([]byte) []byte          { return []byte{} }
+func halved(b []byte) []byte       { return b[:len(b)/2] }
+func lastByteGone(b []byte) []byte { return b[:len(b)-1] }
+func flipped(b []byte) []byte      { b[20] ^= 1; return b }
 
 // harm returns what the object was before.
 func (b *testBucket) harm(t *testing.T, name string, change harm) (sound []byte) {
@@ -57,6 +56,8 @@ func TestAStartNoticesEachObjectThatACopyOfTheBucketLeftOut(t *testing.T) {
 		"blocks that are not merged": {span{4, 1}.folder() + "/blocks", gone},
 		"the end of some blocks":     {span{1, 1}.folder() + "/blocks", halved},
 		"an index":                   {span{1, 1}.folder() + "/index", gone},
+		"the end of an index":        {span{1, 1}.folder() + "/index", lastByteGone},
+		"the end of a merged index":  {span{0, 4}.folder() + "/index", lastByteGone},
 		"all of a manifest":          {span{1, 1}.folder() + "/manifest", blank},
 		"the end of a manifest":      {span{1, 1}.folder() + "/manifest", halved},
 		"a file for SQL":             {"transfers/", gone},
@@ -121,7 +122,7 @@ func TestABucketIsWholeOnlyAsFarAsItHasBeenLookedAtAndFoundSound(t *testing.T) {
 		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
 		require.NoError(t, in.Put(t.Context(), in.named(span{2, 1}.folder() + "/blocks")[0], nil))
 		require.Zero(t, x.WholeBelow(), "before it has looked")
-		require.NoError(t, x.drain((&census{Archive: x.Archive}).step))
+		require.NoError(t, x.drain((&checker{Archive: x.Archive}).step))
 		x.repair(noPeers{})
 		require.EqualValues(t, 2*SegmentBlocks, x.WholeBelow())
 		x.config.Lost = append(x.config.Lost, span{2, 1}.heights())
@@ -136,7 +137,7 @@ func TestARecountFindsWhatWasLostSinceTheLastRound(t *testing.T) {
 	far(t, func(t *testing.T) {
 		in := newBucket()
 		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
-		counter := &census{Archive: x.Archive}
+		counter := &checker{Archive: x.Archive}
 		require.NoError(t, x.drain(counter.step))
 		require.True(t, x.Recount())
 		reads := in.reads.Load()
@@ -145,7 +146,7 @@ func TestARecountFindsWhatWasLostSinceTheLastRound(t *testing.T) {
 
 		time.Sleep(time.Minute)
 		require.NoError(t, in.Put(t.Context(), in.named(span{1, 1}.folder() + "/blocks")[0], nil))
-		counter.next, counter.looked = 3, time.Now() // a slow round has passed that segment
+		counter.toured = time.Now() // the tour has passed that segment
 		require.False(t, x.Recount())
 		require.NoError(t, x.drain(counter.step))
 		require.True(t, x.Recount())
@@ -154,23 +155,23 @@ func TestARecountFindsWhatWasLostSinceTheLastRound(t *testing.T) {
 	})
 }
 
-func TestTheCensusFindsAFileForSQLThatIsCutShort(t *testing.T) {
+func TestTheCheckerFindsAFileForSQLThatIsCutShort(t *testing.T) {
 	far(t, func(t *testing.T) {
 		in := newBucket()
 		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
 		object := in.named("transfers/")[0]
 		sound := in.harm(t, object, halved)
-		require.NoError(t, x.drain((&census{Archive: x.Archive}).step))
+		require.NoError(t, x.drain((&checker{Archive: x.Archive}).step))
 		x.repair(noPeers{})
 		require.Equal(t, sound, in.contents(t, object))
 	})
 }
 
-func TestAnOutageDoesNotMakeARoundOfTheCensusCountForLonger(t *testing.T) {
+func TestAnOutageDoesNotMakeARecountCountForLonger(t *testing.T) {
 	far(t, func(t *testing.T) {
 		in := newBucket()
 		x := tell(4, 1).open(t, in, "a").settle().emptied().settle()
-		counter := &census{Archive: x.Archive}
+		counter := &checker{Archive: x.Archive}
 		in.onRead = func(string, []byte) ([]byte, error) { return nil, errNobodyHasIt }
 		require.Error(t, x.drain(counter.step))
 		time.Sleep(time.Hour)
@@ -182,7 +183,7 @@ func TestAnOutageDoesNotMakeARoundOfTheCensusCountForLonger(t *testing.T) {
 	})
 }
 
-func TestTheCensusFindsEachLostPartOfAMergedIndex(t *testing.T) {
+func TestTheCheckerFindsEachLostPartOfAMergedIndex(t *testing.T) {
 	far(t, func(t *testing.T) {
 		in := newBucket()
 		before := tell(fanOut, 1).open(t, in, "a").settle()
@@ -194,20 +195,17 @@ func TestTheCensusFindsEachLostPartOfAMergedIndex(t *testing.T) {
 			require.NoError(t, in.DeleteAll(t.Context(), part))
 		}
 		x := before.emptied().settle()
-		require.NoError(t, x.drain((&census{Archive: x.Archive}).step))
-		require.True(t, x.damage.hasDoubt(), "the doctor would pass")
+		require.NoError(t, x.drain((&checker{Archive: x.Archive}).step))
+		require.True(t, x.Verdict().Checking, "the doctor would pass")
 		x.repair(noPeers{})
 		for _, part := range parts {
 			require.Equal(t, sound[part], in.contents(t, part))
 		}
-		require.False(t, x.IsChecking())
+		require.False(t, x.Verdict().Checking)
 	})
 }
 
-func TestTheCensusAlsoLooksAtWhatTurnsUpBeyondAGap(t *testing.T) {
-	if knownbug.Expect(t, "the doctor would pass") {
-		return
-	}
+func TestTheCheckerAlsoLooksAtWhatTurnsUpBeyondAGap(t *testing.T) {
 	far(t, func(t *testing.T) {
 		const gap, beyond = fanOut + 1, 2*fanOut + 1
 		in := newBucket()
@@ -216,7 +214,7 @@ func TestTheCensusAlsoLooksAtWhatTurnsUpBeyondAGap(t *testing.T) {
 			require.NoError(t, in.DeleteAll(t.Context(), lost.folder()))
 		}
 		x := before.restarted(before.disk.last() + 1)
-		counter := &census{Archive: x.Archive}
+		counter := &checker{Archive: x.Archive}
 		require.NoError(t, x.discover(t.Context()))
 		require.NoError(t, x.check())
 		require.NoError(t, x.drain(counter.step))
@@ -224,10 +222,10 @@ func TestTheCensusAlsoLooksAtWhatTurnsUpBeyondAGap(t *testing.T) {
 
 		x.settle().repair(x.disk.story)
 		require.Equal(t, x.disk.last(), x.Through())
-		require.True(t, x.IsChecking(), "the doctor would pass")
+		require.True(t, x.Verdict().Checking, "the doctor would pass")
 		require.NoError(t, x.drain(counter.step))
 		x.repair(x.disk.story)
-		require.False(t, x.IsChecking())
+		require.False(t, x.Verdict().Checking)
 		require.Empty(t, x.emptied().settle().lost())
 	})
 }

@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/sys/wait"
+)
+
+// Listed gateways refuse the manifests of one that was never listed. So in their bucket, or in a copy of it, that one is a
+// guest: it reads everything, and writes only in a folder of its own. If it is listed later, it moves that folder's objects out.
+const (
+	// listedObject says that a listed gateway uses the bucket. Before the first manifest, nothing else does.
+	listedObject = "listed"
+	// claimPatience is how long a listed gateway may take to claim a bucket that has just been emptied, or come back.
+	claimPatience = lastRetry + nameInterval
+)
+
+func (a *Archive) isGuest() bool {
+	return a.bucket.claimed.Load() && !a.trustsAnyone && a.config.Trust == nil && !a.isListed()
+}
+
+// isListed is everListed for this gateway, which every request to the bucket asks. It looks again only after a switch.
+func (a *Archive) isListed() bool {
+	epoch := a.chain.Tip().NextEpochNumber() + 1
+	if !a.listed.Load() && a.unlistedIn.Load() != epoch {
+		a.listed.CompareAndSwap(false, a.everListed(a.self))
+		a.unlistedIn.Store(epoch)
+	}
+	return a.listed.Load()
+}
+
+func (a *Archive) claim(ctx context.Context) error {
+	if !a.isListed() {
+		return nil
+	}
+	return a.bucket.Put(ctx, listedObject, []byte{0})
+}
+
+// heedClaim comes before a bucket's first manifest is written.
+func (s *sealer) heedClaim(ctx context.Context) error {
+	if !s.waited && len(s.chain.Tip().Settings.Gateways) > 0 && s.config.Trust == nil && !s.isListed() {
+		s.waited = wait.For(ctx, claimPatience)
+	}
+	_, err := s.get(ctx, listedObject, 0, 1)
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err == nil {
+		s.bucket.claimed.Store(true)
+	}
+	return err
+}
+
+// A sharedBucket lays a guest's folder over the rest of a bucket.
+type sharedBucket struct {
+	*bucket.Limited
+	folder  string
+	isGuest func() bool
+
+	claimed atomic.Bool // another key has signed a manifest here, or a listed gateway has claimed the bucket
+	visited atomic.Bool // the guest's folder may have objects
+}
+
+// places returns where an object may be. It is written to the first.
+func (b *sharedBucket) places(name string) []string {
+	switch {
+	case name == nameObject: // which is the same for all who use the bucket
+	case b.isGuest():
+		b.visited.Store(true)
+		return []string{path.Join(b.folder, name), name}
+	case b.visited.Load():
+		return []string{name, path.Join(b.folder, name)}
+	}
+	return []string{name}
+}
+
+func (b *sharedBucket) first(ctx context.Context, get getter, name string, offset, length int64) (data []byte, err error) {
+	for _, place := range b.places(name) {
+		if data, err = get(ctx, place, offset, length); !errors.Is(err, bucket.ErrMissing) {
+			break
+		}
+	}
+	return data, err
+}
+
+// Get implements bucket.Bucket.
+func (b *sharedBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return b.first(ctx, b.Limited.Get, name, offset, length)
+}
+
+// List implements bucket.Bucket.
+func (b *sharedBucket) List(ctx context.Context, folder string) (names []string, _ error) {
+	for _, place := range b.places(folder) {
+		more, err := b.Limited.List(ctx, place)
+		if names = append(names, more...); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names))), nil
+}
+
+// Put implements bucket.Bucket.
+func (b *sharedBucket) Put(ctx context.Context, name string, data []byte) error {
+	return b.Limited.Put(ctx, b.places(name)[0], data)
+}
+
+// Sync implements bucket.Bucket.
+func (b *sharedBucket) Sync(ctx context.Context, folder string) error {
+	return b.Limited.Sync(ctx, b.places(folder)[0])
+}
+
+// DeleteAll implements bucket.Bucket.
+func (b *sharedBucket) DeleteAll(ctx context.Context, folder string) error {
+	return b.Limited.DeleteAll(ctx, b.places(folder)[0])
+}
+
+// leaveGuestFolder returns once that folder is empty, or this gateway is still a guest.
+func (a *Archive) leaveGuestFolder(ctx context.Context) (worked bool, err error) {
+	if b := a.bucket; b.visited.Load() && (a.isListed() || a.config.Trust != nil) {
+		if err = a.moveOut(ctx, b.folder); err == nil {
+			b.visited.Store(false)
+		}
+	}
+	return false, err
+}
+
+// moveOut moves a folder's objects, and then those of the folders in it. A manifest comes after the objects that it names.
+func (a *Archive) moveOut(ctx context.Context, folder string) error {
+	in := a.bucket.Limited
+	names, err := in.List(ctx, folder)
+	if err != nil {
+		return err
+	}
+	sizes, err := in.Sizes(ctx, folder)
+	slices.Sort(names) // blocks, checked, index, manifest, partial, spare-manifest
+	for i := 0; i < len(names) && err == nil; i++ {
+		from := path.Join(folder, names[i])
+		if bytes, isObject := sizes[names[i]]; !isObject {
+			err = a.moveOut(ctx, from)
+		} else if err = a.copyObject(ctx, from, max(bytes, 1), strings.TrimPrefix(from, a.bucket.folder+"/")); err == nil {
+			err = in.Delete(ctx, from)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return in.Delete(ctx, folder) // which is empty, and on S3 no object
+}

@@ -1,0 +1,251 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// maxFaults bounds how many a Report names.
+const maxFaults = 20
+
+// A Report is the Verdict on a bucket that needs no gateway, with its reasons. The bucket is whole if there are no Faults.
+type Report struct {
+	Verdict
+	ChainID   ledger.Hash
+	Snapshots []uint64 // the heights of the whole ones; 0 stands for the opening balances
+	Faults    []string
+}
+
+func (r *Report) fault(format string, args ...any) {
+	if len(r.Faults) < maxFaults {
+		r.Faults = append(r.Faults, fmt.Sprintf(format, args...))
+	}
+}
+
+// A verifier makes the checker's checks of every object, and follows the heads from the genesis as a node would.
+type verifier struct {
+	*Backup
+	Report
+	deep bool
+	tip  *ledger.Tip
+}
+
+// Verify walks a bucket from the genesis to its newest block, and writes nothing. It checks each object's size, or if deep its
+// bytes and every certificate. The genesis may be nil, to take the bucket's. An error means that the bucket could not be read.
+func Verify(ctx context.Context, options Options, genesis *ledger.Genesis, deep bool) (_ *Report, err error) {
+	if genesis == nil {
+		if genesis, err = readGenesis(ctx, options.Bucket); err != nil {
+			return nil, err
+		}
+	}
+	v := &verifier{Backup: NewBackup(options.Bucket, genesis), Report: Report{ChainID: genesis.ChainID()}, deep: deep, tip: genesis.Tip()}
+	v.archive.config.Lost = options.Lost
+	if _, err := v.Open(ctx); err != nil {
+		return nil, err
+	}
+	v.Through = v.Top()
+	for _, check := range []func(context.Context) error{v.checkStart, v.checkIndexes, v.walk} {
+		if err := check(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &v.Report, nil
+}
+
+func readGenesis(ctx context.Context, in bucket.Bucket) (*ledger.Genesis, error) {
+	data, err := (&bucket.Limited{Bucket: in}).Get(ctx, genesisObject, 0, maxGenesisBytes)
+	if errors.Is(err, bucket.ErrMissing) {
+		return nil, fmt.Errorf("it has no %s; check its address, or give the network's genesis", genesisObject)
+	} else if err != nil {
+		return nil, err
+	}
+	return ledger.ParseGenesis(data)
+}
+
+// note takes damage for a fault, and returns any other error.
+func (v *verifier) note(err error) error {
+	if lost, ok := errors.AsType[*objectError](err); ok {
+		v.fault("%s is missing, cut short or changed", lost.name)
+		return nil
+	}
+	return err
+}
+
+// checkStart checks what a restore begins with: the genesis, and the accounts at some height.
+func (v *verifier) checkStart(ctx context.Context) error {
+	if err := v.note(v.archive.checkGenesis(ctx)); err != nil {
+		return err
+	}
+	others, err := v.listSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	for _, folder := range others { // one with no manifest is still being written, or deleted
+		if s, err := v.archive.readSnapshot(ctx, folder); s != nil && errors.Is(err, ErrDamaged) {
+			_ = v.note(err)
+		}
+	}
+	for _, s := range *v.snapshots.Load() {
+		var err error
+		for index := 0; index < len(s.pieceBytes) && (v.deep || s.Height == 0) && err == nil; index++ { // the listing has sized the others
+			err = v.checkPiece(ctx, &s, uint32(index))
+		}
+		if err == nil {
+			v.Report.Snapshots = append(v.Report.Snapshots, s.Height)
+		} else if _, gone := v.archive.readSnapshot(ctx, s.folder()); s.Height > 0 && errors.Is(gone, ErrDamaged) {
+			continue // its gateway has deleted it meanwhile
+		} else if err := v.note(err); err != nil {
+			return err
+		}
+	}
+	if len(v.Report.Snapshots) == 0 && v.tip.Genesis.Opening.Dev == nil {
+		v.fault("it has neither a whole snapshot nor %s", balancesObject)
+	}
+	if _, found := v.Newest(); !found {
+		v.fault("it has no tail, so its newest blocks are missing")
+	}
+	return nil
+}
+
+func (v *verifier) checkPiece(ctx context.Context, s *savedSnapshot, index uint32) error {
+	piece, err := v.SnapshotPiece(ctx, s.Height, index)
+	if err != nil {
+		return err
+	}
+	if header, err := accounts.CheckPiece(piece, s.StateRoot); err != nil || header.Index != index {
+		return damaged(fmt.Sprintf("piece %d of the accounts after block %d", index, s.Height))
+	}
+	return nil
+}
+
+// checkIndexes checks the merged ones. A gateway that runs may have merged one away meanwhile.
+func (v *verifier) checkIndexes(ctx context.Context) error {
+	a := v.archive
+	if err := a.discover(ctx); err != nil {
+		return err
+	}
+	for _, run := range a.catalog.Load().runs {
+		_, errs := inParallel(len(run.parts), func(part int) (none struct{}, _ error) {
+			if run.count == 1 {
+				return none, nil
+			} else if v.deep {
+				return none, a.verifyPart(ctx, run, part)
+			}
+			return none, a.suspectPart(a.indexes.CheckSize(ctx, run.index(), part))
+		})
+		if err := cmp.Or(errs...); err != nil && (a.discover(ctx) != nil || a.catalog.Load().runAt(run.first).span == run.span) {
+			if err := v.note(err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// A stretch is what the bucket has of one segment's heights.
+type stretch struct {
+	heads  [SegmentBlocks]*ledger.Signed
+	whole  blockSet // those that it has with their transfers
+	damage error
+}
+
+func (v *verifier) walk(ctx context.Context) error {
+	var lacking []chain.Span
+	for first, end := uint64(0), v.Through/SegmentBlocks+1; first < end; first += readsAtOnce {
+		stretches, errs := inParallel(int(min(readsAtOnce, end-first)), func(i int) (*stretch, error) { return v.read(ctx, first+uint64(i)) })
+		for i, s := range stretches {
+			if errs[i] != nil {
+				return errs[i]
+			}
+			if err := v.note(s.damage); err != nil {
+				return err
+			}
+			v.follow(s.heads[:])
+			lacking = append(lacking, (^s.whole).in(first+uint64(i))...)
+		}
+	}
+	v.Lacking = chain.Cover(lacking...).Without(union(v.archive.givenUp(), chain.Coverage{{First: 0, Last: 0}, {First: v.Through + 1, Last: chain.MaxHeight}}))
+	for _, s := range v.Lacking {
+		v.fault("it lacks blocks %d to %d", s.First, s.Last)
+	}
+	return nil
+}
+
+// read looks in the tail first, since a gateway deletes blocks there only once their segment has them.
+func (v *verifier) read(ctx context.Context, segment uint64) (*stretch, error) {
+	a, s, in := v.archive, new(stretch), span{segment, 1}
+	take := func(b *blockRecord, isSound bool) {
+		if s.heads[b.Height%SegmentBlocks] = &b.Signed; isSound {
+			s.whole |= 1 << (b.Height % SegmentBlocks)
+		}
+	}
+	for _, o := range v.tail.Load().meeting(in.heights()) {
+		records, err := v.tailRecords(ctx, o)
+		if err == nil {
+			err = v.checkBlocks(ctx, records)
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+		for i := range records {
+			if records[i].Height/SegmentBlocks == segment {
+				take(&records[i], err == nil)
+			}
+		}
+	}
+	m, err := a.readManifest(ctx, in, 0)
+	if errors.Is(err, ErrDamaged) {
+		m, err = a.readFullestPartial(ctx, segment)
+	}
+	if errors.Is(err, ErrDamaged) { // the blocks that are lacking show it
+		return s, nil
+	} else if err != nil {
+		return nil, err
+	}
+	s.damage = v.checkBlocks(ctx, m.blocks)
+	for i := range m.blocks {
+		take(&m.blocks[i], s.damage == nil && !m.lacks(&m.blocks[i].Header))
+	}
+	for part := 0; part < len(m.parts) && s.damage == nil; part++ {
+		if s.damage = a.suspectPart(a.indexes.CheckSize(ctx, m.index(), part)); v.deep {
+			s.damage = a.verifyPart(ctx, m, part)
+		}
+	}
+	if a.givenUp().Covers(in.heights()) && errors.Is(s.damage, ErrDamaged) {
+		s.damage = nil
+	}
+	return s, nil
+}
+
+func (v *verifier) checkBlocks(ctx context.Context, records []blockRecord) (err error) {
+	if !v.deep {
+		return v.archive.sizeBlocks(ctx, records)
+	}
+	for i := 0; i < len(records) && err == nil; i++ {
+		_, err = records[i].read(ctx, v.archive)
+	}
+	return err
+}
+
+// follow checks that heads are one chain. A certificate vouches for all below it, so unless deep it checks only those of
+// switches, and the last. After lost heads it checks none by signers that it does not know.
+func (v *verifier) follow(heads []*ledger.Signed) {
+	for _, head := range slices.DeleteFunc(slices.Clone(heads), func(h *ledger.Signed) bool { return h == nil || h.Height == 0 }) {
+		if head.Height == v.tip.Height+1 && head.Parent != v.tip.Hash {
+			v.fault("block %d does not follow the block before it", head.Height)
+		}
+		anchor := head.Anchor()
+		if (v.deep || head.Switch != nil || head.Height == v.Through) && head.Epoch.Signers == v.tip.Signers.Hash() && anchor.Verify(v.ChainID, v.tip.Signers) != nil {
+			v.fault("block %d has no valid certificate", head.Height)
+		}
+		v.tip = v.tip.After(*head)
+	}
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+type caughtUp struct{ *chain.Chain }
+
+func (caughtUp) CaughtUp() bool { return true }
+
+// signedBucket has a chain with real certificates and accounts: five segments, a merged index, a snapshot and a tail.
+func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
+	s, in := chaintest.New(t, simchain.NewGenesis(time.Minute), 3).Grow(100).Renew().Grow(5*SegmentBlocks+10), newBucket()
+	blocks := s.Open(vfs.NewMem())
+	keeper := New(Config{
+		Options: Options{Bucket: in, NoParquet: true}, Genesis: s.Genesis, Chain: blocks, Node: caughtUp{blocks}, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil),
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = blocks.Run(ctx) })
+	s.Tell(blocks, 5*SegmentBlocks-1)
+	running.Go(func() { _ = keeper.Run(ctx, noPeers{}) })
+	time.Sleep(time.Minute)
+	s.Tell(blocks, s.Height())
+	time.Sleep(time.Minute)
+	stop()
+	running.Wait()
+	time.Sleep(time.Minute) // for the requests that were left behind
+	return s, in
+}
+
+func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := signedBucket(t)
+		verify := func(deep bool, lost ...chain.Span) *Report {
+			report, err := Verify(t.Context(), Options{Bucket: in, Lost: lost}, s.Genesis, deep)
+			require.NoError(t, err)
+			return report
+		}
+		whole := verify(true)
+		require.Empty(t, whole.Faults)
+		require.Equal(t, s.Height(), whole.Through)
+		require.NotEmpty(t, whole.Snapshots)
+
+		for _, c := range []struct {
+			prefix   string
+			harm     harm
+			onlyDeep bool
+			fault    string
+		}{
+			{span{1, 1}.folder() + "/manifest", gone, false, "lacks blocks 64 to 127"},
+			{span{4, 1}.folder() + "/manifest", halved, false, "lacks blocks 256 to 319"},
+			{span{2, 1}.folder() + "/blocks", lastByteGone, false, "lacks blocks 128 to 191"},
+			{span{2, 1}.folder() + "/blocks", flipped, true, "lacks blocks 128 to 191"},
+			{span{0, 1}.folder() + "/index", lastByteGone, false, "/index-"},
+			{span{0, 4}.folder() + "/index", lastByteGone, false, "indexes/"},
+			{span{0, 4}.folder() + "/index", func(b []byte) []byte { b[len(b)-1] ^= 1; return b }, true, "indexes/"},
+			{genesisObject, gone, false, genesisObject},
+			{tailFolder + "/000000000320", gone, false, "lacks blocks 320 to 320"},
+			{tailFolder + "/000000000320", lastByteGone, false, "lacks blocks 320 to 320"},
+			{snapshotsFolder, halved, false, "snapshots/"},
+		} {
+			names := in.named(c.prefix)
+			require.NotEmpty(t, names, c.prefix)
+			name := names[len(names)-1]
+			sound := in.harm(t, name, c.harm)
+			require.Equal(t, c.onlyDeep, len(verify(false).Faults) == 0, name)
+			require.Contains(t, strings.Join(verify(c.onlyDeep).Faults, "\n"), c.fault, name)
+			require.NoError(t, in.Bucket.Put(t.Context(), name, sound))
+		}
+
+		in.lose(t, 1)
+		require.Empty(t, verify(true, span{1, 1}.heights()).Faults, "what has been given up is no fault")
+		require.NoError(t, in.DeleteAll(t.Context(), tailFolder))
+		require.Contains(t, verify(false).Faults[0], "no tail")
+		_, err := Verify(t.Context(), Options{Bucket: newBucket()}, s.Genesis, false)
+		require.ErrorIs(t, err, ErrEmpty)
+	})
+}

@@ -1,0 +1,71 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// checkFurther fails if a tip shows a bucket that goes beyond this disk's last block, and the walk has not had that bucket. No flag
+// overrides it: if that bucket has gone since, its tip is made again.
+func (d *disk) checkFurther(all members, tips []Tip, last uint64) error {
+	for _, t := range tips {
+		isRead := func(b *openBucket) bool { return b.name == t.BucketName && b.Top()+1 >= t.BucketEnd }
+		if t.BucketEnd > last+1 && !slices.ContainsFunc(d.buckets, isRead) {
+			return fmt.Errorf("this disk ends at block %d, and the bucket of %s goes up to block %d. "+
+				"Run this again with --bucket for that bucket, or a copy, since this disk may be past what stopped that gateway", last, all.of(t), t.BucketEnd-1)
+		}
+	}
+	return nil
+}
+
+// checkUnread fails if a bucket that nobody has read may have later blocks. It comes before any advice to give those up.
+//
+// A keeper that is lost and has no tip may still have its bucket. Any one keeper's has all but the last second, so one is enough
+// unless something shows that blocks are missing. A bucket does not say whose it is, so each that no tip names counts for one keeper.
+func (d *disk) checkUnread(all members, tips []Tip, last uint64, areMissing bool) error {
+	var unread members
+	keepers, anyRead := d.settings().Keepers(), len(d.OtherBuckets) > 0
+	for _, t := range tips {
+		if t.BucketUnread && !unread.has(t.Node) {
+			unread = append(unread, all.of(t))
+		}
+		anyRead = anyRead || keepers.Has(t.Node) && t.BucketEnd > 0 && !t.BucketUnread
+	}
+	for _, m := range all {
+		if keepers.Has(m.key) && !slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key }) && (areMissing || !anyRead) {
+			unread = append(unread, m)
+		}
+	}
+	given := map[string]bool{}
+	for _, b := range d.buckets {
+		if b.name == (ledger.Hash{}) && b.address != "" {
+			given[b.address] = true
+		} else if b.address != "" && !slices.ContainsFunc(tips, func(t Tip) bool { return t.BucketName == b.name && !t.BucketUnread }) {
+			given[b.name.String()] = true
+		}
+	}
+	if len(unread) > len(given) {
+		return fmt.Errorf("this disk ends at block %d, and the bucket of %s, which may have later blocks, could not be read or was not given. "+
+			"Give each with --bucket. Use --give-up-after only if those that you cannot give are gone for good", last, unread)
+	}
+	return nil
+}
+
+// maySignUnseen reports whether the last signers have a quorum of which no tip says how far it got.
+func (d *disk) maySignUnseen(tips []Tip, lost members) bool {
+	set := d.Chain.Tip().Signers
+	for _, block := range d.signed {
+		if block.Switch != nil && block.Switch.Signers != nil {
+			set = block.Switch.Signers
+		}
+	}
+	var unseen uint64
+	for _, s := range set.Signers {
+		if !isHeard(s.Key, tips) || lost.has(s.Key) {
+			unseen += s.Weight
+		}
+	}
+	return set.IsQuorum(unseen)
+}
