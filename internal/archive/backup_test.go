@@ -31,6 +31,8 @@ func (n *liveNode) CaughtUp() bool           { return !n.behind.Load() }
 func (n *liveNode) Changed() <-chan struct{} { return *n.changed.Load() }
 func (n *liveNode) Final() uint64            { return n.final.Load() }
 
+func (*liveNode) LinkBatch(uint64) ([]byte, uint64) { return nil, 0 }
+
 func (n *liveNode) Snapshots() []chain.Snapshot {
 	return []chain.Snapshot{{Height: n.Tip().Height / SegmentBlocks * SegmentBlocks, Pieces: 2}}
 }

@@ -66,7 +66,7 @@ func (a *Archive) readPeaks(ctx context.Context, c *catalog, height uint64) (map
 			peaks[tlog.StoredHashIndex(level, int64(height>>level-1))], data = tlog.Hash(data[:tlog.HashSize]), data[tlog.HashSize:]
 		}
 	}
-	root, err := tlog.TreeHash(int64(height), a.historyReader(ctx, c, peaks))
+	root, err := tlog.TreeHash(int64(height), a.nodes(ctx, c, peaks))
 	if err == nil && ledger.Hash(root) != signed.History {
 		return nil, damaged(peaksName(height))
 	}

@@ -136,8 +136,9 @@ func (b *Backup) SnapshotPiece(ctx context.Context, height uint64, index uint32)
 // A snapshotWriter copies the chain's snapshots to the bucket, with the files that the network was founded on.
 type snapshotWriter struct {
 	*Archive
-	looked time.Time
-	opened bool // it has tried the opening balances, and this node has no sound file of them
+	looked                time.Time
+	nextBatch, linksEpoch uint64 // see writeLinks
+	opened                bool   // it has tried the opening balances, and this node has no sound file of them
 }
 
 func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
@@ -153,7 +154,7 @@ func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
 	if err := w.writeGenesis(ctx); err != nil {
 		return false, err
 	}
-	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.prune(ctx, unfinished))
+	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.writeLinks(ctx), w.prune(ctx, unfinished))
 	if err == nil {
 		w.looked = time.Now()
 	}

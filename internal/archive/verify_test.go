@@ -19,7 +19,8 @@ import (
 
 type caughtUp struct{ *chain.Chain }
 
-func (caughtUp) CaughtUp() bool { return true }
+func (caughtUp) CaughtUp() bool                    { return true }
+func (caughtUp) LinkBatch(uint64) ([]byte, uint64) { return nil, 0 }
 
 // signedBucket has a chain with real certificates and accounts: five segments, a merged index, a snapshot and a tail.
 func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {

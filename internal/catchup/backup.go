@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -22,6 +23,9 @@ type Backup interface {
 	// Snapshots never waits.
 	Snapshots() []chain.Snapshot
 	SnapshotPiece(ctx context.Context, height uint64, index uint32) ([]byte, error)
+	// LinkBatches returns what Syncer.LinkBatch gave, from about a base height on.
+	LinkBatches(ctx context.Context, baseHeight uint64) [][]byte
+	ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error)
 }
 
 // backupKey stands for the node's own backup among its peers. It is not a point on the curve, so no peer can have it.
@@ -49,12 +53,14 @@ func (s *Syncer) call(ctx context.Context, to ledger.Key, r request) ([]byte, er
 func (s *Syncer) mayBeInBackup(r request) bool {
 	top, helps := s.backupClaim()
 	switch r.kind {
-	case kindHeads, kindTrace, kindRun:
+	case kindHeads, kindRun:
 		return helps && r.height <= top
+	case kindTrace, kindLink: // a keeper that came back from its bucket has skipped heads that no other node has either
+		return s.backup != nil && r.height <= top && (helps || s.chain.FirstHead() > max(min(r.height, r.number), 1))
 	case kindPiece:
 		return s.backup != nil && slices.ContainsFunc(s.backup.Snapshots(), func(saved chain.Snapshot) bool { return saved.Height == r.height })
 	}
-	return helps && r.kind == kindOffers
+	return helps && (r.kind == kindOffers || r.kind == kindLinks)
 }
 
 func (s *Syncer) serveBackup(ctx context.Context, from ledger.Key, r request) ([]byte, error) {
@@ -74,6 +80,14 @@ func (s *Syncer) serveBackup(ctx context.Context, from ledger.Key, r request) ([
 		case kindRun:
 			if path, transfers, err := s.backup.TransferRun(ctx, r.height, r.hash, r.number); err == nil {
 				return codec.Encode(&transferRun{path, transfers}), ledger.TransferBytes(transfers) / 2
+			}
+		case kindLinks:
+			if links := s.backupLinks(ctx, r.height); len(links) > 0 {
+				return codec.Encode(&links), len(links) * chargePerHeadBytes
+			}
+		case kindLink:
+			if link := s.backupLink(ctx, r); link != nil {
+				return codec.Encode(link), chargePerLinkBytes
 			}
 		case kindOffers:
 			return encodeOffers(s.backup.Snapshots()), 0
@@ -121,6 +135,57 @@ func (s *Syncer) backupTrace(ctx context.Context, r request) headList {
 	return heads
 }
 
+// A batch of links is complete once it has linksPerBatch, or no anchor has followed it for long.
+const linksPerBatch = 128
+
+// LinkBatch returns the links of the final anchors from a base height on, and the base height of the next batch. That is 0 until
+// this one is complete.
+func (s *Syncer) LinkBatch(baseHeight uint64) (batch []byte, next uint64) {
+	links := linkList(s.tracker.Links(baseHeight, linksPerBatch, maxHeadBytes))
+	if next = baseHeight + fewLinkedBaseBlocks; len(links) > 0 {
+		batch, next = codec.Encode(&links), max(links[len(links)-1].BaseHeight, baseHeight+1) // that base block may have more
+	}
+	if len(links) < linksPerBatch && s.tracker.View().Fork.Tip().Height < next+2*fewLinkedBaseBlocks {
+		return nil, 0
+	}
+	return batch, next
+}
+
+func (s *Syncer) backupLinks(ctx context.Context, baseHeight uint64) (links linkList) {
+	var bytes int
+	for _, batch := range s.backup.LinkBatches(ctx, baseHeight) {
+		var more linkList
+		if bytes += len(batch); codec.Decode(batch, &more) == nil && len(links)+len(more) <= maxHeads && bytes < maxHeadsBytes {
+			links = append(links, more...)
+		}
+	}
+	return slices.DeleteFunc(links, func(link finality.Link) bool { return link.BaseHeight < baseHeight })
+}
+
+func (s *Syncer) backupLink(ctx context.Context, r request) *finality.Link {
+	if r.number >= r.height {
+		return nil
+	}
+	head, child := s.backup.Heads(ctx, chain.Span{First: r.height, Last: r.height})[0], s.backup.Heads(ctx, chain.Span{First: r.number + 1, Last: r.number + 1})[0]
+	if head == nil || child == nil || r.hash != (ledger.Hash{}) && r.hash != head.Hash() {
+		return nil
+	}
+	path, err := s.backup.ProveHistory(ctx, r.number, r.height)
+	if err != nil {
+		return nil
+	}
+	return &finality.Link{Head: head.Head, Ancestor: child.Parent, Path: path}
+}
+
+// isInBackup reports whether an offer is of the newest snapshot in the node's own backup.
+func (s *Syncer) isInBackup(o offer) bool {
+	if s.backup == nil {
+		return false
+	}
+	saved := s.backup.Snapshots()
+	return len(saved) > 0 && saved[0].Height == o.height && o.height > s.chain.Tip().Height
+}
+
 // A BlockLog has some certified blocks on this machine's disk. Its methods return nil for what it lacks.
 type BlockLog interface {
 	Top() uint64
@@ -128,7 +193,7 @@ type BlockLog interface {
 	Block(height uint64, hash ledger.Hash) *ledger.Block
 }
 
-// OnDisk makes a Backup of a BlockLog. It has no snapshots.
+// OnDisk makes a Backup of a BlockLog. It has only blocks.
 func OnDisk(log BlockLog) Backup { return &diskBackup{BlockLog: log} }
 
 type diskBackup struct {
@@ -156,5 +221,11 @@ func (d *diskBackup) TransferRun(_ context.Context, height uint64, hash ledger.H
 func (*diskBackup) Snapshots() []chain.Snapshot { return nil }
 
 func (*diskBackup) SnapshotPiece(context.Context, uint64, uint32) ([]byte, error) {
+	return nil, chain.ErrNotFound
+}
+
+func (*diskBackup) LinkBatches(context.Context, uint64) [][]byte { return nil }
+
+func (*diskBackup) ProveHistory(context.Context, uint64, uint64) ([]ledger.Hash, error) {
 	return nil, chain.ErrNotFound
 }

@@ -26,6 +26,8 @@ package catchup
 //     order. Checked against: the anchors on the base chain.
 //   - `0x46` link. Asks for: the link from the head at `height`, which has `hash` unless that is zero, to height `number`.
 //     Reply: a link. Checked against: its head's history root.
+//   - `0x47` hashes. Asks for: those of the 1,024 blocks from 1,024 × `number` on that are below `height`. Reply: a list of them,
+//     and a list that is the path from their root. Checked against: the history root at `height`.
 //
 //	run  = path:list of hash | count:u32 | transfers, end to end
 //	link = base_height:u64 | index:u32 | head | ancestor:32 | path:list of hash
@@ -65,7 +67,7 @@ package catchup
 //   - `0x43` offers. From: Anyone. Time: No work on disk. The node sends: 1 KiB.
 //   - `0x44` piece. From: Anyone. Time: The piece is read and hashed, and charged as at least 1.5 MiB. Memory: 13 MiB. The
 //     node sends: 3 MiB.
-//   - `0x46` link. From: Anyone. Time: A few segments of hashes, charged as 512 KiB. Memory: The reply. The node sends: 1
+//   - `0x46` link, `0x47` hashes. From: Anyone. Time: A few segments of hashes, charged as 512 KiB. Memory: The reply. The node sends: 1
 //     MiB.
 //   - `0x4e` custody. From: Anyone. Time: A look at 4,096 segments in memory. It can have the gateway read its bucket back
 //     once, at one segment in 8 block intervals. The node sends: 1 KiB.

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestALiarCannotHoldANodeByGivingItTrueBlocksUpToAnAnchor(t *testing.T) {
@@ -13,14 +11,11 @@ func TestALiarCannotHoldANodeByGivingItTrueBlocksUpToAnAnchor(t *testing.T) {
 }
 
 func TestALiarCannotHoldANodeByGivingItTrueBlocksShortOfAnAnchor(t *testing.T) {
-	if knownbug.Expect(t, "waiting for what follows block 3") {
-		return
-	}
 	catchUpBesideSkippedHeads(t, 3)
 }
 
 // catchUpBesideSkippedHeads has a node to which a liar gave its first blocks, and gives no more. Block 5 has an anchor.
-// The honest peer skipped those heads, so it cannot prove that the node's last block is below its own.
+// The honest peer skipped those heads, so it needs their hashes to prove that the node's last block is below its own.
 func catchUpBesideSkippedHeads(t *testing.T, blocks uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 2)

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"io"
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -187,7 +188,7 @@ func TestASignerThatFetchedItsOldHeadsAgainCanLinkAnyBlockToItsTip(t *testing.T)
 		n := w.signer(disk).skipsHeadsTo(skipped).skipsTo(top, older)
 		n.linkSigner(1, older.respond)
 		for range 2 { // and again after a restart, with no peer
-			run(t, n.keepAllHeads)
+			run(t, n.keepAllHeads, n.keepAllHashes)
 			time.Sleep(time.Minute)
 			for _, height := range []uint64{5, 1023, 1024, 2050} {
 				want, err := older.chain.ProveHistory(height, top)
@@ -209,4 +210,28 @@ func (n *node) skipsHeadsTo(height uint64) *node {
 	slices.Reverse(peaks)
 	require.NoError(t, n.chain.SkipTo([]*ledger.Signed{story.Signed[1], story.Signed[height]}, peaks))
 	return n
+}
+
+func TestANodeFetchesTheHashesThatItSkippedAndTakesNoFalseOnes(t *testing.T) {
+	const skipped, top = 1100, 1152
+	holding(t, 1, skipped-1, func(t *testing.T, w *world) {
+		w.honest.Renew().Grow(top)
+		older := w.signer(vfs.NewMem()).commits(top)
+		n := w.signer(vfs.NewMem()).skipsHeadsTo(skipped).skipsTo(top, older)
+		n.linkSigner(1, func(ctx context.Context, r request) ([]byte, error) {
+			reply, err := older.respond(ctx, r)
+			reply[40] ^= 1
+			return reply, err
+		})
+		run(t, n.keepAllHashes)
+		time.Sleep(10 * time.Second)
+		require.False(t, n.chain.HasTile(0) || n.chain.HasTile(1))
+
+		n.linkSigner(2, older.respond)
+		time.Sleep(time.Minute)
+		for _, height := range []uint64{5, 1023, 1024, 1099} {
+			require.Equal(t, older.server.link(request{height: top, number: height}), n.server.link(request{height: top, number: height}), "from block %d", height)
+		}
+		require.Zero(t, n.asked(kindHeads))
+	})
 }

@@ -70,7 +70,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if err := codec.Decode(call, &r); err != nil {
 		return nil, err
 	}
-	if r.kind < kindHeads || r.kind > kindLink {
+	if r.kind < kindHeads || r.kind > kindHashes {
 		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
 	}
 	queue := s.prompt
@@ -87,7 +87,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 func (s *server) reachesBack(r request) bool {
 	lowest := r.height
 	switch {
-	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink:
+	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink, r.kind == kindHashes:
 		return true
 	case r.kind == kindOffers:
 		return false
@@ -117,6 +117,11 @@ func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes i
 			return codec.Encode(link), chargePerLinkBytes
 		}
 		return nil, chargePerLinkBytes
+	case kindHashes:
+		if hashes, path, err := s.chain.Tile(r.number, r.height); err == nil {
+			reply = codec.Encode(&tile{hashes, path})
+		}
+		return reply, chargePerLinkBytes
 	case kindRun:
 		return runs.reply(r, func() *ledger.Block { return s.block(r) })
 	case kindOffers:

@@ -17,6 +17,7 @@ const (
 	kindPiece  = frames.CallPiece  // piece number of the snapshot at height, less what the summary in hash says the asker has
 	kindLinks  = frames.CallLinks  // the links of the final anchors from this base height on
 	kindLink   = frames.CallLink   // the link from the head at height, which has this hash unless that is zero, to height number
+	kindHashes = frames.CallHashes // the hashes of tile number that are below height, with their path to its history root
 
 	kindCustody = frames.CallCustody // which blocks' transfers the peer keeps safe, from height on
 )
@@ -57,6 +58,8 @@ func (r *request) maxReplyBytes() int {
 		return maxShortReplyBytes
 	case kindPiece:
 		return accounts.PieceBytes
+	case kindHashes:
+		return maxTileBytes
 	case kindLink:
 		return maxHeadBytes
 	}

@@ -136,7 +136,7 @@ type Chain struct {
 	snapshots  *snapshots
 	damage     damage
 	unscrubbed unscrubbed
-	rebuilt    rebuiltHistory
+	hashes     oldHashes
 	signers    signerCache
 	writeTimer writeTimer
 }
@@ -167,6 +167,9 @@ func Open(config Config) (*Chain, error) {
 	}
 	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, bodiesDir), bodiesPerSegment); err != nil {
 		return nil, errors.Join(err, c.heads.Close())
+	}
+	if err := c.openHashes(); err != nil {
+		return nil, errors.Join(err, c.heads.Close(), c.bodies.Close())
 	}
 	err = c.loadDropped()
 	if err == nil {
@@ -201,7 +204,7 @@ func (c *Chain) Run(ctx context.Context) error {
 func (c *Chain) Close() error {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
-	return errors.Join(c.heads.Close(), c.bodies.Close())
+	return errors.Join(c.heads.Close(), c.bodies.Close(), c.hashes.log.Close())
 }
 
 // publish replaces the view, and wakes those who wait for a change.

@@ -5,6 +5,7 @@ package chain
 // # A node's chain folder
 //
 //   - `heads/N.log`. Heads with their certificates, for the 1,024 heights from `N`. See oldheads.go for which are dropped.
+//   - `hashes/N.log`. The hashes of the blocks below the first head, for the 64 tiles from `N`. See hashes.go.
 //   - `bodies/N.log`. Whole blocks for the 32 heights from `N`, including any that were held and never signed.
 //   - `heads/N.log.unsynced`, `bodies/N.log.unsynced`. Nothing. It marks an older file whose last write may not be saved,
 //     which the next start writes again.

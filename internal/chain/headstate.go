@@ -161,12 +161,12 @@ func (c *Chain) subtree(h history, level int, n uint64) (ledger.Hash, error) {
 	if level >= tileDepth {
 		node := h.upper[tlog.StoredHashIndex(level-tileDepth, int64(n))]
 		if node == (ledger.Hash{}) {
-			return c.rebuilt.node(level, n)
+			return c.skippedNode(h, level, n)
 		}
 		return node, nil
 	}
 	if level == 0 {
-		hash, err := c.HashAt(n)
+		hash, err := c.AncestorHash(n)
 		return ledger.LeafHash(hash[:]), err
 	}
 	return c.joinHalves(h, level, n)

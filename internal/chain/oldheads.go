@@ -54,6 +54,9 @@ func (c *Chain) dropHeads() error {
 		return nil
 	}
 	below := (c.droppedBelow - keep) / headsPerSegment * headsPerSegment
+	if err := c.saveTiles(c.FirstHead()/TileBlocks, below/TileBlocks); err != nil {
+		return err
+	}
 	if c.wantedFirstHead.Store(below); below <= c.headsDroppedBelow {
 		return nil
 	}

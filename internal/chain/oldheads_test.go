@@ -37,6 +37,13 @@ func TestOldHeadsAreDroppedOnlyWhereOthersHaveThemAndTheRestAreStillProven(t *te
 			hash := signed.Hash()
 			require.NoError(t, ledger.CheckMerklePath(tip.History, ledger.LeafHash(hash[:]), height, tip.Height, path))
 		}
+		for height := uint64(1); height < c.FirstHead(); height += 700 {
+			hash, err := c.AncestorHash(height)
+			require.NoError(t, err)
+			path, err := c.ProveHistory(height, tip.Height)
+			require.NoError(t, err)
+			require.NoError(t, ledger.CheckMerklePath(tip.History, ledger.LeafHash(hash[:]), height, tip.Height, path))
+		}
 		require.Empty(t, c.Damaged())
 	}
 	c := s.open(t, disk, keepFewHeads)

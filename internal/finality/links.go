@@ -35,7 +35,7 @@ func NewLink(chain Chain, height, ancestorHeight uint64) (*Link, error) {
 		return nil, err
 	}
 	link := &Link{Head: signed.Head}
-	if link.Ancestor, err = chain.HashAt(ancestorHeight); err != nil {
+	if link.Ancestor, err = chain.AncestorHash(ancestorHeight); err != nil {
 		return nil, err
 	}
 	if link.Path, err = chain.ProveHistory(ancestorHeight, height); err != nil {

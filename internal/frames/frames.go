@@ -47,6 +47,7 @@ const (
 	CallPiece   = 0x44
 	CallLinks   = 0x45
 	CallLink    = 0x46
+	CallHashes  = 0x47
 	CallCustody = 0x4e
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -42,14 +43,20 @@ func (b *farBucket) Get(ctx context.Context, name string, offset, length int64) 
 // A backedUpCluster has a gateway whose bucket is on a disk of its own.
 type backedUpCluster struct {
 	*cluster
-	bucket *farBucket
-	paid   uint64
+	bucket      *farBucket
+	paid        uint64
+	keepersLead time.Duration // how long before the others it starts again
 }
 
-func startBackedUp(t *testing.T, interval time.Duration) *backedUpCluster {
+func startBackedUp(t *testing.T, interval time.Duration, edits ...func(*Config)) *backedUpCluster {
 	c := &backedUpCluster{bucket: &farBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}}
 	c.cluster = newClusterWith(t, func(g *ledger.Genesis) { g.BlockIntervalMillis = uint64(interval.Milliseconds()) }, 1, 1, 1, 1)
 	c.gateway.config.KeepBodies, c.gateway.config.Archive = true, &archive.Options{Bucket: c.bucket, NoParquet: true}
+	for _, h := range c.hosts() {
+		for _, edit := range edits {
+			edit(&h.config)
+		}
+	}
 	t.Cleanup(func() { time.Sleep(time.Second) }) // for the requests that a stop leaves behind
 	c.start()
 	return c
@@ -74,10 +81,18 @@ func (c *backedUpCluster) loseEveryData() {
 	require.Less(c.t, c.gateway.Archive().Backup().Top(), last.Height, "the bucket should have been behind")
 	for _, h := range c.hosts() {
 		require.NoError(c.t, h.config.FS.RemoveAll("data"))
+		files, _ := h.config.FS.List("votes/recent")
+		for _, name := range files { // signers drop these only for two keepers, and this network has one
+			if name < fmt.Sprintf("%012d", c.gateway.Archive().Through()+1) {
+				require.NoError(c.t, h.config.FS.Remove("votes/recent/"+name))
+			}
+		}
 	}
 	c.bucket.down.Store(false)
 	began := time.Now()
-	c.start()
+	c.gateway.start()
+	time.Sleep(c.keepersLead)
+	startAll(append(c.signers, c.producer)...)
 	c.pay()
 	require.Less(c.t, time.Since(began), 30*time.Second)
 	hash, err := c.gateway.Chain().HashAt(last.Height)
@@ -122,5 +137,57 @@ func TestADeadBucketStopsNoBlockAndTheVotesCoverItsAbsence(t *testing.T) {
 		require.True(t, c.gateway.Alarms().Raised(alarm.ArchiveFailing))
 		c.anchor()
 		c.loseEveryData()
+	})
+}
+
+// Its old anchors are judged by the links in the bucket, so the time that a restore takes does not grow with the heads.
+func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs hundreds of anchors")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startBackedUp(t, 200*time.Millisecond, func(config *Config) { config.TraceBlocks = 20 })
+		for c.pay(); c.gateway.Base().Fork().Tip().Height < 150; c.anchor() {
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(12 * time.Second)
+		batches, err := c.bucket.List(t.Context(), "links")
+		require.NoError(t, err)
+		require.NotEmpty(t, batches)
+		c.pay()
+		c.keepersLead = 2 * time.Second // or the first heads that it shows would cover all of so short a chain
+		c.loseEveryData()
+		for _, h := range c.hosts() {
+			require.Greater(t, h.Chain().FirstHead(), uint64(200))
+			c.until("it has every hash", func() bool { _, err := h.Chain().ProveHistory(1, h.Chain().Tip().Height); return err == nil })
+		}
+	})
+}
+
+// A slowRecent disk takes several blocks' time to open each file of a signer's newest blocks.
+type slowRecent struct{ vfs.FS }
+
+func (d slowRecent) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.Contains(name, "recent/") {
+		time.Sleep(time.Second)
+	}
+	return d.FS.OpenReadWrite(name, category, options...)
+}
+
+func TestNoBlockIsConfirmedBeforeAQuorumHasItsParentBesideTheVotes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startBackedUp(t, 200*time.Millisecond, func(config *Config) { config.FS = slowRecent{config.FS} })
+		c.until("blocks have been confirmed", func() bool {
+			confirmed, saved := c.gateway.Chain().Tip().Height, 0
+			for _, signer := range c.signers {
+				if signer.recent.Top()+1 >= confirmed {
+					saved++
+				}
+			}
+			require.GreaterOrEqual(t, saved, 3, "at block %d", confirmed)
+			return confirmed > 20
+		})
 	})
 }

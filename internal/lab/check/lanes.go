@@ -28,7 +28,7 @@ var (
 	// The quick lane leaves out heavyPackages, whose tests run many whole networks, or another project's server.
 	heavyPackages = regexp.MustCompile(`^(internal/node|internal/catchup|internal/lab/(browser|proxy|regtest|seaweed|sim)|test/postgres)$`)
 	// It also leaves out heavyDrills, each of which takes over 15 s of a core in simulated time.
-	heavyDrills = regexp.MustCompile(`^(archive-gap|bought-ranking|gray|intruders|long-range|lost-segment|meddlers|mishaps|money|pockets|any-size|` +
+	heavyDrills = regexp.MustCompile(`^(archive-gap|bought-ranking|gray|intruders|long-range|lost-data|lost-segment|meddlers|mishaps|money|pockets|any-size|` +
 		`mute-relays|overload|owed|far-gateway|flood-in-stall|minute-at-peak|mute-flood|repeated-rival|slow-links|thin-links|power-loss|no-quorum|` +
 		`late-commit|squatting-producer|equivocation|silent-producer|lying-signers|reorg|restore|hostile-stripes|` +
 		`orders|signer-change|settings-change|pace-change)$`)

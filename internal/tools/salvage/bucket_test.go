@@ -176,7 +176,8 @@ func TestNoBlockIsReplayedWithoutItsCertificate(t *testing.T) {
 // backedUp is a keeper's chain.
 type backedUp struct{ *chain.Chain }
 
-func (backedUp) CaughtUp() bool { return true }
+func (backedUp) CaughtUp() bool                    { return true }
+func (backedUp) LinkBatch(uint64) ([]byte, uint64) { return nil, 0 }
 
 // backedUp returns a bucket with every block of a chain of 129, and a snapshot at block 128 or 64.
 func (r *ruin) backedUp() string {

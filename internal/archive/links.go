@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// An empty node judges old anchors by their links, and skips the heads below them. Without links, a network that had lost all
+// its data would read every head since the genesis. So a bucket has the links too, in batches that this package does not parse.
+const (
+	linksFolder = "links"
+	// batchesAtOnce are read for one answer, and each has at most maxBatchBytes.
+	batchesAtOnce = 12
+	maxBatchBytes = 4 << 20
+	// maxLooseBlocks bounds the heads that one path may read above the segments that have been found.
+	maxLooseBlocks = 1 << 13
+)
+
+func batchName(baseHeight uint64) string { return fmt.Sprintf("%s/%012d", linksFolder, baseHeight) }
+
+// listBatches returns the base heights at which they begin, rising.
+func (a *Archive) listBatches(ctx context.Context) (starts []uint64, _ error) {
+	names, err := a.bucket.List(ctx, linksFolder)
+	for _, name := range names {
+		if start, err := strconv.ParseUint(name, 10, 64); err == nil {
+			starts = append(starts, start)
+		}
+	}
+	slices.Sort(starts)
+	return starts, err
+}
+
+// writeLinks writes the batches that are complete. After a start, or a change of the bucket, it begins with the last that is there.
+func (w *snapshotWriter) writeLinks(ctx context.Context) error {
+	if epoch := locked(&w.table, func() uint64 { return w.table.epoch }); w.nextBatch == 0 || epoch != w.linksEpoch {
+		starts, err := w.listBatches(ctx)
+		if err != nil {
+			return err
+		}
+		w.nextBatch, w.linksEpoch = slices.Max(append(starts, w.config.Genesis.Base.Height+1)), epoch
+	}
+	for ctx.Err() == nil {
+		batch, next := w.config.Node.LinkBatch(w.nextBatch)
+		if next <= w.nextBatch {
+			break
+		}
+		if len(batch) > 0 {
+			if err := w.put(ctx, batchName(w.nextBatch), batch); err != nil {
+				return err
+			}
+		}
+		w.nextBatch = next
+	}
+	return nil
+}
+
+// LinkBatches returns the batch that may have the links of a base block, and some after it.
+func (b *Backup) LinkBatches(ctx context.Context, baseHeight uint64) [][]byte {
+	starts, _ := b.archive.listBatches(ctx) // the caller goes on to its peers
+	at, isStart := slices.BinarySearch(starts, baseHeight)
+	if !isStart {
+		at = max(at-1, 0)
+	}
+	batches, _ := inParallel(min(batchesAtOnce, len(starts)-at), func(i int) ([]byte, error) {
+		return b.archive.get(ctx, batchName(starts[at+i]), 0, maxBatchBytes)
+	})
+	return batches
+}
+
+// ProveHistory is Chain.ProveHistory by the bucket's manifests and heads, and so is unchecked.
+func (b *Backup) ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	isFar := func() bool { return b.archive.catalog.Load().segments()*SegmentBlocks+maxLooseBlocks < inHeaderAt }
+	if isFar() {
+		if err := b.archive.discover(ctx); err != nil || isFar() {
+			return nil, errors.Join(chain.ErrNotFound, err)
+		}
+	}
+	c := b.archive.catalog.Load()
+	return prove(height, inHeaderAt, func(level int, n uint64) (tlog.Hash, bool, error) {
+		if level >= segmentLevel && (n+1)<<level <= c.segments()*SegmentBlocks {
+			return c.tree[tlog.StoredHashIndex(level-segmentLevel, int64(n))], true, nil
+		} else if level > segmentLevel {
+			return tlog.Hash{}, false, nil
+		}
+		var leaves []ledger.Hash
+		for _, head := range b.Heads(ctx, chain.Span{First: n << level, Last: (n+1)<<level - 1}) {
+			if head == nil {
+				return tlog.Hash{}, false, chain.ErrNotFound
+			}
+			hash := head.Hash()
+			leaves = append(leaves, ledger.LeafHash(hash[:]))
+		}
+		return tlog.Hash(ledger.MerkleRoot(leaves)), true, nil
+	})
+}
