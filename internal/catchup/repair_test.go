@@ -1,8 +1,8 @@
 package catchup
 
 import (
-	"io"
 	"context"
+	"io"
 	"slices"
 	"testing"
 	"time"
