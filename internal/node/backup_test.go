@@ -83,7 +83,7 @@ func (c *backedUpCluster) loseEveryData() {
 		require.NoError(c.t, h.config.FS.RemoveAll("data"))
 		files, _ := h.config.FS.List("votes/recent")
 		for _, name := range files { // signers drop these only for two keepers, and this network has one
-			if name < fmt.Sprintf("%012d", c.gateway.Archive().Through()+1) {
+			if name < fmt.Sprintf("%012d", c.gateway.Archive().Through()) {
 				require.NoError(c.t, h.config.FS.Remove("votes/recent/"+name))
 			}
 		}
