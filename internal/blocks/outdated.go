@@ -20,48 +20,55 @@ const cancelsLookEvery = 250 * time.Millisecond
 // longStall is so long without a block that every signer has given up on the turn.
 func longStall(tip *ledger.Tip) time.Duration { return tip.BlockInterval() + 2*tip.Slack() }
 
-// followsStall reports whether the open block comes long after its parent. The parent's date shows that to a producer that has
-// just started, and elapsed time does while dates stand still.
-func (b *Builder) followsStall(tip *ledger.Tip) bool {
+// parentAge is that of the open block's parent. Its date shows that to a producer that has just started, and elapsed time
+// does while dates stand still.
+func (b *Builder) parentAge() time.Duration {
 	f := b.open
-	return max(time.Since(f.parentAt), b.dating.now().Sub(time.UnixMilli(int64(f.parentMillis)))) > longStall(tip)
+	return max(time.Since(f.parentAt), b.dating.now().Sub(time.UnixMilli(int64(f.parentMillis))))
 }
 
-// isOutdated reports whether the open block must be filled again before it is sealed.
+func (b *Builder) followsStall(tip *ledger.Tip) bool { return b.parentAge() > longStall(tip) }
+
+// isOutdated reports whether the open block must be filled again before it is sealed. That needs its parent to be
+// signed, so a block that may yet turn out so is not sealed ahead.
 func (b *Builder) isOutdated(seal *tenure.Seal, tip *ledger.Tip) bool {
 	f := b.open
 	if b.ahead != nil || f.parent != seal.Parent.Hash {
 		return false
 	}
 	_, datable := f.dateOf(seal)
-	return !datable || f.refilledMillis == 0 && b.followsStall(tip) && b.pool.Cancels(f.transfers)
+	return !datable || f.refilledMillis == 0 && b.followsStall(tip) && (seal.Ahead || b.pool.Cancels(f.transfers))
 }
 
-// refill empties the open block, whose parent must be the tip, and gives it the time that a turn's first block has.
+// refill empties the open block, gives it the time that a turn's first block has, and has the builder go on at once.
 func (b *Builder) refill(mandate *ledger.Mandate, seal *tenure.Seal) {
 	if b.open.begunAt.IsZero() {
-		b.open.begunAt = time.Now()
+		b.open.begunAt = b.tipSeenAt
 	}
 	b.void()
 	b.follow(mandate)
 	redate(seal)
 	b.open.refilledMillis = max(seal.TimeMillis, seal.LeastDeadlineMillis)
+	b.order(func() {})
 }
 
 // An unsignedBlock is one that this builder has sealed in the present turn.
 type unsignedBlock struct {
 	*ledger.Block
-	lookAt time.Time // for cancelled payments
+	sealedAt, lookedAt time.Time // for cancelled payments
 }
 
-// reportCancelled tells the rules of sealed blocks that are stuck, and have a payment that has been cancelled.
+// reportCancelled tells the rules of sealed blocks that are stuck, and have a payment that has been cancelled, or may have been
+// at a gateway that this producer has lost.
 func (b *Builder) reportCancelled(tip *ledger.Tip) {
 	b.unsigned = slices.DeleteFunc(b.unsigned, func(u unsignedBlock) bool { return u.Height <= tip.Height })
 	for i, u := range b.unsigned {
-		if time.Now().Before(u.lookAt) {
+		stuckFor := time.Since(u.sealedAt)
+		if stuckFor < 2*tip.Slack() || time.Since(u.lookedAt) < cancelsLookEvery {
 			continue
 		}
-		if b.unsigned[i].lookAt = time.Now().Add(cancelsLookEvery); b.pool.Cancels(u.Transfers) {
+		b.unsigned[i].lookedAt = time.Now()
+		if b.mayLackCloses(tip, stuckFor) && canBeCancelled(u.Transfers) || b.pool.Cancels(u.Transfers) {
 			b.report(tenure.Cancelled{Hash: u.Hash()})
 		}
 	}

@@ -24,11 +24,17 @@ func withClock(t *testing.T, story *chaintest.Story, test func(*testing.T, *work
 	})
 }
 
-// send forwards an owed transfer as a gateway would, and gives the builder time to take it.
-func (w *workshop) send(p ledger.Payment) ledger.Transfer {
+// forward sends an owed transfer as a gateway would.
+func (w *workshop) forward(p ledger.Payment) ledger.Transfer {
 	transfer := p.Sign(w.story.Genesis.ChainID(), ledger.DevKey(0))
 	batch := binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64([]byte{0x30}, 1), 1), 1)
 	w.pool.Receive(ledger.Key{1}, append(batch, transfer...))
+	return transfer
+}
+
+// send is forward, and gives the builder time to take the transfer.
+func (w *workshop) send(p ledger.Payment) ledger.Transfer {
+	transfer := w.forward(p)
 	time.Sleep(2 * chunkPeriod)
 	synctest.Wait()
 	return transfer
