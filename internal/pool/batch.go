@@ -102,11 +102,6 @@ func (set *pendingSet) warm(transfers []ledger.Transfer) {
 	for _, e := range held {
 		sum += readLines(e)
 	}
-	for _, e := range held {
-		if e.ref != nil {
-			sum += readLines(e.ref)
-		}
-	}
 	runtime.KeepAlive(sum)
 	set.warmIDs(len(held), func(i int) *entry { return held[i] })
 }

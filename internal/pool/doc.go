@@ -29,13 +29,14 @@ package pool
 //   - A producer's pool. From: Wallets, through listed gateways. Time: A transfer costs the same however long any queue is.
 //     Work for many lets go of the lock after 1,024. Memory: 1,048,576 spare transfers, or three of the largest blocks if
 //     that is more, at about 700 bytes each. Half may be queued, and the last eighth is for gateways with less than an equal
-//     part. 8 at one nonce for each gateway and class. A transfer that several have sent counts for each of them.
+//     part. 8 at one nonce, and 8 with one ref, for each gateway and class. A transfer that several have sent counts for each of them.
 //   - `0x30` batch, to a listed gateway. From: Anyone. Time: 1,024 signatures, in turn with wallets', within 1.5 s. Memory:
 //     As one client of the outbox for each address; a listed or named gateway counts as 64. The node sends: An ack.
 //   - A gateway's outbox. From: Wallets. Time: As a pool. Each block also costs a step for each client that has something
 //     pending. Memory: 524,288 transfers. Queued ones are admitted to half, and the farthest make way when room is needed;
-//     4 at one nonce, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
-//     at most 6 producers and a detour: when it comes, when it becomes executable, and when it becomes owed.
+//     4 at one nonce or with one ref, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
+//     at most 6 producers and a detour: when it comes, when it becomes executable, and when it becomes owed. A close that
+//     comes in a stall goes once more, first.
 //   - `0x31` ack, or none. From: Counts from those that a gateway sends to. Time: A look through at most 2,048 batches.
 //     Memory: 32,768 transfers that are not acknowledged, for each of them. The node sends: A refused batch goes again once
 //     a block. A silent peer gets one batch in 1.5 to 12 s. A new link gets the whole outbox, as fast as it acknowledges.

@@ -18,14 +18,14 @@ type lane struct {
 
 // offer has Take try an entry again, unless a draft has it.
 func (p *Pool) offer(e *entry) {
-	if e.ref == nil || e.ref.taken {
+	if !e.hasRef() || e.ref.taken {
 		return
 	}
 	l := &e.sender.lane
 	if e.holder.owed {
 		l = &e.holder.lane
 	}
-	if e.ref.refused = false; !e.ref.byRef || e.ref.lane == l {
+	if e.ref.refused = false; !e.byRef || e.ref.lane == l {
 		return
 	}
 	e.leaveLane()
@@ -53,7 +53,7 @@ func (l *lane) leaveLine() {
 }
 
 func (e *entry) leaveLane() {
-	if e.ref == nil || e.ref.lane == nil {
+	if e.ref.lane == nil {
 		return
 	}
 	l := e.ref.lane
@@ -65,10 +65,8 @@ func (e *entry) leaveLane() {
 
 // markTaken follows a draft's applying an entry, or the pick that expects it to.
 func (e *entry) markTaken() {
-	if e.ref != nil {
-		e.leaveLane()
-		e.ref.taken = true
-	}
+	e.leaveLane()
+	e.ref.taken = true
 }
 
 // takeByRef picks an entry that is in a lane, or a close that cancels it, unless there is no room.
@@ -102,7 +100,7 @@ func (h *haul) takeCloseOf(e *entry, owed bool) bool {
 		h.applyPicks() // which go first
 		h.settlePicks()
 		t := rival.transfer()
-		if !rival.byRef() && rival.nonce != h.draft.Account(t.From()).Nonce {
+		if !rival.byRef && rival.nonce != h.draft.Account(t.From()).Nonce {
 			continue
 		}
 		if h.full = !h.fits(t, owed); h.full {

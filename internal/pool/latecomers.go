@@ -63,7 +63,7 @@ func (l *latecomers) note(e *entry) {
 	}
 	if place, kept := l.places[hashOf(e.sender.key)]; kept {
 		before := e.nonce - e.sender.account.Nonce
-		if e.byRef() {
+		if e.byRef {
 			before = uint64(e.sender.refs.counted.length - e.weight())
 		}
 		heap.Push(&l.waiting, lateEntry{e, place + time.Duration(bits.Len64(before))*doublingStep})

@@ -128,7 +128,7 @@ func (set *pendingSet) review(w *watch, emptied bool, touch func(*sender)) {
 	for e := range w.holds {
 		if touch(e.sender); takesAnyHold && !hadParked {
 			break
-		} else if e.ref != nil && e.ref.stage == stageParked {
+		} else if e.ref.stage == stageParked {
 			set.doubt(e)
 		}
 		cutIfSpoilt(e)

@@ -18,7 +18,13 @@ type Reading struct {
 }
 
 // Read returns a reading for each transfer.
-func Read(chain Ledger, transfers []ledger.Transfer) []Reading {
+func Read(chain Ledger, transfers []ledger.Transfer) []Reading { return read(chain, transfers, true) }
+
+// skim is Read without the window, which costs more than the accounts. So its readings may fail to rule a ref transfer
+// out. That is enough to choose which signatures to check.
+func skim(chain Ledger, transfers []ledger.Transfer) []Reading { return read(chain, transfers, false) }
+
+func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading {
 	most := min(len(transfers), pieceSteps)
 	readings, senders := make([]Reading, 0, len(transfers)), make([]accounts.Account, most)
 	var stubs []ledger.Stub
@@ -26,7 +32,7 @@ func Read(chain Ledger, transfers []ledger.Transfer) []Reading {
 	for piece := range slices.Chunk(transfers, pieceSteps) {
 		stubs = stubs[:0]
 		for _, t := range piece {
-			if !t.HasRef() {
+			if !withWindow || !t.HasRef() {
 				continue
 			} else if used == nil {
 				stubs, used = make([]ledger.Stub, 0, most), make([]bool, most)
@@ -36,7 +42,7 @@ func Read(chain Ledger, transfers []ledger.Transfer) []Reading {
 		common, next := readTogether(chain, piece, senders, stubs, used), 0
 		for i, t := range piece {
 			r := common
-			if r.Account = senders[i]; t.HasRef() {
+			if r.Account = senders[i]; withWindow && t.HasRef() {
 				r.refUsed, next = used[next], next+1
 			}
 			readings = append(readings, r)
@@ -48,7 +54,15 @@ func Read(chain Ledger, transfers []ledger.Transfer) []Reading {
 // ReadOne is Read for one transfer.
 func ReadOne(chain Ledger, t ledger.Transfer) (r Reading) {
 	if t.HasRef() {
-		return Read(chain, []ledger.Transfer{t})[0]
+		room := &struct { // one allocation, since each payment at a gateway comes this way
+			transfer [1]ledger.Transfer
+			sender   [1]accounts.Account
+			stub     [1]ledger.Stub
+			used     [1]bool
+		}{transfer: [1]ledger.Transfer{t}, stub: [1]ledger.Stub{t.Stub()}}
+		r = readTogether(chain, room.transfer[:], room.sender[:], room.stub[:], room.used[:])
+		r.Account, r.refUsed = room.sender[0], room.used[0]
+		return r
 	}
 	r.dateMillis = chain.Tip().TimeMillis
 	r.Account, r.Height = chain.Account(t.From())

@@ -105,7 +105,7 @@ func checkRefQueue(t require.TestingT, set *pendingSet, s *sender) (all []*entry
 	require.Equal(t, [2]uint64{uint64(len(all)), cost}, [2]uint64{uint64(s.refs.count), s.refs.cost})
 	for i, e := range all {
 		alarms, number := set.alarmOf(e)
-		require.True(t, e.executable == (i < counted) && set.find(e.transfer()) == e && alarms.rows[number].entries[e.ref.alarmAt] == e)
+		require.True(t, e.executable == (i < counted) && set.find(e.transfer()) == e && alarms.rows[number].entries[e.alarmAt] == e)
 		require.True(t, !e.executable || countedIn(e.ref.rival) == e, "two rivals are executable")
 	}
 	return all
@@ -205,7 +205,7 @@ func TestAnHonestProducerNeverLeavesARefWithItsClockRunning(t *testing.T) {
 				b.outbox.Committed(block)
 				b.draft, b.taken = b.Draft(), nil
 				for e := range b.outbox.pending.executables.all {
-					require.False(t, e.byRef() && clocks[e] == e.since, "the producer would be blamed for %x", e.transfer())
+					require.False(t, e.byRef && clocks[e] == e.since, "the producer would be blamed for %x", e.transfer())
 				}
 				checkCounted(t, b.outbox.pending)
 				checkCounted(t, b.pool.pending)
@@ -227,7 +227,7 @@ func checkCounted(t require.TestingT, set *pendingSet) {
 			transfer := e.transfer()
 			r := ReadOne(set.ledger, transfer)
 			require.NoError(t, r.RuledOut(transfer))
-			if !e.byRef() {
+			if !e.byRef {
 				continue
 			}
 			holds := accounts.CheckClaim(transfer, account, height+1, r.floor) == nil

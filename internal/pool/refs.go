@@ -27,23 +27,19 @@ type refName struct {
 
 func refNameOf(t ledger.Transfer) refName { return refName{t.From(), t.Ref()} }
 
-// A refEntry is the part of an entry that only a ref transfer needs.
+// A refEntry is the part of an entry that only a ref transfer uses.
 type refEntry struct {
-	rival   *entry // the next to have arrived, in a ring: the entry itself if it has none
-	byRef   bool   // see WaitsByRef
-	isClose bool
+	rival *entry      // the next to have arrived, in a ring: the entry itself if it has none, and nil if it has no ref
+	place link[entry] // if it waits by ref: in the list of its stage
+	line  link[entry] // in a Pool, in its lane; in an Outbox, among the urgent closes
+	lane  *lane       // in a Pool
 
 	// If it waits by ref:
+	shortAt int32
 	stage   refStage
 	alarm   alarm
-	place   link[entry] // in the list of its stage
-	shortAt int32
-	alarmAt int32
-
-	line link[entry] // in a Pool, in its lane; in an Outbox, among the urgent closes
 
 	// In a Pool:
-	lane    *lane
 	taken   bool // by a draft, since the last Rewind
 	refused bool // by a draft, as a close that was tried in a rival's turn
 }
@@ -59,11 +55,11 @@ const (
 	stageParked              // it waits for something else, which will have it reviewed
 )
 
-func (e *entry) byRef() bool   { return e.ref != nil && e.ref.byRef }
-func (e *entry) isClose() bool { return e.ref != nil && e.ref.isClose }
+func (e *entry) hasRef() bool  { return e.ref.rival != nil }
+func (e *entry) isClose() bool { return e.hasRef() && e.transfer().IsClose() }
 
 // hasRivals reads no other entry.
-func (e *entry) hasRivals() bool { return e.ref != nil && e.ref.rival != e }
+func (e *entry) hasRivals() bool { return e.hasRef() && e.ref.rival != e }
 
 // ring yields an entry and then its rivals. The entry may be nil. None may leave meanwhile.
 func (e *entry) ring() iter.Seq[*entry] {
@@ -339,7 +335,7 @@ const (
 	alarmNoncePassed              // the account passes that nonce, and the entry has lapsed
 )
 
-func newAlarms() timetable { return newTimetable(func(e *entry) *int32 { return &e.ref.alarmAt }) }
+func newAlarms() timetable { return newTimetable(func(e *entry) *int32 { return &e.alarmAt }) }
 
 // alarmOf returns where an entry's alarm is filed, and under which number.
 func (set *pendingSet) alarmOf(e *entry) (*timetable, uint64) {

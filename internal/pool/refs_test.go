@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,6 +81,10 @@ func (r *rig) requireNothingWaits() {
 	}
 }
 
+func TestAnEntryIsSmallEnoughForTheCollectorToScanItQuickly(t *testing.T) {
+	require.LessOrEqual(t, int(unsafe.Sizeof(entry{})), 512)
+}
+
 func TestPaymentsThatOverlapWaitNoLongerThanALoneOne(t *testing.T) {
 	withRefs(t, options{}, func(r *rig) {
 		all := r.orders(0, 9)
@@ -116,10 +121,10 @@ func TestAnOrderThatLacksFundsDelaysNoOther(t *testing.T) {
 // A gateway's ledger has a block before its outbox has settled it. The block's debits must not then be counted twice.
 func TestASenderThatSpendsAllItHasIsNotRefusedWhileABlockIsBeingSettled(t *testing.T) {
 	withRefs(t, options{}, func(r *rig) {
-		first, second, third := r.order(0, 1, amount(balance/2)), r.order(0, 2, amount(balance/4)), r.order(0, 3, amount(balance/4))
+		first, second, third := r.order(0, 1, amount(balance/2)), r.order(0, 2, amount(balance/4)), r.order(0, 3, amount(balance/2))
 		r.submit(0, first, second)
 		r.pass(time.Second)
-		block := r.commit(r, first)
+		block := r.commit(r, first, r.order(1, 1, to(0), amount(balance/4)))
 		r.submit(0, third)
 		r.gateways[0].Committed(block)
 		r.pool.Committed(block)
@@ -171,6 +176,7 @@ func TestARivalTakesOverFromOneThatExpires(t *testing.T) {
 	withRefs(t, options{}, func(r *rig) {
 		brief, lasting := r.order(0, "invoice", func(p *ledger.Payment) { p.ValidUntil = 2 }), r.order(0, "invoice")
 		r.submit(0, brief, lasting)
+		r.pass(time.Second)
 		r.blockOf()
 		r.pass(time.Second)
 		require.Equal(r, time.Second, r.overdue())
@@ -324,12 +330,11 @@ func TestAFreezeStopsTheClocksOfRefsUntilTheUnfreeze(t *testing.T) {
 	})
 }
 
+func holdsByRef(p *ledger.Payment) { p.Ref, p.Since = ledger.Ref{1}, 1 }
+
 func TestAHoldWithARefWaitsForItsPocketToBeRefunded(t *testing.T) {
 	withPurses(t, 4, func(r *rig, m ledgertest.Market) {
-		hold := m.Hold(dollars, 10, 600, func(p *ledger.Payment) {
-			p.Ref, p.Since = ledger.Ref{1}, 1
-			p.Fee = currencies[ledger.DevUSD].HoldFee(true)
-		})
+		hold := m.Hold(dollars, 10, 600, holdsByRef)
 		r.submit(0, hold)
 		for r.waitOf(hold) == WaitBlock {
 			r.blockOf()
@@ -337,6 +342,21 @@ func TestAHoldWithARefWaitsForItsPocketToBeRefunded(t *testing.T) {
 		require.Equal(r, WaitPocket, r.waitOf(hold))
 		r.requireNobodyIsBlamed()
 		r.blockOf(m.Return(dollars))
+		require.Equal(r, []ledger.Transfer{hold}, r.block())
+	})
+}
+
+func TestAHoldWithARefThatCannotPayForANewPocketWaitsForAnotherToOpenIt(t *testing.T) {
+	withRefs(t, options{money: true}, func(r *rig) {
+		m := r.market()
+		hold := m.Hold(pesos, 10, 600, holdsByRef)
+		r.submit(0, hold)
+		r.switchPesos(func(c *ledger.Currency) { c.Reserve += 100 })
+		require.Equal(r, WaitFee, r.waitOf(hold))
+		m.Currencies = r.settings.Load().Currencies()
+		r.blockOf(m.Hold(pesos, 10, 600))
+		r.pass(time.Second)
+		require.Equal(r, time.Second, r.overdue())
 		require.Equal(r, []ledger.Transfer{hold}, r.block())
 	})
 }

@@ -26,7 +26,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 		awaiting := set.awaitingReceiver[key]
 		delete(set.awaitingReceiver, key)
 		for e := range awaiting {
-			if !e.gone() && e.ref != nil && e.ref.stage == stageParked {
+			if !e.gone() && e.ref.stage == stageParked {
 				set.doubt(e)
 			}
 			touch(e.sender)
