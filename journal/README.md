@@ -165,6 +165,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Counting payments by order](counting-payments-by-order.md)
 - [A deadline is a time](deadlines.md)
 - [Receiving follows a plan](receiving-plans.md)
+- [How transfers with refs wait](refs-in-pools.md)
 - [The ledger pays a ref once](refs-in-the-ledger.md)
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
