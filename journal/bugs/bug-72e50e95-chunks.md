@@ -28,3 +28,12 @@ These were read, and not run. Each costs a fetch, and no wrong verdict.
 
 - A node whose report of its holdings is late or lost is not supplied. Nor is an unlisted gateway, which makes none.
 - Under a slack of 1.07 s, a node gives a stream up before it has asked for a lost chunk.
+
+## The test of large sockets
+
+`TestJunkInLargeSocketsDoesNotOutlastItsTurn` used to play the whole network, and ran only on request. In 40 runs it failed twice. Yet the longest gap between blocks was 3.6 to 8.8 s, and the test began to measure only three blocks after the liar's death.
+It failed only when the liar had sent a second batch of junk just before it died. So it mostly passed because it missed the bug.
+
+- **A harsher scene did not make it steady.** With sockets of 16 MiB, and the liar killed two intervals after its first junk, two runs had gaps of 11.1 and 2.8 s. With small sockets that scene missed its target too, at 6 and 7 s.
+- **The test now plays one signer, in package `peer`.** The signer withdraws three blocks' parcels, and the next frame must arrive within a second. That takes 6.7 s every time, so the test runs in CI as an open bug's. With small sockets the same demand is met. The whole network is still played with small sockets.
+- **The bug is still open.** The cure is a window on the bulk lane that the peer acknowledges, for which probes and echoes would do. That was not built, since every block would pass through it. Whoever builds it should also drop `LimitUnsent` from `TestAProducersJunkDoesNotOutlastItsTurn`.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
@@ -38,21 +37,12 @@ func swampedSigners() *Drill {
 }
 
 func TestAProducersJunkDoesNotOutlastItsTurn(t *testing.T) {
-	playSwamp(t, func() { wan.Simulated().LimitUnsent() }) // a node cannot take back what its kernel holds
-}
-
-func TestJunkInLargeSocketsDoesNotOutlastItsTurn(t *testing.T) {
-	knownbug.Rare(t)
-	playSwamp(t, func() {})
-}
-
-func playSwamp(t *testing.T, shapeLinks func()) {
 	if testing.Short() {
 		t.Skip("carries a gigabyte of junk")
 	}
 	d := swampedSigners()
 	devnettest.Simulate(t, func(t *testing.T) {
-		shapeLinks()
+		wan.Simulated().LimitUnsent() // a node cannot take back what its kernel holds; package peer tests larger sockets
 		config := simulated(t, d, 1)
 		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
 		require.Empty(t, keepsThePromises(t, d, config).Missed)

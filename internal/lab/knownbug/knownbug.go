@@ -47,11 +47,3 @@ func judge(name, symptom, output string, err error) string {
 	}
 	return ""
 }
-
-// Rare begins the test of an open bug that shows in only some runs. It skips, unless open bugs are to be shown.
-func Rare(t *testing.T) {
-	t.Helper()
-	if os.Getenv(showVariable) == "" {
-		t.Skipf("an open bug fails this now and then; set %s=1 to run it", showVariable)
-	}
-}
