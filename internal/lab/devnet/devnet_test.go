@@ -135,13 +135,15 @@ func (b bench) underLoad(finalWait time.Duration, story func()) *audit.Report {
 func (b bench) haltOnATenureWithin(depth int) fault.Report {
 	b.t.Helper()
 	base := func(height int) string { return b.get("base", fmt.Sprint("/v1/heights/", height)) }
+	won := 1 // where the last search ended. To read the whole base chain again can outlast a tenure.
 	isRecent := func() bool {
 		var newest api.Blocks
 		if json.Unmarshal([]byte(b.get("gateway-0", "/v1/blocks?limit=1")), &newest) != nil || len(newest.Blocks) == 0 {
 			return false
 		}
-		for height := 1; strings.Contains(base(height), `"hash"`); height++ {
+		for height := won; strings.Contains(base(height), `"hash"`); height++ {
 			if strings.Contains(base(height), `"`+newest.Blocks[0].Turn.Base+`"`) {
+				won = height
 				return !strings.Contains(base(height+depth), `"hash"`)
 			}
 		}
