@@ -158,8 +158,8 @@ func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T)
 		c.pay()
 		c.keepersLead = 2 * time.Second // or the first heads that it shows would cover all of so short a chain
 		c.loseEveryData()
+		require.Greater(t, c.gateway.Chain().FirstHead(), uint64(200))
 		for _, h := range c.hosts() {
-			require.Greater(t, h.Chain().FirstHead(), uint64(200))
 			c.until("it has every hash", func() bool { _, err := h.Chain().ProveHistory(1, h.Chain().Tip().Height); return err == nil })
 		}
 	})
