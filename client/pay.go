@@ -191,6 +191,7 @@ func (c *carrier) attempt(whole context.Context) (isQuick bool) {
 	if !isCloseDue {
 		c.followIfAsked(ctx, c.pending)
 	}
+	c.dropDecided()
 	outcomes, turn, err := c.plan()
 	defer c.endTurn()
 	switch {

@@ -101,7 +101,9 @@ func TestAnEmptyWalletFindsARefThatTheLedgerHasForgotten(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		first := r.pays(r.empty(), invoice(1))
 		r.turnWindow()
+		began := time.Now()
 		again := r.pays(r.empty(), invoice(1))
+		require.Zero(r, time.Since(began))
 		require.Equal(r, first.Receipt.Proof.Bytes(), again.Receipt.Proof.Bytes())
 
 		other := invoice(1)
@@ -697,5 +699,20 @@ func TestAMintedRefIsNotClearedByAShortSpan(t *testing.T) {
 		payment.Expires = time.Hour // or it would sign the very same bytes
 		require.Equal(r, client.Pending, r.send(r.empty(r.Gateway(hiding(first.Height))), payment).Status)
 		require.EqualValues(r, 5, r.received())
+	})
+}
+
+func TestAGatewayThatHidesAReceiptAndThenFailsKeepsNoOtherFromGivingIt(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		first := r.pays(r.empty(), invoice(1))
+		r.pays(r.empty(), invoice(2))
+		liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if strings.HasSuffix(request.URL.Path, "/receipts") {
+				request.URL.RawQuery = fmt.Sprintf("from_height=%d&limit=1", first.Height+1) // whatever it was asked
+			}
+			return false
+		})
+		r.pays(r.empty(), invoice(3))
+		require.Equal(r, first.ID, r.pays(r.empty(liar, r.honest), invoice(1)).ID)
 	})
 }

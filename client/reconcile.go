@@ -137,7 +137,11 @@ func (w *Wallet) CheckStore(ctx context.Context) error {
 	if w.badKey != nil {
 		return w.badKey
 	}
-	if err := w.refresh(ctx, time.Now()); err != nil {
+	refresh := w.refresh
+	if w.usesRefs(ctx) {
+		refresh = w.refreshIfVouched // an old book is still true, so an outage need not stop it
+	}
+	if err := refresh(ctx, time.Now()); err != nil {
 		return err
 	}
 	if !w.usesRefs(ctx) {

@@ -79,7 +79,7 @@ func (s *span) complete(ctx context.Context) (once.Checkpoint, error) {
 	c, count := s.client, len(s.client.config.Gateways)
 	f := c.newFeed(s.account, Cursor{}, Confirmed, false)
 	f.sent = true
-	began, first := time.Now(), max(s.first, s.from.Height+1)
+	began, first, leader := time.Now(), max(s.first, s.from.Height+1), f.gateway
 	var hole *HoleError
 	for tries := 0; ; tries++ {
 		switch to, missing := s.extend(); {
@@ -100,7 +100,7 @@ func (s *span) complete(ctx context.Context) (once.Checkpoint, error) {
 			if ctx.Err() != nil || tries > count && time.Since(began) >= holePatiences*c.config.Patience {
 				return to, omission
 			}
-			f.turnTo((f.gateway + 1) % count)
+			f.turnTo((leader + tries) % count) // a liar may have handed the feed on, just past what it hid
 			f.keptUntil = time.Now().Add(turnLength) // or a liar could take over from a slow gateway every time
 			c.preferred.Store(uint64(f.gateway))
 		}

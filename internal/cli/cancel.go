@@ -51,7 +51,15 @@ are confirmed in order, so if earlier transfers are pending it names them and st
 }
 
 func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-	p, err := f.openNamed(ctx, c)
+	known := currenciesOf(ctx, c)
+	if f.maxFee == "" { // it needs the currency only to show amounts, and must reach a gateway before an outage ends
+		known = known.within(time.Second)
+	}
+	from, err := f.source(f.from, 0, known)
+	if err != nil {
+		return err
+	}
+	p, err := f.openPayer(ctx, c, from)
 	if err != nil {
 		return err
 	}
