@@ -249,6 +249,8 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 		if shared := open.byRef[o.ref]; shared != nil && !o.isUsed() {
 			if a.orders[i] = shared; o.Closing != "" {
 				shared.Cancel(o.Closing)
+			} else if p := a.wanted[i]; p != nil && p.Expires > 0 {
+				a.closeBy(shared, a.began.Add(p.Expires))
 			}
 		}
 		a.orders[i].calls++
@@ -288,16 +290,23 @@ func (a *admission) price(o *order, place int, remembered bool) {
 		}
 	}
 	if t := o.noted; t != nil {
-		p.Amount, o.Fee, o.GuessedAt, o.CloseAtMillis = t.Amount(), t.Fee(), 0, min(o.CloseAtMillis, t.DeadlineMillis())
-		o.Expiry = once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}
+		p.Amount, o.Fee, o.GuessedAt = t.Amount(), t.Fee(), 0
+		if o.Expiry = (once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}); p.Expires == 0 {
+			o.CloseAtMillis = 0
+		}
 		if t.DeadlineMillis() != 0 {
-			atDeadline := a.millisAt(time.Now().Add(max(time.Until(time.UnixMilli(int64(t.DeadlineMillis()))), 0)))
-			o.CloseAtMillis = min(cmp.Or(o.CloseAtMillis, atDeadline), atDeadline)
+			a.closeBy(o, time.UnixMilli(int64(t.DeadlineMillis())))
 		}
 		if t.Since() > 0 || o.Clear.Nonce == t.SignedNonce() { // the same bytes go again, unless they have lapsed
 			o.Signed, o.out, o.paying = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}, t, t
 		}
 	}
+}
+
+// closeBy shortens an order's time, and never lengthens it. The caller holds w.mu.
+func (w *Wallet) closeBy(o *order, end time.Time) {
+	at := w.millisAt(time.Now().Add(max(time.Until(end), 0)))
+	o.CloseAtMillis = min(cmp.Or(o.CloseAtMillis, at), at)
 }
 
 // noteRefs tells a Journal of the refs that it lacks. The caller holds w.mu.

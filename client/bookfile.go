@@ -66,7 +66,11 @@ func (b *fileBook) load() error {
 	}
 	b.file = file
 	b.size, b.sum = b.replay(data)
-	if b.size < int64(len(data)) {
+	// The chain cannot give again what Reconcile was told, or what is of an earlier network, so a person may want the rest.
+	if bytes.Contains(data[b.size:], []byte("\n")) {
+		b.failure = os.WriteFile(fmt.Sprintf("%s.damaged-%08x", b.path, crc32.ChecksumIEEE(data)), data, 0o600)
+	}
+	if b.failure == nil && b.size < int64(len(data)) {
 		b.failure = file.Truncate(b.size)
 	}
 	return b.failure

@@ -194,6 +194,9 @@ func (w *Wallet) provenAccount() Account {
 // follow tells each order whether its ref was used up to a proof of the account. A named ref needs the whole book. Any other
 // needs only the span after its own checkpoint.
 func (w *Wallet) follow(ctx context.Context, orders []*order, account Account) error {
+	if len(orders) == 0 {
+		return nil
+	}
 	book, _, err := w.findInBook(ctx, nil)
 	if err != nil {
 		return err
@@ -239,6 +242,9 @@ func (w *Wallet) follow(ctx context.Context, orders []*order, account Account) e
 // consultBook tells orders what the book, as it is, and the old store have of their refs. It fails with a *StoreBehindError if
 // those two cannot vouch for a named ref that they lack.
 func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
+	if len(orders) == 0 {
+		return nil
+	}
 	refs := make([]ledger.Ref, len(orders))
 	for i, o := range orders {
 		refs[i] = o.ref

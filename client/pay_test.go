@@ -716,3 +716,39 @@ func TestAGatewayThatHidesAReceiptAndThenFailsKeepsNoOtherFromGivingIt(t *testin
 		require.Equal(r, first.ID, r.pays(r.empty(liar, r.honest), invoice(1)).ID)
 	})
 }
+
+// A journal is a store that wants each ref written down.
+type journal struct{ *client.FileStore }
+
+func (j journal) Note(records []client.Record) error { return j.Save(records) }
+
+func TestARetryMayShortenAPaymentsTimeButNotLengthenIt(t *testing.T) {
+	for _, isNewRun := range []bool{false, true} {
+		for _, times := range [][3]time.Duration{{7, 60, 7}, {0, 5, 6}, {60, 5, 6}} {
+			withRefs(t, func(r *rig) {
+				c, store, payment, began := r.connect(r.Gateway(keeping)), journal{r.store()}, invoice(1), time.Now()
+				wallet := c.NewWallet(ledger.DevKey(0), store)
+				payment.Expires = times[0] * time.Second
+				first := must(wallet.Send(r.within(time.Second), payment, client.Options{}))
+				require.Equal(r, first.Transfer, must(store.Find(payment.Ref)))
+				if payment.Expires = times[1] * time.Second; isNewRun {
+					wallet = c.NewWallet(ledger.DevKey(0), store)
+				}
+				again := r.send(wallet, payment)
+				require.Equal(r, []any{client.ReasonExpired, first.ID}, []any{again.Reason, again.ID})
+				require.InDelta(r, times[2]*time.Second, time.Since(began), float64(100*time.Millisecond))
+			})
+		}
+	}
+}
+
+func TestAPreparedWalletWithAStorePaysANamedRefInOneRequest(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		r.pays(r.empty(), invoice(1))
+		wallet := r.device().start(r.honest)
+		require.NoError(r, wallet.Prepare(r.minute()))
+		before := len(r.honest.Heard())
+		r.pays(wallet, invoice(2))
+		require.Equal(r, before+1, len(r.honest.Heard()))
+	})
+}

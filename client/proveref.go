@@ -36,8 +36,8 @@ func (c *Client) winner(ctx context.Context, sender ledger.Key, ref ledger.Ref, 
 	return receipt, nil
 }
 
-// paidEarlier returns the id in a close which says that a transfer of an earlier release has paid its ref.
-func paidEarlier(t ledger.Transfer) (id ledger.Hash, says bool) {
+// PaidEarlier returns the id in one of Publish's closes, which says that a transfer from before rule version 4 has paid its ref.
+func PaidEarlier(t ledger.Transfer) (id ledger.Hash, says bool) {
 	rest, says := strings.CutPrefix(string(t.Memo()), once.PaidEarlier)
 	if !says || !t.IsClose() || len(rest) != len(id) {
 		return id, false
@@ -56,7 +56,7 @@ func useOf(r *Receipt) use { return use{entryOf(r), r} }
 // behindClose returns the payment that a use stands for, if it is a close that names one. If no gateway has that payment,
 // the use has its id and no Transfer.
 func (c *Client) behindClose(ctx context.Context, u use) use {
-	id, says := paidEarlier(u.Transfer)
+	id, says := PaidEarlier(u.Transfer)
 	if !says {
 		return u
 	}

@@ -100,7 +100,7 @@ func (s *span) complete(ctx context.Context) (once.Checkpoint, error) {
 			if ctx.Err() != nil || tries > count && time.Since(began) >= holePatiences*c.config.Patience {
 				return to, omission
 			}
-			f.turnTo((leader + tries) % count) // a liar may have handed the feed on, just past what it hid
+			f.turnTo((leader + tries) % count)       // a liar may have handed the feed on, just past what it hid
 			f.keptUntil = time.Now().Add(turnLength) // or a liar could take over from a slow gateway every time
 			c.preferred.Store(uint64(f.gateway))
 		}

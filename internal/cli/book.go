@@ -47,11 +47,17 @@ func (p *payer) readBook(ctx context.Context) (*sentBook, error) {
 		return nil, err
 	}
 	p.book = &sentBook{checkpoint, make(map[ledger.Ref]client.Entry, len(entries)), map[uint64]bool{}}
+	old := map[ledger.Hash]client.Entry{}
 	for _, e := range entries {
 		if e.Ref.IsZero() {
-			p.book.withNoRef[e.Transfer.SignedNonce()] = true
+			p.book.withNoRef[e.Transfer.SignedNonce()], old[e.ID] = true, e
 		} else if _, isKnown := p.book.byRef[e.Ref]; !isKnown || !e.Transfer.HasRef() {
 			p.book.byRef[e.Ref] = e
+		}
+	}
+	for ref, e := range p.book.byRef {
+		if id, isPublished := client.PaidEarlier(e.Transfer); isPublished && old[id].Transfer != nil {
+			p.book.byRef[ref] = old[id]
 		}
 	}
 	return p.book, nil
