@@ -241,8 +241,18 @@ func TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft(t *testing.T)
 		legs, c := r.legs(), r.connect(r.honest)
 		a, b := legs[0].Payment(), legs[1].Payment()
 		a.ValidUntil, b.ValidUntil = a.ValidUntil+3, b.ValidUntil+3
+		a.DeadlineMillis, b.DeadlineMillis = 0, 0 // on paper, three blocks take as long as an exchange has
 		require.NoError(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0))
 		require.LessOrEqual(r, a.ValidUntil-must(c.Account(r.minute(), ana.Address())).Height, uint64(client.TradeBlocks))
+	})
+}
+
+func TestAnOutageDoesNotStretchAnExchange(t *testing.T) {
+	withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
+		legs, c := r.legs(), r.connect(r.honest)
+		time.Sleep(client.TradeLife + time.Second)
+		require.ErrorContains(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), legs[0].Payment(), legs[1].Payment())), 0), "expired at")
+		require.Equal(r, client.Rejected, must(c.Submit(r.minute(), legs[:], client.Options{}))[0].Status)
 	})
 }
 

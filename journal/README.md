@@ -159,6 +159,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 
 <!-- titles of .; edit those files, and run make pages -->
 
+- [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
