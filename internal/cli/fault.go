@@ -23,6 +23,8 @@ The base chain:
   split_base        split for_ms      shares of the signers see different tips
   late_commit       blocks            commitments land one block late
   halt_base         for_ms            no block comes
+  lose_base         VICTIMS tactic for_ms
+                                      their base nodes pause, refuse, or strand them at the tip
   break_rpc         depth for_ms      with --base bitcoin: every reply is cut short; given a
                                       depth, from the middle of such a reorg on
 

@@ -122,6 +122,11 @@ func (c *Control) Halt(ctx context.Context, d time.Duration) error {
 	return c.Send(ctx, "halt", Order{ForMillis: d.Milliseconds()}, new(any))
 }
 
+// Fail calls Chain.Fail.
+func (c *Control) Fail(ctx context.Context, outages map[string]Outage) error {
+	return c.Send(ctx, "fail", Order{Outages: outages}, new(any))
+}
+
 // Mine calls Chain.Mine.
 func (c *Control) Mine(ctx context.Context) error { return c.Send(ctx, "mine", Order{}, new(any)) }
 

@@ -28,6 +28,7 @@ type Controller interface {
 	LateCommit(ctx context.Context, blocks int) error
 	Split(ctx context.Context, sides [][]string, d time.Duration) error
 	Halt(ctx context.Context, d time.Duration) error
+	Fail(ctx context.Context, outages map[string]Outage) error
 	Mine(ctx context.Context) error
 }
 
@@ -40,6 +41,7 @@ type faults struct {
 	sides          []*side // of a split, apart from the best fork's
 	splitUntil     time.Time
 	haltUntil      time.Time
+	outages        map[string]outage // by client
 }
 
 type side struct {

@@ -26,9 +26,10 @@ type posting struct {
 
 // Order is the body of every control call; each reads the fields that it needs.
 type Order struct {
-	Blocks    int        `json:"blocks,omitempty"`
-	Sides     [][]string `json:"sides,omitempty"`
-	ForMillis int64      `json:"for_ms,omitempty"`
+	Blocks    int               `json:"blocks,omitempty"`
+	Sides     [][]string        `json:"sides,omitempty"`
+	Outages   map[string]Outage `json:"outages,omitempty"`
+	ForMillis int64             `json:"for_ms,omitempty"`
 }
 
 // Duration is how long the fault lasts.
@@ -155,6 +156,8 @@ func (c *Chain) obey(r *http.Request) (any, error) {
 		return nil, c.Split(ctx, o.Sides, d)
 	case "halt":
 		return nil, c.Halt(ctx, d)
+	case "fail":
+		return nil, c.Fail(ctx, o.Outages)
 	case "mine":
 		return nil, c.Mine(ctx)
 	}

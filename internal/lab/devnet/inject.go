@@ -67,6 +67,7 @@ var kinds = map[string]kind{
 	"late_commit":      {strike: (*Devnet).lateCommit},
 	"split_base":       {aim: aimSplit, strike: (*Devnet).splitBase},
 	"halt_base":        {strike: (*Devnet).haltBase, lift: (*Devnet).resumeBase, lasting: true},
+	"lose_base":        {aim: aimVictims, strike: (*Devnet).loseBase, lift: (*Devnet).regainBase, lasting: true},
 	"break_rpc":        {strike: (*Devnet).breakRPC, lift: (*Devnet).mendRPC, lasting: true},
 	"silence_producer": lyingProducer,
 	"equivocate":       lyingProducer,

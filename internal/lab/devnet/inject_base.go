@@ -141,6 +141,26 @@ func (d *Devnet) haltBase(ctx context.Context, f *injection) error {
 	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, untilLifted) })
 }
 
+// loseBase gives the base chain the outages of every such fault that is in force.
+func (d *Devnet) loseBase(ctx context.Context, _ *injection) error {
+	outages := map[string]simchain.Outage{}
+	d.mu.Lock()
+	for _, m := range d.members() {
+		if f := d.faultOn(m, "lose_base"); f != nil {
+			outages[m.Key] = simchain.Outage(f.Spec.Tactic)
+		}
+	}
+	d.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return d.ControlBase(func(base simchain.Controller) error { return base.Fail(ctx, outages) })
+}
+
+func (d *Devnet) regainBase(ctx context.Context, f *injection) error {
+	d.lastOfItsKind(f)
+	return d.loseBase(ctx, f)
+}
+
 // lastOfItsKind ends a fault, and reports whether no other like it goes on.
 func (d *Devnet) lastOfItsKind(f *injection) bool {
 	d.mu.Lock()
