@@ -1,7 +1,9 @@
 package finality
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -32,13 +34,36 @@ func (v *View) finalAt(baseHeight uint64) uint64 {
 	return v.anchoredAt(baseHeight - ledger.FinalDepth + 1)
 }
 
-// BearsOut reports whether this node's own reading of the base chain gives a mark's heights.
-func (v *View) BearsOut(mark ledger.Mark) bool {
-	if mark == (ledger.Mark{}) {
-		return true
+// bearsOut reports whether this node's own reading of the base chain gives a mark's heights, at the mark's base height. It may
+// do so on a rival fork: two blocks that are found at once mostly have the same anchors, and the tie lasts until the next.
+func (v *View) bearsOut(mark ledger.Mark) bool {
+	return mark == (ledger.Mark{}) ||
+		v.Fork.At(mark.BaseHeight) != nil && v.FinalHeight >= mark.Final && max(v.anchoredAt(mark.BaseHeight), mark.Final) == mark.Anchored
+}
+
+// A markWait says since when the chain's mark has been FinalDepth base blocks behind this node's fork.
+type markWait struct {
+	mark   ledger.Mark
+	height uint64 // of the tip then
+	since  time.Time
+}
+
+// markAlarm returns the alarm for a chain that grows while its mark stands still. A stall, a burst of base blocks and a node
+// that is catching up do not raise it.
+func (r *rules) markAlarm() (Alarm, bool) {
+	const patienceBlocks, patience = 10, 30 * time.Second
+	mark := r.tip.Mark
+	marked := max(mark.BaseHeight, r.genesis.Base.Height)
+	if !r.tip.Settings.Has(ledger.SignedStatus) || !r.current || !r.holdsAllAnchored() || r.fork.Tip().Height < marked+ledger.FinalDepth {
+		r.unmarked = markWait{}
+		return Alarm{}, false
 	}
-	block := v.Fork.At(mark.BaseHeight)
-	return block != nil && block.Hash == mark.BaseHash && v.FinalHeight >= mark.Final && max(v.anchoredAt(mark.BaseHeight), mark.Final) == mark.Anchored
+	if r.unmarked.since.IsZero() || r.unmarked.mark != mark {
+		r.unmarked = markWait{mark, r.tip.Height, r.now}
+	}
+	return Alarm{FinalityLags, fmt.Sprintf("the signers have certified no base block after %d, though this node has %d, so nothing new becomes "+
+			"anchored or final. Check the signers' base nodes: 70%% of the weight must read the base chain", marked, r.fork.Tip().Height)},
+		r.tip.Height >= r.unmarked.height+patienceBlocks && r.now.Sub(r.unmarked.since) > patience
 }
 
 // keptForks is how many forks that reorgs have dropped a MarkFollower remembers. The chain's mark is only a block or two late.
@@ -72,16 +97,16 @@ func (f *MarkFollower) Follow(latest *View, tip *ledger.Tip) (_ *View, whole boo
 		return latest, true
 	}
 	source := latest
-	i := slices.IndexFunc(f.forks, func(v *View) bool { return v.BearsOut(tip.Mark) })
-	if i >= 0 {
+	if i := slices.IndexFunc(f.forks, func(v *View) bool { return v.Fork.Contains(tip.Mark.BaseHash) && v.bearsOut(tip.Mark) }); i >= 0 {
 		source = f.forks[i]
 	}
+	borne := source.bearsOut(tip.Mark)
 	if source = source.through(tip); f.unmarked != nil && f.unmarked.Fork.Tip().Height > source.Fork.Tip().Height {
 		source = f.unmarked
 	} else {
 		f.unmarked = nil
 	}
-	f.mark, f.cut, f.borne = tip.Mark, latest.showing(source), i >= 0
+	f.mark, f.cut, f.borne = tip.Mark, latest.showing(source), borne
 	return f.cut, f.borne
 }
 

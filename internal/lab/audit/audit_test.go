@@ -41,6 +41,23 @@ func inBlock(transfer func(*world) ledger.Transfer) plot {
 	return plot{block: func(w *world, b *ledger.Block) { b.Transfers = append(b.Transfers, transfer(w)) }}
 }
 
+// marked has block 5 bring the mark of a base block that anchors block 2, as edit leaves it.
+func marked(edit func(*ledger.Mark), voters ...int) plot {
+	return plot{block: func(w *world, b *ledger.Block) {
+		w.fork = []ledger.Hash{w.genesis.Base.Header.Hash()}
+		w.mine(w.anchor(2).Op())
+		mark := ledger.Mark{BaseHeight: 1, BaseHash: w.fork[1], Anchored: 2}
+		edit(&mark)
+		w.setOf(b.Height).SetMark(w.chainID, &b.Head, mark, voters...)
+	}}
+}
+
+func TestATrueMarkPassesThoughAReorgDroppedItsBaseBlock(t *testing.T) {
+	report, err := Run(t.Context(), newWorld(t, marked(func(*ledger.Mark) {})).config())
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+}
+
 func (w *world) recertify(height uint64, voters ...int) {
 	w.served[1][height] = describe(w.blocks[height], w.certify(height, w.blocks[height].Hash(), voters...))
 }
@@ -131,6 +148,10 @@ var doctored = []struct {
 	})},
 	{"a spent reserve", CheckReplay, "leaves its sender", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance-fee-reserve+1, 0) })},
 	{"an account opened with dust", CheckReplay, "opens an account", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(999), reserve-1, 0) })},
+	{"a mark with too few votes", CheckCertificate, "the mark in block 5", marked(func(*ledger.Mark) {}, 0, 1)},
+	{"a mark with no certificate", CheckCertificate, "another mark", plot{block: func(_ *world, b *ledger.Block) { b.Mark.BaseHeight++ }}},
+	{"a mark of no base block", CheckDepth, "never had", marked(func(m *ledger.Mark) { m.BaseHash[0]++ })},
+	{"a mark that is final too soon", CheckDepth, "its base block gives 2 and 0", marked(func(m *ledger.Mark) { m.Final = 2 })},
 	{"a header of another epoch", CheckCertificate, "another epoch", plot{block: func(_ *world, b *ledger.Block) { b.Epoch.RuleVersion++ }}},
 	{"settings that nobody approved", CheckCertificate, "other settings", plot{block: func(_ *world, b *ledger.Block) { b.NextSettings[0]++ }}},
 	{"a low fee refused for good", CheckRejected, "can still be confirmed", after(func(w *world) {

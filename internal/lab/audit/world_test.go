@@ -143,6 +143,7 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 		Producer: ranking[0].Key, StateRoot: s.root(), NextSigners: signers.Set.Hash(), NextSettings: w.genesis.Settings.Hash(),
 		Epoch: w.blocks[height-1].NextEpoch(),
 	}
+	b.Mark = w.blocks[height-1].Mark
 	if height == 1 || height == switchHeight+1 {
 		w.mandate(b, ranking)
 	}

@@ -4,18 +4,21 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // requireOnlyThePast checks a gateway that no quorum can vouch for. It must refuse to speak of the present, unless it is
-// asked for an old answer, and must still serve its blocks. Only if it is cut off may it keep one from a new client, since the
-// block's status may then have risen. To keep one from a client with a token, it must also have fallen behind the base chain.
+// asked for an old answer, and must still serve its blocks to a client with a token. A new client gets no status that may have
+// risen elsewhere. Before marks, it can have risen only if the gateway is cut off, and past a token only if the gateway has also
+// fallen behind the base chain.
 func (r *Run) requireOnlyThePast(gateway string) {
 	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
 	var shown struct {
 		Height uint64
+		Status string
 		CutOff bool `json:"cut_off"`
 		Base   struct{ Hash string }
 	}
@@ -29,6 +32,12 @@ func (r *Run) requireOnlyThePast(gateway string) {
 	block, wasCutOff := fmt.Sprint(gateway, "/v1/blocks/", shown.Height), shown.CutOff
 	r.Must(web.Call(ctx, block+"?allow_stale=true", nil, &shown))
 	_, err := web.Fetch(ctx, block, nil, fmt.Sprintf("%016x-", shown.Height))
+	if r.Net.Genesis.Settings.Has(ledger.SignedStatus) {
+		r.Require(err == nil, "%s was refused with a token: %v", block, err)
+		_, err = web.Fetch(ctx, block, nil)
+		r.Require(web.IsBehind(err) || shown.Status == api.Final, "%s was not refused to a new client, though no quorum vouches for its status: %v", block, err)
+		return
+	}
 	if err != nil {
 		r.Must(web.Call(ctx, gateway+"/v1/status?allow_stale=true", nil, &shown))
 		baseTip, tipErr := r.Net.BaseTip(ctx)
