@@ -300,7 +300,7 @@ func TestADamagedCacheIsLearntAgainAndADamagedListIsRefused(t *testing.T) {
 func TestAPaymentsBytesDoNotGrowWithTheNetworksAge(t *testing.T) {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 20)...)
 	synctest.Test(t, func(t *testing.T) {
-		network := clienttest.New(signers)
+		network := clienttest.NewUnder(ledger.FirstRuleVersion, signers)
 		r, file := &rig{T: t, Network: network, honest: network.Gateway(nil)}, filepath.Join(t.TempDir(), "signers")
 		// Each call starts an app, which pays twice and then reads what it was paid.
 		var first, next, reads [3]int

@@ -61,10 +61,10 @@ type place struct {
 	position int
 }
 
-// New founds a network under the first rules, with these signers. With nil it has one, which is the quickest. The genesis
+// New founds a network under the newest rules, with these signers. With nil it has one, which is the quickest. The genesis
 // also has the empty accounts.
 func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
-	return NewUnder(ledger.FirstRuleVersion, signers, empty...)
+	return NewUnder(ledger.NewestRuleVersion, signers, empty...)
 }
 
 // NewUnder is New for any version of the rules.

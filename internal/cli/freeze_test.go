@@ -28,7 +28,7 @@ type paperFreezer struct {
 
 func asFreezer(t *testing.T, test func(*paperFreezer)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &paperFreezer{t, clienttest.New(nil), filepath.Join(t.TempDir(), "store")}
+		f := &paperFreezer{t, clienttest.NewUnder(ledger.FirstRuleVersion, nil), filepath.Join(t.TempDir(), "store")}
 		f.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
 			list[0].Code, list[0].Freezer = "USD", ledger.KeyOf(ledger.DevKey(0))
 			return list

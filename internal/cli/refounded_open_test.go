@@ -20,7 +20,7 @@ func TestAWalletWithNoRecordPaysNoRefAgainOnARefoundedNetwork(t *testing.T) {
 	}
 	payFromAnEmptyHomeOnANewNetwork := func() error {
 		t.Setenv("QUILLWAY_HOME", t.TempDir())
-		network := clienttest.New(nil)
+		network := clienttest.NewUnder(ledger.FirstRuleVersion, nil)
 		gateway := httptest.NewServer(network)
 		defer gateway.Close()
 		c, err := client.New(client.Config{Gateways: []string{gateway.URL}, Genesis: network.Genesis})

@@ -16,7 +16,7 @@ import (
 )
 
 func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
-	home, network := t.TempDir(), clienttest.New(nil)
+	home, network := t.TempDir(), clienttest.NewUnder(ledger.FirstRuleVersion, nil)
 	t.Setenv("QUILLWAY_HOME", home)
 	send := func(f sendFlags, amount uint64, out io.Writer) error {
 		gateway := httptest.NewServer(network)
@@ -43,7 +43,7 @@ func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
 	require.NoError(t, send(sendFlags{ref: "rent"}, 7, io.Discard))
 
 	require.NoError(t, os.Rename(filepath.Join(home, "chains", network.Genesis.ChainID().String()), filepath.Join(home, "chains", ledger.Hash{1}.String())))
-	network = clienttest.New(nil)
+	network = clienttest.NewUnder(ledger.FirstRuleVersion, nil)
 	for _, f := range []sendFlags{{ref: "wage"}, {}, {csv: "pay.csv"}, {csv: "pay.csv", dryRun: true}} {
 		require.ErrorContains(t, send(f, 6, io.Discard), `ends with the ref "rent"`)
 	}
@@ -58,7 +58,7 @@ func TestNothingIsPaidAgainUnaskedOnARefoundedNetwork(t *testing.T) {
 }
 
 func TestReconcileNotesNoFirstRefUntilTheEarlierNetworksRecordIsChecked(t *testing.T) {
-	home, network := t.TempDir(), clienttest.New(nil)
+	home, network := t.TempDir(), clienttest.NewUnder(ledger.FirstRuleVersion, nil)
 	t.Setenv("QUILLWAY_HOME", home)
 	open := func() *payer {
 		gateway := httptest.NewServer(network)
@@ -90,7 +90,7 @@ func TestReconcileNotesNoFirstRefUntilTheEarlierNetworksRecordIsChecked(t *testi
 }
 
 func TestAnOrderThatMayBePaidIsNotDraftedAgainOnARefoundedNetwork(t *testing.T) {
-	home, network := t.TempDir(), clienttest.New(nil)
+	home, network := t.TempDir(), clienttest.NewUnder(ledger.FirstRuleVersion, nil)
 	t.Setenv("QUILLWAY_HOME", home)
 	c, err := client.New(client.Config{Gateways: []string{network.Gateway(nil).URL}, Genesis: network.Genesis, HTTP: network.HTTP()})
 	require.NoError(t, err)

@@ -29,7 +29,7 @@ type paper struct {
 
 func onPaper(t *testing.T) *paper {
 	t.Parallel()
-	p := &paper{database: newDatabase(t), Network: clienttest.New(nil)}
+	p := &paper{database: newDatabase(t), Network: clienttest.NewUnder(ledger.FirstRuleVersion, nil)}
 	p.client = must(client.New(client.Config{Gateways: []string{p.Gateway(nil).URL}, Genesis: p.Genesis, HTTP: p.HTTP()}))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)

@@ -18,7 +18,7 @@ import (
 func withEmptyStore(t *testing.T) (context.Context, *clienttest.Network, *client.Wallet) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	network, store := clienttest.New(nil), must(client.OpenFileStore(ctx, filepath.Join(t.TempDir(), "store")))
+	network, store := clienttest.NewUnder(ledger.FirstRuleVersion, nil), must(client.OpenFileStore(ctx, filepath.Join(t.TempDir(), "store")))
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	c := must(client.New(client.Config{Gateways: []string{network.Gateway(nil).URL}, Genesis: network.Genesis, HTTP: network.HTTP()}))
 	return ctx, network, c.NewWallet(ledger.DevKey(0), store)
