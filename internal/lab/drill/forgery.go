@@ -95,9 +95,10 @@ func (r *Run) anchor(f forgery, heights ...uint64) {
 	r.Say("anchored forged blocks %v", heights)
 }
 
+// post outbids the producers, whose anchors burn nothing, and could otherwise fill a base block's open places first.
 func (r *Run) post(anchor ledger.Anchor) {
 	r.Prove(!r.Net.Manifest().Bitcoin, "the forger has no bitcoin to post anchors with; leave out --base")
-	r.Must(r.Net.BaseClient("forger").Post(r.ctx, anchor.Op(), 0))
+	r.Must(r.Net.BaseClient("forger").Post(r.ctx, anchor.Op(), 1))
 }
 
 func (r *Run) mine() {

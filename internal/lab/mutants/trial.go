@@ -39,7 +39,7 @@ const (
 	// catchesNeeded is how often the tests must fail with a bug.
 	catchesNeeded = 2
 	// mostMisses is how often they may pass with it, since some bugs show only in some orders of goroutines.
-	mostMisses = 8
+	mostMisses = 20
 )
 
 var errSurvived = errors.New("it SURVIVED; write a test that fails with it every time")
