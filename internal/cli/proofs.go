@@ -217,7 +217,8 @@ func showUnproven(cmd *cobra.Command, asJSON bool, err error) error {
 	switch {
 	case errors.Is(err, ledger.ErrRetired):
 		verdict, opening = "retired", "the receipt is neither proven nor shown to be forged"
-		err = fmt.Errorf("%w. If it was final before they retired, the base chain can prove it: %s", err, baseAdvice)
+		err = fmt.Errorf("%w. If it was final before they retired, the base chain can prove it: %s. "+
+			"Give a checkpoint as HASH@HEIGHT, and headers that run on past the retirement", err, baseAdvice)
 	case errors.Is(err, ledger.ErrUnknownRules):
 		verdict, opening = "unknown_rules", "the receipt cannot be checked"
 	case errors.Is(err, ledger.ErrConflict):

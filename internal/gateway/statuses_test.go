@@ -67,6 +67,10 @@ func TestAGatewayThatLacksAMarksBaseBlockGivesNoLowerStatus(t *testing.T) {
 	require.Equal(t, thrice(api.CodeBehind), s.impatient().statusesOf(paid))
 	require.Equal(t, thrice(api.CodeBehind), s.statusesOf(paid, seen))
 	require.Equal(t, api.CodeBehind, s.get("/v1/status").Code)
+	s.level.Store(true)
+	s.unsure.Store(true)
+	require.Equal(t, api.CodeBehind, s.send(paid, "").Code, "nor in a stall")
+	s.unsure.Store(false)
 
 	fresh := w.pay(0, 1, 1)
 	reply := later(func() answer { return s.send(fresh, longWait) })

@@ -19,5 +19,7 @@ package standing
 //     and at most 125 a second to one peer, or 8 to a signer.
 //   - An answer. From: anyone. It is dropped unless it repeats a nonce of the last 3 s. Time: for each gateway that was asked
 //     to relay that round, one signature is checked for each signer. Memory: 16 claims for each signer.
+//   - A poll, for a proof of the present. The gateway begins at most five a second. Time: one signature is checked for each
+//     signer, and as many again for each gateway that was asked to relay it.
 //   - A relay request. From: anyone, to a listed gateway. Memory: one nonce for each link. The node sends: at most as many
 //     rounds for all askers together as it may begin for itself.

@@ -28,8 +28,13 @@ func TestThePythonClientRefusesOldProofsAndFrozenReceivers(t *testing.T) {
 	text, err := json.Marshal(network.Genesis)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(genesis, text, 0o600))
+	var replayed atomic.Pointer[[]byte] // in place of every account
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if key, err := ledger.ParseAddress(path.Base(r.URL.Path)); err == nil { // this network reads only hex
+			if old := replayed.Load(); old != nil {
+				_, _ = w.Write(*old)
+				return
+			}
 			r.URL.Path = path.Join(path.Dir(r.URL.Path), key.String())
 		}
 		network.ServeHTTP(w, r)
@@ -50,16 +55,21 @@ func TestThePythonClientRefusesOldProofsAndFrozenReceivers(t *testing.T) {
 	})
 	freeze, err := freezer.Sign(network.Genesis.ChainID(), ledger.Payment{Kind: ledger.Freeze, To: frozen})
 	require.NoError(t, err)
+	old := httptest.NewRecorder()
+	network.ServeHTTP(old, httptest.NewRequest(http.MethodGet, "/v1/accounts/"+ledger.KeyOf(ledger.DevKey(1)).String()+"?proof=true", nil))
 	network.Seal(freeze)
 
 	require.Contains(t, pay(frozen, 0), "--even-if-frozen")
 	require.Contains(t, pay(newcomer, 0), "--even-if-frozen")
+	replayed.Store(new(old.Body.Bytes()))
 	require.Contains(t, pay(free, 59*time.Second), "out of date")
+	replayed.Store(nil)
 	require.Contains(t, pay(ledger.Key{}, 0), "nobody's")
 	_, nonce := network.Account(ledger.KeyOf(ledger.DevKey(1)))
 	require.Zero(t, nonce)
 
 	require.Contains(t, pay(free, 0), "confirmed")
+	require.Contains(t, pay(free, 59*time.Second), "confirmed", "the signers prove that the block is the newest")
 	require.Contains(t, pay(frozen, 0, "--even-if-frozen"), "confirmed")
 }
 

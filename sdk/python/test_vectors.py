@@ -90,6 +90,16 @@ class Vectors(unittest.TestCase):
         for fork in (reorg(0), reorg(3)[:5], reorg(3, b"\xff" * 4)):
             self.assertRaises(Retired, network.receipt, saved, fork)
 
+    def test_proofs_of_the_present(self):
+        status = json.loads((folder / "../../ledger/testdata/status.json").read_text(encoding="utf-8"))
+        for vector in status["present"]:
+            with self.subTest(vector["name"]):
+                chain, proof, nonce = Network(status["genesis"]), unhex(vector["proof"]), unhex(status["nonce"])
+                if vector["valid"]:
+                    self.assertGreater(chain.newest(proof, nonce), 0)
+                else:
+                    self.assertRaises(Invalid, chain.newest, proof, nonce)
+
     def test_retired_keys_are_believed_by_base_heights(self):
         status = json.loads((folder / "../../ledger/testdata/status.json").read_text(encoding="utf-8"))
         chain = Network(status["genesis"])

@@ -4,7 +4,7 @@ source "$(dirname "$0")/../lib.sh"
 source "$here/scene.sh"
 scene <<'PYTHON'
 from net import *
-net = Net('--base-interval', '5s', '--block-interval', '500ms', signers=5, clocks=True)
+net = Net('--rule-version', '3', '--base-interval', '5s', '--block-interval', '500ms', signers=5, clocks=True)
 net.start(); g = net.gateways[0]
 if not CONTROL:
     for n in net.signers + net.producers: n.set_clock(3600)

@@ -4,7 +4,7 @@ source "$(dirname "$0")/../lib.sh"
 source "$here/scene.sh"
 scene <<'PYTHON'
 from net import *
-net = Net('--base-interval', '5s', '--block-interval', '500ms')
+net = Net('--rule-version', '3', '--base-interval', '5s', '--block-interval', '500ms')
 net.start(); a, b = net.gateways
 need(40, 'an anchor', lambda: a.state().get('anchored_height'))
 net.base.kill(); time.sleep(9)

@@ -3,7 +3,7 @@
 # CONTROL=1 sends the token back. Run `quillway devnet --base bitcoin` once beforehand, so that btcd is built.
 source "$(dirname "$0")/../lib.sh"
 source "$here/scene.sh"
-start_devnet --base bitcoin --base-interval 3s --block-interval 500ms --signers 4 --gateways 4
+start_devnet --rule-version 3 --base bitcoin --base-interval 3s --block-interval 500ms --signers 4 --gateways 4
 scene <<'PYTHON'
 from net import *
 gateways, taken, until = json.load(open(SCRATCH + '/net/devnet.json'))['gateways'], [], time.time() + 150

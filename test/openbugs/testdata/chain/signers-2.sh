@@ -5,7 +5,7 @@ source "$(dirname "$0")/../lib.sh"
 source "$here/scene.sh"
 scene <<'PYTHON'
 from net import *
-net = Net('--base-interval', '3s', '--block-interval', '500ms', '--any-simulator=false', signers=5, clocks=True)
+net = Net('--rule-version', '3', '--base-interval', '3s', '--block-interval', '500ms', '--any-simulator=false', signers=5, clocks=True)
 net.start(); g = net.gateways[0]
 need(30, 'an anchor', lambda: g.state().get('anchored_height'))
 if not CONTROL: net.base.set_clock(-3600)
