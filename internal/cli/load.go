@@ -217,6 +217,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	flags.BoolVar(&chosen.Regions, "regions", false, "put wallets in all five regions, and add each one's round trip to its gateway")
 	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, and ever more seldom in an outage")
 	bindShipped(flags, &chosen.Shipped)
+	flags.BoolVar(&chosen.PlainTransfers, "plain-transfers", false, "give generated payments nonces in place of refs, even under rule version 4")
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check (default: true, but for a trace)")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")
 	flags.DurationVar(&chosen.Traffic.Ramp, "ramp", 0, "rise evenly to the full rate over this long, which should be within the warm-up")

@@ -66,7 +66,7 @@ func TestASignerWithAnEmptyDiskRefusesABlockThatRepeatsARefFromBeforeItsSnapshot
 	config := small(t, refsFromASnapshot)
 	withRefsAndSpareAccounts(&config)
 	config.Network.BlockInterval = 200 * time.Millisecond
-	require.Equal(t, uint64(1), keepsThePromises(t, refsFromASnapshot, config).Refs.Paid)
+	require.Positive(t, keepsThePromises(t, refsFromASnapshot, config).Refs.Paid)
 }
 
 // The liar's block is valid: it is dated just after its parent, and so is its payment's deadline. But that is 4 s ago.

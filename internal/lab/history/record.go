@@ -51,7 +51,7 @@ type Record struct {
 	ID       string `json:"id,omitempty"`
 	Transfer string `json:"transfer,omitempty"`
 	Group    string `json:"group,omitempty"`   // of traffic whose waits are reported apart
-	Rival    bool   `json:"rival,omitempty"`   // another transfer was sent with the same nonce, on purpose
+	Rival    bool   `json:"rival,omitempty"`   // another transfer was sent with the same nonce or ref, on purpose
 	WaitMs   int64  `json:"wait_ms,omitempty"` // how long a lookup asked to wait for a confirmation
 	Account  string `json:"account,omitempty"`
 	Kind     string `json:"kind,omitempty"` // of junk, event or fault

@@ -49,12 +49,18 @@ func expand(seed [32]byte, public ledger.Key) expandedKey {
 
 func (k *expandedKey) signCheaply(chainID ledger.Hash, p ledger.Payment) ledger.Transfer {
 	from := &k.public
-	const version, memoLength = 1, 0
-	t := append(append(append(make(ledger.Transfer, 0, ledger.MinTransferBytes), version), from[:]...), p.To[:]...)
+	const pay, withRef, memoLength = 1, 0x40, 0
+	first, size := byte(pay), ledger.MinTransferBytes
+	if !p.Ref.IsZero() {
+		first, size = pay|withRef, size+len(p.Ref)+8
+	}
+	t := append(append(append(make(ledger.Transfer, 0, size), first), from[:]...), p.To[:]...)
 	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {
 		t = binary.BigEndian.AppendUint64(t, field)
 	}
-	t = append(t, memoLength)
+	if t = append(t, memoLength); !p.Ref.IsZero() {
+		t = binary.BigEndian.AppendUint64(append(t, p.Ref[:]...), p.Since)
+	}
 	r := &commitments()[uint16(xxhash.Sum64(t))]
 
 	hashed := append(append(make([]byte, 0, 256), r.point[:]...), from[:]...)

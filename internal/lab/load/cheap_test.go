@@ -13,9 +13,14 @@ func TestACheapSignatureIsAValidOneOfTheSameTransfer(t *testing.T) {
 	plain, cheap := newSigner(chainID), newSigner(chainID)
 	cheap.cheap = true
 	for i := range uint64(50) {
+		if i == 25 {
+			plain.claims = newClaims(1, 2)
+			cheap.claims = plain.claims
+		}
 		o := &op{from: i % 5, to: i, amount: 1 + i, nonce: i}
 		transfer := cheap.sign(chainID, o)
 		require.True(t, transfer.Verify(chainID))
+		require.Equal(t, i >= 25, transfer.HasRef())
 		require.Equal(t, plain.sign(chainID, o).ID(chainID), transfer.ID(chainID))
 	}
 }

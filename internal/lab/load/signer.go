@@ -29,8 +29,9 @@ type signer struct {
 	chainID ledger.Hash
 	fee     atomic.Uint64
 	cheap   bool
-	shipped bool   // wallets sign their own transfers
-	first   uint64 // the index of derived[0]
+	claims  *claims // nil if payments have no refs
+	shipped bool    // wallets sign their own transfers
+	first   uint64  // the index of derived[0]
 	derived []expandedKey
 	shards  [keyShards]struct {
 		sync.Mutex
@@ -94,6 +95,9 @@ func (s *signer) private(index uint64) ed25519.PrivateKey {
 
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
 	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}
+	if s.claims != nil && o.name != junkFutureNonce {
+		s.claims.claim(&payment)
+	}
 	if i := o.from - s.first; s.cheap && i < uint64(len(s.derived)) {
 		return s.derived[i].signCheaply(chainID, payment)
 	}

@@ -31,7 +31,7 @@ type Traffic struct {
 
 	SingleShare  float64 // sent one at a time by people; the rest are bulk senders' batches
 	NervousShare float64 // of single transfers: sent again while their wallet waits
-	RivalShare   float64 // of single transfers: race another for the same nonce
+	RivalShare   float64 // of single transfers: race another for the same nonce, or the same ref
 
 	HotSenderRate    int     // of Rate: one sender's, out of order and across gateways
 	HotReceiverShare float64 // go to one account

@@ -47,6 +47,7 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 		if try.Code == "" && (!try.CutOff || r.ShippedRetries) {
 			g.failed.Store(false)
 		}
+		r.signer.claims.saw(try.Height)
 		if try.Answer != last {
 			r.recordTry(&history.Record{Op: history.OpStatus}, try)
 		}
