@@ -16,6 +16,8 @@ A first idea was to keep those that lack funds in order of arrival, and look thr
 
 **A producer tries each entry once.** It does not ask whether the entry seems executable in its own pool, which may have put the sender's funds down to another gateway's transfers. Nor does it keep a list of refusals to try again. Whatever makes a draft refuse an entry also stops its clock at every gateway, and a gateway sends an entry again whenever its clock starts. `TestAnHonestProducerNeverLeavesARefWithItsClockRunning` plays that against random senders.
 
+The first version tried an entry again whenever any gateway repeated it. A repeat needs no signature check and a refusal takes no room, so a lying gateway could have kept one call of `Take` going for ever, and the block from being sealed. Now a call ends after 65,536 refusals, and repeats of owed entries have a rate, or they would have gone before all spare ones.
+
 Owed entries are taken in the order in which their gateway sent them, with no turns between senders, since the gateway has made that order fair. A builder that applies whole owed batches would keep the same order.
 
 **The fifth transfer for a ref displaces an older one.** The design said to hold four. Refusing the fifth would have told four of eight machines `overloaded` for an order that was about to be paid. A waiter needs no entry, since it asks the window after each block.
@@ -28,7 +30,7 @@ The ledger has a block before the pending set has settled it. A balance from tha
 
 **A close may spend the reserve.** If the newest entry's reserve alone were checked, a close would hide that an older payment had lost its cover, and that payment's clock would run for ever. The queue keeps the highest reserve of its entries.
 
-**Deadlines.** A producer must leave out a deadline that comes before the date that it expects. If the block is then dated a millisecond sooner, the transfer outlives it, and waits two intervals: over the limit of 3.5 s. So a clock stops for good within an interval and half the slack of its deadline. A censor gains nothing that matters: a payment with 7 s is still complained of at 3.5 s.
+**Deadlines.** A producer must leave out a deadline that comes before the date that it expects. If the block is then dated a millisecond sooner, the transfer outlives it, and waits two intervals: over the limit of 3.5 s. So a clock stops for good within an interval and half the slack of its deadline. A payment with 7 s is still complained of at 3.5 s, unless the censor also moves the date ahead. It may do that by 5 s, which would end such a payment unblamed without this rule too. Only a deadline of over 11.5 s is sure of a complaint.
 
 A seal that comes late could have a block filled twice for one deadline. Dating the block back covers 500 ms, and beyond that the builder expects each seal to be as late as the last.
 

@@ -47,7 +47,7 @@ func (p *Pool) sentAgain(e *entry, g *gateway, owed bool, now moment) {
 		return
 	}
 	to := c.holder
-	p.offer(e)
+	p.offerAgain(e, g, now)
 	if c.takenAt = now.time; !e.executable {
 		// The gateway may be a block ahead, and have found it executable. So it is now the last that it lets go of.
 		to.queued.remove(&c.held)

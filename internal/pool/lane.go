@@ -16,16 +16,29 @@ type lane struct {
 	waitsAt *holder // the source whose line it is in, while it has entries
 }
 
-// offer has Take try an entry again, unless a draft has it.
+// offer has Take try an entry, unless a draft has it.
 func (p *Pool) offer(e *entry) {
-	if !e.hasRef() || e.ref.taken {
-		return
+	if e.ref.refused = false; e.byRef && !e.ref.taken {
+		p.enterLane(e)
 	}
+}
+
+// offerAgain is offer for an entry that a gateway has sent again. A repeat costs a liar no signature, and what is owed
+// goes before all that is spare. So a gateway may have owed entries tried again only as fast as it may call new ones owed.
+func (p *Pool) offerAgain(e *entry, g *gateway, now moment) {
+	wasRefused := e.byRef && !e.ref.taken && e.ref.lane == nil
+	if !wasRefused || !e.holder.owed || g.allows(&g.retries, e, now) {
+		p.offer(e)
+	}
+}
+
+// enterLane leaves an entry where it is if that is the lane for its source.
+func (p *Pool) enterLane(e *entry) {
 	l := &e.sender.lane
 	if e.holder.owed {
 		l = &e.holder.lane
 	}
-	if e.ref.refused = false; !e.byRef || e.ref.lane == l {
+	if e.ref.lane == l {
 		return
 	}
 	e.leaveLane()

@@ -431,6 +431,27 @@ func TestARefThatADraftHasIsNotTriedAgainUntilTheDraftIsAbandoned(t *testing.T) 
 	})
 }
 
+func TestALiarThatRepeatsRefusedRefsNeitherHoldsABlockUpNorShutsSpareOnesOut(t *testing.T) {
+	for _, owed := range []bool{true, false} {
+		withRefs(t, options{}, func(r *rig) {
+			r.promise(100)
+			junk, honest := refs(maxBatchTransfers, 2*balance, func(int) claim { return claim{since: 1} }), r.orders(1, 10)
+			r.pool.add(ledger.Key{'s', 0}, owed, junk)
+			r.inject(1, honest...)
+			tried := 0
+			d := &watchedDraft{Draft: r.Draft(), pool: r.pool, meanwhile: func() {
+				if tried > 2*mostRefusals {
+					require.FailNow(r, "the block is never finished")
+				}
+				if tried++; tried%len(junk) == 0 {
+					r.pool.sift(ledger.Key{'s', 0}, owed, []message{{transfers: junk}})
+				}
+			}}
+			require.Equal(r, honest, take(r.pool, d, ample))
+		})
+	}
+}
+
 func TestRefsThatCannotExecuteMakeWayForOnesThatCan(t *testing.T) {
 	const capacity = 64
 	withRefs(t, options{outbox: capacity, pool: capacity}, func(r *rig) {
