@@ -114,11 +114,11 @@ func checkRefQueue(t require.TestingT, set *pendingSet, s *sender) (all []*entry
 // A bench is an outbox and a pool that are wired together with no delay and no signatures, and an honest producer's draft.
 type bench struct {
 	testLedger
-	outbox  *Outbox
-	pool    *Pool
-	draft   *accounts.Draft
-	taken   []ledger.Transfer
-	unheard []*ledger.Block // by the outbox
+	outbox                 *Outbox
+	pool                   *Pool
+	draft                  *accounts.Draft
+	taken                  []ledger.Transfer
+	unheard, unheardByPool []*ledger.Block
 }
 
 var benchGateway = ledger.Key{'g', 0}
@@ -139,6 +139,13 @@ func (b *bench) hear() {
 		b.outbox.Committed(block)
 	}
 	b.unheard = nil
+}
+
+func (b *bench) poolHears() {
+	for _, block := range b.unheardByPool {
+		b.pool.Committed(block)
+	}
+	b.unheardByPool = nil
 }
 
 func (b *bench) drawTransfer(t *rapid.T) ledger.Transfer {
@@ -169,6 +176,9 @@ func TestAnHonestProducerNeverLeavesARefWithItsClockRunning(t *testing.T) {
 		b := &bench{testLedger: newLedger(t, genesis)}
 		defer b.Close()
 		b.shrinkWindow(3)
+		b.change(func(s *ledger.Settings) {
+			s.Reserve = rapid.SampledFrom([]uint64{0, 0, balance / 2}).Draw(t, "reserve")
+		})
 		config := Config{Genesis: genesis, Self: benchGateway, Ledger: b.testLedger, Network: nowhere{}}
 		b.outbox, b.pool, b.draft = NewOutbox(config), NewPool(config), b.Draft()
 		b.outbox.Direct(ledger.Turn{}, ledger.Key{'p'})
@@ -183,11 +193,11 @@ func TestAnHonestProducerNeverLeavesARefWithItsClockRunning(t *testing.T) {
 			"take": func(t *rapid.T) {
 				b.taken = append(b.taken, take(b.pool, b.draft, rapid.IntRange(0, 4).Draw(t, "most"))...)
 			},
-			"hear": func(*rapid.T) { b.hear() },
-			"sign, and the gateway has yet to settle it": func(t *rapid.T) {
+			"hear":           func(*rapid.T) { b.hear() },
+			"the pool hears": func(*rapid.T) { b.poolHears() },
+			"sign, and nobody has settled it yet": func(t *rapid.T) {
 				block := b.commit(t, b.taken...)
-				b.pool.Committed(block)
-				b.unheard, b.draft, b.taken = append(b.unheard, block), b.Draft(), nil
+				b.unheard, b.unheardByPool, b.draft, b.taken = append(b.unheard, block), append(b.unheardByPool, block), b.Draft(), nil
 			},
 			"abandon the draft": func(*rapid.T) {
 				b.pool.Rewind()
@@ -201,6 +211,7 @@ func TestAnHonestProducerNeverLeavesARefWithItsClockRunning(t *testing.T) {
 					clocks[e] = e.since
 				}
 				block := b.commit(t, append(b.taken, take(b.pool, b.draft, ample)...)...)
+				b.poolHears()
 				b.pool.Committed(block)
 				b.outbox.Committed(block)
 				b.draft, b.taken = b.Draft(), nil
@@ -232,10 +243,10 @@ func checkCounted(t require.TestingT, set *pendingSet) {
 			}
 			holds := accounts.CheckClaim(transfer, account, height+1, r.floor) == nil
 			if e.executable {
-				require.True(t, holds && transfer.Cost() <= left)
+				require.True(t, holds && set.rules.CheckFunds(transfer, left) == nil)
 				left -= transfer.Cost()
 			} else {
-				require.False(t, holds && transfer.Cost() <= less(left, s.runCost()) && !e.hasCountedRival() && account.Balance > 0, "a ref could execute, and has no clock")
+				require.False(t, holds && !e.hasCountedRival() && obstacle(set.ledger, set.rules, transfer, false, less(left, s.runCost()+s.refs.reserve)) == nil, "a ref could execute, and has no clock")
 			}
 		}
 		require.True(t, s.refs.rest == nil || s.refs.rest.unreviewed.length == 0 && s.refs.rest.byNonce.upTo(account.Nonce) == nil)
