@@ -48,6 +48,10 @@ Under the old rules a cancel lost three times in three. There were five ways to 
 
 With all five, 720 closes of 720 won: ten in each of six kinds of outage, with blocks of 2 s and of 250 ms, for six seeds in simulated time.
 
+On real processes 60 of 60 won, in one run of those six outages.
+
+A producer also resigns over a stuck proposal whose deadline has passed. Signers that had restarted refused it and waited out the turn, so blocks resumed after 4.0 s, in four seeds of four.
+
 Signers could instead refuse every old proposal after a stall. That needs no word from the pool, but ends every outage with a hand-off, and voids a block that nobody wanted changed.
 
 None of this applies while blocks flow, or one close in each block would have every block filled twice.

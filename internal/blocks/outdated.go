@@ -55,11 +55,13 @@ func (b *Builder) refill(mandate *ledger.Mandate, seal *tenure.Seal) {
 // An unsignedBlock is one that this builder has sealed in the present turn.
 type unsignedBlock struct {
 	*ledger.Block
+	deadlineMillis     uint64    // the earliest in it, or 0
 	sealedAt, lookedAt time.Time // for cancelled payments
 }
 
 // reportCancelled tells the rules of sealed blocks that are stuck, and have a payment that has been cancelled, or may have been
-// at a gateway that this producer has lost.
+// at a gateway that this producer has lost. A deadline that has passed counts too: signers that come back would refuse the
+// block, and wait out the whole turn.
 func (b *Builder) reportCancelled(tip *ledger.Tip) {
 	b.unsigned = slices.DeleteFunc(b.unsigned, func(u unsignedBlock) bool { return u.Height <= tip.Height })
 	for i, u := range b.unsigned {
@@ -68,7 +70,8 @@ func (b *Builder) reportCancelled(tip *ledger.Tip) {
 			continue
 		}
 		b.unsigned[i].lookedAt = time.Now()
-		if b.mayLackCloses(tip, stuckFor) && canBeCancelled(u.Transfers) || b.pool.Cancels(u.Transfers) {
+		overdue := u.deadlineMillis != 0 && b.dating.now().Sub(time.UnixMilli(int64(u.deadlineMillis))) > ledger.DeadlineGrace
+		if overdue || b.mayLackCloses(tip, stuckFor) && canBeCancelled(u.Transfers) || b.pool.Cancels(u.Transfers) {
 			b.report(tenure.Cancelled{Hash: u.Hash()})
 		}
 	}

@@ -49,12 +49,21 @@ var (
 	cancelled = ledger.Payment{To: payer, Ref: ledger.Ref{1}}
 )
 
+func (w *workshop) nextEvent(t *testing.T) (event tenure.Event) {
+	select {
+	case event = <-w.events:
+	case <-time.After(10 * time.Second):
+		require.FailNow(t, "the builder reports nothing")
+	}
+	return event
+}
+
 // sealAt returns the block, once another node has put it together from the chunks alone and found it valid.
 func (w *workshop) sealAt(t *testing.T, at time.Time) *ledger.Block {
 	time.Sleep(time.Until(at))
 	w.Seal(tenure.Seal{Parent: w.chain.Tip(), TimeMillis: uint64(at.UnixMilli())})
-	sealed := (<-w.events).(tenure.Sealed)
-	require.Equal(t, tenure.Checked{Head: sealed.Head, Valid: true}, <-w.events)
+	sealed := w.nextEvent(t).(tenure.Sealed)
+	require.Equal(t, tenure.Checked{Head: sealed.Head, Valid: true}, w.nextEvent(t))
 	block, c := w.chain.Held(sealed.Head.Hash()), newChecker(t, w.story)
 	w.story.Tell(c.chain, block.Height-1)
 	for _, chunk := range w.heardChunks() {
@@ -98,7 +107,7 @@ func TestABlockHasNoDeadlineBeforeTheLeastThatTheRulesAskFor(t *testing.T) {
 		w.send(dueAt(least.Add(-time.Millisecond)))
 		lasting := w.send(dueAt(least))
 		w.Seal(tenure.Seal{Parent: w.chain.Tip(), TimeMillis: uint64(time.Now().UnixMilli()), LeastDeadlineMillis: uint64(least.UnixMilli())})
-		sealed := (<-w.events).(tenure.Sealed)
+		sealed := w.nextEvent(t).(tenure.Sealed)
 		require.Equal(t, ledger.TransferRoot([]ledger.Transfer{lasting}), sealed.Head.TransferRoot)
 	})
 }
@@ -146,7 +155,18 @@ func TestTheRulesAreToldOfAStuckBlockThatHasACancelledPayment(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Empty(t, w.events)
 		w.send(cancelled)
-		require.Equal(t, tenure.Cancelled{Hash: block.Hash()}, <-w.events)
+		require.Equal(t, tenure.Cancelled{Hash: block.Hash()}, w.nextEvent(t))
+		w.Lead(nil)
+	})
+}
+
+func TestTheRulesAreToldOfAStuckBlockWhoseDeadlineHasPassed(t *testing.T) {
+	withClock(t, storyOf(t, 1), func(t *testing.T, w *workshop) {
+		w.send(dueAt(time.Now().Add(time.Minute)))
+		block := w.sealAt(t, time.Now())
+		time.Sleep(time.Minute)
+		require.Empty(t, w.events)
+		require.Equal(t, tenure.Cancelled{Hash: block.Hash()}, w.nextEvent(t))
 		w.Lead(nil)
 	})
 }

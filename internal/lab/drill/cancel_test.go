@@ -97,42 +97,44 @@ func cancelsInOutages(quick bool) *Drill {
 		Script: func(r *Run) {
 			payer := &refPayer{Run: r, account: 1}
 			for _, outage := range outages {
-				r.Scene(outage, Targets{}, func() { payer.cancelIn(outage) })
+				r.Scene(outage, Targets{}, func() { payer.playOutage(outage, false) })
+			}
+			for _, outage := range outages[:2] {
+				r.Scene(outage+", with deadlines", Targets{}, func() { payer.playOutage(outage, true) })
 			}
 		},
 	}
 }
 
-func (p *refPayer) cancelIn(outage string) {
-	const payments, every = 10, 300 * time.Millisecond
+func (p *refPayer) playOutage(outage string, withDeadlines bool) {
+	const count, every, lasts = 10, 300 * time.Millisecond, 7 * time.Second
 	p.AwaitBlocks(1)
-	p.pause(p.upTo(p.Net.Genesis.BlockInterval()))
+	p.pause(p.upTo(p.Net.Genesis.BlockInterval() / 2))
 	p.claim()
 	f := p.Inject("%s", outage)
-	var cancelled, closes, dated []ledger.Transfer
-	for i := range payments {
+	var payments, closes []ledger.Transfer
+	for i := range count {
 		p.pause(every)
-		name := fmt.Sprint(outage, i)
-		cancelled, closes = append(cancelled, p.order(name, ledger.Key{1}, 1, time.Time{})), append(closes, p.order(name, p.address(), 0, time.Time{}))
-		p.hand(0, cancelled[i])
-		if f.ID%2 == 0 { // and in the other outages nothing but the closes has a block filled again
-			dated = append(dated, p.order(name+" dated", ledger.Key{1}, 1, time.Now().Add(7*time.Second)))
-			p.hand(0, dated[i])
+		name, deadline := fmt.Sprint(p.scene, i), time.Now().Add(lasts)
+		if !withDeadlines {
+			closes, deadline = append(closes, p.order(name, p.address(), 0, time.Time{})), time.Time{}
 		}
+		payments = append(payments, p.order(name, ledger.Key{1}, 1, deadline))
+		p.hand(0, payments[i])
 	}
-	p.pause(7 * time.Second)
+	p.pause(lasts)
 	for _, t := range closes {
 		p.hand(1, t)
 	}
-	p.pause(5 * time.Second)
+	p.pause(time.Second + p.upTo(4*time.Second))
 	p.endOutage(f)
-	for i, t := range cancelled {
+	for i, t := range payments {
+		want := api.Result{ID: t.ID(p.Net.Genesis.ChainID()).String(), Status: api.Rejected, Reason: api.CodeExpired}
+		if !withDeadlines {
+			want.Reason, want.Winner = api.CodeRefUsed, closes[i].ID(p.Net.Genesis.ChainID()).String()
+		}
 		end := p.endOf(0, t)
-		p.Require(end.Reason == api.CodeRefUsed && end.Winner == closes[i].ID(p.Net.Genesis.ChainID()).String(), "payment %d was cancelled, and ended with %+v", i, end)
-	}
-	for i, t := range dated {
-		end := p.endOf(0, t)
-		p.Require(end.Reason == api.CodeExpired, "the deadline of payment %d passed in the outage, and it ended with %+v", i, end)
+		p.Require(end == want, "payment %d should have ended with %s, and ended with %+v", i, want.Reason, end)
 	}
 }
 
@@ -140,7 +142,7 @@ func (r *Run) endOutage(f fault.Report) {
 	healed := time.Now()
 	r.Heal(f)
 	r.AwaitBlocks(1)
-	r.Time("resumed", r.watch.firstAfter(healed).Sub(healed), 5*time.Second)
+	r.Time("resumed", r.watch.firstAfter(healed).Sub(healed), 2*time.Second)
 }
 
 // A sender keeps a payment of all it has waiting at one gateway. Through two others it moves that money out as each block is begun,
