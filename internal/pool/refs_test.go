@@ -434,8 +434,8 @@ func TestARefThatADraftHasIsNotTriedAgainUntilTheDraftIsAbandoned(t *testing.T) 
 func TestALiarThatRepeatsRefusedRefsNeitherHoldsABlockUpNorShutsSpareOnesOut(t *testing.T) {
 	for _, owed := range []bool{true, false} {
 		withRefs(t, options{}, func(r *rig) {
-			r.promise(100)
-			junk, honest := refs(maxBatchTransfers, 2*balance, func(int) claim { return claim{since: 1} }), r.orders(1, 10)
+			r.promise(2000)
+			junk, honest := refs(2*takeSteps, 2*balance, func(int) claim { return claim{since: 1} }), r.orders(1, 10)
 			r.pool.add(ledger.Key{'s', 0}, owed, junk)
 			r.inject(1, honest...)
 			tried := 0
@@ -443,7 +443,7 @@ func TestALiarThatRepeatsRefusedRefsNeitherHoldsABlockUpNorShutsSpareOnesOut(t *
 				if tried > 2*mostRefusals {
 					require.FailNow(r, "the block is never finished")
 				}
-				if tried++; tried%len(junk) == 0 {
+				if tried++; tried%takeSteps == 0 { // one half is being tried, and the other has been refused
 					r.pool.sift(ledger.Key{'s', 0}, owed, []message{{transfers: junk}})
 				}
 			}}
