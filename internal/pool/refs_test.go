@@ -440,14 +440,12 @@ func TestALiarThatRepeatsRefusedRefsNeitherHoldsABlockUpNorShutsSpareOnesOut(t *
 			r.inject(1, honest...)
 			tried := 0
 			d := &watchedDraft{Draft: r.Draft(), pool: r.pool, meanwhile: func() {
-				if tried > 2*mostRefusals {
-					require.FailNow(r, "the block is never finished")
-				}
-				if tried++; tried%takeSteps == 0 { // one half is being tried, and the other has been refused
+				if tried++; tried%takeSteps == 0 && tried <= 2*mostRefusals { // one half is being tried, and the other has been refused
 					r.pool.sift(ledger.Key{'s', 0}, owed, []message{{transfers: junk}})
 				}
 			}}
 			require.Equal(r, honest, take(r.pool, d, ample))
+			require.Less(r, tried, 2*mostRefusals, "Take went on for as long as the liar did")
 		})
 	}
 }
