@@ -17,8 +17,8 @@ func init() {
 		Name: "statuses", About: "Every gateway is polled with no token while base nodes are paused, stranded and cut off; no status may fall but by a reorg",
 		Script: statuses, Weights: quarters, MinSigners: 4,
 		Tune: func(config *Config) {
-			config.Network.RuleVersion, config.Network.Gateways, config.Network.BaseInterval = ledger.NewestRuleVersion, 3, 5*time.Second
-			config.Load.Traffic.Rate, config.Window = 200, 10*time.Second
+			config.Network.RuleVersion, config.Network.Gateways, config.Network.BaseInterval = ledger.NewestRuleVersion, 4, 4*time.Second
+			config.Load.Traffic.Rate, config.Window = 100, 10*time.Second
 		},
 	})
 }
@@ -47,9 +47,13 @@ func statuses(r *Run) {
 	}
 
 	scene("no fault", Unnoticed, func() {})
-	for _, tactic := range []string{"pause", "strand", "refuse"} {
-		scene("a gateway's base node fails: "+tactic, Unnoticed, func() { outlast(r.Inject("lose_base nodes=%s tactic=%s", gateway, tactic)) })
-	}
+	scene("three gateways' base nodes fail, each in its own way", Unnoticed, func() {
+		var faults []fault.Report
+		for i, tactic := range []string{"pause", "strand", "refuse"} {
+			faults = append(faults, r.Inject("lose_base nodes=%s tactic=%s", r.named("gateway")[i], tactic))
+		}
+		outlast(faults...)
+	})
 	scene("a gateway and a quorum read a stranded base node", HandOff, func() {
 		outlast(r.Inject("lose_base nodes=%s tactic=strand", gateway), r.Inject("lose_base role=signer weight_share=0.7 tactic=strand"))
 	})
@@ -88,7 +92,7 @@ type statusPoll struct {
 }
 
 func pollStatuses(r *Run) *statusPoll {
-	const every = 20 * time.Millisecond
+	const every = 50 * time.Millisecond
 	ctx, cancel := context.WithCancel(r.ctx)
 	var polling sync.WaitGroup
 	p := &statusPoll{stop: func() { cancel(); polling.Wait() }}
