@@ -117,7 +117,8 @@ func (r *readers) look(g *readGateway) {
 // serve reports whether the rule lets a read be answered, and checks that answer against the signed chain.
 func (r *readers) serve(g *readGateway, asked read, hasToken bool) bool {
 	w, view, height := r.world, g.standing.View(), g.disk.tip().Height
-	if view.Judge(g.clock, standing.Need{Came: asked.came, HasToken: hasToken, Present: true}, standing.Progress{Height: height}) != standing.Met {
+	need := standing.Need{Came: asked.came, HasToken: hasToken, Present: true, Marked: g.disk.tip().HasSignedStatus()}
+	if view.Judge(g.clock, need, standing.Progress{Height: height}) != standing.Met {
 		if height < asked.mustHave {
 			w.counts["old read held back"]++
 		}
