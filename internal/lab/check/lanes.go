@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallyport/quillway/internal/lab/regtest"
@@ -131,6 +133,8 @@ func mutantsLane(ctx context.Context, p *planner) (jobs []*job, err error) {
 	if _, err := output(ctx, ".", "go", "build", "-o", program, "./internal/lab/mutants"); err != nil {
 		return nil, err
 	}
+	// Many bugs are caught by a test that waits a minute in vain, so more are tried at once than a job has threads.
+	atOnce := strconv.Itoa(min(2*runtime.GOMAXPROCS(0), 2*threads))
 	err = filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -139,7 +143,7 @@ func mutantsLane(ctx context.Context, p *planner) (jobs []*job, err error) {
 			return fs.SkipDir
 		case entry.Name() == "mutants.txt":
 			pkg := filepath.Dir(filepath.Dir(path))
-			jobs = append(jobs, &job{name: pkg, group: pkg, command: []string{program, "-p", "4", filepath.Dir(path)}})
+			jobs = append(jobs, &job{name: pkg, group: pkg, command: []string{program, "-p", atOnce, filepath.Dir(path)}})
 		}
 		return nil
 	})
