@@ -8,11 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 	"time"
 )
 
-// threads is GOMAXPROCS for every job. With one for each of 32 cores, idle threads spin for longer than most tests work.
+// threads is GOMAXPROCS for most jobs. With one for each of 32 cores, idle threads spin for longer than most tests work.
 const threads = 4
 
 // A job is one command that must succeed.
@@ -24,8 +25,9 @@ type job struct {
 	command []string
 	env     []string
 
-	realTime bool // it runs servers that have deadlines, so it goes before other jobs on the processor
-	realDisk bool // its files must not be in memory
+	realTime   bool // it runs servers that have deadlines, so it goes before other jobs on the processor
+	allThreads bool // its processes choose how many threads they use
+	realDisk   bool // its files must not be in memory
 
 	short                  bool // it is a Go test with -short
 	isSubtest, isRemainder bool // of a test that is split
@@ -82,8 +84,10 @@ func (j *job) attempt(ctx context.Context, f *folders, log string) ([]byte, erro
 	}
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = j.dir, file, file
-	command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
-	command.Env = append(append(command.Env, f.environment(j.realDisk)...), j.env...)
+	command.Env = slices.Concat(command.Environ(), f.environment(j.realDisk), j.env)
+	if !j.allThreads {
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", threads))
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 
 	began := time.Now()

@@ -37,6 +37,8 @@ var (
 	// It runs smokeTests on real processes.
 	smokeTests = regexp.MustCompile(`^(cmd/quillway|internal/cli) |^internal/lab/drill TestEveryDrillKeepsThePromises/(power-loss|silent-producer)$`)
 
+	// In floodDrills several processes attack one gateway, which on a few threads would be overrun by their number alone.
+	floodDrills = regexp.MustCompile(`^internal/lab/drill TestEveryDrillKeepsThePromises/(abuse|overload|owed)$`)
 	// serverPackages start servers by other means than package devnettest.
 	serverPackages = regexp.MustCompile(`^(deploy|test/.*|internal/lab/(browser|proxy|regtest|seaweed))$`)
 )
@@ -220,6 +222,7 @@ func (p *planner) tests(ctx context.Context, wanted func(*goPackage) bool) (part
 func (p *planner) inFull(t goTest) *job {
 	j := t.job(false, "QUILLWAY_TEST_PROGRAM="+p.quillway)
 	j.realTime = t.startsDevnet || serverPackages.MatchString(t.pkg.folder())
+	j.allThreads = floodDrills.MatchString(t.String())
 	return j
 }
 
