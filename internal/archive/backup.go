@@ -48,7 +48,7 @@ type Backup struct {
 	archive *Archive // that trusts anyone, has no chain, and is never run
 
 	tail      atomic.Pointer[tail] // nil until the bucket has been listed
-	end       atomic.Uint64        // of the segments, if there is no tail
+	end       atomic.Uint64        // of the segments, if they went beyond the tail
 	snapshots atomic.Pointer[[]savedSnapshot]
 	records   *lru.Cache[string, []blockRecord] // by the name of a segment's folder or a tail object
 }
@@ -82,8 +82,8 @@ func (b *Backup) Refresh(ctx context.Context) error {
 		}
 	}
 	t, err := b.listTail(ctx)
-	if err == nil && len(t.objects) == 0 && !b.archive.catalog.Load().known { // an earlier release wrote this bucket
-		err = b.findLastSegment(ctx)
+	if err == nil && b.tail.Load() == nil {
+		err = b.lookBeyond(ctx, t)
 	}
 	if err == nil {
 		b.tail.Store(t)
@@ -101,12 +101,22 @@ func (b *Backup) Top() uint64 {
 // the block after it.
 func (b *Backup) Reached() uint64 { return max(b.end.Load(), b.Top()) }
 
-func (b *Backup) findLastSegment(ctx context.Context) error {
-	folders, err := b.archive.bucket.List(ctx, "segments") // it sees past lost manifests, but years of segments are too many to list
-	if err == nil {
-		err = b.archive.discover(ctx)
+// listedSegments take a server ten pages to list.
+const listedSegments = 10_000
+
+// lookBeyond finds the last segment if that lies beyond the tail, as when an earlier release has written the bucket.
+func (b *Backup) lookBeyond(ctx context.Context, t *tail) error {
+	if len(t.objects) > 0 {
+		if next, err := b.segmentRecords(ctx, (t.newest.Height+1)/SegmentBlocks); len(next) == 0 {
+			return err
+		}
 	}
+	err := b.archive.discover(ctx)
 	end, _ := b.archive.Next()
+	var folders []string
+	if err == nil && end < listedSegments*SegmentBlocks {
+		folders, err = b.archive.bucket.List(ctx, "segments") // it sees past lost manifests
+	}
 	for _, name := range folders {
 		if first, err := strconv.ParseUint(name, 10, 64); err == nil && first < chain.MaxHeight {
 			end = max(end, first+SegmentBlocks)

@@ -76,8 +76,7 @@ func (b *testBucket) list(t *testing.T, folder string) []string {
 
 // restored reads a bucket as a node with no chain does, and requires every block up to the bucket's top.
 func (s *story) restored(t *testing.T, in *testBucket) *Backup {
-	b := NewBackup(in, s.genesis)
-	require.NoError(t, b.Refresh(t.Context()))
+	b := NewBackup(in, s.genesis).refreshed(t)
 	for i, head := range b.Heads(t.Context(), chain.Span{First: 1, Last: b.Top()}) {
 		want := s.blocks[i+1]
 		require.NotNil(t, head, "block %d", want.Height)
@@ -267,4 +266,59 @@ func TestABlockThatTheBucketRefusesForItsSizeKeepsNoOtherOutOfTheTail(t *testing
 		}
 		require.Contains(t, x.config.Alarms.List()[0].Detail, "6 MB")
 	})
+}
+
+// A lockedBucket has the credentials that an earlier release needed.
+type lockedBucket struct {
+	*testBucket
+	unlocked *atomic.Bool
+}
+
+func (b lockedBucket) Delete(ctx context.Context, name string) error {
+	if time.Sleep(100 * time.Millisecond); !b.unlocked.Load() {
+		return errors.New("access denied")
+	}
+	return b.testBucket.Delete(ctx, name)
+}
+
+func (b lockedBucket) DeleteAll(ctx context.Context, folder string) error {
+	if !b.unlocked.Load() && !strings.HasPrefix(folder, "indexes/") {
+		return errors.New("access denied")
+	}
+	return b.testBucket.DeleteAll(ctx, folder)
+}
+
+func TestABucketThatRefusesDeletesStaysSmallEnoughToListAndIsABackupToItsLastSegment(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(12, 1), lockedBucket{newBucket(), new(atomic.Bool)}
+		x, n := s.live(t, in, 1)
+		n.final.Store(chain.MaxHeight)
+		n.growTo(10*SegmentBlocks, 500*time.Millisecond)
+		require.Len(t, in.list(t, snapshotsFolder), 3*keptSnapshots+1)
+		require.Contains(t, x.config.Alarms.List()[0].Detail, "access denied")
+
+		for i := range uint64(maxTailObjects) { // as after three hours
+			last := s.blocks[100+i/100].Hash()
+			o := tailObject{chain.Span{First: 1 + i%100, Last: 100 + i/100}, [16]byte(last[:16])}
+			require.NoError(t, in.Bucket.Put(t.Context(), o.name(), nil))
+		}
+		time.Sleep(2 * relistInterval)
+		count := len(in.list(t, tailFolder))
+		n.growTo(11*SegmentBlocks+5, 50*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		require.Len(t, in.list(t, tailFolder), count)
+		require.EqualValues(t, 11*SegmentBlocks-1, NewBackup(in, s.genesis).refreshed(t).Top())
+
+		in.unlocked.Store(true)
+		for len(in.list(t, tailFolder)) >= maxTailObjects {
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(2 * lastRetry)
+		require.EqualValues(t, 11*SegmentBlocks+5, x.Backup().Top())
+	})
+}
+
+func (b *Backup) refreshed(t *testing.T) *Backup {
+	require.NoError(t, b.Refresh(t.Context()))
+	return b
 }

@@ -247,7 +247,11 @@ func (w *snapshotWriter) writeNewest(ctx context.Context) error {
 	}
 	upload := time.Duration(onDisk[0].Pieces) * accounts.PieceBytes / snapshotBytesPerSecond * time.Second
 	interval := min(max(upload, leastSnapshotInterval), mostSnapshotInterval)
-	if ours, _ := w.ours(); len(ours) > 0 && signed.Height < ours[0].Height+w.chain.Tip().BlocksIn(interval, 1) {
+	ours, _ := w.ours()
+	if len(ours) > 3*keptSnapshots { // the bucket refuses to delete them
+		interval = 24 * time.Hour
+	}
+	if len(ours) > 0 && signed.Height < ours[0].Height+w.chain.Tip().BlocksIn(interval, 1) {
 		return nil
 	}
 	s := &savedSnapshot{Signed: *signed}

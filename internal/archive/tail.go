@@ -28,6 +28,8 @@ const (
 	relistInterval = 10 * time.Second
 	// A sealer that is further behind than tailBacklog and a segment gets no help from the tail, which would only hold the newest blocks up.
 	tailBacklog = time.Minute
+	// A tail that cannot be trimmed stops at maxTailObjects, so that it can still be listed.
+	maxTailObjects = 10_000
 	// maxTailBlocks and maxTailHeadsBytes bound the heads in one object, and maxTailBytes all of it.
 	maxTailBlocks     = 256
 	maxTailHeadsBytes = 16 << 20
@@ -179,6 +181,9 @@ func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 		w.even = time.Now()
 		w.noteLag(0)
 		return false, nil
+	}
+	if count := len(w.backup.tail.Load().objects); count >= maxTailObjects {
+		return false, fmt.Errorf("it has %d objects under %s/; let the gateway delete there", count, tailFolder)
 	}
 	if len(w.unsaved()) == 0 {
 		wait.Unless(ctx, idleInterval, changed)
