@@ -190,9 +190,8 @@ func TestTheCheckerFindsEachLostPartOfAMergedIndex(t *testing.T) {
 		parts := in.named(span{0, fanOut}.folder() + "/index-")
 		require.Greater(t, len(parts), 1)
 		sound := map[string][]byte{}
-		for _, part := range parts {
-			sound[part] = in.contents(t, part)
-			require.NoError(t, in.DeleteAll(t.Context(), part))
+		for i, part := range parts {
+			sound[part] = in.harm(t, part, []harm{gone, lastByteGone}[i%2])
 		}
 		x := before.emptied().settle()
 		require.NoError(t, x.drain((&checker{Archive: x.Archive}).step))

@@ -6,4 +6,4 @@
 - **Fix:** It takes them from the anchors' links, which every node keeps, and which hold the peaks before each anchored block. The first plan, to ask peers for their lowest peaks, would have needed a new request and a new note.
 - **Test:** `TestAKeeperThatSkippedFarPastABlankProvesTheBlocksInBetween`, `TestLinksGiveThePeaksBeforeEachAnchoredBlock`.
 - **Cost:** A few reads of the disk for such a receipt.
-- **What is left:** Blocks between the hole and the first anchor after it may still lack a peak. `TestAKeeperProvesTheBlocksBetweenABlankAndTheNextAnchor` is expected to fail.
+- **Blocks between the hole and the first anchor after it** still lacked a peak, until [every node kept every hash](../every-hash.md). Test: `TestAKeeperProvesTheBlocksBetweenABlankAndTheNextAnchor`.

@@ -6,5 +6,4 @@
 - **Fix:** No proof is needed if a valid anchor names the last block, or has been traced down to it.
 - **Test:** `TestALiarCannotHoldANodeByGivingItTrueBlocksUpToAnAnchor`.
 - **Cost:** None.
-- **What is left:** If the last block is short of an anchor, and no peer gives the proof, the node still waits. The cause is that of [buckets-5](bug-72e50e95-buckets-5.md).
-  With the proof waived, the node catches up, but it would then overlook a fork of its own blocks. `TestALiarCannotHoldANodeByGivingItTrueBlocksShortOfAnAnchor` is expected to fail. This was not played on real processes.
+- **Short of an anchor,** the node still waited for a proof that no peer could make. Now [every node keeps every hash](../every-hash.md), so any honest peer can. Test: `TestALiarCannotHoldANodeByGivingItTrueBlocksShortOfAnAnchor`.

@@ -3,5 +3,5 @@
 - **Found by** a model that tested the fixes of archives and last balances, and wrote none of them.
 - **How it shows:** The command gives no warning, and advises giving up final payments.
 - **Cause:** In the fix of [guides-1](bug-72e50e95-guides-1.md), any `--bucket` ends the check for buckets that go further.
-- **Open.** There was no time to try a fix. `checkBuckets` could compare each tip's end with that of the buckets which it was given.
-- **Test:** `make open-bugs BUG=keepers-2`.
+- **Fix:** In [one walk over all sources](../one-table-of-damage.md#the-last-balances), a bucket with no genesis and no block is an error, and each tip's bucket is compared with those that were read.
+- **Test:** `TestNoFlagPassesOverABucketThatGoesFurther`.

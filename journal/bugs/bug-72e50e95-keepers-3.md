@@ -3,5 +3,5 @@
 - **Found by** a model that tested the fixes of archives and last balances, and wrote none of them.
 - **How it shows:** After such a copy of a bucket, the doctor exits with 0, and receipts and histories are `unavailable`.
 - **Cause:** The census reads the byte after a part's directory, for a segment's own index too.
-- **Open.** There was no time to try a fix. It could read each part's last byte.
-- **Test:** `make open-bugs BUG=keepers-3`.
+- **Fix:** The checker of [one table](../one-table-of-damage.md) reads each part's last byte.
+- **Test:** `TestTheCheckerFindsEachLostPartOfAMergedIndex`, `TestVerifyNamesWhateverACopyLeftOutOrChanged`.

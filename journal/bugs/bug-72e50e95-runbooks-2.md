@@ -6,4 +6,4 @@
 - **Fix:** On a gateway, the tool first replays the bucket above the disk's last block, and checks each certificate and state root. The anchors are judged afterwards, as for any disk. To let a running node replay before it has judged them would weaken the defence against retired keys.
 - **Test:** `TestFinalBlocksThatAreOnlyInABucketAreCounted`.
 - **Cost:** A rebuilt gateway's tip takes as long as that replay, and a disk with room for it.
-- **What is left:** If every node loses `data` but no key, the chain cannot go on, and must be founded again from these balances. `make open-bugs BUG=runbooks-2` shows that.
+- **If every node lost `data` but no key,** the chain still could not go on. That was blamed on the defence against retired keys, but the buckets simply ended below the last anchor. Now [a bucket is a whole backup](../a-whole-backup.md). Test: `TestPaymentsResumeWithNothingLostWhenEveryNodeLosesItsData`.

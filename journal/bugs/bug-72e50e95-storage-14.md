@@ -7,4 +7,4 @@
 - **Test:** `TestAnArchiveGoesOnPastLostHeadsOnceTheyAreGivenUp`, `TestACopyThatTurnsUpFillsABlank`, `TestSegmentsThatWereCheckedBeforeABlankAreStillServed` and `TestTransfersInABlankLeaveTheDiskOnlyOnceTheBucketHasThem`.
 - **Cost:** A bucket may have the new object `blank-KEY`. Such a gateway asks its peers for heads every 16 s.
 - **With `data` lost too,** a gateway could not tie the segments below the hole to its chain, and all had to be given up. Their certificates would do only if retired keys could be trusted. It now compares their peaks, largest first, with those in the anchors' links. Test: `TestAGatewayWithANewDiskServesTheSegmentsBelowLostHeads`.
-- **What is left:** A link has a peak only if an anchored block follows within as many blocks. So the last segments before the hole, about two anchors' worth at most, may still have to be given up. They stay in the bucket, and are served again once the hole is filled. `TestAGatewayWithANewDiskServesTheLastSegmentBeforeLostHeadsThoughNoAnchorFollowsItSoon` is expected to fail.
+- **The last segments before the hole** still lacked a peak, until [every node kept every hash](../every-hash.md). Test: `TestAGatewayWithANewDiskServesTheLastSegmentBeforeLostHeadsThoughNoAnchorFollowsItSoon`.
