@@ -160,11 +160,14 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 <!-- titles of .; edit those files, and run make pages -->
 
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
+- [A bucket is a whole backup](a-whole-backup.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
 - [Counting payments by order](counting-payments-by-order.md)
 - [A deadline is a time](deadlines.md)
+- [Every node keeps every block's hash](every-hash.md)
+- [One table of what a bucket lacks](one-table-of-damage.md)
 - [Receiving follows a plan](receiving-plans.md)
 - [How transfers with refs wait](refs-in-pools.md)
 - [The ledger pays a ref once](refs-in-the-ledger.md)

@@ -18,7 +18,14 @@ A signer saves a block there before it locks on the next, so each block below a 
 
 ## Measured
 
-MEASURED
+Ten signers, two producers and three keepers ran on four busy cores, with folders for buckets. Under load all were killed, lost `data`, and were started again. Each row is one run.
+
+| Blocks | Transfers a second | Longest gap | Confirmed | Audit |
+|---|---|---|---|---|
+| 2 s | 1,000 | 8.0 s | 200,000 of 200,000 | clean |
+| 50 ms | 300 | 16.5 s | 33,000 of 33,000 | clean |
+
+With 50 ms blocks, each of the 227 objects of the tails was in its bucket within 1.5 s of its oldest block. A restore of millions of accounts has not been timed.
 
 ## S3
 

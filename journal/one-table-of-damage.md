@@ -22,7 +22,7 @@ A bucket that goes further than the walk is an error that no flag overrides. Nam
 
 `census.go`, `rollback.go`, `findings.go`, `remains.go`, the repairer's separate digger, `salvage/buckets.go`, and `chain/rebuilt.go`.
 
-SIZE
+`internal/archive` was meant to end smaller, and did not. It had 6,512 lines, and has about 7,850. The backup, the verifier and S3's fixes add 1,300. The table, the checker and guests take as many lines as what they replaced, and 450 for lost hashes must stay while a supported network may have such a loss.
 
 ## Tests that were replaced
 
