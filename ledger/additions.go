@@ -38,6 +38,8 @@ type Additions struct {
 	Earlier EarlierChain
 	// RefWindow shrinks the window of refs. Read it with Settings.RefWindow.
 	RefWindow RefWindow
+	// StandIns is read with Settings.StandIns.
+	StandIns bool
 }
 
 // An EarlierChain is where a network's opening balances came from. Its accounts kept their nonces and fences, so a
@@ -87,6 +89,7 @@ func (a *Additions) fields() []field {
 		{tagNoticeID, a.NoticeID.Code},
 		{tagEarlierChain, a.Earlier.Code},
 		{tagRefWindow, a.RefWindow.Code},
+		{tagStandIns, func(c *codec.Codec) { c.Bool(&a.StandIns) }},
 	}
 }
 
@@ -240,7 +243,7 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return cmp.Or(a.Pace.validate(), a.RefWindow.validate(), a.Currencies.validate(), s.validateJoining(), a.checkVersion(s.RuleVersion))
+	return cmp.Or(a.Pace.validate(), a.RefWindow.validate(), a.Currencies.validate(), s.validateJoining(), a.checkVersion(s.RuleVersion), a.validateKeepers(len(keepers)))
 }
 
 // checkVersion refuses an addition that only a later rule version has, since programs of that time could not read it.

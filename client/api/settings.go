@@ -19,6 +19,7 @@ type Settings struct {
 	Standing        []Member   `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
 	Gateways        []Member   `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`
 	Keepers         []Member   `json:"keepers" nullable:"false" doc:"From rule version 2: the listed gateways that must all have archived a block before signers drop it."`
+	StandIns        bool       `json:"stand_ins,omitempty" doc:"From rule version 4: most keepers' buckets stand in for dead members at a cold start."`
 	SimulatorKey    string     `json:"simulator_key,omitempty" doc:"From rule version 2: the key with which the simulated base chain must sign."`
 	Proof           string     `json:"proof,omitempty" doc:"With proof=true: a proof of the header before height."`
 }

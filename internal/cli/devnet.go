@@ -52,6 +52,7 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 		o.Keepers = &n
 		return err
 	})
+	flags.BoolVar(&o.StandIns, "stand-ins", d.StandIns, standInsUsage)
 	flags.StringVar(&o.Bucket, "bucket", d.Bucket, "an S3 URL or an absolute folder for all the gateways' history (default: a folder for each in buckets)")
 	flags.BoolVar(&o.BucketsInData, "buckets-in-data", d.BucketsInData, "keep each gateway's bucket in its data, so that faults of its disk reach it")
 	flags.StringVar(&o.Window, "history-window", d.Window, "how much of the newest blocks a gateway also keeps on its own disk (default 32GiB)")

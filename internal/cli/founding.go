@@ -128,6 +128,7 @@ type genesisFlags struct {
 	genesis                     ledger.Genesis
 	standing, keepers           []string
 	promises                    succession.Promises
+	buckets                     bucketFlags
 	anySimulator                bool
 	balances, out               string
 	blockInterval, baseInterval time.Duration
@@ -176,7 +177,7 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 			}
 			nodes := founding.Descriptors{
 				Nodes: descriptors, Standing: f.standing, Keepers: f.keepers, Promises: f.promises, NeedsSimulator: f.bitcoinURL == "" && !f.anySimulator,
-				Currencies: currencyEdits(f.currencies),
+				Currencies: currencyEdits(f.currencies), Buckets: f.buckets.read(),
 			}
 			balances := withProgress(cmd, f.balances, f.unit)
 			balances.Totals = f.totals
@@ -202,6 +203,7 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	// simulator is then believed too. Turn it on for a test that mines its own base chain. See journal/signing-the-simulator.md.
 	flags.BoolVar(&f.anySimulator, "any-simulator", false, "name no key for the simulated base chain, so that nodes believe any simulator")
 	flags.Uint32Var(&f.genesis.Settings.PromisedRate, "promised-rate", ledger.DefaultPromisedRate, "the transfers a second that are promised to each listed gateway")
+	f.buckets.bind(flags)
 	bindPromises(flags, &f.promises)
 	command.MarkFlagsMutuallyExclusive("peak", "promised-rate")
 	flags.Uint64Var(&f.genesis.Settings.MaxBlockBytes, "max-block-bytes", 32<<20, "the most bytes of transfers in a block")

@@ -78,10 +78,11 @@ func spelledOut(s *ledger.Settings, genesis *ledger.Genesis) any {
 		IntervalMs int64                `json:"block_interval_ms"`
 		SlackMs    int64                `json:"slack_ms"`
 		Keepers    ledger.Members       `json:"keepers"`
+		StandIns   bool                 `json:"stand_ins"`
 		Simulator  ledger.Key           `json:"simulator_key,omitzero"`
 		Rates      []ledger.GatewayRate `json:"own_rates,omitempty"`
 		Currencies ledger.Currencies    `json:"currencies"`
-	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
+	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.StandIns(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -107,6 +108,24 @@ type settingsFlags struct {
 	simulator                                                string
 	interval, slack                                          time.Duration
 	promises                                                 succession.Promises
+	buckets                                                  bucketFlags
+}
+
+// bucketFlags are a succession.BucketEdits as the command line gives it.
+type bucketFlags struct {
+	set      *pflag.FlagSet
+	standIns bool
+}
+
+const standInsUsage = "a cold start goes on without dead members once most keepers have read their buckets; if signers' disks were rolled back, that can lose the last seconds' blocks"
+
+func (f *bucketFlags) bind(set *pflag.FlagSet) {
+	f.set = set
+	set.BoolVar(&f.standIns, "stand-ins", false, standInsUsage)
+}
+
+func (f *bucketFlags) read() succession.BucketEdits {
+	return succession.BucketEdits{StandIns: given(f.set, "stand-ins", &f.standIns)}
 }
 
 const peakUsage = "the whole network's peak `RATE`, in transfers a second, from which the promises and the size of blocks are worked out"
@@ -121,6 +140,7 @@ func bindPromises(set *pflag.FlagSet, p *succession.Promises) {
 func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	f.set = set
 	bindPromises(set, &f.promises)
+	f.buckets.bind(set)
 	set.Uint64Var(&f.numbers.MinFee, "min-fee", 0, "the new least fee of a transfer")
 	set.Uint64Var(&f.numbers.Reserve, "reserve", 0, "what a new account must receive, and a sender keep, from then on")
 	set.StringArrayVar(&f.currencies, "currency", nil, "`CODE,TERM=VALUE,...` adds or changes a currency; the terms are "+succession.CurrencyTerms)
@@ -148,7 +168,7 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 	if edits.Promises = f.promises; f.promises.Peak > 0 && edits.PromisedRate != nil {
 		return edits, errors.New("--peak works out the promised rate; give only one of the two")
 	}
-	edits.Currencies = currencyEdits(f.currencies)
+	edits.Currencies, edits.Buckets = currencyEdits(f.currencies), f.buckets.read()
 	edits.Keepers, edits.NoBucket = f.keepers, founding.WithoutBuckets(f.addGateways)
 	if edits.Simulator = given(f.set, "simulator", new(ledger.Key)); edits.Simulator != nil && f.simulator != succession.None {
 		*edits.Simulator, err = founding.ReadSimulator(f.simulator)

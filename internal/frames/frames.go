@@ -69,4 +69,5 @@ const (
 	CallReach            = 0x67 // rollcall
 	MarkVote             = 0x68 // marks
 	MarkProof            = 0x69 // marks
+	AnswerWithBucket     = 0x70 // tenure
 )

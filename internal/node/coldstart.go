@@ -30,6 +30,20 @@ const (
 	stopWaitingWithin = 5 * time.Second
 )
 
+// ownBucket returns tenure.Config's Bucket.
+func (n *Node) ownBucket() func() tenure.Bucket {
+	if n.archive == nil || n.config.Archive.InData {
+		return nil
+	}
+	return func() tenure.Bucket {
+		if backup := n.archive.Backup(); backup.IsListed() {
+			newest, _ := backup.Newest()
+			return tenure.Bucket{Newest: newest, Outside: n.config.BucketIsOutside}
+		}
+		return tenure.Bucket{Unread: true}
+	}
+}
+
 // Awaited returns the signers and listed gateways without which this node will not finish its cold start.
 func (n *Node) Awaited() []ledger.Key {
 	if keys := n.votes.awaited.Load(); keys != nil {

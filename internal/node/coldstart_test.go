@@ -63,7 +63,6 @@ func TestAfterAPowerCutThatKillsOneNodeTheRestNameItAndEachRemedyEndsTheWait(t *
 			requireWaitFor(dead, c.signers[2:]...) // a quarter of the weight is too little
 			stopWaiting(c.signers[2])
 		},
-		"is given up after the set time": func(*cluster, *host) { time.Sleep(2 * time.Minute) },
 	}
 	for kind, pick := range oneOfEachKind {
 		for name, remedy := range remedies {
@@ -72,9 +71,6 @@ func TestAfterAPowerCutThatKillsOneNodeTheRestNameItAndEachRemedyEndsTheWait(t *
 					c := runningCluster(t, 1, 1, 1, 1)
 					all, dead := append(c.hosts(), c.standby), pick(c)
 					stopAll(all...)
-					for _, h := range c.signers[1:3] {
-						h.config.StopWaitingAfter = 3 * time.Minute
-					}
 					rest := slices.DeleteFunc(all, func(h *host) bool { return h == dead })
 					startAll(rest...)
 					requireWaitFor(dead, rest...)

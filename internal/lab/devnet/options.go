@@ -72,8 +72,9 @@ type Options struct {
 	BucketsInData bool
 	// Keepers is how many of the first gateways are keepers. Nil means all of them, if they have two buckets apart from
 	// their data, and otherwise none.
-	Keepers *int
-	Window  string // of the gateways' archives; empty leaves the default
+	Keepers  *int
+	StandIns bool   // as in ledger.Settings
+	Window   string // of the gateways' archives; empty leaves the default
 
 	LinkMbit     int // of each node, each way, in simulated time; 0 is unlimited
 	ProducerMbit int // gives the producers faster links than that
@@ -152,6 +153,8 @@ func (o Options) check() error {
 		return errors.New("rule version 1 names no keepers; leave out --keepers")
 	case o.keepers() != 0 && (o.keepers() < ledger.MinKeepers || o.keepers() > o.Gateways):
 		return fmt.Errorf("--keepers must be 0, or from %d to the number of gateways", ledger.MinKeepers)
+	case o.StandIns && (!ledger.StandIns.In(o.RuleVersion) || o.keepers() == 0):
+		return fmt.Errorf("--stand-ins needs keepers, and --rule-version %d or later", ledger.StandIns.Since())
 	case len(o.Weights) > 0 && len(o.Weights) != o.Signers:
 		return fmt.Errorf("there are %d weights for %d signers; give --weights alone", len(o.Weights), o.Signers)
 	case o.Base != service.Simchain && o.Base != service.Bitcoin:

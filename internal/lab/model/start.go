@@ -5,7 +5,7 @@ import "math/bits"
 // A StartFlaw is one way to weaken the rule for starting.
 type StartFlaw int
 
-// The last two are for SearchLostLocks, and the three before them for SearchColdStarts.
+// After SoundStart, three are for SearchColdStarts, two for SearchLostLocks, and the rest for SearchBuckets.
 const (
 	SoundStart           StartFlaw = iota
 	TrustsOwnBaseChain             // go by the copy of the base chain on the disk
@@ -13,6 +13,10 @@ const (
 	JoinsOnAnyAnchor               // add it before its notice is final
 	GivesUpOnAQuorum               // give a lock up with no witness
 	FreedByOthersInDoubt           // take signers that are giving it up too for active
+	VouchesUnread                  // a keeper answers for its bucket before it has read it
+	WaitsForNoBucket               // go on once every member has replied, however few buckets were read
+	TrustsAnyBucket                // a bucket on the keeper's own disk stands in too
+	OneKeeperStandsIn              // and not more than half of them
 )
 
 // explore reports whether a bad state can be reached, and how many states it saw on the way.

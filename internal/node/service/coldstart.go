@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,16 +20,4 @@ func StopWaiting(ctx context.Context, config *Config) (missing string, err error
 		return "", errors.Join(errors.New("this signer is not running; start it, and then run this again"), lock.Close())
 	}
 	return node.StopWaiting(ctx, vfs.Default, config.Votes)
-}
-
-// stopWaitingAfter is 0 if the setting is absent.
-func (c *Config) stopWaitingAfter() (time.Duration, error) {
-	if c.StopWaitingAfter == "" {
-		return 0, nil
-	}
-	after, err := time.ParseDuration(c.StopWaitingAfter)
-	if err != nil || after <= 0 {
-		return 0, fmt.Errorf(`set stop_waiting_after to a time such as "10m" or "2h", not %q; or remove it, to wait for operators`, c.StopWaitingAfter)
-	}
-	return after, nil
 }

@@ -98,8 +98,6 @@ func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 		onBitcoin + "base.key = 'data/coins'": "apart from the data folder",
 		aGateway + "retention = 'recent'\narchive.bucket = 'history'": "has no archive",
 		aGateway + "stop_waiting_after = '10m'":                       "no use for the setting stop_waiting_after",
-		signer + "stop_waiting_after = '10'":                          "set stop_waiting_after to a time",
-		signer + "stop_waiting_after = '0s'":                          "set stop_waiting_after to a time",
 		aGateway + "archive.window = '0'":                             "set archive.window",
 		aGateway + "archive.lost = ['0-255, 512-767']":                "first and last height",
 		aGateway + "archive.lost = ['511-256']":                       "first and last height",

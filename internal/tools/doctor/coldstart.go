@@ -41,6 +41,7 @@ func (r *Report) coldStart(c *service.Checkup) string {
 	return fmt.Sprintf(`%s They wait for every signer and listed gateway, since any may be the last to know of a block.
   Waiting for: %s.
   Start each of those, on an empty disk if its own is lost, and blocks go on by themselves.
+  A gateway that runs is named until it has read its bucket, so bring that back.
   If that cannot be done, and no signer's disk was put back from an image or a backup, run this at signers with over 30%% of the weight, while they run:
 
       quillway signer stop-waiting --config config.toml

@@ -23,6 +23,7 @@ type Descriptors struct {
 	Nodes      []string // of signers, producers, gateways and the simulator, each as [NAME=]FILE
 	Standing   []string // of the producers that stand; by default, the first in Nodes
 	Keepers    []string // names or keys of gateways, or succession.None; by default, those that have buckets
+	Buckets    succession.BucketEdits
 	Promises   succession.Promises
 	// NeedsSimulator refuses Nodes that lack the simulator's descriptor.
 	NeedsSimulator bool
@@ -152,7 +153,7 @@ func (e *enrolment) nameAdditions(descriptors Descriptors) error {
 	}
 	unfit := WithoutBuckets(descriptors.Nodes)
 	usual := slices.DeleteFunc(e.gateways.Keys(), func(key ledger.Key) bool { return slices.Contains(unfit, key) })
-	return succession.ChooseKeepers(&e.genesis.Settings, descriptors.Keepers, usual)
+	return cmp.Or(succession.ChooseKeepers(&e.genesis.Settings, descriptors.Keepers, usual), descriptors.Buckets.Apply(&e.genesis.Settings))
 }
 
 type enrolment struct {

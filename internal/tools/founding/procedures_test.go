@@ -190,11 +190,13 @@ func TestAfterAPowerCutThatKillsAMemberTheDoctorNamesItAndEachWayOutInTheGuideWo
 	di.start()
 	gateway.hears(true, "Nobody is missing")
 
-	t.Log("Signers that are set to stop waiting need no operator.")
+	t.Log("A signer whose config has the retired setting starts, and waits as the others do.")
 	for _, m := range []*machine{ana, bo} {
-		m.run(`echo 'stop_waiting_after = "2s"' | cat - "$DIR/config.toml" >new; mv new "$DIR/config.toml"`)
+		m.run(`echo 'stop_waiting_after = "1ms"' | cat - "$DIR/config.toml" >new; mv new "$DIR/config.toml"`)
 	}
 	cutPower()
+	gateway.hears(false, `Waiting for: signer di\.`, `These would be enough: \w+, \w+\.`)
+	di.start()
 	gateway.hears(true)
 	require.Regexp(t, `\b757\b`, n.pay(gateway))
 	n.audit("")

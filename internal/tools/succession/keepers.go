@@ -60,8 +60,35 @@ func (e SettingsEdits) usualKeepers(old *ledger.Settings) []ledger.Key {
 	return keys
 }
 
-// DescribeKeepers says when signers drop old blocks.
+// BucketEdits change what the network relies on its keepers' buckets for. What is nil stays as it is.
+type BucketEdits struct {
+	StandIns *bool
+}
+
+// Apply follows ChooseKeepers.
+func (e BucketEdits) Apply(s *ledger.Settings) error {
+	if e.StandIns != nil {
+		s.SetStandIns(*e.StandIns)
+	}
+	switch {
+	case s.StandIns() && !s.Has(ledger.StandIns):
+		return fmt.Errorf("only rule version %d or later has stand-ins; add --rule-version %[1]d", ledger.StandIns.Since())
+	case s.StandIns() && len(s.Keepers()) == 0:
+		return errors.New("stand-ins are the keepers' buckets, and there would be no keepers; name some with --keepers, or give --stand-ins=false")
+	}
+	return nil
+}
+
+// DescribeKeepers says when signers drop old blocks, and whether buckets stand in for dead members.
 func DescribeKeepers(s *ledger.Settings) string {
+	if !s.StandIns() {
+		return describeDropping(s)
+	}
+	return describeDropping(s) + fmt.Sprintf("A cold start goes on without dead members once %d keepers have read buckets that are in S3, or on another device than their data. "+
+		"If signers' disks were rolled back, that can lose a block of the last seconds which only a dead member has.\n", len(s.Keepers())/2+1)
+}
+
+func describeDropping(s *ledger.Settings) string {
 	switch keepers := s.Keepers(); {
 	case !s.NamesKeepers():
 		return "Signers drop an old block once every listed gateway that has a bucket has archived it, even if that leaves one copy. Rule version 2 demands two.\n"

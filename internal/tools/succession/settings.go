@@ -19,6 +19,7 @@ type SettingsEdits struct {
 
 	Keepers    []string     // all of them, by name or key; or None
 	NoBucket   []ledger.Key // the added gateways that could not be keepers
+	Buckets    BucketEdits
 	Simulator  *ledger.Key
 	Promises   Promises
 	Pace       PaceEdits
@@ -56,7 +57,8 @@ func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) 
 	}
 	paceErr := e.Pace.Apply(&settings, genesis)
 	interval := settings.BlockInterval(genesis)
-	return &settings, errors.Join(standingErr, gatewaysErr, paceErr, ChooseKeepers(&settings, e.Keepers, usual), e.Promises.Apply(&settings, interval))
+	return &settings, errors.Join(standingErr, gatewaysErr, paceErr, ChooseKeepers(&settings, e.Keepers, usual), e.Buckets.Apply(&settings),
+		e.Promises.Apply(&settings, interval))
 }
 
 func replace[T any](value, with *T) {
@@ -193,6 +195,7 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"joining", joining},
 		{"window of refs", window},
 		{"earlier chain", earlier},
+		{"stand-ins", map[bool]string{false: "off", true: "on"}[s.StandIns()]},
 	}
 }
 
