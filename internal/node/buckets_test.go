@@ -110,11 +110,12 @@ func (c *keptCluster) goBackPastAPayment() (requireKept func(...*host)) {
 
 // recoverLostVotes follows the guide, once the signers have found their own votes in the buckets' certificates.
 func (c *keptCluster) recoverLostVotes() {
-	stopAll(c.signers...)
-	for _, h := range c.signers {
+	lost := slices.DeleteFunc(slices.Clone(c.signers), func(h *host) bool { return !h.Condition().LostVotes })
+	stopAll(lost...)
+	for _, h := range lost {
 		require.NoError(c.t, AcceptLostVotes(h.config.FS, h.config.VotesDir, h.key()))
 	}
-	startAll(c.signers...)
+	startAll(lost...)
 	c.confirm(2)
 }
 
@@ -156,8 +157,7 @@ func TestBucketsBringBackAChangeOfSignersThatEveryDiskHasForgotten(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		c := runningKept(t)
 		putBack := takeImages(c.everyone()...)
-		next := *c.keys.Set
-		next.Generation, next.Signers = 1, slices.Clone(next.Signers[1:])
+		next := ledger.SignerSet{Generation: 1, Signers: slices.Clone(c.keys.Set.Signers[1:])}
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, &next, &c.genesis.Settings)))
 		c.until("the set has changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
 		requireKept := c.confirmForGood(1)
