@@ -1,4 +1,4 @@
-# Old disks on every node lose a confirmed payment (open)
+# Old disks on every node lose a confirmed payment (closed, but for the last moments)
 
 **Found by** a model that checked a record of clients' requests against the promises, and wrote none of the code. It was a known issue with no test.
 
@@ -24,3 +24,5 @@ At U every disk, every clock and the base chain are the same in both runs. Those
 A listed gateway on storage of its own is such an outside record, and a cold start does wait for that.
 
 **Test.** `TestOldDisksOnEveryNodeReplaceNoConfirmedBlock`, in internal/node, is expected to fail.
+
+**Since then,** [a cold start consults the buckets](../buckets-as-witnesses.md), which the proof above overlooked. The test and the script still show the bug, because their buckets are absent or go back too.

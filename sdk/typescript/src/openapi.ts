@@ -1051,7 +1051,7 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names. */
             waiting_for?: string;
             /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
             winner?: string;
@@ -1116,6 +1116,8 @@ export interface components {
              * @description How long a block may be overdue before signers replace its producer.
              */
             slack_ms: number;
+            /** @description From rule version 4: most keepers' buckets stand in for dead members at a cold start. */
+            stand_ins?: boolean;
             /** @description The producers that are ranked without bidding. */
             standing: components["schemas"]["Member"][];
         } & {
@@ -1423,7 +1425,7 @@ export interface components {
              * @description The last height that may include it, or 0 for none.
              */
             valid_until: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names. */
             waiting_for?: string;
             /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
             winner?: string;
