@@ -88,7 +88,6 @@ func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
 
 func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 	const producer = "role = 'producer'\nvotes = 'votes'\nlisten = ':1'\n"
-	const signer = "role = 'signer'\nvotes = 'votes'\nlisten = ':1'\n"
 	const onBitcoin = producer + "advertise = 'a:1'\nbase.source = 'bitcoin'\n"
 	for settings, advice := range map[string]string{
 		producer + "advertise = ':1'":                                 "other machines can dial",
