@@ -55,7 +55,7 @@ func loseLockedBlockAfter(t *testing.T, missed uint64) *cluster {
 	stopAll(c.hosts()...)
 	deaf.Store(false)
 	for _, h := range append([]*host{c.producer}, c.signers...) {
-		require.NoError(t, h.config.FS.RemoveAll("data"))
+		loseSignedBlocks(t, h)
 	}
 	return c
 }
@@ -92,7 +92,7 @@ func TestBlocksGoOnWhenAnAnchoredBlockIsLeftOnlyBesideTheVotes(t *testing.T) {
 		require.NoError(t, c.producer.config.Source.Post(t.Context(), posting.Op(), 0))
 		require.NoError(t, c.baseChain.Mine(t.Context()))
 		for _, h := range append([]*host{c.producer}, c.signers...) {
-			require.NoError(t, h.config.FS.RemoveAll("data"))
+			loseSignedBlocks(t, h)
 		}
 
 		c.start()
@@ -232,8 +232,15 @@ func (h *hoarder) Receive(from ledger.Key, frame []byte) {
 }
 
 // loseEveryBlock also takes the copies beside the votes, which a signer begins before it pledges.
+// loseSignedBlocks leaves a signer only its votes, and its copies of the blocks that it has locked.
+func loseSignedBlocks(t *testing.T, h *host) {
+	require.NoError(t, h.config.FS.RemoveAll("data"))
+	require.NoError(t, h.config.FS.RemoveAll("votes/recent"))
+}
+
 func loseEveryBlock(t *testing.T, h *host) {
-	for _, path := range []string{"data", "votes/locked-0", "votes/locked-1"} {
+	loseSignedBlocks(t, h)
+	for _, path := range []string{"votes/locked-0", "votes/locked-1"} {
 		require.NoError(t, h.config.FS.RemoveAll(path))
 	}
 }
@@ -261,7 +268,7 @@ func afterAHoardedPledge(t *testing.T, lose func(*testing.T, *host)) (*cluster, 
 
 func TestALiarHoldsNobodyUpWithAPledgedBlockThatIsLeftOnlyBesideTheVotes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, liar := afterAHoardedPledge(t, func(t *testing.T, h *host) { require.NoError(t, h.config.FS.RemoveAll("data")) })
+		c, liar := afterAHoardedPledge(t, loseSignedBlocks)
 		defer liar.Close()
 		c.requireBlocksAt(c.gateway)
 		liar.mu.Lock()
