@@ -3,6 +3,7 @@
 'use strict'
 const assert = require('node:assert/strict')
 const { Reader } = require('./proofs')
+const { Refs } = require('./refs')
 const { KIND, NETWORK_ACCOUNT, currencyOf, devAccount, isSignedByPolicy, marked, parse, policyAddress, sha256 } = require('./wire')
 
 const NOBODY = '00'.repeat(32)
@@ -21,10 +22,10 @@ function listedCurrencies(more) {
   const currency = () => ({
     code: r.bytes().toString(), decimals: r.u8(), minFee: r.u64(), reserve: r.u64(), supply: r.u64(), issuer: key(), freezer: key(), seizer: key(), closed: r.u8() === 1,
   })
-  const skip = { 1: () => r.list(r.hash), 2: r.hash, 3: () => r.list(() => r.take(36)), 4: () => r.take(8), 6: () => r.list(r.hash) }
+  const skip = { 1: () => r.list(r.hash), 2: r.hash, 3: () => r.list(() => r.take(36)), 4: () => r.take(8) }
   while (r.rest.length > 0) {
     const tag = r.u8()
-    if (tag === 5) return r.list(currency)
+    if (tag >= 5) return tag === 5 ? r.list(currency) : []
     skip[tag]()
   }
   return []
@@ -32,6 +33,7 @@ function listedCurrencies(more) {
 
 class Books {
   #accounts = new Map() // in the order in which they came to exist
+  #refs = new Refs()
 
   constructor(chainID, { opening, settings }, keys) {
     this.chainID = chainID
@@ -75,15 +77,18 @@ class Books {
     if (t.kind !== KIND.pay && t.kind !== KIND.seize) assert.equal(t.from, freezer, `${t.id} is not the freezer's`)
   }
 
-  #pay(t, number, height) {
+  #pay(t, number, { height, time }) {
     const { minFee, reserve, issuer, freezer, closed } = this.currencies[number]
     const sender = this.get(t.from)
     const opens = isEmpty(this.get(t.to)) && t.to !== t.from
     assert.equal(currencyOf(t.to), number, `${t.id} crosses currencies`)
-    assert(t.nonce === sender.nonce && (t.validUntil === 0 || t.validUntil >= height), `${t.id} is out of order, or has expired`)
-    assert(t.fee >= minFee && sender.balance >= t.amount + t.fee + reserve, `${t.id} is underpriced or overdrawn`)
+    this.#refs.take(t, sender.nonce, height)
+    assert((t.validUntil === 0 || t.validUntil >= height) && t.deadline >= time, `${t.id} has expired`)
+    const closes = t.stub && t.kind === KIND.pay && t.amount === 0n
+    assert(!closes || (t.to === t.from && t.fee === minFee), `${t.id} is no lawful close`)
+    assert(t.fee >= minFee && sender.balance >= t.amount + t.fee + (closes ? 0n : reserve), `${t.id} is underpriced or overdrawn`)
     assert(!opens || (t.amount >= reserve && t.amount > 0n), `${t.id} opens an account with too little`)
-    this.#change(t.from, { balance: sender.balance - t.amount - t.fee, nonce: t.nonce + 1, unadmitted: false })
+    this.#change(t.from, { balance: sender.balance - t.amount - t.fee, nonce: sender.nonce + 1, unadmitted: false })
     this.#credit(t.to, t.amount)
     if (opens && closed && ![issuer, freezer, feeAccount(number)].includes(t.to)) this.#change(t.to, { frozen: true, unadmitted: true })
   }
@@ -109,8 +114,9 @@ class Books {
     const transfers = raws.map((raw) => parse(this.chainID, raw))
     for (const t of transfers) {
       this.#checkAuthority(t, currencyOf(t.from))
-      this.#pay(t, currencyOf(t.from), header.height)
+      this.#pay(t, currencyOf(t.from), header)
     }
+    this.#refs.endBlock(header.height)
     this.#shareFees(transfers, header.producer)
     for (const { kind, to } of transfers) {
       const counts = kind === KIND.freeze || kind === KIND.unfreeze || (kind === KIND.admit && this.get(to).unadmitted)
@@ -132,14 +138,14 @@ class Books {
     for (const [key, { balance, nonce, frozen, unadmitted }] of this.#accounts) {
       state.write(key, at, 'hex')
       state.writeBigUInt64BE(balance, at + 32)
-      state.writeBigUInt64BE(BigInt(nonce) | (frozen ? 1n << 63n : 0n) | (unadmitted ? 1n << 62n : 0n), at + 40)
+      state.writeBigUInt64BE(BigInt(nonce) | (frozen ? 1n << 63n : 0n) | (unadmitted ? 1n << 62n : 0n) | (this.#refs.isFenced(key) ? 1n << 60n : 0n), at + 40)
       at += ACCOUNT_BYTES
     }
     let level = Array.from({ length: state.length / LEAF_BYTES }, (_, i) => sha256(state.subarray(i * LEAF_BYTES, (i + 1) * LEAF_BYTES)))
-    for (let k = 0; k < TREE_LEVELS; k++) level = Array.from({ length: Math.ceil(level.length / 2) }, (_, i) => sha256(level[2 * i], level[2 * i + 1] ?? Buffer.alloc(32)))
+    for (let k = 0; k < TREE_LEVELS - 1; k++) level = Array.from({ length: Math.ceil(level.length / 2) }, (_, i) => sha256(level[2 * i], level[2 * i + 1] ?? Buffer.alloc(32)))
     const count = Buffer.alloc(8)
     count.writeBigUInt64BE(BigInt(this.#accounts.size))
-    return sha256('quillway/state/v1', count, level[0]).toString('hex')
+    return sha256('quillway/state/v1', count, sha256(level[0], this.#refs.hash())).toString('hex')
   }
 
   // circulation is what /v1/currencies should say.

@@ -33,7 +33,7 @@ class Reader {
     const bytes = this.take(HEADER_BYTES)
     const hash = sha256('quillway/header/v1', bytes).toString('hex')
     const [producer, stateRoot] = [92, 168].map((at) => bytes.toString('hex', at, at + 32))
-    return { hash, producer, stateRoot, ruleVersion: bytes.readUInt32BE(240), height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
+    return { hash, producer, stateRoot, ruleVersion: bytes.readUInt32BE(240), height: Number(bytes.readBigUInt64BE()), time: Number(bytes.readBigUInt64BE(124)), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
   }
 
   certificate = () => [this.bytes(), this.take(48)]

@@ -53,12 +53,16 @@ function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 
 function parse(chainID, raw) {
   const bytes = hex(raw)
   const [amount, fee, nonce, validUntil] = [65, 73, 81, 89].map((at) => bytes.readBigUInt64BE(at))
-  const bodyEnd = 98 + bytes[97] + (bytes[0] & 0x80 ? 8 : 0)
+  const [tagged, hasRef, dated] = [0x80, 0x40, 0x20].map((flag) => (bytes[0] & flag) !== 0)
+  const memoEnd = 98 + bytes[97]
+  const bodyEnd = memoEnd + (tagged ? 8 : 0) + (hasRef ? 24 : 0) + (dated ? 8 : 0)
   const policy = bytes.length > bodyEnd + 64 ? bytes.subarray(bodyEnd, bodyEnd + 2 + 32 * bytes[bodyEnd + 1]) : undefined
   const signedEnd = bodyEnd + (policy?.length ?? 0)
   const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), bytes.subarray(0, signedEnd)])
   return {
-    id: sha256(message).toString('hex'), kind: bytes[0] & 0x7f, from: raw.slice(2, 66), to: raw.slice(66, 130), amount, fee, nonce: Number(nonce), validUntil: Number(validUntil),
+    id: sha256(message).toString('hex'), kind: bytes[0] & 0x1f, from: raw.slice(2, 66), to: raw.slice(66, 130), amount, fee, nonce: Number(nonce), validUntil: Number(validUntil),
+    tagged, deadline: dated ? Number(bytes.readBigUInt64BE(bodyEnd - 8)) : Infinity,
+    ...(hasRef && { stub: sha256(bytes.subarray(1, 33), bytes.subarray(memoEnd, memoEnd + 16)).toString('hex', 0, 16), since: Number(bytes.readBigUInt64BE(memoEnd + 16)) }),
     ...(policy && { policy, message, who: bytes[signedEnd], signatures: bytes.subarray(signedEnd + 1) }),
   }
 }

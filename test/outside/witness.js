@@ -4,6 +4,7 @@
 const assert = require('node:assert/strict')
 const { checkPayments } = require('./cashier')
 const { checkHistory } = require('./historian')
+const { Refs } = require('./refs')
 const { NETWORK_ACCOUNT, SAVED, call, currencyOf, devAccount, parse, sign, sleep, until } = require('./wire')
 
 const ACCOUNTS = 12 // the first devnet accounts, which other loads must leave alone
@@ -98,12 +99,14 @@ function replay(chainID, chain, sets, opening) {
   const own = Array.from({ length: ACCOUNTS }, (_, i) => devAccount(i).key)
   const balances = new Map([...own.map((key) => [key, opening]), [NETWORK_ACCOUNT, 0n]])
   const nonces = new Map()
+  const refs = new Refs()
   const heights = new Map()
   const states = chain.map((block, height) => {
     const minFee = BigInt(setAt(sets, height).min_fee)
     for (const t of block.transfers.map((raw) => parse(chainID, raw))) {
-      assert.equal(t.nonce, nonces.get(t.from) ?? 0, `P2: ${t.id} is out of its sender's order`)
-      nonces.set(t.from, t.nonce + 1)
+      const nonce = nonces.get(t.from) ?? 0
+      refs.take(t, nonce, height)
+      nonces.set(t.from, nonce + 1)
       heights.set(t.id, height)
       if (currencyOf(t.from) > 0) continue // books.js has the other currencies' prices
       assert(t.fee >= minFee, `${t.id} paid less than the least fee of block ${height}`)
@@ -111,6 +114,7 @@ function replay(chainID, chain, sets, opening) {
       if (balances.has(t.from)) balances.set(t.from, balances.get(t.from) - t.amount - t.fee)
       if (balances.has(t.to)) balances.set(t.to, balances.get(t.to) + t.amount)
     }
+    refs.endBlock(height)
     return new Map([...balances.keys()].map((key) => [key, { balance: String(balances.get(key)), nonce: nonces.get(key) ?? 0 }]))
   })
   return { heights, states, nonces, prices: sets.map((set) => set.min_fee) }

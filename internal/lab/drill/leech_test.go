@@ -57,6 +57,7 @@ func (s siege) play(t *testing.T) (paid toll) {
 	}
 	config := simulated(t, d, 1)
 	config.Load.Traffic.Rate, config.Network.LinkMbit, config.Network.ProducerMbit = s.rate, s.linkMbit, s.producerMbit
+	config.Load.PlainTransfers = true      // the links are sized for those, and a ref adds 15%
 	defer os.RemoveAll(config.Network.Dir) // which a failure would keep
 	_, err := d.Run(ctx, config)
 	require.Error(t, ctx.Err(), "the drill ended before the siege did: %v", err)

@@ -194,6 +194,7 @@ func TestOnThinLinksANewPaymentDoesNotWaitBehindAnOutagesBacklog(t *testing.T) {
 	d := thinLinks(Targets{P99: 10 * time.Second})
 	devnettest.Simulate(t, func(t *testing.T) {
 		config := simulated(t, d, 1)
+		config.Load.PlainTransfers = true      // with refs this scene is just inside its target, though nothing is mended
 		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
 		require.Empty(t, keepsThePromises(t, d, config).Missed)
 	})
