@@ -219,6 +219,8 @@ func TestTheCheckerAlsoLooksAtWhatTurnsUpBeyondAGap(t *testing.T) {
 		require.NoError(t, x.drain(counter.step))
 		require.EqualValues(t, gap*SegmentBlocks-1, x.Through())
 
+		x.disk.unsigned.Store(x.disk.last() - (gap+1)*SegmentBlocks) // or many cores would seal all the rest at once, and so check it
+		x.settle().disk.unsigned.Store(0)
 		x.settle().repair(x.disk.story)
 		require.Equal(t, x.disk.last(), x.Through())
 		require.True(t, x.Verdict().Checking, "the doctor would pass")
