@@ -82,6 +82,7 @@ func skipping(t *testing.T) (s *site, in *tendedBucket, paid []ledger.Transfer) 
 	require.NoError(t, err)
 	require.NoError(t, c.FillGap(skipped))
 	require.NoError(t, c.Close())
+	shared.stopKeeper() // or it would mend what a test takes from the bucket
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
