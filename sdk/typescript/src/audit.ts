@@ -17,6 +17,7 @@ import {
   HoleError,
   NoOpeningError,
   OmissionError,
+  TURN_MS,
 } from "./incoming.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { isMarked, isNetworkAccount, isSwept } from "./policy.js";
@@ -67,8 +68,6 @@ const MAX_HELD_RECEIPTS = 1 << 15;
 const MAX_HELD_MOVEMENTS = 1 << 18;
 /** How long an audit goes on without the word of a gateway that has failed to give it. */
 export const EXCUSED_MS = 60_000;
-/** How long each gateway may take by itself, once something has been left out. */
-const TURN_MS = 60_000;
 
 /** The cursor's balance and nonce are not the account's at that place. */
 export class CursorError extends InvalidError {
@@ -89,8 +88,10 @@ export interface Entry {
   movement: Movement;
   /** Just after it. */
   next: Cursor;
-  /** Of a payment from the account. */
+  /** Of a payment from the account: the least that it can have used. */
   nonce?: number;
+  /** It used just that one. A transfer with a ref need not say which it used. */
+  isExact?: boolean;
   /** Fees too small to create the account. */
   belowReserve?: boolean;
   /** Of a credit, if the audit keeps them. */
@@ -116,7 +117,7 @@ const isLevel = (at: Cursor, later: Cursor) =>
   isKnown(at) && isKnown(later) && BigInt(at.balance!) === BigInt(later.balance!) && at.nonce === later.nonce;
 
 /** Accounts never move, so a proven position tells. */
-const isInGenesis = (prover: Prover, latest: Proven) => latest.position < prover.genesis.file.opening.accounts;
+export const isInGenesis = (prover: Prover, latest: Account) => latest.position < prover.genesis.file.opening.accounts;
 
 /**
  * Where to begin an audit that must cover all from a cursor on: at a known balance. With `patient`, it throws a
@@ -132,26 +133,34 @@ export async function knownBefore(
   if (from.height === 0) from = { ...from, height: 1, index: 0 };
   if (isKnown(from) || from.gap) return from;
   if (compare(from, latest.next) >= 0) return latest.next;
-  const beginning = (balance: bigint | string) => ({ height: 1, index: 0, balance: String(balance), nonce: 0 });
-  const { dev, root } = prover.genesis.file.opening;
+  const beginning = (balance: bigint | string, nonce = 0) => ({ height: 1, index: 0, balance: String(balance), nonce });
+  const { dev } = prover.genesis.file.opening;
   const isLaterCurrency = isSwept(address) && prover.genesis.settings.ruleVersion === 1;
   if (!isInGenesis(prover, latest) || isLaterCurrency) return beginning(0n);
   if (dev) return beginning(dev.balance);
+  const { balance, nonce } = await openingOf(prover, address, patient, signal);
+  return beginning(balance, nonce);
+}
+
+/** An account of the genesis as it was there. Its nonce is above 0 only on a refounded network. */
+export function openingOf(prover: Prover, address: string, patient: boolean, signal: AbortSignal) {
+  const { root } = prover.genesis.file.opening;
   const request = {
     path: `${accountPath(address)}/opening`,
     tokenless: true,
     goal: patient ? "fetch" : "search",
   } as const;
   const check = ({ proof }: api.Opening) =>
-    beginning(checkAccount(Reader.whole(fromHex(proof), readAccountProof), fromHex(root), address).balance);
+    checkAccount(Reader.whole(fromHex(proof), readAccountProof), fromHex(root), address);
   return prover.gateways.call(request, signal, check).catch((error) => {
     throw isRefusal(error) || isUnavailable(error) ? new NoOpeningError(error) : error;
   });
 }
 
 /**
- * Nonces show any payment from the account that is missing. All other movements add to the balance, and each is proven.
- * So if those that a gateway gave lead from a known balance to a proven one, it has left none out.
+ * Each payment from the account raises its nonce by 1, so the nonce shows any that is missing. All other movements add to
+ * the balance, and each is proven. So if those that a gateway gave lead from a known balance to a proven one, it has left
+ * none out.
  *
  * No movement is given on before that is shown. A backlog that is too long to hold is first only added up. Once the sum
  * is right, so is each balance on the way, and the backlog is read again from one such balance to the next.
@@ -334,7 +343,8 @@ export class Audit {
       for (let i = some.length - 1; i >= 0 && balance >= 0n; i--) {
         const entry = some[i]!;
         [entry.movement.balance, entry.next] = [balance, { ...entry.next, balance: String(balance), nonce }];
-        if (entry.nonce !== undefined && entry.nonce !== --nonce) throw missing(nonce);
+        if (entry.nonce !== undefined && (entry.nonce > --nonce || (entry.isExact && entry.nonce < nonce)))
+          throw missing(nonce);
         balance += entry.movement.out + entry.movement.fee - entry.movement.in;
       }
       return { balance, nonce };
@@ -348,7 +358,9 @@ export class Audit {
       start = fill((entries = entries.slice(doubtful)));
       if (start.balance !== 0n) throw new OmissionError("the history does not add up to the proven balance");
     }
-    if (compare(this.at, { height: 1, index: 0 }) === 0 && start.nonce > 0) throw missing(start.nonce - 1);
+    const opensAtZero = !this.#prover.genesis.settings.earlierChain;
+    if (compare(this.at, { height: 1, index: 0 }) === 0 && start.nonce > 0 && opensAtZero)
+      throw missing(start.nonce - 1);
     // Had a credit been left out, working back would have ended above 0. Had a payment, a nonce would be missing.
     this.workedBack = { opening: start.balance, complete: start.balance === 0n && start.nonce === 0 && doubtful === 0 };
     return entries;
@@ -395,7 +407,7 @@ export class Audit {
           counterparty: this.#isForCredits ? undefined : toAddress(pays ? t.toKey : t.fromKey),
           memo: t.memo.slice(),
         };
-        const more = pays ? { nonce: t.nonce } : this.#keepsReceipts && { receipt };
+        const more = pays ? { nonce: t.nonce, isExact: t.since === 0 } : this.#keepsReceipts && { receipt };
         return { movement, next: after(receipt), ...more };
       });
   }
@@ -468,8 +480,10 @@ function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Erro
   for (const entry of all) {
     const { movement: m } = entry;
     if (entry.belowReserve && balance === 0n && nonce === 0) continue; // those fees went to the network
-    if (entry.nonce !== undefined && entry.nonce !== nonce++)
-      return entry.nonce < nonce ? new CursorError() : missing(nonce - 1);
+    if (entry.nonce !== undefined) {
+      if (entry.nonce > nonce) return missing(nonce);
+      if (entry.nonce < nonce++ && entry.isExact) return new CursorError();
+    }
     m.balance = balance += m.in - m.out - m.fee;
     if (balance < 0n) return new ShortfallError(`credits are missing before block ${m.height}`);
     at = entry.next = { ...entry.next, balance: String(balance), nonce };

@@ -84,3 +84,25 @@ export async function yieldIfDue(): Promise<void> {
 /** Waits until a promise settles, or the signal aborts. It never throws. */
 export const unlessAborted = (promise: Promise<unknown>, signal: AbortSignal): Promise<unknown> =>
   within({ signal }, (s) => Promise.race([promise.catch(() => undefined), sleep(Infinity, s)]));
+
+/** How many transfers a client proves side by side. */
+export const MAX_PROOFS_AT_ONCE = 16;
+
+/** Waits for work on all items, and then throws the first failure. Each gets a signal of its own to listen to. */
+export async function sideBySide<T>(
+  items: T[],
+  signal: AbortSignal,
+  work: (item: T, signal: AbortSignal) => Promise<unknown>,
+): Promise<void> {
+  for (const result of await Promise.allSettled(items.map((item) => work(item, AbortSignal.any([signal])))))
+    if (result.status === "rejected") throw result.reason;
+}
+
+/** `sideBySide`, for so many at a time. */
+export async function inWaves<T>(
+  items: T[],
+  signal: AbortSignal,
+  work: (item: T, signal: AbortSignal) => Promise<unknown>,
+): Promise<void> {
+  for (let at = 0; at < items.length;) await sideBySide(items.slice(at, (at += MAX_PROOFS_AT_ONCE)), signal, work);
+}

@@ -1,7 +1,8 @@
 // Beginning a transfer whose keys are elsewhere.
 
-import { demand, equal } from "./codec.js";
+import { demand, equal, InvalidError } from "./codec.js";
 import type { Deadline } from "./deadline.js";
+import { endsBy } from "./expiry.js";
 import { onlyFields } from "./fields.js";
 import { checkHolds } from "./holds.js";
 import { parseAddress, toAddress } from "./keys.js";
@@ -10,10 +11,20 @@ import type { Pocket } from "./pocket.js";
 import { currencyOf, isPocket, type Policy } from "./policy.js";
 import type { Prover } from "./prover.js";
 import { Receivers } from "./receivers.js";
+import { hasRefs, newUnnamedRef } from "./ref.js";
 import { currencyIn } from "./settings.js";
-import { checkControl, heightIn, InsufficientFundsError, leastFee, PocketStateError } from "./terms.js";
+import {
+  checkControl,
+  checkEnding,
+  expiryOf,
+  InsufficientFundsError,
+  intervalOf,
+  lastHeightOf,
+  leastFee,
+  PocketStateError,
+} from "./terms.js";
 import { Trade } from "./trade.js";
-import { checkNewReceiver, copyMemo, newTag, type Terms, TERMS_FIELDS } from "./transfer.js";
+import { checkNewReceiver, copyMemo, mayHaveRef, newTag, type Terms, TERMS_FIELDS } from "./transfer.js";
 
 /** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
 const ORDER_LIFE_MS = 3 * 86_400_000;
@@ -30,8 +41,8 @@ export interface OrderTerms extends Omit<Terms, "amount" | "to"> {
   amount: bigint | "all";
   /** By default the account's next, so of two orders that are open at once only one can be confirmed. */
   nonce?: number;
-  /** By default three days of blocks from now, which leaves people time to sign. */
-  validUntil?: number | bigint;
+  /** How many milliseconds it stays valid. With neither this nor `validUntil` that is three days, which leaves people time to sign. */
+  expiresMs?: number;
 }
 
 /** Fills in what a pocket's terms imply. */
@@ -54,7 +65,8 @@ function withPocket(terms: OrderTerms): OrderTerms & { to: string } {
 }
 
 export async function draftOrder(prover: Prover, given: OrderTerms, signal: AbortSignal): Promise<Order> {
-  onlyFields(given, "an order", [...TERMS_FIELDS, "policy", "from", "nonce"]);
+  onlyFields(given, "an order", [...TERMS_FIELDS, "policy", "from", "nonce", "expiresMs"]);
+  checkEnding(given, InvalidError);
   const terms = { ...withPocket(given), memo: copyMemo(given.memo) };
   const [{ kind, policy, to }, { genesis }] = [terms, prover];
   demand(
@@ -74,7 +86,15 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   const [priced] = await checkHolds(prover, [{ ...terms, amount: 1n }], () => true, signal);
   const [least, reserve] = [leastFee(priced!, currency), isPocket(from) ? 0n : currency.reserve];
   const { fee = least, nonce = account.nonce } = terms;
-  const { validUntil = heightIn(ORDER_LIFE_MS, account, settings, genesis) } = terms;
+  const clocks = {
+    header: account.header,
+    intervalMs: intervalOf(settings, genesis),
+    nowMs: Date.now(),
+    sinceProofMs: 0,
+  };
+  const { validUntil, deadlineMs } = hasRefs(settings)
+    ? expiryOf(terms, ORDER_LIFE_MS, clocks)
+    : { validUntil: lastHeightOf(terms, ORDER_LIFE_MS, account, settings, genesis), deadlineMs: 0 };
   demand(fee >= least, `the least fee is ${currency.format(least)}`);
   demand(kind !== "take" || fee === least, `a take pays exactly the least fee, which is ${currency.format(least)}`);
   demand(nonce >= account.nonce, `nonce ${nonce} has been used, and the account's next is ${account.nonce}`);
@@ -86,8 +106,13 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
     const [balance, kept] = [account.balance, reserve + fee].map((amount) => currency.format(amount));
     throw new InsufficientFundsError(`${address} has ${balance}, of which the fee and the reserve take ${kept}`);
   }
-  const { from: _from, policy: _policy, ...signed } = payment!;
-  return Order.create(genesis.chainId, from, policy, { ...signed, fee, nonce, validUntil, tag: newTag() });
+  const { from: _from, policy: _policy, expiresMs: _expiresMs, ...signed } = payment!;
+  demand(signed.amount > 0n || (kind ?? "pay") !== "pay", "the amount must be above 0"); // or it could be a close
+  // An order needs its exact nonce, so that it never lapses while it waits for signatures. It has a ref where it can,
+  // since an account that has used one can send nothing with a tag.
+  const mark =
+    hasRefs(settings) && mayHaveRef(kind) ? { claim: { ref: newUnnamedRef(), since: 0 } } : { tag: newTag() };
+  return Order.create(genesis.chainId, from, policy, { ...signed, fee, nonce, validUntil, deadlineMs, ...mark });
 }
 
 /**
@@ -116,8 +141,7 @@ async function blocksOf(
 ): Promise<number> {
   if (blocks === undefined) {
     const { settings } = await prover.accountAndSettings(pocket, prover.genesis.settings, "absent", signal);
-    const intervalMs = settings.pace?.intervalMs || prover.genesis.file.block_interval_ms;
-    return Math.max(TRADE_BLOCKS, Math.floor(TRADE_LIFE_MS / intervalMs));
+    return Math.max(TRADE_BLOCKS, Math.floor(TRADE_LIFE_MS / intervalOf(settings, prover.genesis)));
   }
   demand(Number.isSafeInteger(blocks) && blocks > 0, "an exchange is valid for a whole number of blocks, above 0");
   return blocks;
@@ -127,7 +151,7 @@ export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: Trad
   for (const leg of legs) onlyFields(leg, "a leg", ["pocket", "amount", "memo", "evenIfFrozen"]);
   const takes = await Promise.all(
     legs.map(({ pocket, amount, memo, evenIfFrozen }) =>
-      draftOrder(prover, { kind: "take", pocket, amount, memo, evenIfFrozen }, signal),
+      draftOrder(prover, { kind: "take", pocket, amount, memo, evenIfFrozen, expiresMs: TRADE_LIFE_MS }, signal),
     ),
   );
   const blocks = await blocksOf(prover, takes[0]!.from, options, signal);
@@ -142,6 +166,7 @@ export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: Trad
     tag,
     pocket: pocket!,
     validUntil,
+    deadlineMs: options.blocks === undefined ? takes[1]!.deadlineMs : 0,
   }));
   return Trade.create(prover.genesis.chainId, first!, second!);
 }
@@ -151,13 +176,15 @@ export async function checkTrade(prover: Prover, trade: Trade, options: TradeOpt
   demand(trade.chainId === prover.genesis.chainId, `the exchange is for another chain, ${trade.chainId}`);
   for (const [i, { isRefund }] of trade.legs.entries())
     demand(!isRefund, `leg ${i + 1} pays its own pocket's home, and so gives the other party nothing`);
-  let { height } = await prover.account(from, false, signal);
+  let { height, header } = await prover.account(from, false, signal);
   const most = await blocksOf(prover, from, options, signal);
   for (let misses = 0; validUntil > height + most && validUntil <= height + most + TRADE_LAG_BLOCKS; misses++) {
     await prover.gateways.pause(misses, signal);
-    ({ height } = await prover.account(from, false, signal));
+    ({ height, header } = await prover.account(from, false, signal));
   }
   demand(validUntil > height, `the exchange expired after block ${validUntil}, and the chain is at ${height}`);
+  const { deadlineMs } = trade.legs[0];
+  demand(!endsBy(trade.legs[0], header), `the exchange expired at ${new Date(deadlineMs).toISOString()}`);
   demand(
     validUntil - height <= most,
     `the exchange is valid for ${validUntil - height} more blocks, and not at most ${most}; whoever signs last could wait so long for the rate to move`,

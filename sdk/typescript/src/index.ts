@@ -4,6 +4,7 @@
 export type * as api from "./api.js";
 export type { Movement } from "./audit.js";
 export { type BaseChain, type DatedBlock, baseHeaders, baseNode, checkpoints } from "./base.js";
+export { type Book, BookBehindError, type BookEntry, type Checkpoint, mergeCheckpoints } from "./book.js";
 export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions, type ReadOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
 export type { Currency } from "./currency.js";
@@ -23,10 +24,10 @@ export { type Outcome, reached, type SendOptions, type Status } from "./outcome.
 export type { Owner } from "./owner.js";
 export { Pocket } from "./pocket.js";
 export { currencyOf, isPocket, Policy } from "./policy.js";
+export { type Claim, namedRef, NO_REF } from "./ref.js";
 export type { Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
-export { StoreBehindError } from "./tally.js";
 export {
   BelowReserveError,
   BlockedError,
@@ -48,15 +49,17 @@ export {
   Verifier,
   verifyReceipt,
 } from "./verifier.js";
+export { EarlierOpenError, MayBeStoredError, NoStoreError } from "./legacy/wallet.js";
+export type { CloseReason } from "./pay/cancel.js";
+export type { RefOutcome } from "./pay/send.js";
 export {
-  EarlierOpenError,
   ForeignStoreError,
   type Hold,
-  MayBeStoredError,
   InvalidPaymentError,
-  NoStoreError,
+  NoRefsError,
   type Payment,
   RefReusedError,
-  Wallet,
-} from "./wallet.js";
+  StoreBehindError,
+} from "./payment.js";
+export { Wallet } from "./wallet.js";
 export { onlyFields } from "./fields.js";

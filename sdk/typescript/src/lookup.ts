@@ -1,26 +1,16 @@
 // Finding out what became of many of one sender's transfers.
 
+import { MAX_PROOFS_AT_ONCE, sideBySide } from "./deadline.js";
 import { isRefusal, isUnavailable, unanswered } from "./errors.js";
 import { holeAt } from "./incoming.js";
 import { confirm, type Outcome, pendingOf, reached } from "./outcome.js";
 import { type Prover, TRANSFERS_PER_RECEIPT } from "./prover.js";
+import { checkOnce, proveRejected } from "./rejection.js";
 
 /** The most transfers that are looked up one by one. For more, the account's history is quicker. */
 const MAX_CHECKED_BY_RECEIPT = 8;
-/** How many of its past transfers a wallet proves side by side. */
-export const MAX_PROOFS_AT_ONCE = 16;
 
 export const isHole = (error: unknown) => holeAt(error, { height: 0, index: 0 }) !== undefined;
-
-/** Waits for work on all items, and then throws the first failure. Each gets a signal of its own to listen to. */
-export async function sideBySide<T>(
-  items: T[],
-  signal: AbortSignal,
-  work: (item: T, signal: AbortSignal) => Promise<unknown>,
-): Promise<void> {
-  for (const result of await Promise.allSettled(items.map((item) => work(item, AbortSignal.any([signal])))))
-    if (result.status === "rejected") throw result.reason;
-}
 
 /**
  * Proves transfers that are likely to be confirmed, oldest first, so that its time does not depend on what else the
@@ -61,9 +51,9 @@ export async function lookUp(prover: Prover, outcomes: Outcome[], signal: AbortS
     try {
       const pending = pendingOf(outcomes);
       if (pending.length > MAX_CHECKED_BY_RECEIPT)
-        await prover.proveRejected(pending[0]!.transfer.from, pending, signal).catch(unlessHole);
+        await proveRejected(prover, pending[0]!.transfer.from, pending, signal).catch(unlessHole);
       else
-        for (const o of pending) Object.assign(o, await prover.checkOnce(o.transfer, true, signal).catch(unlessHole));
+        for (const o of pending) Object.assign(o, await checkOnce(prover, o.transfer, true, signal).catch(unlessHole));
       return hole;
     } catch (error) {
       if (!isUnavailable(error)) throw error;

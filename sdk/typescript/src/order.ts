@@ -154,7 +154,9 @@ export class Order extends Unsigned {
       ? `Refund ${amount} from the pocket ${from} to its own home, ${to}. Its payee gets nothing.`
       : `Pay ${amount} from the pocket ${from} to its payee, ${to}.`;
     const what = {
-      pay: `Pay ${amount} from ${from} to ${to}.`,
+      pay: this.isClose
+        ? `Close the ref ${this.ref} of ${from}, so that it is never paid.`
+        : `Pay ${amount} from ${from} to ${to}.`,
       freeze: `Freeze ${to}, and pay it ${amount} from ${from}.`,
       unfreeze: `Unfreeze ${to}, and pay it ${amount} from ${from}.`,
       admit: `Admit ${to}, and pay it ${amount} from ${from}.`,
@@ -166,6 +168,10 @@ export class Order extends Unsigned {
     };
     // A memo is a stranger's text, which must not pass for another line.
     const memo = String.fromCharCode(...this.memo);
+    const ends = [
+      this.validUntil && `block ${this.validUntil}`,
+      this.deadlineMs && new Date(this.deadlineMs).toISOString(),
+    ].filter(Boolean);
     return [
       what[this.kind],
       pocket && `The pocket's home is ${pocket.home}, and its payee ${pocket.payee}.`,
@@ -173,7 +179,9 @@ export class Order extends Unsigned {
         `Its takers are any ${pocket.takers.needed} of ${pocket.takers.keys.map((key) => toAddress(key)).join(", ")}.`,
       `The fee is ${currency.format(this.fee)}, and the nonce ${exactNonce(this)}.`,
       memo && `The memo is ${/^[ -~]*$/.test(memo) ? JSON.stringify(memo) : `0x${toHex(this.memo)}`}.`,
-      this.validUntil ? `It expires after block ${this.validUntil}.` : "It never expires.",
+      this.since > 0 &&
+        `It can be confirmed even after that nonce is used, since it claims its ref from block ${this.claim!.since}.`,
+      ends.length > 0 ? `It expires after ${ends.join(", or after ")}.` : "It never expires.",
       `${this.signedBy.length} of the ${this.#needed} keys that it needs have signed.`,
     ]
       .filter(Boolean)

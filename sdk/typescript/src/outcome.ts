@@ -15,15 +15,20 @@ export const reached = (status: string | undefined, goal: Paid = "confirmed"): b
   LADDER.includes(goal) && LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
 
 /**
- * What has become of a transfer. If it was replaced by one with the same tag and another fee, the two are one
+ * What has become of a transfer. If it was signed again with the same ref or tag, the two are one
  * payment, and `transfer` and `id` are those of whichever was confirmed.
  */
 export interface Outcome {
   transfer: Transfer;
   id: string;
   status: Status;
-  /** Why it was rejected: expired or nonce_used. While pending, the last thing heard, unproven. */
+  /**
+   * Why it was rejected: `expired`, `nonce_used`, `ref_reused`, or the reason for which its ref was closed. While pending,
+   * the last thing heard, unproven.
+   */
   reason?: string;
+  /** The id of the confirmed transfer that has used the ref of a rejected payment. Its receipt proves "never". */
+  rival?: string;
   /** Of its block, once confirmed. */
   height?: number;
   blockHash?: string;
@@ -54,7 +59,7 @@ export function confirm(outcome: Outcome, receipt: Receipt): void {
   });
 }
 
-export function reject(outcome: Outcome, reason: "expired" | "nonce_used"): void {
+export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fenced"): void {
   Object.assign(outcome, { status: "rejected", reason });
 }
 

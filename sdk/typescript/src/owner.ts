@@ -25,6 +25,9 @@ export interface Sender {
   signAside?(body: Uint8Array): Promise<Transfer>;
 }
 
+/** How many transfers are signed before timers and the page get a turn. */
+export const SIGNATURES_PER_TASK = 128;
+
 /** Signs some bodies, side by side if that is allowed. */
 export async function signAll(sender: Sender, bodies: Uint8Array[]): Promise<Transfer[]> {
   if (sender.signAside && bodies.length > 1) return Promise.all(bodies.map(sender.signAside));

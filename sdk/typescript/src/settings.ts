@@ -1,5 +1,6 @@
 import { demand, hashOf, Reader, toHex } from "./codec.js";
 import { currenciesOf, Currency, readCurrencies } from "./currency.js";
+import { hasRefs } from "./ref.js";
 import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 /** The last version of the rules that this client knows. */
@@ -30,6 +31,14 @@ const ADDITIONS = {
   joining: (r: Reader) => r.list(MAX_JOINING, r.hash),
   /** From rule version 3: what ties a change to its own notice. */
   noticeId: (r: Reader) => r.hash(),
+  /** From rule version 4: the network, and its last block, whose balances and nonces this one opened with. */
+  earlierChain: (r: Reader) => ({ chainId: toHex(r.hash()), height: r.count() }),
+  /** From rule version 4: where they are not 0, these shrink the window in which the ledger remembers refs. */
+  refWindow: (r: Reader) => ({ blocks: r.u32(), stubs: r.u32() }),
+  /** From rule version 4: how many keepers must have archived a block before signers drop it, in place of all. */
+  copies: (r: Reader) => r.u8(),
+  /** From rule version 4: most keepers' buckets may stand in for a dead member at a cold start. */
+  standIns: (r: Reader) => r.u8() === 1,
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
@@ -68,6 +77,10 @@ export function readSettings(r: Reader) {
   const additions = known ? readAdditions(fields.more) : {};
   demand(!additions.joining || fields.ruleVersion >= 3, "no setting has the tag 6 under rule version 2");
   demand(!additions.noticeId || fields.ruleVersion >= 3, "no setting has the tag 7 under rule version 2");
+  const [newer] = Object.keys(ADDITIONS)
+    .slice(7)
+    .filter((name) => name in additions);
+  demand(!newer || hasRefs(fields), "no setting has a tag above 7 below rule version 4");
   const others = new Set(additions.nonKeepers?.map(toHex));
   /** The listed gateways that must all have archived a block before signers drop it. Rule version 1 names none. */
   const keepers = known ? fields.gateways.filter((gateway) => !others.has(toHex(gateway.key))) : [];

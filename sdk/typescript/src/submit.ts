@@ -8,12 +8,23 @@ import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } fr
 import { FINAL_DEPTH } from "./proofs.js";
 import type { Prover } from "./prover.js";
 import { type Answer, isOverloaded } from "./queue.js";
+import { proveRejected } from "./rejection.js";
 import type { Route, Stop } from "./route.js";
 import type { Transfer } from "./transfer.js";
 import type { Paid, Receipt } from "./verifier.js";
 
 /** A larger payout keeps no receipts, which would take a kilobyte each. */
-const MAX_KEPT_RECEIPTS = 100;
+export const MAX_KEPT_RECEIPTS = 100;
+/** With these a gateway says that a well-formed transfer can never be confirmed. */
+const FINAL_CODES = ["expired", "nonce_used", "ref_used", "lapsed", "fenced"];
+
+/** What a wallet does about transfers that are not confirmed. Either function may turn outcomes to replacements. */
+export interface Watch {
+  /** Is called after each pass that decided nothing. */
+  stuck?: (pending: Outcome[]) => Promise<void>;
+  /** Takes the place of the search for proof that transfers are rejected. It gets the gateway's code for each. */
+  disputed?: (codes: Map<Outcome, string>) => Promise<void>;
+}
 
 /** The outcomes that a gateway has called anchored or final, or that an earlier call may have sent. */
 export const mayBeAnchored = new WeakSet<Outcome>();
@@ -33,28 +44,36 @@ export async function pursue(
   },
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
-  const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
+  const conclude = beginCall(prover);
   // By nonce, so that no batch waits for a later one. The legs of an exchange keep their own order.
   await send(pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce)));
-  // A new payment never waits for these two: its block is above all that had been proven when the call began, and has
-  // no anchor. After a restart, `send` must mark a payment that may be old, since a saved token is unproven.
-  const highest = Math.max(proven, await finalHeight);
-  const repeated = outcomes.filter((o) => reached(o.status) && (o.height! <= highest || mayBeAnchored.has(o)));
-  const doubted = await recheck(prover, repeated, await finalHeight, signal);
-  await prover.final.keep(repeated, signal);
-  await withholdFinal(prover, doubted, signal);
-  joinLegs(outcomes);
-  await settle(prover, outcomes, options.wait ?? "confirmed", signal);
+  await conclude(outcomes, options.wait, signal);
   return outcomes;
 }
 
-/** Sends transfers until each is decided. It calls `stuck` after each pass that decided nothing, and never throws. */
+/** Returns what ends a call that begins now: it gives the paid their present status, and waits for them to reach a goal. */
+export function beginCall(prover: Prover) {
+  const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
+  return async (outcomes: Outcome[], wait: Paid | undefined, signal: AbortSignal): Promise<void> => {
+    // A new payment never waits for these two: its block is above all that had been proven when the call began, and has
+    // no anchor. After a restart, `send` must mark a payment that may be old, since a saved token is unproven.
+    const highest = Math.max(proven, await finalHeight);
+    const repeated = outcomes.filter((o) => reached(o.status) && (o.height! <= highest || mayBeAnchored.has(o)));
+    const doubted = await recheck(prover, repeated, await finalHeight, signal);
+    await prover.final.keep(repeated, signal);
+    await withholdFinal(prover, doubted, signal);
+    joinLegs(outcomes);
+    await settle(prover, outcomes, wait ?? "confirmed", signal);
+  };
+}
+
+/** Sends transfers until each is decided. It never throws. */
 export async function decideAll(
   prover: Prover,
   outcomes: Outcome[],
   options: SendOptions,
   signal: AbortSignal,
-  stuck?: (pending: Outcome[]) => Promise<void>,
+  { stuck, disputed }: Watch = {},
   since = performance.now(), // when they were ordered: calls that an outage kept from signing are not equally old
 ): Promise<void> {
   const transfers = outcomes.map((o) => o.transfer);
@@ -70,10 +89,12 @@ export async function decideAll(
         const transfers = rest.slice(0, api.MAX_BATCH).map((o) => o.transfer);
         const answer = await route.post({ transfers, since, wait: true, misses }, signal);
         const [batch, unsent] = [rest.slice(0, answer.results.length), rest.slice(answer.results.length)];
-        await decide(prover, batch, unsent, answer, outcomes.length <= MAX_KEPT_RECEIPTS, signal).catch((error) => {
-          if (mustStop(error)) throw error;
-          explain(batch)(error);
-        });
+        await decide(prover, batch, unsent, answer, outcomes.length <= MAX_KEPT_RECEIPTS, disputed, signal).catch(
+          (error) => {
+            if (mustStop(error)) throw error;
+            explain(batch)(error);
+          },
+        );
         joinLegs(batch);
         left -= rest.length;
         rest = pendingOf(unsent);
@@ -122,9 +143,10 @@ async function decide(
   unsent: Outcome[],
   { results, receipts }: Answer,
   keepReceipts: boolean,
+  disputed: Watch["disputed"],
   signal: AbortSignal,
 ): Promise<void> {
-  const [blocks, senders] = [new Map<number | undefined, Outcome[]>(), new Map<string, Outcome[]>()];
+  const [blocks, codes] = [new Map<number | undefined, Outcome[]>(), new Map<Outcome, string>()];
   for (const [i, { status, height, code, reason, detail, waiting_for }] of results.entries()) {
     const outcome = batch[i]!;
     if (reached(status, "anchored")) mayBeAnchored.add(outcome);
@@ -135,18 +157,23 @@ async function decide(
     } else if (reached(status)) {
       outcome.reason = undefined;
       addTo(blocks, height, outcome);
-    } else if (status === "rejected" || code === "expired" || code === "nonce_used") {
+    } else if (status === "rejected" || FINAL_CODES.includes(code!)) {
       outcome.reason = `a gateway says ${reason ?? code}, which is not proven`;
-      addTo(senders, outcome.transfer.from, outcome);
+      codes.set(outcome, String(reason ?? code));
     } else {
       outcome.reason = status === "pending" ? `waiting for ${waiting_for}` : `refused for now: ${detail ?? code}`;
-      // A gateway with a hole says so of every used nonce that it cannot explain.
-      if (code === "unavailable") addTo(senders, outcome.transfer.from, outcome);
+      // A gateway with a hole says so of every used nonce and old claim that it cannot explain.
+      if (code === "unavailable") codes.set(outcome, "lapsed");
     }
   }
   for (const claimed of blocks.values()) await prover.proveConfirmed(claimed, signal, unsent);
+  if (disputed && codes.size > 0) return disputed(codes);
+  const senders = new Map<string, Outcome[]>();
+  for (const outcome of codes.keys()) addTo(senders, outcome.transfer.from, outcome);
   for (const [sender, claimed] of senders)
-    await prover.proveRejected(sender, claimed, signal).catch((error) => isUnavailable(error) || Promise.reject(error));
+    await proveRejected(prover, sender, claimed, signal).catch(
+      (error) => isUnavailable(error) || Promise.reject(error),
+    );
 }
 
 /** Waits for the confirmed transfers to reach a status. One receipt speaks for a whole block. */

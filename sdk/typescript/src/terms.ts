@@ -1,7 +1,8 @@
-// What the network would refuse, found before anything is signed. A transfer that is signed and refused holds up
-// every later nonce, and goes through whenever its obstacle does.
+// What the network would refuse, found before anything is signed. A transfer that is signed and refused goes through
+// whenever its obstacle does.
 
 import type { Currency } from "./currency.js";
+import { type Expiry, expiryAfter, NEVER } from "./expiry.js";
 import type { Genesis } from "./genesis.js";
 import type { Policy } from "./policy.js";
 import type { Settings } from "./settings.js";
@@ -9,6 +10,8 @@ import { isByFreezer, type TransferKind } from "./transfer.js";
 import type { Account } from "./verifier.js";
 
 const DAY_MS = 86_400_000;
+/** More is surely a date in Unix milliseconds. */
+const MAX_EXPIRES_MS = 3650 * DAY_MS;
 
 export class InsufficientFundsError extends Error {
   override name = "InsufficientFundsError";
@@ -97,7 +100,64 @@ export function heightIn(
   genesis: Genesis,
 ): number {
   const ageMs = Math.min(Math.max(Date.now() - header.timeMs, 0), DAY_MS);
-  return header.height + Math.floor((ageMs + ms) / (settings.pace?.intervalMs || genesis.file.block_interval_ms));
+  return header.height + Math.floor((ageMs + ms) / intervalOf(settings, genesis));
+}
+
+export const intervalOf = ({ pace }: Settings, { file }: Genesis) => pace?.intervalMs || file.block_interval_ms;
+
+/** When a payment or an order is to end. With neither field it lasts as long as is usual. */
+export interface Ending {
+  /**
+   * How many milliseconds it may take. Below rule version 4 this is turned into blocks, which an outage stretches.
+   */
+  expiresMs?: number;
+  validUntil?: number | bigint;
+}
+
+export function checkEnding({ expiresMs, validUntil }: Ending, Refusal: new (message: string) => Error): void {
+  if (expiresMs === undefined) return;
+  if (!(Number.isFinite(expiresMs) && expiresMs > 0 && expiresMs <= MAX_EXPIRES_MS))
+    throw new Refusal("expiresMs is a number of milliseconds from now, above 0 and at most ten years, and not a date");
+  if (validUntil !== undefined && !validUntil)
+    throw new Refusal("with expiresMs it cannot also be valid for ever, as a validUntil of 0 says");
+}
+
+/** The time that an ending gives, or 0 for none. */
+export const spanOf = ({ expiresMs, validUntil }: Ending, usualMs: number) =>
+  expiresMs ?? (validUntil === undefined ? usualMs : 0);
+
+const earlierOf = (chosen: Ending["validUntil"], height: number) => (chosen && chosen < height ? chosen : height);
+
+/** The last height for an ending, under rules that know no other end. */
+export function lastHeightOf(
+  ending: Ending,
+  usualMs: number,
+  account: Pick<Account, "header">,
+  settings: Settings,
+  genesis: Genesis,
+) {
+  const spanMs = spanOf(ending, usualMs);
+  if (spanMs === 0) return ending.validUntil ?? 0;
+  const roundingUp = ending.expiresMs ? intervalOf(settings, genesis) - 1 : 0;
+  return earlierOf(ending.validUntil, heightIn(spanMs + roundingUp, account, settings, genesis));
+}
+
+/**
+ * The expiry for an ending, under rules with deadlines. It counts from `nowMs` on this machine's clock, which was
+ * `sinceProofMs` after the header came. The chain's date has moved on by so much even if that clock is behind. A clock
+ * that is ahead makes the transfer last longer, by at most a day.
+ */
+export function expiryOf(
+  ending: Ending,
+  usualMs: number,
+  from: { header: Account["header"]; intervalMs: number; nowMs: number; sinceProofMs: number },
+): Expiry {
+  const spanMs = spanOf(ending, usualMs);
+  if (spanMs === 0) return { ...NEVER, validUntil: ending.validUntil ?? 0 };
+  const chainMs = from.header.timeMs + from.sinceProofMs;
+  const nowMs = chainMs + Math.min(Math.max(from.nowMs - chainMs, 0), DAY_MS);
+  const { validUntil, deadlineMs } = expiryAfter(from.header, from.intervalMs, nowMs, spanMs);
+  return { validUntil: earlierOf(ending.validUntil, validUntil), deadlineMs };
 }
 
 /** The payment would wait behind one whose fee has become too low, and may not be raised. */

@@ -12,6 +12,7 @@ import {
   u64,
   utf8,
 } from "./codec.js";
+import { MAX_DEADLINE_MS } from "./expiry.js";
 import { onlyFields } from "./fields.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
 import { MAX_HOLD_SECONDS, MAX_TERMS_BYTES, Pocket } from "./pocket.js";
@@ -26,10 +27,11 @@ import {
   namesPolicy,
   Policy,
 } from "./policy.js";
+import { type Claim, NO_REF, REF_BYTES } from "./ref.js";
 
-/** The first byte is the kind, counted from 1, plus TAGGED if a tag follows the memo. */
+/** The first byte is the kind, counted from 1, plus a bit for each of a tag, a claim and a deadline that follows the memo. */
 const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange"] as const;
-const TAGGED = 0x80;
+const [TAGGED, CLAIMING, DATED] = [0x80, 0x40, 0x20];
 const FEE_AT = 73;
 const NONCE_AT = 81;
 const VALID_UNTIL_AT = 89;
@@ -42,7 +44,7 @@ const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
 export const MAX_TRANSFER_BYTES =
   98 +
   MAX_MEMO_BYTES +
-  TAG_BYTES +
+  (REF_BYTES + 8 + 8) +
   (4 + MAX_TERMS_BYTES) +
   (2 + 32 * MAX_POLICY_KEYS) +
   1 +
@@ -92,21 +94,25 @@ export const TERMS_FIELDS = Object.keys({
   evenIfFrozen: true,
 } satisfies Record<keyof Terms, true>);
 
-/** For a caller's own `Body`. A wallet's `Payment` will do: its `ref` is never sent, and here the nonce pays it once. */
+/** For a caller's own `Body`. A wallet's `Payment` will do: its `ref` is not sent, and here the nonce pays it once. */
 export function checkBody(body: Body): void {
   // A transfer that was spread, to be signed again, also has what followed from its bytes.
   const derived =
     "unsigned" in body
       ? ["fromKey", "toKey", "currency", "policy", "link", "unsigned", "bytes", "signedBy", "chainId"]
       : [];
-  onlyFields(body, "a transfer", [...TERMS_FIELDS, "nonce", "tag", "ref", ...derived]);
+  onlyFields(body, "a transfer", [...TERMS_FIELDS, "nonce", "tag", "claim", "deadlineMs", "ref", ...derived]);
 }
 
 /** All that is signed, but for the sender. */
 export interface Body extends Terms {
   nonce: number;
-  /** From `newTag`, or none. */
+  /** From `newTag`, or none. An account that has sent a claim can send no tag. */
   tag?: Uint8Array;
+  /** Takes the place of a tag, from rule version 4. A false claim can pay a ref twice, so leave it to a wallet. */
+  claim?: Claim;
+  /** The latest date of a block that may include the transfer, in Unix milliseconds, or 0 for none. From rule version 4. */
+  deadlineMs?: number;
 }
 
 /**
@@ -133,18 +139,21 @@ export function bodyOf(from: Uint8Array, terms: Body, link?: Uint8Array): Uint8A
   const memo = memoBytes(terms);
   demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
   const numbers = [terms.amount, terms.fee ?? 0n, terms.nonce, terms.validUntil ?? 0].map(u64);
-  const { tag = new Uint8Array(), kind = "pay" } = terms;
+  const { tag = new Uint8Array(), kind = "pay", claim, deadlineMs } = terms;
+  demand(!claim || claim.ref.length === 2 * REF_BYTES, `a ref has ${2 * REF_BYTES} hex digits`);
   demand(tag.length === 0 || tag.length === TAG_BYTES, `a tag has ${TAG_BYTES} bytes`);
   demand(KINDS.includes(kind), `a transfer's kind is one of ${KINDS.join(", ")}`);
-  const first = Uint8Array.of((KINDS.indexOf(kind) + 1) | (tag.length > 0 ? TAGGED : 0));
+  const options = (tag.length > 0 ? TAGGED : 0) | (claim ? CLAIMING : 0) | (deadlineMs ? DATED : 0);
   return concat(
-    first,
+    Uint8Array.of((KINDS.indexOf(kind) + 1) | options),
     from,
     parseAddress(terms.to),
     ...numbers,
     Uint8Array.of(memo.length),
     memo,
     tag,
+    ...(claim ? [fromHex(claim.ref), u64(claim.since)] : []),
+    ...(deadlineMs ? [u64(deadlineMs)] : []),
     ...extensionOf(terms, link),
   );
 }
@@ -195,12 +204,16 @@ export class Unsigned {
   readonly currency: number;
   readonly amount: bigint;
   readonly fee: bigint;
+  /** Its number among its sender's transfers, unless `since` is above 0. It is then only the least that it can be. */
   readonly nonce: number;
   /** The last height that may include it, or 0 for none. It is a bigint only above 2^53, which no chain reaches. */
   readonly validUntil: number | bigint;
   readonly memo: Uint8Array;
   /** Tells this payment from an equal one. It is empty if the transfer has none. */
   readonly tag: Uint8Array;
+  readonly claim?: Claim;
+  /** The latest date of a block that may include it, or 0 for none. */
+  readonly deadlineMs: number;
   /** Who must sign: the sender's policy, the seizer's or the takers'. It is absent for a plain key, and in a return. */
   readonly policy?: Policy;
   /** The terms that a hold, a take or a leg of an exchange carries. */
@@ -215,12 +228,21 @@ export class Unsigned {
   /** Reads from the start of `bytes`. */
   protected constructor(bytes: Uint8Array, r: Reader) {
     const first = r.u8();
-    const kind = KINDS[(first & ~TAGGED) - 1];
+    const kind = KINDS[(first & ~(TAGGED | CLAIMING | DATED)) - 1];
     demand(kind, "unknown kind of transfer");
     [this.kind, this.fromKey, this.toKey] = [kind, r.hash(), r.hash()];
     [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.exact()];
     this.memo = r.take(r.u8());
+    demand(!(first & TAGGED && first & CLAIMING), "a ref takes the place of a tag, so a transfer cannot have both");
     this.tag = r.take(first & TAGGED ? TAG_BYTES : 0);
+    this.claim = first & CLAIMING ? { ref: toHex(r.take(REF_BYTES)), since: r.exact() } : undefined;
+    demand(!this.claim || mayHaveRef(kind), `only an account's owner can give a ref, so a ${kind} has none`);
+    demand(this.ref !== NO_REF, "a ref is never all zeros");
+    this.deadlineMs = first & DATED ? r.count() : 0;
+    demand(
+      !(first & DATED) || (this.deadlineMs > 0 && this.deadlineMs <= MAX_DEADLINE_MS),
+      `a deadline is in Unix milliseconds, from 1 to ${MAX_DEADLINE_MS}`,
+    );
     this.holdSeconds = kind === "hold" ? r.u32() : 0;
     this.link = kind === "exchange" ? r.take(LINK_BYTES) : undefined;
     const isTaken = kind === "take" || kind === "exchange";
@@ -231,7 +253,7 @@ export class Unsigned {
     this.policy = isTaken ? this.pocket!.takers : kind === "seize" || ownsSender ? Policy.read(r) : undefined;
     this.unsigned = bytes.subarray(0, r.offset);
     this.currency = this.policy || kind === "return" ? currencyOf(this.fromKey) : 0;
-    demand(this.amount > 0n || isByFreezer(kind), "the amount must be above 0");
+    demand(this.amount > 0n || isByFreezer(kind) || this.isClose, "the amount must be above 0");
     demand(this.memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
     demand(!(kind === "seize" && ownsSender), "a policy cannot seize from its own account");
     if (this.policy || kind !== "pay") checkSecondVersion(this);
@@ -245,6 +267,21 @@ export class Unsigned {
     return toAddress(this.toKey);
   }
 
+  /** The 32 hex digits that stand for its payment, which the ledger pays once. See `namedRef`. */
+  get ref(): string | undefined {
+    return this.claim?.ref;
+  }
+
+  /** The height up to which the sender has proven its ref unused. With 0 the transfer needs its exact nonce. */
+  get since(): number {
+    return Number(this.claim?.since ?? 0);
+  }
+
+  /** Whether it only uses its ref up. Its receipt proves that the ref will never be paid. */
+  get isClose(): boolean {
+    return this.claim !== undefined && this.kind === "pay" && this.amount === 0n && equal(this.toKey, this.fromKey);
+  }
+
   /** Whether a pocket pays its own home, at the deadline or because its takers cancel. That is no deposit. */
   get isRefund(): boolean {
     return this.kind === "return" || (this.pocket !== undefined && this.to === this.pocket.home);
@@ -254,14 +291,21 @@ export class Unsigned {
     return this.amount + this.fee;
   }
 
-  /** Whether a block at this height is too late for it. */
+  /** Whether a block at this height is too late for it, whatever its date. */
   expiredAt(height: number): boolean {
     return this.validUntil !== 0 && height > this.validUntil;
   }
 
-  /** Whether the two were signed for one payment. Only a tag can show that. */
+  /** Whether the two were signed for one payment. Only a tag or a ref can show that. */
   isSamePayment(other: Unsigned): boolean {
+    if (this.ref) return this.ref === other.ref && equal(this.fromKey, other.fromKey) && this.hasTermsOf(other);
     return this.tag.length > 0 && this.equalButForFee(other);
+  }
+
+  /** Compares what a ref stands for. The rest may change each time that its transfer is signed. */
+  hasTermsOf({ kind, toKey, amount, holdSeconds, memo }: Unsigned): boolean {
+    const isAlike = this.kind === kind && this.amount === amount && this.holdSeconds === holdSeconds;
+    return isAlike && equal(this.toKey, toKey) && equal(this.memo, memo);
   }
 
   /** Whether the two bodies differ in nothing but the fee. No leg of an exchange stands for another, since its partner differs. */
@@ -276,6 +320,9 @@ export class Unsigned {
 }
 
 export const isByFreezer = (kind?: TransferKind) => kind === "freeze" || kind === "unfreeze" || kind === "admit";
+export const mayHaveRef = (kind: TransferKind = "pay") => kind === "pay" || kind === "hold" || isByFreezer(kind);
+/** Whether an account refuses a transfer once it has sent a ref. */
+export const isFencedOff = ({ tag, kind }: Unsigned) => tag.length > 0 && mayHaveRef(kind);
 
 /** Checks what rule version 2 asks of every transfer, beyond what version 1 did. */
 export function checkSecondVersion(t: Unsigned): void {
@@ -288,7 +335,10 @@ export function checkSecondVersion(t: Unsigned): void {
   checkReceiver(kind, fromKey, toKey, t.amount);
   demand(!isPocket(fromKey) || !(kind === "pay" || isByFreezer(kind)), "the sender is a pocket, which has no owner");
   if (kind === "return")
-    demand(isPocket(fromKey) && !t.fee && !t.validUntil && !t.memo.length && !t.tag.length, NOT_A_RETURN);
+    demand(
+      isPocket(fromKey) && ![t.fee, t.validUntil, t.deadlineMs, t.memo.length, t.tag.length].some(Boolean),
+      NOT_A_RETURN,
+    );
   if (!pocket) return;
   demand(!t.link || t.link[0]! <= 1, "a leg of an exchange is the first, 0, or the second, 1");
   demand(pocket.address === (kind === "hold" ? t.to : t.from), "the terms are not those of the pocket");
@@ -316,7 +366,10 @@ export function checkPair(first: Unsigned, second: Unsigned): void {
   );
   demand(first.from !== second.from, "an exchange is between two pockets, and both legs are from one");
   demand(equal(first.policy!.bytes, second.policy!.bytes), "both pockets of an exchange must have the same takers");
-  demand(first.validUntil === second.validUntil, "both legs of an exchange must expire at the same height");
+  demand(
+    first.validUntil === second.validUntil && first.deadlineMs === second.deadlineMs,
+    "both legs of an exchange must expire at the same height and time",
+  );
 }
 
 export function checkReceiver(kind: TransferKind | undefined, from: Uint8Array, to: Uint8Array, amount = 1n): void {

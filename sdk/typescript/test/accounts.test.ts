@@ -22,7 +22,7 @@ import {
 import { encodeLineage } from "../src/lineage.js";
 import { readBalanceProof, readReceipt } from "../src/proofs.js";
 import type { Prover } from "../src/prover.js";
-import { Tally } from "../src/tally.js";
+import { Tally } from "../src/legacy/tally.js";
 import { CheckpointStore, LastingStore } from "./devnet.js";
 import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, signed, simulate } from "./simulated.js";
 

@@ -1,58 +1,22 @@
 // Matching the nonces that an account has used with the transfers in its wallet's store.
 
-import { equal, utf8 } from "./codec.js";
-import { isRefusal, isUnavailable, unanswered } from "./errors.js";
-import { parseAddress } from "./keys.js";
-import { confirmByReceipts, lookUp } from "./lookup.js";
-import { addTo, type Outcome, pendingOf, reached } from "./outcome.js";
-import type { Prover } from "./prover.js";
+import { equal } from "../codec.js";
+import { isRefusal, isUnavailable, unanswered } from "../errors.js";
+import { parseAddress } from "../keys.js";
+import { confirmByReceipts, lookUp } from "../lookup.js";
+import { addTo, type Outcome, pendingOf, reached } from "../outcome.js";
+import { afterLastMark, NONCES_PER_MARK } from "../pay/marks.js";
+import { StoreBehindError } from "../payment.js";
+import type { Prover } from "../prover.js";
 import { isHead } from "./rounds.js";
-import { Shifts } from "./shifts.js";
-import { MemoryStore, type Store } from "./store.js";
-import type { Transfer } from "./transfer.js";
+import { Shifts } from "../shifts.js";
+import { MemoryStore, type Store } from "../store.js";
+import type { Transfer } from "../transfer.js";
 
 /** How often a wallet whose calls overlap saves its checkpoint. After a crash it looks up the transfers since. */
 const CHECKPOINT_EVERY_MS = 2000;
-/** How far a store that keeps no checkpoint is matched before it gets a record that says so. */
-const NONCES_PER_MARK = 100;
 /** The most missing nonces that are searched for seizures. A store that lacks more is behind. */
 const MAX_SEIZURES = 1000;
-
-/** The terms of the record with which `reconcile` settles all nonces up to the record's own. It can never be confirmed. */
-export const RECONCILED = { amount: 1n, validUntil: 1, memo: utf8("reconciled") };
-
-const isReconciledMark = (t: Transfer) =>
-  t.validUntil === RECONCILED.validUntil && equal(t.toKey, t.fromKey) && equal(t.memo, RECONCILED.memo);
-
-/** The nonce below which marks have settled all. */
-function afterLastMark(stored: Map<number, Transfer[]>): number {
-  let end = 0;
-  for (const [nonce, transfers] of stored) if (transfers.some(isReconciledMark)) end = Math.max(end, nonce + 1);
-  return end;
-}
-
-/**
- * The account has made transfers which the wallet's store does not have: the store is an old copy or a new one, or
- * another wallet has used the key. Any of them may have paid a ref that the store takes for new, so the wallet signs
- * no new payment until `reconcile` is called.
- */
-export class StoreBehindError extends Error {
-  override name = "StoreBehindError";
-  /** The missing transfers have nonces from `first` up to, and not including, `end`. */
-  readonly first: number;
-  readonly end: number;
-  /** The gateways lack blocks which the check needs, so the store may be whole after all. */
-  readonly inHole: boolean;
-
-  constructor(first: number, end: number, inHole = false) {
-    super(
-      inHole
-        ? `this store may lack payments among nonces ${first} to ${end - 1}, and no gateway gives the blocks that would show it; list a gateway with history, or reconcile the store`
-        : `the account has made payments that this store lacks, among nonces ${first} to ${end - 1}, so a new order may be paid already; reconcile the store first`,
-    );
-    [this.first, this.end, this.inHole] = [first, end, inHole];
-  }
-}
 
 /** What a tally needs of its wallet. */
 export interface Tallied {

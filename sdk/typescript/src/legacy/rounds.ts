@@ -9,8 +9,8 @@
 // the payments never left, or is found to be behind, and then `reconcile` reads from the head which nonces to use up.
 // journal/rounds.md has the whole argument.
 
-import { equal, utf8 } from "./codec.js";
-import type { Transfer } from "./transfer.js";
+import { equal, utf8 } from "../codec.js";
+import type { Transfer } from "../transfer.js";
 
 const HEAD_MEMO = "round to ";
 

@@ -1,0 +1,206 @@
+// What to do next for one payment, from when it is given to the wallet until it is decided.
+
+import { endsBy, type Expiry, NEVER } from "../expiry.js";
+import { type Checkpoint, ORIGIN } from "./book.js";
+
+/**
+ * How far a claim may lag behind the account when it is signed. The shortest window of a full network is three times as
+ * long, and a claim that lapses all the same costs only a signature.
+ */
+const CLAIM_LIFE_MS = 20_000;
+
+/** Where a ref came from, and so what is known of its past. */
+export type Naming =
+  | "named" // a text of the caller's, which any machine may have ordered at any time
+  | "minted" // a text from `newRef`, which no transfer before the checkpoint in that text can have
+  | "unnamed"; // random, so that nobody can order it again
+
+/** The memos of closes, each of which is the reason of a rejection. */
+export const REASONS = ["cancelled", "expired", "nonce_used", "insufficient_funds", "refused"];
+/** In the memo of a close, this is followed by the id of the transfer with which an earlier release paid the ref. */
+export const PAID_EARLIER = "paid";
+/** The reason of an order whose ref has paid other terms. */
+export const REUSED = "ref_reused";
+
+/** The transfer that an earlier release's store has for an order's ref, if that is not confirmed. */
+export interface Old {
+  validUntil?: number | bigint;
+  fate:
+    | "open" // it may yet be confirmed, or the fence has ended it; nobody has been told that its ref is rejected
+    | "displaced" // it has lost its nonce to a transfer with no ref, so its ref may have been reported as rejected
+    | "unknown"; // its nonce is used, by a transfer that cannot be read
+}
+
+/** All that varies between the transfers of one order. */
+export interface Draft {
+  since: number;
+  nonce: number;
+  fee: bigint;
+  /** The memo, if the transfer is a close and not the payment. */
+  close: string;
+}
+
+/** What the wallet knows when it asks for an order's next step. */
+export interface View {
+  nowMs: number;
+  /** The newest that is proven. */
+  account: Checkpoint;
+  /** As for `extend`. */
+  earlier: boolean;
+  /** Of this order's payment. */
+  leastFee: bigint;
+  closeFee: bigint;
+  feeLimit?: bigint;
+  /** Those fees are from a recent proof. */
+  pricesProven: boolean;
+  /** Another order has a transfer out for the account's exact nonce. */
+  nonceTaken: boolean;
+  /** The wallet has just tried to take the step `follow`. It is not asked for another. */
+  followed: boolean;
+}
+
+/** Why an order sends nothing for now. */
+export type Obstacle =
+  | "nonce" // one transfer at a time may have the account's exact nonce
+  | "fee" // a close would cost more than the limit
+  | "old"; // an earlier release's transfer may have paid it
+
+export type Verdict = { do: "paid" } | { do: "rejected"; reason: string };
+
+export type Step =
+  | { do: "sign" | "send"; draft: Draft } // sign the draft and send it, or send the last transfer again
+  | { do: "follow" } // prove the account, read what it has sent since `clear`, and call `used` or `cleared`
+  | { do: "wait"; reason: Obstacle }
+  | Verdict;
+
+/** A confirmed transfer that has an order's ref, or that an old store has for it. */
+export interface Use {
+  sameTerms: boolean;
+  /** It paid nothing, and its memo says why. */
+  isClose: boolean;
+  memo: string;
+}
+
+/** How a use ends every order with its ref. */
+export function verdictOf({ sameTerms, isClose, memo }: Use): Verdict {
+  if (isClose) return { do: "rejected", reason: REASONS.includes(memo) ? memo : "cancelled" };
+  return sameTerms ? { do: "paid" } : { do: "rejected", reason: REUSED };
+}
+
+const isSame = (a: Draft, b: Draft) =>
+  a.since === b.since && a.nonce === b.nonce && a.fee === b.fee && a.close === b.close;
+
+export class OrderState {
+  naming: Naming;
+  /** No transfer up to this has the ref. Every claim is made from it. */
+  clear = ORIGIN;
+  old?: Old;
+  expiry: Expiry = NEVER;
+  /** When to stop waiting for the payment, by the wallet's own clock, or 0 for never. */
+  closeAtMs = 0;
+  fee = 0n;
+  /**
+   * The height of the proof from which the wallet remembered the least fee, if the caller gave no fee. Had the wallet
+   * asked first it would have paid the fee in force, so it may still do that once.
+   */
+  guessedAt = 0;
+  /** The memo of the close to send in place of the payment. */
+  closing = "";
+  /** The last transfer that was signed. */
+  signed?: Draft;
+
+  /** A gateway says that `signed` can never be confirmed, and nobody has looked yet. */
+  private isDoubted = false;
+  /** It said so, and `signed` should make way for a newer claim. */
+  private isStale = false;
+  private end?: Verdict;
+
+  constructor(naming: Naming) {
+    this.naming = naming;
+  }
+
+  /** Takes proof that the ref is used. The first proof stands. */
+  used(use: Use): void {
+    this.end ??= verdictOf(use);
+  }
+
+  /** Takes proof that no transfer up to a checkpoint has the ref. */
+  cleared(to: Checkpoint): void {
+    this.isDoubted = false;
+    if (to.height >= this.clear.height) this.clear = to;
+  }
+
+  /** Takes the code with which a gateway has refused the last transfer. */
+  heard(code: string): void {
+    if (["ref_used", "lapsed", "expired", "nonce_used"].includes(code)) this.isDoubted = this.isStale = true;
+  }
+
+  /** Has the order race its payment with a close. The first reason stands. */
+  cancel(reason: string): void {
+    this.closing ||= reason;
+  }
+
+  /** The step that `next` would give. */
+  peek(view: View): Step {
+    return Object.assign(new OrderState(this.naming), this).next(view);
+  }
+
+  /** After the step `sign` it takes the draft for signed. */
+  next(view: View): Step {
+    const isUnborn = this.naming === "unnamed" && !this.signed;
+    if ((view.account.nonce === this.clear.nonce || isUnborn) && view.account.height > this.clear.height)
+      this.clear = view.account;
+    if (this.naming === "unnamed" && endsBy(this.expiry, this.clear))
+      this.end ??= { do: "rejected", reason: "expired" };
+    if (this.end) return this.end;
+    if (!view.followed && this.mustFollow(view)) return { do: "follow" };
+    if (this.old?.fate === "unknown") return { do: "wait", reason: "old" };
+    this.closeIfOver(view);
+    const draft = this.draft(view);
+    if (draft.close && view.feeLimit !== undefined && draft.fee > view.feeLimit) return { do: "wait", reason: "fee" };
+    if (draft.since === 0 && view.nonceTaken) return { do: "wait", reason: "nonce" };
+    if (this.signed && isSame(this.signed, draft)) return { do: "send", draft };
+    [this.signed, this.isStale] = [draft, false];
+    return { do: "sign", draft };
+  }
+
+  /** Whether an earlier release may have signed a transfer for the ref that could still be confirmed. */
+  private needsFence({ earlier }: View): boolean {
+    return earlier && this.naming === "named" && !this.clear.fenced;
+  }
+
+  private mustFollow(view: View): boolean {
+    if (this.isDoubted) return true;
+    if (view.account.height <= this.clear.height) return false;
+    if (this.needsFence(view) || (this.naming === "unnamed" && endsBy(this.expiry, view.account))) return true;
+    return this.naming === "named" && !this.signed && view.account.timeMs > this.clear.timeMs + CLAIM_LIFE_MS;
+  }
+
+  /**
+   * Gives up a payment that has had its time. Another machine may order a named ref with a later deadline, so only a
+   * close can prove that it is never paid. A close also ends the wait while the chain's dates stand still.
+   */
+  private closeIfOver({ account, nowMs }: View): void {
+    if (this.old?.fate === "displaced") this.cancel("nonce_used");
+    else if (this.old?.validUntil && this.old.validUntil <= this.clear.height) this.cancel("expired");
+    else if (endsBy(this.expiry, account) || (this.closeAtMs > 0 && nowMs >= this.closeAtMs)) this.cancel("expired");
+  }
+
+  /** The transfer that should be out now. It keeps the last one's claim for as long as that may be good. */
+  private draft(view: View): Draft {
+    const { clear, closing: close, signed: last } = this;
+    if (!close) this.raiseFee(view);
+    const fee = close ? view.closeFee : this.fee;
+    if (last?.fee === fee && last.close === close && !this.isStale && (last.since > 0 || last.nonce === clear.nonce))
+      return last;
+    // With 0, only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.
+    return { since: this.needsFence(view) ? 0 : clear.height, nonce: clear.nonce, fee, close };
+  }
+
+  private raiseFee({ pricesProven, account, leastFee, feeLimit }: View): void {
+    const isPriced = pricesProven && account.height > this.guessedAt;
+    const mayRise = feeLimit === undefined ? this.guessedAt !== 0 && isPriced : leastFee <= feeLimit;
+    if (mayRise && leastFee > this.fee) this.fee = leastFee;
+    if (isPriced) this.guessedAt = 0;
+  }
+}

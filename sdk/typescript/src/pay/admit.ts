@@ -1,0 +1,157 @@
+// One call's orders, from when it is given them until they have been signed.
+
+import { checkHolds } from "../holds.js";
+import { OmissionError } from "../incoming.js";
+import { mustStop } from "../lineage.js";
+import { type LastProven, mayPass } from "../payer.js";
+import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
+import { expiryOf, intervalOf, leastFee, ReceiverFrozenError, spanOf } from "../terms.js";
+import type { Engine } from "./engine.js";
+import { type OpenOrder, ownClockMs } from "./orders.js";
+
+/** Another call had an order when this one looked, and has since let it go. The admission begins again. */
+export const AGAIN = new Error("another call had an order when this one looked");
+
+/** Whether an order's ref may have been ordered before. */
+const hasPast = (order: OpenOrder) => order.state.naming !== "unnamed" || order.isClear;
+
+export class Admission {
+  /** An order that another call has open takes the place of the call's own. */
+  readonly orders: OpenOrder[];
+  /** The payment of each order, unless that is only to be closed. */
+  readonly wanted: (Payment | undefined)[];
+  /** When they were ordered, by `performance.now()`. */
+  readonly began: number;
+  readonly #engine: Engine;
+
+  constructor(engine: Engine, orders: OpenOrder[], began: number) {
+    [this.#engine, this.orders, this.began] = [engine, orders, began];
+    this.wanted = orders.map(({ payment }) => payment);
+  }
+
+  /** Reads the old store, and asks no gateway. */
+  async recall(): Promise<void> {
+    const { payer } = this.#engine;
+    if (!this.orders.some(({ text }) => text)) return;
+    const stored = await payer.inTurn(() => payer.recall(this.orders.map((o) => o.payment ?? { ref: o.text })));
+    for (const [i, t] of stored.entries()) if (!t?.ref) this.orders[i]!.old = t;
+  }
+
+  /** Finds out which refs are used, checks the other payments, and signs those. It does that for all or for none. */
+  async admit(signal: AbortSignal): Promise<void> {
+    const { payer, keeper, orders } = this.#engine;
+    await payer.prover.verifier.knownSigners(); // it throws if no outcome could be proven
+    // A book that is behind or that cannot vouch may still have every ref, and the call then needs no gateway.
+    await keeper.consult(this.#fresh().filter(hasPast), signal).catch((error) => {
+      if (!(error instanceof StoreBehindError)) throw error;
+    });
+    if (this.#fresh().length === 0) return payer.inTurn(() => this.#accept(payer.account, undefined, false));
+    for (const o of this.#fresh()) if (o.payment && !o.old && !hasPast(o)) checkNew(payer.sender.account, o.payment);
+    await payer.fromProof(signal, async (remembered) => {
+      const [{ account }, view] = [payer, orders.view(false)];
+      const lags = ({ state, isClear }: OpenOrder) =>
+        state.naming === "named" && (!isClear || state.peek(view).do === "follow");
+      await keeper.follow(this.#fresh().filter(lags), account, signal);
+      try {
+        return await this.#checkAndAccept(account, remembered, signal);
+      } catch (error) {
+        if (!(mayPass(error) ? !remembered : error instanceof ReceiverFrozenError)) throw error;
+      }
+      // A payment that has been made needs no funds, and is not refused. One that is not found paid still counts.
+      await keeper.follow(this.#fresh().filter(hasPast), account, signal);
+      await keeper.follow([...orders.byRef.values()], account, signal).catch(() => undefined);
+      return this.#checkAndAccept(account, remembered, signal);
+    });
+  }
+
+  /**
+   * Whether a call that could not be admitted has outcomes all the same. An earlier run may have sent a named ref, so a
+   * call that learns nothing about it must not look like one that was refused.
+   */
+  endsPending(error: unknown, signal: AbortSignal): boolean {
+    if (mustStop(error) || error instanceof RefReusedError) return false;
+    if (error instanceof StoreBehindError) return this.#fresh().every(({ old }) => old);
+    return (signal.aborted || error instanceof OmissionError) && this.orders.some(hasPast);
+  }
+
+  /** The orders that are neither decided nor open already. */
+  #fresh(): OpenOrder[] {
+    return this.orders.filter((order) => this.#isFresh(order));
+  }
+
+  #isFresh({ use, ref }: OpenOrder): boolean {
+    return !use && !this.#engine.orders.byRef.has(ref);
+  }
+
+  /** Whether a payment may be refused. One that may have left before ends pending at worst, and one that is too late is closed. */
+  #isNew(order: OpenOrder): boolean {
+    const { payment, old, state } = order;
+    if (!payment || old || !this.#isFresh(order)) return false;
+    return state.naming === "unnamed" || !payment.validUntil || payment.validUntil > this.#engine.payer.account.height;
+  }
+
+  async #checkAndAccept(account: LastProven, remembered: boolean, signal: AbortSignal): Promise<void> {
+    const { payer } = this.#engine;
+    const news = this.orders.filter((order) => this.#isNew(order));
+    let payments = news.map(({ payment }) => payment!);
+    for (const payment of payments) checkNew(payer.sender.account, payment);
+    payer.checkPricesProven(payments);
+    payments = await payer.receivers.check(payments, () => true, payer.currency, signal);
+    payments = await checkHolds(payer.prover, payments, () => true, signal);
+    const checked = new Map(news.map((order, i) => [order, payments[i]!]));
+    await payer.inTurn(() => this.#accept(account, checked, remembered));
+  }
+
+  /**
+   * Makes the call's orders the wallet's. The funds are those of the proof up to which the refs have been looked for, or a
+   * row that was paid since would count twice.
+   */
+  async #accept(account: LastProven, checked: Map<OpenOrder, Payment> | undefined, remembered: boolean): Promise<void> {
+    const { payer, orders: open } = this.#engine;
+    open.prune(account.height);
+    const shared = this.orders.map((order) => (order.use ? order : (open.byRef.get(order.ref) ?? order)));
+    for (const [i, { use, paying, text }] of shared.entries()) {
+      const [wanted, earlier] = [this.wanted[i], use ? use.transfer : paying];
+      if (wanted && earlier && !earlier.isClose && !wasSignedAs(wanted, earlier))
+        throw payer.reusedError(text, earlier);
+    }
+    const fresh = this.#fresh();
+    const isUnchecked = (o: OpenOrder) => !checked || (this.#isNew(o) && !checked.has(o)) || (hasPast(o) && !o.isClear);
+    if (fresh.some(isUnchecked)) throw AGAIN;
+    const cost = payer.checkTerms(
+      this.orders.map((order) => checked?.get(order) ?? order.payment!),
+      (i) => this.#isNew(this.orders[i]!),
+    );
+    payer.checkFunds(cost, account.balance - payer.currency.reserve - open.owed);
+    const view = open.view(true);
+    for (const [place, order] of fresh.entries()) {
+      if (order.payment) this.#price(order, checked!.get(order) ?? { ...order.payment }, place, remembered);
+      if (!order.isClear) [order.state.clear, order.isClear] = [view.account, true];
+    }
+    await open.sign(fresh.filter((order) => open.next(order, view).do === "sign"));
+    for (const order of fresh) open.open(order);
+    for (const [i, order] of shared.entries()) {
+      order.state.cancel(this.orders[i]!.state.closing);
+      order.calls++;
+      this.orders[i] = order;
+    }
+  }
+
+  /** Fills in an order's fee and expiry. A payment that an earlier release has signed keeps its amount and its fee. */
+  #price(order: OpenOrder, payment: Payment, place: number, remembered: boolean): void {
+    const { account, provenAt, settings, currency, prover } = this.#engine.payer;
+    const [{ state, old }, usualMs] = [order, usualLifeMs(payment, currency, place)];
+    const [spentMs, spanMs] = [performance.now() - this.began, spanOf(payment, usualMs)];
+    state.expiry = expiryOf(payment, usualMs, {
+      header: account.header!,
+      intervalMs: intervalOf(settings, prover.genesis),
+      nowMs: Date.now() - spentMs,
+      sinceProofMs: this.began - provenAt,
+    });
+    if (spanMs > 0) state.closeAtMs = Math.max(ownClockMs() - spentMs + spanMs, 1);
+    const [asked, least] = [BigInt(payment.fee ?? 0), leastFee(payment, currency)];
+    state.fee = old && !prover.genesis.settings.earlierChain ? old.fee : asked > least ? asked : least;
+    if (remembered && !payment.fee) state.guessedAt = account.height;
+    order.payment = old ? { ...payment, amount: old.amount } : payment;
+  }
+}

@@ -1,0 +1,19 @@
+import type { Payer } from "../payer.js";
+import { Bookkeeper } from "./follow.js";
+import { OldStore } from "./oldstore.js";
+import { Orders } from "./orders.js";
+
+/** The parts of one wallet that its calls share. */
+export class Engine {
+  readonly payer: Payer;
+  readonly orders: Orders;
+  readonly old: OldStore;
+  readonly keeper: Bookkeeper;
+
+  constructor(payer: Payer) {
+    this.payer = payer;
+    this.orders = new Orders(payer);
+    this.old = new OldStore(payer, this.orders);
+    this.keeper = new Bookkeeper(payer, this.orders, this.old);
+  }
+}

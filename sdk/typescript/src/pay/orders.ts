@@ -1,0 +1,188 @@
+// The folder `pay` sees payments through under rule version 4. The folder `once` decides; this one reads, signs and sends.
+//
+// This file has a wallet's undecided orders.
+
+import { sleep } from "../deadline.js";
+import type { Checkpoint } from "../once/book.js";
+import { mintedAt } from "../once/mint.js";
+import { type Draft, type Naming, OrderState, type Step, type View } from "../once/order.js";
+import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
+import type { Payer } from "../payer.js";
+import type { Payment } from "../payment.js";
+import { namedRef, newUnnamedRef } from "../ref.js";
+import { checkpointOf, predatesRefs } from "../span.js";
+import { leastFee, type Priced } from "../terms.js";
+import { bodyOf, type Transfer } from "../transfer.js";
+import { judge, type Use } from "../use.js";
+
+/** How long a wallet goes on counting an order that no call waits for against its funds. */
+const ABANDONED_FOR_MS = 600_000;
+
+/** The wallet's own clock, which nobody can set. It is never 0. */
+export const ownClockMs = () => performance.now() + 1;
+
+/** A payment with a ref, from when a call is given it until it is decided. Calls for one ref share it. */
+export class OpenOrder {
+  readonly ref: string;
+  readonly state: OrderState;
+  /** Absent if the ref is unnamed, or its text is not known. */
+  text?: string;
+  /** Absent if the order is only to close its ref. */
+  payment?: Payment & Priced;
+  /** What an earlier release's store has for the ref. */
+  old?: Transfer;
+  /** A ref transfer whose text is not known, so that the store cannot be asked for it. */
+  likeOld?: Transfer;
+  /** Its close is to put on the chain what the old store or the book already says. */
+  publishes = false;
+
+  /** The last that was signed, and the last of those that is no close. */
+  out?: Transfer;
+  paying?: Transfer;
+  use?: Use;
+  /** Why it is still pending, for people. */
+  reason?: string;
+  /** The use is not known to be new. */
+  mayBeAnchored = true;
+  /** `state.clear` is proven. For a named ref that takes the book. */
+  isClear = false;
+  /** What it adds to the amount owed. */
+  cost = 0n;
+  calls = 0;
+  /** When the last of them ended. */
+  leftAt = 0;
+
+  /** Takes a checkpoint up to which no transfer has the ref, if one is known. */
+  constructor(ref: string, naming: Naming, clear?: Checkpoint) {
+    [this.ref, this.state] = [ref, new OrderState(naming)];
+    if (clear) [this.state.clear, this.isClear] = [clear, true];
+  }
+
+  /** Takes a checkpoint up to which the book, or a span, lacks the ref. */
+  noteClear(to: Checkpoint): void {
+    if (this.state.naming !== "named" && !(this.isClear && to.unread <= this.state.clear.nonce)) return;
+    this.state.cleared(to);
+    this.isClear = true;
+  }
+}
+
+export const unused = (orders: OpenOrder[]) => orders.filter((o) => !o.use);
+
+export class Orders {
+  readonly byRef = new Map<string, OpenOrder>();
+  /** What the open orders may take, and what those have taken that were paid after the last proof. */
+  owed = 0n;
+  /** Settles when the payment that is out for the account's exact nonce has had its turn. */
+  exactTurn?: Promise<void>;
+  readonly #payer: Payer;
+  /** By the height of its block, while that is above the proof. */
+  readonly #spent = new Map<number, bigint>();
+  #prunedAt = 0;
+
+  constructor(payer: Payer) {
+    this.#payer = payer;
+  }
+
+  /** The checkpoint in a text that `newRef` gave for the wallet's account. */
+  mintedAt(text: string | undefined): Checkpoint | undefined {
+    return text ? mintedAt(this.#payer.prover.genesis.chainId, this.#payer.sender.account, text) : undefined;
+  }
+
+  /** An order that knows of its ref only what the text says. It is not open yet. */
+  create(text?: string): OpenOrder {
+    if (!text) return new OpenOrder(newUnnamedRef(), "unnamed");
+    const minted = this.mintedAt(text);
+    const order = new OpenOrder(namedRef(this.#payer.sender.account, text), minted ? "minted" : "named", minted);
+    order.text = text;
+    return order;
+  }
+
+  open(order: OpenOrder): void {
+    order.cost = order.paying?.cost ?? this.#payer.currency.minFee;
+    this.byRef.set(order.ref, order);
+    this.owed += order.cost;
+  }
+
+  /** Ends an order. If it was paid in a block, that counts until a proof of the account has the block. */
+  #drop(order: OpenOrder, use?: Use): void {
+    if (this.byRef.get(order.ref) !== order) return;
+    this.byRef.delete(order.ref);
+    this.owed -= order.cost;
+    if (!use || use.height <= this.#prunedAt) return;
+    const cost = use.transfer?.cost ?? 0n;
+    this.#spent.set(use.height, (this.#spent.get(use.height) ?? 0n) + cost);
+    this.owed += cost;
+  }
+
+  /** Takes the height of a proof of the account. */
+  prune(height: number): void {
+    if (height <= this.#prunedAt) return;
+    this.#prunedAt = height;
+    for (const [at, cost] of this.#spent) if (at <= height && this.#spent.delete(at)) this.owed -= cost;
+    const longAgo = performance.now() - ABANDONED_FOR_MS;
+    for (const order of this.byRef.values()) if (order.calls === 0 && order.leftAt < longAgo) this.#drop(order);
+  }
+
+  /** Each call judges the terms for itself. */
+  noteUse(order: OpenOrder, use: Use): void {
+    if (order.use) return;
+    order.use = use;
+    order.state.used(judge(use, () => true));
+    this.#drop(order, use);
+    const { account, prover } = this.#payer;
+    // The next order must see the fence, or it would go alone.
+    if (!account.fenced && predatesRefs(prover) && use.height > account.height) this.#payer.distrust();
+  }
+
+  /** The order's own part is left to `next`. */
+  view(followed: boolean): View {
+    const { account, prover, currency, maxFee: feeLimit, pricesProven } = this.#payer;
+    const fees = { leastFee: 0n, closeFee: currency.minFee, feeLimit, pricesProven };
+    return {
+      nowMs: ownClockMs(),
+      account: checkpointOf(account),
+      earlier: predatesRefs(prover),
+      nonceTaken: false,
+      followed,
+      ...fees,
+    };
+  }
+
+  /** After the step `sign`, the caller must give the order to `sign` within the same turn. */
+  next(order: OpenOrder, view: View): Step {
+    if (order.payment) view.leastFee = leastFee(order.payment, this.#payer.currency);
+    const step = order.state.next(view);
+    if (step.do === "rejected") this.#drop(order);
+    return step;
+  }
+
+  bodyOf({ ref, payment, state }: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
+    const { address, sender } = this.#payer;
+    const terms = close
+      ? { to: address, amount: 0n, memo: Uint8Array.from(close, (byte) => byte.charCodeAt(0)) }
+      : { ...payment!, ...state.expiry };
+    return bodyOf(sender.account, { ...terms, fee, nonce, claim: { ref, since } });
+  }
+
+  /** Signs the drafts that orders have just taken for signed. It signs all or none. The caller has the turn. */
+  async sign(orders: OpenOrder[]): Promise<void> {
+    const signed: Transfer[] = [];
+    try {
+      while (signed.length < orders.length) {
+        if (signed.length > 0) await sleep(0);
+        const some = orders.slice(signed.length, signed.length + SIGNATURES_PER_TASK);
+        signed.push(
+          ...(await signAll(
+            this.#payer.sender,
+            some.map((o) => this.bodyOf(o, o.state.signed!)),
+          )),
+        );
+      }
+    } catch (error) {
+      // No draft is like this one, so the next step signs again.
+      for (const o of orders) [o.state.signed, o.out] = [{ ...o.state.signed!, fee: -1n }, undefined];
+      throw error;
+    }
+    for (const [i, o] of orders.entries()) if (!(o.out = signed[i]!).isClose) o.paying = o.out;
+  }
+}

@@ -1,0 +1,61 @@
+// Putting on the chain what became of the refs that were decided below rule version 4.
+
+import { demand, fromHex } from "../codec.js";
+import { ORIGIN, settledMemo } from "../once/book.js";
+import { PAID_EARLIER } from "../once/order.js";
+import { INSTEAD_OF } from "../payer.js";
+import { NO_REF } from "../ref.js";
+import { Admission } from "./admit.js";
+import { closeUnnamed } from "./cancel.js";
+import type { Engine } from "./engine.js";
+import { OpenOrder } from "./orders.js";
+import { checkBook, newestOf } from "./reconcile.js";
+import { carryOut } from "./send.js";
+
+const paidMemo = (id: string) => PAID_EARLIER + String.fromCharCode(...fromHex(id));
+
+export async function publish(engine: Engine, signal: AbortSignal): Promise<number> {
+  const { payer } = engine;
+  demand(payer.store.byRef, "the store cannot list its refs");
+  demand(!payer.sharesKey, "a wallet that shares its key cannot know that its store has every ref");
+  const checkStore = () => payer.refresh(0, signal).then(() => checkBook(engine, signal));
+  await checkStore();
+  if (!payer.account.fenced && payer.account.nonce > 0) {
+    await closeUnnamed(engine, "cancelled", signal); // so that no old transfer is confirmed afterwards
+    await checkStore();
+  }
+  const [{ nonce }, memos] = [await newestOf(engine, signal), await oldVerdicts(engine, signal)];
+  const newOrders = () =>
+    Array.from(memos, ([ref, memo]) => {
+      const order = Object.assign(new OpenOrder(ref, "named"), { publishes: true });
+      order.state.cancel(memo);
+      return order;
+    });
+  const pending = (await carryOut(engine, newOrders, signal)).find(({ status }) => status === "pending");
+  if (pending) throw new Error(`not every close is confirmed yet (${pending.reason})`);
+  if (nonce > 0) await closeUnnamed(engine, settledMemo(nonce), signal);
+  return memos.size;
+}
+
+/** By ref, the memo of the close for each that an earlier release decided, and that no ref transfer has. */
+async function oldVerdicts(engine: Engine, signal: AbortSignal): Promise<Map<string, string>> {
+  const { payer, orders, keeper } = engine;
+  const stored = [...(await payer.inTurn(() => payer.store.byRef!()))];
+  const olds = stored
+    .filter(([text, t]) => !t.ref && !text.startsWith(INSTEAD_OF))
+    .map(([text]) => orders.create(text));
+  await new Admission(engine, olds, 0).recall();
+  await keeper.consult(olds, signal);
+  const [memos, view] = [new Map<string, string>(), { ...orders.view(true), account: ORIGIN }];
+  for (const { ref, text, use, state } of olds) {
+    state.next(view);
+    if (use?.transfer && !use.transfer.ref) memos.set(ref, paidMemo(use.id));
+    else if (!use && state.old?.fate === "unknown")
+      throw new Error(`no gateway shows what became of the ref "${text}"`);
+    else if (!use && state.closing) memos.set(ref, state.closing);
+  }
+  const entries = await payer.book.from(0, signal);
+  for (const { ref, id, transfer } of entries) if (ref !== NO_REF && !transfer.ref) memos.set(ref, paidMemo(id));
+  for (const { ref, transfer } of entries) if (transfer.ref) memos.delete(ref);
+  return memos;
+}

@@ -1,0 +1,115 @@
+// From a call's orders to its outcomes.
+
+import { inWaves, within, yieldIfDue } from "../deadline.js";
+import { REUSED } from "../once/order.js";
+import { confirm, type Outcome, reached, type SendOptions } from "../outcome.js";
+import { type Payment, RefReusedError, wasSignedAs } from "../payment.js";
+import { beginCall, MAX_KEPT_RECEIPTS, mayBeAnchored } from "../submit.js";
+import { settleBy } from "../use.js";
+import { Admission, AGAIN } from "./admit.js";
+import { Carrier } from "./carry.js";
+import type { Engine } from "./engine.js";
+import { OpenOrder } from "./orders.js";
+
+/** What has become of a ref. It names a transfer only if one has paid the ref, or the wallet has signed one to pay it. */
+export type RefOutcome = Omit<Outcome, "transfer" | "id"> & Partial<Pick<Outcome, "transfer" | "id">>;
+
+/** `sendAll` where the ledger has refs. The payments were ordered at `began`, by `performance.now()`. */
+export async function payAll(
+  engine: Engine,
+  payments: Payment[],
+  options: SendOptions,
+  began: number,
+  signal: AbortSignal,
+) {
+  const newOrders = () => payments.map((payment) => Object.assign(engine.orders.create(payment.ref), { payment }));
+  const outcomes = (await carryOut(engine, newOrders, signal, options, began)) as Outcome[];
+  if (outcomes.length > 0 && outcomes.every(({ reason }) => reason === REUSED))
+    throw new RefReusedError(`the ref "${payments[0]!.ref}" was paid by ${outcomes[0]!.rival}, with other terms`);
+  return outcomes;
+}
+
+/** Admits some orders, and returns what became of them. If it throws, it has sent nothing. */
+export function carryOut(
+  engine: Engine,
+  newOrders: () => OpenOrder[],
+  signal: AbortSignal,
+  { wait, onProgress }: SendOptions = {},
+  began = performance.now(),
+): Promise<RefOutcome[]> {
+  const conclude = beginCall(engine.payer.prover);
+  const decide = async (): Promise<RefOutcome[]> => {
+    const admission = new Admission(engine, newOrders(), began);
+    await admission.recall();
+    try {
+      await admission.admit(signal);
+    } catch (error) {
+      if (error === AGAIN && !signal.aborted) return yieldIfDue().then(decide);
+      if (!admission.endsPending(error, signal)) throw error;
+      return outcomesOf(engine, admission, String(error));
+    }
+    await new Carrier(engine, admission.orders, began, onProgress).deliver(signal);
+    return outcomesOf(engine, admission);
+  };
+  return engine.keeper.keepCurrentDuring(decide).then(async (outcomes) => {
+    const paid = outcomes.filter(({ status }) => reached(status));
+    // One with no height is in the opening balances, or else only the caller of `reconcile` knows where it is.
+    if (engine.payer.prover.genesis.settings.earlierChain) for (const o of paid) if (!o.height) o.status = "final";
+    const placed = paid.filter((o): o is Outcome => o.height! > 0 && o.transfer !== undefined);
+    if (outcomes.length <= MAX_KEPT_RECEIPTS)
+      await fetchReceipts(
+        engine,
+        placed.filter((o) => !o.receipt),
+        signal,
+      );
+    await conclude(placed, wait, signal);
+    engine.payer.doubtPricesAfter(outcomes);
+    return outcomes;
+  });
+}
+
+/** A book keeps no receipts. An outcome stands without one. */
+async function fetchReceipts({ payer: { prover } }: Engine, outcomes: Outcome[], signal: AbortSignal): Promise<void> {
+  if (outcomes.length === 0) return;
+  await within({ signal, timeoutMs: 2 * prover.gateways.patienceMs }, (brief) =>
+    inWaves(outcomes, brief, (outcome, signal) =>
+      prover.receipt(outcome.id, { tokenless: true, goal: "search" }, signal).then(
+        (receipt) => confirm(outcome, receipt),
+        () => undefined,
+      ),
+    ),
+  );
+}
+
+async function outcomesOf(engine: Engine, { orders, wanted }: Admission, unadmitted?: string): Promise<RefOutcome[]> {
+  const [view, { chainId }] = [engine.orders.view(true), engine.payer.prover.genesis];
+  const outcomes = orders.map((order, i) => {
+    const outcome: RefOutcome = {
+      transfer: order.paying ?? order.old,
+      status: "pending",
+      reason: unadmitted ?? order.reason,
+    };
+    if (order.use) settleBy(outcome, order.use, (t) => !wanted[i] || wasSignedAs(wanted[i], t));
+    else if (!unadmitted && order.state.peek(view).do === "rejected")
+      [outcome.status, outcome.reason] = ["rejected", "expired"];
+    if (order.mayBeAnchored) mayBeAnchored.add(outcome as Outcome);
+    return outcome;
+  });
+  const bare = [...outcomes.keys()].filter((i) => wanted[i] && !outcomes[i]!.transfer);
+  const standIns = bare.map((i) => standInFor(orders[i]!.ref, wanted[i]!));
+  if (bare.length > 0) await engine.payer.inTurn(() => engine.orders.sign(standIns));
+  for (const [n, i] of bare.entries()) outcomes[i]!.transfer = standIns[n]!.out;
+  for (const outcome of outcomes) outcome.id ??= outcome.transfer?.id(chainId);
+  return outcomes;
+}
+
+/**
+ * Each payment needs a transfer by which `check` and `cancel` can find it. If none was signed, it gets one that is never
+ * sent, and that no block can take: its claim is always true, and it has expired.
+ */
+function standInFor(ref: string, payment: Payment): OpenOrder {
+  const order = Object.assign(new OpenOrder(ref, "named"), { payment });
+  order.state.signed = { since: 0, nonce: 0, fee: 0n, close: "" };
+  order.state.expiry = { validUntil: 1, deadlineMs: 1 };
+  return order;
+}

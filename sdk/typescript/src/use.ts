@@ -1,0 +1,64 @@
+// What a confirmed transfer says of the other transfers and orders that have its ref.
+
+import type * as api from "./api.js";
+import type { BookEntry } from "./book.js";
+import { demand, equal, toHex } from "./codec.js";
+import type { Goal } from "./decision.js";
+import { isRefusal, isUnavailable } from "./errors.js";
+import { parseAddress } from "./keys.js";
+import * as once from "./once/order.js";
+import { confirm, type Outcome } from "./outcome.js";
+import { accountPath, type Prover } from "./prover.js";
+import { closeMemo, entryOf } from "./span.js";
+import type { Transfer } from "./transfer.js";
+import type { Receipt } from "./verifier.js";
+
+/** The confirmed transfer that decides a ref. That is absent if a close names it, and no gateway has it. */
+export type Use = Omit<BookEntry, "transfer"> & { transfer?: Transfer; receipt?: Receipt };
+
+export const useOf = (receipt: Receipt) => ({ ...entryOf(receipt), receipt });
+
+/** The receipt of the transfer that has used a ref. That no gateway gives one proves nothing. */
+export async function winnerOf(prover: Prover, sender: string, ref: string, goal: Goal, signal: AbortSignal) {
+  const path = `${accountPath(sender)}/refs/${ref}`;
+  const check = async (reply: api.Receipt) => {
+    const receipt = await prover.verifier.receipt(reply.receipt);
+    const { fromKey, ref: used } = receipt.transfer;
+    demand(equal(fromKey, parseAddress(sender)) && used === ref, "its receipt is for another ref");
+    prover.gateways.proven = Math.max(prover.gateways.proven, receipt.height);
+    return receipt;
+  };
+  return prover.gateways
+    .call(await prover.proving({ path, goal, tokenless: true, showsNoStatus: true }), signal, check)
+    .catch((error) => (isRefusal(error) || isUnavailable(error) ? undefined : Promise.reject(error)));
+}
+
+/** The payment that a use stands for, if it is a close which says that a transfer of an earlier release paid its ref. */
+export async function behindClose(prover: Prover, use: Use, signal: AbortSignal): Promise<Use> {
+  const [t, at] = [use.transfer, once.PAID_EARLIER.length];
+  if (!t || t.memo.length !== at + 32 || !closeMemo(t).startsWith(once.PAID_EARLIER)) return use;
+  const named = { ...use, id: toHex(t.memo.subarray(at)), transfer: undefined, receipt: undefined };
+  if (use.height === 0) return named;
+  return prover.receipt(named.id, { tokenless: true, goal: "search" }, signal).then(useOf, () => named);
+}
+
+/** Gives a use the form that the rules take, given whether a payment has the order's terms. */
+export const judge = ({ transfer: t }: Use, hasTerms: (t: Transfer) => boolean): once.Use => ({
+  sameTerms: !t || hasTerms(t),
+  isClose: t?.isClose ?? false,
+  memo: t ? closeMemo(t) : "",
+});
+
+/** Marks an outcome as paid by a use. */
+export function confirmBy(outcome: Partial<Outcome>, { id, transfer, height, blockHash, timeMs, receipt }: Use): void {
+  Object.assign(outcome, { id, status: "confirmed", reason: undefined, height, blockHash, timeMs });
+  outcome.transfer = transfer ?? outcome.transfer;
+  if (receipt) confirm(outcome as Outcome, receipt);
+}
+
+/** Decides an outcome by the use of its ref. */
+export function settleBy(outcome: Partial<Outcome>, use: Use, hasTerms: (t: Transfer) => boolean): void {
+  const verdict = once.verdictOf(judge(use, hasTerms));
+  if (verdict.do === "paid") confirmBy(outcome, use);
+  else Object.assign(outcome, { status: "rejected", reason: verdict.reason, rival: use.id });
+}
