@@ -15,6 +15,7 @@ import { promisify } from "node:util";
 import openapiTS, { astToString } from "openapi-typescript";
 
 import { baseNode, Client, Genesis, MemoryStore, PrivateKey, type Terms, Transfer } from "../src/index.js";
+import { NEWEST_RULE_VERSION } from "../src/settings.js";
 
 /** The path of a file, from the package's folder. */
 export const here = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
@@ -35,9 +36,13 @@ export class CheckpointStore extends LastingStore {
 
 const SHAPE = "--signers 4 --producers 2 --accounts 100 --block-interval 250ms --base-interval 1s".split(" ");
 
+/** Pins a test of the wallet that keeps refs only in its store. */
+export const BELOW_REFS = ["--rule-version", "3"];
+
+/** It has the newest rules, unless a flag says otherwise. */
 export async function startDevnet(...flags: string[]) {
   const dir = mkdtempSync(join(tmpdir(), "quillway-sdk-"));
-  const child = spawn(here("dist/quillway"), ["devnet", "--dir", dir, ...SHAPE, ...flags], {
+  const child = spawn(here("dist/quillway"), ["devnet", "--dir", dir, ...SHAPE, "--rule-version", `${NEWEST_RULE_VERSION}`, ...flags], {
     stdio: ["ignore", "ignore", "pipe"],
     env: { ...process.env, HOME: dir, XDG_CACHE_HOME: dir }, // or wallet commands would take it for the user's own
   });

@@ -539,7 +539,7 @@ export class LegacyWallet {
   /** Returns each payment's transfer, which is in the store by then. */
   async #sign(payments: Payment[], recalled: Set<number>, signal: AbortSignal): Promise<Transfer[]> {
     if (this.#hasNoStore && !this.#payer.sharesKey && payments.some(({ ref }) => ref)) {
-      await this.#payer.refreshToSign(TRUST_MS / 6, true, signal); // the network may have switched
+      await this.#payer.refreshToSign(0, true, signal); // the network may have switched
       throw new NoStoreError(
         "a wallet with no store would pay a ref again after a restart; give it a store, or leave the ref out",
       );

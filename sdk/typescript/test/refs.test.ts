@@ -1,0 +1,337 @@
+// Paying each ref once, on a devnet whose ledger remembers refs for only a few blocks.
+
+import assert from "node:assert/strict";
+import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, describe, it } from "node:test";
+
+import {
+  type BookEntry,
+  ForeignStoreError,
+  InsufficientFundsError,
+  InvalidPaymentError,
+  MemoryStore,
+  namedRef,
+  newTag,
+  type Outcome,
+  type Payment,
+  PrivateKey,
+  reached,
+  RefReusedError,
+  Transfer,
+} from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { answering, stranding, through, type Trick, withholding } from "./front.js";
+
+const [WINDOW_BLOCKS, FEE] = [12, 2n];
+const devnet = await startDevnet(...`--producers 1 --min-fee ${FEE} --ref-window-blocks ${WINDOW_BLOCKS}`.split(" "));
+const [honest, { gateways }, patient] = [devnet.connect(), devnet, { timeoutMs: PATIENCE_MS }];
+
+let accounts = 0;
+/** Defines a test with a funded key, and an address that nobody has paid. */
+function promise(name: string, body: (me: PrivateKey, to: string) => Promise<void>): void {
+  const me = PrivateKey.dev(accounts++);
+  it(name, { timeout: PATIENCE_MS }, () => body(me, PrivateKey.generate().address));
+}
+
+/** A wallet on a machine that shares nothing with any other. */
+const machine = (me: PrivateKey) => devnet.connect().wallet(me);
+const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) => (reached(status) ? "paid" : status === "rejected" ? reason : status);
+
+/** The balance and the nonce, in a block that comes after all that has happened. */
+async function books(address: string): Promise<[bigint, number]> {
+  await honest.present(patient);
+  const { balance, nonce } = await honest.account(address, patient);
+  return [balance, nonce];
+}
+
+async function passWindow(): Promise<void> {
+  const { height } = await honest.present(patient);
+  for await (const _ of honest.events()) if ((await honest.status(patient)).height > height + WINDOW_BLOCKS + 1) break;
+}
+
+/** The transfer of a payment that has reached no gateway. */
+async function strand(me: PrivateKey, payment: Payment): Promise<Transfer> {
+  const { client, signal } = stranding(devnet);
+  const outcome = await client.wallet(me).send(payment, { signal });
+  assert.equal(outcome.status, "pending");
+  return outcome.transfer;
+}
+
+describe("a wallet under rule version 4", { concurrency: 4 }, () => {
+  after(() => devnet.stop());
+
+  promise("pays each ref once, though four machines with nothing shared order them all", async (me, to) => {
+    const payments = Array.from({ length: 200 }, (_, i) => ({ ref: `row ${i}`, to, amount: 1n }));
+    const runs = await Promise.all(
+      [0, 1, 2, 3].map(async (i) => {
+        const [wallet, mine] = [devnet.connect(gateways[i % 2]!).wallet(me), i < 2 ? payments : [...payments].reverse()];
+        const outcomes = await (i === 3 ? Promise.all(mine.map((p) => wallet.send(p, patient))) : wallet.sendAll(mine, patient));
+        return (i < 2 ? outcomes : outcomes.reverse()).map((o) => [fate(o), o.id, o.transfer.ref]);
+      }),
+    );
+    for (const run of runs) assert.deepEqual(run, runs[0]!.map(([, id], i) => ["paid", id, namedRef(me.address, `row ${i}`)]));
+    assert.deepEqual(await books(me.address), [OPENING - 200n * (1n + FEE), 200]);
+  });
+
+  promise("finds a ref that the ledger has forgotten, and signs again a claim that has lapsed", async (me, to) => {
+    const [sleeper, rent] = [machine(me), { ref: "rent", to, amount: 500n }];
+    await sleeper.checkStore(patient);
+    const [loser, first] = [await strand(me, rent), await machine(me).send(rent, patient)];
+    await passWindow();
+    const again = await machine(me).send(rent, patient);
+    assert.deepEqual([fate(again), again.id, again.receipt?.id], ["paid", first.id, first.id]);
+    await assert.rejects(machine(me).send({ ...rent, amount: 501n }, patient), RefReusedError);
+    assert.equal((await honest.submit([loser], patient))[0]!.id, first.id);
+    const [late, other] = await sleeper.sendAll([rent, { ...rent, ref: "other" }], patient);
+    assert.deepEqual([late!.id, fate(other!)], [first.id, "paid"]);
+    assert.deepEqual(await books(to), [1000n, 0]);
+  });
+
+  promise("says that a ref is reused, if it learns that only after sending", async (me, to) => {
+    const [one, many] = [machine(me), machine(me)];
+    for (const wallet of [one, many]) await wallet.checkStore(patient);
+    const first = await machine(me).send({ ref: "a", to, amount: 5n }, patient);
+    await assert.rejects(one.send({ ref: "a", to, amount: 6n }, patient), RefReusedError);
+    const [a, b] = await many.sendAll(["a", "b"].map((ref) => ({ ref, to, amount: 6n })), patient);
+    assert.deepEqual([fate(a!), a!.rival, fate(b!)], ["ref_reused", first.id, "paid"]);
+    assert.deepEqual(await books(to), [11n, 0]);
+  });
+
+  promise("holds no payment up behind one that is stuck, and sends a ref of two calls once", async (me, to) => {
+    const [kept, end, posted] = [new Map<string, Transfer>(), new AbortController(), new Set<string>()];
+    const trick: Trick = (request) => {
+      for (const { hex } of request.transfers) posted.add(hex);
+      return withholding(kept, ({ amount }) => amount === 13n)(request);
+    };
+    const wallet = through(devnet, trick).wallet(me);
+    const stuck = wallet.send({ ref: "stuck", to, amount: 13n }, end);
+    while (kept.size === 0) await honest.status();
+    const outcomes = await Promise.all(["a", "a", "b"].map((ref) => wallet.send({ ref, to, amount: 1n }, patient)));
+    end.abort();
+    assert.deepEqual([...outcomes, await stuck].map(fate), ["paid", "paid", "paid", "pending"]);
+    assert.equal(outcomes[0]!.id, outcomes[1]!.id);
+    await assert.rejects(wallet.send({ ref: "stuck", to, amount: 14n }), RefReusedError);
+    assert.deepEqual(await books(to), [2n, 0]);
+  });
+
+  promise("takes one request for a ref once it is prepared", async (me, to) => {
+    const asked: string[] = [];
+    const wallet = through(devnet, ({ url }) => void asked.push(url.pathname), gateways.slice(0, 1), 30_000).wallet(me);
+    await wallet.prepare({ to });
+    asked.length = 0;
+    assert.equal(fate(await wallet.send({ ref: "a", to, amount: 1n }, patient)), "paid");
+    assert.deepEqual(asked, ["/v1/transfers/batch"]);
+  });
+
+  promise("signs no ref while a gateway hides or repeats a receipt", async (me, to) => {
+    const [rent, payer] = [{ ref: "rent", to, amount: 500n }, machine(me)];
+    const [first, second] = [await payer.send(rent, patient), await payer.send({ ...rent, ref: "food" }, patient)];
+    await passWindow();
+    let posts = 0;
+    // It gives the second receipt, however often it is asked, and never the first.
+    const hiding: Trick = ({ url, transfers, forward }) => {
+      posts += transfers.length;
+      if (url.origin !== gateways[0] || !url.pathname.endsWith("/receipts")) return;
+      if (Number(url.searchParams.get("from_height")) < second.height!) url.searchParams.set("from_height", `${second.height}`);
+      return forward(url);
+    };
+    const lied = await through(devnet, hiding, gateways.slice(0, 1), 250).wallet(me).send(rent, patient);
+    assert.deepEqual([lied.status, /are missing/.test(lied.reason!)], ["pending", true]);
+    assert.equal((await honest.check(lied.transfer, patient)).id, first.id, "its transfer names the payment");
+    assert.equal((await through(devnet, hiding).wallet(me).send(rent, patient)).id, first.id);
+    assert.equal(posts, 0);
+  });
+
+  promise("pays no ref again for a gateway that serves an old proof", async (me, to) => {
+    const [rent, path] = [{ ref: "rent", to, amount: 500n }, `/v1/accounts/${Buffer.from(me.publicKey).toString("hex")}`];
+    const old = { proof: Buffer.from((await honest.account(me.address, patient)).proof).toString("hex") };
+    const first = await machine(me).send(rent, patient);
+    await passWindow();
+    let hasPosted = false;
+    const misled = through(devnet, ({ url, transfers }) => {
+      hasPosted ||= transfers.length > 0;
+      if (url.pathname === path && !hasPosted) return Response.json(old);
+    }, gateways.slice(0, 1));
+    assert.equal((await misled.wallet(me).send(rent, patient)).id, first.id);
+    assert.deepEqual([hasPosted, await books(to)], [true, [500n, 0]]);
+  });
+
+  promise("rejects nothing on a gateway's word, nor on the receipt of another ref", async (me, to) => {
+    const [closed] = await machine(me).closeRefs("refused", ["closed"], patient);
+    const receipt = Buffer.from((await honest.receipt(closed!.rival!, patient)).bytes).toString("hex");
+    const signed = new Map<string, Transfer>();
+    for (const code of ["ref_used", "lapsed", "expired", "fenced"]) {
+      const lying: Trick = ({ url, transfers }) => {
+        for (const t of transfers) signed.set(t.hex, t);
+        if (url.origin !== gateways[0]) return;
+        if (url.pathname.includes("/refs/")) return Response.json({ receipt });
+        if (transfers.length > 0) return answering({ code, winner: closed!.rival }, transfers);
+      };
+      const outcomes = await through(devnet, lying).wallet(me).sendAll([{ ref: code, to, amount: 1n }, { to, amount: 10n }], patient);
+      assert.deepEqual(outcomes.map(fate), ["paid", "paid"], code);
+    }
+    const replayed = await honest.submit([...signed.values()], patient);
+    assert.deepEqual([new Set(replayed.map(fate)), await books(to)], [new Set(["paid"]), [44n, 0]]);
+  });
+
+  promise("ends a payment that has had its time with a proof of never, which every machine gets", async (me, to) => {
+    const [kept, till] = [new Map<string, Transfer>(), { to, amount: 5n, expiresMs: 700 }];
+    const wallet = through(devnet, withholding(kept, (t) => !t.isClose)).wallet(me);
+    const named = await wallet.send({ ...till, ref: "sale" }, patient);
+    assert.deepEqual([fate(named), named.transfer.isClose, named.transfer.deadlineMs > 0], ["expired", false, true]);
+    const { transfer: close } = await honest.receipt(named.rival!, patient);
+    assert.deepEqual([close.isClose, close.ref, close.fee], [true, namedRef(me.address, "sale"), FEE]);
+    assert.equal(fate(await machine(me).send({ ref: "sale", to, amount: 5n }, patient)), "expired");
+    // An unnamed ref needs no close, since nobody can order it again.
+    assert.equal(fate(await through(devnet, withholding(kept)).wallet(me).send(till, patient)), "expired");
+    const late = await honest.submit([...kept.values()].filter((t) => !t.isClose), patient);
+    assert.deepEqual(new Set(late.map(fate)), new Set(["expired"]));
+    assert.equal(fate(await wallet.send({ ...till, ref: "sale" }, patient)), "expired");
+    assert.deepEqual(await books(me.address), [OPENING - FEE, 1]);
+  });
+
+  promise("leaves a named ref pending after its deadline, until a close is confirmed", async (me, to) => {
+    const t = await strand(me, { ref: "sale", to, amount: 5n, expiresMs: 5000, validUntil: (await honest.status()).height + 8 });
+    await passWindow();
+    assert.equal(fate(await honest.check(t, patient)), "pending");
+    const thrifty = Object.assign(machine(me), { maxFee: FEE - 1n });
+    assert.match((await thrifty.cancel(t, { timeoutMs: 5000 })).reason!, /above maxFee/);
+    assert.equal(fate(await machine(me).send({ ref: "sale", to, amount: 5n }, patient)), "paid");
+    assert.equal(fate(await honest.check(t, patient)), "paid");
+  });
+
+  promise("gives every machine the same outcome when a cancel races a payment", async (me, to) => {
+    const payments = Array.from({ length: 40 }, (_, i) => ({ ref: `race ${i}`, to, amount: 1n }));
+    const { client, signal } = stranding(devnet);
+    const transfers = (await client.wallet(me).sendAll(payments, { signal })).map((o) => o.transfer);
+    await honest.submit(transfers.slice(0, 3), patient);
+    await machine(me).cancelAll(transfers.slice(-3), patient);
+    const views = await Promise.all([
+      devnet.connect(gateways[0]).wallet(me).sendAll(payments, patient),
+      devnet.connect(gateways[1]).wallet(me).cancelAll(transfers, patient),
+      machine(me).closeRefs("cancelled", payments.map(({ ref }) => ref), patient),
+    ]);
+    const [sent, ...others] = views.map((outcomes) => outcomes.map((o) => [fate(o), o.rival ?? o.id]));
+    for (const other of others) assert.deepEqual(other, sent);
+    assert.deepEqual([sent![0]![0], sent!.at(-1)![0]], ["paid", "cancelled"]);
+    assert.deepEqual(await books(to), [BigInt(sent!.filter(([what]) => what === "paid").length), 0]);
+  });
+
+  promise("cancels a payment that has no ref, and one that an earlier wallet signed", async (me, to) => {
+    const tagged = devnet.sign(me, { to, amount: 5n, fee: FEE, nonce: 3, tag: newTag() });
+    assert.equal(fate(await machine(me).cancel(tagged, patient)), "fenced");
+    const unnamed = await strand(me, { to, amount: 5n });
+    assert.equal(fate(await machine(me).cancel(unnamed, patient)), "cancelled");
+    assert.equal(fate((await honest.submit([unnamed], patient))[0]!), "cancelled");
+    assert.deepEqual(await books(me.address), [OPENING - 2n * FEE, 2]);
+  });
+
+  promise("keeps a closed ref's first reason, and refuses bad orders before it signs", async (me, to) => {
+    const wallet = machine(me);
+    await wallet.closeRefs("insufficient_funds", ["a"], patient);
+    assert.equal(fate((await machine(me).closeRefs("refused", ["a"], patient))[0]!), "insufficient_funds");
+    assert.equal(fate(await machine(me).send({ ref: "a", to, amount: 2n * OPENING }, patient)), "insufficient_funds");
+    for (const [reason, refs] of [["paid", ["b"]], ["refused", [""]], ["refused", "b"]] as ["refused", string[]][])
+      await assert.rejects(wallet.closeRefs(reason, refs), /a close needs/);
+    for (const bad of [{ to: me.address, amount: 0n }, { expiresMs: 0 }, { expiresMs: Date.now() }, { expiresMs: 9, validUntil: 0 }])
+      await assert.rejects(wallet.send({ ref: "b", to, amount: 1n, ...bad }), InvalidPaymentError);
+    assert.deepEqual(await books(me.address), [OPENING - FEE, 1]);
+  });
+
+  promise("asks for no funds for a row that another machine has paid", async (me, to) => {
+    const [rows, wallet] = [[{ ref: "a", to, amount: OPENING - 100n }, { ref: "b", to, amount: 50n }], machine(me)];
+    await wallet.checkStore(patient);
+    await machine(me).send(rows[0]!, patient);
+    await books(me.address);
+    await wallet.newRef(patient);
+    assert.deepEqual((await machine(me).sendAll(rows, patient)).map(fate), ["paid", "paid"]);
+    await assert.rejects(machine(me).send({ ref: "c", to, amount: 50n }, patient), InsufficientFundsError);
+  });
+
+  promise("pays a new ref without reading the account's past, and only once", async (me, to) => {
+    await machine(me).sendAll(["a", "b"].map((ref) => ({ ref, to, amount: 1n })), patient);
+    const [{ height }, read] = [await honest.present(patient), [] as number[]];
+    const payment = { ref: await honest.newRef(me.address, patient), to, amount: 10n };
+    const watching: Trick = ({ url }) => void (url.pathname.endsWith("/receipts") && read.push(Number(url.searchParams.get("from_height"))));
+    const first = await through(devnet, watching).wallet(me).send(payment, patient);
+    await passWindow();
+    assert.equal((await through(devnet, watching).wallet(me).send(payment, patient)).id, first.id);
+    assert.deepEqual([read.filter((from) => from <= height), await books(to)], [[], [12n, 0]]);
+  });
+
+  promise("answers from its book after a restart, and pays nothing again from an old or damaged one", async (me, to) => {
+    const path = join(devnet.dir, me.address);
+    const [a, b] = ["a", "b"].map((ref) => ({ ref, to, amount: 5n })) as [Payment, Payment];
+    const pay = async (payment: Payment, client = devnet.connect(), key = me) => {
+      const store = await FileStore.open(path);
+      return client.wallet(key, store).send(payment, patient).finally(() => store.close());
+    };
+    const first = await pay(a);
+    copyFileSync(`${path}.book`, `${path}.old`);
+    const second = await pay(b);
+    const whole = readFileSync(`${path}.book`, "latin1");
+    const noReads = through(devnet, ({ url, transfers }) => assert(transfers.length === 0 && !url.pathname.includes("/accounts/")));
+    assert.equal((await pay(a, noReads)).id, first.id);
+    await passWindow();
+    const lines = whole.split(/(?<=\n)/);
+    for (const book of [readFileSync(`${path}.old`), "", whole.slice(0, -5), lines.filter((line) => !line.includes(first.id)).join("")]) {
+      writeFileSync(`${path}.book`, book);
+      assert.deepEqual([(await pay(a)).id, (await pay(b)).id], [first.id, second.id]);
+    }
+    await assert.rejects(pay(a, honest, PrivateKey.dev(99)), ForeignStoreError);
+    assert.deepEqual([readFileSync(path, "utf8"), await books(to)], ["", [10n, 0]]);
+  });
+
+  promise("pays though its book takes no receipts until it is brought up to date", async (me, to) => {
+    const store = new MemoryStore();
+    store.book.add = (_: BookEntry[]) => Promise.reject(new Error("disk full"));
+    const pay = () => devnet.connect().wallet(me, store).send({ ref: "a", to, amount: 5n }, patient);
+    assert.equal((await pay()).id, (await pay()).id);
+    assert.deepEqual(await books(to), [5n, 0]);
+  });
+
+  promise("leaves a ref pending, and does not throw, if no gateway answers", async (me, to) => {
+    const cutOff = through(devnet, () => Response.error()).wallet(me);
+    const outcome = await cutOff.send({ ref: "a", to, amount: 5n }, { timeoutMs: 200 });
+    assert.equal(outcome.status, "pending");
+    await assert.rejects(cutOff.send({ to, amount: 5n }, { timeoutMs: 200 }), { name: "UnreachableError" });
+    assert.equal(fate(await machine(me).cancel(outcome.transfer, patient)), "cancelled");
+    assert.equal(fate(await machine(me).send({ ref: "a", to, amount: 5n }, patient)), "cancelled");
+  });
+
+  promise("counts ref transfers in a statement, and takes no close for a deposit", async (me) => {
+    const [wallet, shop] = [machine(me), PrivateKey.generate()];
+    await wallet.sendAll(["a", "b", "c"].map((ref) => ({ ref, to: shop.address, amount: 50n })), patient);
+    await machine(shop).closeRefs("cancelled", ["x"], patient);
+    const last = await wallet.send({ ref: "d", to: shop.address, amount: 7n }, patient);
+    await books(me.address);
+    const credited = [];
+    for await (const { id, transfer } of honest.incoming(shop.address)) if (credited.push(transfer.amount) && id === last.id) break;
+    assert.deepEqual(credited, [50n, 50n, 50n, 7n]);
+    const [mine, theirs] = [await honest.statement(me.address, patient), await honest.statement(shop.address, patient)];
+    assert.deepEqual([mine.complete, mine.movements.length, mine.next?.nonce, mine.latest.fenced], [true, 4, 4, true]);
+    assert.deepEqual([theirs.complete, theirs.closing, theirs.movements[3]?.kind], [true, 157n - FEE, "self"]);
+    const hiding: Trick = ({ url, forward }) => {
+      if (!url.pathname.endsWith("/receipts")) return;
+      if (Number(url.searchParams.get("from_height")) < last.height!) url.searchParams.set("from_height", `${last.height}`);
+      return forward(url);
+    };
+    await assert.rejects(through(devnet, hiding, gateways.slice(0, 1)).statement(me.address, patient), { name: "OmissionError" });
+  });
+
+  promise("gives an order its exact nonce, and proves by counting that a ref transfer took that", async (me, to) => {
+    const [wallet, terms] = [machine(me), { from: me.address, to, amount: 5n }];
+    await wallet.send({ to, amount: 1n }, patient);
+    await books(me.address);
+    const lost = (await (await honest.order({ ...terms, nonce: 2 }, patient)).sign(me)).transfer();
+    assert.deepEqual([lost.since, lost.tag.length, Math.round((lost.deadlineMs - Date.now()) / 3_600_000)], [0, 0, 72]);
+    await wallet.sendAll([1, 2, 3].map(() => ({ to, amount: 1n })), patient);
+    await books(me.address);
+    assert.equal(fate(await honest.check(lost, patient)), "nonce_used");
+    const order = await (await honest.order(terms, patient)).sign(me);
+    assert.match(order.describe(devnet.genesis), /It expires after block \d+, or after 20\d\d-/);
+    assert.equal(fate((await honest.submit([order.transfer()], patient))[0]!), "paid");
+  });
+});

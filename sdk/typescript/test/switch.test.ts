@@ -1,0 +1,126 @@
+// Wallets that have paid below rule version 4, on a devnet that switches to it.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { NoRefsError, NoStoreError, type Outcome, PrivateKey, reached, StoreBehindError, type Transfer } from "../src/index.js";
+import { BELOW_REFS, change, CheckpointStore, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { stranding, through, withholding } from "./front.js";
+
+const devnet = await startDevnet(...BELOW_REFS, "--producers", "1", "--min-fee", "2");
+after(() => devnet.stop());
+const [honest, patient] = [devnet.connect(), { timeoutMs: PATIENCE_MS }];
+const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) => (reached(status) ? "paid" : status === "rejected" ? reason : status);
+
+async function balanceOf(address: string): Promise<bigint> {
+  await honest.present(patient);
+  return (await honest.account(address, patient)).balance;
+}
+
+/** Each does its part before the switch, and returns its part after it. */
+const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promise<void>>> = {
+  async "a half-paid payout just runs again, though its old transfers are released afterwards"(me, to) {
+    const [store, kept] = [new CheckpointStore(), new Map<string, Transfer>()];
+    const rows = Array.from({ length: 30 }, (_, i) => ({ ref: `row ${i}`, to, amount: 1n }));
+    const early = await devnet.connect().wallet(me, store).sendAll(rows.slice(0, 10), patient);
+    const { client, signal } = stranding(devnet, kept);
+    await client.wallet(me, store).sendAll(rows.slice(0, 20), { signal });
+    return async () => {
+      const stored = await store.since(0);
+      // Two of the old transfers get in first, after the store's checkpoint.
+      const raced = await honest.submit(stored.filter(({ nonce }) => nonce > 10 && nonce <= 13), patient);
+      const outcomes = await devnet.connect().wallet(me, store).sendAll(rows, patient);
+      assert.deepEqual(new Set(outcomes.map(fate)), new Set(["paid"]));
+      assert.deepEqual(outcomes.slice(0, 12).map(({ id }) => id), [...early, ...raced.filter((o) => o.transfer.to === to)].map(({ id }) => id));
+      await honest.submit(stored, patient);
+      assert.equal(await balanceOf(to), 30n);
+      assert.equal((await store.since(0)).length, stored.length, "the old store is only read");
+      const ended = (await store.find("row 19"))!;
+      assert.equal(fate(await honest.check(ended, patient)), "pending", "its ref has been paid by another transfer");
+      assert.equal((await devnet.connect().wallet(me, store).cancel(ended, patient)).id, outcomes[19]!.id);
+    };
+  },
+
+  async "a call that is open at the switch pays each of its payments once"(me, to) {
+    const [kept, store] = [new Map<string, Transfer>(), new CheckpointStore()];
+    const wallet = through(devnet, withholding(kept, ({ tag }) => tag.length > 0)).wallet(me, store);
+    const paying = wallet.sendAll([{ ref: "a", to, amount: 1n }, { to, amount: 10n }, { ref: "b", to, amount: 100n }], patient);
+    while (kept.size === 0) await honest.status(patient);
+    return async () => {
+      assert.deepEqual((await paying).map(fate), ["paid", "paid", "paid"]);
+      await honest.submit(await store.since(0), patient);
+      assert.equal(await balanceOf(to), 111n);
+    };
+  },
+
+  async "a wallet that remembers the old rules pays no ref that another machine has paid since"(me, to) {
+    const [wallet, rent] = [devnet.connect().wallet(me, new LastingStore()), { ref: "rent", to, amount: 5n }];
+    await wallet.prepare(patient);
+    return async () => {
+      const first = await devnet.connect().wallet(me).send(rent, patient);
+      assert.equal((await wallet.send(rent, patient)).id, first.id);
+      assert.equal(await balanceOf(to), 5n);
+    };
+  },
+
+  async "what was rejected stays rejected, and once that is published no store is needed"(me, to) {
+    const store = new CheckpointStore();
+    const [paid, cancelled, expired, fresh] = ["paid", "cancelled", "expired", "fresh"].map((ref) => ({ ref, to, amount: 5n }));
+    const first = await devnet.connect().wallet(me, store).send(paid!, patient);
+    const { client, signal } = stranding(devnet);
+    const { transfer } = await client.wallet(me, store).send(cancelled!, { signal });
+    assert.equal(fate(await devnet.connect().wallet(me, store).cancel(transfer, patient)), "nonce_used");
+    const withheld = through(devnet, withholding(new Map())).wallet(me, store);
+    const short = await withheld.send({ ...expired!, expiresMs: 500 }, { timeoutMs: 3000 });
+    assert.deepEqual([short.transfer.deadlineMs, short.transfer.validUntil > 0], [0, true]);
+    while ((await honest.status(patient)).height <= short.transfer.validUntil);
+    return async () => {
+      await assert.rejects(devnet.connect().wallet(me).send(paid!, patient), StoreBehindError);
+      const wallet = devnet.connect().wallet(me, store);
+      assert.equal(fate(await wallet.send(cancelled!, patient)), "nonce_used");
+      assert.deepEqual([await wallet.publish(patient), await wallet.publish(patient)], [2, 0]);
+      await honest.present(patient);
+      const outcomes = await honest.wallet(me).sendAll([paid!, cancelled!, expired!, fresh!], patient);
+      assert.deepEqual([outcomes.map(fate), outcomes[0]!.id], [["paid", "nonce_used", "expired", "paid"], first.id]);
+      assert.equal(await balanceOf(to), 10n);
+    };
+  },
+
+  async "a store that lacks old transfers stops until it is reconciled, which sends nothing"(me, to) {
+    const rent = { ref: "rent", to, amount: 5n };
+    const first = await devnet.connect().wallet(me, new LastingStore()).send(rent, patient);
+    return async () => {
+      const wallet = devnet.connect().wallet(me, new LastingStore());
+      const behind = await wallet.send(rent, patient).catch((error) => error);
+      assert.deepEqual([behind.name, behind.first, behind.end], ["StoreBehindError", 0, 1]);
+      const { missing, unread } = await wallet.missing(behind, patient);
+      assert.deepEqual([missing.map(({ id }) => id), unread], [[first.id], 0]);
+      await wallet.reconcile(behind, [{ ref: "rent", transfer: missing[0]!.transfer }], patient);
+      await wallet.checkStore(patient);
+      const [again, other] = await wallet.sendAll([rent, { ...rent, ref: "other" }], patient);
+      assert.deepEqual([again!.id, other!.transfer.nonce, await balanceOf(to)], [first.id, 1, 10n]);
+    };
+  },
+
+  async "a wallet with no store takes refs from the switch on, and only one payment waits for the fence"(me, to) {
+    const posts: number[] = [];
+    const wallet = through(devnet, ({ transfers }) => void (transfers.length > 0 && posts.push(transfers.length))).wallet(me);
+    const rows = Array.from({ length: 20 }, (_, i) => ({ ref: `row ${i}`, to, amount: 1n }));
+    await assert.rejects(wallet.sendAll(rows, patient), NoStoreError);
+    await assert.rejects(wallet.closeRefs("cancelled", ["a"], patient), NoRefsError);
+    assert.match(await wallet.newRef(patient), /^ref-/);
+    return async () => {
+      const outcomes = await wallet.sendAll(rows, patient);
+      assert.deepEqual(new Set(outcomes.map(fate)), new Set(["paid"]));
+      assert.deepEqual([outcomes.filter(({ transfer }) => transfer.since === 0).length, posts[0], Math.max(...posts)], [1, 1, 19]);
+      assert.match(await wallet.newRef(patient), /^qr1-/);
+    };
+  },
+};
+
+test("across the switch to rule version 4", { concurrency: true, timeout: PATIENCE_MS }, async (t) => {
+  const rests = await Promise.all(Object.values(scenes).map((begin, i) => begin(PrivateKey.dev(i), PrivateKey.generate().address)));
+  await change(devnet, "settings", "--rule-version", "4");
+  for (const url of devnet.gateways) while ((await devnet.connect(url).present(patient)).epoch.ruleVersion < 4);
+  await Promise.all(Object.keys(scenes).map((name, i) => t.test(name, rests[i]!)));
+});
