@@ -9,7 +9,7 @@
 // follows a removed one, and the wallet reads the rest from the chain again. For the same reason a process that was frozen
 // until it lost its lock can cost the next one only time.
 
-import { constants, type FileHandle, open, readFile } from "node:fs/promises";
+import { constants, type FileHandle, open, readFile, writeFile } from "node:fs/promises";
 import { crc32 } from "node:zlib";
 
 import { type Change, type Checkpoint, MemoryBook } from "./book.js";
@@ -70,6 +70,9 @@ export class FileBook extends MemoryBook {
       [this.#size, this.#sum] = [end, sum];
       if (lines % LINES_PER_TASK === 0) await yieldIfDue();
     }
+    // The chain cannot give again what `reconcile` was told, or what is of an earlier network, so a person may want the rest.
+    if (data.includes("\n", this.#size))
+      await writeFile(`${this.#path}.damaged-${sumText(crc32(data)).trim()}`, data, { mode: 0o600 });
   }
 
   protected override keep({ rows, checkpoint, lastHeight }: Change, needsSync: boolean): Promise<void> {

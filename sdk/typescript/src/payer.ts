@@ -17,7 +17,7 @@ import { Receivers } from "./receivers.js";
 import { hasRefs } from "./ref.js";
 import { currencyIn, type Settings } from "./settings.js";
 import { Shifts } from "./shifts.js";
-import type { Store } from "./store.js";
+import { MemoryStore, type Store } from "./store.js";
 import {
   BelowReserveError,
   BlockedError,
@@ -102,6 +102,11 @@ export class Payer {
   /** As it was last proven. */
   get currency(): Currency {
     return currencyIn(this.settings, currencyOf(this.sender.account));
+  }
+
+  /** Whether what it keeps may outlive the process. */
+  get hasStore(): boolean {
+    return this.store.constructor !== MemoryStore;
   }
 
   /** Whether the ledger is known to have refs. A network never goes back from that. */

@@ -91,6 +91,7 @@ export class Span {
   async complete(signal: AbortSignal): Promise<Checkpoint> {
     const [{ gateways }, began, start] = [this.#prover, performance.now(), this.#from.height + 1];
     const feed = new Feed(this.#prover, { address: this.#address, wait: "confirmed", incoming: false, sent: true });
+    const askedFirst = feed.gateway;
     let [first, hole] = [Math.max(this.first, start), undefined as HoleError | undefined];
     for (let tries = 0, count = gateways.urls.length; ; tries++) {
       const { to, missing } = this.extend();
@@ -106,7 +107,8 @@ export class Span {
         if (tries >= count) await gateways.pause(tries, signal);
         const waited = performance.now() - began >= HOLE_PATIENCES * gateways.patienceMs;
         if (signal.aborted || (tries > count && waited)) throw omission;
-        feed.turnTo((gateways.preferred = (feed.gateway + 1) % count));
+        // Not the one after the last that answered, or a liar that hides and then fails would get every turn.
+        feed.turnTo((gateways.preferred = (askedFirst + tries) % count));
         feed.keptUntil = performance.now() + TURN_MS; // or a liar could take over from a slow gateway every time
       }
       hole = await this.#read(feed, first, signal);

@@ -14,7 +14,7 @@ import { promisify } from "node:util";
 
 import openapiTS, { astToString } from "openapi-typescript";
 
-import { baseNode, Client, Genesis, MemoryStore, PrivateKey, type Terms, Transfer } from "../src/index.js";
+import { baseNode, type Body, Client, Genesis, MemoryStore, PrivateKey, Transfer } from "../src/index.js";
 import { NEWEST_RULE_VERSION } from "../src/settings.js";
 
 /** The path of a file, from the package's folder. */
@@ -42,10 +42,14 @@ export const BELOW_REFS = ["--rule-version", "3"];
 /** It has the newest rules, unless a flag says otherwise. */
 export async function startDevnet(...flags: string[]) {
   const dir = mkdtempSync(join(tmpdir(), "quillway-sdk-"));
-  const child = spawn(here("dist/quillway"), ["devnet", "--dir", dir, ...SHAPE, "--rule-version", `${NEWEST_RULE_VERSION}`, ...flags], {
-    stdio: ["ignore", "ignore", "pipe"],
-    env: { ...process.env, HOME: dir, XDG_CACHE_HOME: dir }, // or wallet commands would take it for the user's own
-  });
+  const child = spawn(
+    here("dist/quillway"),
+    ["devnet", "--dir", dir, ...SHAPE, "--rule-version", `${NEWEST_RULE_VERSION}`, ...flags],
+    {
+      stdio: ["ignore", "ignore", "pipe"],
+      env: { ...process.env, HOME: dir, XDG_CACHE_HOME: dir }, // or wallet commands would take it for the user's own
+    },
+  );
   const exited = once(child, "exit");
   let log = "";
   child.stderr.on("data", (chunk) => (log += chunk));
@@ -65,7 +69,7 @@ export async function startDevnet(...flags: string[]) {
     genesis,
     connect: (...urls: string[]) =>
       new Client({ gateways: urls.length ? urls : gateways, genesis, base: baseNode(base), patienceMs: 1000 }),
-    sign: (from: PrivateKey, terms: Terms & { nonce: number }) => Transfer.sign(genesis.chainId, from, terms),
+    sign: (from: PrivateKey, terms: Body) => Transfer.sign(genesis.chainId, from, terms),
     fault: (line: string) => run(here("dist/quillway"), ["fault", "--dir", dir, ...line.split(" ")]),
     async stop() {
       child.kill();

@@ -15,7 +15,8 @@ export interface Passing {
 export type Trick = (request: Passing) => Response | undefined | void | Promise<Response | undefined | void>;
 
 /** Gives each transfer of a post the same result. */
-export const answering = (result: object, transfers: Transfer[]) => Response.json({ results: transfers.map(() => result) });
+export const answering = (result: object, transfers: Transfer[]) =>
+  Response.json({ results: transfers.map(() => result) });
 
 /** Keeps the posts that have any transfer which passes a test, and says that they are pending. */
 export const withholding =

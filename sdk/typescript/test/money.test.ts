@@ -26,6 +26,7 @@ import {
 } from "../src/index.js";
 import { leading } from "../src/portion.js";
 import { change, here, LastingStore, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
+import { through as inFront } from "./front.js";
 import { examplesIn, runExamples } from "./guide.js";
 
 const devnet = await startDevnet("--money");
@@ -425,7 +426,9 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
   });
 
   it("counts a payment's life from where the chain should be, if the block that it is shown is old", async (t) => {
-    const [wallet, lateBlocks] = [inPesos(PrivateKey.dev(8), devnet.connect()), 10_000];
+    // A gateway that shows an old block cannot prove that it is the newest.
+    const unproving = inFront(devnet, ({ url }) => (url.pathname === "/v1/present" ? Response.error() : undefined));
+    const [wallet, lateBlocks] = [inPesos(PrivateKey.dev(8), unproving), 10_000];
     t.mock.timers.enable({ apis: ["Date"], now: Date.now() + lateBlocks * genesis.file.block_interval_ms });
     const { transfer, height } = await paid(
       wallet.send({ to: pesos.issuer!, amount: 1n, fee: pesos.minFee, evenIfFrozen: true }),

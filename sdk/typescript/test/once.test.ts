@@ -36,7 +36,16 @@ function draft(given?: Fields): Draft {
 }
 
 function order(given: Fields): OrderState {
-  const zeros = { naming: "", clear: {}, old: undefined, expiry: {}, close_at_ms: 0, fee: 0, guessed_at: 0, closing: "" };
+  const zeros = {
+    naming: "",
+    clear: {},
+    old: undefined,
+    expiry: {},
+    close_at_ms: 0,
+    fee: 0,
+    guessed_at: 0,
+    closing: "",
+  };
   const o: Fields = filled(given, { ...zeros, signed: undefined });
   const [old, expiry] = [filled(o.old, { valid_until: 0, fate: "" }), filled(o.expiry, { height: 0, date_ms: 0 })];
   return Object.assign(new OrderState(o.naming), {
@@ -53,7 +62,14 @@ function order(given: Fields): OrderState {
 
 function view(given: Fields): View {
   const flags = { earlier: false, prices_proven: false, nonce_taken: false, followed: false };
-  const v = filled(given, { now_ms: 0, account: {}, least_fee: 0, close_fee: 0, fee_limit: null as number | null, ...flags });
+  const v = filled(given, {
+    now_ms: 0,
+    account: {},
+    least_fee: 0,
+    close_fee: 0,
+    fee_limit: null as number | null,
+    ...flags,
+  });
   return {
     nowMs: v.now_ms,
     account: checkpoint(v.account),
@@ -67,7 +83,8 @@ function view(given: Fields): View {
   };
 }
 
-const step = (given: Fields) => (["sign", "send"].includes(given.do) ? { ...given, draft: draft(given.draft) } : given) as Step;
+const step = (given: Fields) =>
+  (["sign", "send"].includes(given.do) ? { ...given, draft: draft(given.draft) } : given) as Step;
 
 test("the file has no kind of case that is not played here", () => {
   assert.deepEqual(Object.keys(cases).sort(), ["about", "begin", "carry", "extend", "mint", "orders", "unanswered"]);
@@ -93,9 +110,15 @@ for (const { name, order: given, script } of cases.orders)
   });
 
 test("every scripted book", () => {
-  for (const c of cases.begin) assert.deepEqual(begin(checkpoint(c.opening), c.stored ?? 0), checkpoint(c.want), c.name);
+  for (const c of cases.begin)
+    assert.deepEqual(begin(checkpoint(c.opening), c.stored ?? 0), checkpoint(c.want), c.name);
   for (const c of cases.extend) {
-    const { to, missing } = extend(checkpoint(c.from), checkpoint(c.account), (c.sent ?? []).map(sent), c.earlier ?? false);
+    const { to, missing } = extend(
+      checkpoint(c.from),
+      checkpoint(c.account),
+      (c.sent ?? []).map(sent),
+      c.earlier ?? false,
+    );
     assert.equal(missing, c.missing ?? 0, c.name);
     if (missing === 0) assert.deepEqual(to, checkpoint(c.want), c.name);
   }

@@ -19,9 +19,9 @@ import {
   type Wallet,
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { CheckpointStore, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { BELOW_REFS, CheckpointStore, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
 
-const devnet = await startDevnet("--producers", "1");
+const devnet = await startDevnet(...BELOW_REFS, "--producers", "1");
 const slow = { timeout: PATIENCE_MS };
 const newOrder = (ref: string) => ({ ref, to: PrivateKey.generate().address, amount: 250n });
 const pathOf = (name: string) => join(devnet.dir, `${name}.jsonl`);
@@ -61,8 +61,8 @@ describe("a wallet whose proofs all look old", () => {
     t.mock.method(Date, "now", () => now() + 600_000);
     const client = devnet.connect();
     const { height } = await client.present();
-    assert.ok((await client.account(PrivateKey.dev(78).address)).height >= height);
-    const outcomes = await running("proven", 78, (wallet) => wallet.sendAll([newOrder("bread"), newOrder("rent")]));
+    assert.ok((await client.account(PrivateKey.dev(88).address)).height >= height);
+    const outcomes = await running("proven", 88, (wallet) => wallet.sendAll([newOrder("bread"), newOrder("rent")]));
     assert.ok(outcomes.every(({ status }) => reached(status)));
   });
 

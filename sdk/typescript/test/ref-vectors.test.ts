@@ -53,6 +53,10 @@ test("the fence is no part of a nonce", () => {
   const { bytes, ...want } = vectors.record;
   const leaf = concat(fromHex(bytes), new Uint8Array(7 * 48));
   const root = hashOf("state", u64(1), sha256(leaf));
-  const { balance, nonce, fenced } = checkAccount({ accounts: 1, position: 0, leaf, path: [] }, root, bytes.slice(0, 64));
+  const { balance, nonce, fenced } = checkAccount(
+    { accounts: 1, position: 0, leaf, path: [] },
+    root,
+    bytes.slice(0, 64),
+  );
   assert.deepEqual({ balance: String(balance), nonce, fenced }, want);
 });

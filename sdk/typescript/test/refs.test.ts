@@ -37,7 +37,8 @@ function promise(name: string, body: (me: PrivateKey, to: string) => Promise<voi
 
 /** A wallet on a machine that shares nothing with any other. */
 const machine = (me: PrivateKey) => devnet.connect().wallet(me);
-const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) => (reached(status) ? "paid" : status === "rejected" ? reason : status);
+const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) =>
+  reached(status) ? "paid" : status === "rejected" ? reason : status;
 
 /** The balance and the nonce, in a block that comes after all that has happened. */
 async function books(address: string): Promise<[bigint, number]> {
@@ -66,12 +67,21 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     const payments = Array.from({ length: 200 }, (_, i) => ({ ref: `row ${i}`, to, amount: 1n }));
     const runs = await Promise.all(
       [0, 1, 2, 3].map(async (i) => {
-        const [wallet, mine] = [devnet.connect(gateways[i % 2]!).wallet(me), i < 2 ? payments : [...payments].reverse()];
-        const outcomes = await (i === 3 ? Promise.all(mine.map((p) => wallet.send(p, patient))) : wallet.sendAll(mine, patient));
+        const [wallet, mine] = [
+          devnet.connect(gateways[i % 2]!).wallet(me),
+          i < 2 ? payments : [...payments].reverse(),
+        ];
+        const outcomes = await (i === 3
+          ? Promise.all(mine.map((p) => wallet.send(p, patient)))
+          : wallet.sendAll(mine, patient));
         return (i < 2 ? outcomes : outcomes.reverse()).map((o) => [fate(o), o.id, o.transfer.ref]);
       }),
     );
-    for (const run of runs) assert.deepEqual(run, runs[0]!.map(([, id], i) => ["paid", id, namedRef(me.address, `row ${i}`)]));
+    for (const run of runs)
+      assert.deepEqual(
+        run,
+        runs[0]!.map(([, id], i) => ["paid", id, namedRef(me.address, `row ${i}`)]),
+      );
     assert.deepEqual(await books(me.address), [OPENING - 200n * (1n + FEE), 200]);
   });
 
@@ -94,7 +104,10 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     for (const wallet of [one, many]) await wallet.checkStore(patient);
     const first = await machine(me).send({ ref: "a", to, amount: 5n }, patient);
     await assert.rejects(one.send({ ref: "a", to, amount: 6n }, patient), RefReusedError);
-    const [a, b] = await many.sendAll(["a", "b"].map((ref) => ({ ref, to, amount: 6n })), patient);
+    const [a, b] = await many.sendAll(
+      ["a", "b"].map((ref) => ({ ref, to, amount: 6n })),
+      patient,
+    );
     assert.deepEqual([fate(a!), a!.rival, fate(b!)], ["ref_reused", first.id, "paid"]);
     assert.deepEqual(await books(to), [11n, 0]);
   });
@@ -106,7 +119,7 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
       return withholding(kept, ({ amount }) => amount === 13n)(request);
     };
     const wallet = through(devnet, trick).wallet(me);
-    const stuck = wallet.send({ ref: "stuck", to, amount: 13n }, end);
+    const stuck = wallet.send({ ref: "stuck", to, amount: 13n }, { signal: end.signal });
     while (kept.size === 0) await honest.status();
     const outcomes = await Promise.all(["a", "a", "b"].map((ref) => wallet.send({ ref, to, amount: 1n }, patient)));
     end.abort();
@@ -134,7 +147,8 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     const hiding: Trick = ({ url, transfers, forward }) => {
       posts += transfers.length;
       if (url.origin !== gateways[0] || !url.pathname.endsWith("/receipts")) return;
-      if (Number(url.searchParams.get("from_height")) < second.height!) url.searchParams.set("from_height", `${second.height}`);
+      if (Number(url.searchParams.get("from_height")) < second.height!)
+        url.searchParams.set("from_height", `${second.height}`);
       return forward(url);
     };
     const lied = await through(devnet, hiding, gateways.slice(0, 1), 250).wallet(me).send(rent, patient);
@@ -145,15 +159,22 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
   });
 
   promise("pays no ref again for a gateway that serves an old proof", async (me, to) => {
-    const [rent, path] = [{ ref: "rent", to, amount: 500n }, `/v1/accounts/${Buffer.from(me.publicKey).toString("hex")}`];
+    const [rent, path] = [
+      { ref: "rent", to, amount: 500n },
+      `/v1/accounts/${Buffer.from(me.publicKey).toString("hex")}`,
+    ];
     const old = { proof: Buffer.from((await honest.account(me.address, patient)).proof).toString("hex") };
     const first = await machine(me).send(rent, patient);
     await passWindow();
     let hasPosted = false;
-    const misled = through(devnet, ({ url, transfers }) => {
-      hasPosted ||= transfers.length > 0;
-      if (url.pathname === path && !hasPosted) return Response.json(old);
-    }, gateways.slice(0, 1));
+    const misled = through(
+      devnet,
+      ({ url, transfers }) => {
+        hasPosted ||= transfers.length > 0;
+        if (url.pathname === path && !hasPosted) return Response.json(old);
+      },
+      gateways.slice(0, 1),
+    );
     assert.equal((await misled.wallet(me).send(rent, patient)).id, first.id);
     assert.deepEqual([hasPosted, await books(to)], [true, [500n, 0]]);
   });
@@ -169,7 +190,15 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
         if (url.pathname.includes("/refs/")) return Response.json({ receipt });
         if (transfers.length > 0) return answering({ code, winner: closed!.rival }, transfers);
       };
-      const outcomes = await through(devnet, lying).wallet(me).sendAll([{ ref: code, to, amount: 1n }, { to, amount: 10n }], patient);
+      const outcomes = await through(devnet, lying)
+        .wallet(me)
+        .sendAll(
+          [
+            { ref: code, to, amount: 1n },
+            { to, amount: 10n },
+          ],
+          patient,
+        );
       assert.deepEqual(outcomes.map(fate), ["paid", "paid"], code);
     }
     const replayed = await honest.submit([...signed.values()], patient);
@@ -178,7 +207,10 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
 
   promise("ends a payment that has had its time with a proof of never, which every machine gets", async (me, to) => {
     const [kept, till] = [new Map<string, Transfer>(), { to, amount: 5n, expiresMs: 700 }];
-    const wallet = through(devnet, withholding(kept, (t) => !t.isClose)).wallet(me);
+    const wallet = through(
+      devnet,
+      withholding(kept, (t) => !t.isClose),
+    ).wallet(me);
     const named = await wallet.send({ ...till, ref: "sale" }, patient);
     assert.deepEqual([fate(named), named.transfer.isClose, named.transfer.deadlineMs > 0], ["expired", false, true]);
     const { transfer: close } = await honest.receipt(named.rival!, patient);
@@ -186,14 +218,23 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     assert.equal(fate(await machine(me).send({ ref: "sale", to, amount: 5n }, patient)), "expired");
     // An unnamed ref needs no close, since nobody can order it again.
     assert.equal(fate(await through(devnet, withholding(kept)).wallet(me).send(till, patient)), "expired");
-    const late = await honest.submit([...kept.values()].filter((t) => !t.isClose), patient);
+    const late = await honest.submit(
+      [...kept.values()].filter((t) => !t.isClose),
+      patient,
+    );
     assert.deepEqual(new Set(late.map(fate)), new Set(["expired"]));
     assert.equal(fate(await wallet.send({ ...till, ref: "sale" }, patient)), "expired");
     assert.deepEqual(await books(me.address), [OPENING - FEE, 1]);
   });
 
   promise("leaves a named ref pending after its deadline, until a close is confirmed", async (me, to) => {
-    const t = await strand(me, { ref: "sale", to, amount: 5n, expiresMs: 5000, validUntil: (await honest.status()).height + 8 });
+    const t = await strand(me, {
+      ref: "sale",
+      to,
+      amount: 5n,
+      expiresMs: 5000,
+      validUntil: (await honest.status()).height + 8,
+    });
     await passWindow();
     assert.equal(fate(await honest.check(t, patient)), "pending");
     const thrifty = Object.assign(machine(me), { maxFee: FEE - 1n });
@@ -211,7 +252,11 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     const views = await Promise.all([
       devnet.connect(gateways[0]).wallet(me).sendAll(payments, patient),
       devnet.connect(gateways[1]).wallet(me).cancelAll(transfers, patient),
-      machine(me).closeRefs("cancelled", payments.map(({ ref }) => ref), patient),
+      machine(me).closeRefs(
+        "cancelled",
+        payments.map(({ ref }) => ref),
+        patient,
+      ),
     ]);
     const [sent, ...others] = views.map((outcomes) => outcomes.map((o) => [fate(o), o.rival ?? o.id]));
     for (const other of others) assert.deepEqual(other, sent);
@@ -233,15 +278,30 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     await wallet.closeRefs("insufficient_funds", ["a"], patient);
     assert.equal(fate((await machine(me).closeRefs("refused", ["a"], patient))[0]!), "insufficient_funds");
     assert.equal(fate(await machine(me).send({ ref: "a", to, amount: 2n * OPENING }, patient)), "insufficient_funds");
-    for (const [reason, refs] of [["paid", ["b"]], ["refused", [""]], ["refused", "b"]] as ["refused", string[]][])
+    for (const [reason, refs] of [
+      ["paid", ["b"]],
+      ["refused", [""]],
+      ["refused", "b"],
+    ] as ["refused", string[]][])
       await assert.rejects(wallet.closeRefs(reason, refs), /a close needs/);
-    for (const bad of [{ to: me.address, amount: 0n }, { expiresMs: 0 }, { expiresMs: Date.now() }, { expiresMs: 9, validUntil: 0 }])
+    for (const bad of [
+      { to: me.address, amount: 0n },
+      { expiresMs: 0 },
+      { expiresMs: Date.now() },
+      { expiresMs: 9, validUntil: 0 },
+    ])
       await assert.rejects(wallet.send({ ref: "b", to, amount: 1n, ...bad }), InvalidPaymentError);
     assert.deepEqual(await books(me.address), [OPENING - FEE, 1]);
   });
 
   promise("asks for no funds for a row that another machine has paid", async (me, to) => {
-    const [rows, wallet] = [[{ ref: "a", to, amount: OPENING - 100n }, { ref: "b", to, amount: 50n }], machine(me)];
+    const [rows, wallet] = [
+      [
+        { ref: "a", to, amount: OPENING - 100n },
+        { ref: "b", to, amount: 50n },
+      ],
+      machine(me),
+    ];
     await wallet.checkStore(patient);
     await machine(me).send(rows[0]!, patient);
     await books(me.address);
@@ -251,38 +311,55 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
   });
 
   promise("pays a new ref without reading the account's past, and only once", async (me, to) => {
-    await machine(me).sendAll(["a", "b"].map((ref) => ({ ref, to, amount: 1n })), patient);
+    await machine(me).sendAll(
+      ["a", "b"].map((ref) => ({ ref, to, amount: 1n })),
+      patient,
+    );
     const [{ height }, read] = [await honest.present(patient), [] as number[]];
     const payment = { ref: await honest.newRef(me.address, patient), to, amount: 10n };
-    const watching: Trick = ({ url }) => void (url.pathname.endsWith("/receipts") && read.push(Number(url.searchParams.get("from_height"))));
+    const watching: Trick = ({ url }) =>
+      void (url.pathname.endsWith("/receipts") && read.push(Number(url.searchParams.get("from_height"))));
     const first = await through(devnet, watching).wallet(me).send(payment, patient);
     await passWindow();
     assert.equal((await through(devnet, watching).wallet(me).send(payment, patient)).id, first.id);
     assert.deepEqual([read.filter((from) => from <= height), await books(to)], [[], [12n, 0]]);
   });
 
-  promise("answers from its book after a restart, and pays nothing again from an old or damaged one", async (me, to) => {
-    const path = join(devnet.dir, me.address);
-    const [a, b] = ["a", "b"].map((ref) => ({ ref, to, amount: 5n })) as [Payment, Payment];
-    const pay = async (payment: Payment, client = devnet.connect(), key = me) => {
-      const store = await FileStore.open(path);
-      return client.wallet(key, store).send(payment, patient).finally(() => store.close());
-    };
-    const first = await pay(a);
-    copyFileSync(`${path}.book`, `${path}.old`);
-    const second = await pay(b);
-    const whole = readFileSync(`${path}.book`, "latin1");
-    const noReads = through(devnet, ({ url, transfers }) => assert(transfers.length === 0 && !url.pathname.includes("/accounts/")));
-    assert.equal((await pay(a, noReads)).id, first.id);
-    await passWindow();
-    const lines = whole.split(/(?<=\n)/);
-    for (const book of [readFileSync(`${path}.old`), "", whole.slice(0, -5), lines.filter((line) => !line.includes(first.id)).join("")]) {
-      writeFileSync(`${path}.book`, book);
-      assert.deepEqual([(await pay(a)).id, (await pay(b)).id], [first.id, second.id]);
-    }
-    await assert.rejects(pay(a, honest, PrivateKey.dev(99)), ForeignStoreError);
-    assert.deepEqual([readFileSync(path, "utf8"), await books(to)], ["", [10n, 0]]);
-  });
+  promise(
+    "answers from its book after a restart, and pays nothing again from an old or damaged one",
+    async (me, to) => {
+      const path = join(devnet.dir, me.address);
+      const [a, b] = ["a", "b"].map((ref) => ({ ref, to, amount: 5n })) as [Payment, Payment];
+      const pay = async (payment: Payment, client = devnet.connect(), key = me) => {
+        const store = await FileStore.open(path);
+        return client
+          .wallet(key, store)
+          .send(payment, patient)
+          .finally(() => store.close());
+      };
+      const first = await pay(a);
+      copyFileSync(`${path}.book`, `${path}.old`);
+      const second = await pay(b);
+      const whole = readFileSync(`${path}.book`, "latin1");
+      const noReads = through(devnet, ({ url, transfers }) =>
+        assert(transfers.length === 0 && !url.pathname.includes("/accounts/")),
+      );
+      assert.equal((await pay(a, noReads)).id, first.id);
+      await passWindow();
+      const lines = whole.split(/(?<=\n)/);
+      for (const book of [
+        readFileSync(`${path}.old`),
+        "",
+        whole.slice(0, -5),
+        lines.filter((line) => !line.includes(first.id)).join(""),
+      ]) {
+        writeFileSync(`${path}.book`, book);
+        assert.deepEqual([(await pay(a)).id, (await pay(b)).id], [first.id, second.id]);
+      }
+      await assert.rejects(pay(a, honest, PrivateKey.dev(99)), ForeignStoreError);
+      assert.deepEqual([readFileSync(path, "utf8"), await books(to)], ["", [10n, 0]]);
+    },
+  );
 
   promise("pays though its book takes no receipts until it is brought up to date", async (me, to) => {
     const store = new MemoryStore();
@@ -303,22 +380,29 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
 
   promise("counts ref transfers in a statement, and takes no close for a deposit", async (me) => {
     const [wallet, shop] = [machine(me), PrivateKey.generate()];
-    await wallet.sendAll(["a", "b", "c"].map((ref) => ({ ref, to: shop.address, amount: 50n })), patient);
+    await wallet.sendAll(
+      ["a", "b", "c"].map((ref) => ({ ref, to: shop.address, amount: 50n })),
+      patient,
+    );
     await machine(shop).closeRefs("cancelled", ["x"], patient);
     const last = await wallet.send({ ref: "d", to: shop.address, amount: 7n }, patient);
     await books(me.address);
     const credited = [];
-    for await (const { id, transfer } of honest.incoming(shop.address)) if (credited.push(transfer.amount) && id === last.id) break;
+    for await (const { id, transfer } of honest.incoming(shop.address))
+      if (credited.push(transfer.amount) && id === last.id) break;
     assert.deepEqual(credited, [50n, 50n, 50n, 7n]);
     const [mine, theirs] = [await honest.statement(me.address, patient), await honest.statement(shop.address, patient)];
     assert.deepEqual([mine.complete, mine.movements.length, mine.next?.nonce, mine.latest.fenced], [true, 4, 4, true]);
     assert.deepEqual([theirs.complete, theirs.closing, theirs.movements[3]?.kind], [true, 157n - FEE, "self"]);
     const hiding: Trick = ({ url, forward }) => {
       if (!url.pathname.endsWith("/receipts")) return;
-      if (Number(url.searchParams.get("from_height")) < last.height!) url.searchParams.set("from_height", `${last.height}`);
+      if (Number(url.searchParams.get("from_height")) < last.height!)
+        url.searchParams.set("from_height", `${last.height}`);
       return forward(url);
     };
-    await assert.rejects(through(devnet, hiding, gateways.slice(0, 1)).statement(me.address, patient), { name: "OmissionError" });
+    await assert.rejects(through(devnet, hiding, gateways.slice(0, 1)).statement(me.address, patient), {
+      name: "OmissionError",
+    });
   });
 
   promise("gives an order its exact nonce, and proves by counting that a ref transfer took that", async (me, to) => {
@@ -327,7 +411,10 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     await books(me.address);
     const lost = (await (await honest.order({ ...terms, nonce: 2 }, patient)).sign(me)).transfer();
     assert.deepEqual([lost.since, lost.tag.length, Math.round((lost.deadlineMs - Date.now()) / 3_600_000)], [0, 0, 72]);
-    await wallet.sendAll([1, 2, 3].map(() => ({ to, amount: 1n })), patient);
+    await wallet.sendAll(
+      [1, 2, 3].map(() => ({ to, amount: 1n })),
+      patient,
+    );
     await books(me.address);
     assert.equal(fate(await honest.check(lost, patient)), "nonce_used");
     const order = await (await honest.order(terms, patient)).sign(me);

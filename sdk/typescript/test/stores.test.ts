@@ -13,9 +13,9 @@ import { MemoryStore, PrivateKey, reached, type Signed, type Store } from "../sr
 import { FileStore } from "../src/node.js";
 import { findChromium } from "./browser.js";
 import { serveClient, visit } from "./chromium.js";
-import { here, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { BELOW_REFS, here, PATIENCE_MS, startDevnet } from "./devnet.js";
 
-const devnet = await startDevnet("--producers", "1");
+const devnet = await startDevnet(...BELOW_REFS, "--producers", "1");
 const client = devnet.connect();
 const slow = { timeout: PATIENCE_MS };
 const inBrowser = { ...slow, skip: !findChromium() };

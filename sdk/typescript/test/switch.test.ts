@@ -3,14 +3,23 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { NoRefsError, NoStoreError, type Outcome, PrivateKey, reached, StoreBehindError, type Transfer } from "../src/index.js";
+import {
+  NoRefsError,
+  NoStoreError,
+  type Outcome,
+  PrivateKey,
+  reached,
+  StoreBehindError,
+  type Transfer,
+} from "../src/index.js";
 import { BELOW_REFS, change, CheckpointStore, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { stranding, through, withholding } from "./front.js";
 
 const devnet = await startDevnet(...BELOW_REFS, "--producers", "1", "--min-fee", "2");
 after(() => devnet.stop());
 const [honest, patient] = [devnet.connect(), { timeoutMs: PATIENCE_MS }];
-const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) => (reached(status) ? "paid" : status === "rejected" ? reason : status);
+const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) =>
+  reached(status) ? "paid" : status === "rejected" ? reason : status;
 
 async function balanceOf(address: string): Promise<bigint> {
   await honest.present(patient);
@@ -28,10 +37,16 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
     return async () => {
       const stored = await store.since(0);
       // Two of the old transfers get in first, after the store's checkpoint.
-      const raced = await honest.submit(stored.filter(({ nonce }) => nonce > 10 && nonce <= 13), patient);
+      const raced = await honest.submit(
+        stored.filter(({ nonce }) => nonce > 10 && nonce <= 13),
+        patient,
+      );
       const outcomes = await devnet.connect().wallet(me, store).sendAll(rows, patient);
       assert.deepEqual(new Set(outcomes.map(fate)), new Set(["paid"]));
-      assert.deepEqual(outcomes.slice(0, 12).map(({ id }) => id), [...early, ...raced.filter((o) => o.transfer.to === to)].map(({ id }) => id));
+      assert.deepEqual(
+        outcomes.slice(0, 12).map(({ id }) => id),
+        [...early, ...raced.filter((o) => o.transfer.to === to)].map(({ id }) => id),
+      );
       await honest.submit(stored, patient);
       assert.equal(await balanceOf(to), 30n);
       assert.equal((await store.since(0)).length, stored.length, "the old store is only read");
@@ -43,8 +58,18 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
 
   async "a call that is open at the switch pays each of its payments once"(me, to) {
     const [kept, store] = [new Map<string, Transfer>(), new CheckpointStore()];
-    const wallet = through(devnet, withholding(kept, ({ tag }) => tag.length > 0)).wallet(me, store);
-    const paying = wallet.sendAll([{ ref: "a", to, amount: 1n }, { to, amount: 10n }, { ref: "b", to, amount: 100n }], patient);
+    const wallet = through(
+      devnet,
+      withholding(kept, ({ tag }) => tag.length > 0),
+    ).wallet(me, store);
+    const paying = wallet.sendAll(
+      [
+        { ref: "a", to, amount: 1n },
+        { to, amount: 10n },
+        { ref: "b", to, amount: 100n },
+      ],
+      patient,
+    );
     while (kept.size === 0) await honest.status(patient);
     return async () => {
       assert.deepEqual((await paying).map(fate), ["paid", "paid", "paid"]);
@@ -65,7 +90,11 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
 
   async "what was rejected stays rejected, and once that is published no store is needed"(me, to) {
     const store = new CheckpointStore();
-    const [paid, cancelled, expired, fresh] = ["paid", "cancelled", "expired", "fresh"].map((ref) => ({ ref, to, amount: 5n }));
+    const [paid, cancelled, expired, fresh] = ["paid", "cancelled", "expired", "fresh"].map((ref) => ({
+      ref,
+      to,
+      amount: 5n,
+    }));
     const first = await devnet.connect().wallet(me, store).send(paid!, patient);
     const { client, signal } = stranding(devnet);
     const { transfer } = await client.wallet(me, store).send(cancelled!, { signal });
@@ -104,7 +133,10 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
 
   async "a wallet with no store takes refs from the switch on, and only one payment waits for the fence"(me, to) {
     const posts: number[] = [];
-    const wallet = through(devnet, ({ transfers }) => void (transfers.length > 0 && posts.push(transfers.length))).wallet(me);
+    const wallet = through(
+      devnet,
+      ({ transfers }) => void (transfers.length > 0 && posts.push(transfers.length)),
+    ).wallet(me);
     const rows = Array.from({ length: 20 }, (_, i) => ({ ref: `row ${i}`, to, amount: 1n }));
     await assert.rejects(wallet.sendAll(rows, patient), NoStoreError);
     await assert.rejects(wallet.closeRefs("cancelled", ["a"], patient), NoRefsError);
@@ -112,14 +144,19 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
     return async () => {
       const outcomes = await wallet.sendAll(rows, patient);
       assert.deepEqual(new Set(outcomes.map(fate)), new Set(["paid"]));
-      assert.deepEqual([outcomes.filter(({ transfer }) => transfer.since === 0).length, posts[0], Math.max(...posts)], [1, 1, 19]);
+      assert.deepEqual(
+        [outcomes.filter(({ transfer }) => transfer.since === 0).length, posts[0], Math.max(...posts)],
+        [1, 1, 19],
+      );
       assert.match(await wallet.newRef(patient), /^qr1-/);
     };
   },
 };
 
 test("across the switch to rule version 4", { concurrency: true, timeout: PATIENCE_MS }, async (t) => {
-  const rests = await Promise.all(Object.values(scenes).map((begin, i) => begin(PrivateKey.dev(i), PrivateKey.generate().address)));
+  const rests = await Promise.all(
+    Object.values(scenes).map((begin, i) => begin(PrivateKey.dev(i), PrivateKey.generate().address)),
+  );
   await change(devnet, "settings", "--rule-version", "4");
   for (const url of devnet.gateways) while ((await devnet.connect(url).present(patient)).epoch.ruleVersion < 4);
   await Promise.all(Object.keys(scenes).map((name, i) => t.test(name, rests[i]!)));

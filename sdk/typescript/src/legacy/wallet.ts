@@ -13,7 +13,7 @@ import { addTo, type Outcome, pendingOf, reached, reject, type SendOptions } fro
 import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
 import { RECONCILED } from "../pay/marks.js";
 import { checkNamed, checkWaitingOrders, readMissing, withinReach } from "../pay/missing.js";
-import { type Payer, TRUST_MS } from "../payer.js";
+import type { Payer } from "../payer.js";
 import {
   checkNew,
   InvalidPaymentError,
@@ -26,7 +26,7 @@ import {
 import type { Prover } from "../prover.js";
 import type { Settings } from "../settings.js";
 import { Shifts } from "../shifts.js";
-import { MemoryStore, type Signed, type Store } from "../store.js";
+import type { Signed, Store } from "../store.js";
 import { decideAll, mayBeAnchored, pursue } from "../submit.js";
 import {
   BlockedError,
@@ -158,13 +158,9 @@ export class LegacyWallet {
     });
   }
 
-  get #hasNoStore(): boolean {
-    return this.#store.constructor === MemoryStore;
-  }
-
   /** Whether the wallet matches its store with its account. */
   get #tallies(): boolean {
-    return !this.#payer.sharesKey && !this.#hasNoStore;
+    return !this.#payer.sharesKey && this.#payer.hasStore;
   }
 
   /** A store holds only transfers, so the settling of all nonces below `end` is saved as one. */
@@ -538,7 +534,7 @@ export class LegacyWallet {
 
   /** Returns each payment's transfer, which is in the store by then. */
   async #sign(payments: Payment[], recalled: Set<number>, signal: AbortSignal): Promise<Transfer[]> {
-    if (this.#hasNoStore && !this.#payer.sharesKey && payments.some(({ ref }) => ref)) {
+    if (!this.#payer.hasStore && !this.#payer.sharesKey && payments.some(({ ref }) => ref)) {
       await this.#payer.refreshToSign(0, true, signal); // the network may have switched
       throw new NoStoreError(
         "a wallet with no store would pay a ref again after a restart; give it a store, or leave the ref out",

@@ -7,7 +7,7 @@ import { type LastProven, mayPass } from "../payer.js";
 import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
 import { expiryOf, intervalOf, leastFee, ReceiverFrozenError, spanOf } from "../terms.js";
 import type { Engine } from "./engine.js";
-import { type OpenOrder, ownClockMs } from "./orders.js";
+import { type OpenOrder } from "./orders.js";
 
 /** Another call had an order when this one looked, and has since let it go. The admission begins again. */
 export const AGAIN = new Error("another call had an order when this one looked");
@@ -132,9 +132,16 @@ export class Admission {
     for (const order of fresh) open.open(order);
     for (const [i, order] of shared.entries()) {
       order.state.cancel(this.orders[i]!.state.closing);
+      const expiresMs = this.wanted[i]?.expiresMs;
+      if (expiresMs) this.#closeWithin(order, expiresMs);
       order.calls++;
       this.orders[i] = order;
     }
+  }
+
+  /** Shortens an order's time, and never lengthens it. */
+  #closeWithin({ state }: OpenOrder, spanMs: number): void {
+    state.closeAtMs = Math.min(state.closeAtMs || Infinity, this.began + spanMs);
   }
 
   /** Fills in an order's fee and expiry. A payment that an earlier release has signed keeps its amount and its fee. */
@@ -148,7 +155,7 @@ export class Admission {
       nowMs: Date.now() - spentMs,
       sinceProofMs: this.began - provenAt,
     });
-    if (spanMs > 0) state.closeAtMs = Math.max(ownClockMs() - spentMs + spanMs, 1);
+    if (spanMs > 0) this.#closeWithin(order, spanMs);
     const [asked, least] = [BigInt(payment.fee ?? 0), leastFee(payment, currency)];
     state.fee = old && !prover.genesis.settings.earlierChain ? old.fee : asked > least ? asked : least;
     if (remembered && !payment.fee) state.guessedAt = account.height;

@@ -11,7 +11,7 @@ import { FalseCheckpointError } from "../span.js";
 import { decideAll, mayBeAnchored } from "../submit.js";
 import type { Engine } from "./engine.js";
 import { entryFor } from "./oldstore.js";
-import { type OpenOrder, ownClockMs, unused } from "./orders.js";
+import { type OpenOrder, unused } from "./orders.js";
 
 /** For the longest of the pauses between two tries. */
 const MANY_MISSES = 16;
@@ -64,7 +64,7 @@ export class Carrier {
   /** Says whether to pause before the next, if this one has decided nothing. */
   async #makeAttempt(whole: AbortSignal): Promise<boolean> {
     const { payer } = this.#engine;
-    const [now, paying] = [ownClockMs(), this.#pending.filter(({ state }) => !state.closing && state.closeAtMs)];
+    const [now, paying] = [performance.now(), this.#pending.filter(({ state }) => !state.closing && state.closeAtMs)];
     const times = paying.map(({ state }) => state.closeAtMs);
     const nextCloseAt = times.reduce((least, at) => (at > now ? Math.min(least, at) : least), Infinity);
     // A timer may fire a millisecond early.
@@ -80,7 +80,7 @@ export class Carrier {
         if (await payer.tryRefreshAnew(signal)) await this.#lookAt(this.#pending, signal);
       }
       this.#dropDecided();
-      return !turn && ownClockMs() < nextCloseAt;
+      return !turn && performance.now() < nextCloseAt;
     } finally {
       this.#attempt.close();
       // The next order gets the exact nonce, since this one may be stuck.

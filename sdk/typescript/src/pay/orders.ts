@@ -18,9 +18,6 @@ import { judge, type Use } from "../use.js";
 /** How long a wallet goes on counting an order that no call waits for against its funds. */
 const ABANDONED_FOR_MS = 600_000;
 
-/** The wallet's own clock, which nobody can set. It is never 0. */
-export const ownClockMs = () => performance.now() + 1;
-
 /** A payment with a ref, from when a call is given it until it is decided. Calls for one ref share it. */
 export class OpenOrder {
   readonly ref: string;
@@ -139,7 +136,7 @@ export class Orders {
     const { account, prover, currency, maxFee: feeLimit, pricesProven } = this.#payer;
     const fees = { leastFee: 0n, closeFee: currency.minFee, feeLimit, pricesProven };
     return {
-      nowMs: ownClockMs(),
+      nowMs: performance.now(),
       account: checkpointOf(account),
       earlier: predatesRefs(prover),
       nonceTaken: false,
