@@ -2,8 +2,7 @@
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { readFileSync } from "node:fs";
 import { after, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -16,24 +15,19 @@ import {
   MemoryStore,
   newTag,
   type Outcome,
-  type Payment,
   PrivateKey,
   reached,
-  RefReusedError,
-  type Signed,
   toHex,
 } from "../src/index.js";
-import { fileSignerCache, FileStore } from "../src/node.js";
+import { fileSignerCache } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
 import { here, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet, typesOf, fetchJSON } from "./devnet.js";
 import { examplesIn, page, runExamples } from "./guide.js";
+import { rigOf, type Trick } from "./rig.js";
 
 const devnet = await startDevnet();
-const honest = devnet.connect();
+const { honest, tricked, holds, promise } = rigOf(devnet);
 const { gateways, genesis } = devnet;
-
-/** Answers a request in the first gateway's place, or returns nothing to let that gateway answer. */
-type Trick = (path: string, forward: () => Promise<Response>) => Response | undefined | Promise<Response | undefined>;
 
 const saying =
   (replies: Record<string, unknown>): Trick =>
@@ -41,50 +35,6 @@ const saying =
     const suffix = Object.keys(replies).find((s) => path.endsWith(s));
     return suffix ? Response.json(replies[suffix]) : undefined;
   };
-
-/**
- * A client whose first gateway plays a trick. Its signal aborts when it posts for the n-th time, by when
- * it has drawn every conclusion from the replies to the others. That post goes nowhere.
- */
-function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity, listed: string[] = gateways) {
-  const timeout = new AbortController();
-  const front: typeof fetch = async (url, init) => {
-    if (init?.method === "POST" && --timesOutAtPost === 0) timeout.abort();
-    const forward = () => fetchJSON(url, init);
-    const { origin, pathname } = new URL(String(url));
-    return (origin === gateways[0] && !timeout.signal.aborted && (await trick(pathname, forward))) || fetch(url, init);
-  };
-  // If it gave up on a slow reply, it would use up a post without having heard the trick.
-  const patienceMs = timesOutAtPost === Infinity ? 1000 : 30_000;
-  return {
-    client: new Client({ gateways: listed, genesis, base: baseNode(devnet.base), patienceMs, fetch: front }),
-    signal: timeout.signal,
-  };
-}
-
-async function holds(address: string, balance: bigint, nonce: number, last?: Outcome): Promise<void> {
-  if (last) await honest.receipt(last.id, { wait: "confirmed" });
-  const account = await honest.account(address);
-  assert.deepEqual([account.balance, account.nonce], [balance, nonce]);
-}
-
-let accounts = 10; // the guide uses the first few
-
-/** Defines a test with a funded key, and an address that nobody has paid. */
-function promise(name: string, body: (me: PrivateKey, to: string) => Promise<void>): void {
-  const me = PrivateKey.dev(accounts++);
-  it(name, { timeout: PATIENCE_MS }, () => body(me, PrivateKey.generate().address));
-}
-
-/** Has a wallet sign and store a payment that reaches no gateway, and returns the store as a new process would find it. */
-async function strand(me: PrivateKey, payment: Payment): Promise<[Outcome, FileStore]> {
-  const [path, { client, signal }] = [join(devnet.dir, "stores", me.address), tricked(undefined, 1)];
-  const store = await FileStore.open(path);
-  const outcome = await client.wallet(me, store).send(payment, { signal });
-  assert.equal(outcome.status, "pending");
-  await store.close();
-  return [outcome, await FileStore.open(path)];
-}
 
 describe("a client", () => {
   after(() => devnet.stop());
@@ -127,43 +77,6 @@ describe("a client", () => {
     );
   });
 
-  promise("gives overlapping payments a nonce each, and pays a ref once", async (me, to) => {
-    const wallet = honest.wallet(me, new LastingStore());
-    const outcomes = await Promise.all(
-      Array.from({ length: 10 }, (_, i) => wallet.send({ ref: `${i >> 1}`, to, amount: 1n })),
-    );
-    outcomes.forEach((outcome, i) => assert.equal(outcome.receipt?.id, outcomes[i ^ 1]?.id));
-    await assert.rejects(wallet.send({ ref: "0", to, amount: 2n }), RefReusedError);
-    const nonces = new Set(outcomes.map(({ transfer }) => transfer.nonce));
-    assert.equal(nonces.size, 5);
-    await holds(me.address, OPENING - 5n, Math.max(...nonces) + 1);
-  });
-
-  promise("never takes an equal, earlier payment for this one", async (me, to) => {
-    const old = { proof: toHex((await honest.account(me.address)).proof!) };
-    const misled = () => {
-      let lies = 1;
-      const trick: Trick = (path) =>
-        path.endsWith(toHex(me.publicKey)) && lies-- > 0 ? Response.json(old) : undefined;
-      return Object.assign(tricked(trick, Infinity, gateways.slice(0, 1)).client.wallet(me), { sharesKey: true });
-    };
-    const first = await misled().send({ ref: "rent", to, amount: 500n });
-    assert.ok(reached(first.status));
-    for (const fee of [0n, 2n]) {
-      const { status, reason } = await misled().send({ ref: "rent", to, amount: 500n, fee });
-      assert.deepEqual([status, reason], ["rejected", "nonce_used"]);
-    }
-    await holds(to, 500n, 0, first);
-  });
-
-  promise("never takes an equal, earlier payment for one signed at a remembered nonce", async (me, to) => {
-    const [first, second, rent] = [honest.wallet(me), honest.wallet(me), { to, amount: 500n }];
-    await second.prepare();
-    assert.ok(reached((await first.send(rent)).status));
-    assert.equal((await second.send(rent)).status, "rejected");
-    await holds(to, 1000n, 0, await second.send(rent));
-  });
-
   promise("lets only a new proof refuse a payment", async (me, to) => {
     const wallet = honest.wallet(me);
     await wallet.prepare();
@@ -191,61 +104,6 @@ describe("a client", () => {
     await holds(to, 5n, 0, outcome);
     assert.ok(reached((await honest.check(outcome.transfer)).status));
     assert.ok(reached((await honest.lookup(outcome.id))?.status));
-  });
-
-  promise("carries on after a crash, and signs nothing that it cannot cover", async (me, to) => {
-    const payment = { ref: "first", to, amount: OPENING - 10n };
-    const [stranded, store] = await strand(me, payment);
-    assert.equal((await honest.check(stranded.transfer)).status, "pending");
-    assert.equal(await honest.lookup(stranded.id), undefined);
-    const [wallet, six] = [honest.wallet(me, store), { to, amount: 6n }];
-    await assert.rejects(wallet.sendAll([six, six]), InsufficientFundsError);
-    assert.equal((await wallet.send(six)).receipt?.transfer.nonce, 1);
-    assert.equal((await wallet.send(payment)).receipt?.id, stranded.id);
-    await holds(me.address, 4n, 2);
-    await store.close();
-  });
-
-  promise("drops a stored line that a crash cut short, and refuses any other damage", async (me, to) => {
-    await (await strand(me, { ref: "rent", to, amount: 1n }))[1].close();
-    const path = join(devnet.dir, "stores", me.address);
-    const line = readFileSync(path, "utf8");
-    for (const damaged of [line.replace("rent", "rant"), line.replace("\n", "x")]) {
-      writeFileSync(path, damaged);
-      await assert.rejects(FileStore.open(path), /is damaged/);
-    }
-    writeFileSync(path, line + line.slice(0, -2));
-    await (await FileStore.open(path)).close();
-    assert.equal(readFileSync(path, "utf8"), line);
-  });
-
-  promise("sends nothing that it could not store", async (me, to) => {
-    for (const keeps of [false, true]) {
-      let failures = 0;
-      class ShakyStore extends MemoryStore {
-        override async save(records: Signed[]) {
-          if (keeps || failures < 1) await super.save(records);
-          if (failures-- > 0) throw new Error("disk full");
-        }
-      }
-      const [wallet, payment] = [honest.wallet(me, new ShakyStore()), { ref: "a", to, amount: 10n }];
-      await wallet.checkStore().catch((behind) => wallet.reconcile(behind)); // the second store is new to a used key
-      failures = 1;
-      await assert.rejects(wallet.send(payment), { name: "MayBeStoredError", message: /disk full/ });
-      for (const p of [{ to, amount: 1n }, payment]) assert.ok(reached((await wallet.send(p)).status));
-    }
-    await holds(me.address, OPENING - 22n, 4);
-  });
-
-  promise("proves expiry and fills the gap", async (me, to) => {
-    const [expired, store] = [devnet.sign(me, { to, amount: 100n, nonce: 0, validUntil: 1 }), new LastingStore()];
-    await store.save([
-      { transfer: expired },
-      { ref: "queued", transfer: devnet.sign(me, { to, amount: 5n, nonce: 1 }) },
-    ]);
-    assert.equal((await honest.submit([expired]))[0]?.reason, "expired");
-    assert.ok(reached((await honest.wallet(me, store).send({ ref: "queued", to, amount: 5n })).status));
-    await holds(me.address, OPENING - 5n, 2);
   });
 
   promise("sends no row of a payout again once it has fetched that row's block", async (me, to) => {
@@ -501,7 +359,7 @@ describe("a client", () => {
   });
 
   promise("believes no false confirmation, block or rejection", async (me, to) => {
-    const paid = await honest.wallet(me).send({ to, amount: 1n });
+    const paid = (await honest.submit([devnet.sign(me, { to, amount: 1n, nonce: 0, tag: newTag() })]))[0]!;
     const [open, rival] = [
       devnet.sign(me, { to, amount: 5n, nonce: 1, validUntil: 2 ** 40 }),
       devnet.sign(me, { to, amount: 2n, nonce: 0 }),

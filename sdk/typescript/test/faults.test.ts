@@ -67,15 +67,15 @@ test("every payment is made and credited once, through kills and a reorg", { tim
   }
 
   await Promise.all([pay(), watch(), credit(), disturb()]);
-  paid.forEach((outcome, nonce) =>
-    assert.ok(reached(outcome.status) && outcome.transfer.nonce === nonce, outcome.reason),
-  );
+  for (const outcome of paid) assert.ok(reached(outcome.status), outcome.reason);
+  paid.sort((a, b) => a.height! - b.height! || a.receipt!.index - b.receipt!.index); // a call's payments have no order
   const [ids, total] = [paid.map((outcome) => outcome.id), paid.reduce((sum, o) => sum + o.transfer.amount, 0n)];
   assert.deepEqual(streamed, ids);
   assert.deepEqual(credited, ids);
   assert.ok(reorgs > 0);
   assert.equal((await client.account(to)).balance, total);
-  assert.equal((await client.account(me.address)).balance, OPENING - total);
+  const { balance, nonce } = await client.account(me.address);
+  assert.deepEqual([balance, nonce], [OPENING - total, paid.length]);
 });
 
 test("receipts follow a change of signers", { timeout: PATIENCE_MS }, async (t) => {

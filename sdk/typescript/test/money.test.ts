@@ -25,11 +25,11 @@ import {
   type Wallet,
 } from "../src/index.js";
 import { leading } from "../src/portion.js";
-import { change, here, LastingStore, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
-import { through as inFront } from "./front.js";
+import { BELOW_REFS, change, here, LastingStore, OPENING, PATIENCE_MS, run, startDevnet, fetchJSON } from "./devnet.js";
+import { stranding, through as inFront } from "./front.js";
 import { examplesIn, runExamples } from "./guide.js";
 
-const devnet = await startDevnet("--money");
+const devnet = await startDevnet(...BELOW_REFS, "--money");
 const { gateways, genesis } = devnet;
 const client = devnet.connect();
 const [dollars, pesos] = [await client.currency("USD"), await client.currency("MXN")];
@@ -94,77 +94,7 @@ function lyingFirst(edit: (reply: any, url: URL) => unknown): Client {
 describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
   after(() => devnet.stop());
 
-  it("issues and redeems", async () => {
-    const wallet = inPesos(PrivateKey.generate());
-    assert.equal(pesos.issuer, issuer.address(pesos));
-    await assert.rejects(asIssuer({ to: wallet.address, amount: pesos.reserve - 1n }), BelowReserveError);
-    await assert.rejects(asIssuer({ to: wallet.address, amount: OPENING }), InsufficientFundsError);
-    await asIssuer({ to: wallet.address, amount: pesos.parse("500 MXN") });
-    await assert.rejects(wallet.send({ to: pesos.issuer!, amount: 48_000n }), /480\.00 MXN to spend.*480\.20 MXN/);
-    const { transfer, height } = await paid(wallet.send({ to: pesos.issuer!, amount: pesos.parse("120.5 MXN") }));
-    assert.deepEqual([transfer.currency, transfer.fee, transfer.bytes.length], [1, pesos.minFee, 197 + 8]);
-    const lifeMs = (Number(transfer.validUntil) - height!) * genesis.file.block_interval_ms;
-    assert.ok(lifeMs > 300_000 && lifeMs < 900_000, "it expires after about ten minutes");
-    assert.deepEqual(await books(wallet.address), { complete: true, lines: ["received 50000", "sent -12050"] });
-  });
-
-  it("guards a treasury with three of five keys, which sign copies side by side", async () => {
-    const [keys, till] = [newKeys(5), PrivateKey.generate().address];
-    const policy = Policy.parse(policyOf(3, keys).hex); // from its backup
-    await paid(client.wallet(PrivateKey.dev(1)).send({ to: policy.address(dollars), amount: 100_000n }));
-    assert.throws(() => client.wallet({ policy, signers: keys.slice(3) }), /needs 3 signers/);
-
-    const file = JSON.stringify(
-      await client.order({ policy, to: till, amount: dollars.parse("250.00"), memo: "top-up" }),
-    );
-    assert.match(Order.parse(file).describe(genesis), /^Pay 250\.00 USD from qw1\w+ to qw1\w+\.\n.*0\.01 USD/);
-    const copies = await Promise.all(keys.map(async (key) => JSON.stringify(await Order.parse(file).sign(key))));
-    const merged = (...which: number[]) => Order.parse(file).merge(...which.map((i) => Order.parse(copies[i]!)));
-    assert.throws(() => merged(0, 1, 1).transfer(), /needs 1 more/);
-
-    // Two sets of co-signers each submit their own copy, at different gateways.
-    const transfers = [merged(0, 1, 2).transfer(), merged(2, 3, 4).transfer()];
-    assert.notEqual(transfers[0]!.hex, transfers[1]!.hex);
-    const outcomes = await Promise.all(
-      transfers.map((transfer, i) =>
-        paid(
-          devnet
-            .connect(gateways[i]!)
-            .submit([transfer])
-            .then(([outcome]) => outcome!),
-        ),
-      ),
-    );
-    assert.deepEqual(
-      outcomes[0]!.receipt!.transfer.hex,
-      outcomes[1]!.receipt!.transfer.hex,
-      "each is given the copy in the block",
-    );
-    for (const transfer of transfers) await paid(client.check(transfer));
-    assert.equal(await balanceOf(till), 25_000n);
-  });
-
-  it("sends a batch of the longest transfers in parts that a gateway takes", async () => {
-    const keys = newKeys(5);
-    const order = Order.create(genesis.chainId, policyOf(3, keys).address(0), policyOf(3, keys), {
-      to: keys[0]!.address,
-      amount: 1n,
-      nonce: 0,
-      memo: new Uint8Array(64),
-    });
-    for (const key of keys) await order.sign(key);
-    assert.deepEqual([order.transfer().weight, leading(Array(8192).fill(order.transfer()), 8192).length], [3, 2730]);
-  });
-
-  it("lets the owner of a lost phone move the money with a spare key", async () => {
-    const [phone, spare, next] = newKeys(3) as [PrivateKey, PrivateKey, PrivateKey];
-    const policy = policyOf(1, [phone, spare]);
-    await asIssuer({ to: policy.address(pesos), amount: 10_000n });
-    await paid(client.wallet({ currency: pesos, policy, signers: [phone] }).send({ to: pesos.issuer!, amount: 1n }));
-    const order = await client.order({ policy, to: inPesos(next).address, amount: "all" });
-    await paid(submit(await order.sign(spare)));
-    assert.equal(await balanceOf(policy.address(pesos)), pesos.reserve);
-  });
+  // In these two a seizure uses a payment's nonce, which matters only below rule version 4.
 
   it("freezes a stolen account, seizes it past the thief's payment, and unfreezes it", async () => {
     const [key, store] = [PrivateKey.generate(), new LastingStore()];
@@ -238,6 +168,106 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
       outcomes.map(({ status }) => reached(status) || status),
       ["rejected", true, true],
     );
+  });
+
+  it("switches to rule version 4", async () => {
+    await change(devnet, "settings", "--rule-version", "4");
+    while ((await client.present()).epoch.ruleVersion < 4);
+  });
+
+  it("issues and redeems", async () => {
+    const wallet = inPesos(PrivateKey.generate());
+    assert.equal(pesos.issuer, issuer.address(pesos));
+    await assert.rejects(asIssuer({ to: wallet.address, amount: pesos.reserve - 1n }), BelowReserveError);
+    await assert.rejects(asIssuer({ to: wallet.address, amount: OPENING }), InsufficientFundsError);
+    await asIssuer({ to: wallet.address, amount: pesos.parse("500 MXN") });
+    await assert.rejects(wallet.send({ to: pesos.issuer!, amount: 48_000n }), /480\.00 MXN to spend.*480\.20 MXN/);
+    const { transfer, height } = await paid(wallet.send({ to: pesos.issuer!, amount: pesos.parse("120.5 MXN") }));
+    assert.deepEqual([transfer.currency, transfer.fee, transfer.bytes.length], [1, pesos.minFee, 197 + 24 + 8]);
+    const lifeMs = (Number(transfer.validUntil) - height!) * genesis.file.block_interval_ms;
+    assert.ok(lifeMs > 300_000 && lifeMs < 900_000, "it expires after about ten minutes");
+    assert.deepEqual(await books(wallet.address), { complete: true, lines: ["received 50000", "sent -12050"] });
+  });
+
+  it("guards a treasury with three of five keys, which sign copies side by side", async () => {
+    const [keys, till] = [newKeys(5), PrivateKey.generate().address];
+    const policy = Policy.parse(policyOf(3, keys).hex); // from its backup
+    await paid(client.wallet(PrivateKey.dev(1)).send({ to: policy.address(dollars), amount: 100_000n }));
+    assert.throws(() => client.wallet({ policy, signers: keys.slice(3) }), /needs 3 signers/);
+
+    const file = JSON.stringify(
+      await client.order({ policy, to: till, amount: dollars.parse("250.00"), memo: "top-up" }),
+    );
+    assert.match(Order.parse(file).describe(genesis), /^Pay 250\.00 USD from qw1\w+ to qw1\w+\.\n.*0\.01 USD/);
+    const copies = await Promise.all(keys.map(async (key) => JSON.stringify(await Order.parse(file).sign(key))));
+    const merged = (...which: number[]) => Order.parse(file).merge(...which.map((i) => Order.parse(copies[i]!)));
+    assert.throws(() => merged(0, 1, 1).transfer(), /needs 1 more/);
+
+    // Two sets of co-signers each submit their own copy, at different gateways.
+    const transfers = [merged(0, 1, 2).transfer(), merged(2, 3, 4).transfer()];
+    assert.notEqual(transfers[0]!.hex, transfers[1]!.hex);
+    const outcomes = await Promise.all(
+      transfers.map((transfer, i) =>
+        paid(
+          devnet
+            .connect(gateways[i]!)
+            .submit([transfer])
+            .then(([outcome]) => outcome!),
+        ),
+      ),
+    );
+    assert.deepEqual(
+      outcomes[0]!.receipt!.transfer.hex,
+      outcomes[1]!.receipt!.transfer.hex,
+      "each is given the copy in the block",
+    );
+    for (const transfer of transfers) await paid(client.check(transfer));
+    assert.equal(await balanceOf(till), 25_000n);
+  });
+
+  it("sends a batch of the longest transfers in parts that a gateway takes", async () => {
+    const keys = newKeys(5);
+    const order = Order.create(genesis.chainId, policyOf(3, keys).address(0), policyOf(3, keys), {
+      to: keys[0]!.address,
+      amount: 1n,
+      nonce: 0,
+      memo: new Uint8Array(64),
+    });
+    for (const key of keys) await order.sign(key);
+    assert.deepEqual([order.transfer().weight, leading(Array(8192).fill(order.transfer()), 8192).length], [3, 2730]);
+  });
+
+  it("lets the owner of a lost phone move the money with a spare key", async () => {
+    const [phone, spare, next] = newKeys(3) as [PrivateKey, PrivateKey, PrivateKey];
+    const policy = policyOf(1, [phone, spare]);
+    await asIssuer({ to: policy.address(pesos), amount: 10_000n });
+    await paid(client.wallet({ currency: pesos, policy, signers: [phone] }).send({ to: pesos.issuer!, amount: 1n }));
+    const order = await client.order({ policy, to: inPesos(next).address, amount: "all" });
+    await paid(submit(await order.sign(spare)));
+    assert.equal(await balanceOf(policy.address(pesos)), pesos.reserve);
+  });
+
+  it("leaves a frozen account's ref pending through a seizure, and closes it only after the unfreeze", async () => {
+    const key = PrivateKey.generate();
+    const { client: cutOff, signal } = stranding(devnet);
+    const [owner, loot] = [inPesos(key), { ref: "loot", to: pesos.issuer!, amount: 80_000n }];
+    await asIssuer({ to: owner.address, amount: 90_000n });
+    const { transfer } = await inPesos(key, cutOff).send(loot, { signal });
+    await paid(set("freeze", owner.address));
+    await signedBy(seizerKeys, { kind: "seize", from: owner.address, to: pesos.issuer!, amount: 50_000n });
+    const frozen = await owner.cancel(transfer, { timeoutMs: 5000 });
+    assert.deepEqual(
+      [frozen.status, /close of its ref.*frozen/.test(frozen.reason!)],
+      ["pending", true],
+      frozen.reason,
+    );
+    await paid(set("unfreeze", owner.address));
+    assert.equal((await owner.cancel(transfer)).reason, "cancelled");
+    await paid(owner.send({ ref: "rent", to: pesos.issuer!, amount: 7n }));
+    assert.deepEqual(await books(owner.address), {
+      complete: true,
+      lines: ["received 90000", "freeze 0", "seized -50000", "unfreeze 0", "self 0", "sent -7"],
+    });
   });
 
   it("waits for a hung spare gateway only once about new receivers", async () => {

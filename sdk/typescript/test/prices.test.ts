@@ -17,7 +17,8 @@ import {
   Transfer,
   type Wallet,
 } from "../src/index.js";
-import { change, type Devnet, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { BELOW_REFS, change, type Devnet, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { through, withholding } from "./front.js";
 
 const patiently = { timeoutMs: PATIENCE_MS };
 
@@ -39,7 +40,7 @@ function holdOf(home: PrivateKey) {
 }
 
 test("a change of prices never pays twice, or above the limit", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet();
+  const devnet = await startDevnet(...BELOW_REFS);
   t.after(() => devnet.stop());
   const [honest, to, stranger] = [devnet.connect(), PrivateKey.dev(9).address, PrivateKey.generate().address];
   const stores = [0, 1, 2, 3].map(() => new LastingStore());
@@ -82,6 +83,45 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
     await honest.receipt(outcome.id, { wait: "confirmed" });
   }
   assert.equal((await honest.account(to)).balance, OPENING + 5n * 10n);
+});
+
+test("under rule version 4 too, and no payment waits for another", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--producers", "1");
+  t.after(() => devnet.stop());
+  const [to, kept] = [PrivateKey.dev(9).address, new Map<string, Transfer>()];
+  const [order, isFree] = [{ ref: "order", to, amount: 10n }, (t: Transfer) => t.fee === 0n];
+  const sends = [undefined, 4n, 50n].map(async (maxFee, account) => {
+    const end = new AbortController();
+    const wallet = through(devnet, (request) => {
+      if (request.transfers.some(isFree)) end.abort();
+      return withholding(kept, isFree)(request);
+    }).wallet(PrivateKey.dev(account));
+    assert.equal((await Object.assign(wallet, { maxFee }).send(order, { signal: end.signal })).status, "pending");
+    return wallet;
+  });
+  const wallets = await Promise.all(sends);
+  await setPrices(devnet, 5n, 100n);
+  const [unlimited, thrifty, willing] = await Promise.all(
+    wallets.map((wallet) => wallet.send(order, wallet.maxFee === 50n ? patiently : { timeoutMs: 4000 })),
+  );
+  assert.deepEqual([unlimited!.status, thrifty!.status, reached(willing!.status)], ["pending", "pending", true]);
+  assert.deepEqual([unlimited!.transfer.fee, thrifty!.transfer.fee, willing!.transfer.fee], [0n, 0n, 5n]);
+
+  const [me, newcomer] = [PrivateKey.dev(0), PrivateKey.generate().address];
+  await wallets[0]!.checkStore(patiently);
+  const opening = [100n, 99n].map((amount) => ({ to: newcomer, amount }));
+  const others = await wallets[0]!.sendAll([...opening, holdOf(me), holdOf(me)], patiently);
+  assert.deepEqual(
+    others.map(({ status, transfer }) => reached(status) && transfer.fee),
+    [5n, 5n, 210n, 10n],
+  );
+
+  await setPrices(devnet, 0n, 0n);
+  const late = await devnet.connect().submit([...kept.values()], patiently);
+  assert.ok(late.every(({ status }) => reached(status)) && late.some(({ id }) => id === willing!.id));
+  const client = devnet.connect();
+  await client.present(patiently);
+  assert.equal((await client.account(to)).balance, OPENING + 3n * 10n);
 });
 
 /** A client of one gateway, and the requests and bytes that some work of it takes. */
@@ -153,7 +193,7 @@ test("a remembered fee is corrected in every batch of a long list", { timeout: 4
 });
 
 test("a wallet keeps the fees of the gaps that it must fill", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet();
+  const devnet = await startDevnet(...BELOW_REFS);
   t.after(() => devnet.stop());
   await setPrices(devnet, 2n, 0n);
   const [me, to, store] = [PrivateKey.dev(0), PrivateKey.dev(9).address, new LastingStore()];
@@ -166,7 +206,7 @@ test("a wallet keeps the fees of the gaps that it must fill", { timeout: PATIENC
 });
 
 test("small payments to accounts that a payout opens hold up no other", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet("--producers", "1", "--reserve", "100");
+  const devnet = await startDevnet(...BELOW_REFS, "--producers", "1", "--reserve", "100");
   t.after(() => devnet.stop());
   const payments = [0, 1].flatMap(() => {
     const to = PrivateKey.generate().address;
@@ -181,7 +221,7 @@ test("small payments to accounts that a payout opens hold up no other", { timeou
 });
 
 test("no transfer holds up later ones in silence", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet("--producers", "1", "--reserve", "100", "--min-fee", "2");
+  const devnet = await startDevnet(...BELOW_REFS, "--producers", "1", "--reserve", "100", "--min-fee", "2");
   t.after(() => devnet.stop());
   const order = { to: PrivateKey.dev(9).address, amount: 5n };
   async function holding(account: number, sign: (me: PrivateKey) => Transfer) {

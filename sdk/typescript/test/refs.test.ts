@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, describe, it } from "node:test";
+import { after, describe } from "node:test";
 
 import {
   type BookEntry,
@@ -23,17 +23,13 @@ import {
 import { FileStore } from "../src/node.js";
 import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { answering, stranding, through, type Trick, withholding } from "./front.js";
+import { rigOf } from "./rig.js";
 
 const [WINDOW_BLOCKS, FEE] = [12, 2n];
 const devnet = await startDevnet(...`--producers 1 --min-fee ${FEE} --ref-window-blocks ${WINDOW_BLOCKS}`.split(" "));
 const [honest, { gateways }, patient] = [devnet.connect(), devnet, { timeoutMs: PATIENCE_MS }];
 
-let accounts = 0;
-/** Defines a test with a funded key, and an address that nobody has paid. */
-function promise(name: string, body: (me: PrivateKey, to: string) => Promise<void>): void {
-  const me = PrivateKey.dev(accounts++);
-  it(name, { timeout: PATIENCE_MS }, () => body(me, PrivateKey.generate().address));
-}
+const { promise } = rigOf(devnet);
 
 /** A wallet on a machine that shares nothing with any other. */
 const machine = (me: PrivateKey) => devnet.connect().wallet(me);

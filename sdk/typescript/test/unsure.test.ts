@@ -18,9 +18,9 @@ import {
   StoreBehindError,
   Wallet,
 } from "../src/index.js";
-import { LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { BELOW_REFS, change, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
 
-const devnet = await startDevnet("--money");
+const devnet = await startDevnet(...BELOW_REFS, "--money");
 after(() => devnet.stop());
 const gateways = [devnet.gateways[0]];
 const honest = devnet.connect(...gateways);
@@ -61,9 +61,15 @@ async function stored(client: Client): Promise<Wallet> {
   return client.wallet(payer, store);
 }
 
+// The calls are asked after the switch, both about that payment and about one that only the chain knows.
+await change(devnet, "settings", "--rule-version", "4");
+while ((await honest.present(patiently)).epoch.ruleVersion < 4);
+const [newcomer, food] = [PrivateKey.dev(25), { ref: "food", to: PrivateKey.dev(26).address, amount: 3n }];
+assert.ok(reached((await honest.wallet(newcomer).send(food, patiently)).status));
+
 const UNDECIDED = new Error("the call decided nothing");
 
-function fates(...outcomes: Outcome[]) {
+function fates(...outcomes: Pick<Outcome, "status" | "height">[]) {
   if (outcomes.some(({ status }) => status === "pending")) throw UNDECIDED;
   return outcomes.map(({ status, height }) => [reached(status, "confirmed"), height]);
 }
@@ -73,7 +79,9 @@ type Question = (client: Client, until: { signal: AbortSignal }) => Promise<unkn
 
 const questions: Record<string, Question> = {
   order: async (c, until) =>
-    (await c.order({ from: payer.address, to: payee, amount: "all", validUntil: blocks }, until)).toJSON(),
+    c
+      .order({ from: payer.address, to: payee, amount: "all" }, until)
+      .then(({ amount, fee, nonce }) => [amount, fee, nonce]),
   trade: (c, until) => c.trade(...legs, until).then(() => "drafted"),
   checkTrade: (c, until) => c.checkTrade(trade, { blocks, ...until }).then(() => "sound"),
   pocket: (c, until) => c.pocket(there.address, until).then(({ balance, state }) => [balance, state]),
@@ -83,6 +91,7 @@ const questions: Record<string, Question> = {
   currency: (c, until) => c.currency(code, until),
   status: async (c, until) => (await c.status(until)).height >= paid.height!,
   account: async (c, until) => (await c.account(payee, until)).balance,
+  present: async (c, until) => (await c.present(until)).height >= paid.height!,
   settings: async (c, until) => (await c.settings(until)).currencies,
   history: async (c, until) => (await c.history(payee, until)).transfers.length,
   receipt: async (c, until) => (await c.receipt(paid.id, until)).height,
@@ -100,7 +109,14 @@ const questions: Record<string, Question> = {
   },
   statement: (c, until) => c.statement(payee, until).then((s) => [s.opening, s.movements.length, s.closing]),
   prepare: async (c, until) => (await stored(c)).prepare({ to: payee, ...until }),
-  send: async (c, until) => fates(await (await stored(c)).send(rent, until)),
+  send: async (c, until) => fates(await c.wallet(newcomer).send(food, until)),
+  closeRefs: async (c, until) => fates(...(await c.wallet(newcomer).closeRefs("refused", [food.ref], until))),
+  newRef: async (c, until) => (await c.newRef(newcomer.address, until)).split("-")[2],
+  publish: (c, until) =>
+    c
+      .wallet(taker, new LastingStore())
+      .publish(until)
+      .then((closed) => [closed]),
   sendAll: async (c, until) => fates(...(await (await stored(c)).sendAll([rent], until))),
   cancel: async (c, until) => fates(await (await stored(c)).cancel(paid.transfer, until)),
   cancelAll: async (c, until) => fates(...(await (await stored(c)).cancelAll([paid.transfer], until))),
@@ -190,7 +206,7 @@ test("every call is walked", () => {
     Object.entries(Object.getOwnPropertyDescriptors(prototype)),
   );
   const calls = methods.filter(([name, { value }]) => value && !ASK_NO_GATEWAY.includes(name));
-  assert.deepEqual(Object.keys(questions).sort(), calls.map(([name]) => name).sort());
+  assert.deepEqual(Object.keys(questions).sort(), [...new Set(calls.map(([name]) => name))].sort());
 });
 
 for (const [name, ask] of Object.entries(questions)) {

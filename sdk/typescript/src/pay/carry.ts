@@ -94,8 +94,18 @@ export class Carrier {
       stuck: (pending: Outcome[]) => this.#whenStuck(pending, signal),
       disputed: (codes: Map<Outcome, string>) => this.#whenDisputed(codes, signal),
     };
-    const options = { onProgress: () => this.#collect() };
-    await decideAll(this.#engine.payer.prover, [...this.#out.keys()], options, signal, watch, this.#began);
+    const onReply = () => {
+      this.#collect();
+      if (this.#onProgress) this.#tell(unused(this.#pending).length);
+    };
+    await decideAll(
+      this.#engine.payer.prover,
+      [...this.#out.keys()],
+      { onProgress: onReply },
+      signal,
+      watch,
+      this.#began,
+    );
     this.#collect();
     this.#keepReasons();
   }
@@ -184,12 +194,10 @@ export class Carrier {
       this.#out.delete(outcome);
     }
     if (entries.length > 0) this.#booking = Promise.all([this.#booking, payer.addToBook(entries)]);
-    if (this.#onProgress) this.#tell(unused(this.#pending).length);
   }
 
   #tell(left: number): void {
     const decided = this.#orders.length - left;
-    if (decided <= this.#told) return;
     this.#told = decided;
     // In a task of its own, so that a callback that throws cannot hide what has been sent.
     queueMicrotask(() => this.#onProgress?.(decided, this.#orders.length));
@@ -208,7 +216,7 @@ export class Carrier {
     this.#pending = unused(this.#pending).filter(
       (order) => order.state.peek(view).do !== "rejected" || orders.next(order, view).do !== "rejected",
     );
-    this.#tell(this.#pending.length);
+    if (this.#orders.length - this.#pending.length > this.#told) this.#tell(this.#pending.length);
     return this.#pending.length;
   }
 
