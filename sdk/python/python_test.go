@@ -237,11 +237,11 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 		status, output := payThrough(t, python, network, "pass", clienttest.Saying(map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}))
 		paid, _ := network.Account(ledger.Key{7})
 		require.Equal(t, []any{uint64(250), 2}, []any{paid, status}, output)
-		require.Regexp(t, "do not pay again.* 81[0-9a-f]{338}", output)
+		require.Regexp(t, "do not pay again.* 41[0-9a-f]{370}", output)
 	})
 	t.Run("it has named the payment before it can be killed", func(t *testing.T) {
 		_, output := payThrough(t, python, clienttest.New(nil), "quillway.Network.receipt = lambda *_: os.kill(os.getpid(), 9)", clienttest.Saying(nil))
-		require.Regexp(t, "Sending [0-9a-f]{64}.* 81[0-9a-f]{338}", output)
+		require.Regexp(t, "Sending [0-9a-f]{64}.* 41[0-9a-f]{370}", output)
 	})
 	t.Run("it says so even if it cannot print", func(t *testing.T) {
 		for _, replies := range []map[string]any{nil, {"/receipt": api.NewProblem(api.CodeNotFound, "no")}} {
@@ -292,7 +292,6 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 }
 
 func TestThePythonClientPaysOnceThoughARunIsCutShort(t *testing.T) {
-	const killedAfter = "quillway.Network.receipt = lambda *_: os.kill(os.getpid(), 9)"
 	python, network, home := python(t), clienttest.New(nil), t.TempDir()
 	pay := func(setUp string, replies map[string]any, wantStatus int, wantPaid uint64) string {
 		status, output := payAt(t, home, python, network, setUp, clienttest.Saying(replies))
@@ -300,13 +299,13 @@ func TestThePythonClientPaysOnceThoughARunIsCutShort(t *testing.T) {
 		require.Equal(t, []any{wantStatus, wantPaid}, []any{status, paid}, output)
 		return output
 	}
-	pay(killedAfter, nil, -1, 250)
+	pay(killedBeforeItsProof, nil, -1, 250)
 	pay("pass", map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}, 2, 250)
 	pay("pass", map[string]any{"": api.Account{}}, 2, 250)
 	pay("pass", nil, 0, 250)
 	pay("pass", nil, 0, 500)
 
-	pay(killedAfter, nil, -1, 750)
+	pay(killedBeforeItsProof, nil, -1, 750)
 	require.Contains(t, pay("quillway.RETRY_WITHIN_SECONDS = 0", nil, 2, 750), "a retry or a second payment")
 	network.Seal(ledger.Payment{To: ledger.Key{8}, Amount: 1, Nonce: 3}.Sign(network.Genesis.ChainID(), ledger.DevKey(1)))
 	record := regexp.MustCompile(`remove (\S+\w)`).FindStringSubmatch(pay("pass", nil, 2, 750))
@@ -314,7 +313,7 @@ func TestThePythonClientPaysOnceThoughARunIsCutShort(t *testing.T) {
 	pay("pass", nil, 0, 1000)
 	require.Contains(t, pay("sys.argv[-1] = str(2**62)", nil, 1, 1000), "does not cover")
 
-	pay(killedAfter, nil, -1, 1250)
+	pay(killedBeforeItsProof, nil, -1, 1250)
 	network = clienttest.New(nil, ledger.Key{9})
 	require.Contains(t, pay("pass", nil, 1, 0), "on another network")
 }

@@ -74,7 +74,7 @@ func TestThePythonClientRefusesOldProofsAndFrozenReceivers(t *testing.T) {
 }
 
 func TestThePythonClientsPaymentExpiresOnlyWhereItCouldBeFrozen(t *testing.T) {
-	python, network, home := python(t), clienttest.New(nil), t.TempDir()
+	python, network, home := python(t), clienttest.NewUnder(ledger.DatedDeadlines.Since()-1, nil), t.TempDir()
 	pay := func(replies map[string]any, wantStatus int, wantPaid uint64) (validUntil uint64, output string) {
 		status, output := payAt(t, home, python, network, "pass", clienttest.Saying(replies))
 		paid, _ := network.Account(ledger.Key{7})

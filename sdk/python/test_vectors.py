@@ -3,8 +3,9 @@
 import json
 import pathlib
 import unittest
+from types import SimpleNamespace
 
-from quillway import Invalid, Network, Reader, Retired, UnknownRules, address, digest, is_born_frozen, is_transaction, parse_address, policy_address, policy_keys, read_transfer, unhex
+from quillway import Invalid, Network, Reader, Retired, UnknownRules, address, digest, expiry_after, fields, is_born_frozen, is_transaction, named_ref, parse_address, policy_address, policy_keys, read_transfer, unhex
 
 folder = pathlib.Path(__file__).parent / "../../client/testdata"
 vectors, money = (json.loads((folder / name).read_text(encoding="utf-8")) for name in ("vectors.json", "money.json"))
@@ -56,6 +57,30 @@ class Vectors(unittest.TestCase):
         for vector in pockets["malformed"]:
             with self.subTest(vector["why"]):
                 self.assertRaises(Invalid, read_transfer, unhex(vector["transfer"]))
+
+    def test_refs_and_deadlines(self):
+        refs = json.loads((folder / "../../ledger/testdata/refs.json").read_text(encoding="utf-8"))
+        chain = Network(money["genesis"])
+        chain.chain_id = unhex(refs["chain_id"])
+        for v in refs["names"]:
+            self.assertEqual(named_ref(unhex(v["account"]), v["name"]).hex(), v["ref"])
+        for v in refs["transfers"]:
+            t = fields(unhex(v["transfer"]))
+            self.assertEqual((chain.id(unhex(v["transfer"])).hex(), t.ref.hex(), t.since, t.deadline_ms, t.is_close),
+                             (v["id"], v.get("ref", ""), v.get("since", 0), v["deadline_ms"], v.get("close", False)))
+        for v in refs["malformed"]:
+            with self.subTest(v["why"]):
+                self.assertRaises(Invalid, read_transfer, unhex(v["transfer"]))
+        for v in refs["expiries"]:
+            ends = expiry_after(SimpleNamespace(**v), v["interval_ms"], v["now_ms"], v["span_ms"])
+            self.assertEqual(ends, {"valid_until": v["valid_until"], "deadline_ms": v["deadline_ms"]}, v["why"])
+
+    def test_new_refs(self):
+        chain = Network(money["genesis"])
+        for case in json.loads((folder / "../internal/once/testdata/cases.json").read_text(encoding="utf-8"))["mint"]:
+            chain.chain_id, at = unhex(case["chain"]), case.get("at")
+            want = None if at is None else (at.get("height", 0), at.get("nonce", 0))
+            self.assertEqual(chain.minted_at(unhex(case["account"]), case["text"]), want, case["name"])
 
     def test_accounts_in_another_currency(self):
         for vector in money["accounts"]:
