@@ -10,6 +10,8 @@ import {
   MemoryStore,
   type Outcome,
   type Payment,
+  Pocket,
+  Policy,
   PrivateKey,
   reached,
   RefReusedError,
@@ -116,6 +118,16 @@ describe("a wallet below rule version 4", () => {
       for (const p of [{ to, amount: 1n }, payment]) assert.ok(reached((await wallet.send(p)).status));
     }
     await holds(me.address, OPENING - 22n, 4);
+  });
+
+  promise("fills a pocket once for a ref, though the store is lost", async (me, payee) => {
+    const pocket = new Pocket({ home: me.address, payee, takers: Policy.of(1, [me.publicKey]) });
+    const hold = { kind: "hold", pocket, amount: 500n, holdSeconds: 3600, ref: "one" } as const;
+    const { id, transfer } = await honest.wallet(me, new LastingStore()).send(hold);
+    const wallet = honest.wallet(me, new LastingStore());
+    await wallet.reconcile(await wallet.checkStore().catch((behind) => behind), [{ ref: "one", transfer }]);
+    assert.equal((await wallet.send(hold)).id, id);
+    await assert.rejects(wallet.send({ ...hold, holdSeconds: 5 }), RefReusedError);
   });
 
   promise("proves expiry and fills the gap", async (me, to) => {

@@ -15,10 +15,10 @@ import {
   Policy,
   PrivateKey,
   RefReusedError,
-  type StoreBehindError,
   Trade,
 } from "../src/index.js";
 import { change, here, LastingStore, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+import { through } from "./front.js";
 
 const devnet = await startDevnet("--money");
 const client: Client = devnet.connect();
@@ -34,7 +34,7 @@ function parties(index: number) {
     keys.map((key) => key.publicKey),
   );
   const side = (currency: number, from: PrivateKey, to: PrivateKey) => {
-    const open = (store?: MemoryStore) => client.wallet({ currency, signers: [from] }, store);
+    const open = (store?: MemoryStore, via = client) => via.wallet({ currency, signers: [from] }, store);
     const wallet = open();
     const pocket = new Pocket({
       home: wallet.address,
@@ -151,10 +151,8 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
   it("are filled once for a ref, though the store is lost", async () => {
     const { dollars } = parties(24);
     const hold = { ...dollars.terms(500n), ref: "one" };
-    const { id, transfer } = await dollars.open(new LastingStore()).send(hold, patiently);
+    const { id } = await dollars.open(new LastingStore()).send(hold, patiently);
     const wallet = dollars.open(new LastingStore());
-    const behind: StoreBehindError = await wallet.checkStore().catch((error) => error);
-    await wallet.reconcile(behind, [{ ref: "one", transfer }]);
     assert.equal((await wallet.send(hold)).id, id);
     await assert.rejects(wallet.send({ ...hold, holdSeconds: 5 }), RefReusedError);
   });
@@ -163,25 +161,22 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
   it("are filled after a rise of the fee, by holds that were signed before it", async () => {
     const [fresh, used] = [parties(26).pesos, parties(28).pesos];
     await used.hold(1n);
-    const stores: MemoryStore[] = [];
-    for (const side of [fresh, used]) {
-      const store = new LastingStore();
-      const crash = Object.assign(new LastingStore(), {
-        save: (records: Parameters<MemoryStore["save"]>[0]) =>
-          store.save(records).then(() => Promise.reject("a crash")),
-      });
-      await assert.rejects(
-        Object.assign(side.open(crash), { sharesKey: true }).send({ ...side.terms(500n), ref: "one" }),
-        /a crash/,
-      );
-      stores.push(store);
+    let lost: AbortController | undefined;
+    const losing = through(devnet, ({ transfers }) => {
+      if (lost && transfers.length > 0) return (lost.abort(), Response.error());
+    });
+    const wallets = [fresh, used].map((side) => side.open(undefined, losing));
+    for (const [i, side] of [fresh, used].entries()) {
+      const { signal } = (lost = new AbortController());
+      assert.equal((await wallets[i]!.send({ ...side.terms(500n), ref: "one" }, { signal })).status, "pending");
     }
+    lost = undefined;
     await change(devnet, "settings", "--currency", "MXN,min-fee=0.30");
     for (const [side, fee] of [
       [fresh, 4060n],
       [used, 60n],
     ] as const) {
-      const wallet = Object.assign(side.open(stores.shift()), { maxFee: 5000n, sharesKey: true });
+      const wallet = Object.assign(wallets.shift()!, { maxFee: 5000n });
       const { transfer, height } = await wallet.send({ ...side.terms(500n), ref: "one" }, patiently);
       assert.deepEqual([transfer.fee, height! > 0], [fee, true]);
     }
