@@ -50,7 +50,21 @@ That is the price: such payments use twice their share of a gateway's promise.
 | Root | 1,930 to 1,974 ns | 2,047 to 2,205 ns |
 | Commit | 212 to 228 ns | 293 to 327 ns |
 
-A ref added 0.6 to 0.8 µs in all, which is 5 to 6% of a signer's 13 µs. The full window took 401 MB, and 1.6 to 2.3 s of one core to load. The ceiling itself was not measured with refs.
+A ref added 0.6 to 0.8 µs in all. The full window took 401 MB, and 1.6 to 2.3 s of one core to load.
+
+The ceiling needs 32 quiet cores, and was not measured with refs. In its place, the ceiling's network (4 signers, 2 producers, 2 gateways) carried 20,000 a second for 20 s on four busy cores, among 100,000 accounts, three times each way in turn:
+
+| Processor time for a transfer | Plain, with no tag | `load --refs` |
+|---|---|---|
+| A signer | 6.7 to 7.0 µs | 7.7 to 7.9 µs |
+| A producer | 11.2 to 11.3 µs | 12.5 to 12.7 µs |
+| A gateway | 23.1 to 23.4 µs | 24.3 to 25.5 µs |
+| All nodes | 96 to 97 µs | 105 to 108 µs |
+
+That is 9 to 12% more, so the target of under 10% is not shown, and may be missed by a little. Both sides had rule version 4, and so the index by sender. The guess had been 5 to 6%, from execution alone and a signer's 13 µs, but bulk senders' signatures are cheaper than that.
+A ref also adds 15% to the bytes. With refs, `TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp` had a hand-off on its links of 6 Mbit/s, and none on 7, which is the same margin as before. That siege, and the known bug on thin links, keep plain transfers, for which they were sized.
+
+The `load` command stays plain unless it is given `--refs`. The outside check, as it was written from the earlier formats, could not have read a chain with refs, and nor could any script like it. Drills use refs wherever the rules have them.
 
 `BenchmarkExecution` of plain payments ran in turn with the release before: 662 to 710 ns there and 501 to 782 here, streamed. That is noise, so any cost to plain payments is below what that machine could show. No quiet machine could be had for these commits.
 

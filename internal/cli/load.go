@@ -56,11 +56,12 @@ func bindShipped(flags *pflag.FlagSet, s *load.Shipped) {
 }
 
 // mixFlags choose whole mixes of traffic.
-type mixFlags struct{ country, distinct bool }
+type mixFlags struct{ country, distinct, refs bool }
 
 func (f *mixFlags) bind(flags *pflag.FlagSet, c *load.Config) {
 	flags.BoolVar(&f.country, "country", false, "a country's mix, with its surge, as described above")
 	flags.BoolVar(&f.distinct, "distinct-senders", false, "every account pays once before any pays again, in batches too, and receivers are spread evenly")
+	flags.BoolVar(&f.refs, "refs", false, "give generated payments refs in place of nonces, if the network has rule version 4 and a whole window of refs")
 	flags.Float64Var(&c.Traffic.HotGatewayShare, "hot-gateway", 0, "share of clients that use the first gateway (default: an even share)")
 	flags.Float64Var(&c.Traffic.Surge.Factor, "surge", 1, "multiply the transfers by this within 3 s, for a minute")
 	flags.DurationVar(&c.Traffic.Surge.At, "surge-at", load.CountryTraffic(0).Surge.At, "how long after the warm-up the surge begins")
@@ -83,6 +84,7 @@ func (f *mixFlags) apply(flags *pflag.FlagSet, c *load.Config) (err error) {
 			}
 		}
 	}
+	c.PlainTransfers = !f.refs // so that a script which reads the load's transfers need know no other form
 	if f.distinct {
 		c.Traffic.Senders = load.AllDiffer
 	}
@@ -217,7 +219,6 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	flags.BoolVar(&chosen.Regions, "regions", false, "put wallets in all five regions, and add each one's round trip to its gateway")
 	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, and ever more seldom in an outage")
 	bindShipped(flags, &chosen.Shipped)
-	flags.BoolVar(&chosen.PlainTransfers, "plain-transfers", false, "give generated payments nonces in place of refs, even under rule version 4")
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check (default: true, but for a trace)")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")
 	flags.DurationVar(&chosen.Traffic.Ramp, "ramp", 0, "rise evenly to the full rate over this long, which should be within the warm-up")
