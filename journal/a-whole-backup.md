@@ -49,6 +49,6 @@ To send every unlisted gateway there was the plan. That would have moved the fil
 | Gone | Today | Why it is as strict |
 |---|---|---|
 | `TestOnlyFinalBlocksAreArchived` | `TestASegmentIsSealedOnceTheBlockAfterItIsConfirmed` | It holds the new bound on both sides. |
-| The forked case of `TestOnlyTrustedManifestsOfThisChainCount`, which wanted the gateway to stop writing | `TestARivalChainsBlocksAreReplacedAndSetAside` | No rival's block is served, and none is destroyed. |
+| The forked case of `TestOnlyTrustedManifestsOfThisChainCount`, which wanted the gateway to stop writing | The same case for a gateway with no heads, and `TestARivalChainsBlocksAreReplacedAndSetAside` | No rival's block is served, and none is destroyed. The first replacement let two planted bugs survive. |
 | Three tests of `tenant.go`, three named `TestAGatewayThatIsNotListed...`, and `TestAGatewayThatMayNotWriteSealsAndMergesNothing` | `guest_test.go` | The same scenes. The listed gateway's objects must stay as they were, and the guest must archive too. |
 | The end of `TestWithNoSnapshotLeftAKeeperReplaysItsBucket` | The same test | It demands the bucket's last block. |

@@ -167,6 +167,12 @@ func TestOnlyTrustedManifestsOfThisChainCount(t *testing.T) {
 		require.Zero(t, forked.Through())
 		next, _ := forked.Next()
 		require.Zero(t, next, "it must not count on them")
+
+		forked = forked.emptied() // with no heads, it has only the history root to go by
+		require.ErrorIs(t, forked.drain(forked.sealer.step), errOtherHistory)
+		require.Zero(t, forked.Through())
+		next, _ = forked.Next()
+		require.Zero(t, next)
 	})
 }
 
