@@ -43,28 +43,30 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 	require.NoError(t, extend(func(h *ledger.Head) { newTurn(h, later, asIs) }))
 	require.NoError(t, extend(func(h *ledger.Head) { switchTo(h, signers, heirs.Set, tip.Settings) }))
 	for name, flaw := range map[string]func(*ledger.Head){
-		"height":                     func(h *ledger.Head) { h.Height++ },
-		"parent":                     func(h *ledger.Head) { h.Parent[0]++ },
-		"no later than its parent":   func(h *ledger.Head) { h.TimeMillis -= 2000 },
-		"a time that overflows":      func(h *ledger.Head) { h.TimeMillis = math.MaxUint64 },
-		"an earlier turn":            func(h *ledger.Head) { newTurn(h, ledger.Turn{}, asIs) },
-		"extras":                     func(h *ledger.Head) { h.Extras[0]++ },
-		"a needless mandate":         func(h *ledger.Head) { newTurn(h, tip.Turn, asIs) },
-		"another turn's mandate":     func(h *ledger.Head) { newTurn(h, later, asIs); h.Turn.Attempt++ },
-		"another producer":           func(h *ledger.Head) { h.Producer[0]++ },
-		"next signers":               func(h *ledger.Head) { h.NextSigners[0]++ },
-		"next settings":              func(h *ledger.Head) { h.NextSettings[0]++ },
-		"its own epoch":              func(h *ledger.Head) { h.Epoch.Number++ },
-		"its own rules":              func(h *ledger.Head) { h.Epoch.RuleVersion++ },
-		"its own signers":            func(h *ledger.Head) { h.Epoch.Signers[0]++; h.NextSigners[0]++ },
-		"its own settings":           func(h *ledger.Head) { h.Epoch.Settings[0]++; h.NextSettings[0]++ },
-		"a switch past an epoch":     func(h *ledger.Head) { h.SetSwitch(signers.Approve(id, 2, nil, tip.Settings)) },
-		"another epoch's mandate":    func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Epoch++ }) },
-		"another set's mandate":      func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Signers[0]++ }) },
-		"a switch by its heirs":      func(h *ledger.Head) { switchTo(h, heirs, heirs.Set, tip.Settings) },
-		"a switch past a generation": func(h *ledger.Head) { switchTo(h, signers, ledgertest.NewSigners(2, 1).Set, tip.Settings) },
-		"a switch to nobody":         func(h *ledger.Head) { switchTo(h, signers, &ledger.SignerSet{Generation: 1}, tip.Settings) },
-		"a switch to bad settings":   func(h *ledger.Head) { switchTo(h, signers, heirs.Set, new(ledger.Settings)) },
+		"height":                   func(h *ledger.Head) { h.Height++ },
+		"parent":                   func(h *ledger.Head) { h.Parent[0]++ },
+		"no later than its parent": func(h *ledger.Head) { h.TimeMillis -= 2000 },
+		"a time that overflows":    func(h *ledger.Head) { h.TimeMillis = math.MaxUint64 },
+		"an earlier turn":          func(h *ledger.Head) { newTurn(h, ledger.Turn{}, asIs) },
+		"extras":                   func(h *ledger.Head) { h.Extras[0]++ },
+		"a needless mandate":       func(h *ledger.Head) { newTurn(h, tip.Turn, asIs) },
+		"another turn's mandate":   func(h *ledger.Head) { newTurn(h, later, asIs); h.Turn.Attempt++ },
+		"another producer":         func(h *ledger.Head) { h.Producer[0]++ },
+		"next signers":             func(h *ledger.Head) { h.NextSigners[0]++ },
+		"next settings":            func(h *ledger.Head) { h.NextSettings[0]++ },
+		"its own epoch":            func(h *ledger.Head) { h.Epoch.Number++ },
+		"its own rules":            func(h *ledger.Head) { h.Epoch.RuleVersion++ },
+		"its own signers":          func(h *ledger.Head) { h.Epoch.Signers[0]++; h.NextSigners[0]++ },
+		"its own settings":         func(h *ledger.Head) { h.Epoch.Settings[0]++; h.NextSettings[0]++ },
+		"a switch past an epoch":   func(h *ledger.Head) { h.SetSwitch(signers.Approve(id, 2, nil, tip.Settings)) },
+		"another epoch's mandate":  func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Epoch++ }) },
+		"another set's mandate":    func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Signers[0]++ }) },
+		"a switch by its heirs":    func(h *ledger.Head) { switchTo(h, heirs, heirs.Set, tip.Settings) },
+		"a switch past a generation": func(h *ledger.Head) {
+			switchTo(h, signers, &ledger.SignerSet{Generation: 2, Signers: heirs.Set.Signers}, tip.Settings)
+		},
+		"a switch to nobody":       func(h *ledger.Head) { switchTo(h, signers, &ledger.SignerSet{Generation: 1}, tip.Settings) },
+		"a switch to bad settings": func(h *ledger.Head) { switchTo(h, signers, heirs.Set, new(ledger.Settings)) },
 		"signers that nobody approved": func(h *ledger.Head) {
 			change := signers.Approve(id, 1, nil, tip.Settings)
 			change.Signers = heirs.Set
@@ -148,6 +150,7 @@ func TestAnApprovalAndAMandateCountInOneEpochOnly(t *testing.T) {
 	require.Error(t, change.Verify(id, 1, tip.Signers))
 	require.Error(t, mandate.Verify(id, 1, tip.Signers))
 	change.Epoch, mandate.Epoch = 2, 1
+	require.False(t, tip.TookEffect(&change))
 	require.Error(t, change.Verify(id, 1, tip.Signers))
 	require.Error(t, mandate.Verify(id, 1, tip.Signers))
 }
