@@ -169,11 +169,13 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A deadline is a time](deadlines.md)
 - [Every node keeps every block's hash](every-hash.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
+- [A proof of the present](proof-of-the-present.md)
 - [Receiving follows a plan](receiving-plans.md)
 - [How transfers with refs wait](refs-in-pools.md)
 - [The ledger pays a ref once](refs-in-the-ledger.md)
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
+- [Status as part of the signed chain](signed-status.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
 - [Suspected wrong answers about gateways](suspicions-about-gateways.md)
 - [Suspicions about storage](suspicions-about-storage.md)

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"errors"
 	"os"
 	"slices"
@@ -215,4 +216,20 @@ func TestTheStatusVectorsAreCurrent(t *testing.T) {
 	kept, err := os.ReadFile(file)
 	require.NoError(t, err)
 	require.True(t, string(made) == string(kept), "a format has changed; if that is meant, run `go test ./ledger -run StatusVectors -update`")
+}
+
+func BenchmarkPresent(b *testing.B) {
+	for _, count := range []int{4, 200} {
+		b.Run(fmt.Sprint(count, "signers"), func(b *testing.B) {
+			signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, count)...)
+			genesis := signers.Genesis()
+			signed := signers.Sign(genesis.ChainID(), signers.Next(genesis.Tip()).Head)
+			proof := signers.Attest(genesis.ChainID(), vectorNonce, 1)
+			proof.Attestations, proof.Header = proof.Attestations[:(7*count+9)/10], ledger.HeaderProof{Header: signed.Header, Certificate: signed.Certificate}
+			for b.Loop() {
+				require.NoError(b, ledger.NewVerifier(genesis).Present(proof, vectorNonce))
+			}
+			b.ReportMetric(float64(len(codec.Encode(proof))), "bytes")
+		})
+	}
 }

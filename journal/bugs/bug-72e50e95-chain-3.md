@@ -15,3 +15,5 @@
 **Test.** `TestABlindGatewayGivesAStatusOnlyWhileEverybodySaysThatItStands`, `TestOneSignersStatusesCountOnlyAtAGatewayThatCannotLookForItself`, `TestAGatewayWithNoBaseNodeGivesNoStatusThatMayHaveRisenElsewhere`, `TestOneLiarHoldsUpNoNewPaymentWhileTheBaseNodeIsDown`.
 
 **Cost.** While a gateway's base node is down, one liar, or one listed gateway that is down, can make it refuse statuses below `final`, for transfers that are sent again too.
+
+**Under rule version 4** none of this applies. [Statuses now come from the signed chain](../signed-status.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAProducerDatesByTheSignersThatItReaches`, in internal/tenure.
 
 **What is left.** Blocks then carry the slow clocks' dates, which wallets refuse as old. To the slow signers, a right 37.5% looks just like the fast third of later-1, whose date could never be taken back.
+
+**Wallets no longer refuse those dates,** since they ask for [a proof of the present](../proof-of-the-present.md). The dates are still old.

@@ -17,3 +17,5 @@ In `TestASlowClockHoldsUpNoChangeOfSigners`, the simulator had shared the signer
 
 **Open:** On Bitcoin, or while the base role is down, there is no second clock. Miners' dates may be two hours out, and a Bitcoin node may lag. To wait for a base role that is down would keep a stolen key in office for the whole outage. The script in `test/openbugs` now stops the base role for the change. Signers also go by the block before the switch, so by reading, clocks that leap between the two get past them.
 To close those takes new lists of signers, in all three clients.
+
+**Closed under rule version 4.** [Trust in retired keys now goes by base heights](../signed-status.md). The script holds there, and no list of signers had to change.

@@ -8,3 +8,5 @@
 - **Test:** `TestASavedTokenAloneKeepsARepeatedTransferFinal`, and "keeps repeated payments final by a saved token" in client.test.ts. For refs, `TestARefStaysFinalThoughNeitherItsDateNorItsGatewayShowsItsAge` and "keeps a ref final through a restart". For `Submit`, `TestSubmitKeepsFinalThoughNeitherTheDateNorTheGatewayShowsATransfersAge`.
 - **Cost:** With a base node, one more request for a repeated payment, and for each block of a `Submit`. If no gateway answers that, the call takes 4 s longer.
 - **What is left:** It then says `confirmed`, unless the client has a cache with its final block. To say `pending` would stop new payments whenever the base chain is down.
+
+**Closed under rule version 4.** A proven head at or above the token [says whether the block is final](../signed-status.md). If so, and the client cannot prove it, the payment stays `pending`. A new payment lies above the mark, and never waits. Test: `TestARepeatedPaymentThatSignersCallFinalIsNeverCalledConfirmed`, and `marks.test.ts`.

@@ -20,3 +20,5 @@ A folder names no gateway until a notifier has run on it, and `add` used to beli
 ## What is left
 
 A liar can match a slow clock with an old block. Only another gateway can show a newer one, and it gets a second. A longer wait would only move that limit, and to need every gateway would let a dead one stop all changes of holders. `TestALiarThatMatchesASlowClockHasNoAddressChangeHands` is expected to fail.
+
+**Closed** by [a proof of the present](../proof-of-the-present.md), which dates the change by height. That page names the tests that replaced those above.

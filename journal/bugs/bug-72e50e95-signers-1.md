@@ -1,4 +1,4 @@
-# Open: with no fault, a client with no token hears `final`, and then `anchored` from another gateway
+# Open below rule version 4: with no fault, a client with no token hears `final`, and then `anchored` from another gateway
 
 - **Found by** a model that tested the signers and their clocks, and wrote none of them.
 - **How it showed:** It asked four gateways in turn. On btcd that showed within a few base blocks, and on the simulator it lasted for up to 25 ms.
@@ -8,3 +8,5 @@
 - **Cost:** None.
 
 A fix would have each gateway hold a higher status back until a quorum has read its base block. Then nothing could become `final` while the signers are down, though the base chain shows it. Nor would it hold beside liars: that quorum and the one that another gateway asks may share only 10% of honest weight, which [looks like a liar](bug-72e50e95-statuses-1.md). Signers would have to prove their word with base headers, which needs a new frame.
+
+**Closed under rule version 4.** [Statuses now come from the signed chain](../signed-status.md). The script holds there.

@@ -1,4 +1,4 @@
-# Open: with the base role's clock behind, a receipt that was buried after its signers retired still verified
+# Open below rule version 4: with the base role's clock behind, a receipt that was buried after its signers retired still verified
 
 - **Found by** a model that tested the signers and their clocks, and wrote none of them.
 - **How it showed:** Only that clock was set back, by an hour, and the signers changed 10 s later. Base blocks' dates all but stood still, so `verify` took an anchor for older than the change. No alarm came.
@@ -7,3 +7,5 @@
 - **Test:** `make open-bugs BUG=signers-2`.
 
 **Even with that rule,** the clock may be set back after the change, or too shortly before it to show. Signers that have retired cannot take that back, so only the new lists of signers that chain-5 needs would close it.
+
+**Closed under rule version 4.** [Trust in retired keys now goes by base heights](../signed-status.md). The script holds there.

@@ -10,3 +10,5 @@
 **Open: the first six intervals.** `TestOneSignersBaseBlockShowsThatABaseNodeIsStuck` is expected to fail. Until then the one signer that has read further looks like a liar beside a slow base chain. A shorter limit would let a liar deny statuses more often: a Bitcoin tip is over one interval old 37% of the time, over two 14%, and over six 0.25%. Signers could prove their word with the next base header. That needs a new frame, and was not built.
 
 **A limit of one interval was tried.** The gateway then noticed within two intervals in ten runs of ten, which would satisfy that test. But a base block can come at any moment, so the answer is still wrong for that one interval. And every gateway on Bitcoin would be blind for 37% of the time, in which one dead gateway [takes all new receipts away](bug-72e50e95-nodes-3.md). Only a limit of 0 closes the gap, and one liar could then deny every status below `final` for good. So the limit stays.
+
+**Closed under rule version 4.** [Statuses now come from the signed chain](../signed-status.md). If 70% reads a stranded node, no mark is made, so statuses are late and never lower. The drill `statuses` has that scene.

@@ -15,3 +15,5 @@ We did not count the absent as having reached every date: a fast half could then
 
 **What is left.** A slow producer that starts after the signer stopped has no reading of it, and gives old dates. It sees what a right producer sees beside a fast half.
 A tip that is dated ahead of its clock does not tell them apart either: after dates had once been 10 s ahead, a fast half could lead it ahead by any amount, for good. `TestASlowProducerThatStartsWhileARightSignerIsDownGivesRightDates` is expected to fail.
+
+**Wallets no longer refuse those dates,** since they ask for [a proof of the present](../proof-of-the-present.md). The dates are still old.

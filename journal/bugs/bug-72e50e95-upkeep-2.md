@@ -15,3 +15,5 @@
 **A second look,** by a model that tried to break this fix. Dates stay ahead after two leaps, or one that lasted longer than its size. That is open. Any earlier gap could be taken for the leap, but then an old outage would excuse a clock that is behind, and so a forged receipt.
 
 **Why no rule of the base role can close it.** Take the readings 0, one day, two days, one minute. Either the clock leapt twice and is now right, or the role was down twice for a day and its clock is now behind. The first needs the date one minute, and in the second that date lets retired keys forge. A monotonic clock does not span restarts. So the role keeps the late date, whose cost is only a receipt that must be fetched again. `TestDatesComeBackAfterTwoLeapsOfTheClock` is expected to fail. The cure is the one that [chain-5](bug-72e50e95-chain-5.md) needs: lists of signers that place each switch on the base chain, so that wallets compare no dates.
+
+**Under rule version 4** the dates do no such harm. [Trust in retired keys now goes by base heights](../signed-status.md).
