@@ -3,8 +3,8 @@ package ledger_test
 import (
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
