@@ -12,8 +12,10 @@ import (
 // It sends the heads, so that those payments may leave with the next one. If the store proves to be behind, a missing transfer may
 // have paid their refs. It then stores a filler to leave in the place of each, and returns how many it has cancelled so.
 func (w *Wallet) ResolveHeldBack(ctx context.Context) (cancelled int, _ error) {
-	if cancelled, err := w.legacy.resolveHeldBack(ctx); !w.usesRefs(ctx) {
-		return cancelled, err
+	if !w.usesRefs(ctx) {
+		if cancelled, err := w.legacy.resolveHeldBack(ctx); !w.usesRefs(ctx) {
+			return cancelled, err
+		}
 	}
 	return 0, nil // the fence ends them
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -231,6 +232,9 @@ func TestARoundWhoseHeadsNonceWasSeizedGetsANewHead(t *testing.T) {
 		r.Seal(r.seizure(ana, pesoReserve))
 		r.set(ledger.Unfreeze, ana)
 		require.NoError(r, open(r.honest, lost).CheckStore(r.minute()))
+		unread := r.Gateway(always(refusing(api.CodeBehind, "")))
+		must(open(unread, lost).SendAll(r.within(10*time.Second), orders, client.Options{}))
+		require.Zero(r, len(posts(unread)), "with no proof it would send the new head's rival")
 		must(open(keeper, lost).SendAll(r.within(10*time.Second), orders, client.Options{}))
 		require.Equal(r, "round to 3", string(carried(posts(keeper)[0])[0].Memo()))
 

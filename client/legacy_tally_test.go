@@ -115,3 +115,14 @@ func TestReconcileReadsTheHistoryOnceForAllRefsThatWereSignedTwice(t *testing.T)
 		require.EqualValues(r, 50, r.received())
 	})
 }
+
+func TestAnIdleWalletHasSavedItsCheckpoint(t *testing.T) {
+	onOldPaper(t, func(r *rig) {
+		d, g := r.device(), r.Gateway(nil)
+		wallet := d.start(r.honest)
+		r.pays(wallet, five)
+		r.pays(wallet, five)
+		r.pays(d.start(g), five)
+		require.Len(r, g.Heard(), 2)
+	})
+}

@@ -182,7 +182,7 @@ func TestReconcileNamesNoTransferThatWasNeverConfirmed(t *testing.T) {
 func TestACallThatIsOpenAtTheSwitchEndsWithEachPaymentMadeOnce(t *testing.T) {
 	for _, hasStore := range []bool{true, false} {
 		onOldPaper(t, func(r *rig) {
-			keeper := r.Gateway(losingPosts)
+			keeper := r.Gateway(keeping)
 			wallet := r.wallet(keeper)
 			if hasStore {
 				wallet = r.device().start(keeper)
@@ -195,6 +195,8 @@ func TestACallThatIsOpenAtTheSwitchEndsWithEachPaymentMadeOnce(t *testing.T) {
 			})
 			time.Sleep(10 * time.Second)
 			r.shrinkWindow()
+			time.Sleep(time.Minute)
+			require.True(r, slices.ContainsFunc(sentTo(keeper), ledger.Transfer.HasRef), "it has given its old transfers up")
 			r.pays(r.empty(), order("", 1)) // another machine's fence
 			keeper.Play(nil)
 			paying.Wait()

@@ -402,7 +402,7 @@ func TestATillHasItsProofSoonAfterItsDeadline(t *testing.T) {
 				keeper, began := r.Gateway(keeping), time.Now()
 				outcome := r.send(r.empty(keeper), payment)
 				r.ends(outcome, client.Rejected, client.ReasonExpired)
-				require.WithinRange(r, time.Now(), began.Add(7*time.Second), began.Add(9*time.Second))
+				require.WithinRange(r, time.Now(), began.Add(7*time.Second), began.Add(7*time.Second+100*time.Millisecond))
 				r.Seal(sentTo(keeper)...)
 				require.Len(r, r.Sent(dev(0)), 1)
 

@@ -30,6 +30,9 @@ var errBeyondReach = errors.New("they are in a hole of history, or on the networ
 
 // missingFromBook is Missing where the ledger has refs. Only a transfer with a tag can have paid a ref that the chain does not show.
 func (w *Wallet) missingFromBook(ctx context.Context, behind *StoreBehindError) (missing []Outcome, unread error) {
+	if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) { // another wallet may have given the caller its error
+		return nil, err
+	}
 	book, _, err := w.findInBook(ctx, nil)
 	if err != nil || book == nil {
 		return nil, cmp.Or(err, ErrBookBehind)

@@ -56,6 +56,7 @@ func TestARememberedNonceNeverTakesAnEqualEarlierPayment(t *testing.T) {
 		r.pays(first, rent)
 		r.pays(first, rent)
 		time.Sleep(10 * time.Second)
+		r.failNextOwnRead() // so the rejection alone must end its trust
 		require.Equal(r, []any{client.Rejected, uint64(1000)}, []any{r.send(second, rent).Status, r.received()})
 		r.pays(second, rent)
 		require.EqualValues(r, 1500, r.received())
@@ -68,6 +69,7 @@ func TestAWalletPaysWithAClockTenMinutesWrong(t *testing.T) {
 			r.Skew = ahead
 			r.Seal() // so that the first proof has such a date too
 			stored, storeless := r.device().start(r.honest), r.wallet(r.honest)
+			r.honest.Play(clienttest.Saying(map[string]any{"/present": api.NewProblem(api.CodeNotFound, "so only its clock says what is recent")}))
 			for _, wallet := range []*client.Wallet{stored, stored, storeless, storeless} {
 				require.WithinDuration(r, time.Now().Add(ahead), r.pays(wallet, five).Time, time.Second)
 			}

@@ -24,9 +24,10 @@ import (
 )
 
 // These share one healthy devnet. Each has an account of its own, and its own gateway to blame.
-func TestAClient(t *testing.T) {
-	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{})
+func TestAClient(t *testing.T) { underBothRules(t, playAClient) }
+
+func playAClient(t *testing.T, ruleVersion uint32) {
+	network := devnettest.Start(t, devnet.Options{RuleVersion: ruleVersion})
 	for i, promise := range []struct {
 		name string
 		test func(*rig, uint64)
@@ -74,6 +75,9 @@ func concurrentPayments(r *rig, me uint64) {
 		require.True(r, o.Paid(), o.Reason)
 		require.Equal(r, outcomes[i^1].ID, o.Receipt.ID)
 		last = max(last, o.Transfer.SignedNonce())
+	}
+	if r.hasRefs() {
+		last = 19
 	}
 	r.holds(dev(me), r.opening()-20, last+1)
 }
@@ -130,8 +134,13 @@ func crashAfterSigning(r *rig, me uint64) {
 
 	wallet := r.honest.NewWallet(ledger.DevKey(me), store)
 	second := must(wallet.Send(r.ctx, client.Payment{To: r.stranger(), Amount: 5}, plainly))
-	require.EqualValues(r, 1, second.Transfer.SignedNonce())
-	require.Equal(r, stranded.ID, must(wallet.Send(r.ctx, payment, plainly)).Receipt.ID)
+	paid := must(wallet.Send(r.ctx, payment, plainly))
+	if r.hasRefs() { // where it is signed again
+		require.Equal(r, paid.Receipt.ID, r.submit(r.honest, stranded.Transfer).ID)
+	} else {
+		require.EqualValues(r, 1, second.Transfer.SignedNonce())
+		require.Equal(r, stranded.ID, paid.Receipt.ID)
+	}
 	r.holds(r.stranger(), 10, 0)
 }
 
@@ -151,6 +160,9 @@ func (s *shakyStore) Save(records []client.Record) (err error) {
 	return err
 }
 
+// Note makes it a journal, which is the only store that is written where the ledger has refs.
+func (s *shakyStore) Note(records []client.Record) error { return s.Save(records) }
+
 func failingStore(r *rig, me uint64) {
 	store := r.newStore()
 	for _, keeps := range []bool{false, true} {
@@ -165,7 +177,10 @@ func failingStore(r *rig, me uint64) {
 }
 
 func overspending(r *rig, me uint64) {
-	_, store := r.strand(me, client.Payment{To: r.stranger(), Amount: r.opening() - 10})
+	stranded, store := r.strand(me, client.Payment{To: r.stranger(), Amount: r.opening() - 10})
+	if r.hasRefs() { // where a new process neither knows of it nor sends it
+		require.True(r, r.submit(r.honest, stranded.Transfer).Paid())
+	}
 	wallet, six := r.honest.NewWallet(ledger.DevKey(me), store), client.Payment{To: r.stranger(), Amount: 6}
 	_, err := wallet.SendAll(r.ctx, []client.Payment{six, six}, plainly)
 	require.ErrorIs(r, err, client.ErrInsufficientFunds)
@@ -177,6 +192,14 @@ func expiry(r *rig, me uint64) {
 	// What an earlier process left behind: a transfer that has expired, and one queued behind it.
 	expired := r.sign(me, ledger.Payment{To: r.stranger(), Amount: 100, ValidUntil: 1})
 	queued := r.sign(me, ledger.Payment{To: r.stranger(), Amount: 5, Nonce: 1})
+	if r.hasRefs() {
+		expired = r.sign(me, ledger.Payment{To: r.stranger(), Amount: 100, ValidUntil: 1, Ref: ledger.NewUnnamedRef()})
+		require.Equal(r, "expired", r.submit(r.honest, expired).Reason)
+		must(r.honest.NewWallet(ledger.DevKey(me), nil).Send(r.ctx, client.Payment{To: r.stranger(), Amount: 5}, plainly))
+		r.holds(dev(me), r.opening()-5, 1) // so there was no gap
+		require.Equal(r, client.Rejected, must(r.honest.Check(r.ctx, expired)).Status)
+		return
+	}
 	store := r.newStore()
 	require.NoError(r, store.Save([]client.Record{{Ref: "a", Transfer: expired}, {Ref: "b", Transfer: queued}}))
 

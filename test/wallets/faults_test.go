@@ -27,8 +27,11 @@ import (
 // One wallet pays without a pause, and a receiver credits what comes, while each gateway in turn
 // loses power and the base chain drops the anchors.
 func TestEveryPaymentIsMadeAndCreditedOnceThroughKillsAndAReorg(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
+	underBothRules(t, payThroughKillsAndAReorg)
+}
+
+func payThroughKillsAndAReorg(t *testing.T, ruleVersion uint32) {
+	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second, RuleVersion: ruleVersion}))
 	const lastAmount = 1_000_000
 	var paid []client.Outcome
 	var streamed, credited []ledger.Hash
@@ -120,9 +123,10 @@ func TestEveryPaymentIsMadeAndCreditedOnceThroughKillsAndAReorg(t *testing.T) {
 
 	var ids []ledger.Hash
 	var total uint64
+	require.False(t, slices.ContainsFunc(paid, func(o client.Outcome) bool { return !o.Paid() }), "a payment was not made")
+	r.inChainOrder(paid)
 	for nonce, o := range paid {
-		require.True(t, o.Paid(), o.Reason)
-		require.EqualValues(t, nonce, o.Transfer.SignedNonce())
+		require.True(t, r.hasRefs() || uint64(nonce) == o.Transfer.SignedNonce())
 		ids, total = append(ids, o.ID), total+o.Transfer.Amount()
 	}
 	require.Equal(t, ids, streamed)

@@ -125,6 +125,7 @@ func manyCredits(r *rig, me uint64) {
 	}
 	paid := must(r.honest.NewWallet(ledger.DevKey(me), nil).SendAll(r.ctx, payments, plainly))
 	paid = slices.DeleteFunc(paid, func(o client.Outcome) bool { return o.Transfer.To() != r.stranger() })
+	r.inChainOrder(paid)
 	receipts := r.credits(r.honest, r.stranger(), client.Cursor{}, client.Anchored, 100)
 	receipts = append(receipts, r.credits(r.honest, r.stranger(), receipts[99].Next(), client.Confirmed, len(paid)-100)...)
 	for i, receipt := range receipts {

@@ -55,7 +55,7 @@ type order struct {
 func (r *rig) signUnsent(from uint64, to ledger.Key, amount uint64) order {
 	store := must(client.OpenFileStore(r.ctx, filepath.Join(r.TempDir(), "store")))
 	r.Cleanup(func() { require.NoError(r, store.Close()) })
-	o := order{r, from, store, client.Payment{Ref: "order", To: to, Amount: amount}}
+	o := order{r, from, journal{store}, client.Payment{Ref: "order", To: to, Amount: amount}}
 	require.Equal(r, client.Pending, o.tryFor(0, nil).Status)
 	return o
 }
@@ -74,9 +74,15 @@ func (o order) send(ctx context.Context, c *client.Client, limit *uint64) client
 	return must(wallet.Send(ctx, o.payment, client.Options{}))
 }
 
-func TestAChangeOfPricesNeverPaysTwiceOrAboveTheLimit(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{MinFee: 1}))
+func TestAChangeOfPricesNeverPaysTwiceOrAboveTheLimit(t *testing.T) { underBothRules(t, changePrices) }
+
+// A journal is a store that keeps each ref's first transfer where the ledger has refs too, so that a new process has its fee.
+type journal struct{ *client.FileStore }
+
+func (j journal) Note(records []client.Record) error { return j.Save(records) }
+
+func changePrices(t *testing.T, ruleVersion uint32) {
+	r := newRig(t, devnettest.Start(t, devnet.Options{MinFee: 1, RuleVersion: ruleVersion}))
 	shop := ledger.KeyOf(ledger.DevKey(9))
 	unlimited, tooDear, replaced, overtaken := r.signUnsent(0, shop, 10), r.signUnsent(1, shop, 10), r.signUnsent(2, shop, 10), r.signUnsent(3, shop, 10)
 	dust := r.signUnsent(4, r.stranger(), 10)
@@ -90,7 +96,11 @@ func TestAChangeOfPricesNeverPaysTwiceOrAboveTheLimit(t *testing.T) {
 	require.Contains(t, dust.tryFor(3, new(uint64(5))).Reason, "reserve")
 	paid := replaced.send(r.ctx, r.honest, new(uint64(50)))
 	require.Equal(t, []any{client.Confirmed, uint64(5)}, []any{paid.Status, paid.Transfer.Fee()})
-	require.Equal(t, client.Pending, overtaken.tryFor(1, new(uint64(5))).Status) // its replacement is signed, and lost
+	posts := 1
+	if r.hasRefs() { // where it raises the fee before it sends anything
+		posts = 0
+	}
+	require.Equal(t, client.Pending, overtaken.tryFor(posts, new(uint64(5))).Status) // its replacement is signed, and lost
 	require.Len(t, must(overtaken.store.Since(0)), 2)
 
 	wallet := r.honest.NewWallet(ledger.DevKey(5), nil)

@@ -4,11 +4,14 @@ package wallets_test
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,6 +86,35 @@ func (r *rig) holds(key ledger.Key, balance, nonce uint64, after ...client.Outco
 	}
 	account := must(r.honest.Account(r.ctx, key))
 	require.Equal(r, [2]uint64{balance, nonce}, [2]uint64{account.Balance, account.Nonce})
+}
+
+// beforeRefs is the last version of the rules under which a wallet gives each payment a nonce.
+var beforeRefs = ledger.RefTransfers.Since() - 1
+
+// underBothRules plays a test with each of the wallet's two engines.
+func underBothRules(t *testing.T, test func(t *testing.T, ruleVersion uint32)) {
+	t.Parallel()
+	for _, ruleVersion := range []uint32{beforeRefs, ledger.NewestRuleVersion} {
+		t.Run(fmt.Sprint("version ", ruleVersion), func(t *testing.T) {
+			t.Parallel()
+			test(t, ruleVersion)
+		})
+	}
+}
+
+func (r *rig) hasRefs() bool { return r.Genesis.Settings.Has(ledger.RefTransfers) }
+
+// inChainOrder sorts paid outcomes, since the ledger takes transfers with refs in any order.
+func (r *rig) inChainOrder(outcomes []client.Outcome) {
+	places := map[ledger.Hash]int{}
+	for query := (client.HistoryQuery{OldestFirst: true, Limit: 1000}); r.hasRefs() && len(places) < len(outcomes); {
+		page := must(r.honest.History(r.ctx, r.stranger(), query))
+		for _, entry := range page.Transfers {
+			places[ledger.Hash(must(hex.DecodeString(entry.ID)))] = int(entry.Height)<<32 | int(entry.Index)
+		}
+		query.Cursor = page.Next
+	}
+	slices.SortStableFunc(outcomes, func(a, b client.Outcome) int { return places[a.ID] - places[b.ID] })
 }
 
 func (r *rig) opening() uint64 { return r.Genesis.Opening.Dev.Balance }

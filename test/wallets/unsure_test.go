@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -267,11 +268,45 @@ func (r *rig) everyQuestion() map[string]question {
 		"ResolveHeldBack": func(ctx context.Context, c *client.Client) (any, error) {
 			open := client.Record{Ref: "tea", Transfer: ledger.Payment{To: dev(1), Amount: 2, Nonce: 1}.Sign(c.Genesis().ChainID(), ledger.DevKey(0))}
 			cancelled, err := c.NewWallet(ledger.DevKey(0), &lastingStore{append(slices.Clone(kept.records), open)}).ResolveHeldBack(ctx)
+			if r.hasRefs() && err == nil { // where it has nothing to ask
+				err = stored(c).Prepare(ctx)
+			}
 			return fmt.Sprint(cancelled, " cancelled"), err
 		},
 		"Missing": func(ctx context.Context, c *client.Client) (any, error) {
 			outcomes, err := restored(c).Missing(ctx, lost)
+			summary, err := fates(err, outcomes...)
+			return fmt.Sprint(summary), err
+		},
+		"NewRef": func(ctx context.Context, c *client.Client) (any, error) { // the client's is the wallet's
+			ref, err := c.NewRef(ctx, dev(0))
+			return fmt.Sprint(restored(c).IsNewRef(ref), strings.Contains(ref, "-1-")), err
+		},
+		"UsesRefs": func(ctx context.Context, c *client.Client) (any, error) {
+			wallet := restored(c)
+			usesRefs, err := wallet.UsesRefs(ctx)
+			if usesRefs { // which the genesis says, with no gateway
+				err = wallet.Prepare(ctx)
+			}
+			return fmt.Sprint(usesRefs), err
+		},
+		"CloseRefs": func(ctx context.Context, c *client.Client) (any, error) {
+			outcomes, err := stored(c).CloseRefs(ctx, client.ReasonCancelled, rent.Ref)
+			if errors.Is(err, client.ErrNoRefs) {
+				return "no refs", nil
+			}
 			return fates(err, outcomes...)
+		},
+		"Publish": func(ctx context.Context, c *client.Client) (any, error) {
+			closed, err := c.NewWallet(ledger.DevKey(6), nil).Publish(ctx) // which has sent nothing
+			if errors.Is(err, client.ErrNoRefs) {
+				return "no refs", nil
+			}
+			return fmt.Sprint(closed), err
+		},
+		"Present": func(ctx context.Context, c *client.Client) (any, error) {
+			header, err := c.Present(ctx)
+			return summed(err, func() any { return header.Height >= paid.Height })
 		},
 		"Reconcile": func(ctx context.Context, c *client.Client) (any, error) {
 			return "reconciled", restored(c).Reconcile(ctx, lost, nil)
@@ -365,10 +400,16 @@ func TestNoCallTakesAGatewayThatCannotKnowForAnAnswer(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts a devnet")
 	}
-	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
+	for _, ruleVersion := range []uint32{beforeRefs, ledger.NewestRuleVersion} {
+		t.Run(fmt.Sprint("version ", ruleVersion), func(t *testing.T) { askEveryQuestionInTrouble(t, ruleVersion) })
+	}
+}
+
+func askEveryQuestionInTrouble(t *testing.T, ruleVersion uint32) {
+	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second, RuleVersion: ruleVersion}))
 	r.honest = r.connect(r.gateways[0]) // which is then known to have all of the past
 	questions := r.everyQuestion()
-	require.ElementsMatch(t, callsThatAskGateways(), slices.Collect(maps.Keys(questions)))
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(callsThatAskGateways()))), slices.Collect(maps.Keys(questions)))
 	for name, ask := range questions {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, r.Devnet)

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// An office runs commands in this process, for the first account of a network on paper.
+type office struct {
+	*testing.T
+	*clienttest.Network
+	flags, dir string
+}
+
+func newOffice(t *testing.T) *office {
+	o := &office{T: t, dir: t.TempDir()}
+	t.Chdir(o.dir)
+	t.Setenv("XDG_CACHE_HOME", o.dir)
+	o.moveTo(clienttest.New(nil))
+	o.loseRecord()
+	return o
+}
+
+func (o *office) moveTo(network *clienttest.Network) {
+	gateway := httptest.NewServer(network)
+	o.Cleanup(gateway.Close)
+	network.Seal()
+	o.Network, o.flags = network, " --from dev:0 --gateways "+gateway.URL+" --genesis "+network.Genesis.ChainID().String()
+}
+
+func (o *office) loseRecord() { o.Setenv("QUILLWAY_HOME", o.TempDir()) }
+
+func (o *office) run(line string) error {
+	root := newRootCommand()
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetArgs(strings.Fields(line + o.flags))
+	return root.ExecuteContext(o.Context())
+}
+
+func (o *office) pay(rows, flags string) error {
+	require.NoError(o, os.WriteFile(filepath.Join(o.dir, "pay.csv"), []byte(payees.Replace("to,amount,ref\n"+rows)), 0o600))
+	return o.run("send --csv pay.csv " + flags)
+}
+
+func (o *office) annHas(amount uint64) {
+	o.Helper()
+	balance, _ := o.Account(ledger.Key{1})
+	require.Equal(o, amount, balance)
+}
+
+func TestAMachineWithNoRecordPaysNoRowAgainUnderAnotherRef(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,004471\nANN,7,\nANN,9,\n", "--ref january"))
+	for rows, flags := range map[string]string{"ANN,5,4471\n": "--ref january", "ANN,7,\n": "", "ANN,9,\n": "--ref february --dry-run"} {
+		o.loseRecord()
+		require.ErrorContains(t, o.pay(rows, flags), "no record of")
+	}
+	require.NoError(t, o.pay("ANN,9,\nANN,1,\nANN,7,\nANN,5,004471\n", "--ref january"), "it knows the rows, in any order")
+	o.annHas(5 + 7 + 9 + 1)
+
+	o.loseRecord()
+	require.NoError(t, o.pay("ANN,7,\n", "--ref february --record-checked --dry-run"))
+	require.Error(t, o.pay("ANN,7,\n", "--ref february"), "a dry run notes nothing")
+	require.NoError(t, o.pay("ANN,7,\n", "--ref february --record-checked"))
+	require.NoError(t, o.pay("ANN,9,\n", "--ref march"), "it asks only once")
+	o.annHas(22 + 7 + 9)
+}
+
+func TestARefoundedNetworkTakesOverTheRecordOfTheEarlierOne(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	height := o.Seal()
+	require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", "")) // which the new network gives up
+	for range 2 {
+		o.moveTo(o.Refound(height))
+		require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", ""))
+		o.annHas(12)
+		height = o.Seal()
+	}
+	o.loseRecord()
+	require.ErrorContains(t, o.pay("ANN,5,inv-1\n", ""), "quillway reconcile")
+	require.NoError(t, o.run("send "+ledger.Key{1}.Address()+" 1"), "a payment with no --ref needs no record")
+}
+
+func TestARefThatWasCancelledBeforeItWasOrderedIsNeverPaid(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.run("cancel --ref inv-1"))
+	o.loseRecord()
+	exit, _ := errors.AsType[exitError](o.pay("ANN,5,inv-1\nANN,7,inv-2\n", ""))
+	require.Equal(t, exitRejected, exit.status)
+	require.ErrorContains(t, o.run("cancel --ref inv-2"), "too late")
+	o.annHas(7)
+
+	require.ErrorContains(t, o.run("cancel --all --ref inv-3"), "or else --ref or --all")
+	require.ErrorContains(t, o.run("send dev:1 5 --expires 0s"), "must be above 0")
+}
