@@ -56,5 +56,6 @@ test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, asy
     return new Client({ gateways, genesis, fetch: skip });
   };
   await assert.rejects(books(shop.address, {}, skippingTo(second.height!)), /credits of 1000 are missing/);
-  await assert.rejects(books(shop.address, {}, skippingTo(fourth.height!)), /lacks some/);
+  await assert.rejects(books(shop.address, {}, skippingTo(fourth.height!)), { name: "OmissionError" });
+  await assert.rejects(books(payer.address, {}, skippingTo(second.height!)), /lacks some/);
 });
