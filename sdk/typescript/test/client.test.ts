@@ -22,7 +22,7 @@ import {
 import { fileSignerCache } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
 import { here, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet, typesOf, fetchJSON } from "./devnet.js";
-import { examplesIn, page, runExamples } from "./guide.js";
+import { runExamples, walletExamples } from "./guide.js";
 import { rigOf, type Trick } from "./rig.js";
 
 const devnet = await startDevnet();
@@ -489,8 +489,7 @@ describe("a client", () => {
   });
 
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
-    const links = [...page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g)].map((link) => link[1]!);
-    await runExamples("guide", links.filter((name) => name !== "wallets/money.md").flatMap(examplesIn), devnet);
+    await runExamples("guide", walletExamples(), devnet);
   });
 
   const chromium = findChromium();
@@ -508,6 +507,7 @@ describe("a client", () => {
       assert.deepEqual(report, {
         status: "final",
         sameTransfer: true,
+        keptBook: true,
         credited: "250",
         balance: "250",
         keptSigners: true,

@@ -6,9 +6,15 @@ import { join } from "node:path";
 
 import { type Devnet, here, run } from "./devnet.js";
 
-export const page = (name: string) => readFileSync(here(`../../docs/${name}`), "utf8");
+const page = (name: string) => readFileSync(here(`../../docs/${name}`), "utf8");
 
 export const examplesIn = (name: string) => [...page(name).matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]!);
+
+/** All but those that need several currencies. */
+export function walletExamples(): string[] {
+  const links = [...page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g)].map((link) => link[1]!);
+  return links.filter((name) => name !== "wallets/money.md").flatMap(examplesIn);
+}
 
 /** Compiles them as one program, which must print what its comments say. */
 export async function runExamples(name: string, examples: string[], devnet: Devnet): Promise<void> {

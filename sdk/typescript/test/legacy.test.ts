@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, describe } from "node:test";
+import { after, describe, it } from "node:test";
 
 import {
   InsufficientFundsError,
@@ -19,7 +19,8 @@ import {
   toHex,
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { BELOW_REFS, LastingStore, OPENING, startDevnet } from "./devnet.js";
+import { BELOW_REFS, LastingStore, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { runExamples, walletExamples } from "./guide.js";
 import { rigOf, type Trick } from "./rig.js";
 
 const devnet = await startDevnet(...BELOW_REFS, "--producers", "1");
@@ -129,6 +130,10 @@ describe("a wallet below rule version 4", () => {
     assert.equal((await wallet.send(hold)).id, id);
     await assert.rejects(wallet.send({ ...hold, holdSeconds: 5 }), RefReusedError);
   });
+
+  it("does what the guide's examples say", { timeout: PATIENCE_MS }, () =>
+    runExamples("legacy", walletExamples(), devnet),
+  );
 
   promise("proves expiry and fills the gap", async (me, to) => {
     const [expired, store] = [devnet.sign(me, { to, amount: 100n, nonce: 0, validUntil: 1 }), new LastingStore()];

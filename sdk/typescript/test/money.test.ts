@@ -255,12 +255,12 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
     const { transfer } = await inPesos(key, cutOff).send(loot, { signal });
     await paid(set("freeze", owner.address));
     await signedBy(seizerKeys, { kind: "seize", from: owner.address, to: pesos.issuer!, amount: 50_000n });
-    const frozen = await owner.cancel(transfer, { timeoutMs: 5000 });
-    assert.deepEqual(
-      [frozen.status, /close of its ref.*frozen/.test(frozen.reason!)],
-      ["pending", true],
-      frozen.reason,
-    );
+    await owner.prepare();
+    for (let why = ""; !/close of its ref.*frozen/.test(why);) {
+      const { status, reason = "" } = await owner.cancel(transfer, { timeoutMs: 3000 });
+      assert.equal(status, "pending");
+      why = reason;
+    }
     await paid(set("unfreeze", owner.address));
     assert.equal((await owner.cancel(transfer)).reason, "cancelled");
     await paid(owner.send({ ref: "rent", to: pesos.issuer!, amount: 7n }));

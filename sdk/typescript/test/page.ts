@@ -8,7 +8,9 @@ async function main(): Promise<object | undefined> {
     string
   >;
   const config = { gateways: gateways.split(","), chainId, signerCache: browserSignerCache(chainId) };
-  const client = await Client.connect({ ...config, base: baseNode(base) });
+  let keptBook = true;
+  const watching: typeof fetch = (url, init) => ((keptBook &&= !String(url).includes("sent=true")), fetch(url, init));
+  const client = await Client.connect({ ...config, base: baseNode(base), fetch: watching });
   const wallet = client.wallet(PrivateKey.dev(9), await BrowserStore.open(chainId));
   const { id } = await wallet.send({ ref: "order-1", to, amount: 250n });
   const first = sessionStorage.getItem("id");
@@ -22,6 +24,7 @@ async function main(): Promise<object | undefined> {
     return {
       status,
       sameTransfer: id === first,
+      keptBook,
       credited: `${transfer.amount}`,
       balance: `${balance}`,
       keptSigners: `${await browserSignerCache(chainId).load()}` === `${await client.verifier.knowledge()}`,

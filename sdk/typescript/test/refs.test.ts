@@ -215,7 +215,7 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     // An unnamed ref needs no close, since nobody can order it again.
     assert.equal(fate(await through(devnet, withholding(kept)).wallet(me).send(till, patient)), "expired");
     const late = await honest.submit(
-      [...kept.values()].filter((t) => !t.isClose),
+      [named.transfer, ...kept.values()].filter((t) => !t.isClose),
       patient,
     );
     assert.deepEqual(new Set(late.map(fate)), new Set(["expired"]));
@@ -234,7 +234,8 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     await passWindow();
     assert.equal(fate(await honest.check(t, patient)), "pending");
     const thrifty = Object.assign(machine(me), { maxFee: FEE - 1n });
-    assert.match((await thrifty.cancel(t, { timeoutMs: 5000 })).reason!, /above maxFee/);
+    await thrifty.prepare(patient);
+    assert.match((await thrifty.cancel(t, { timeoutMs: 500 })).reason!, /above maxFee/);
     assert.equal(fate(await machine(me).send({ ref: "sale", to, amount: 5n }, patient)), "paid");
     assert.equal(fate(await honest.check(t, patient)), "paid");
   });

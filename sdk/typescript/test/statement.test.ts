@@ -53,7 +53,7 @@ test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, asy
   const skippingTo = (height: number) => {
     const skip: typeof fetch = (url, init) =>
       fetch(String(url).replace("from_height=1&", `from_height=${height}&`), init);
-    return new Client({ gateways, genesis, fetch: skip });
+    return new Client({ gateways, genesis, fetch: skip, patienceMs: 1000 });
   };
   await assert.rejects(books(shop.address, {}, skippingTo(second.height!)), /credits of 1000 are missing/);
   await assert.rejects(books(shop.address, {}, skippingTo(fourth.height!)), { name: "OmissionError" });

@@ -9,6 +9,7 @@ import { withholdIfFenced } from "../rejection.js";
 import { checkpointOf, claimOf } from "../span.js";
 import { isFencedOff, type Transfer } from "../transfer.js";
 import type { Engine } from "./engine.js";
+import { hasTransfer } from "./oldstore.js";
 import { OpenOrder } from "./orders.js";
 import { carryOut, type RefOutcome } from "./send.js";
 
@@ -64,13 +65,20 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
       if (reached(fate.status)) Object.assign(outcomes[i]!, { id, transfer: transfer ?? transfers[i] });
     }
   await endRefless(engine, refless, signal);
-  // A store that lists its refs would have given the text of a transfer that has one.
-  if (!payer.store.byRef || (await payer.storedSince(0)).size === 0) for (const o of exact) withholdIfFenced(prover, o);
+  await withholdStrangers(engine, exact);
   await prover.final.keep(
     exact.filter(({ status }) => reached(status)),
     signal,
   );
   return outcomes;
+}
+
+/** A transfer that the fence has ended may have a ref, and that may be paid, unless the store lists it with none. */
+async function withholdStrangers({ payer }: Engine, outcomes: Outcome[]): Promise<void> {
+  const ended = outcomes.filter(({ reason }) => reason === "fenced");
+  const first = ended.reduce((least, { transfer }) => Math.min(least, transfer.nonce), Infinity);
+  const stored = ended.length > 0 && payer.store.byRef ? await payer.storedSince(first) : new Map();
+  for (const outcome of ended) if (!hasTransfer(stored, outcome.transfer)) withholdIfFenced(payer.prover, outcome);
 }
 
 /** An order that begins from what a transfer's own claim says. The nonce of an unnamed one with no height is still free. */
