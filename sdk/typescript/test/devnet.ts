@@ -14,7 +14,7 @@ import { promisify } from "node:util";
 
 import openapiTS, { astToString } from "openapi-typescript";
 
-import { baseNode, type Body, Client, Genesis, MemoryStore, PrivateKey, Transfer } from "../src/index.js";
+import { type Account, baseNode, type Body, Client, Genesis, MemoryStore, PrivateKey, Transfer } from "../src/index.js";
 import { NEWEST_RULE_VERSION } from "../src/settings.js";
 
 /** The path of a file, from the package's folder. */
@@ -91,6 +91,15 @@ export async function change(devnet: Devnet, what: "settings" | "signers", ...fl
     await command("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
   }
   await command("submit", ...network, proposal, ...approvals);
+}
+
+/** An account in a block that comes after all that has happened. */
+export async function latest(client: Client, address: string): Promise<Account> {
+  const { height } = await client.present({ timeoutMs: PATIENCE_MS });
+  for (;;) {
+    const account = await client.account(address, { timeoutMs: PATIENCE_MS });
+    if (account.height >= height) return account;
+  }
 }
 
 /** Reads with no token, and outwaits a gateway that a busy machine has left unsure that it is current. */

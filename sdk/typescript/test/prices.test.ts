@@ -17,7 +17,17 @@ import {
   Transfer,
   type Wallet,
 } from "../src/index.js";
-import { BELOW_REFS, change, type Devnet, LastingStore, OPENING, outwait, PATIENCE_MS, startDevnet } from "./devnet.js";
+import {
+  BELOW_REFS,
+  change,
+  type Devnet,
+  LastingStore,
+  latest,
+  OPENING,
+  outwait,
+  PATIENCE_MS,
+  startDevnet,
+} from "./devnet.js";
 import { through, withholding } from "./front.js";
 
 const patiently = { timeoutMs: PATIENCE_MS };
@@ -119,9 +129,7 @@ test("under rule version 4 too, and no payment waits for another", { timeout: PA
   await setPrices(devnet, 0n, 0n);
   const late = await devnet.connect().submit([...kept.values()], patiently);
   assert.ok(late.every(({ status }) => reached(status)) && late.some(({ id }) => id === willing!.id));
-  const client = devnet.connect();
-  await client.present(patiently);
-  assert.equal((await client.account(to)).balance, OPENING + 3n * 10n);
+  assert.equal((await latest(devnet.connect(), to)).balance, OPENING + 3n * 10n);
 });
 
 /** A client of one gateway, and the requests and bytes that some work of it takes. */

@@ -21,7 +21,7 @@ import {
   Transfer,
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { answering, stranding, through, type Trick, withholding } from "./front.js";
 import { rigOf } from "./rig.js";
 
@@ -38,8 +38,7 @@ const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) =>
 
 /** The balance and the nonce, in a block that comes after all that has happened. */
 async function books(address: string): Promise<[bigint, number]> {
-  await honest.present(patient);
-  const { balance, nonce } = await honest.account(address, patient);
+  const { balance, nonce } = await latest(honest, address);
   return [balance, nonce];
 }
 
@@ -312,7 +311,7 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
       ["a", "b"].map((ref) => ({ ref, to, amount: 1n })),
       patient,
     );
-    const [{ height }, read] = [await honest.present(patient), [] as number[]];
+    const [{ height }, read] = [await latest(honest, me.address), [] as number[]];
     const payment = { ref: await honest.newRef(me.address, patient), to, amount: 10n };
     const watching: Trick = ({ url }) =>
       void (url.pathname.endsWith("/receipts") && read.push(Number(url.searchParams.get("from_height"))));

@@ -12,7 +12,7 @@ import {
   StoreBehindError,
   type Transfer,
 } from "../src/index.js";
-import { BELOW_REFS, change, CheckpointStore, LastingStore, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { BELOW_REFS, change, CheckpointStore, LastingStore, latest, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { stranding, through, withholding } from "./front.js";
 
 const devnet = await startDevnet(...BELOW_REFS, "--producers", "1", "--min-fee", "2");
@@ -21,10 +21,7 @@ const [honest, patient] = [devnet.connect(), { timeoutMs: PATIENCE_MS }];
 const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) =>
   reached(status) ? "paid" : status === "rejected" ? reason : status;
 
-async function balanceOf(address: string): Promise<bigint> {
-  await honest.present(patient);
-  return (await honest.account(address, patient)).balance;
-}
+const balanceOf = async (address: string) => (await latest(honest, address)).balance;
 
 /** Each does its part before the switch, and returns its part after it. */
 const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promise<void>>> = {
@@ -113,7 +110,7 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       const wallet = devnet.connect().wallet(me, store);
       assert.equal(fate(await wallet.send(cancelled!, patient)), "nonce_used");
       assert.deepEqual([await wallet.publish(patient), await wallet.publish(patient)], [2, 0]);
-      await honest.present(patient);
+      await latest(honest, me.address);
       const outcomes = await honest.wallet(me).sendAll([paid!, cancelled!, expired!, fresh!], patient);
       assert.deepEqual([outcomes.map(fate), outcomes[0]!.id], [["paid", "nonce_used", "expired", "paid"], first.id]);
       assert.equal(await balanceOf(to), 10n);
