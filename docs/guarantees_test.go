@@ -15,7 +15,7 @@ import (
 // A promise must not lose its test unnoticed. A name may be the beginning of several tests' names.
 func TestTheTestsThatTheGuaranteesNameExist(t *testing.T) {
 	var tests strings.Builder
-	for _, top := range []string{"client", "cmd", "deploy", "internal", "ledger", "test"} {
+	for _, top := range []string{"client", "cmd", "deploy", "internal", "ledger", "sdk/python", "test"} {
 		require.NoError(t, fs.WalkDir(repository, top, func(name string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(name, "_test.go") {
 				tests.WriteString(strings.Join(matches(read(t, name), `(?m)^(func (?:Test|Fuzz)\w+)`), "\n") + "\n")
