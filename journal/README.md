@@ -173,6 +173,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Receiving follows a plan](receiving-plans.md)
 - [How transfers with refs wait](refs-in-pools.md)
 - [The ledger pays a ref once](refs-in-the-ledger.md)
+- [Refs on the chain, in TypeScript and Python](refs-in-typescript-and-python.md)
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
 - [Status as part of the signed chain](signed-status.md)

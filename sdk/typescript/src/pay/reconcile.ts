@@ -26,7 +26,7 @@ export async function checkBook(engine: Engine, signal: AbortSignal): Promise<vo
 }
 
 /** Only a transfer with a tag can have paid a ref that the chain does not show. */
-export async function missingFromBook(engine: Engine, behind: StoreBehindError, signal: AbortSignal): Promise<Missing> {
+async function missingFromBook(engine: Engine, behind: StoreBehindError, signal: AbortSignal): Promise<Missing> {
   const [{ payer, old }, { first, end }, book] = [engine, behind, await newestOf(engine, signal)];
   const below = Math.max(Math.min(book.unread, end), first);
   const read =
@@ -40,6 +40,15 @@ export async function missingFromBook(engine: Engine, behind: StoreBehindError, 
   return { missing, unread: read.unread + inHole, isBeyondReach: read.isBeyondReach || read.unread === 0 };
 }
 
+const ifBehind = (error: unknown) => (error instanceof StoreBehindError ? error : Promise.reject(error));
+
+/** It brings the book up to date first, since another wallet may have given the caller its error. */
+export async function listMissing(engine: Engine, behind: StoreBehindError, signal: AbortSignal): Promise<Missing> {
+  await engine.payer.refresh(0, signal, true);
+  await checkBook(engine, signal).catch(ifBehind);
+  return missingFromBook(engine, behind, signal);
+}
+
 export async function reconcile(
   engine: Engine,
   behind: StoreBehindError,
@@ -49,9 +58,7 @@ export async function reconcile(
   const { payer } = engine;
   await payer.refresh(0, signal);
   const { account } = payer;
-  const now = await checkBook(engine, signal).catch((error) =>
-    error instanceof StoreBehindError ? error : Promise.reject(error),
-  );
+  const now = await checkBook(engine, signal).catch(ifBehind);
   await checkNamed(payer, behind, paid);
   await checkWaitingOrders(payer, paid, async () => withinReach(await missingFromBook(engine, behind, signal)));
   const names = await proveNamed(
