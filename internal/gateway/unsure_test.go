@@ -147,32 +147,33 @@ func (s *site) saysNoNewsAfter(query string, fault func(*site)) bool {
 }
 
 func TestAStreamEndsIfThereMayBeNewsThatItsGatewayLacks(t *testing.T) {
-	t.Parallel()
-	moreIsFinal := func(s *site) { s.final.Store(1) }
-	for name, c := range map[string]struct {
-		query string
-		fault func(*site)
-		stays bool
-	}{
-		"all is well":               {"", func(*site) {}, true},
-		"cut off":                   {"", func(s *site) { s.isolate(true) }, false},
-		"not vouched for":           {"", func(s *site) { s.unsure.Store(true) }, false},
-		"its base node is lost":     {"", func(s *site) { s.baseLate.Store(true); moreIsFinal(s) }, false},
-		"so is most signers'":       {"", func(s *site) { s.baseLost.Store(true); s.claimed.Store(1) }, false},
-		"so is half the network":    {"", func(s *site) { s.baseLost.Store(true); s.level.Store(true); s.unsure.Store(true) }, false},
-		"so is everybody's":         {"", func(s *site) { s.baseLost.Store(true) }, true},
-		"a base block is late":      {"", moreIsFinal, true},
-		"old news will do":          {"?allow_stale=true", func(s *site) { s.isolate(true) }, true},
-		"no gateway has any news":   {"", func(s *site) { s.level.Store(true); s.unsure.Store(true) }, true},
-		"only payments are cut off": {"", func(s *site) { s.stranded.Store(true); s.isolate(true) }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.keepAlive = 20 * time.Millisecond })
-			s.seal()
-			require.Equal(t, c.stays, s.settle().saysNoNewsAfter(c.query, c.fault))
-		})
-	}
+	underBothRules(t, func(t *testing.T, rules func(*ledger.Genesis)) {
+		moreIsFinal := func(s *site) { s.final.Store(1) }
+		for name, c := range map[string]struct {
+			query string
+			fault func(*site)
+			stays bool
+		}{
+			"all is well":               {"", func(*site) {}, true},
+			"cut off":                   {"", func(s *site) { s.isolate(true) }, false},
+			"not vouched for":           {"", func(s *site) { s.unsure.Store(true) }, false},
+			"its base node is lost":     {"", func(s *site) { s.baseLate.Store(true); moreIsFinal(s) }, false},
+			"so is most signers'":       {"", func(s *site) { s.baseLost.Store(true); s.claimed.Store(1) }, false},
+			"so is half the network":    {"", func(s *site) { s.baseLost.Store(true); s.level.Store(true); s.unsure.Store(true) }, false},
+			"so is everybody's":         {"", func(s *site) { s.baseLost.Store(true) }, true},
+			"a base block is late":      {"", moreIsFinal, true},
+			"old news will do":          {"?allow_stale=true", func(s *site) { s.isolate(true) }, true},
+			"no gateway has any news":   {"", func(s *site) { s.level.Store(true); s.unsure.Store(true) }, true},
+			"only payments are cut off": {"", func(s *site) { s.stranded.Store(true); s.isolate(true) }, true},
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				s := newWorld(t, rules).openOn(vfs.NewMem(), func(g *Gateway) { g.keepAlive = 20 * time.Millisecond })
+				s.seal()
+				require.Equal(t, c.stays, s.settle().saysNoNewsAfter(c.query, c.fault))
+			})
+		}
+	})
 }
 
 func TestAGatewayThatMayLackBlocksGivesNoRefusalThatABlockCouldRemove(t *testing.T) {
