@@ -86,7 +86,7 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 	if w.badKey != nil {
 		return outcomes, w.badKey
 	}
-	texts, knowsAll := w.textsOf(transfers)
+	texts := w.textsOf(transfers)
 	// A transfer for an exact nonce says nothing of the blocks since that nonce was used, unless its text is known.
 	var exact, refless []*Outcome
 	for i, o := range all {
@@ -138,11 +138,7 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 	if err == nil {
 		err = w.endRefless(ctx, refless)
 	}
-	for _, o := range exact {
-		if !knowsAll {
-			w.client.withholdIfFenced(o)
-		}
-	}
+	w.withholdUnlessRefless(exact)
 	w.client.keepFinal(ctx, exact...)
 	return outcomes, err
 }

@@ -344,13 +344,12 @@ type listingStore interface {
 	ByRef() map[string]ledger.Transfer
 }
 
-// textsOf returns the text of each transfer's ref, where the wallet or its store knows one, and whether the store would have said so.
-func (w *Wallet) textsOf(transfers []ledger.Transfer) (texts []string, knowsAll bool) {
+// textsOf returns the text of each transfer's ref, where the wallet or its store knows one.
+func (w *Wallet) textsOf(transfers []ledger.Transfer) (texts []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	byRef, byTag := map[ledger.Ref]string{}, map[string]string{}
-	store, knowsAll := w.store.(listingStore)
-	if knowsAll {
+	if store, lists := w.store.(listingStore); lists {
 		for text, t := range store.ByRef() {
 			if byRef[ledger.NamedRef(w.key, text)] = text; len(t.Tag()) > 0 && !strings.HasPrefix(text, insteadOfPrefix) {
 				byTag[string(t.Tag())] = text
@@ -364,7 +363,21 @@ func (w *Wallet) textsOf(transfers []ledger.Transfer) (texts []string, knowsAll 
 		}
 		texts = append(texts, text)
 	}
-	return texts, knowsAll
+	return texts
+}
+
+// withholdUnlessRefless is withholdIfFenced for transfers that have no text in textsOf. Only a store that lists its refs, and
+// holds a transfer, shows that it was signed for none.
+func (w *Wallet) withholdUnlessRefless(outcomes []*Outcome) {
+	var stored map[uint64][]ledger.Transfer
+	if _, lists := w.store.(listingStore); lists && len(outcomes) > 0 {
+		stored, _ = w.storedSince(0) // one that fails shows nothing
+	}
+	for _, o := range outcomes {
+		if !hasTransfer(stored[o.Transfer.SignedNonce()], o.Transfer) {
+			w.client.withholdIfFenced(o)
+		}
+	}
 }
 
 // recall fills in the transfers that were signed before, and counts the others. The caller holds w.mu.

@@ -245,6 +245,7 @@ func TestATransferThatTheFenceEndedIsNotCalledRejectedWhileItsRefMayBePaid(t *te
 		require.Equal(r, []client.Status{client.Confirmed, client.Rejected, client.Rejected}, []client.Status{outcomes[0].Status, outcomes[1].Status, outcomes[2].Status})
 		r.ends(r.send(wallet, invoice(2)), client.Rejected, client.ReasonCancelled)
 
+		require.Equal(r, client.Pending, must(r.device().start(r.honest).Cancel(r.minute(), old[0].Transfer)).Status, "that store lacks it")
 		device.plain = true
 		require.Equal(r, client.Pending, must(device.start(r.honest).Cancel(r.minute(), old[0].Transfer)).Status, "that store cannot say its ref")
 	})

@@ -84,7 +84,9 @@ func (a *admission) outcomes(unadmitted error) []Outcome {
 			outcome.reject(api.CodeExpired)
 		}
 		if outcome.Transfer == nil && wanted != nil && wanted.check(a.key) == nil {
-			outcome.Transfer, _ = a.signPayment(a.transferOf(&order{ref: o.ref, payment: wanted}, once.Draft{Fee: wanted.Fee}))
+			standIn := a.transferOf(&order{ref: o.ref, payment: wanted}, once.Draft{Fee: wanted.Fee})
+			standIn.ValidUntil = 1 // it names the ref and the terms for Check and Cancel, and must not be paid itself
+			outcome.Transfer, _ = a.signPayment(standIn)
 		}
 		if !outcome.Paid() && outcome.Transfer != nil {
 			outcome.ID = outcome.Transfer.ID(chainID)

@@ -562,13 +562,18 @@ func TestAMintedRefNeedsNoHistory(t *testing.T) {
 func TestARetryThatReachesNoGatewayIsPending(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		dead := r.Gateway(always(hanging))
-		require.Equal(r, client.Pending, r.send(r.empty(dead), invoice(1)).Status, "an earlier run may have sent it")
+		unsent := r.send(r.empty(dead), invoice(1))
+		require.Equal(r, client.Pending, unsent.Status, "an earlier run may have sent it")
+		require.True(r, unsent.Transfer.ExpiredAt(2), "nobody can have it paid after its time")
+		require.Equal(r, client.Pending, must(r.connect(r.honest).Check(r.minute(), unsent.Transfer)).Status)
 		_, err := r.empty(dead).Send(r.minute(), five, client.Options{})
 		require.Error(r, err)
 
 		device := r.device()
 		paid := r.pays(device.start(r.honest), invoice(1))
 		require.Equal(r, paid.ID, r.pays(device.start(dead), invoice(1)).ID, "its book says so")
+		require.Equal(r, paid.ID, must(r.connect(r.honest).Check(r.minute(), unsent.Transfer)).ID)
+		require.Equal(r, paid.ID, must(r.empty().Cancel(r.minute(), unsent.Transfer)).ID)
 	})
 }
 
