@@ -98,7 +98,7 @@ func TestTheLongestJobsStartFirstAndTheCoresAreNotOverfilled(t *testing.T) {
 		schedule(t.Context(), jobs, cores, func(j *job) {
 			mu.Lock()
 			running.add(j, 1)
-			if running.all > cores*overbooking+1e-6 || running.realTime > cores*realTimeShare+1e-6 {
+			if running.all > cores*overbooking+extraCores+1e-6 || running.realTime > cores*realTimeShare+1e-6 {
 				t.Errorf("too much runs at once: %+v", running)
 			}
 			waits[j], work = time.Since(began), work+j.cores()*j.expected.wall

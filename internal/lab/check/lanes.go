@@ -27,15 +27,16 @@ var lanes = map[string]func(context.Context, *planner) ([]*job, error){
 }
 
 var (
-	// The quick lane leaves out heavyPackages, whose tests run many whole networks, or another project's server.
-	heavyPackages = regexp.MustCompile(`^(internal/node|internal/catchup|internal/lab/(browser|proxy|regtest|seaweed|sim)|test/postgres)$`)
-	// It also leaves out heavyDrills, each of which takes over 15 s of a core in simulated time.
+	// The quick lane leaves out heavyPackages, whose tests run many whole networks or histories, or another project's server.
+	heavyPackages = regexp.MustCompile(`^(internal/(node|catchup|archive)|internal/lab/(browser|proxy|regtest|seaweed|sim)|test/postgres)$`)
+	// It also leaves out heavyDrills, each of which takes 10 s of a core or more in simulated time.
 	heavyDrills = regexp.MustCompile(`^(archive-gap|bought-ranking|gray|intruders|long-range|lost-data|lost-segment|meddlers|mishaps|money|pockets|any-size|` +
 		`mute-relays|overload|owed|far-gateway|flood-in-stall|minute-at-peak|mute-flood|repeated-rival|slow-links|thin-links|power-loss|no-quorum|` +
 		`late-commit|squatting-producer|equivocation|silent-producer|lying-signers|reorg|restore|hostile-stripes|` +
-		`orders|signer-change|settings-change|pace-change)$`)
-	// It runs smokeTests on real processes.
-	smokeTests = regexp.MustCompile(`^(cmd/quillway|internal/cli) |^internal/lab/drill TestEveryDrillKeepsThePromises/(power-loss|silent-producer)$`)
+		`orders|signer-change|settings-change|pace-change|mixed|split-base|throttling-producer|bad-block|long-outage|corrupt)$`)
+	// It runs smokeTests on real processes, but for the heavyCommands.
+	heavyCommands = regexp.MustCompile(`^internal/cli Test(TheWalletBeforeRefs|Money|AFirmsCommands)`)
+	smokeTests    = regexp.MustCompile(`^(cmd/quillway|internal/cli) |^internal/lab/drill TestEveryDrillKeepsThePromises/(power-loss|silent-producer)$`)
 
 	// In floodDrills several processes attack one gateway, which on a few threads would be overrun by their number alone.
 	floodDrills = regexp.MustCompile(`^internal/lab/drill TestEveryDrillKeepsThePromises/(abuse|overload|owed)$`)
@@ -56,7 +57,7 @@ func (t goTest) inFullInQuickLane() bool {
 	case strings.HasPrefix(t.name, "TestInSimulatedTime"):
 		return t.subtest != "" && !heavyDrills.MatchString(t.subtest)
 	}
-	return !t.heedsShort || smokeTests.MatchString(t.String())
+	return !t.heedsShort || smokeTests.MatchString(t.String()) && !heavyCommands.MatchString(t.String())
 }
 
 func quickLane(ctx context.Context, p *planner) (jobs []*job, err error) {

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// overbooking makes up for the moments in which a job that counts as a whole core is waiting.
+	// overbooking and extraCores make up for the moments in which a job that counts as a whole core is waiting.
 	overbooking = 1.25
+	extraCores  = 2
 	// realTimeShare is how much of the machine jobs in real time may need on average. They come first on every core,
 	// so the rest is their room for bursts.
 	realTimeShare = 0.35
@@ -47,7 +48,7 @@ func (l *load) next(waiting []*job, cores float64) int {
 			realTimeIsFull = true
 			continue
 		}
-		if l.jobs > 0 && l.all+j.cores() > cores*overbooking {
+		if l.jobs > 0 && l.all+j.cores() > cores*overbooking+extraCores {
 			break
 		}
 		return i
