@@ -1,0 +1,12 @@
+# Every whole run of the checks
+
+Each is a run of `.ci/run` in a fresh clone, on 32 cores. Add a row for every run, finished or not. [Chance failures](drills-that-failed-by-chance.md) have their causes on another page.
+
+Runs 0 to 3 shared the machine with other work that had a higher priority, and got about 12 cores of it. So their times say little, and real servers were starved in ways that a quiet machine would not show.
+
+| Run | Commit | Time | Real failures | Chance failures |
+|---|---|---|---|---|
+| 0 | 04b948cd with the new runner; no linters or planted bugs | 4 min to build, and 24 to run | None | Six, at loads up to 950: `abuse`, `overload`, `signer-change`, `hostile-anchors`, `promises wallets`, TypeScript's statements |
+| 1 | 63d180b5 | Stopped after 15 min | About 60 tests of the gateway, 6 of `standing`, 1 of the archive, and the client's vectors | Three, at a load of 700: `owed`, `promises few`, and the devnet under the race detector |
+| 2 | dfcef885, with `GOMAXPROCS=18` | Stopped after 26 min | 17 tests, and the planted bugs of six packages. `bench/briefly orders` failed because its build cache was trimmed under it. | `long-range`, `abuse` |
+| 3 | 953e1e8f, with `GOMAXPROCS=22` | Under way | |  |
