@@ -25,7 +25,7 @@ Ten signers, two producers and three keepers ran on four busy cores, with folder
 | 2 s | 1,000 | 8.0 s | 200,000 of 200,000 | clean |
 | 50 ms | 300 | 16.5 s | 33,000 of 33,000 | clean |
 
-With 50 ms blocks, each of the 227 objects of the tails was in its bucket within 1.5 s of its oldest block. A restore of millions of accounts has not been timed.
+With 50 ms blocks, each of the 227 objects of the tails was in its bucket within 1.5 s of its oldest block. On SeaweedFS, with four signers, 50 ms blocks and 200 transfers a second, the drill `lost-data` resumed in 7.1 s. A restore of millions of accounts has not been timed.
 
 ## S3
 
