@@ -33,13 +33,21 @@ export async function winnerOf(prover: Prover, sender: string, ref: string, goal
     .catch((error) => (isRefusal(error) || isUnavailable(error) ? undefined : Promise.reject(error)));
 }
 
-/** The payment that a use stands for, if it is a close which says that a transfer of an earlier release paid its ref. */
+/** The id in a close which says that a transfer of an earlier release paid its ref. */
+export function paidEarlier(t?: Transfer): string | undefined {
+  const at = once.PAID_EARLIER.length;
+  return t?.memo.length === at + 32 && closeMemo(t).startsWith(once.PAID_EARLIER)
+    ? toHex(t.memo.subarray(at))
+    : undefined;
+}
+
+/** The payment that a use stands for, if it is such a close. */
 export async function behindClose(prover: Prover, use: Use, signal: AbortSignal): Promise<Use> {
-  const [t, at] = [use.transfer, once.PAID_EARLIER.length];
-  if (!t || t.memo.length !== at + 32 || !closeMemo(t).startsWith(once.PAID_EARLIER)) return use;
-  const named = { ...use, id: toHex(t.memo.subarray(at)), transfer: undefined, receipt: undefined };
+  const id = paidEarlier(use.transfer);
+  if (!id) return use;
+  const named = { ...use, id, transfer: undefined, receipt: undefined };
   if (use.height === 0) return named;
-  return prover.receipt(named.id, { tokenless: true, goal: "search" }, signal).then(useOf, () => named);
+  return prover.receipt(id, { tokenless: true, goal: "search" }, signal).then(useOf, () => named);
 }
 
 /** Gives a use the form that the rules take, given whether a payment has the order's terms. */
@@ -56,9 +64,13 @@ export function confirmBy(outcome: Partial<Outcome>, { id, transfer, height, blo
   if (receipt) confirm(outcome as Outcome, receipt);
 }
 
-/** Decides an outcome by the use of its ref. */
-export function settleBy(outcome: Partial<Outcome>, use: Use, hasTerms: (t: Transfer) => boolean): void {
-  const verdict = once.verdictOf(judge(use, hasTerms));
+/** Decides an outcome by the use of its ref. With no `hasTerms`, any terms will do. */
+export function settleBy(outcome: Partial<Outcome>, use: Use, hasTerms?: (t: Transfer) => boolean): void {
+  if (hasTerms && !use.transfer) {
+    outcome.reason = `its ref was paid by ${use.id}, and is not paid again; but no gateway gives that transfer, whose terms may differ`;
+    return;
+  }
+  const verdict = once.verdictOf(judge(use, hasTerms ?? (() => true)));
   if (verdict.do === "paid") confirmBy(outcome, use);
   else Object.assign(outcome, { status: "rejected", reason: verdict.reason, rival: use.id });
 }

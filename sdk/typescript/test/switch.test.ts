@@ -4,11 +4,13 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
 import {
+  namedRef,
   NoRefsError,
   NoStoreError,
   type Outcome,
   PrivateKey,
   reached,
+  RefReusedError,
   StoreBehindError,
   type Transfer,
 } from "../src/index.js";
@@ -113,6 +115,25 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       await latest(honest, me.address);
       const outcomes = await honest.wallet(me).sendAll([paid!, cancelled!, expired!, fresh!], patient);
       assert.deepEqual([outcomes.map(fate), outcomes[0]!.id], [["paid", "nonce_used", "expired", "paid"], first.id]);
+      // The close names the old payment, and only that payment shows its terms.
+      const denying = through(devnet, ({ url }) =>
+        url.pathname.includes(first.id)
+          ? Response.json({ code: "not_found", detail: "no", retry: false }, { status: 404 })
+          : undefined,
+      );
+      const other = { ...paid!, amount: 9999n };
+      await assert.rejects(denying.wallet(me).send(other, patient), RefReusedError);
+      assert.equal((await denying.wallet(me).send(paid!, patient)).id, first.id);
+      const unsent = devnet.sign(me, {
+        to,
+        amount: 9999n,
+        nonce: 0,
+        claim: { ref: namedRef(me.address, "paid"), since: 0 },
+      });
+      assert.deepEqual(
+        [fate(await denying.check(unsent, patient)), fate(await honest.check(unsent, patient))],
+        ["pending", "ref_reused"],
+      );
       assert.equal(await balanceOf(to), 10n);
     };
   },

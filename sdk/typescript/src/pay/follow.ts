@@ -9,9 +9,10 @@ import { begin, carry, type Checkpoint, ORIGIN } from "../once/book.js";
 import { addTo } from "../outcome.js";
 import type { LastProven, Payer } from "../payer.js";
 import { StoreBehindError } from "../payment.js";
+import { NO_REF } from "../ref.js";
 import { Shifts } from "../shifts.js";
 import { checkpointOf, entryOf, predatesRefs, sentOf, Span } from "../span.js";
-import { behindClose, useOf, winnerOf } from "../use.js";
+import { behindClose, paidEarlier, type Use, useOf, winnerOf } from "../use.js";
 import type { Account } from "../verifier.js";
 import type { OldStore } from "./oldstore.js";
 import { type OpenOrder, type Orders, unused } from "./orders.js";
@@ -158,13 +159,13 @@ export class Bookkeeper {
     );
     if (!book) return;
     const [found, named] = [new Map<string, BookEntry[]>(), [] as OpenOrder[]];
+    const behind = this.#behindCloses(signal);
     for (const entry of entries) addTo(found, entry.ref, entry);
     for (const order of orders) {
       // An old payment says more than the close that published it.
       const all = found.get(order.ref) ?? [];
       const entry = order.publishes ? all.find((e) => e.transfer.ref) : (all.find((e) => !e.transfer.ref) ?? all[0]);
-      if (entry)
-        this.#orders.noteUse(order, order.publishes ? entry : await behindClose(this.#payer.prover, entry, signal));
+      if (entry) this.#orders.noteUse(order, order.publishes ? entry : await behind(entry));
       else if (order.state.naming === "named") named.push(order);
       else order.noteClear(book);
     }
@@ -177,15 +178,25 @@ export class Bookkeeper {
     for (const order of unused(named)) order.noteClear(book);
   }
 
+  /** Returns `behindClose`, but that it looks among the book's old transfers first. It reads those once. */
+  #behindCloses(signal: AbortSignal): (use: Use) => Promise<Use> {
+    let byId: Promise<Map<string, BookEntry>> | undefined;
+    const read = async () => new Map((await this.#payer.findInBook([NO_REF], signal)).entries.map((e) => [e.id, e]));
+    return async (use) => {
+      const id = paidEarlier(use.transfer);
+      return (id && (await (byId ??= read())).get(id)) || behindClose(this.#payer.prover, use, signal);
+    };
+  }
+
   /** Fetches the transfers that are said to have used a few refs. For more, the account's receipts are quicker. */
   async askWinners(orders: OpenOrder[], signal: AbortSignal): Promise<void> {
     if (orders.length > MAX_PROOFS_AT_ONCE) return;
-    const { prover, address } = this.#payer;
+    const [{ prover, address }, behind] = [this.#payer, this.#behindCloses(signal)];
     await inWaves(orders, signal, async (order, signal) => {
       const receipt = await winnerOf(prover, address, order.ref, "try", signal).catch(() => undefined);
       if (!receipt) return; // it is left to `follow`
       await this.#payer.addToBook([entryOf(receipt)]);
-      this.#orders.noteUse(order, await behindClose(prover, useOf(receipt), signal));
+      this.#orders.noteUse(order, await behind(useOf(receipt)));
     });
   }
 }

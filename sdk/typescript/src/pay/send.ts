@@ -89,7 +89,8 @@ async function outcomesOf(engine: Engine, { orders, wanted }: Admission, unadmit
       status: "pending",
       reason: unadmitted ?? order.reason,
     };
-    if (order.use) settleBy(outcome, order.use, (t) => !wanted[i] || wasSignedAs(wanted[i], t));
+    const payment = wanted[i];
+    if (order.use) settleBy(outcome, order.use, payment && ((t) => wasSignedAs(payment, t)));
     else if (!unadmitted && order.state.peek(view).do === "rejected")
       [outcome.status, outcome.reason] = ["rejected", "expired"];
     if (order.mayBeAnchored) mayBeAnchored.add(outcome as Outcome);
