@@ -17,7 +17,8 @@ Each of these failed now and then, on 32 busy cores.
 | `overload` | Wallets were refused 307 times, at the same load. | Not traced. Sleeps ran 3.9 s late. | None. |
 | `TestALinkTooSlowForAnyOneSnapshotGetsThereWhateverLiarsDo` | The link was not slow. | It began with 4 MiB of credit, so a snapshot needed 214 s, and not over four minutes. | It begins with none. Every demand stays. |
 | `abuse` | The attacker could not start: 503, `behind`. | Its scout read the status once. On a busy machine a gateway may rightly refuse that. The scouts of the floods did the same. | They ask again, through `web.Read`. |
-| `signer-change` | Two gateways raised `history_gap`. | The drill took 400 s, so the sleeper and the newcomer began from a snapshot. The sleeper's alarm ended 17 s later, during the audit. | On real processes the drill waits for their history. |
+| `signer-change` | Two gateways raised `history_gap`. | The drill took 400 s, so the sleeper and the newcomer began from a snapshot. The sleeper's alarm ended 17 s later, during the audit. | On real processes every drill waits for that alarm to end before its audit. |
+| `meddlers` | A gateway raised `history_gap`. | It had been wiped in the last scene, and was still fetching. Sleeps ran 1.3 s late. | The same. |
 | `long-range` | The forged anchor never landed. | Its base block had three producers' anchors and then two forged ones, and only four places are open. | The forger outbids the producers. |
 | `TestNothingConfirmedIsLost…`, under the race detector | No block came from a recent winner. | At a load of 700. By reading: each look read the whole base chain, which took longer as it grew. | A look begins where the last one ended. |
 | `overload`, `owed`, `abuse`, `hostile-anchors`, `test/outside/promises`, TypeScript's statements | Honest wallets were refused, or a wait ran out. | At loads of 300 to 950, below other work's priority. Sleeps ran up to 2.4 s late, and gateways said that they could not keep up. | None in the tests. [The runner](short-checks.md) leaves real servers more room. |

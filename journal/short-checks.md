@@ -62,7 +62,7 @@ Some bugs show only in some orders of goroutines. They get up to 20 runs that mi
 |---|---|---|
 | `TestCrawlingDisksAtEverySignerCostOnlyTheirOwnDelay` | It runs in CI, unchanged. | 120 runs of 120 had a p99 of 23,807 ms. |
 | `TestJunkInLargeSocketsDoesNotOutlastItsTurn` | [It plays one signer](bugs/bug-72e50e95-chunks.md#the-test-of-large-sockets), and runs in CI as an open bug's. | It shows the bug in every run. The old one did in 2 of 40. |
-| `signer-change` and `pace-change`, on real processes | They wait for a gateway that began from a snapshot to have its history, as they already did across regions. | Only that gateway's `history_gap` is excused, and it must end. In simulated time it is still not excused. |
+| Every drill on real processes that forbids alarms | Before its audit, it waits for any `history_gap` to end. | The alarm must still end, and no other is waited for. How soon it ends is a matter of speed, which drills judge only in simulated time, and there nothing changed. |
 | The scouts of `abuse`, `overload` and `owed` | They ask again when a gateway says `behind`. | They only prepare an attack, or count blocks after it. |
 | The drills' forger | Its anchors burn 1, and not 0. | It is a stronger attacker. |
 | The tests of `internal/node` that lose a signer's chain | They delete `votes/recent` too. | That new copy had made them easier: three planted bugs survived. |

@@ -18,6 +18,8 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/seaweed"
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 )
 
 const (
@@ -116,6 +118,9 @@ func (r *Run) perform(d *Drill) (err error) {
 	if scriptErr == nil {
 		r.play(awaitFinality)
 	}
+	if r.err == nil && !d.RaisesAlarms && wan.Simulated() == nil {
+		r.play(awaitHistories)
+	}
 	err = errors.Join(r.err, r.audit(!d.RaisesAlarms))
 	r.report.Faults, _ = fault.ReadLog(r.Net.Dir) // the audit has read it too, and says if it is damaged
 	return err
@@ -183,6 +188,14 @@ func awaitFinality(r *Run) {
 		status := r.Status()
 		return status.FinalHeight >= last || status.Halted
 	})
+}
+
+// awaitHistories is for real time, where a busy machine can keep a gateway that began from a snapshot fetching older
+// blocks until the audit. It rightly raises an alarm meanwhile. In simulated time it must have finished by then.
+func awaitHistories(r *Run) {
+	for _, gateway := range r.Net.Manifest().Gateways {
+		r.Await(gateway+" to have fetched its history", func() bool { return !r.alarmed(gateway, alarm.HistoryGap) })
+	}
 }
 
 func (r *Run) audit(forbidAlarms bool) error {

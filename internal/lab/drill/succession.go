@@ -16,7 +16,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
-	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/alarm"
@@ -71,10 +70,10 @@ func signerChange(r *Run) {
 }
 
 // awaitFarHistories is for a script that ends soon after some gateways began from a snapshot. They are at the tip before they
-// have the blocks that it skipped, and rightly raise an alarm until then. Across regions, or on a busy machine, that can outlast
-// the wait for finality. No other alarm is excused, and in one region in simulated time none is.
+// have the blocks that it skipped, and rightly raise an alarm until then. Across regions that can outlast the wait for finality.
+// No other alarm is excused, and in one region none is.
 func (r *Run) awaitFarHistories(fetching ...string) {
-	if !r.Network.Regions && wan.Simulated() != nil {
+	if !r.Network.Regions {
 		return
 	}
 	began := time.Now()
