@@ -38,6 +38,8 @@ type Additions struct {
 	Earlier EarlierChain
 	// RefWindow shrinks the window of refs. Read it with Settings.RefWindow.
 	RefWindow RefWindow
+	// Copies is read with Settings.Copies.
+	Copies uint8
 	// StandIns is read with Settings.StandIns.
 	StandIns bool
 }
@@ -89,6 +91,7 @@ func (a *Additions) fields() []field {
 		{tagNoticeID, a.NoticeID.Code},
 		{tagEarlierChain, a.Earlier.Code},
 		{tagRefWindow, a.RefWindow.Code},
+		{tagCopies, func(c *codec.Codec) { c.U8(&a.Copies) }},
 		{tagStandIns, func(c *codec.Codec) { c.Bool(&a.StandIns) }},
 	}
 }
@@ -158,7 +161,7 @@ func (s *Settings) setAdditions(a Additions) {
 // says for itself whether it does.
 func (s *Settings) NamesKeepers() bool { return s.Has(NamedKeepers) }
 
-// Keepers returns the listed gateways that must all have a block in their buckets before signers drop it. If settings
+// Keepers returns the listed gateways whose buckets must have a block before signers drop it: see Copies. If settings
 // that name keepers name none, signers keep every block.
 func (s *Settings) Keepers() Members {
 	if !s.NamesKeepers() {

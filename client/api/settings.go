@@ -18,7 +18,8 @@ type Settings struct {
 	NetworkAccount  string     `json:"network_account" doc:"It receives the least fee of each transfer in currency 0, and nobody can spend from it."`
 	Standing        []Member   `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
 	Gateways        []Member   `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`
-	Keepers         []Member   `json:"keepers" nullable:"false" doc:"From rule version 2: the listed gateways that must all have archived a block before signers drop it."`
+	Keepers         []Member   `json:"keepers" nullable:"false" doc:"From rule version 2: the listed gateways that must have archived a block before signers drop it."`
+	Copies          int        `json:"copies,omitempty" doc:"From rule version 4: how many keepers are enough. Without it, all are needed."`
 	StandIns        bool       `json:"stand_ins,omitempty" doc:"From rule version 4: most keepers' buckets stand in for dead members at a cold start."`
 	SimulatorKey    string     `json:"simulator_key,omitempty" doc:"From rule version 2: the key with which the simulated base chain must sign."`
 	Proof           string     `json:"proof,omitempty" doc:"With proof=true: a proof of the header before height."`

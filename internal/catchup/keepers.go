@@ -2,7 +2,9 @@ package catchup
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -12,6 +14,7 @@ type keeper struct {
 	name     string
 	noBucket bool        // it says that it has none apart from its data
 	bucket   ledger.Hash // the name that it gave its bucket in the last two rounds; zero if it gave none, or two
+	failing  bool        // its audit
 	reach    uint64      // it has every body below this height that the signer has
 }
 
@@ -26,11 +29,13 @@ type Holdup struct {
 	NoKeeper bool     // it keeps them all
 	Fault    string   // how the keepers' buckets fall short of what the settings promise; it then keeps them all too
 	Slowest  []string // the keepers that have archived least
+	Failing  []string // those that count as no copy, since they have failed an audit
+	Spared   bool     // enough keepers have some of the blocks that wait for the slowest, so those will go before the disk fills
 }
 
 // decideRelease lets a signer drop what every keeper has. So one honest keeper saves a block, however many lie. The price
-// is that one which is dead, or says that it has nothing, holds the signers until the settings stop naming it. A disk that
-// fills changes nothing, since a liar can bring that about.
+// is that one which is dead, or says that it has nothing, holds the signers until the settings stop naming it, unless
+// they allow for spares (decideWithSpares). A disk that fills changes nothing else, since a liar can bring that about.
 //
 // Keepers that the settings name must also have two buckets between them, so that a block outlives either. Under the
 // first rule version the candidates are all the listed gateways, each may decline, and one bucket is enough.
@@ -61,4 +66,26 @@ func decideRelease(candidates []keeper, named bool) release {
 		r.Fault = "the keepers all share one bucket"
 	}
 	return release{Holdup: r.Holdup}
+}
+
+// decideWithSpares lets a signer drop only what so many separate buckets have, at keepers that pass their audits. So one of
+// those is honest while fewer keepers than that lie. Below dueBelow that is enough. Above it the signer waits for every keeper,
+// which costs only room that it has, and leaves one that is away for a short time more places to fetch from.
+func decideWithSpares(keepers []keeper, copies int, dueBelow uint64) release {
+	every, reaches := decideRelease(keepers, true), map[ledger.Hash]uint64{} // by bucket
+	r := release{Holdup: every.Holdup}
+	for _, k := range keepers {
+		if k.failing {
+			r.Failing = append(r.Failing, k.name)
+		} else if !k.noBucket && k.bucket != (ledger.Hash{}) {
+			reaches[k.bucket] = max(reaches[k.bucket], k.reach)
+		}
+	}
+	if len(reaches) >= copies {
+		copied := slices.Sorted(maps.Values(reaches))[len(reaches)-copies]
+		r.below, r.Spared, r.Fault = min(copied, max(every.below, dueBelow)), copied > every.below, ""
+	} else if r.Fault == "" && !slices.ContainsFunc(keepers, func(k keeper) bool { return k.failing || k.bucket == ledger.Hash{} }) {
+		r.Fault = fmt.Sprintf("the keepers have %d separate buckets, and the settings ask for %d copies", len(reaches), copies)
+	}
+	return r
 }

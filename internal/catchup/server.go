@@ -40,6 +40,8 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	var r request
 	if err := codec.Decode(call, &r); err == nil && r.kind == kindCustody {
 		return codec.Encode(s.custody(r.height)), nil
+	} else if err == nil && r.kind == kindAudit {
+		return s.serveAudit(ctx, from, r)
 	} else if err == nil && s.onlyArchived(r) {
 		return s.serveArchived(ctx, from, r)
 	}

@@ -20,6 +20,7 @@ const (
 	kindHashes = frames.CallHashes // the hashes of tile number that are below height, with their path to its history root
 
 	kindCustody = frames.CallCustody // which blocks' transfers the peer keeps safe, from height on
+	kindAudit   = frames.CallAudit   // a run of the block with this height and hash, from the peer's bucket; number picks it
 )
 
 const (
@@ -54,6 +55,8 @@ func (r *request) maxReplyBytes() int {
 	switch r.kind {
 	case kindRun:
 		return maxRunBytes
+	case kindAudit:
+		return maxHeadBytes + maxRunBytes
 	case kindOffers:
 		return maxShortReplyBytes
 	case kindPiece:

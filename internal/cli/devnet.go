@@ -52,6 +52,11 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 		o.Keepers = &n
 		return err
 	})
+	flags.Func("copies", copiesUsage, func(text string) error {
+		n, err := strconv.ParseUint(text, 10, 8)
+		o.Copies = new(uint8(n))
+		return err
+	})
 	flags.BoolVar(&o.StandIns, "stand-ins", d.StandIns, standInsUsage)
 	flags.StringVar(&o.Bucket, "bucket", d.Bucket, "an S3 URL or an absolute folder for all the gateways' history (default: a folder for each in buckets)")
 	flags.BoolVar(&o.BucketsInData, "buckets-in-data", d.BucketsInData, "keep each gateway's bucket in its data, so that faults of its disk reach it")

@@ -148,8 +148,9 @@ first producers, listed gateways and base simulator, and a CSV of opening balanc
 in rows of address,amount. NAME=DESCRIPTOR gives a producer or a gateway a name.
 
 The gateways that have buckets become the keepers, if there are at least two.
-Signers drop an old block only once every keeper has archived it. With no keepers
-they keep every block.
+Signers drop an old block only once more than half of the keepers have archived it,
+or all of them before rule version 4. So have three, and one may be dead. With no
+keepers, signers keep every block.
 
 With --min-fee and --reserve the network has one unnamed currency, which nobody can
 issue or freeze. Otherwise give --currency for each, which numbers them from 0. An

@@ -78,11 +78,12 @@ func spelledOut(s *ledger.Settings, genesis *ledger.Genesis) any {
 		IntervalMs int64                `json:"block_interval_ms"`
 		SlackMs    int64                `json:"slack_ms"`
 		Keepers    ledger.Members       `json:"keepers"`
+		Copies     int                  `json:"copies,omitempty"`
 		StandIns   bool                 `json:"stand_ins"`
 		Simulator  ledger.Key           `json:"simulator_key,omitzero"`
 		Rates      []ledger.GatewayRate `json:"own_rates,omitempty"`
 		Currencies ledger.Currencies    `json:"currencies"`
-	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.StandIns(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
+	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Copies(), s.StandIns(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -114,18 +115,22 @@ type settingsFlags struct {
 // bucketFlags are a succession.BucketEdits as the command line gives it.
 type bucketFlags struct {
 	set      *pflag.FlagSet
+	copies   uint8
 	standIns bool
 }
+
+const copiesUsage = "`N` keepers must have a block in separate buckets, and the rest are spares; 0 needs them all (a new network needs more than half)"
 
 const standInsUsage = "a cold start goes on without dead members once most keepers have read their buckets; if signers' disks were rolled back, that can lose the last seconds' blocks"
 
 func (f *bucketFlags) bind(set *pflag.FlagSet) {
 	f.set = set
+	set.Uint8Var(&f.copies, "copies", 0, copiesUsage)
 	set.BoolVar(&f.standIns, "stand-ins", false, standInsUsage)
 }
 
 func (f *bucketFlags) read() succession.BucketEdits {
-	return succession.BucketEdits{StandIns: given(f.set, "stand-ins", &f.standIns)}
+	return succession.BucketEdits{Copies: given(f.set, "copies", &f.copies), StandIns: given(f.set, "stand-ins", &f.standIns)}
 }
 
 const peakUsage = "the whole network's peak `RATE`, in transfers a second, from which the promises and the size of blocks are worked out"

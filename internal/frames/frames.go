@@ -70,4 +70,5 @@ const (
 	MarkVote             = 0x68 // marks
 	MarkProof            = 0x69 // marks
 	AnswerWithBucket     = 0x70 // tenure
+	CallAudit            = 0x71 // catchup
 )

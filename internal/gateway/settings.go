@@ -31,7 +31,7 @@ func (req *request) settings(in *settingsInput) (reply api.Settings, err error) 
 		Currencies:   describeCurrencies(settings.CurrenciesOn(req.config.Genesis.Opening)),
 		PromisedRate: settings.PromisedRate, GatewayRates: settings.Rates(), NetworkAccount: ledger.NetworkAccount.String(),
 		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways), Keepers: describeMembers(settings.Keepers()),
-		StandIns: settings.StandIns(),
+		Copies: settings.Copies(), StandIns: settings.StandIns(),
 	}
 	if key := settings.Additions().Simulator; key != (ledger.Key{}) {
 		reply.SimulatorKey = key.String()

@@ -22,7 +22,8 @@ const (
 )
 
 // borrowed is the oldest tier of a gateway that has no archive. It asks the keepers, and checks every head and transfer
-// against its own chain. So a lying keeper can cost an answer, and only all of them together can leave a transfer out of a history.
+// against its own chain. So a lying keeper can cost an answer, and it takes the settings' Copies
+// of them, or else all, to leave a transfer out of a history.
 type borrowed struct {
 	chainID ledger.Hash
 	chain   *chain.Chain
@@ -183,17 +184,17 @@ func (b *borrowed) Find(ctx context.Context, id ledger.Hash, above, through uint
 	})
 }
 
-// History gives every place that any keeper names, as far as all of them have looked.
+// History gives every place that any keeper names, as far as enough of them have looked.
 func (b *borrowed) History(ctx context.Context, q chain.Query) (found []*archive.Found, rest *chain.Query, err error) {
 	start := only(q.Low.Height()) // a keeper answers up to a hole, so one that lies further on excuses nobody
 	if q.Backward {
 		start = only((q.High - 1).Height())
 	}
-	loans, err := b.askAll(ctx, questionOf(q), start)
+	loans, needed, err := b.askAll(ctx, questionOf(q), start)
 	if err != nil {
 		return nil, nil, err
 	}
-	places, rest := unite(q, loans)
+	places, rest := unite(q, loans, needed)
 	var starts []chain.Place
 	for i, place := range places {
 		opens := !slices.Contains(starts, pageStart(place))
@@ -224,15 +225,20 @@ func (b *borrowed) History(ctx context.Context, q chain.Query) (found []*archive
 	return found, rest, nil
 }
 
-// unite returns the places of all the loans in a query's order, and the query for what some keeper has yet to look at.
-func unite(q chain.Query, loans []*loan) (places []chain.Place, rest *chain.Query) {
-	low, high := q.Low, q.High
+// unite returns the places of all the loans in a query's order, as far as the needed number of keepers have looked, and the
+// query for the rest.
+func unite(q chain.Query, loans []*loan, needed int) (places []chain.Place, rest *chain.Query) {
+	var lows, highs []chain.Place
 	for _, l := range loans {
-		if places = append(places, l.places...); q.Backward {
-			low = min(max(low, l.low), high)
-		} else {
-			high = max(min(high, l.high), low)
-		}
+		places, lows, highs = append(places, l.places...), append(lows, l.low), append(highs, l.high)
+	}
+	slices.Sort(lows)
+	slices.Sort(highs)
+	low, high := q.Low, q.High
+	if q.Backward {
+		low = min(max(low, lows[needed-1]), high)
+	} else {
+		high = max(min(high, highs[len(highs)-needed]), low)
 	}
 	slices.Sort(places)
 	places = slices.DeleteFunc(slices.Compact(places), func(p chain.Place) bool { return p < low || p >= high })

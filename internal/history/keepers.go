@@ -7,15 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// nextKeeperAfter is how long one keeper has before another is asked too.
-const nextKeeperAfter = 300 * time.Millisecond
+const (
+	// nextKeeperAfter is how long one keeper has before another is asked too.
+	nextKeeperAfter = 300 * time.Millisecond
+	// sparesGet so long to add to a list that enough other keepers have given.
+	sparesGet = time.Second
+)
 
 // Keepers are the gateways from which one with no archive borrows history.
 type Keepers interface {
@@ -97,28 +99,50 @@ func askAny[T any](ctx context.Context, b *borrowed, q question, about chain.Spa
 	return none, b.unlent(about, failures)
 }
 
-// askAll returns the answer of every keeper that has an archive. Nothing proves that a list is whole, and one that
-// is silent, or has a hole, could be the only one that is honest.
-func (b *borrowed) askAll(ctx context.Context, q question, about chain.Span) ([]*loan, error) {
-	keepers := b.keepers.Keepers()
-	loans, failures := make([]*loan, len(keepers)), make([]error, len(keepers))
-	askers, ctx := errgroup.WithContext(ctx)
-	for i, keeper := range keepers {
-		askers.Go(func() error {
-			if loans[i], failures[i] = b.ask(ctx, keeper, q, about); chain.HoleIn(failures[i]) != nil {
-				return nil
+// askAll returns the answers of enough keepers that one is honest, and says how many that takes. Nothing proves that a list is
+// whole. So unless the settings allow for spares, it needs every keeper that has an archive: one that is silent, or has a hole,
+// could be the only one that is honest.
+func (b *borrowed) askAll(ctx context.Context, q question, about chain.Span) (loans []*loan, needed int, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		loan *loan
+		err  error
+	}
+	keepers, copies := b.keepers.Keepers(), b.chain.Tip().Settings.Copies()
+	outcomes := make(chan outcome, len(keepers))
+	for _, keeper := range keepers {
+		go func() {
+			l, err := b.ask(ctx, keeper, q, about)
+			outcomes <- outcome{l, err}
+		}()
+	}
+	var failures []error
+	var silent int
+	isEnough := func() bool { return copies > 0 && len(loans) >= copies }
+	for patience := time.After(sparesGet); len(loans)+len(failures) < len(keepers) && (patience != nil || !isEnough()); {
+		select {
+		case <-patience:
+			patience = nil
+		case o := <-outcomes:
+			if o.err == nil {
+				loans = append(loans, o.loan)
+			} else if failures = append(failures, o.err); chain.HoleIn(o.err) == nil {
+				silent++
 			}
-			return failures[i]
-		})
-	}
-	_ = askers.Wait() // failures has them
-	if loans = slices.DeleteFunc(loans, func(l *loan) bool { return l == nil }); len(loans) == 0 {
-		return nil, b.unlent(about, failures)
-	}
-	for _, err := range failures {
-		if hole := chain.HoleIn(err); err != nil && (hole == nil || hole.Last < chain.MaxHeight) {
-			return nil, &chain.Missing{Span: about, Cause: chain.NotLent}
+		}
+		if silent > 0 && (copies == 0 || len(keepers)-silent < copies) {
+			return nil, 0, &chain.Missing{Span: about, Cause: chain.NotLent}
 		}
 	}
-	return loans, nil
+	hasArchive := func(err error) bool { hole := chain.HoleIn(err); return hole == nil || hole.Last < chain.MaxHeight }
+	switch {
+	case isEnough():
+		return loans, copies, nil
+	case len(loans) == 0:
+		return nil, 0, b.unlent(about, failures)
+	case copies > 0 || slices.ContainsFunc(failures, hasArchive):
+		return nil, 0, &chain.Missing{Span: about, Cause: chain.NotLent}
+	}
+	return loans, len(loans), nil
 }

@@ -151,8 +151,9 @@ type fillingDisk struct {
 	ballastBytes *atomic.Uint64
 }
 
-func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	const totalBytes = 100_000
+func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) { return d.usageOf(100_000) }
+
+func (d fillingDisk) usageOf(totalBytes uint64) (vfs.DiskUsage, error) {
 	usedBytes := d.ballastBytes.Load()
 	names, _ := d.List("data/chain/bodies")
 	for _, name := range names {

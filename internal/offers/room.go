@@ -26,10 +26,10 @@ func (b *Book) isNotice(change *ledger.Switch) bool {
 	return len(joining) > 0 && !slices.Equal(joining, b.Chain.Tip().Settings.Additions().Joining)
 }
 
-// relistsGateways reports whether a switch changes the listed gateways, or which of them the signers keep blocks for.
+// relistsGateways reports whether a switch changes the listed gateways, or which or how many of them the signers keep blocks for.
 func (b *Book) relistsGateways(change *ledger.Switch) bool {
 	old, next := b.Chain.Tip().Settings, change.Settings
-	return !slices.Equal(next.Gateways, old.Gateways) || !slices.Equal(next.Keepers(), old.Keepers())
+	return !slices.Equal(next.Gateways, old.Gateways) || !slices.Equal(next.Keepers(), old.Keepers()) || next.Copies() != old.Copies()
 }
 
 // HasRoomFor reports whether a signer that lacks room still takes a block with this switch. False vouches can make a switch

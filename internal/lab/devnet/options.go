@@ -73,6 +73,7 @@ type Options struct {
 	// Keepers is how many of the first gateways are keepers. Nil means all of them, if they have two buckets apart from
 	// their data, and otherwise none.
 	Keepers  *int
+	Copies   *uint8 // nil leaves some keepers spare, as a genesis does
 	StandIns bool   // as in ledger.Settings
 	Window   string // of the gateways' archives; empty leaves the default
 
@@ -153,6 +154,8 @@ func (o Options) check() error {
 		return errors.New("rule version 1 names no keepers; leave out --keepers")
 	case o.keepers() != 0 && (o.keepers() < ledger.MinKeepers || o.keepers() > o.Gateways):
 		return fmt.Errorf("--keepers must be 0, or from %d to the number of gateways", ledger.MinKeepers)
+	case o.Copies != nil && *o.Copies > 0 && (!ledger.KeeperQuorum.In(o.RuleVersion) || *o.Copies < ledger.MinKeepers || int(*o.Copies) > o.keepers()):
+		return fmt.Errorf("--copies must be 0, or from %d to the number of keepers; it needs --rule-version %d or later", ledger.MinKeepers, ledger.KeeperQuorum.Since())
 	case o.StandIns && (!ledger.StandIns.In(o.RuleVersion) || o.keepers() == 0):
 		return fmt.Errorf("--stand-ins needs keepers, and --rule-version %d or later", ledger.StandIns.Since())
 	case len(o.Weights) > 0 && len(o.Weights) != o.Signers:

@@ -153,7 +153,11 @@ func (e *enrolment) nameAdditions(descriptors Descriptors) error {
 	}
 	unfit := WithoutBuckets(descriptors.Nodes)
 	usual := slices.DeleteFunc(e.gateways.Keys(), func(key ledger.Key) bool { return slices.Contains(unfit, key) })
-	return cmp.Or(succession.ChooseKeepers(&e.genesis.Settings, descriptors.Keepers, usual), descriptors.Buckets.Apply(&e.genesis.Settings))
+	if err := succession.ChooseKeepers(&e.genesis.Settings, descriptors.Keepers, usual); err != nil {
+		return err
+	}
+	e.genesis.Settings.SpareSomeKeepers()
+	return descriptors.Buckets.Apply(&e.genesis.Settings)
 }
 
 type enrolment struct {

@@ -29,7 +29,7 @@ func (p *Proposal) heirs() (_ ledger.Members, copies int) {
 	case len(p.Settings.Keepers()) == 0:
 		return next, 1
 	}
-	return next, ledger.MinKeepers
+	return next, max(ledger.MinKeepers, p.Settings.Copies())
 }
 
 // MovesHistory reports whether the proposal lets a gateway go on which old history depends.

@@ -62,6 +62,7 @@ func (e SettingsEdits) usualKeepers(old *ledger.Settings) []ledger.Key {
 
 // BucketEdits change what the network relies on its keepers' buckets for. What is nil stays as it is.
 type BucketEdits struct {
+	Copies   *uint8 // 0 needs every keeper
 	StandIns *bool
 }
 
@@ -70,10 +71,20 @@ func (e BucketEdits) Apply(s *ledger.Settings) error {
 	if e.StandIns != nil {
 		s.SetStandIns(*e.StandIns)
 	}
-	switch {
+	keepers := len(s.Keepers())
+	if e.Copies != nil {
+		s.SetCopies(*e.Copies)
+	} else if keepers == 0 {
+		s.SetCopies(0)
+	}
+	switch copies := s.Copies(); {
+	case copies > 0 && !s.Has(ledger.KeeperQuorum):
+		return fmt.Errorf("only rule version %d or later has spare keepers; add --rule-version %[1]d", ledger.KeeperQuorum.Since())
+	case copies > 0 && (copies < ledger.MinKeepers || copies > keepers):
+		return fmt.Errorf("%d keepers cannot be asked for %d copies; give --copies from %d to the number of keepers, or 0 to need them all", keepers, copies, ledger.MinKeepers)
 	case s.StandIns() && !s.Has(ledger.StandIns):
 		return fmt.Errorf("only rule version %d or later has stand-ins; add --rule-version %[1]d", ledger.StandIns.Since())
-	case s.StandIns() && len(s.Keepers()) == 0:
+	case s.StandIns() && keepers == 0:
 		return errors.New("stand-ins are the keepers' buckets, and there would be no keepers; name some with --keepers, or give --stand-ins=false")
 	}
 	return nil
@@ -94,15 +105,21 @@ func describeDropping(s *ledger.Settings) string {
 		return "Signers drop an old block once every listed gateway that has a bucket has archived it, even if that leaves one copy. Rule version 2 demands two.\n"
 	case len(keepers) == 0:
 		return "There are no keepers, so signers keep every block that they have not dropped yet, and their disks grow without end. Name two gateways with separate buckets, with --keepers.\n"
+	case s.Copies() == len(keepers):
+		return fmt.Sprintf("Signers drop an old block once all %d keepers have archived it, in separate buckets. One more keeper would be a spare, so that a dead one fills no disk.\n", len(keepers))
+	case s.Copies() > 0:
+		return fmt.Sprintf("Signers drop an old block once %d of the %d keepers have archived it in separate buckets, and the rest have had a day or half of the disk. "+
+			"So %d may be dead, and history is safe while fewer than %[1]d lie.\n", s.Copies(), len(keepers), len(keepers)-s.Copies())
 	default:
-		return fmt.Sprintf("Signers drop an old block once all %d keepers have archived it, in at least two separate buckets.\n", len(keepers))
+		return fmt.Sprintf("Signers drop an old block once all %d keepers have archived it, in at least two separate buckets. "+
+			"So a dead one fills their disks; from rule version %d, --copies makes some spare.\n", len(keepers), ledger.KeeperQuorum.Since())
 	}
 }
 
-// changedKeepers returns the proposal's keepers, unless they are those of today.
+// changedKeepers returns the proposal's keepers, unless they are those of today and need no more buckets.
 func (p *Proposal) changedKeepers() ledger.Members {
 	old, next := p.CurrentSettings.Keepers(), p.Settings.Keepers()
-	if len(old) == len(next) && !slices.ContainsFunc(next, func(m ledger.Member) bool { return !old.Has(m.Key) }) {
+	if len(old) == len(next) && p.Settings.Copies() <= p.CurrentSettings.Copies() && !slices.ContainsFunc(next, func(m ledger.Member) bool { return !old.Has(m.Key) }) {
 		return nil
 	}
 	return next
@@ -130,13 +147,21 @@ func (r *Roll) bucketsErr() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	keepers := r.proposal.changedKeepers()
+	names, unheard := map[ledger.Hash]bool{}, 0
 	for _, m := range keepers {
 		switch bucket, heard := r.buckets[m.Key]; {
 		case heard && !bucket.Apart:
 			return fmt.Errorf("%s would be a keeper, but has no bucket apart from its data; set its archive.bucket, or propose other --keepers", Printable(m.Name))
 		case heard && !slices.ContainsFunc(keepers, func(other ledger.Member) bool { return r.buckets[other.Key].Name != bucket.Name }):
 			return errors.New("the keepers all share one bucket, which is one copy of history; give one of them another, or propose other --keepers")
+		case heard:
+			names[bucket.Name] = true
+		default:
+			unheard++
 		}
+	}
+	if copies := r.proposal.Settings.Copies(); len(keepers) > 0 && len(names)+unheard < copies {
+		return fmt.Errorf("some keepers share a bucket, so there could never be %d copies; give them separate ones, or propose fewer --copies", copies)
 	}
 	return nil
 }

@@ -103,3 +103,38 @@ func TestEveryChangeOfKeepersIsJudgedByTheirBuckets(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposalKeepsCopiesAndStandInsUnlessItSaysOtherwise(t *testing.T) {
+	spared := keeping(4, "abc")
+	spared.Settings.SetCopies(2)
+	copies := func(n uint8) BucketEdits { return BucketEdits{Copies: &n} }
+	standIns := BucketEdits{StandIns: new(true)}
+	for name, c := range map[string]struct {
+		before *ledger.Genesis
+		edits  SettingsEdits
+		copies int
+		shown  string // or refused with, if copies is -1
+	}{
+		"another fee":                {spared, SettingsEdits{MinFee: new(uint64(1))}, 2, "least fee"},
+		"the upgrade lowers nothing": {keeping(3, "abc"), SettingsEdits{RuleVersion: new(uint32(4))}, 0, "rule version"},
+		"the upgrade, with a spare":  {keeping(3, "abc"), SettingsEdits{RuleVersion: new(uint32(4)), Buckets: copies(2)}, 2, "So 1 may be dead"},
+		"the spare leaves":           {spared, SettingsEdits{Keepers: []string{"a", "b"}}, 2, "One more keeper would be a spare"},
+		"all leave":                  {spared, SettingsEdits{Keepers: []string{None}}, 0, "no keepers"},
+		"all are needed again":       {spared, SettingsEdits{Buckets: copies(0)}, 0, "every keeper"},
+		"stand-ins":                  {spared, SettingsEdits{Buckets: standIns}, 2, "once 2 keepers have read"},
+		"one copy":                   {spared, SettingsEdits{Buckets: copies(1)}, -1, "give --copies from 2"},
+		"more copies than keepers":   {spared, SettingsEdits{Buckets: copies(4)}, -1, "give --copies from 2"},
+		"copies too early":           {keeping(3, "abc"), SettingsEdits{Buckets: copies(2)}, -1, "add --rule-version 4"},
+		"stand-ins too early":        {keeping(3, "abc"), SettingsEdits{Buckets: standIns}, -1, "add --rule-version 4"},
+		"stand-ins with no keepers":  {keeping(4, ""), SettingsEdits{Buckets: standIns}, -1, "no keepers"},
+	} {
+		proposal, err := draft(c.before, nil, Edits{Settings: c.edits})
+		if c.copies < 0 {
+			require.ErrorContains(t, err, c.shown, name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, c.copies, proposal.Settings.Copies(), name)
+		require.Contains(t, proposal.Describe(), c.shown, name)
+	}
+}

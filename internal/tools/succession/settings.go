@@ -178,6 +178,10 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 	if s.Has(ledger.RefTransfers) {
 		window = fmt.Sprintf("%d blocks, %d refs", s.RefWindow().Blocks, s.RefWindow().Stubs)
 	}
+	copies := "every keeper"
+	if s.Copies() > 0 {
+		copies = fmt.Sprint(s.Copies())
+	}
 	earlier := None
 	if e := s.Additions().Earlier; e != (ledger.EarlierChain{}) {
 		earlier = fmt.Sprintf("%s, after block %d", e.ChainID, e.Height)
@@ -195,6 +199,7 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"joining", joining},
 		{"window of refs", window},
 		{"earlier chain", earlier},
+		{"copies", copies},
 		{"stand-ins", map[bool]string{false: "off", true: "on"}[s.StandIns()]},
 	}
 }
