@@ -55,6 +55,11 @@ package catchup
 // a signer, `bucket` is zero unless all the listed gateways that keep history share one. It is then the SHA-256 of that
 // bucket's name and of every listed gateway's key, in the settings' order.
 //
+// From rule version 4 a signer audits a keeper with the kind `0x71`, which names a block by `height` and `hash`. The keeper reads
+// from its bucket the run with that `number`, modulo the block's runs. An empty reply is a failure.
+//
+//	sample = 1:u8 if the block is given up; else 0:u8 | header | run
+//
 // # Bounds: serving those who catch up
 //
 //   - Queues for serving. From: Anyone. Time: Two answers at a time near the tip, two for history, and 16 from a bucket.
@@ -71,6 +76,7 @@ package catchup
 //     MiB.
 //   - `0x4e` custody. From: Anyone. Time: A look at 4,096 segments in memory. It can have the gateway read its bucket back
 //     once, at one segment in 8 block intervals. The node sends: 1 KiB.
+//   - `0x71` audit. From: Anyone. Time: One run is read from the bucket, in that queue. The node sends: A header and 235 KiB.
 //   - An answer about custody. From: Listed gateways and signers, to a signer. Time: Of the blocks in its 32 holes, the
 //     signer reads the empty ones that it keeps, and one more. Memory: 1 KiB.
 //

@@ -30,7 +30,7 @@ type Holdup struct {
 	Fault    string   // how the keepers' buckets fall short of what the settings promise; it then keeps them all too
 	Slowest  []string // the keepers that have archived least
 	Failing  []string // those that count as no copy, since they have failed an audit
-	Spared   bool     // enough keepers have some of the blocks that wait for the slowest, so those will go before the disk fills
+	Copied   uint64   // enough keepers have the blocks below this height, so those will go before the disk fills
 }
 
 // decideRelease lets a signer drop what every keeper has. So one honest keeper saves a block, however many lie. The price
@@ -73,7 +73,7 @@ func decideRelease(candidates []keeper, named bool) release {
 // which costs only room that it has, and leaves one that is away for a short time more places to fetch from.
 func decideWithSpares(keepers []keeper, copies int, dueBelow uint64) release {
 	every, reaches := decideRelease(keepers, true), map[ledger.Hash]uint64{} // by bucket
-	r := release{Holdup: every.Holdup}
+	r := release{Holdup: Holdup{Fault: every.Fault}}
 	for _, k := range keepers {
 		if k.failing {
 			r.Failing = append(r.Failing, k.name)
@@ -82,10 +82,15 @@ func decideWithSpares(keepers []keeper, copies int, dueBelow uint64) release {
 		}
 	}
 	if len(reaches) >= copies {
-		copied := slices.Sorted(maps.Values(reaches))[len(reaches)-copies]
-		r.below, r.Spared, r.Fault = min(copied, max(every.below, dueBelow)), copied > every.below, ""
+		r.Copied = slices.Sorted(maps.Values(reaches))[len(reaches)-copies]
+		r.below, r.Fault = min(r.Copied, max(every.below, dueBelow)), ""
 	} else if r.Fault == "" && !slices.ContainsFunc(keepers, func(k keeper) bool { return k.failing || k.bucket == ledger.Hash{} }) {
 		r.Fault = fmt.Sprintf("the keepers have %d separate buckets, and the settings ask for %d copies", len(reaches), copies)
+	}
+	for _, k := range keepers {
+		if k.failing || k.reach <= r.Copied {
+			r.Slowest = append(r.Slowest, k.name)
+		}
 	}
 	return r
 }

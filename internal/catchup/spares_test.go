@@ -39,6 +39,8 @@ func TestWithSparesASignerReleasesWhatEnoughSeparateBucketsHaveOnceThatIsDue(t *
 		require.Equal(t, c.due, decideWithSpares(c.keepers, 2, 1000).below, "%s, and it is due", name)
 	}
 	require.Equal(t, uint64(60), decideWithSpares([]keeper{in(1, 91), in(2, 71), away}, 2, 60).below)
+	stuck := []keeper{in(1, 91), {name: "stuck", bucket: ledger.Hash{2}, reach: 71}, {name: "dead"}}
+	require.Equal(t, []string{"stuck", "dead"}, decideWithSpares(stuck, 2, 0).Slowest)
 	require.Contains(t, decideWithSpares([]keeper{in(1, 91), in(1, 91), in(2, 91)}, 3, 0).Fault, "2 separate buckets")
 	require.Empty(t, decideWithSpares([]keeper{in(1, 91), away, in(2, 91)}, 3, 0).Fault, "one that is away is not known to share a bucket")
 }
@@ -77,12 +79,12 @@ func TestASignerWaitsForADeadKeeperOnlyUntilItsDiskIsHalfFull(t *testing.T) {
 		second := n.link(keeping(2, 127))
 		n.link(refuse)
 		require.True(t, n.releases().chain.HasBody(5))
-		require.True(t, n.Holdup().Spared)
+		require.Equal(t, uint64(128), n.Holdup().Copied)
 
 		free.Store(halfFullBytes)
 		n.links[second] = refuse
 		require.True(t, n.releases().chain.HasBody(5), "no shortage of disk makes one copy enough")
-		require.False(t, n.Holdup().Spared)
+		require.Zero(t, n.Holdup().Copied)
 		n.links[second] = keeping(2, 127)
 		require.False(t, n.releases().chain.HasBody(5))
 	})
@@ -179,8 +181,8 @@ func (n *node) countsAfter(audits int) bool {
 		n.auditOnce(n.world.t.Context())
 	}
 	n.releaseKept(n.world.t.Context())
-	require.Equal(n.world.t, len(n.Holdup().Failing) == 0, n.Holdup().Spared)
-	return n.Holdup().Spared
+	require.Equal(n.world.t, len(n.Holdup().Failing) == 0, n.Holdup().Copied > 0)
+	return n.Holdup().Copied > 0
 }
 
 func TestAKeeperThatCannotGiveWhatItClaimsIsNoCopyUntilItDoes(t *testing.T) {

@@ -56,7 +56,7 @@ func (r *request) maxReplyBytes() int {
 	case kindRun:
 		return maxRunBytes
 	case kindAudit:
-		return maxHeadBytes + maxRunBytes
+		return maxShortReplyBytes + maxRunBytes
 	case kindOffers:
 		return maxShortReplyBytes
 	case kindPiece:

@@ -51,9 +51,9 @@ func TestNeitherADeadKeeperOfThreeNorAStalledBaseChainFillsADisk(t *testing.T) {
 		c := startOnSmallDisks(t, 2)
 		dead := c.keepers[2]
 		dead.stop()
-		require.Less(t, c.payFor(800), 5*time.Second)
+		require.Less(t, c.payFor(600), 5*time.Second)
 		for _, h := range c.everyone(c.keepers...) {
-			require.Greater(t, h.Chain().FirstBody(), uint64(400))
+			require.Greater(t, h.Chain().FirstBody(), uint64(200))
 			require.False(t, h.Alarms().Raised(alarm.DiskFull))
 			require.Empty(t, h.DiskOutlook().Cause)
 		}

@@ -11,4 +11,6 @@ With one of two keepers killed, a third gateway says `unavailable` to an old his
 | Answer, with a mark that names the silent keeper | Released clients ignore the mark, and would take the list for whole. |
 | Serve only bundles | A client proves a list whole from two balances. It cannot across a hole, and a program that only checks the receipts never does. The manual promises `unavailable` to those too. |
 
-Receipts by id go on, and so do wallets that list a keeper. `TestOneDeadKeeperStopsNoHistory` is expected to fail.
+Receipts by id go on, and so do wallets that list a keeper.
+
+**Since then,** [a network may have spare keepers](../a-quorum-of-keepers.md), and with three the history is served. With two, the argument above still holds.

@@ -1064,6 +1064,11 @@ export interface components {
              * @description The time between blocks.
              */
             block_interval_ms: number;
+            /**
+             * Format: int64
+             * @description From rule version 4: how many keepers are enough. Without it, all are needed.
+             */
+            copies?: number;
             /** @description In the order of their numbers. There is always a currency 0. */
             currencies: components["schemas"]["Currency"][];
             /** @description What they must take from each of gateways, in that order. */
@@ -1077,7 +1082,7 @@ export interface components {
              * @description They are in force at this height: by default, that of the next block.
              */
             height: number;
-            /** @description From rule version 2: the listed gateways that must all have archived a block before signers drop it. */
+            /** @description From rule version 2: the listed gateways that must have archived a block before signers drop it. */
             keepers: components["schemas"]["Member"][];
             /**
              * Format: int64

@@ -1,0 +1,35 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A diskWithFree has so many bytes of a hundred free.
+type diskWithFree struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (d diskWithFree) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.freeBytes, TotalBytes: 100}, nil
+}
+
+func TestOnlyAHalfFullDiskWithKeepersDropsBodiesThatAreNotFinal(t *testing.T) {
+	twoKeepers := func(s *ledger.Settings) {
+		s.Gateways = ledger.Members{{Key: ledger.KeyOf(ledger.DevKey(1))}, {Key: ledger.KeyOf(ledger.DevKey(2))}}
+		s.SetKeepers(s.Gateways.Keys())
+	}
+	kept := newStoryOf(t, twoKeepers, draftBlock, 20, true, 200)
+	for _, c := range []struct {
+		story            *story
+		freeBytes, first uint64
+	}{{kept, 49, 2 * every}, {kept, 50, 1}, {theStory(t), 49, 1}} {
+		chain := c.story.tell(t, c.story.open(t, diskWithFree{vfs.NewMem(), c.freeBytes}), 200)
+		require.Equal(t, c.first, chain.FirstBody())
+	}
+}
