@@ -135,13 +135,13 @@ func (b *borrowed) askAll(ctx context.Context, q question, about chain.Span) (lo
 			return nil, 0, &chain.Missing{Span: about, Cause: chain.NotLent}
 		}
 	}
-	hasArchive := func(err error) bool { hole := chain.HoleIn(err); return hole == nil || hole.Last < chain.MaxHeight }
+	holeInArchive := func(err error) bool { hole := chain.HoleIn(err); return hole != nil && hole.Last < chain.MaxHeight }
 	switch {
 	case isEnough():
 		return loans, copies, nil
 	case len(loans) == 0:
 		return nil, 0, b.unlent(about, failures)
-	case copies > 0 || slices.ContainsFunc(failures, hasArchive):
+	case copies > 0 || slices.ContainsFunc(failures, holeInArchive):
 		return nil, 0, &chain.Missing{Span: about, Cause: chain.NotLent}
 	}
 	return loans, len(loans), nil
