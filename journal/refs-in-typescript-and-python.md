@@ -19,7 +19,7 @@ Both clients kept refs, or their one unfinished payment, only on disk. Under rul
 
 Two wrong guesses. The first port called `onProgress` only when the count rose; a test that used it as a heartbeat hung, so it is again called after each reply. And `cancel` first called a transfer that the fence had ended `rejected` whenever the store could list its refs. An older copy of the store lacks that transfer, and its ref may have been paid anew. It now stays `pending` unless the store has it with no ref.
 
-The port also copied a bug. A close from `publish` names the old payment by its id, and if no gateway gave that payment, an order with any terms was called paid. The wallet now looks among the book's old transfers, and otherwise leaves the order `pending`.
+The port also copied a bug. A close from `publish` names the old payment by its id, and if no gateway gave that payment, an order with any terms was called paid. The wallet now looks among the book's old transfers, and otherwise leaves the order `pending`. It had a second: `publish` from a wallet that was reconciled with no names lifted every other wallet's stop. Such a wallet now refuses to publish.
 
 ## Measured
 

@@ -147,10 +147,14 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       assert.deepEqual([behind.name, behind.first, behind.end], ["StoreBehindError", 0, 1]);
       const { missing, unread } = await wallet.missing(behind, patient);
       assert.deepEqual([missing.map(({ id }) => id), unread], [[first.id], 0]);
+      const laptop = devnet.connect().wallet(me, new LastingStore());
+      await laptop.reconcile(behind, [], patient);
+      await assert.rejects(laptop.publish(patient), /without naming the refs/);
       await wallet.reconcile(behind, [{ ref: "rent", transfer: missing[0]!.transfer }], patient);
       await wallet.checkStore(patient);
       const [again, other] = await wallet.sendAll([rent, { ...rent, ref: "other" }], patient);
       assert.deepEqual([again!.id, other!.transfer.nonce, await balanceOf(to)], [first.id, 1, 10n]);
+      assert.equal(await wallet.publish(patient), 1);
     };
   },
 

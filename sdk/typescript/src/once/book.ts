@@ -63,7 +63,7 @@ export function extend(from: Checkpoint, account: Checkpoint, sent: Iterable<Sen
 /** The memo of the close which says that each ref that was decided below a nonce has a close of its own. */
 export const settledMemo = (nonce: number) => `settled below ${nonce}`;
 
-function settledBy(memo: string): number {
+export function settledBy(memo: string): number {
   const nonce = Number(/^settled below (\d+)$/.exec(memo)?.[1]);
   return Number.isSafeInteger(nonce) ? nonce : 0;
 }

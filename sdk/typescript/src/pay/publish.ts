@@ -1,10 +1,11 @@
 // Putting on the chain what became of the refs that were decided below rule version 4.
 
 import { demand, fromHex } from "../codec.js";
-import { ORIGIN, settledMemo } from "../once/book.js";
+import { ORIGIN, settledBy, settledMemo, unanswered } from "../once/book.js";
 import { PAID_EARLIER } from "../once/order.js";
 import { INSTEAD_OF } from "../payer.js";
 import { NO_REF } from "../ref.js";
+import { closeMemo } from "../span.js";
 import { Admission } from "./admit.js";
 import { closeUnnamed } from "./cancel.js";
 import type { Engine } from "./engine.js";
@@ -18,7 +19,11 @@ export async function publish(engine: Engine, signal: AbortSignal): Promise<numb
   const { payer } = engine;
   demand(payer.store.byRef, "the store cannot list its refs");
   demand(!payer.sharesKey, "a wallet that shares its key cannot know that its store has every ref");
-  const checkStore = () => payer.refresh(0, signal).then(() => checkBook(engine, signal));
+  const checkStore = () =>
+    payer
+      .refresh(0, signal)
+      .then(() => checkBook(engine, signal))
+      .then(() => checkNoneWaived(engine, signal));
   await checkStore();
   if (!payer.account.fenced && payer.account.nonce > 0) {
     await closeUnnamed(engine, "cancelled", signal); // so that no old transfer is confirmed afterwards
@@ -35,6 +40,23 @@ export async function publish(engine: Engine, signal: AbortSignal): Promise<numb
   if (pending) throw new Error(`not every close is confirmed yet (${pending.reason})`);
   if (nonce > 0) await closeUnnamed(engine, settledMemo(nonce), signal);
   return memos.size;
+}
+
+/** The caller of `reconcile` waives unnamed transfers for one wallet. To publish would waive them for every other. */
+async function checkNoneWaived(engine: Engine, signal: AbortSignal): Promise<void> {
+  const [book, entries] = [await newestOf(engine, signal), await engine.payer.book.from(0, signal)];
+  const settled = entries.reduce((most, { transfer }) => Math.max(most, settledBy(closeMemo(transfer))), 0);
+  const named = new Set(entries.filter(({ ref }) => ref !== NO_REF).map(({ id }) => id));
+  const unnamed = (await engine.old.strangers(settled, signal)).filter(({ id }) => !named.has(id));
+  const waived = unanswered(
+    { ...book, settled },
+    await engine.old.end(book.nonce),
+    unnamed.map(({ transfer }) => transfer.nonce),
+  );
+  demand(
+    !waived,
+    `this wallet was reconciled without naming the refs of some transfers from nonce ${waived?.first} on, and other wallets would pay those again; publish with the store that made them, or name them all`,
+  );
 }
 
 /** By ref, the memo of the close for each that an earlier release decided, and that no ref transfer has. */
