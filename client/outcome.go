@@ -81,6 +81,8 @@ type Options struct {
 	Wait Status // Confirmed if empty
 	// Progress, if set, is told now and then how many transfers are no longer pending.
 	Progress func(decided, total int)
+	// Signed, if set, is told by a wallet under rule version 4 once it has checked and signed all the payments, and begins to send.
+	Signed func()
 }
 
 func pendingOf(outcomes []*Outcome) (pending []*Outcome) {

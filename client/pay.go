@@ -46,6 +46,9 @@ func (w *Wallet) carryOut(ctx context.Context, options Options, newOrders func()
 	if err != nil && !a.endsPending(ctx, err) {
 		return nil, err
 	} else if err == nil {
+		if options.Signed != nil {
+			options.Signed()
+		}
 		c := &carrier{Wallet: w, began: a.began, orders: a.orders, pending: slices.Clone(a.orders), progress: options.Progress}
 		c.deliver(ctx)
 		c.leave()

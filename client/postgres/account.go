@@ -2,7 +2,7 @@
 // once. All of them can credit deposits, and each is credited once. Package client does not import it, so other wallets
 // neither link nor download its driver.
 //
-// schema.sql and receive.sql have the rules, which the TypeScript package shares. docs/services.md is the guide.
+// schema.sql, queue.sql and receive.sql have the rules, which the TypeScript package shares. docs/services.md is the guide.
 package postgres
 
 import (
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,13 +27,15 @@ var (
 	upgradeSQL string
 	//go:embed receive.sql
 	receiveSQL string
+	//go:embed queue.sql
+	queueSQL string
 	//go:embed schema.sql
 	schemaSQL string
 )
 
 // Schema makes the tables and functions, or upgrades those of an earlier release. Open runs it when there is need, or you can
 // add it to your own migrations, in one transaction. It is safe to run again. An upgrade gives each cursor's plan in a warning.
-var Schema = upgradeSQL + receiveSQL + schemaSQL
+var Schema = upgradeSQL + receiveSQL + queueSQL + schemaSQL
 
 const (
 	schemaVersion = 5
@@ -52,6 +55,8 @@ type Account struct {
 	address ledger.Key
 	key     []byte // the chain's id and the address, by which every statement names the account
 
+	// hasRefs says that the network has been seen under rule version 4.
+	hasRefs atomic.Bool
 	// outdated has, by its text, the error of each plan that was found to lack a skip.
 	outdated sync.Map
 
@@ -60,7 +65,7 @@ type Account struct {
 	entered  uint64 // counts waiters
 	watching bool
 	warnedAt time.Time
-	// failedAt has the orders that a payer has set aside, by ref. It outlasts a term, so that the next takes others first.
+	// failedAt has the orders that a lease's payer has set aside, by ref. It outlasts a term, so that the next takes others first.
 	failedAt map[string]time.Time
 }
 
@@ -75,6 +80,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 	)
 	chainID := c.Genesis().ChainID()
 	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}, failedAt: map[string]time.Time{}}
+	a.hasRefs.Store(c.Genesis().Settings.Has(ledger.RefTransfers))
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limit := time.AfterFunc(transactionTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -96,7 +102,11 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 		if err != nil {
 			return err
 		}
-		return statement{sql: "SELECT quillway_open_account($1, $2, $3)", args: []any{a.key, schemaVersion, c.Genesis().Opening.Dev != nil}}.run(ctx, tx.Conn(), a.warn)
+		err = a.queryIn(ctx, tx, "SELECT quillway_open_account($1, $2, $3)", []any{schemaVersion, c.Genesis().Opening.Dev != nil})
+		if err != nil || !a.hasRefs.Load() {
+			return err
+		}
+		return a.queryIn(ctx, tx, "SELECT quillway_share_term($1)", nil)
 	})
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/client"
@@ -17,14 +16,18 @@ import (
 const (
 	// maxOpenOrders bounds a payer's memory. The rest wait in the database.
 	maxOpenOrders = 1 << 16
-	// stallAfter is how long a payer may decide nothing before it gives another replica a try, whose links or signer may work.
-	stallAfter = 30 * time.Second
-	// rereadEvery is how often a payer with no open order reads from the start. Logical replication has positions begin again.
-	rereadEvery = time.Second
+	// rescanEvery is how often a payer reads the queue from its start, where a restore may have put orders.
+	rescanEvery = 5 * time.Second
+	// signBatchIn is how long one batch should take to sign. The wallet sends nothing meanwhile.
+	signBatchIn = 500 * time.Millisecond
+	// waitTogether is how long the decided orders of a batch wait for the others.
+	waitTogether = 6 * time.Second
+	// judgeAgainAfter is how long a payment may be out before a new wallet judges it, since its funds may have gone.
+	judgeAgainAfter = time.Minute
+	retryAsideEvery = time.Second
 )
 
 var (
-	errStalled     = errors.New("no order has been decided for 30 s")
 	errOtherWallet = errors.New("the wallet is of another account")
 	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
 	stopEveryOrder = append([]error{client.ErrBlocked, client.ErrUnknownAccount, client.ErrForeignStore}, needAPerson...)
@@ -34,26 +37,28 @@ var (
 	}
 )
 
-// Pay pays the account's orders, whichever replica placed them. Run it in every replica that has the key. One pays at a time,
-// and if that one dies or freezes, another takes over within 4 s. It calls newWallet each time that it takes over.
+// Pay pays the account's orders, whichever replica placed them. Run it in every replica that has the key. They all pay at once,
+// and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
+// another takes over within 4 s. It calls newWallet each time that it starts afresh.
 //
-// If the wallet's signer fails with client.ErrNotAllowed, the order is rejected. After any other failure it stays pending, and is
-// tried again while later orders go on.
+// If the wallet's signer fails with client.ErrNotAllowed, the order is rejected, once the signer has signed a close of its ref.
+// After any other failure it stays pending, and is tried again while later orders go on.
 //
 // It returns when the context ends, or when a person must act: on a *client.StoreBehindError, ledger.ErrConflict or
 // ledger.ErrUnknownRules, or if a restore has taken this release's tables away.
 func (a *Account) Pay(ctx context.Context, newWallet func(client.Store) *client.Wallet) error {
 	for {
-		err := a.withLease(ctx, func(s *store) error {
-			p := &payer{store: s, window: newWindow()}
-			s.onSaved, p.wallet = p.window.noteSaved, newWallet(s)
-			return p.run()
-		})
+		err := a.payUnderLease(ctx, newWallet)
+		if errors.Is(err, errSwitched) {
+			err = a.withSharedStore(ctx, func(s sharedStore) error {
+				return (&payer{store: s.store, wallet: newWallet(s), open: map[string]bool{}, relief: make(chan struct{})}).run()
+			})
+		}
 		if ctx.Err() != nil || isBehind(err) || isAny(err, needAPerson) {
 			return cmp.Or(ctx.Err(), err)
 		}
 		a.report(err)
-		sleep(ctx, 2*retryEvery) // longer than the others, so that one of them is next
+		sleep(ctx, 2*retryEvery) // longer than those that wait for a lease, so that one of them is next
 	}
 }
 
@@ -63,15 +68,17 @@ func isAny(err error, kinds []error) bool {
 
 func isBehind(err error) bool { return errors.As(err, new(*client.StoreBehindError)) }
 
-// A payer is one term of Pay. Whatever goes wrong for all orders ends the term, and the next starts afresh from the database.
+// A payer pays from the queue with one wallet. Whatever goes wrong for all orders ends it, and the next starts afresh from the database.
 type payer struct {
 	*store
 	wallet *client.Wallet
-	window *window
 	paying sync.WaitGroup
-	open   atomic.Int64 // orders that it has read, and not decided
-	moved  atomic.Bool  // some have been decided since endIfStalled last looked
-	aside  asideOrders
+	// turns lets one order that is set aside try again at a time, so that those which keep failing take little of the signer's time.
+	turns <-chan time.Time
+
+	mu     sync.Mutex
+	open   map[string]bool // the refs that it has read, and not decided
+	relief chan struct{}   // closed when an order that was set aside has passed, since all then may
 }
 
 func (p *payer) run() error {
@@ -79,119 +86,200 @@ func (p *payer) run() error {
 		return errOtherWallet
 	}
 	defer p.paying.Wait()
-	p.paying.Go(p.endIfStalled)
-	p.paying.Go(p.retrySetAside)
+	p.turns = time.Tick(retryAsideEvery)
 	var last placedOrder
-	for more, rereadAt := true, time.Now(); more || sleep(p.ctx, pollEvery); {
-		if p.open.Load() == 0 && time.Since(rereadAt) > rereadEvery {
-			last, rereadAt = placedOrder{}, time.Now()
+	for size, more, scannedAt := 1, true, time.Now(); p.ctx.Err() == nil && (more || sleep(p.ctx, pollEvery)); {
+		if !more && time.Since(scannedAt) > rescanEvery {
+			last, scannedAt = placedOrder{}, time.Now()
 		}
 		var payments []client.Payment
-		args := p.inTerm(last.position, []byte(last.Ref), min(maxBatch, maxOpenOrders-p.open.Load()))
+		args := p.inTerm(last.position, []byte(last.Ref), p.room())
 		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {
 			payments, last = append(payments, o.payment()), o
 		})
-		if err == nil && payments != nil {
-			p.open.Add(int64(len(payments)))
-			err = p.start(p.withoutFailed(payments))
-		}
-		if more = err == nil && len(payments) == maxBatch; err != nil {
-			p.end(err)
+		more = len(payments) == maxBatch
+		for payments = p.markOpen(payments); p.fail(err) == nil && len(payments) > 0 && p.ctx.Err() == nil; {
+			count, began := min(size, len(payments)), time.Now()
+			err, payments = p.start(payments[:count]), payments[count:]
+			size = nextSize(size, count, time.Since(began))
 		}
 	}
 	return context.Cause(p.ctx)
 }
 
-func (p *payer) endIfStalled() {
-	for movedAt := time.Now(); sleep(p.ctx, retryEvery); {
-		if p.moved.Swap(false) || p.open.Load() == 0 {
-			movedAt = time.Now()
-		} else if time.Since(movedAt) > stallAfter {
-			p.end(errStalled)
-		} else if count, err := p.aside.failures(); err != nil && count == p.open.Load() && time.Since(movedAt) > handOverAfter {
-			p.end(err)
-		}
+// nextSize fits batches to the key's speed, given how long one of so many orders took to sign.
+func nextSize(size, count int, took time.Duration) int {
+	if count < size && took < signBatchIn {
+		return size
 	}
+	return max(1, min(maxBatch, 4*size, int(time.Duration(count)*signBatchIn/(took+1))))
 }
 
-// start returns once the wallet has been given all the payments: at once those that an earlier term has signed, and the rest
-// as the window admits them.
+func (p *payer) room() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(maxBatch, maxOpenOrders-len(p.open))
+}
+
+// markOpen returns the payments that were not open already.
+func (p *payer) markOpen(payments []client.Payment) []client.Payment {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(payments, func(payment client.Payment) bool {
+		wasOpen := p.open[payment.Ref]
+		p.open[payment.Ref] = true
+		return wasOpen
+	})
+}
+
+// start returns once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds.
 func (p *payer) start(payments []client.Payment) error {
-	signed, fresh, forget, err := p.remember(payments)
+	if usesRefs, err := p.wallet.UsesRefs(p.ctx); !usesRefs {
+		return cmp.Or(err, client.ErrNoRefs)
+	}
+	_, _, forget, err := p.remember(payments)
 	if err != nil {
 		return err
 	}
-	var parts sync.WaitGroup
-	if signed != nil {
-		parts.Go(func() { p.pay(signed) })
-	}
-	for len(fresh) > 0 {
-		part := fresh[:p.window.admit(fresh)]
-		if fresh = fresh[len(part):]; len(part) > 0 {
-			parts.Go(func() { p.pay(part) })
-		} else if !sleep(p.ctx, pollEvery) {
-			break
-		}
-	}
-	p.paying.Go(func() { parts.Wait(); forget() })
+	judged, tell := context.WithCancel(p.ctx)
+	p.paying.Go(func() {
+		defer forget()
+		p.pay(payments, tell)
+	})
+	<-judged.Done()
 	return nil
 }
 
-// pay halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault.
-func (p *payer) pay(payments []client.Payment) {
-	outcomes, err := p.wallet.SendAll(p.ctx, payments, client.Options{})
-	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
-		if err = p.awaitOpeners(payments[0].Ref); err == nil {
-			outcomes, err = p.wallet.SendAll(p.ctx, payments, client.Options{})
+// pay sees orders through. It halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault.
+func (p *payer) pay(payments []client.Payment, judged func()) {
+	var wasAside bool
+	for began := time.Now(); p.ctx.Err() == nil; {
+		outcomes, err := p.send(payments, judged)
+		isRefused := len(payments) == 1 && isAny(err, refusals)
+		if isRefused {
+			outcomes, err = p.reject(payments[0], err)
 		}
-	}
-	switch isRefused := isAny(err, refusals); {
-	case !isRefused && err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
-		p.end(err)
-	case err != nil && len(payments) > 1:
-		var halves sync.WaitGroup
-		halves.Go(func() { p.pay(payments[:len(payments)/2]) })
-		p.pay(payments[len(payments)/2:])
-		halves.Wait()
-	case isRefused:
-		p.decide(payments, []client.Outcome{{Status: client.Rejected, Reason: err.Error()}})
-	case err != nil:
-		p.setAside(payments[0], err)
-	default:
-		p.decide(payments, outcomes)
+		switch {
+		case err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
+			p.end(err)
+		case err != nil && len(payments) > 1:
+			var halves sync.WaitGroup
+			halves.Go(func() { p.pay(payments[:len(payments)/2], func() {}) })
+			p.pay(payments[len(payments)/2:], func() {})
+			halves.Wait()
+			return
+		case err != nil:
+			p.setAside(payments[0], err)
+			wasAside, began = true, time.Now()
+		default:
+			if payments = p.settle(payments, outcomes); payments == nil {
+				if wasAside {
+					p.relieve()
+				}
+				return
+			}
+			if err := p.wallet.CheckStore(p.ctx); isBehind(err) || isAny(err, needAPerson) {
+				p.end(err)
+			} else if time.Since(began) > judgeAgainAfter {
+				p.end(fmt.Errorf("the order %q has been pending for a minute", payments[0].Ref))
+			}
+			sleep(p.ctx, retryEvery)
+		}
 	}
 }
 
+// send gives the wallet some orders, and waits a while for their outcomes.
+func (p *payer) send(payments []client.Payment, judged func()) ([]client.Outcome, error) {
+	call := func() ([]client.Outcome, error) {
+		ctx, cancel := context.WithCancel(p.ctx)
+		defer cancel()
+		defer judged()
+		return p.wallet.SendAll(ctx, payments, client.Options{Signed: func() {
+			judged()
+			time.AfterFunc(waitTogether, cancel)
+		}})
+	}
+	outcomes, err := call()
+	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
+		if err = p.awaitOpeners(payments[0].Ref); err == nil {
+			return call()
+		}
+	}
+	return outcomes, err
+}
+
 // awaitOpeners waits for the earlier orders that may open an order's receiver.
-func (p *payer) awaitOpeners(ref string) error {
-	for ; ; sleep(p.ctx, retryEvery) {
+func (s *store) awaitOpeners(ref string) error {
+	for ; ; sleep(s.ctx, retryEvery) {
 		var waits bool
-		if err := p.account.query(p.ctx, "SELECT quillway_awaits_opener($1, $2)", []any{[]byte(ref)}, []any{&waits}, nil); err != nil || !waits {
+		if err := s.account.query(s.ctx, "SELECT quillway_awaits_opener($1, $2)", []any{[]byte(ref)}, []any{&waits}, nil); err != nil || !waits {
 			return err
 		}
 	}
 }
 
-func (p *payer) decide(payments []client.Payment, outcomes []client.Outcome) {
-	count, undecided := len(outcomes), error(nil)
-	refs, statuses, reasons, ids, heights := make([]string, count), make([]string, count), make([]string, count), make([]string, count), make([]uint64, count)
+// reject closes the ref of an order that the wallet has refused. Another replica's payment may win all the same.
+func (p *payer) reject(payment client.Payment, refusal error) ([]client.Outcome, error) {
+	reason := client.ReasonRefused
+	if errors.Is(refusal, client.ErrInsufficientFunds) {
+		reason = client.ReasonNoFunds
+	}
+	outcomes, err := p.wallet.CloseRefs(p.ctx, reason, payment.Ref)
+	if err == nil && outcomes[0].Reason == reason {
+		outcomes[0].Reason += ": " + refusal.Error()
+	}
+	return outcomes, err
+}
+
+// setAside returns when it is time to try an order again.
+func (p *payer) setAside(payment client.Payment, failure error) {
+	p.mu.Lock()
+	relief := p.relief
+	p.mu.Unlock()
+	p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", payment.Ref, failure))
+	select {
+	case <-p.turns:
+	case <-relief:
+	case <-p.ctx.Done():
+	}
+}
+
+func (p *payer) relieve() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.relief)
+	p.relief = make(chan struct{})
+}
+
+// settle writes down the orders that are decided, and returns the others.
+func (p *payer) settle(payments []client.Payment, outcomes []client.Outcome) (pending []client.Payment) {
+	var refs, statuses, reasons, ids []string
+	var receivers, memos [][]byte
+	var heights, amounts []uint64
 	for i, o := range outcomes {
-		refs[i], statuses[i] = payments[i].Ref, string(o.Status)
-		p.window.noteDecided(refs[i])
-		switch {
+		terms, status, reason, id := payments[i], client.Rejected, o.Reason, ""
+		switch t := o.Transfer; {
+		case o.Status == client.Pending, o.Reason == client.ReasonRefReused: // given that one again, the wallet shows what was paid
+			pending = append(pending, terms)
+			continue
+		case o.Paid() && t != nil && t.Kind() != ledger.Pay:
+			reason = client.ReasonRefReused
 		case o.Paid():
-			statuses[i], ids[i], heights[i] = string(client.Confirmed), o.ID.String(), o.Height
-		case o.Status == client.Rejected:
-			reasons[i] = o.Reason
-		default:
-			undecided = fmt.Errorf("the order %q is still pending: %s", refs[i], o.Reason)
+			if status, reason, id = client.Confirmed, "", o.ID.String(); t != nil {
+				terms.To, terms.Amount, terms.Memo = t.To(), t.Amount(), t.Memo()
+			}
 		}
+		refs, statuses, reasons, ids, heights = append(refs, terms.Ref), append(statuses, string(status)), append(reasons, reason), append(ids, id), append(heights, o.Height)
+		receivers, amounts, memos = append(receivers, terms.To[:]), append(amounts, terms.Amount), append(memos, append([]byte{}, terms.Memo...))
 	}
-	p.forgetFailures(refs)
-	const sql = "SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)"
-	if p.write(0, 1, sql, asBytes(refs), statuses, asBytes(reasons), ids, heights) == nil && undecided != nil {
-		p.end(cmp.Or(p.wallet.CheckStore(p.ctx), undecided))
+	if refs != nil {
+		const sql = "CALL quillway_settle($1, $2, $3, $4, $5, $6, $7, $8, $9)"
+		_ = p.fail(p.account.exec(p.ctx, sql, asBytes(refs), statuses, asBytes(reasons), ids, heights, receivers, amounts, memos)) // the next payer reads them again
 	}
-	p.moved.Store(true)
-	p.open.Add(-int64(count))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, ref := range refs {
+		delete(p.open, ref)
+	}
+	return pending
 }

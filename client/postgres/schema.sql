@@ -1,8 +1,8 @@
--- What the replicas of a service share. The Go package and the TypeScript package both run this file, after upgrade.sql and receive.sql.
+-- What the replicas of a service share. The Go package and the TypeScript package both run this file, after upgrade.sql, receive.sql and queue.sql.
 --
--- Any replica places orders. One at a time holds the account's lease, and pays them with an ordinary wallet. Every write of
--- that replica names its term, so none can be committed once another has the lease. But for a cursor's, each lock lasts for
--- one statement with a short result, so a replica that freezes keeps none.
+-- Any replica places orders. queue.sql pays them under rule version 4. Below that, one replica at a time holds the account's lease,
+-- and pays them with an ordinary wallet. Every write of that replica names its term, so none can be committed once another has the lease.
+-- But for a cursor's, each lock lasts for one statement with a short result, so a replica that freezes keeps none.
 --
 -- Two statements of one replica may reach different servers, through a pooler, a failover or a restore. So each statement
 -- checks what it relies on. It names its account by key, which is the chain's id and then the address, since a restore can give
@@ -14,7 +14,7 @@ CREATE TABLE IF NOT EXISTS quillway_accounts (
   id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   chain bytea NOT NULL,
   address bytea NOT NULL,
-  term text, -- random, and new for each claim of the lease
+  term text, -- random, and new for each claim of the lease, until quillway_share_term sets the last
   leased_until timestamptz NOT NULL DEFAULT '-infinity',
   saved bigint NOT NULL DEFAULT 0, -- counts its transfers
   decided bigint NOT NULL DEFAULT 0, -- rises whenever orders are decided
@@ -38,7 +38,7 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   height bigint NOT NULL DEFAULT 0,
   even_if_frozen boolean NOT NULL DEFAULT false,
   alias bytea, -- a second ref, where upgrade.sql could not tell which was meant
-  origin text NOT NULL DEFAULT '', -- from quillway_stamp, when it was placed
+  origin text NOT NULL DEFAULT '', -- from quillway_stamp when it was placed, or 'refs' if only the chain can have decided it
   PRIMARY KEY (account, ref)
 );
 CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
@@ -109,7 +109,7 @@ $$;
 -- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
 CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o record, the_origin text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF o.status <> 'pending' THEN
+  IF o.status <> 'pending' OR o.origin = 'refs' THEN
     RETURN false;
   ELSIF (SELECT quillway_is_original(xmin, origin, the_origin) FROM quillway_orders WHERE account = o.account AND ref = o.ref) THEN
     RETURN false;
@@ -260,13 +260,20 @@ BEGIN
   PERFORM CASE WHEN is_devnet THEN quillway_add_account(the_key) ELSE quillway_need_account(the_key) END;
 END $$;
 
+CREATE OR REPLACE FUNCTION quillway_pays_by_refs(the_account integer) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM quillway_accounts WHERE id = the_account AND starts_with(term, 'refs '))
+$$;
+
 -- Gives a row if the lease was free. One that ends too far ahead was given before the clock went back. Terms keep any claim safe.
 CREATE OR REPLACE FUNCTION quillway_claim_lease(the_key bytea, the_term text) RETURNS TABLE (saved bigint, decided bigint, checkpoint bigint) LANGUAGE plpgsql AS $$
 DECLARE
   the_account integer := quillway_need_account(the_key);
 BEGIN
+  IF quillway_pays_by_refs(the_account) THEN
+    RAISE SQLSTATE 'QW002' USING MESSAGE = 'the network has switched to rule version 4, so the account has no lease; upgrade this replica';
+  END IF;
   RETURN QUERY UPDATE quillway_accounts AS a SET term = the_term, leased_until = clock_timestamp() + interval '3 s'
-    WHERE id = the_account AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING a.saved, a.decided, a.checkpoint;
+    WHERE id = the_account AND starts_with(term, 'refs ') IS NOT TRUE AND leased_until NOT BETWEEN now() AND clock_timestamp() + interval '3.5 s' RETURNING a.saved, a.decided, a.checkpoint;
 END $$;
 
 -- Gives the account. It fails if the term is over, or if this server lacks something that the term has written.
@@ -276,7 +283,7 @@ DECLARE
 BEGIN
   PERFORM FROM quillway_accounts WHERE id = the_account AND term = the_term AND saved >= was_saved AND decided >= was_decided;
   IF NOT FOUND THEN
-    RAISE 'this replica no longer has the account''s lease';
+    RAISE 'this replica no longer has the account''s lease, or the tables have been restored';
   END IF;
   RETURN the_account;
 END $$;
@@ -348,7 +355,7 @@ CREATE OR REPLACE FUNCTION quillway_place(the_key bytea, refs bytea[], receivers
 DECLARE
   the_account integer := quillway_need_account(the_key);
   the_origin text := quillway_origin();
-  lasting text := quillway_stamp();
+  lasting text := CASE WHEN quillway_pays_by_refs(the_account) THEN 'refs' ELSE quillway_stamp() END;
   again bytea;
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account), quillway_await_standby(the_account);

@@ -184,6 +184,11 @@ func (a *Account) exec(ctx context.Context, sql string, args ...any) error {
 	return a.query(ctx, sql, args, nil, nil)
 }
 
+func hasCode(err error, code string) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == code
+}
+
 func asBytes(texts []string) [][]byte {
 	all := make([][]byte, len(texts))
 	for i, text := range texts {

@@ -2,50 +2,44 @@ package postgres
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
-const (
-	// renewEvery is a sixth of the lease in the schema.
-	renewEvery        = 500 * time.Millisecond
-	undefinedFunction = "42883"
-)
+const undefinedFunction = "42883"
 
 var errOtherSchema = errors.New("the database no longer has this release's tables, as after a restore from an older backup; open the account again")
 
 // unlessOtherSchema explains the failure of a statement whose function a restore has taken away.
 func unlessOtherSchema(err error) error {
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFunction && !errors.As(err, new(*creditError)) {
+	if hasCode(err, undefinedFunction) && !errors.As(err, new(*creditError)) {
 		return errOtherSchema
 	}
 	return err
 }
 
-// WithStore waits for the account's lease, and gives work the wallet's store. Pay does this itself; call it to cancel a
-// transfer or to reconcile, while no replica runs Pay. The context ends if the lease is lost, and the store then fails.
+// WithStore gives work the wallet's store. Pay does this itself; call it to cancel an order or to reconcile. The context ends if
+// the store fails. Below rule version 4 it first waits for the account's lease, so no replica may run Pay meanwhile.
 func (a *Account) WithStore(ctx context.Context, work func(context.Context, client.Store) error) error {
-	return a.withLease(ctx, func(s *store) error { return work(s.ctx, s) })
+	a.lookForRefs(ctx)
+	if err := a.withLease(ctx, func(s *lease) error { return work(s.ctx, s) }); !errors.Is(err, errSwitched) {
+		return err
+	}
+	return a.withSharedStore(ctx, func(s sharedStore) error { return work(s.ctx, s) })
 }
 
-// A store is one term of the lease. Its first failed write ends it: that write may yet be committed, but not after the next claim.
-// So the next wallet reads all that was ever signed.
+// A store reads what the account has signed below rule version 4. It lasts for one term, in which nobody else adds to that.
 type store struct {
 	account *Account
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	term    string
-	onSaved func(records []client.Record, signing time.Duration)
 
-	writing sync.Mutex
 	// Every statement names these counts, so that a server which lacks one of the term's writes refuses it.
 	saved, decided atomic.Int64
 	checkpoint     atomic.Pointer[uint64]
@@ -57,97 +51,59 @@ type store struct {
 	askedAt time.Time
 }
 
+func (a *Account) newStore(ctx context.Context) *store {
+	s := &store{account: a, known: map[string]ledger.Transfer{}}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	return s
+}
+
+// fail ends the term, unless the error is nil.
+func (s *store) fail(err error) error {
+	if err != nil {
+		s.end(err)
+	}
+	return err
+}
+
+// A sharedStore is the wallet's store under rule version 4. All replicas have one term, and write only to the book.
+type sharedStore struct{ *store }
+
 var (
-	_ client.CheckpointStore = (*store)(nil)
-	_ client.OrderStore      = (*store)(nil)
+	_ client.BookStore       = sharedStore{}
+	_ client.CheckpointStore = sharedStore{}
+	_ client.OrderStore      = sharedStore{}
 )
 
-func (a *Account) withLease(ctx context.Context, work func(*store) error) error {
-	s := &store{account: a, term: rand.Text(), onSaved: func([]client.Record, time.Duration) {}, known: map[string]ledger.Transfer{}}
-	s.ctx, s.end = context.WithCancelCause(ctx)
+func (s sharedStore) Book() client.Book { return book(s) }
+
+func (sharedStore) Save([]client.Record) error {
+	return errors.New("nothing is saved under rule version 4")
+}
+
+func (sharedStore) SetCheckpoint(uint64) {}
+
+func (a *Account) withSharedStore(ctx context.Context, work func(sharedStore) error) error {
+	s := a.newStore(ctx)
 	defer s.end(nil)
-	if err := s.claim(); err != nil {
-		return err
+	var saved, version int64
+	var checkpoint *uint64
+	const sql = "SELECT term, saved, checkpoint, quillway_version() FROM quillway_share_term($1)"
+	if err := a.query(ctx, sql, nil, []any{&s.term, &saved, &checkpoint, &version}, nil); err != nil {
+		return unlessOtherSchema(err)
+	} else if version < schemaVersion {
+		return errOtherSchema
 	}
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
-	keeping.Go(s.keep)
-	err := work(s)
-	if s.end(err); err != nil {
+	s.saved.Store(saved)
+	s.checkpoint.Store(checkpoint)
+	if s.fail(work(sharedStore{s})) != nil {
 		return context.Cause(s.ctx)
 	}
 	return nil
-}
-
-func (s *store) claim() error {
-	for {
-		var claimed bool
-		var saved, decided, version int64
-		var checkpoint *uint64
-		const sql = "SELECT saved, decided, checkpoint, quillway_version() FROM quillway_claim_lease($1, $2)"
-		err := s.account.query(s.ctx, sql, []any{s.term}, []any{&saved, &decided, &checkpoint, &version}, func() error {
-			claimed = true
-			s.saved.Store(saved)
-			s.decided.Store(decided)
-			s.checkpoint.Store(checkpoint)
-			return nil
-		})
-		if claimed && version < schemaVersion {
-			return errOtherSchema
-		} else if err != nil || claimed {
-			return unlessOtherSchema(err)
-		}
-		sleep(s.ctx, retryEvery)
-	}
-}
-
-// keep gives the lease up as soon as the term ends, even if the wallet's signer hangs.
-func (s *store) keep() {
-	for sleep(s.ctx, renewEvery) {
-		_ = s.write(0, 0, "SELECT quillway_hold($1, $2, $3, $4, $5)") // a failure ends the term
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), time.Second)
-	defer cancel()
-	_ = s.account.exec(ctx, "SELECT quillway_release($1, $2)", s.term) // or else it runs out
 }
 
 // inTerm puts the parameters of quillway_in_term before others.
 func (s *store) inTerm(args ...any) []any {
 	return append([]any{s.term, s.saved.Load(), s.decided.Load()}, args...)
-}
-
-// write runs a function that begins with quillway_hold, and that adds so much to the counts.
-func (s *store) write(saved, decided int, sql string, args ...any) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	err := s.account.exec(s.ctx, sql, append(s.inTerm(s.checkpoint.Load()), args...)...)
-	if err != nil {
-		s.end(err)
-		return context.Cause(s.ctx)
-	}
-	s.saved.Add(int64(saved))
-	s.decided.Add(int64(decided))
-	return nil
-}
-
-func (s *store) Save(records []client.Record) error {
-	signedAt := time.Now()
-	nonces, refs, transfers := make([]uint64, len(records)), make([]string, len(records)), make([][]byte, len(records))
-	for i, r := range records {
-		nonces[i], refs[i], transfers[i] = r.Transfer.SignedNonce(), r.Ref, r.Transfer
-	}
-	if err := s.write(len(records), 0, "SELECT quillway_save($1, $2, $3, $4, $5, $6, $7, $8)", nonces, asBytes(refs), transfers); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, r := range records {
-		if _, ok := s.known[r.Ref]; ok {
-			s.known[r.Ref] = r.Transfer
-		}
-	}
-	s.onSaved(records, signedAt.Sub(s.askedAt))
-	return nil
 }
 
 func (s *store) Find(ref string) (ledger.Transfer, error) {
@@ -236,6 +192,3 @@ func (s *store) Checkpoint() (nonce uint64, ok bool) {
 	}
 	return 0, false
 }
-
-// SetCheckpoint leaves it to the next write.
-func (s *store) SetCheckpoint(nonce uint64) { s.checkpoint.Store(&nonce) }

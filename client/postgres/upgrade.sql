@@ -1,4 +1,4 @@
--- Brings the tables of versions 1 to 4, if there are any, to the form that receive.sql and schema.sql expect. Run all three in one transaction.
+-- Brings the tables of versions 1 to 4, if there are any, to the form that receive.sql, queue.sql and schema.sql expect. Run all four in one transaction.
 --
 -- Version 1 kept refs and names as text. Its TypeScript package had the server convert them to the database's encoding, while its
 -- Go package passed UTF-8 off as the connection's own. So in WIN1252 one ref may have two rows, and one row may stand for two refs.

@@ -27,9 +27,12 @@ type paper struct {
 	plan   string // the shop's, as its configuration has it
 }
 
-func onPaper(t *testing.T) *paper {
+// onPaper is below rule version 4, where one replica pays at a time.
+func onPaper(t *testing.T) *paper { return onPaperUnder(t, ledger.FirstRuleVersion) }
+
+func onPaperUnder(t *testing.T, ruleVersion uint32) *paper {
 	t.Parallel()
-	p := &paper{database: newDatabase(t), Network: clienttest.NewUnder(ledger.FirstRuleVersion, nil)}
+	p := &paper{database: newDatabase(t), Network: clienttest.NewUnder(ruleVersion, nil)}
 	p.client = must(client.New(client.Config{Gateways: []string{p.Gateway(nil).URL}, Genesis: p.Genesis, HTTP: p.HTTP()}))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
@@ -81,7 +84,12 @@ func order(ref string, amount uint64) postgres.Order {
 }
 
 func TestAnOrderThatIsRefusedStopsNoOtherAndIsNeverPaid(t *testing.T) {
-	p := onPaper(t)
+	t.Parallel()
+	t.Run("ByLease", func(t *testing.T) { refusesOneOrderOfMany(t, onPaper(t)) })
+	t.Run("ByRefs", func(t *testing.T) { refusesOneOrderOfMany(t, onPaperUnder(t, ledger.NewestRuleVersion)) })
+}
+
+func refusesOneOrderOfMany(t *testing.T, p *paper) {
 	a := p.open(payer)
 	brief, cancel := context.WithTimeout(p.ctx, 10*time.Millisecond)
 	defer cancel()

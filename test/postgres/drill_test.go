@@ -19,6 +19,7 @@ import (
 	"github.com/tallyport/quillway/client/postgres"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 var (
@@ -159,9 +160,16 @@ func (s *service) leaseHolder() (i int) {
 }
 
 func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *testing.T) {
-	for _, languages := range [][]string{{"Go"}, {"TypeScript"}, {"Go", "TypeScript"}} {
-		t.Run(strings.Join(languages, "+"), func(t *testing.T) {
-			s := newService(t, devnet.Options{}, true, languages...)
+	const lastWithLease = 3
+	for _, c := range []struct {
+		ruleVersion uint32
+		languages   []string
+	}{
+		{lastWithLease, []string{"Go"}}, {lastWithLease, []string{"TypeScript"}}, {lastWithLease, []string{"Go", "TypeScript"}},
+		{ledger.NewestRuleVersion, []string{"Go", "TypeScript"}},
+	} {
+		t.Run(fmt.Sprintf("%s under %d", strings.Join(c.languages, "+"), c.ruleVersion), func(t *testing.T) {
+			s := newService(t, devnet.Options{RuleVersion: c.ruleVersion}, true, c.languages...)
 			var orders int
 			// flow gives each order to two replicas, until the database has confirmed some of the new ones.
 			flow := func() {
@@ -218,7 +226,7 @@ func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *te
 func BenchmarkOrders(b *testing.B) {
 	for _, language := range []string{"Go", "TypeScript"} {
 		b.Run(language, func(b *testing.B) {
-			s := newService(b, devnet.Options{BlockInterval: 2 * time.Second, BaseInterval: 20 * time.Second}, false, language)
+			s := newService(b, devnet.Options{RuleVersion: ledger.NewestRuleVersion, BlockInterval: 2 * time.Second, BaseInterval: 20 * time.Second}, false, language)
 			const warming = 8
 			for n := range warming {
 				s.order(n, time.Now(), n)

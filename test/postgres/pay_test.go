@@ -29,7 +29,7 @@ func (p *paper) place(orders []postgres.Order) {
 }
 
 func TestAnOrderToAFrozenReceiverIsRejectedUnlessItSaysOtherwise(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
+	inBothWays(t, func(p *paper, language string) {
 		freezer, chain := ledger.DevFreezer(0), p.Genesis.ChainID()
 		p.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
 			list[0].Issuer, list[0].Freezer = ledger.DevIssuer(0).Address(), freezer.Address()
@@ -50,8 +50,13 @@ func TestAnOrderToAFrozenReceiverIsRejectedUnlessItSaysOtherwise(t *testing.T) {
 }
 
 func TestAnOrderBelowTheReserveWaitsForAnEarlierOneThatOpensItsReceiver(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
+	inBothWays(t, func(p *paper, language string) {
 		p.Interval = time.Second
+		// No opener is paid until some order has had to wait twice, or a third has been rejected.
+		p.exec(`CREATE TABLE waits (ref bytea); ALTER FUNCTION quillway_awaits_opener RENAME TO awaits_opener;
+			CREATE FUNCTION quillway_awaits_opener(bytea, bytea) RETURNS boolean LANGUAGE sql AS
+			$$ WITH noted AS (INSERT INTO waits SELECT $2 WHERE awaits_opener($1, $2) RETURNING ref) SELECT EXISTS (TABLE noted) $$`)
+		gateway, takePosts := p.gatewayThatTakesNoPosts()
 		p.SetPrices(0, 50)
 		orders := []postgres.Order{{Ref: "dear", To: dev(999), Amount: clienttest.Opening + 1}, {Ref: "alone", To: dev(999), Amount: 1}}
 		for _, amount := range []uint64{50, 1} {
@@ -60,7 +65,10 @@ func TestAnOrderBelowTheReserveWaitsForAnEarlierOneThatOpensItsReceiver(t *testi
 			}
 		}
 		p.place(orders)
-		p.startTwin(language)
+		p.startTwin(language, gateway)
+		p.await(`SELECT (SELECT count(*) > count(DISTINCT ref) FROM waits WHERE ref <> 'alone') OR
+			(SELECT count(*) > 2 FROM quillway_orders WHERE status = 'rejected')`)
+		takePosts()
 		p.await("SELECT count(*) = 0 FROM quillway_orders WHERE status = 'pending'")
 		require.Equal(p, "{dear,alone}", must(p.text("SELECT array_agg(encode(ref, 'escape') ORDER BY position) FROM quillway_orders WHERE status = 'rejected'")))
 	})
@@ -68,7 +76,7 @@ func TestAnOrderBelowTheReserveWaitsForAnEarlierOneThatOpensItsReceiver(t *testi
 
 // To sign them all takes longer than a term may decide nothing.
 func TestASlowKeyWorksABacklogOff(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
+	inBothWays(t, func(p *paper, language string) {
 		orders := make([]postgres.Order, 4000)
 		for i := range orders {
 			orders[i] = order(fmt.Sprint(i), 1)
@@ -80,7 +88,7 @@ func TestASlowKeyWorksABacklogOff(t *testing.T) {
 }
 
 func TestAKeyThatTakesASecondPaysThoughManyOrdersWait(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
+	inBothWays(t, func(p *paper, language string) {
 		orders := make([]postgres.Order, 64)
 		for i := range orders {
 			orders[i] = order(fmt.Sprint(i), 1)
@@ -92,7 +100,7 @@ func TestAKeyThatTakesASecondPaysThoughManyOrdersWait(t *testing.T) {
 }
 
 func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
+	inBothWays(t, func(p *paper, language string) {
 		_, err := p.open(payer).Send(p.ctx, postgres.Order{Ref: "zeros", Amount: 1})
 		require.ErrorContains(p, err, "names no receiver")
 		p.place([]postgres.Order{order("zeros", 1), {Ref: "head", To: dev(payer), Amount: 1, Memo: []byte("round to 7")}})
@@ -103,7 +111,7 @@ func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
 }
 
 func TestOrdersThatTheSignerRefusesStopNoOthersAndArePaidOnceItRelents(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
+	inBothWays(t, func(p *paper, language string) {
 		var orders []postgres.Order
 		for i := range 30 {
 			orders = append(orders, postgres.Order{Ref: fmt.Sprint(i), To: dev(shop), Amount: 1, Memo: []byte([]string{"too large", "too large", "fine"}[i%3])})

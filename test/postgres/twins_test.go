@@ -12,12 +12,30 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 func inBothLanguages(t *testing.T, test func(p *paper, language string)) {
 	t.Parallel()
 	for _, language := range []string{"Go", "TypeScript"} {
 		t.Run(language, func(t *testing.T) { test(onPaper(t), language) })
+	}
+}
+
+// byRefs is inBothLanguages under the newest rules.
+func byRefs(t *testing.T, test func(p *paper, language string)) {
+	t.Parallel()
+	for _, language := range []string{"Go", "TypeScript"} {
+		t.Run(language+"ByRefs", func(t *testing.T) { test(onPaperUnder(t, ledger.NewestRuleVersion), language) })
+	}
+}
+
+// inBothWays is both inBothLanguages and byRefs.
+func inBothWays(t *testing.T, test func(p *paper, language string)) {
+	byRefs(t, test)
+	for _, language := range []string{"Go", "TypeScript"} {
+		t.Run(language+"ByLease", func(t *testing.T) { test(onPaper(t), language) })
 	}
 }
 

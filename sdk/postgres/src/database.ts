@@ -1,4 +1,4 @@
-// Calls to one account's part of the database. The rules are in the functions of schema.sql and receive.sql, which the Go package shares.
+// Calls to one account's part of the database. The rules are in the functions of the Go package's SQL files.
 
 import { readFile } from "node:fs/promises";
 import type { Socket } from "node:net";
@@ -145,7 +145,13 @@ export class Database {
     [this.#pool, this.#key] = [pool, key];
   }
 
-  static async open(pool: Pool, chain: Uint8Array, address: Uint8Array, isDevnet: boolean): Promise<Database> {
+  static async open(
+    pool: Pool,
+    chain: Uint8Array,
+    address: Uint8Array,
+    isDevnet: boolean,
+    hasRefs: boolean,
+  ): Promise<Database> {
     // With no listener, a restart of the server would end the process.
     if (!pool.listeners("error").includes(ignore)) pool.on("error", ignore);
     pool.options.connectionTimeoutMillis ||= CALL_TIMEOUT_MS; // or a silent server would keep a place in the pool for good
@@ -164,6 +170,7 @@ export class Database {
         limit(CALL_TIMEOUT_MS);
       }
       await tx.query("SELECT quillway_open_account($1, $2, $3)", [key, SCHEMA_VERSION, isDevnet]);
+      if (hasRefs) await tx.query("SELECT quillway_share_term($1)", [key]);
     });
     return new Database(pool, key);
   }

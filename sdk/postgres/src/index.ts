@@ -20,11 +20,13 @@ import {
 } from "@tallyport/quillway";
 import type { Pool } from "pg";
 
-import { Database, RETRY_MS, sleep } from "./database.js";
+import { CALL_TIMEOUT_MS, Database, RETRY_MS, sleep } from "./database.js";
+import { Lease, SwitchedError } from "./legacy/lease.js";
+import { payOrders } from "./legacy/pay.js";
 import { type Order, Orders, type Result } from "./orders.js";
-import { payOrders } from "./pay.js";
+import { payFromQueue } from "./pay.js";
 import { type Credit, Receiver } from "./receive.js";
-import { Lease, OtherSchemaError } from "./store.js";
+import { OtherSchemaError, SharedStore } from "./store.js";
 
 export type { Order, Result } from "./orders.js";
 export type { Credit, Deposit } from "./receive.js";
@@ -33,6 +35,7 @@ class OtherWalletError extends InvalidError {}
 
 /** The code of receive.sql for an outdated plan. */
 const LACKS_A_SKIP = "QW001";
+const hasRefs = ({ ruleVersion }: { ruleVersion: number }) => ruleVersion >= 4;
 const NEED_A_PERSON = [StoreBehindError, ConflictError, UnknownRulesError, OtherWalletError, OtherSchemaError];
 
 /** One account's part of a database. */
@@ -46,9 +49,12 @@ export class Account {
   /** By its text, the error of each plan that was found to lack a skip. */
   readonly #outdated = new Map<string, unknown>();
   readonly #failedAt = new Map<string, number>();
+  /** The network has been seen under rule version 4. */
+  #hasRefs: boolean;
 
   private constructor(database: Database, client: Client, address: string) {
     [this.#database, this.#client, this.address] = [database, client, address];
+    this.#hasRefs = hasRefs(client.genesis.settings);
     this.#orders = new Orders(database, address);
     database.report = (error) => this.onError?.(error);
   }
@@ -61,7 +67,8 @@ export class Account {
    */
   static async open(pool: Pool, client: Client, address: string): Promise<Account> {
     const key = parseAddress(address);
-    const database = await Database.open(pool, fromHex(client.genesis.chainId), key, !!client.genesis.file.opening.dev);
+    const { chainId, file, settings } = client.genesis;
+    const database = await Database.open(pool, fromHex(chainId), key, !!file.opening.dev, hasRefs(settings));
     return new Account(database, client, toAddress(key));
   }
 
@@ -81,11 +88,12 @@ export class Account {
   }
 
   /**
-   * Pays the account's orders, whichever replica placed them. Run it in every replica that has the key. One pays at a time,
-   * and if that one dies or freezes, another takes over within 4 s. It calls `newWallet` each time that it takes over.
+   * Pays the account's orders, whichever replica placed them. Run it in every replica that has the key. They all pay at once,
+   * and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
+   * another takes over within 4 s. It calls `newWallet` each time that it starts afresh.
    *
-   * If the wallet's signer throws a `NotAllowedError`, the order is rejected. After any other failure it stays pending, and is
-   * tried again while later orders go on.
+   * If the wallet's signer throws a `NotAllowedError`, the order is rejected, once the signer has signed a close of its
+   * ref. After any other failure it stays pending, and is tried again while later orders go on.
    *
    * It resolves when the signal aborts. It throws when a person must act: a `StoreBehindError`, a `ConflictError` or an
    * `UnknownRulesError`, or if a restore has taken this release's tables away.
@@ -93,25 +101,57 @@ export class Account {
   async pay(newWallet: (store: Store) => Wallet, options: { signal?: AbortSignal } = {}): Promise<void> {
     onlyFields(options, "the options of pay", ["signal"]);
     const { signal } = options;
+    const [database, { chainId }] = [this.#database, this.#client.genesis];
+    const walletOf = (store: Store) => {
+      const wallet = newWallet(store);
+      if (wallet.address !== this.address) throw new OtherWalletError("the wallet is of another account");
+      return wallet;
+    };
+    const lookForRefs = (signal: AbortSignal) => this.#lookForRefs(signal);
     do {
-      await Lease.hold(this.#database, signal, (lease) => {
-        const wallet = newWallet(lease);
-        if (wallet.address !== this.address) throw new OtherWalletError("the wallet is of another account");
-        return payOrders(this.#database, lease, wallet, this.#client.genesis.chainId, this.#failedAt);
-      }).catch((error) => {
+      await this.#withEither(
+        signal,
+        (lease) => payOrders(database, lease, walletOf(lease), chainId, this.#failedAt, lookForRefs),
+        (store) => payFromQueue(database, store, walletOf(store), chainId),
+      ).catch((error) => {
         if (NEED_A_PERSON.some((kind) => error instanceof kind)) throw error;
         if (!signal?.aborted) this.onError?.(error);
       });
-    } while (await sleep(2 * RETRY_MS, signal)); // longer than the others, so that one of them is next
+    } while (await sleep(2 * RETRY_MS, signal)); // longer than those that wait for a lease, so that one of them is next
+  }
+
+  /** Says whether the network is known to have switched. */
+  async #lookForRefs(signal?: AbortSignal): Promise<boolean> {
+    const look = () => this.#client.settings({ signal, timeoutMs: CALL_TIMEOUT_MS }).then(hasRefs, () => false);
+    if (!this.#hasRefs && (await look())) this.#hasRefs = true;
+    return this.#hasRefs;
+  }
+
+  async #withEither<T>(
+    signal: AbortSignal | undefined,
+    withLease: (lease: Lease) => Promise<T>,
+    withShared: (store: SharedStore) => Promise<T>,
+  ): Promise<T> {
+    try {
+      if (!this.#hasRefs) return await Lease.hold(this.#database, signal, withLease);
+    } catch (error) {
+      if (!(error instanceof SwitchedError)) throw error;
+      this.#hasRefs = true;
+    }
+    const earlier = this.#client.genesis.settings.earlierChain?.chainId ?? "";
+    const earlierKey = Buffer.concat([fromHex(earlier), parseAddress(this.address)]);
+    return SharedStore.use(this.#database, earlierKey, signal, withShared);
   }
 
   /**
-   * Waits for the account's lease, and gives work the wallet's store. `pay` does this itself; call it to cancel a transfer
-   * or to reconcile, while no replica runs `pay`. The signal that work gets aborts if the lease is lost.
+   * Gives work the wallet's store. `pay` does this itself; call it to cancel an order or to reconcile. The signal that work gets
+   * aborts if the store fails. Below rule version 4 it first waits for the account's lease, so no replica may run `pay` meanwhile.
    */
   async withStore<T>(work: (store: Store, signal: AbortSignal) => Promise<T>, options: { signal?: AbortSignal } = {}) {
     onlyFields(options, "the options of withStore", ["signal"]);
-    return Lease.hold(this.#database, options.signal, (lease) => work(lease, lease.signal));
+    await this.#lookForRefs(options.signal);
+    const give = (store: Lease | SharedStore) => work(store, store.signal);
+    return this.#withEither(options.signal, give, give);
   }
 
   /**

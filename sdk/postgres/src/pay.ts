@@ -1,4 +1,5 @@
-// One term of paying an account's orders. Whatever goes wrong for all of them ends the term, and the next starts afresh from the database.
+// Paying from the queue with one wallet, under rule version 4. Whatever goes wrong for all orders ends that, and the next
+// wallet starts afresh from the database.
 
 import {
   BelowReserveError,
@@ -9,11 +10,12 @@ import {
   FrozenError,
   InsufficientFundsError,
   InvalidPaymentError,
+  NoRefsError,
   NotAllowedError,
-  type Outcome,
-  type Payment,
+  parseAddress,
   reached,
   ReceiverFrozenError,
+  type RefOutcome,
   RefReusedError,
   StoreBehindError,
   UnknownAccountError,
@@ -23,19 +25,21 @@ import {
 
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
 import { type OrderRow, paymentOf } from "./orders.js";
-import type { Lease } from "./store.js";
-import { Window } from "./window.js";
+import type { SharedStore } from "./store.js";
 
 /** Bounds a payer's memory. The rest wait in the database. */
-const MAX_OPEN_ORDERS = 1 << 14;
-/** How long a payer may decide nothing before it gives another replica a try, whose links or signer may work. */
-const STALL_MS = 30_000;
-/** How often a payer with no open order reads from the start. Logical replication has positions begin again. */
-const REREAD_MS = 1000;
-/** Takes the place of `STALL_MS` while every open order is set aside, since this replica's signer may be at fault. */
-const HAND_OVER_MS = 3000;
-const RETRY_ASIDE_MS = 1000;
-const STOP_EVERY_ORDER = [
+export const MAX_OPEN_ORDERS = 1 << 14;
+/** How often a payer reads the queue from its start, where a restore may have put orders. */
+const RESCAN_MS = 5000;
+/** How long one batch should take to sign. The wallet sends nothing meanwhile. */
+const SIGN_BATCH_MS = 500;
+/** How long the decided orders of a batch wait for the others. */
+const WAIT_TOGETHER_MS = 6000;
+/** How long a payment may be out before a new wallet judges it, since its funds may have gone. */
+const JUDGE_AGAIN_MS = 60_000;
+export const RETRY_ASIDE_MS = 1000;
+const REF_REUSED = "ref_reused";
+export const STOP_EVERY_ORDER = [
   StoreBehindError,
   ConflictError,
   UnknownRulesError,
@@ -43,7 +47,7 @@ const STOP_EVERY_ORDER = [
   UnknownAccountError,
   ForeignStoreError,
 ];
-const REFUSALS = [
+export const REFUSALS = [
   InsufficientFundsError,
   FeeAboveLimitError,
   BelowReserveError,
@@ -54,136 +58,159 @@ const REFUSALS = [
   InvalidPaymentError,
 ];
 
-type Decision = Pick<Outcome, "status" | "reason" | "height"> & { id?: string };
+type Order = ReturnType<typeof paymentOf>;
 
-type Named = Payment & { ref: string };
+const stopsEveryOrder = (error: unknown) => STOP_EVERY_ORDER.some((kind) => error instanceof kind);
 
-/**
- * It ends only by throwing. `failedAt` has the orders that were set aside, by ref. It outlasts a term, so that the next takes
- * others first.
- */
-export async function payOrders(
+/** Waits for the earlier orders that may open an order's receiver. */
+export async function awaitOpeners(database: Database, ref: string, signal: AbortSignal): Promise<void> {
+  const waits = () => database.query("SELECT WHERE quillway_awaits_opener($1, $2)", [Buffer.from(ref)]);
+  while ((await waits()).length > 0 && (await sleep(RETRY_MS, signal)));
+  signal.throwIfAborted();
+}
+
+/** Fits batches to the key's speed, given how long one of so many orders took to sign. */
+function nextSize(size: number, count: number, tookMs: number): number {
+  if (count < size && tookMs < SIGN_BATCH_MS) return size;
+  return Math.max(1, Math.min(MAX_BATCH, 4 * size, Math.floor((count * SIGN_BATCH_MS) / tookMs)));
+}
+
+/** A paid ref takes the terms of its transfer. */
+function rowOf(order: Order, { status, reason, id, height, transfer }: RefOutcome) {
+  const isPaid = reached(status) && (transfer?.kind ?? "pay") === "pay";
+  const { to, amount, memo } = (isPaid && transfer) || order;
+  return [
+    Buffer.from(order.ref),
+    isPaid ? "confirmed" : "rejected",
+    Buffer.from(isPaid ? "" : reached(status) ? REF_REUSED : (reason ?? "")),
+    (isPaid && id) || "",
+    (isPaid && height) || 0,
+    Buffer.from(parseAddress(to)),
+    amount,
+    Buffer.from(memo),
+  ];
+}
+
+/** It ends only by throwing. */
+export async function payFromQueue(
   database: Database,
-  lease: Lease,
+  store: SharedStore,
   wallet: Wallet,
   chainId: string,
-  failedAt: Map<string, number>,
 ): Promise<never> {
-  const { signal } = lease;
-  let [open, movedAt] = [0, performance.now()];
-  let last: OrderRow | undefined;
-  let rereadAt = performance.now();
-  /** The open orders that the wallet could not sign, as when a key service refuses one. They stay pending. */
-  const aside = new Set<Named>();
-  let lastFailure: Error | undefined;
-  const window = new Window();
-  lease.onSaved = (records, signingMs) => window.noteSaved(records, signingMs);
+  const { signal } = store;
+  /** The refs that it has read, and not decided. */
+  const open = new Set<string>();
+  /** Wakes the orders that are set aside. One goes at a time, so that those which keep failing take little of the signer's time. */
+  const aside: (() => void)[] = [];
 
-  async function decide(payments: Payment[], decisions: Decision[]): Promise<void> {
-    for (const { ref } of payments) {
-      window.noteDecided(ref);
-      failedAt.delete(ref!);
-    }
-    const columns = [
-      payments.map(({ ref }) => Buffer.from(ref!)),
-      decisions.map(({ status }) => (reached(status) ? "confirmed" : status)),
-      decisions.map(({ status, reason }) => Buffer.from((status === "rejected" && reason) || "")),
-      decisions.map(({ status, id }) => (reached(status) ? id : "")),
-      decisions.map(({ height }) => height ?? 0),
-    ];
-    await lease.write("SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)", columns, { decided: 1 });
-    [open, movedAt] = [open - payments.length, performance.now()];
-    const undecided = decisions.find(({ status }) => status === "pending");
-    if (!undecided) return;
-    await wallet.checkStore({ signal });
-    throw new Error(`an order is still pending: ${undecided.reason}`);
-  }
-
-  /** An order that is too small to open its receiver is tried again, after the earlier ones that may open it. */
-  const send = (payments: Payment[]): Promise<Outcome[]> =>
-    wallet.sendAll(payments, { signal }).catch(async (error) => {
-      if (payments.length > 1 || !(error instanceof BelowReserveError)) throw error;
-      const waits = () =>
-        database.query("SELECT WHERE quillway_awaits_opener($1, $2)", [Buffer.from(payments[0]!.ref!)]);
-      while ((await waits()).length > 0 && (await sleep(RETRY_MS, signal)));
-      signal.throwIfAborted();
-      return wallet.sendAll(payments, { signal });
-    });
-
-  function setAside(payment: Named, cause: unknown): void {
-    lastFailure = new Error(`the order "${payment.ref}" is set aside, to be tried again: ${cause}`, { cause });
-    failedAt.set(payment.ref, performance.now());
-    window.noteDecided(payment.ref);
-    aside.add(payment);
-    database.report(lastFailure);
-  }
-
-  /** Halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault. */
-  const pay = (payments: Named[]): Promise<void> =>
-    send(payments).then(
-      (outcomes) => decide(payments, outcomes),
-      async (error: Error) => {
-        const isRefused = REFUSALS.some((kind) => error instanceof kind);
-        if (!isRefused && (signal.aborted || STOP_EVERY_ORDER.some((kind) => error instanceof kind))) throw error;
-        if (payments.length === 1 && isRefused)
-          return decide(payments, [{ status: "rejected", reason: error.message }]);
-        if (payments.length === 1) return setAside(payments[0]!, error);
-        await Promise.all([pay(payments.slice(0, payments.length >> 1)), pay(payments.slice(payments.length >> 1))]);
-      },
-    );
-
-  /**
-   * Resolves once the wallet has been given all the payments: at once those that an earlier term has signed, and the rest as
-   * the window admits them.
-   */
-  async function start(payments: Named[]): Promise<void> {
-    const refs = payments.map(({ ref }) => ref);
-    const { signed, forget } = await lease.remember(refs, chainId);
-    const parts: Promise<void>[] = [];
-    const give = (part: Named[]) => {
-      if (part.length > 0) parts.push(pay(part).catch((error) => lease.end(error)));
+  /** Gives the wallet some orders, and waits a while for their outcomes. */
+  async function sendOnce(orders: Order[], judged?: () => void): Promise<RefOutcome[]> {
+    const call = new AbortController();
+    const end = () => call.abort(signal.reason);
+    let timer: NodeJS.Timeout | undefined;
+    const onSigned = () => {
+      judged?.();
+      timer = setTimeout(end, WAIT_TOGETHER_MS);
     };
-    give(payments.filter(({ ref }) => signed.has(ref)));
-    const fresh = payments.filter(({ ref }) => !signed.has(ref));
-    do give(fresh.splice(0, window.admit(fresh)));
-    while (fresh.length > 0 && (await sleep(POLL_MS, signal)));
-    void Promise.all(parts).then(forget);
-  }
-
-  /** Tries one order at a time, so that those which keep failing take little of the signer's time. Once one passes, all may. */
-  async function retrySetAside(): Promise<void> {
-    while (await sleep(RETRY_ASIDE_MS, signal)) {
-      if (aside.size === 0) continue;
-      const one = [...aside].reduce((a, b) => (failedAt.get(b.ref)! < failedAt.get(a.ref)! ? b : a));
-      aside.delete(one);
-      await pay([one]);
-      if (failedAt.has(one.ref)) continue;
-      const rest = [...aside];
-      aside.clear();
-      while (rest.length > 0) await start(rest.splice(0, MAX_BATCH));
+    signal.throwIfAborted();
+    signal.addEventListener("abort", end);
+    try {
+      return await wallet.sendAll(orders, { signal: call.signal, onSigned });
+    } finally {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", end);
+      judged?.();
     }
   }
 
-  async function endIfStalled(): Promise<void> {
-    while (await sleep(RETRY_MS, signal)) {
-      if (open === 0) movedAt = performance.now();
-      if (performance.now() - movedAt > STALL_MS) lease.end(new Error("no order has been decided for 30 s"));
-      if (lastFailure && aside.size === open && performance.now() - movedAt > HAND_OVER_MS) lease.end(lastFailure);
+  /** Closes the ref of an order that the wallet has refused. Another replica's payment may win all the same. */
+  async function reject({ ref }: Order, refusal: Error): Promise<RefOutcome[]> {
+    const reason = refusal instanceof InsufficientFundsError ? "insufficient_funds" : "refused";
+    const outcomes = await wallet.closeRefs(reason, [ref], { signal });
+    return outcomes.map((o) => (o.reason === reason ? { ...o, reason: `${reason}: ${refusal.message}` } : o));
+  }
+
+  const send = (orders: Order[], judged?: () => void): Promise<RefOutcome[]> =>
+    sendOnce(orders, judged)
+      .catch((error) => {
+        if (orders.length > 1 || !(error instanceof BelowReserveError)) throw error;
+        return awaitOpeners(database, orders[0]!.ref, signal).then(() => sendOnce(orders));
+      })
+      .catch((error) => {
+        if (orders.length > 1 || !REFUSALS.some((kind) => error instanceof kind)) throw error;
+        return reject(orders[0]!, error);
+      });
+
+  /** Writes down the orders that are decided, and returns the others. Given a reused ref again, the wallet shows what was paid. */
+  async function settle(orders: Order[], outcomes: RefOutcome[]): Promise<Order[]> {
+    const isDecided = outcomes.map(({ status, reason }) => status !== "pending" && reason !== REF_REUSED);
+    const rows = orders.flatMap((order, i) => (isDecided[i] ? [rowOf(order, outcomes[i]!)] : []));
+    const columns = rows[0]?.map((_, column) => rows.map((row) => row[column]));
+    if (columns) await database.query("CALL quillway_settle($1, $2, $3, $4, $5, $6, $7, $8, $9)", columns);
+    for (const [i, { ref }] of orders.entries()) if (isDecided[i]) open.delete(ref);
+    return orders.filter((_, i) => !isDecided[i]);
+  }
+
+  /** Sees orders through. It halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault. */
+  async function pay(orders: Order[], judged?: () => void): Promise<void> {
+    for (let [wasAside, began] = [false, performance.now()]; ;) {
+      let outcomes: RefOutcome[];
+      try {
+        outcomes = await send(orders, judged);
+      } catch (cause) {
+        if (signal.aborted || stopsEveryOrder(cause)) throw cause;
+        const half = orders.length >> 1;
+        if (half > 0) return void (await Promise.all([pay(orders.slice(0, half)), pay(orders.slice(half))]));
+        database.report(
+          new Error(`the order "${orders[0]!.ref}" is set aside, to be tried again: ${cause}`, { cause }),
+        );
+        await new Promise<void>((wake) => aside.push(wake));
+        [wasAside, began] = [true, performance.now()];
+        continue;
+      }
+      if ((orders = await settle(orders, outcomes)).length === 0) {
+        if (wasAside) for (const wake of aside.splice(0)) wake(); // once one passes, all may
+        return;
+      }
+      await wallet.checkStore({ signal }).catch((error) => {
+        if (stopsEveryOrder(error)) throw error;
+      });
+      if (performance.now() - began > JUDGE_AGAIN_MS)
+        throw new Error(`the order "${orders[0]!.ref}" has been pending for a minute`);
+      await sleep(RETRY_MS, signal);
     }
   }
 
-  void endIfStalled();
-  retrySetAside().catch((error) => lease.end(error));
+  /** Resolves once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds. */
+  async function start(orders: Order[]): Promise<void> {
+    if (!(await wallet.usesRefs({ signal }))) throw new NoRefsError();
+    const refs = orders.map(({ ref }) => ref);
+    const { forget } = await store.remember(refs, chainId);
+    await new Promise<void>((judged) => {
+      pay(orders, judged)
+        .then(forget, (error) => store.end(error))
+        .finally(judged);
+    });
+  }
+
+  void (async () => {
+    while (await sleep(RETRY_ASIDE_MS, signal)) aside.shift()?.();
+  })();
+  let last: OrderRow | undefined;
+  let [size, scannedAt] = [1, performance.now()];
   for (let more = true; !signal.aborted && (more || (await sleep(POLL_MS, signal)));) {
-    if (open === 0 && performance.now() - rereadAt > REREAD_MS) [last, rereadAt] = [undefined, performance.now()];
-    const most = Math.min(MAX_BATCH, MAX_OPEN_ORDERS - open);
+    if (!more && performance.now() - scannedAt > RESCAN_MS) [last, scannedAt] = [undefined, performance.now()];
+    const most = Math.min(MAX_BATCH, MAX_OPEN_ORDERS - open.size);
     const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
-    const rows = await lease.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
-    [last, open, more] = [rows.at(-1) ?? last, open + rows.length, rows.length === MAX_BATCH];
-    if (rows.length === 0) continue;
-    const payments = rows.map(paymentOf);
-    for (const payment of payments) if (failedAt.has(payment.ref)) aside.add(payment);
-    await start(payments.filter(({ ref }) => !failedAt.has(ref)));
+    const rows: OrderRow[] = await store.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
+    [last, more] = [rows.at(-1) ?? last, rows.length === MAX_BATCH];
+    const orders = rows.map(paymentOf).filter(({ ref }) => !open.has(ref) && open.add(ref));
+    while (orders.length > 0 && !signal.aborted) {
+      const [batch, began] = [orders.splice(0, size), performance.now()];
+      await start(batch);
+      size = nextSize(size, batch.length, performance.now() - began);
+    }
   }
   throw signal.reason;
 }

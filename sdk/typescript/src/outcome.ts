@@ -42,9 +42,11 @@ export interface SendOptions extends Deadline {
   wait?: Paid;
   /** Told now and then how many transfers are no longer pending. */
   onProgress?: (decided: number, total: number) => void;
+  /** Told by a wallet under rule version 4 once it has checked and signed all the payments, and begins to send. */
+  onSigned?: () => void;
 }
 
-export const SEND_OPTIONS = ["wait", "onProgress"] satisfies (keyof SendOptions)[];
+export const SEND_OPTIONS = ["wait", "onProgress", "onSigned"] satisfies (keyof SendOptions)[];
 
 /** Takes a receipt for this transfer, or for another that is proven to share its block. */
 export function confirm(outcome: Outcome, receipt: Receipt): void {

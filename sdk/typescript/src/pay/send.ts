@@ -34,7 +34,7 @@ export function carryOut(
   engine: Engine,
   newOrders: () => OpenOrder[],
   signal: AbortSignal,
-  { wait, onProgress }: SendOptions = {},
+  { wait, onProgress, onSigned }: SendOptions = {},
   began = performance.now(),
 ): Promise<RefOutcome[]> {
   const conclude = beginCall(engine.payer.prover);
@@ -48,6 +48,7 @@ export function carryOut(
       if (!admission.endsPending(error, signal)) throw error;
       return outcomesOf(engine, admission, String(error));
     }
+    onSigned?.();
     await new Carrier(engine, admission.orders, began, onProgress).deliver(signal);
     return outcomesOf(engine, admission);
   };

@@ -9,11 +9,8 @@ import (
 	"github.com/tallyport/quillway/client"
 )
 
-const (
-	retryAsideEvery = time.Second
-	// handOverAfter takes the place of stallAfter while every open order is set aside, since this replica's signer may be at fault.
-	handOverAfter = 3 * time.Second
-)
+// handOverAfter takes the place of stallAfter while every open order is set aside, since this replica's signer may be at fault.
+const handOverAfter = 3 * time.Second
 
 // asideOrders are the open orders that the wallet could not sign, as when a key service refuses one. They stay pending.
 type asideOrders struct {
@@ -51,7 +48,7 @@ func (a *asideOrders) take(wanted func(all []client.Payment) []client.Payment) [
 	return taken
 }
 
-func (p *payer) setAside(payment client.Payment, failure error) {
+func (p *leasePayer) setAside(payment client.Payment, failure error) {
 	failure = fmt.Errorf("the order %q is set aside, to be tried again: %w", payment.Ref, failure)
 	p.account.mu.Lock()
 	p.account.failedAt[payment.Ref] = time.Now()
@@ -62,13 +59,13 @@ func (p *payer) setAside(payment client.Payment, failure error) {
 }
 
 // failedAt is zero unless the order has failed, and is still open.
-func (p *payer) failedAt(payment client.Payment) time.Time {
+func (p *leasePayer) failedAt(payment client.Payment) time.Time {
 	p.account.mu.Lock()
 	defer p.account.mu.Unlock()
 	return p.account.failedAt[payment.Ref]
 }
 
-func (p *payer) forgetFailures(refs []string) {
+func (p *leasePayer) forgetFailures(refs []string) {
 	p.account.mu.Lock()
 	defer p.account.mu.Unlock()
 	for _, ref := range refs {
@@ -77,7 +74,7 @@ func (p *payer) forgetFailures(refs []string) {
 }
 
 // withoutFailed sets aside the orders that failed in an earlier term, and returns the others.
-func (p *payer) withoutFailed(payments []client.Payment) (others []client.Payment) {
+func (p *leasePayer) withoutFailed(payments []client.Payment) (others []client.Payment) {
 	for _, payment := range payments {
 		if p.failedAt(payment).IsZero() {
 			others = append(others, payment)
@@ -89,7 +86,7 @@ func (p *payer) withoutFailed(payments []client.Payment) (others []client.Paymen
 }
 
 // retrySetAside tries one order at a time, so that those which keep failing take little of the signer's time. Once one passes, all may.
-func (p *payer) retrySetAside() {
+func (p *leasePayer) retrySetAside() {
 	for sleep(p.ctx, retryAsideEvery) {
 		one := p.aside.take(func(all []client.Payment) []client.Payment {
 			return []client.Payment{slices.MinFunc(all, func(v, w client.Payment) int { return p.failedAt(v).Compare(p.failedAt(w)) })}

@@ -1,0 +1,123 @@
+-- Paying under rule version 4. The chain pays a ref once, so quillway_orders is a plain queue from which every replica with the key
+-- pays at once, and a row only repeats what a confirmed transfer says. schema.sql has the conventions.
+
+-- The wallet's book: a cache of the transfers that each account has sent. A checkpoint says that it has all of them up to a height, so
+-- the two share a table, and no load brings one without the other. Never delete some of an account's rows.
+CREATE TABLE IF NOT EXISTS quillway_book (
+  owner bytea, -- the account's key, since a restore of an older dump leaves this table and changes ids
+  ref bytea, -- as the chain has it. This and the id are empty in the checkpoint's row
+  id bytea,
+  height bigint NOT NULL,
+  time_ms bigint NOT NULL,
+  transfer bytea, -- only an entry has these two
+  block_hash bytea,
+  nonce bigint, -- and only the checkpoint these four
+  fenced boolean,
+  unread bigint,
+  settled bigint,
+  PRIMARY KEY (owner, ref, id)
+);
+CREATE INDEX IF NOT EXISTS quillway_book_owner_height_idx ON quillway_book (owner, height) WHERE id <> '';
+
+DO $$ BEGIN
+  CREATE TYPE quillway_book_row AS (owner bytea, ref bytea, id bytea, height bigint, time_ms bigint, transfer bytea, block_hash bytea,
+    nonce bigint, fenced boolean, unread bigint, settled bigint);
+EXCEPTION WHEN duplicate_object THEN
+END $$;
+
+-- Ends the lease for good, and gives the term that all replicas then share. Nothing more can be saved in quillway_transfers, so what a
+-- wallet has not found there stays absent. A restore to before this ends the term.
+CREATE OR REPLACE FUNCTION quillway_share_term(the_key bytea) RETURNS TABLE (term text, saved bigint, checkpoint bigint) LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer := quillway_need_account(the_key);
+BEGIN
+  UPDATE quillway_accounts AS a SET term = 'refs ' || md5(random()::text || clock_timestamp())
+    WHERE id = the_account AND starts_with(a.term, 'refs ') IS NOT TRUE;
+  RETURN QUERY SELECT a.term, a.saved, a.checkpoint FROM quillway_accounts AS a WHERE id = the_account;
+END $$;
+
+-- Gives whose rows to read: the earlier network's, until the book has been carried over. A dump's indexes come after its last row.
+CREATE OR REPLACE FUNCTION quillway_book_owner(the_key bytea, earlier_key bytea) RETURNS bytea LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+BEGIN
+  IF (SELECT count(*) FROM pg_index WHERE indrelid IN ('quillway_book'::regclass, 'quillway_transfers'::regclass) AND indisprimary) < 2 THEN
+    RAISE 'Quillway''s tables are still being loaded';
+  END IF;
+  RETURN coalesce((SELECT owner FROM quillway_book WHERE (owner, ref, id) = (the_key, '', '')), earlier_key);
+END $$;
+
+-- Gives the checkpoint and the entries of some refs, as of one moment.
+CREATE OR REPLACE FUNCTION quillway_find_in_book(the_key bytea, earlier_key bytea, refs bytea[]) RETURNS SETOF quillway_book_row
+  LANGUAGE sql STABLE SET enable_seqscan = off AS $$
+  SELECT one.* FROM quillway_book_owner(the_key, earlier_key) AS whose, unnest(refs || ''::bytea) AS wanted,
+    LATERAL (SELECT * FROM quillway_book WHERE owner = whose AND ref = wanted ORDER BY id OFFSET 0) AS one
+$$;
+
+CREATE OR REPLACE FUNCTION quillway_book_from(the_key bytea, earlier_key bytea, the_height bigint) RETURNS SETOF quillway_book_row
+  LANGUAGE sql STABLE SET enable_seqscan = off AS $$
+  SELECT * FROM quillway_book WHERE owner = (SELECT quillway_book_owner(the_key, earlier_key)) AND height >= the_height AND id <> ''
+$$;
+
+-- Replicas write the same rows at once, which fails above this level. A procedure can choose its level and still be one statement,
+-- so that a replica which freezes keeps no lock.
+CREATE OR REPLACE PROCEDURE quillway_read_committed() LANGUAGE plpgsql AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+END $$;
+
+-- Adds entries, and the checkpoint unless it is null. That has the height, the time, the nonce, 1 if fenced, unread and settled.
+CREATE OR REPLACE PROCEDURE quillway_add_to_book(the_key bytea, after bigint, point bigint[],
+  refs bytea[], ids bytea[], heights bigint[], times bigint[], transfers bytea[], block_hashes bytea[]) LANGUAGE plpgsql AS $$
+BEGIN
+  CALL quillway_read_committed();
+  PERFORM set_config('enable_seqscan', 'off', true);
+  IF after > coalesce((SELECT height FROM quillway_book WHERE (owner, ref, id) = (the_key, '', '')), 0) THEN
+    RAISE SQLSTATE 'QW003' USING MESSAGE = 'the book lacks the checkpoint from which these entries follow';
+  END IF;
+  INSERT INTO quillway_book (owner, ref, id, height, time_ms, transfer, block_hash)
+    SELECT the_key, * FROM unnest(refs, ids, heights, times, transfers, block_hashes) ORDER BY 2, 3 -- so that two writers cannot deadlock
+    ON CONFLICT (owner, ref, id) DO NOTHING;
+  IF point IS NOT NULL THEN
+    INSERT INTO quillway_book AS b VALUES (the_key, '', '', point[1], point[2], NULL, NULL, point[3], point[4] = 1, point[5], point[6])
+      ON CONFLICT (owner, ref, id) DO UPDATE SET unread = greatest(b.unread, point[5]), settled = greatest(b.settled, point[6]);
+    UPDATE quillway_book SET height = point[1], time_ms = point[2], nonce = point[3], fenced = point[4] = 1
+      WHERE (owner, ref, id) = (the_key, '', '') AND (height, nonce) < (point[1], point[3]);
+  END IF;
+END $$;
+
+-- Begins a book with the entries that the earlier network's has up to its last height.
+CREATE OR REPLACE PROCEDURE quillway_refound_book(the_key bytea, earlier_key bytea, last_height bigint, point bigint[]) LANGUAGE plpgsql AS $$
+BEGIN
+  CALL quillway_read_committed();
+  INSERT INTO quillway_book VALUES (the_key, '', '', point[1], point[2], NULL, NULL, point[3], point[4] = 1, point[5], point[6])
+    ON CONFLICT (owner, ref, id) DO NOTHING;
+  IF FOUND THEN
+    INSERT INTO quillway_book (owner, ref, id, height, time_ms, transfer, block_hash)
+      SELECT the_key, ref, id, 0, time_ms, transfer, block_hash FROM quillway_book WHERE owner = earlier_key AND id <> '' AND height <= last_height
+      ON CONFLICT (owner, ref, id) DO NOTHING;
+  END IF;
+END $$;
+
+-- Writes down what the chain has decided. A paid ref takes the terms of its transfer, since a restore may have let another order have
+-- its row. It passes over the rows that another replica has written, or that a restore has lost.
+CREATE OR REPLACE PROCEDURE quillway_settle(the_key bytea, refs bytea[], statuses text[], reasons bytea[], ids text[], heights bigint[],
+  receivers bytea[], amounts bigint[], memos bytea[]) LANGUAGE plpgsql AS $$
+DECLARE
+  the_account integer;
+  r record;
+  any_changed boolean := false;
+BEGIN
+  CALL quillway_read_committed();
+  PERFORM quillway_durable(), set_config('enable_seqscan', 'off', true);
+  the_account := quillway_account(the_key);
+  FOR r IN SELECT * FROM unnest(refs, statuses, reasons, ids, heights, receivers, amounts, memos) AS results (ref, status, reason, id, height, receiver, amount, memo)
+    ORDER BY ref
+  LOOP
+    -- To ask for 'pending' would let the planner read the index of all pending orders.
+    UPDATE quillway_orders SET (status, reason, transfer_id, height, receiver, amount, memo) = (r.status, r.reason, r.id, r.height, r.receiver, r.amount, r.memo)
+      WHERE account = the_account AND ref = r.ref AND status NOT IN ('confirmed', 'rejected');
+    any_changed := any_changed OR FOUND;
+  END LOOP;
+  UPDATE quillway_accounts SET decided = decided + 1 WHERE id = the_account AND any_changed;
+END $$;
+

@@ -1,0 +1,38 @@
+# Replicas pay by refs on the chain
+
+## The problem
+
+Below rule version 4 a rejection is only a row, and only `quillway_transfers` knows which refs are paid. So one replica held a lease, every restore needed a person, and three known bugs remained: restored files paid a rejected order, so did a lost rejection that was sent again, and an order was rejected while its lost transfer could still win.
+
+## What was built
+
+Under version 4 every replica with the key reads the same queue, gives it to an ordinary wallet, and writes down what the chain decided. A refusal becomes `CloseRefs`, and its outcome is written, whichever transfer won. The wallets share one book, `quillway_book`, whose checkpoint is a row among its entries.
+
+- **The switch ends the lease for good.** A wallet looks a ref up in the old store once. If a replica that had not seen the switch could still save a tagged transfer afterwards, that one could take the nonce, match the store, and leave the first wallet to pay the ref anew. So `quillway_share_term` sets one last term, which all replicas read under. A restore to before it ends their wallets.
+- **A paid row takes its transfer's terms.** After a restore, an order with other terms can take a lost row. If that row were rejected, the true order would be told `ErrRefReused` though it was paid.
+- **Doubt stays for rows from before the switch,** since their rejections left no close. Later rows have the origin `refs`, and are never in doubt.
+- **Writes are procedures.** Eight replicas update the same rows, which fails under a default of repeatable read. A procedure can commit and choose its level, and is still one statement.
+- **Batches follow the key's speed.** A wallet signs a whole call before it sends any of it. The old window timed `Save`, which is no longer called, so a wallet now tells its caller when it has signed. That also admits batches in the queue's order on every replica.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Each replica takes a share of the queue for a few seconds | It saves signatures, but adds a write to each payment's path, and a dead replica delays its share. No wallet would count the others' orders against the funds. It is the next thing to try if signing costs too much. |
+| Keep the lease, and only add closes | A takeover still takes 4 s. |
+| Time a batch until its block | A fast key would need five blocks to reach full batches. |
+| A transaction at read committed around each write | A replica that freezes in it keeps its locks. |
+
+## What was deleted
+
+Nothing yet. The lease's engine moved to `legacy_*.go` and `src/legacy/`, which go with version 3, together with the lease, save and decide functions of schema.sql. The new payer shares the reads of the queue and of the old store with it.
+
+## Tests that changed
+
+`TestAnOrderBelowTheReserveWaits…` missed its planted bug in half of its runs, since the openers were often paid before the small orders were tried again. Its gateway now takes no transfer until an order has waited twice, or a third has been rejected. Its assertion is the same. Seven tests of paying and the drill now run under version 4 too.
+
+## What is left
+
+- An order that was admitted, and whose funds another wallet then spent, counts against the funds for up to a minute, until a new wallet judges it. A later order can be rejected meanwhile though the balance covers it.
+- A wallet inside `WithStore` does not read `quillway_orders`, so it would pay a ref that was rejected below version 4.
+- A refounded network still needs `quillway_carry_over`, though the book carries itself over.
