@@ -34,5 +34,4 @@ Nothing yet. The lease's engine moved to `legacy_*.go` and `src/legacy/`, which 
 ## What is left
 
 - An order that was admitted, and whose funds another wallet then spent, counts against the funds for up to a minute, until a new wallet judges it. A later order can be rejected meanwhile though the balance covers it.
-- A wallet inside `WithStore` does not read `quillway_orders`, so it would pay a ref that was rejected below version 4.
 - A refounded network still needs `quillway_carry_over`, though the book carries itself over.

@@ -36,6 +36,16 @@ BEGIN
   RETURN QUERY SELECT a.term, a.saved, a.checkpoint FROM quillway_accounts AS a WHERE id = the_account;
 END $$;
 
+-- For a wallet that does not pay from the queue. Nothing but its row may show that an order from before the switch was decided.
+CREATE OR REPLACE FUNCTION quillway_check_undecided(the_key bytea, the_ref bytea) RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  the_status text := (SELECT status FROM quillway_order(quillway_account(the_key), the_ref) WHERE origin <> 'refs');
+BEGIN
+  IF the_status <> 'pending' THEN
+    RAISE 'the order "%" is % already; use a new ref', encode(the_ref, 'escape'), the_status;
+  END IF;
+END $$;
+
 -- Gives whose rows to read: the earlier network's, until the book has been carried over. A dump's indexes come after its last row.
 CREATE OR REPLACE FUNCTION quillway_book_owner(the_key bytea, earlier_key bytea) RETURNS bytea LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 BEGIN

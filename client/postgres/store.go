@@ -30,7 +30,7 @@ func (a *Account) WithStore(ctx context.Context, work func(context.Context, clie
 	if err := a.withLease(ctx, func(s *lease) error { return work(s.ctx, s) }); !errors.Is(err, errSwitched) {
 		return err
 	}
-	return a.withSharedStore(ctx, func(s sharedStore) error { return work(s.ctx, s) })
+	return a.withSharedStore(ctx, func(s sharedStore) error { return work(s.ctx, lentStore{s}) })
 }
 
 // A store reads what the account has signed below rule version 4. It lasts for one term, in which nobody else adds to that.
@@ -81,6 +81,16 @@ func (sharedStore) Save([]client.Record) error {
 }
 
 func (sharedStore) SetCheckpoint(uint64) {}
+
+// A lentStore is for a wallet that may be given any ref, and not only the queue's.
+type lentStore struct{ sharedStore }
+
+func (s lentStore) Find(ref string) (ledger.Transfer, error) {
+	if t, err := s.sharedStore.Find(ref); t != nil || err != nil {
+		return t, err
+	}
+	return nil, s.account.exec(s.ctx, "SELECT quillway_check_undecided($1, $2)", []byte(ref))
+}
 
 func (a *Account) withSharedStore(ctx context.Context, work func(sharedStore) error) error {
 	s := a.newStore(ctx)

@@ -143,6 +143,21 @@ func TestAnOrderThatWasRejectedBeforeTheSwitchIsStillInDoubtAfterARestore(t *tes
 	})
 }
 
+func TestALentStorePaysNoOrderThatWasRejectedBeforeTheSwitch(t *testing.T) {
+	p := onPaper(t)
+	p.leave("rejected", 1)
+	p.rejectOnPrimary()
+	p.switchToRefs()
+	require.NoError(t, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
+		_, err := p.wallet(store).SendAll(ctx, []client.Payment{{Ref: "rejected", To: dev(shop), Amount: 1}}, client.Options{})
+		require.ErrorContains(t, err, "is rejected already")
+		_, err = p.wallet(store).CloseRefs(ctx, client.ReasonCancelled, "cancelled")
+		return err
+	}))
+	p.startTwin("Go").sends("cancelled", 1, "rejected")
+	require.Zero(t, p.received())
+}
+
 func TestTheBookTakesNoCheckpointThatLeavesAGapOrGoesBack(t *testing.T) {
 	p := onPaperUnder(t, ledger.NewestRuleVersion)
 	require.NoError(t, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {

@@ -151,7 +151,10 @@ export class Account {
     onlyFields(options, "the options of withStore", ["signal"]);
     await this.#lookForRefs(options.signal);
     const give = (store: Lease | SharedStore) => work(store, store.signal);
-    return this.#withEither(options.signal, give, give);
+    return this.#withEither(options.signal, give, (store) => {
+      store.isLent = true;
+      return give(store);
+    });
   }
 
   /**

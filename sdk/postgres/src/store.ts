@@ -108,6 +108,8 @@ export abstract class TermStore {
 /** The wallet's store under rule version 4. All replicas have one term, and write only to the book. */
 export class SharedStore extends TermStore implements Store {
   readonly book: TableBook;
+  /** Its wallet may be given any ref, and not only the queue's. */
+  isLent = false;
 
   private constructor(database: Database, earlierKey: Buffer) {
     super(database);
@@ -125,6 +127,13 @@ export class SharedStore extends TermStore implements Store {
     const store = new SharedStore(database, earlierKey);
     store.begin(row!.term, row!);
     return store.during(signal, () => work(store));
+  }
+
+  override async find(ref: string): Promise<Transfer | undefined> {
+    const transfer = await super.find(ref);
+    if (this.isLent && !transfer)
+      await this.database.query("SELECT quillway_check_undecided($1, $2)", [Buffer.from(ref)]);
+    return transfer;
   }
 
   async save(): Promise<void> {
