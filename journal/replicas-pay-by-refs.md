@@ -29,7 +29,7 @@ Nothing yet. The lease's engine moved to `legacy_*.go` and `src/legacy/`, which 
 
 ## Tests that changed
 
-`TestAnOrderBelowTheReserveWaits…` missed its planted bug in half of its runs, since the openers were often paid before the small orders were tried again. Its gateway now takes no transfer until an order has waited twice, or a third has been rejected. Its assertion is the same. Seven tests of paying and the drill now run under version 4 too.
+`TestAnOrderBelowTheReserveWaits…` missed its planted bug in half of its runs, since the openers were often paid before the small orders were tried again. Its gateway now takes no transfer until an order has waited twice, or a third has been rejected. Its assertion is the same. Seven tests of paying and the drill now run under version 4 too. There a payment to oneself with a head's memo is an ordinary one.
 
 ## What is left
 

@@ -106,7 +106,12 @@ func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
 		p.place([]postgres.Order{order("zeros", 1), {Ref: "head", To: dev(payer), Amount: 1, Memo: []byte("round to 7")}})
 		p.exec("SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET receiver = decode(repeat('00', 32), 'hex'), origin = quillway_stamp() WHERE ref = 'zeros'")
 		p.startTwin(language).sends("sound", 5, "confirmed")
-		p.await("SELECT count(*) = 2 FROM quillway_orders WHERE status = 'rejected'")
+		p.await("SELECT every(status <> 'pending') FROM quillway_orders")
+		want := "{zeros,head}"
+		if p.Genesis.Settings.Has(ledger.RefTransfers) { // there are no rounds, so no memo is reserved for their heads
+			want = "{zeros}"
+		}
+		require.Equal(p, want, must(p.text("SELECT array_agg(encode(ref, 'escape') ORDER BY position) FROM quillway_orders WHERE status = 'rejected'")))
 	})
 }
 
