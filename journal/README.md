@@ -177,6 +177,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Refs on the chain, in TypeScript and Python](refs-in-typescript-and-python.md)
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
+- [Replicas pay by refs on the chain](replicas-pay-by-refs.md)
 - [Every whole run of the checks](runs-of-the-checks.md)
 - [Checks in one runner, longest first](short-checks.md)
 - [Status as part of the signed chain](signed-status.md)

@@ -27,6 +27,10 @@ Under version 4 every replica with the key reads the same queue, gives it to an 
 
 Nothing yet. The lease's engine moved to `legacy_*.go` and `src/legacy/`, which go with version 3, together with the lease, save and decide functions of schema.sql. The new payer shares the reads of the queue and of the old store with it.
 
+## A promise that changed
+
+E81 said: "One replica signs at a time, and another takes over within 4 s." It now holds only below version 4. From then on E237 gives more: all pay at once, so there is no takeover to wait for.
+
 ## Tests that changed
 
 `TestAnOrderBelowTheReserveWaits…` missed its planted bug in half of its runs, since the openers were often paid before the small orders were tried again. Its gateway now takes no transfer until an order has waited twice, or a third has been rejected. Its assertion is the same. Seven tests of paying and the drill now run under version 4 too. There a payment to oneself with a head's memo is an ordinary one.
