@@ -38,7 +38,7 @@ These ran on four cores that were shared with other tests, so the times are uppe
 | `signers-1.sh`, `signers-2.sh`, `chain-5.sh`, `nodes-3.sh` | Open bugs | Each held, in one run |
 | A producer's work for one mark, with 4 and with 200 signers (`BenchmarkCertify`) | | 2.7 ms, 9.2 ms |
 
-The drill has since been shortened: it fails three gateways' base nodes at once.
+The drill has since been shortened: it fails three gateways' base nodes at once. That form ran for 623 s on real processes with four gateways, and none of 25,876 statuses fell.
 
 ## What was deleted
 
@@ -54,3 +54,4 @@ With those go `Need.Marked`, `Tip.HasSignedStatus`, `MarkFollower.unmarked`, the
 | The gateway's fixtures | Count the blocks that bring marks | Only heights moved. |
 | `TestATransferThatIsSentAgainIsStillFinal` | Expects `pending` where it allowed `confirmed` | That was [clients-9](bugs/bug-72e50e95-clients-9.md). |
 | `TestEachRuleOfAHeadIsChecked`, `TestAnApprovalAndAMandateCountInOneEpochOnly` | One case each is sharper | Under the newest rules, other checks hid two planted bugs. |
+| Eight in `gateway` that name `underBothRules` | Run under versions 3 and 4 | Under the newest rules alone they no longer reached the old rule, and a planted bug survived. |
