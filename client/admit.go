@@ -49,7 +49,8 @@ func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 			return nil, err
 		case t == nil:
 			continue
-		case t.HasRef() && isRefounded && !t.Verify(w.client.Genesis().ChainID()): // it still gives the ref's terms
+		case t.HasRef() && isRefounded && !t.Verify(w.client.Genesis().ChainID()):
+			o.earlier = t
 		case t.HasRef():
 			o.noted = t
 		default:

@@ -263,9 +263,12 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 		case isUsed && o.publishes:
 			w.noteUse(o, use{Entry: e})
 		case isUsed:
-			w.noteUse(o, w.client.behindClose(ctx, use{Entry: e}))
+			w.noteUse(o, w.behindClose(ctx, use{Entry: e}))
 		case o.Naming != once.Named:
 			w.noteClear(o, *book)
+		case o.earlier != nil && o.earlier.SignedNonce() < book.Unread: // it may be among those that the book never saw
+			w.noteOld(o, once.Old{Fate: once.Unknown})
+			named = append(named, o)
 		case o.old != nil || o.likeOld != nil:
 			old = append(old, o)
 			fallthrough
@@ -296,7 +299,7 @@ func (w *Wallet) askWinners(ctx context.Context, orders []*order) {
 	eachAtOnce(orders, func(o *order) {
 		if receipt, _ := w.client.winner(ctx, w.key, o.ref, decision.Try); receipt != nil {
 			w.addToBook(ctx, []Entry{entryOf(receipt)})
-			w.noteUse(o, w.client.behindClose(ctx, useOf(receipt)))
+			w.noteUse(o, w.behindClose(ctx, useOf(receipt)))
 		}
 	})
 }

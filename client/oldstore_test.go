@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -325,5 +327,41 @@ func TestAnOldStoreGoesOnOnANetworkThatWasRefoundedWithRefs(t *testing.T) {
 		restore()
 		_, err := device.start(r.honest).Send(r.minute(), invoice(2), client.Options{})
 		require.True(r, errors.As(err, new(*client.StoreBehindError)), err)
+	})
+}
+
+func TestAPublishedRefIsNotCalledPaidForTermsThatNobodyCanShow(t *testing.T) {
+	onOldPaper(t, func(r *rig) {
+		device, second := r.device(), r.device()
+		first := r.pays(device.start(r.honest), invoice(1))
+		r.shrinkWindow()
+		must(device.start(r.honest).Publish(r.minute()))
+		r.pays(second.start(r.honest), invoice(2))
+		hiding := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			request.URL.Path = strings.Replace(request.URL.Path, first.ID.String(), ledger.Hash{1}.String(), 1)
+			honest.ServeHTTP(w, request)
+			return true
+		})
+		other := invoice(1)
+		other.Amount++
+		for _, gateway := range []*clienttest.Gateway{hiding, r.Gateway(always(hanging))} {
+			r.refuses(second.start(gateway), client.ErrRefReused.Error(), other)
+		}
+
+		ref := ledger.NamedRef(ledger.KeyOf(ledger.DevKey(0)), other.Ref)
+		unsent := must(ledger.Payment{To: other.To, Amount: other.Amount, Ref: ref}.SignWith(r.Genesis.ChainID(), ledger.DevKey(0)))
+		require.Equal(r, client.Pending, must(r.connect(hiding).Check(r.minute(), unsent)).Status, "with no book")
+	})
+}
+
+func TestAWalletThatHasOnlyAcceptedOldPaymentsLiftsNoOthersStop(t *testing.T) {
+	onOldPaper(t, func(r *rig) {
+		r.pays(r.device().start(r.honest), invoice(1))
+		r.shrinkWindow()
+		laptop := r.device().start(r.honest)
+		require.NoError(r, laptop.Reconcile(r.minute(), r.stops(laptop, invoice(2)), nil))
+		_, err := laptop.Publish(r.minute())
+		require.ErrorContains(r, err, "other wallets still stop")
+		require.NotNil(r, r.stops(r.empty(), invoice(1)))
 	})
 }

@@ -25,6 +25,7 @@ type order struct {
 	old, noted ledger.Transfer
 	// likeOld is a ref transfer whose text is not known, so that the store cannot be asked for it.
 	likeOld ledger.Transfer
+	earlier ledger.Transfer // what the journal has for its ref from the network before a refounding
 	// publishes says that the order's close is to put on the chain what the old store or the book already says.
 	publishes bool
 

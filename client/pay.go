@@ -78,7 +78,9 @@ func (a *admission) outcomes(unadmitted error) []Outcome {
 	for i, o := range a.orders {
 		wanted, outcome := a.wanted[i], &outcomes[i]
 		*outcome = Outcome{Transfer: o.lastPayment(), Status: Pending, Reason: o.reason}
-		if o.isUsed() {
+		if o.isUsed() && o.use.Transfer == nil && wanted != nil && o.old == nil {
+			outcome.withholdForTerms(*o.use)
+		} else if o.isUsed() {
 			outcome.settleBy(*o.use, func(t ledger.Transfer) bool { return wanted == nil || wanted.wasSignedAs(t) })
 			outcome.mayBeAnchored = o.use.receipt == nil && o.out == nil || !slices.Equal(o.out, o.use.Transfer) || o.noted != nil || o.mayBeAnchored
 		} else if unadmitted != nil {

@@ -101,8 +101,10 @@ func (c *Client) yieldToUse(ctx context.Context, o *Outcome, u use) {
 		o.Status, o.Reason, o.Height, o.BlockHash, o.Time, o.Receipt = Confirmed, "", u.Height, u.BlockHash, u.Time, u.receipt
 	} else if mine.IsClose() {
 		o.Status, o.Reason, o.Rival = Rejected, api.CodeRefUsed, u.ID
+	} else if u = c.behindClose(ctx, u); u.Transfer == nil {
+		o.withholdForTerms(u)
 	} else {
-		o.settleBy(c.behindClose(ctx, u), func(t ledger.Transfer) bool { return haveSameTerms(t, mine) })
+		o.settleBy(u, func(t ledger.Transfer) bool { return haveSameTerms(t, mine) })
 	}
 }
 

@@ -54,6 +54,9 @@ func (w *Wallet) Publish(ctx context.Context) (closed int, _ error) {
 	} else if err != nil || book.Nonce == 0 {
 		return 0, err
 	}
+	if err := w.checkNamesAll(ctx, *book); err != nil {
+		return len(memos), err
+	}
 	return len(memos), w.closeUnnamed(ctx, once.SettledMemo(book.Nonce))
 }
 
@@ -99,4 +102,53 @@ func (w *Wallet) oldVerdicts(ctx context.Context, store listingStore) (map[ledge
 		}
 	}
 	return memos, book, err
+}
+
+// behindClose is the client's, with the book to fall back on.
+func (w *Wallet) behindClose(ctx context.Context, u use) use {
+	if u = w.client.behindClose(ctx, u); u.Transfer == nil {
+		_, entries, _ := w.book.Find(context.WithoutCancel(ctx), []ledger.Ref{{}, u.Ref}) // one that fails leaves the terms unknown
+		if i := slices.IndexFunc(entries, func(e Entry) bool { return e.ID == u.ID }); i >= 0 {
+			entries[i].Ref = u.Ref
+			return use{Entry: entries[i]}
+		}
+	}
+	return u
+}
+
+// withholdForTerms is for an outcome whose ref has paid a transfer that nobody can show, and so perhaps other terms.
+func (o *Outcome) withholdForTerms(u use) {
+	o.Reason = fmt.Sprintf("its ref has paid the transfer %s and will pay no other, but no gateway shows whether that had these terms", u.ID)
+}
+
+// checkNamesAll fails if the account has old transfers that were only accepted. That was said of this wallet's orders, and
+// another wallet may be asked for a ref that one of them paid.
+func (w *Wallet) checkNamesAll(ctx context.Context, book once.Checkpoint) error {
+	stored, err := w.storedEnd(book.Nonce)
+	if err != nil {
+		return err
+	}
+	strangers, err := w.strangers(ctx, stored)
+	if err != nil {
+		return err
+	}
+	entries, err := w.book.From(ctx, 0)
+	if err != nil {
+		return err
+	}
+	named, nonces := map[ledger.Hash]bool{}, []uint64(nil)
+	for _, e := range entries {
+		named[e.ID] = named[e.ID] || !e.Ref.IsZero()
+	}
+	for _, e := range strangers {
+		if !named[e.ID] {
+			nonces = append(nonces, e.Transfer.SignedNonce())
+		}
+	}
+	book.Settled = 0
+	if first, end := once.Unanswered(book, stored, nonces); end > 0 {
+		return fmt.Errorf("this store's refs are published, but it names none for some payments among nonces %d to %d, "+
+			"so other wallets still stop for those; publish from the store that made them", first, end-1)
+	}
+	return nil
 }

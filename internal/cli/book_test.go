@@ -105,3 +105,35 @@ func TestARefThatWasCancelledBeforeItWasOrderedIsNeverPaid(t *testing.T) {
 	require.ErrorContains(t, o.run("cancel --all --ref inv-3"), "or else --ref or --all")
 	require.ErrorContains(t, o.run("send dev:1 5 --expires 0s"), "must be above 0")
 }
+
+func TestCancelClosesNoRefThatNamesAPayoutOrAnotherAccountsPayment(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,\n", "--ref january"))
+	require.ErrorContains(t, o.run("cancel --ref january"), "names a payout")
+	o.flags = strings.Replace(o.flags, "dev:0", "dev:1", 1)
+	require.ErrorContains(t, o.run("cancel --ref inv-1"), "name that with --from")
+}
+
+func TestARecordThatIsPutBackAfterARefoundingIsTakenOver(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	backup := os.Getenv("QUILLWAY_HOME")
+	o.moveTo(o.Refound(o.Seal()))
+	o.loseRecord()
+	require.ErrorContains(t, o.pay("ANN,5,inv-1\n", ""), "quillway reconcile")
+	require.NoError(t, os.CopyFS(filepath.Join(os.Getenv("QUILLWAY_HOME"), "chains"), os.DirFS(filepath.Join(backup, "chains"))))
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	o.annHas(5)
+}
+
+func TestARowThatWasSignedAsItsNetworkDiedIsNotPaidAgain(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	books, _ := filepath.Glob(filepath.Join(os.Getenv("QUILLWAY_HOME"), "chains", "*", "*.book"))
+	require.NoError(t, os.Remove(books[0])) // as if the run had never heard
+	o.moveTo(o.Refound(o.Seal()))
+	require.NoError(t, o.run("reconcile --accept 0"))
+	exit, _ := errors.AsType[exitError](o.pay("ANN,5,inv-1\nANN,7,inv-2\n", "--timeout 3s"))
+	require.Equal(t, exitUndecided, exit.status)
+	o.annHas(12)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -94,6 +95,9 @@ func (f *cancelFlags) cancelNamed(ctx context.Context, p *payer, args []string) 
 	case signed != nil && signed.Verify(p.client.Genesis().ChainID()):
 		unwanted = []ledger.Transfer{signed}
 	default:
+		if err := p.refuseMisaimed(f.ref); err != nil {
+			return nil, err
+		}
 		outcomes, err := p.CloseRefs(ctx, client.ReasonCancelled, f.ref)
 		if errors.Is(err, client.ErrNoRefs) {
 			err = fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
@@ -104,6 +108,24 @@ func (f *cancelFlags) cancelNamed(ctx context.Context, p *payer, args []string) 
 		return nil, err
 	}
 	return p.CancelAll(ctx, unwanted)
+}
+
+// refuseMisaimed fails if closing a ref here would leave the payment that this wallet knows by that name as it is.
+func (p *payer) refuseMisaimed(name string) error {
+	for ref, t := range p.signedByRef() {
+		if payout.IsRowOf(name, ref, t.To()) {
+			return fmt.Errorf("nothing was cancelled: %q names a payout, whose rows have refs of their own; use --all", name)
+		}
+	}
+	others, err := p.othersThatCount()
+	for _, other := range others {
+		records, _ := client.ReadFileStore(other.StorePath()) // one that is damaged must not stop a cancellation
+		if other.Address() != p.folder.Address() && slices.ContainsFunc(records, func(r client.Record) bool { return r.Ref == name }) {
+			return fmt.Errorf("nothing was cancelled: this wallet signed the ref %.160q from its account %s; "+
+				"name that with --from, and any currency but the first as NAME@CODE", name, other.Address())
+		}
+	}
+	return err
 }
 
 func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, currency currencyReport) error {

@@ -23,11 +23,15 @@ func (a Account) On(chainID ledger.Hash) Account {
 // Inherit begins an account's record on a refounded network as a copy of its record on the earlier one, unless it has begun.
 // The store comes last, so a copy that is cut short is made again. The caller must be Alone.
 func (a Account) Inherit(earlier Account) error {
-	if _, err := os.Stat(a.StorePath()); !errors.Is(err, fs.ErrNotExist) {
+	own, err := os.Stat(a.StorePath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if _, err := os.Stat(earlier.StorePath()); errors.Is(err, fs.ErrNotExist) {
+	// A run that stopped for lack of the earlier record leaves an empty store, which is no beginning.
+	if old, err := os.Stat(earlier.StorePath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil || own != nil && (own.Size() > 0 || old.Size() == 0) {
+		return err
 	}
 	var files []string
 	for _, suffix := range []string{".refs", ".payouts", ".jsonl.book", ".jsonl.checkpoint", ".jsonl"} {

@@ -64,3 +64,9 @@ func (p Past) Recognise(rows []Row) {
 func payoutOf(ref string, to ledger.Key) (name string, numbered bool) {
 	return strings.CutSuffix(strings.TrimRight(ref, "0123456789"), "/"+to.Address()+"/")
 }
+
+// IsRowOf reports whether a ref is one that the payout with this name gives to a row for a receiver.
+func IsRowOf(name, ref string, to ledger.Key) bool {
+	of, numbered := payoutOf(ref, to)
+	return numbered && of == name
+}
