@@ -35,6 +35,8 @@ E81 said: "One replica signs at a time, and another takes over within 4 s." It n
 
 `TestAnOrderBelowTheReserveWaits…` missed its planted bug in half of its runs, since the openers were often paid before the small orders were tried again. Its gateway now takes no transfer until an order has waited twice, or a third has been rejected. Its assertion is the same. Seven tests of paying and the drill now run under version 4 too. There a payment to oneself with a head's memo is an ordinary one.
 
+`TestAHoleThatThePlanAccepts…` failed once on a busy machine. A network on paper adds an empty block when its last is old, and the test's gateway, which took each block to have a deposit, then served the lost one. The scene now always has that empty block, and the gateway allows for it. Its assertions are the same.
+
 ## What is left
 
 - An order that was admitted, and whose funds another wallet then spent, counts against the funds for up to a minute, until a new wallet judges it. A later order can be rejected meanwhile though the balance covers it.

@@ -280,8 +280,8 @@ func TestNoPartOfAPlanIsDropped(t *testing.T) {
 	p.creditUpTo("Go", "a")
 }
 
-// lacking is the setting that gives a twin only a gateway which has lost a block.
-func (p *paper) lacking(height uint64) string {
+// lacking is the setting that gives a twin only a gateway which has lost a block. The last deposit before that is at lastKept.
+func (p *paper) lacking(lastKept, height uint64) string {
 	problem := api.NewProblem(api.CodeUnavailable, "it has a hole")
 	problem.Hole = &api.Hole{FirstHeight: height, LastHeight: height, Lost: true}
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -292,8 +292,11 @@ func (p *paper) lacking(height uint64) string {
 			p.ServeHTTP(w, request)
 		case from == height || from == height-1 && query.Get("from_index") != "0":
 			clienttest.Reply(w, problem)
-		default: // each earlier block has one deposit
+		default: // each earlier block has at most one deposit
 			query.Set("limit", "1")
+			if from > lastKept || from == lastKept && query.Get("from_index") != "0" {
+				query.Set("limit", "0")
+			}
 			request.URL.RawQuery = query.Encode()
 			p.ServeHTTP(w, request)
 		}
@@ -316,10 +319,12 @@ func TestAHoleThatThePlanAcceptsStopsNoRestoredCursor(t *testing.T) {
 			inBothLanguages(t, func(p *paper, language string) {
 				p.shopsPlan()
 				restore := p.backUpCredits()
-				p.deposit("ab")
+				p.deposit("a")
+				lastKept := p.Seal(p.sign(1, "b"))
 				p.creditUpTo(language, "ab")
+				p.Seal() // as the network does by itself if a twin is slow to start
 				hole := p.Seal(p.sign(2, "z"))
-				after, gateway := p.present(), p.lacking(hole)
+				after, gateway := p.present(), p.lacking(lastKept, hole)
 				p.deposit("c")
 				w := p.startTwin(language, "KEYLESS=1", p.receiving(), gateway)
 				w.refusesToCredit("To accept the gap", "2")

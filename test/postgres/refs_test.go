@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -79,11 +80,12 @@ func TestAnOrderIsNotRejectedUntilItsCloseHasWon(t *testing.T) {
 		gateway, takePosts := p.gatewayThatTakesNoPosts()
 		p.leave("first", most)
 		p.leave("second", most)
-		p.leave("last", 1)
-		w := p.startTwin(language, gateway, "REFUSES=last")
-		w.awaitLog(`the order "last" is set aside`)
+		w := p.startTwin(language, gateway, "REFUSES="+client.ReasonNoFunds)
+		require.Eventually(p, func() bool {
+			return strings.Contains(w.log(), `the order "second" is set aside`) || must(p.text("SELECT bool_or(status = 'rejected') FROM quillway_orders")) == "true"
+		}, patience, tick)
 
-		p.Log("It has found no funds for the second. A payment that a restore has lost wins all the same.")
+		p.Log("It has found no funds for the second, and cannot close it. A payment that a restore has lost wins all the same.")
 		lost := client.Payment{Ref: "second", To: dev(shop), Amount: most, Memo: []byte("second")}
 		require.True(p, must(p.wallet(nil).SendAll(p.ctx, []client.Payment{lost}, client.Options{}))[0].Paid())
 		takePosts()
