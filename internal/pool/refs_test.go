@@ -131,6 +131,19 @@ func TestASenderThatSpendsAllItHasIsNotRefusedWhileABlockIsBeingSettled(t *testi
 		require.Equal(r, time.Second, r.overdue(), "the second has kept its clock")
 		require.Equal(r, []ledger.Transfer{second, third}, r.block())
 	})
+	// With no credit in the block, its balance covers less than is still counted.
+	withRefs(t, options{}, func(r *rig) {
+		first, second, third := r.order(0, 1, amount(balance/2)), r.order(0, 2, amount(balance/4)), r.order(0, 3, amount(balance/4))
+		r.submit(0, first, second)
+		r.pass(time.Second)
+		block := r.commit(r, first)
+		r.submit(0, third)
+		require.Equal(r, WaitBlock, r.waitOf(third))
+		r.gateways[0].Committed(block)
+		r.pool.Committed(block)
+		require.Equal(r, time.Second, r.overdue(), "the second has kept its clock")
+		require.Equal(r, []ledger.Transfer{second, third}, r.block())
+	})
 }
 
 func TestOfManyMachinesTransfersForOneRefOneIsCountedAndOneIsPaid(t *testing.T) {
