@@ -34,6 +34,9 @@ That is about 25,000 with an empty cache, or 13 minutes of 32 cores, and about 2
 | `TestABusinessGoesOn…` skips before it compiles an old release | 94 s of `make test`, and 79 of the race detector's |
 | Temporary files on tmpfs, with syncs of 2 ms | No `archive_failing` alarm has been seen since. The limit of ten drills no longer applies. |
 
+`make test` had grown to 1,190 s of a busy core, which two cores cannot do in ten minutes. So `internal/archive`, six drills and three long tests of the commands moved to the lane `slow`.
+That left 792 s, and about 310 to compile. It has not been timed on two quiet cores.
+
 ## Options that were not taken
 
 - **Lanes on separate cores.** A lane's cores would idle once it ended, and the total leaves no room for that. Instead all jobs share all cores. Those with real servers come first, by `nice`, and may need only 35% of the machine on average. With 50%, on the busy machine, six of them failed in one run.
@@ -65,4 +68,5 @@ Some bugs show only in some orders of goroutines. They get up to 20 runs that mi
 | Every drill on real processes that forbids alarms | Before its audit, it waits for any `history_gap` to end. | The alarm must still end, and no other is waited for. How soon it ends is a matter of speed, which drills judge only in simulated time, and there nothing changed. |
 | The scouts of `abuse`, `overload` and `owed` | They ask again when a gateway says `behind`. | They only prepare an attack, or count blocks after it. |
 | The drills' forger | Its anchors burn 1, and not 0. | It is a stronger attacker. |
+| Two slow tests of switches that no notice names, and `bench/ageing` | They are pinned to rule versions that allow their scenes. | They played version 1 until tests took the newest rules, and then could not run. |
 | The tests of `internal/node` that lose a signer's chain | They delete `votes/recent` too. | That new copy had made them easier: three planted bugs survived. |
