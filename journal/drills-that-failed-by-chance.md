@@ -24,3 +24,4 @@ Each of these failed now and then, on 32 busy cores.
 | `overload`, `owed`, `abuse`, `hostile-anchors`, `test/outside/promises`, TypeScript's statements | Honest wallets were refused, or a wait ran out. | At loads of 300 to 950, below other work's priority. Sleeps ran up to 2.4 s late, and gateways said that they could not keep up. | None in the tests. [The runner](short-checks.md) leaves real servers more room. |
 | `TestAGatewayThatKnowsThatMoreIsAnchoredTakesNoStatusBack`, under the race detector | The tip never was block 2. | From reading: under rule version 4 an anchor brings a block with its mark, so block 2 was the tip only for a moment. | The test waits for the world's tip. |
 | `TestAHoleThatThePlanAcceptsStopsNoRestoredCursor/gap/TypeScript` | Four credits, where the replica should have stopped at two. | [An empty block came first](replicas-pay-by-refs.md), and the test's gateway then served the lost one. | The scene always has that block. |
+| `TestEachAnchorReplacesTheLastForASatoshiAByte` | The fourth anchor went after the third, and not in its place. | From reading: the third's signature was short, so to beat its rate took more than the operator's bound. The wallet was right. | The test takes each fee from the last transaction's true size. With signatures of the usual length its figures are the same. |

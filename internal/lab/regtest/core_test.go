@@ -228,10 +228,14 @@ func TestEachAddressOfAKeyFundsIt(t *testing.T) {
 func TestEachAnchorReplacesTheLastForASatoshiAByte(t *testing.T) {
 	c := newRig(t).core()
 	source := c.wallet(bitcoin.Config{FeeRate: 10, MaxFeeRate: 13})
-	for rate := int64(10); rate <= 13; rate++ {
+	const vBytes = 242 // with the longest signature
+	for fee := int64(10 * vBytes); fee <= 13*vBytes; {
 		require.NoError(t, source.Post(t.Context(), c.anchor(), 0))
 		tx := c.lastSent()
-		require.Equal(t, rate*int64(tx.SerializeSizeStripped()+28), c.coinSatoshis()-tx.TxOut[1].Value)
+		require.Equal(t, vBytes, tx.SerializeSizeStripped()+28)
+		require.Equal(t, fee, c.coinSatoshis()-tx.TxOut[1].Value)
+		// Now and then a signature is shorter. That raises the rate which the next anchor must beat.
+		fee = fee*vBytes/int64((3*tx.SerializeSizeStripped()+tx.SerializeSize()+3)/4) + vBytes
 	}
 	require.NoError(t, source.Post(t.Context(), c.anchor(), 0), "at the operator's bound it goes after the last")
 	require.NoError(t, source.Post(t.Context(), c.anchor(), 0))
