@@ -365,10 +365,14 @@ func TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead(t *testing.
 	w.mine(400)
 	s.settle().eventually(func() bool { return s.now().view.Fork.Tip().Hash == w.miner.Tip().Hash })
 	s.stopBase()
-	for i := range uint64(4000) { // which pushes the oldest out of memory
-		require.NotNil(t, s.now().view.Fork.At(w.miner.Tip().Height-i%390))
-	}
-	away.Store(true)
+	s.eventually(func() bool { // a task of the node's own may read the block back in, until the disk is away
+		away.Store(false)
+		for i := range uint64(4000) { // which pushes the oldest out of memory
+			require.NotNil(t, s.now().view.Fork.At(w.miner.Tip().Height-i%390))
+		}
+		away.Store(true)
+		return s.node.Base().Lookup(old) == nil
+	})
 
 	resumed := &stream{request: s.newRequest(new(front.Request)), baseTip: old}
 	resumed.sendMissedReorg(s.now().view)
