@@ -406,6 +406,8 @@ func TestAMandateThatContradictsItsBaseBlockIsKeptAsEvidence(t *testing.T) {
 			c := newCluster(t, 1)
 			c.start()
 			c.until("a turn is open", func() bool { return c.gateway.State().Mandate != nil })
+			require.NoError(t, c.baseChain.Mine(t.Context())) // the first turn may be a hand-off, which names no base block
+			c.until("its winner's turn is open", func() bool { return c.gateway.State().Mandate.Turn.Base == c.baseChain.Tip().Hash })
 			mandate := *c.gateway.State().Mandate
 			mandate.Turn.Attempt++
 			change(&mandate)
