@@ -178,6 +178,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
 - [Replicas pay by refs on the chain](replicas-pay-by-refs.md)
+- [Room for parallel work](room-for-parallel-work.md)
 - [Every whole run of the checks](runs-of-the-checks.md)
 - [Checks in one runner, longest first](short-checks.md)
 - [Status as part of the signed chain](signed-status.md)

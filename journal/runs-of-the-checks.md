@@ -10,3 +10,4 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 1 | 63d180b5 | Stopped after 15 min | About 60 tests of the gateway, 6 of `standing`, 1 of the archive, and the client's vectors | Three, at a load of 700: `owed`, `promises few`, and the devnet under the race detector |
 | 2 | dfcef885, with `GOMAXPROCS=18` | Stopped after 26 min | 17 tests, and the planted bugs of six packages. `bench/briefly orders` failed because its build cache was trimmed under it. | `long-range`, `abuse` |
 | 3 | 953e1e8f, with `GOMAXPROCS=22` | 33 min, and 26,200 s of a core | 9 tests, the planted bugs of nine packages, and `bench/briefly ageing` | Four: `meddlers`, `promises wallets` at a load of 630, a gateway's test under the race detector, and `TestAHoleThatThePlanAccepts…` |
+| 4 | 0d06f8da | 18 min, with the last job ended by hand | One TypeScript test, three planted bugs, and `bench/briefly ageing`, which hung | Three: a short signature in `TestEachAnchorReplaces…`, a base block that was still in memory in `TestAResumedStream…`, and a first turn that was a hand-off in `TestAMandateThatContradicts…`. Each scene was mended. |
