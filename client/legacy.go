@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"slices"
@@ -46,6 +47,8 @@ type legacyWallet struct {
 	// little under the settings firstHoldsUnder.
 	firstHolds      map[uint64]bool
 	firstHoldsUnder *ledger.Settings
+
+	line list.List // of the calls that have yet to sign, oldest first
 
 	tally        tally
 	abandonedEnd uint64          // below this nonce there may be transfers that no call waits for

@@ -50,10 +50,12 @@ func (w *legacyWallet) sign(ctx context.Context, payments []Payment, recalled ma
 	if err := w.client.verifier.Err(); err != nil {
 		return nil, err // no outcome could be proven
 	}
+	turn := w.joinLine()
+	defer turn.leave()
 	remembers, err := w.proveOrRemember(ctx)
 	if remembers {
 		// What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come.
-		err = w.signFromAccount(ctx, payments, transfers, true)
+		err = w.signFromAccount(ctx, turn, payments, transfers, true)
 		if !errors.Is(err, ErrBlocked) && !slices.ContainsFunc(mayPass, func(refusal error) bool { return errors.Is(err, refusal) }) {
 			return transfers, err
 		}
@@ -62,13 +64,13 @@ func (w *legacyWallet) sign(ctx context.Context, payments []Payment, recalled ma
 	if err != nil {
 		return nil, w.asRefusal(err)
 	}
-	return transfers, w.signFromRecentProof(ctx, payments, transfers)
+	return transfers, w.signFromRecentProof(ctx, turn, payments, transfers)
 }
 
 // signFromRecentProof waits a while if the newest block is too old to sign from, as it is for a moment after every outage.
-func (w *legacyWallet) signFromRecentProof(ctx context.Context, payments []Payment, transfers []ledger.Transfer) error {
+func (w *legacyWallet) signFromRecentProof(ctx context.Context, turn *spot, payments []Payment, transfers []ledger.Transfer) error {
 	for began, misses := time.Now(), 0; ; misses++ {
-		err := w.signFromAccount(ctx, payments, transfers, false)
+		err := w.signFromAccount(ctx, turn, payments, transfers, false)
 		if !errors.Is(err, errOnlyOldProofs) || time.Since(began) > w.client.currentWithin() {
 			return err
 		}
@@ -78,7 +80,7 @@ func (w *legacyWallet) signFromRecentProof(ctx context.Context, payments []Payme
 	}
 }
 
-func (w *legacyWallet) signFromAccount(ctx context.Context, payments []Payment, transfers []ledger.Transfer, remembered bool) error {
+func (w *legacyWallet) signFromAccount(ctx context.Context, turn *spot, payments []Payment, transfers []ledger.Transfer, remembered bool) error {
 	if err := w.checkStore(ctx); err != nil {
 		return err
 	}
@@ -93,6 +95,7 @@ func (w *legacyWallet) signFromAccount(ctx context.Context, payments []Payment, 
 		return err
 	}
 	w.findBlockingHolds(ctx)
+	turn.awaitTurn(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := w.saveAgain(payments); err != nil {

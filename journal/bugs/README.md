@@ -751,6 +751,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
+- [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)

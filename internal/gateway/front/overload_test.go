@@ -269,6 +269,18 @@ func TestRequestsThatWaitForASlotUseCredit(t *testing.T) {
 	require.LessOrEqual(t, third.limit, reads, "it may send no more until these have begun")
 }
 
+// A real connection may also lose credit by being read late, which would hide a fault here.
+func TestARequestThatBeginsLateCostsCreditAndOneInTimeEarnsIt(t *testing.T) {
+	const credit = 10 * leastCredit
+	for waited, want := range map[time.Duration]int32{maxLag: credit + 1, maxLag + 1: leastCredit, 2 * mostLag: leastCredit / 2} {
+		c := new(conn)
+		c.credit.Store(credit)
+		c.noteQueued(Reads)
+		c.noteBegun(Reads, waited)
+		require.Equal(t, want, c.credit.Load(), "after %v", waited)
+	}
+}
+
 // A backend that pools wallets' requests can dial its way round the gateway's credit. Refusing the excess then takes the gateway's time.
 func TestAFloodGainsNoCreditByOpeningMoreConnections(t *testing.T) {
 	if knownbug.Expect(t, "each connection has added to its credit") {

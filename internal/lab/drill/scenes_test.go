@@ -172,14 +172,17 @@ func minuteAtPeak(ownKeys bool) *Drill {
 	}
 }
 
-// A wallet that opens in the outage signs one payment. The rest come after the outage, and must not go behind its backlog.
+// Below rule version 4, a wallet that opens in the outage signs one payment. The rest come after the outage, and must not go
+// behind its backlog.
 func TestAfterAMinuteAtPeakWalletsThatCheckTheirStoresArePaidInTimeToo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("plays a minute at peak")
 	}
 	d := minuteAtPeak(true)
 	devnettest.Simulate(t, func(t *testing.T) {
-		require.Empty(t, keepsThePromises(t, d, simulated(t, d, 1)).Missed)
+		config := simulated(t, d, 1)
+		config.Network.RuleVersion = ledger.RefTransfers.Since() - 1
+		require.Empty(t, keepsThePromises(t, d, config).Missed)
 	})
 }
 

@@ -102,6 +102,7 @@ func TestAnEndpointThatRefusesEverythingLaterGetsItAllInOrder(t *testing.T) {
 	stop := f.start()
 	f.await(func() bool { return requests.Load() > 12 })
 	stop()
+	require.NotContains(t, f.logged.String(), "refuses one webhook", "entries in lines of their own would come in order only by chance")
 	f.play(nil)
 	f.start()
 	f.gets("ana", 1, 2, 3, 4)

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { sleep } from "../src/deadline.js";
+import { Line } from "../src/legacy/line.js";
 import { Portion } from "../src/portion.js";
 import type { Prover } from "../src/prover.js";
 import type { Queue, Ticket } from "../src/queue.js";
@@ -147,4 +149,22 @@ test("a read in an outage asks no more often for having more gateways", async (t
   client.account(signed(0, 0).from, { signal: signal() }).catch(() => {});
   await pass(30_000);
   assert.ok(heard.length > 15 && heard.length < 45, `it asked ${heard.length} times`);
+});
+
+test("calls that waited out an outage sign in the order in which they were made, unless one stays stuck", async (t) => {
+  const { pass } = simulate(t, { a: holds });
+  const signingOrder = async (...readyAfterMs: number[]) => {
+    const [line, order] = [new Line(), [] as number[]];
+    for (const [call, ms] of readyAfterMs.entries())
+      void line.join(4000, t.signal, async (awaitTurn) => {
+        await sleep(ms);
+        await awaitTurn();
+        order.push(call);
+      });
+    await pass(70_000);
+    return order;
+  };
+  assert.deepEqual(await signingOrder(22_000, 21_000, 20_000), [0, 1, 2]);
+  assert.deepEqual(await signingOrder(60_000, 20_000), [1, 0]);
+  assert.deepEqual(await signingOrder(3000, 100), [1, 0], "a call that was not held up waits for no other");
 });

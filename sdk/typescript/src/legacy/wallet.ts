@@ -39,6 +39,7 @@ import {
   type Priced,
 } from "../terms.js";
 import { type Body, bodyAtFee, bodyOf, memoBytes, newTag, newTags, type Terms, type Transfer } from "../transfer.js";
+import { Line } from "./line.js";
 import { headMemo, isFiller, isHead, isHeadMemo, roundEnd } from "./rounds.js";
 import { Tally } from "./tally.js";
 
@@ -94,6 +95,7 @@ const dearest = (rivals: Transfer[]) => rivals.map((t) => (isHead(t) ? t.fee : t
 export class LegacyWallet {
   readonly #payer: Payer;
   readonly #tally: Tally;
+  readonly #line = new Line();
   readonly #prover: Prover;
   readonly #store: Store;
   /** Each ends a call's sending, once the wallet has seen that the ledger has refs. */
@@ -553,20 +555,24 @@ export class LegacyWallet {
         );
     }
     await this.#prover.verifier.knownSigners(); // it throws if no outcome could be proven
-    return this.#payer.fromProof(signal, async (remembered) => {
+    const signFromAccount = async (remembered: boolean, awaitTurn: () => Promise<void>) => {
       await this.checkStore(signal);
       const isNew = (i: number) => !earlier[i];
       this.#payer.checkPricesProven(payments.filter((_, i) => isNew(i)));
       const payable = await this.#payer.receivers.check(payments, isNew, this.#payer.currency, signal);
       const checked = await checkHolds(this.#prover, payable, isNew, signal);
       await this.#findBlockingHolds(signal);
+      await awaitTurn();
       return this.#payer.inTurn(async () => {
         await this.#saveAgain(payments);
         await this.#review();
         // Again, since an overlapping call may have signed for the same refs.
         return this.#signMissing(checked, await this.#payer.recall(payments), remembered);
       });
-    });
+    };
+    return this.#line.join(this.#prover.gateways.patienceMs, signal, (awaitTurn) =>
+      this.#payer.fromProof(signal, (remembered) => signFromAccount(remembered, awaitTurn)),
+    );
   }
 
   /** Whether a nonce's transfer may be signed again at a fee. */
