@@ -35,7 +35,7 @@ These are single runs on real processes, with ten signers on 96 MiB disks, 250 m
 | Version 4, as a new network has it | No gap over 2.0 s in 480 s, and a signer used at most 49 MiB |
 | The same, but the payments have refs | Blocks stopped after 318 s, and the keeper's return did not bring them back in 120 s |
 
-The audits were suspected of that stop, wrongly. A second run with refs wrote no snapshot in its first 426 blocks. Each ref in the window counts as an account in the schedule of snapshots, so those come 128 s apart, and a body is dropped only below two of them. At this rate that is more than such a disk holds, whatever the keepers do. No run with refs and every keeper alive was made to confirm it.
+The audits were suspected of that stop, wrongly. A second run with refs wrote no snapshot in its first 426 blocks. Each ref in the window counts as an account in the schedule of snapshots, so those come 128 s apart, and a body is dropped only below two of them. At this rate that is more than such a disk holds, whatever the keepers do. No run with refs and every keeper alive was made to confirm it. It has since been [mended](bugs/refs-fill-a-small-disk.md).
 
 ## Not deleted
 

@@ -257,7 +257,7 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 	if ahead := c.ahead.Load(); ahead != nil && ahead.tip.Height <= signed.Height {
 		c.ahead.Store(nil)
 	}
-	if c.schedule.due(next.tip, v.state.Len()+v.state.Stubs()) {
+	if c.schedule.due(next.tip, v.state.Len(), v.state.Stubs()) {
 		c.snapshots.offer(next.headState, v.state)
 	}
 	c.metrics.commit.Observe(time.Since(began).Seconds())

@@ -70,7 +70,7 @@ package chain
 //   - Next (the tip plus one). The only height at which a signer votes.
 //
 // A body is dropped only once it is final, at or below the older snapshot, and, at a node that keeps bodies for others,
-// released. Those three come in any order.
+// released. Those three come in any order. A signer that is short of room goes by the newer snapshot.
 //
 // A node that is behind also has heights above its tip:
 //

@@ -255,7 +255,7 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
 		}
 		h = h.after(*next.signed)
-		if c.schedule.due(h.tip, state.Len()+state.Stubs()) {
+		if c.schedule.due(h.tip, state.Len(), state.Stubs()) {
 			if err := rehash(state, h.tip); err != nil {
 				return err
 			}

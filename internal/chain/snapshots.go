@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,44 +34,7 @@ const (
 	// snapshotBytesPerSecond paces writing, to leave the disk free for the fsyncs that votes wait on. It lets even a
 	// first snapshot of 200 million accounts, which writes every key, end before the next is due.
 	snapshotBytesPerSecond = 80 << 20
-
-	// A snapshot is due after so many blocks, once they have as many transfers as
-	// the state has accounts, or as many as can be replayed in a few seconds.
-	minBlocksPerSnapshot    = 64
-	maxTransfersPerSnapshot = 2_000_000
-	transfersLikeABlock     = 1000 // what fetching and committing an empty block costs
-
-	// Quick blocks must not keep the disk busy with snapshots. So one also waits timePerAccount for each account, but no
-	// longer than minBlocksPerSnapshot take at the usual interval.
-	timePerAccount      = time.Millisecond
-	mostTimePerSnapshot = minBlocksPerSnapshot * 2 * time.Second
-
-	// MaxBlocksPerSnapshot is how far apart snapshots are when blocks are empty.
-	MaxBlocksPerSnapshot = maxTransfersPerSnapshot / transfersLikeABlock
 )
-
-// A schedule counts what has happened since a snapshot was last due. It depends
-// only on the chain, so all nodes take their snapshots at the same heights, and
-// a new node can fetch pieces of one from all of them.
-type schedule struct {
-	blocks, transfers uint64
-	time              time.Duration // by the interval, since dates can stand still
-}
-
-// due is given the size of the state, in which each stub of the window counts as an account.
-func (s *schedule) due(next *ledger.Tip, accounts uint64) bool {
-	s.blocks++
-	s.transfers += uint64(next.Count) + transfersLikeABlock
-	s.time += next.BlockInterval()
-	if s.blocks < minBlocksPerSnapshot || s.transfers < min(accounts, maxTransfersPerSnapshot) {
-		return false
-	}
-	if s.time < min(time.Duration(accounts)*timePerAccount, mostTimePerSnapshot) && s.blocks < MaxBlocksPerSnapshot {
-		return false
-	}
-	*s = schedule{}
-	return true
-}
 
 // Snapshot describes a snapshot that this node can serve.
 type Snapshot struct {

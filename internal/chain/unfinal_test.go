@@ -33,3 +33,21 @@ func TestOnlyAHalfFullDiskWithKeepersDropsBodiesThatAreNotFinal(t *testing.T) {
 		require.Equal(t, c.first, chain.FirstBody())
 	}
 }
+
+func TestASignerThatIsShortOfRoomKeepsOnlyTheBodiesAboveItsNewerSnapshot(t *testing.T) {
+	s := theStory(t)
+	for freeBytes, first := range map[uint64]uint64{23: 3 * every, 24: 2 * every} { // its reserve is 12
+		disk := diskWithFree{vfs.NewMem(), freeBytes}
+		asSigner := func(config *Config) { config.KeepBodies, config.HoldForGateways = true, true }
+		c := s.tell(t, s.open(t, disk, asSigner), 200)
+		c.SetFinal(200)
+		require.NoError(t, c.dropBodies())
+		require.EqualValues(t, 1, c.FirstBody(), "the keepers have nothing yet")
+		require.Equal(t, first, c.Withheld(0))
+		c.Release(200)
+		require.NoError(t, c.dropBodies())
+		require.Equal(t, first, c.FirstBody())
+		require.NoError(t, c.Close())
+		require.EqualValues(t, 200, s.open(t, disk, asSigner).Tip().Height)
+	}
+}
