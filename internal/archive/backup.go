@@ -98,8 +98,14 @@ func (b *Backup) Top() uint64 {
 }
 
 // Reached returns the height of the newest block that the bucket's writer is known to have had. Whoever begins a segment has
-// the block after it.
-func (b *Backup) Reached() uint64 { return max(b.end.Load(), b.Top()) }
+// the block after it, and a damaged object of the tail still has its name.
+func (b *Backup) Reached() uint64 {
+	reached := max(b.end.Load(), b.Top())
+	if t := b.tail.Load(); t != nil && len(t.spoiled) > 0 {
+		return max(reached, t.spoiled[0].Last)
+	}
+	return reached
+}
 
 // listedSegments take a server ten pages to list.
 const listedSegments = 10_000

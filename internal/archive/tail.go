@@ -57,6 +57,7 @@ func parseTailObject(name string) (o tailObject, ok bool) {
 type tail struct {
 	objects []tailObject // by their last blocks, rising
 	newest  ledger.Anchor
+	spoiled []tailObject // those above the newest that are damaged; their names still show how far the chain went
 }
 
 func byLastBlock(a, b tailObject) int { return cmp.Compare(a.Last, b.Last) }
@@ -89,6 +90,7 @@ func (b *Backup) listTail(ctx context.Context) (*tail, error) {
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
+		t.spoiled = append(t.spoiled, t.objects[len(t.objects)-1])
 	}
 	return t, nil
 }
@@ -97,7 +99,7 @@ func (b *Backup) listTail(ctx context.Context) (*tail, error) {
 func (b *Backup) changeTail(change func(*tail)) {
 	for {
 		old := b.tail.Load()
-		next := &tail{slices.Clone(old.objects), old.newest}
+		next := &tail{objects: slices.Clone(old.objects), newest: old.newest}
 		if change(next); b.tail.CompareAndSwap(old, next) {
 			return
 		}

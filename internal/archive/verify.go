@@ -52,6 +52,11 @@ func Verify(ctx context.Context, options Options, genesis *ledger.Genesis, deep 
 		return nil, err
 	}
 	v.Through = v.Top()
+	for _, o := range v.tail.Load().spoiled {
+		if o.Last > v.Through {
+			_ = v.note(damaged(o.name()))
+		}
+	}
 	for _, check := range []func(context.Context) error{v.checkStart, v.checkIndexes, v.walk} {
 		if err := check(ctx); err != nil {
 			return nil, err

@@ -72,6 +72,7 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 			{genesisObject, gone, false, genesisObject},
 			{tailFolder + "/000000000320", gone, false, "lacks blocks 320 to 320"},
 			{tailFolder + "/000000000320", lastByteGone, false, "lacks blocks 320 to 320"},
+			{tailFolder, func([]byte) []byte { return []byte{} }, false, tailFolder + "/"},
 			{snapshotsFolder, halved, false, "snapshots/"},
 		} {
 			names := in.named(c.prefix)

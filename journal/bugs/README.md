@@ -749,6 +749,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
+- [Buckets that passed for whole](breaking-buckets.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)

@@ -3,6 +3,7 @@ package salvage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -258,4 +259,26 @@ func TestALostKeepersBucketIsAskedForBeforeAnyLossIsAdvised(t *testing.T) {
 	survivor.refuses("could not be read or was not given", survey)
 	survivor.buckets = append(survivor.buckets, whole)
 	survivor.refuses("--give-up-after 127", survey)
+}
+
+func TestTheBucketOfAKeeperThatWasDownExcusesNoOther(t *testing.T) {
+	const west = "gateway-west"
+	r := newRuinWith(t, func(s *ledger.Settings) {
+		s.Gateways = append(s.Gateways, ledger.Member{Name: west, Key: ledger.KeyOf(ledgertest.Key(west))})
+		s.SetKeepers(s.Gateways.Keys())
+	})
+	survivor, survey := r.survivor(producer, 7), Survey{Lost: []string{ana, bo, gateway, west}}
+	survivor.buckets = []string{r.backedUp()}
+	survivor.refuses("could not be read or was not given", survey)
+	survey.GiveUpAfter = 129
+	survivor.writes(129, survey)
+}
+
+func TestADamagedTailDoesNotPassForABucketsEnd(t *testing.T) {
+	r := newRuin(t)
+	dir, survivor := r.backedUp(), r.survivor(producer, 7)
+	later := fmt.Sprintf("%012d-%012d-%032x", 130, 131, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "tail", later), nil, 0o600))
+	survivor.buckets = []string{dir}
+	survivor.refuses("reached block 131", Survey{Lost: []string{ana, bo, gateway}})
 }

@@ -22,19 +22,18 @@ func (d *disk) checkFurther(all members, tips []Tip, last uint64) error {
 
 // checkUnread fails if a bucket that nobody has read may have later blocks. It comes before any advice to give those up.
 //
-// A keeper that is lost and has no tip may still have its bucket. Any one keeper's has all but the last second, so one is enough
-// unless something shows that blocks are missing. A bucket does not say whose it is, so each that no tip names counts for one keeper.
-func (d *disk) checkUnread(all members, tips []Tip, last uint64, areMissing bool) error {
+// A keeper that is lost and has no tip may still have its bucket. No other keeper's stands in for that, since the other may have been
+// down while payments went on. A bucket does not say whose it is, so each that no tip names counts for one keeper.
+func (d *disk) checkUnread(all members, tips []Tip, last uint64) error {
 	var unread members
-	keepers, anyRead := d.settings().Keepers(), len(d.OtherBuckets) > 0
+	keepers := d.settings().Keepers()
 	for _, t := range tips {
 		if t.BucketUnread && !unread.has(t.Node) {
 			unread = append(unread, all.of(t))
 		}
-		anyRead = anyRead || keepers.Has(t.Node) && t.BucketEnd > 0 && !t.BucketUnread
 	}
 	for _, m := range all {
-		if keepers.Has(m.key) && !slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key }) && (areMissing || !anyRead) {
+		if keepers.Has(m.key) && !slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key }) {
 			unread = append(unread, m)
 		}
 	}

@@ -103,7 +103,7 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 		return 0, err
 	}
 	if survey.GiveUpAfter == 0 && (wanted > last || d.maySignUnseen(tips, lost)) { // or else no bucket can have more
-		if err := d.checkUnread(all, tips, last, wanted > last); err != nil {
+		if err := d.checkUnread(all, tips, last); err != nil {
 			return 0, err
 		}
 	}

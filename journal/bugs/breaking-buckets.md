@@ -1,0 +1,12 @@
+# Buckets that passed for whole
+
+A model that wrote none of the archive tried buckets, cold starts and statuses on real processes, at 39712766.
+
+| | What happened | Cause | Fix |
+|---|---|---|---|
+| Lost | One site was down, and payments went on. The other site was then destroyed, but for its buckets. `last-balances` asked for no bucket, and left those payments out. | Any one keeper's bucket excused the others, since each "has all but the last second". That is false of a keeper that was down. | If the lost signers are a quorum, every keeper's bucket must be read, or given up by `--give-up-after`. The exception is deleted. |
+| Wrong answer | `bucket verify --deep` passed a copy whose newest objects were empty files. | Listing the tail passes over damaged objects at its top, so that the writer makes them again. The bucket then seemed to end earlier. | The listing keeps their names, and each is a fault. |
+
+The second had a sibling, which we found by reading: `last-balances` took such a copy to end early too. The names now count as a sign that the chain went further.
+
+A copy from which the newest objects are missing altogether looks like an older copy, and nothing in it can tell. `bucket verify` prints its last block.
