@@ -206,8 +206,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 	if c != nil {
 		a.markOld(c)
 		cost, err := a.checkTerms(c.payments, c.exempt)
-		spare := account.Balance - min(account.Balance, a.reserve())
-		if err := cmp.Or(err, a.checkFunds(cost, spare-min(spare, open.owed))); err != nil {
+		if err := cmp.Or(err, a.checkFreeFunds(cost, account)); err != nil {
 			return err
 		}
 	}

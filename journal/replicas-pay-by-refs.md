@@ -39,5 +39,5 @@ E81 said: "One replica signs at a time, and another takes over within 4 s." It n
 
 ## What is left
 
-- An order that was admitted, and whose funds another wallet then spent, counts against the funds for up to a minute, until a new wallet judges it. A later order can be rejected meanwhile though the balance covers it.
+- An order whose funds another wallet had spent could have a later one rejected. That has [since been fixed](bugs/replicas-reject-affordable-order.md).
 - A refounded network still needs `quillway_carry_over`, though the book carries itself over.

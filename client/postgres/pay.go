@@ -155,8 +155,9 @@ func (p *payer) pay(payments []client.Payment, judged func()) {
 	var wasAside bool
 	for began := time.Now(); p.ctx.Err() == nil; {
 		outcomes, err := p.send(payments, judged)
-		isRefused := len(payments) == 1 && isAny(err, refusals)
-		if isRefused {
+		// A rejection is for good, so it must not rest on what other orders may or may not take.
+		awaitsOthers := errors.Is(err, client.ErrFundsInUse)
+		if len(payments) == 1 && isAny(err, refusals) && !awaitsOthers {
 			outcomes, err = p.reject(payments[0], err)
 		}
 		switch {
@@ -168,8 +169,13 @@ func (p *payer) pay(payments []client.Payment, judged func()) {
 			p.pay(payments[len(payments)/2:], func() {})
 			halves.Wait()
 			return
+		case awaitsOthers:
+			p.awaitTurn()
+			p.endIfOverdue(payments[0], began) // or later orders could keep its funds in use for ever
+			wasAside = true
 		case err != nil:
-			p.setAside(payments[0], err)
+			p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", payments[0].Ref, err))
+			p.awaitTurn()
 			wasAside, began = true, time.Now()
 		default:
 			if payments = p.settle(payments, outcomes); payments == nil {
@@ -180,11 +186,17 @@ func (p *payer) pay(payments []client.Payment, judged func()) {
 			}
 			if err := p.wallet.CheckStore(p.ctx); isBehind(err) || isAny(err, needAPerson) {
 				p.end(err)
-			} else if time.Since(began) > judgeAgainAfter {
-				p.end(fmt.Errorf("the order %q has been pending for a minute", payments[0].Ref))
 			}
+			p.endIfOverdue(payments[0], began)
 			sleep(p.ctx, retryEvery)
 		}
+	}
+}
+
+// endIfOverdue has a new wallet judge all pending orders, in the queue's order.
+func (p *payer) endIfOverdue(payment client.Payment, began time.Time) {
+	if time.Since(began) > judgeAgainAfter {
+		p.end(fmt.Errorf("the order %q has been pending for a minute", payment.Ref))
 	}
 }
 
@@ -231,12 +243,11 @@ func (p *payer) reject(payment client.Payment, refusal error) ([]client.Outcome,
 	return outcomes, err
 }
 
-// setAside returns when it is time to try an order again.
-func (p *payer) setAside(payment client.Payment, failure error) {
+// awaitTurn returns when it is time to try again an order that is set aside.
+func (p *payer) awaitTurn() {
 	p.mu.Lock()
 	relief := p.relief
 	p.mu.Unlock()
-	p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", payment.Ref, failure))
 	select {
 	case <-p.turns:
 	case <-relief:

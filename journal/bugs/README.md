@@ -763,6 +763,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Replicas assumed too much of their server](replicas-and-their-server.md)
 - [TypeScript's replicas paid an order to freeze](replicas-dropped-kind.md)
 - [One refused order or deposit held all others up](replicas-one-refusal.md)
+- [Replicas rejected an order that the balance covered](replicas-reject-affordable-order.md)
 - [An upgrade of the tables waited for a backup, and stopped all replicas](replicas-upgrade-behind-a-backup.md)
 - [A row that said MXN was paid in dollars](unnamed-cells.md)
 

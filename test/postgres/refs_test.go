@@ -76,21 +76,21 @@ func TestNoRestorePaysARejectedOrderOrPaysTwiceOrStopsForAPerson(t *testing.T) {
 
 func TestAnOrderIsNotRejectedUntilItsCloseHasWon(t *testing.T) {
 	byRefs(t, func(p *paper, language string) {
-		const most = clienttest.Opening / 10 * 6
+		const dear = clienttest.Opening + 1
 		gateway, takePosts := p.gatewayThatTakesNoPosts()
-		p.leave("first", most)
-		p.leave("second", most)
+		p.leave("dear", dear)
 		w := p.startTwin(language, gateway, "REFUSES="+client.ReasonNoFunds)
 		require.Eventually(p, func() bool {
-			return strings.Contains(w.log(), `the order "second" is set aside`) || must(p.text("SELECT bool_or(status = 'rejected') FROM quillway_orders")) == "true"
+			return strings.Contains(w.log(), `the order "dear" is set aside`) || must(p.text("SELECT bool_or(status = 'rejected') FROM quillway_orders")) == "true"
 		}, patience, tick)
 
-		p.Log("It has found no funds for the second, and cannot close it. A payment that a restore has lost wins all the same.")
-		lost := client.Payment{Ref: "second", To: dev(shop), Amount: most, Memo: []byte("second")}
+		p.Log("It has found no funds for the order, and cannot close it. A payment that a restore has lost wins all the same.")
+		p.fund()
+		lost := client.Payment{Ref: "dear", To: dev(shop), Amount: dear, Memo: []byte("dear")}
 		require.True(p, must(p.wallet(nil).SendAll(p.ctx, []client.Payment{lost}, client.Options{}))[0].Paid())
 		takePosts()
-		w.sends("second", most, "confirmed")
-		require.EqualValues(p, most, p.received())
+		w.sends("dear", dear, "confirmed")
+		require.EqualValues(p, dear, p.received())
 	})
 }
 

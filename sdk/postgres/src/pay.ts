@@ -8,6 +8,7 @@ import {
   FeeAboveLimitError,
   ForeignStoreError,
   FrozenError,
+  FundsInUseError,
   InsufficientFundsError,
   InvalidPaymentError,
   NoRefsError,
@@ -75,6 +76,11 @@ function nextSize(size: number, count: number, tookMs: number): number {
   return Math.max(1, Math.min(MAX_BATCH, 4 * size, Math.floor((count * SIGN_BATCH_MS) / tookMs)));
 }
 
+/** Has a new wallet judge all pending orders, in the queue's order. */
+function endIfOverdue({ ref }: Order, began: number): void {
+  if (performance.now() - began > JUDGE_AGAIN_MS) throw new Error(`the order "${ref}" has been pending for a minute`);
+}
+
 /** A paid ref takes the terms of its transfer. */
 function rowOf(order: Order, { status, reason, id, height, transfer }: RefOutcome) {
   const isPaid = reached(status) && (transfer?.kind ?? "pay") === "pay";
@@ -139,6 +145,8 @@ export async function payFromQueue(
       })
       .catch((error) => {
         if (orders.length > 1 || !REFUSALS.some((kind) => error instanceof kind)) throw error;
+        // A rejection is for good, so it must not rest on what other orders may or may not take.
+        if (error instanceof FundsInUseError) throw error;
         return reject(orders[0]!, error);
       });
 
@@ -162,11 +170,14 @@ export async function payFromQueue(
         if (signal.aborted || stopsEveryOrder(cause)) throw cause;
         const half = orders.length >> 1;
         if (half > 0) return void (await Promise.all([pay(orders.slice(0, half)), pay(orders.slice(half))]));
-        database.report(
-          new Error(`the order "${orders[0]!.ref}" is set aside, to be tried again: ${cause}`, { cause }),
-        );
+        const awaitsOthers = cause instanceof FundsInUseError;
+        if (!awaitsOthers)
+          database.report(
+            new Error(`the order "${orders[0]!.ref}" is set aside, to be tried again: ${cause}`, { cause }),
+          );
         await new Promise<void>((wake) => aside.push(wake));
-        [wasAside, began] = [true, performance.now()];
+        [wasAside, began] = [true, awaitsOthers ? began : performance.now()];
+        endIfOverdue(orders[0]!, began); // or later orders could keep its funds in use for ever
         continue;
       }
       if ((orders = await settle(orders, outcomes)).length === 0) {
@@ -176,8 +187,7 @@ export async function payFromQueue(
       await wallet.checkStore({ signal }).catch((error) => {
         if (stopsEveryOrder(error)) throw error;
       });
-      if (performance.now() - began > JUDGE_AGAIN_MS)
-        throw new Error(`the order "${orders[0]!.ref}" has been pending for a minute`);
+      endIfOverdue(orders[0]!, began);
       await sleep(RETRY_MS, signal);
     }
   }

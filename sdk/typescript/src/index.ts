@@ -33,6 +33,7 @@ export {
   BlockedError,
   FeeAboveLimitError,
   FrozenError,
+  FundsInUseError,
   InsufficientFundsError,
   NotAllowedError,
   PocketStateError,

@@ -315,10 +315,10 @@ export class Payer {
   }
 
   /** Refuses payments that would wait, and go through whenever funds came. The funds may be below 0. */
-  checkFunds(cost: bigint, funds: bigint): void {
+  checkFunds(cost: bigint, funds: bigint, Refusal = InsufficientFundsError): void {
     const [{ currency }, free] = [this, funds > 0n ? funds : 0n];
     if (cost > free)
-      throw new InsufficientFundsError(
+      throw new Refusal(
         `${this.address} has ${currency.format(free)} to spend beyond the reserve of ${currency.format(currency.reserve)}, and this needs ${currency.format(cost)}`,
       );
   }

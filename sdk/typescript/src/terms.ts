@@ -17,6 +17,12 @@ export class InsufficientFundsError extends Error {
   override name = "InsufficientFundsError";
 }
 
+/**
+ * The proven balance covers the payment, but not together with the wallet's undecided payments, and those may never be
+ * paid. Order it again once they are decided.
+ */
+export class FundsInUseError extends InsufficientFundsError {}
+
 export class FeeAboveLimitError extends Error {
   override name = "FeeAboveLimitError";
 }

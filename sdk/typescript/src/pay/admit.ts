@@ -122,7 +122,7 @@ export class Admission {
       this.orders.map((order) => checked?.get(order) ?? order.payment!),
       (i) => this.#isNew(this.orders[i]!),
     );
-    payer.checkFunds(cost, account.balance - payer.currency.reserve - open.owed);
+    open.checkFreeFunds(cost, account.balance);
     const view = open.view(true);
     for (const [place, order] of fresh.entries()) {
       if (order.payment) this.#price(order, checked!.get(order) ?? { ...order.payment }, place, remembered);

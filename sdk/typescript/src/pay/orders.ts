@@ -11,7 +11,7 @@ import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
 import { namedRef, newUnnamedRef } from "../ref.js";
 import { checkpointOf, predatesRefs } from "../span.js";
-import { leastFee, type Priced } from "../terms.js";
+import { FundsInUseError, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
 import { judge, type Use } from "../use.js";
 
@@ -67,11 +67,11 @@ export const unused = (orders: OpenOrder[]) => orders.filter((o) => !o.use);
 
 export class Orders {
   readonly byRef = new Map<string, OpenOrder>();
-  /** What the open orders may take, and what those have taken that were paid after the last proof. */
-  owed = 0n;
   /** Settles when the payment that is out for the account's exact nonce has had its turn. */
   exactTurn?: Promise<void>;
   readonly #payer: Payer;
+  /** What the open orders may take, and what those have taken that were paid after the last proof. */
+  #owed = 0n;
   /** By the height of its block, while that is above the proof. */
   readonly #spent = new Map<number, bigint>();
   #prunedAt = 0;
@@ -94,28 +94,40 @@ export class Orders {
     return order;
   }
 
+  /**
+   * Refuses new payments that a proven balance does not cover beside the open orders. An open order that the account no
+   * longer covers, as when another wallet has spent its funds, holds none.
+   */
+  checkFreeFunds(cost: bigint, balance: bigint): void {
+    const { account, currency } = this.#payer;
+    const [spare, newestSpare] = [balance - currency.reserve, account.balance - currency.reserve];
+    let free = spare - this.#owed;
+    if (cost > free) for (const o of this.byRef.values()) if (o.cost > spare && o.cost > newestSpare) free += o.cost;
+    this.#payer.checkFunds(cost, free, cost <= spare ? FundsInUseError : undefined);
+  }
+
   open(order: OpenOrder): void {
     order.cost = order.paying?.cost ?? this.#payer.currency.minFee;
     this.byRef.set(order.ref, order);
-    this.owed += order.cost;
+    this.#owed += order.cost;
   }
 
   /** Ends an order. If it was paid in a block, that counts until a proof of the account has the block. */
   #drop(order: OpenOrder, use?: Use): void {
     if (this.byRef.get(order.ref) !== order) return;
     this.byRef.delete(order.ref);
-    this.owed -= order.cost;
+    this.#owed -= order.cost;
     if (!use || use.height <= this.#prunedAt) return;
     const cost = use.transfer?.cost ?? 0n;
     this.#spent.set(use.height, (this.#spent.get(use.height) ?? 0n) + cost);
-    this.owed += cost;
+    this.#owed += cost;
   }
 
   /** Takes the height of a proof of the account. */
   prune(height: number): void {
     if (height <= this.#prunedAt) return;
     this.#prunedAt = height;
-    for (const [at, cost] of this.#spent) if (at <= height && this.#spent.delete(at)) this.owed -= cost;
+    for (const [at, cost] of this.#spent) if (at <= height && this.#spent.delete(at)) this.#owed -= cost;
     const longAgo = performance.now() - ABANDONED_FOR_MS;
     for (const order of this.byRef.values()) if (order.calls === 0 && order.leftAt < longAgo) this.#drop(order);
   }
