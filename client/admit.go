@@ -43,6 +43,9 @@ func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 		if o.text == "" {
 			continue
 		}
+		if err := w.readMinted(o); err != nil {
+			return nil, err
+		}
 		t, err := w.find(o.text)
 		switch {
 		case err != nil:

@@ -104,16 +104,12 @@ func (s *openOrders) prune(height uint64) {
 	}
 }
 
-// newOrder knows of a ref only what its text says.
+// newOrder knows nothing of a ref's past.
 func (w *Wallet) newOrder(text string) *order {
 	if text == "" {
 		return &order{ref: ledger.NewUnnamedRef(), Order: once.Order{Naming: once.Unnamed}}
 	}
-	o := &order{ref: ledger.NamedRef(w.key, text), text: text, Order: once.Order{Naming: once.Named}}
-	if at, isMinted := once.MintedAt(w.client.Genesis().ChainID(), w.key, text); isMinted {
-		o.Naming, o.Clear, o.isClear = once.Minted, at, true
-	}
-	return o
+	return &order{ref: ledger.NamedRef(w.key, text), text: text, Order: once.Order{Naming: once.Named}}
 }
 
 func (w *Wallet) noteUse(o *order, u use) {

@@ -23,6 +23,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -547,7 +548,7 @@ func TestAMintedRefNeedsNoHistory(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		old := r.pays(r.empty(), invoice(0))
 		liar := r.Gateway(hiding(old.Height)) // it has nothing from before the ref
-		payment := order(must(r.connect(liar).NewRef(r.minute(), dev(0))), 5)
+		payment := order(must(r.empty(liar).NewRef(r.minute())), 5)
 		first := r.pays(r.empty(liar), payment)
 		require.Zero(r, asked(liar, "/receipts"))
 		late := order(must(r.empty().NewRef(r.minute())), 7)
@@ -704,6 +705,28 @@ func TestAMintedRefIsNotClearedByAShortSpan(t *testing.T) {
 		payment.Expires = time.Hour // or it would sign the very same bytes
 		require.Equal(r, client.Pending, r.send(r.empty(r.Gateway(hiding(first.Height))), payment).Status)
 		require.EqualValues(r, 5, r.received())
+	})
+}
+
+func TestAForgedNewRefIsPaidOnceThoughAGatewayHidesItsPayment(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		earlier := r.pays(r.empty(), five)
+		// With a nonce that is one too high, the earlier transfer makes up the count for the hidden one.
+		claim := once.Checkpoint{Height: earlier.Height - 1, Nonce: 1}
+		payment := order(once.Mint(r.connect(r.honest).Genesis().ChainID(), dev(0), once.MintKey{}, claim, [16]byte{1}), 7)
+		first := r.pays(r.empty(), payment)
+		r.turnWindow()
+		payment.Expires = time.Hour // or it would sign the very same bytes
+		liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if from, err := strconv.ParseUint(request.URL.Query().Get("from_height"), 10, 64); err != nil || from > earlier.Height {
+				return hiding(first.Height)(w, request, honest)
+			}
+			request.URL.RawQuery = fmt.Sprintf("from_height=%d&limit=1", earlier.Height)
+			return false
+		})
+		require.Equal(r, client.Pending, r.send(r.empty(liar), payment).Status)
+		require.Equal(r, first.ID, r.pays(r.empty(), payment).ID)
+		require.EqualValues(r, 5+7, r.received())
 	})
 }
 

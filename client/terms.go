@@ -44,7 +44,7 @@ var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, E
 // A Payment is an order to a Wallet.
 type Payment struct {
 	// Ref is your own name for the payment, such as an order number. It is paid at most once, ever: ordering it again only
-	// finds out what became of the first. Its hash is public, so keep personal data out of it. See also Client.NewRef.
+	// finds out what became of the first. Its hash is public, so keep personal data out of it. See also Wallet.NewRef.
 	Ref    string
 	To     ledger.Key // in the wallet's currency
 	Amount uint64     // of the currency's smallest unit

@@ -135,7 +135,7 @@ func (o *Order) Sign(signer crypto.Signer) error {
 	if !slices.Contains(o.keys(), key) {
 		return fmt.Errorf("the key %s is not one of those that may sign this order", key)
 	}
-	signature, err := signWith(signer, key, o.preview.AppendMessage(nil, o.chainID))
+	signature, err := SignWith(signer, key, o.preview.AppendMessage(nil, o.chainID))
 	if err == nil {
 		o.signatures[key] = signature
 	}

@@ -90,9 +90,13 @@ type payerFlags struct {
 }
 
 func (f *payerFlags) bindPayer(cmd *cobra.Command, usual, usage string) {
+	f.bindKeys(cmd, usual, usage)
+	bindUnit(cmd, &f.unit)
+}
+
+func (f *payerFlags) bindKeys(cmd *cobra.Command, usual, usage string) {
 	cmd.Flags().StringVar(&f.from, "from", usual, usage)
 	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "a `key` that signs for a policy (default: those of your keys that it names)")
-	bindUnit(cmd, &f.unit)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("from", func(cmd *cobra.Command, _ []string, text string) ([]string, cobra.ShellCompDirective) {
 		return completeKeys(cmd, nil, text)
 	}))
@@ -144,15 +148,18 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 		return nil, err
 	}
 	p.guarded.FileStore = p.store
-	if from.policy.IsZero() {
-		p.Wallet = c.NewWallet(signers[0], &p.guarded)
-	} else {
-		p.Wallet = c.NewPolicyWallet(from.policy, from.address.Currency(), &p.guarded, signers...)
-	}
+	p.Wallet = walletOf(c, from.account, &p.guarded, signers)
 	if f.maxFee != "" {
 		p.LimitFee(maxFee)
 	}
 	return p, nil
+}
+
+func walletOf(c *client.Client, from account, store client.Store, signers []crypto.Signer) *client.Wallet {
+	if from.policy.IsZero() {
+		return c.NewWallet(signers[0], store)
+	}
+	return c.NewPolicyWallet(from.policy, from.address.Currency(), store, signers...)
 }
 
 func (f *payerFlags) signers(ring keyring.Keyring, from account) ([]crypto.Signer, error) {

@@ -755,6 +755,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
+- [A forged `NewRef` text could have its ref paid twice](forged-new-ref.md)
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
 - [A member could be added under rules that give no notice](members-with-no-notice.md)

@@ -21,8 +21,8 @@ import (
 const killedBeforeItsProof = "quillway.Network.receipt = lambda *_: os.kill(os.getpid(), 9)"
 
 var (
-	payer, shop = ledger.KeyOf(ledger.DevKey(1)), ledger.Key{7}
-	withheld    = clienttest.Saying(map[string]any{"/v1/transfers": api.NewProblem(api.CodeNotFound, "no")})
+	shop     = ledger.Key{7}
+	withheld = clienttest.Saying(map[string]any{"/v1/transfers": api.NewProblem(api.CodeNotFound, "no")})
 )
 
 // A till runs the client on one machine, to pay the shop 250.
@@ -137,7 +137,7 @@ func TestThePythonClientPaysARefOnce(t *testing.T) {
 		s.switchToRefs()
 		require.Contains(t, s.pay(withRef("rent"), nil, 1, 250), "--publish")
 
-		ref, err := s.client().NewRef(t.Context(), payer)
+		ref, err := s.client().NewWallet(ledger.DevKey(1), nil).NewRef(t.Context())
 		require.NoError(t, err)
 		s.pay(withRef(ref), nil, 0, 500)
 		s.pay(withRef(ref), nil, 0, 500)

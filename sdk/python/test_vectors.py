@@ -80,7 +80,8 @@ class Vectors(unittest.TestCase):
         for case in json.loads((folder / "../internal/once/testdata/cases.json").read_text(encoding="utf-8"))["mint"]:
             chain.chain_id, at = unhex(case["chain"]), case.get("at")
             want = None if at is None else (at.get("height", 0), at.get("nonce", 0))
-            self.assertEqual(chain.minted_at(unhex(case["account"]), case["text"]), want, case["name"])
+            mint_key = digest(*sorted(map(unhex, case["signatures"])))
+            self.assertEqual(chain.minted_at(unhex(case["account"]), mint_key, case["text"]), want, case["name"])
 
     def test_accounts_in_another_currency(self):
         for vector in money["accounts"]:

@@ -278,8 +278,8 @@ func (r *rig) everyQuestion() map[string]question {
 			summary, err := fates(err, outcomes...)
 			return fmt.Sprint(summary), err
 		},
-		"NewRef": func(ctx context.Context, c *client.Client) (any, error) { // the client's is the wallet's
-			ref, err := c.NewRef(ctx, dev(0))
+		"NewRef": func(ctx context.Context, c *client.Client) (any, error) {
+			ref, err := restored(c).NewRef(ctx)
 			return fmt.Sprint(restored(c).IsNewRef(ref), strings.Contains(ref, "-1-")), err
 		},
 		"UsesRefs": func(ctx context.Context, c *client.Client) (any, error) {

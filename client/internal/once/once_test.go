@@ -47,6 +47,8 @@ type cases struct {
 	}
 	Mint []struct {
 		Name, Chain, Account, Random, Text string
+		Signatures                         []string
+		LooksMinted                        bool             `json:"looks_minted"`
 		At                                 *once.Checkpoint // nil for an ordinary text
 	}
 }
@@ -134,11 +136,13 @@ func TestEveryScriptedText(t *testing.T) {
 	}
 	for _, c := range read(t).Mint {
 		chain, account := [32]byte(fromHex(c.Chain)), [32]byte(fromHex(c.Account))
-		at, isMinted := once.MintedAt(chain, account, c.Text)
+		key := once.NewMintKey([][]byte{fromHex(c.Signatures[0]), fromHex(c.Signatures[1])})
+		require.Equal(t, c.LooksMinted, once.LooksMinted(chain, account, c.Text), c.Name)
+		at, isMinted := once.MintedAt(chain, account, key, c.Text)
 		require.Equal(t, c.At != nil, isMinted, c.Name)
 		if isMinted {
 			require.Equal(t, *c.At, at, c.Name)
-			require.Equal(t, c.Text, once.Mint(chain, account, at, [16]byte(fromHex(c.Random))), c.Name)
+			require.Equal(t, c.Text, once.Mint(chain, account, key, at, [16]byte(fromHex(c.Random))), c.Name)
 		}
 	}
 }

@@ -151,7 +151,7 @@ func (m *Machine) call(ctx context.Context, c *client.Client, w *client.Wallet, 
 		m.Books.count(Cancelled)
 		expires = time.Second + m.intervals(random, 2)
 	case draw == 2:
-		ref, err := c.NewRef(ctx, m.Books.Account)
+		ref, err := w.NewRef(ctx)
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,8 @@ export interface Owner {
 export interface Sender {
   account: Uint8Array;
   policy?: Policy;
+  /** Those that sign, which are as many as the account needs. */
+  signers: Signer[];
   sign(body: Uint8Array): Promise<Transfer>;
   /** Is there if its calls may overlap, which those of a caller's own signer may not. */
   signAside?(body: Uint8Array): Promise<Transfer>;
@@ -37,7 +39,11 @@ export async function signAll(sender: Sender, bodies: Uint8Array[]): Promise<Tra
 }
 
 function plainSender(chainId: string, signer: Signer): Sender {
-  const sender: Sender = { account: signer.publicKey, sign: (body) => signBody(chainId, signer, body) };
+  const sender: Sender = {
+    account: signer.publicKey,
+    signers: [signer],
+    sign: (body) => signBody(chainId, signer, body),
+  };
   if (signer instanceof PrivateKey)
     sender.signAside = async (body) => Transfer.parse(concat(body, await signer.signAside(messageOf(chainId, body))));
   return sender;
@@ -56,12 +62,14 @@ export function senderOf(chainId: string, owner: Signer | Owner): Sender {
     "each signer must be another key of the policy",
   );
   demand(places.length >= policy.needed, `the policy needs ${policy.needed} signers; with fewer, pass an Order round`);
+  const needed = signers.slice(0, policy.needed);
   return {
     account: policy.account(currency),
     policy,
+    signers: needed,
     async sign(body) {
       const order = Order.ofUnsigned(chainId, concat(body, policy.bytes));
-      for (const signer of signers.slice(0, policy.needed)) await order.sign(signer);
+      for (const signer of needed) await order.sign(signer);
       return order.transfer();
     },
   };

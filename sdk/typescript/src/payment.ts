@@ -30,7 +30,7 @@ export const usualLifeMs = ({ kind }: Payment, { freezer }: { freezer?: string }
 export interface Payment extends Terms {
   /**
    * Your own name for the payment, such as an order number. It is paid at most once, ever: ordering it again only finds
-   * out what became of the first. Its hash is public, so keep personal data out of it. See also `Client.newRef`.
+   * out what became of the first. Its hash is public, so keep personal data out of it. See also `Wallet.newRef`.
    */
   ref?: string;
   /**

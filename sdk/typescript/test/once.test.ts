@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { fromHex } from "../src/codec.js";
 import { onlyFields } from "../src/fields.js";
 import { begin, carry, type Checkpoint, extend, type Sent, unanswered } from "../src/once/book.js";
-import { mint, mintedAt } from "../src/once/mint.js";
+import { looksMinted, mint, mintedAt, mintKeyOf } from "../src/once/mint.js";
 import { type Draft, OrderState, type Step, type View } from "../src/once/order.js";
 import { here } from "./devnet.js";
 
@@ -134,8 +134,10 @@ test("every scripted book", () => {
 
 test("every scripted text", () => {
   for (const c of cases.mint) {
-    const at = mintedAt(c.chain, fromHex(c.account), c.text);
+    const key = mintKeyOf(c.signatures.map((hex: string) => fromHex(hex)));
+    assert.equal(looksMinted(c.chain, fromHex(c.account), c.text), c.looks_minted ?? false, c.name);
+    const at = mintedAt(c.chain, fromHex(c.account), key, c.text);
     assert.deepEqual(at, c.at ? checkpoint(c.at) : undefined, c.name);
-    if (at) assert.equal(mint(c.chain, fromHex(c.account), at, fromHex(c.random)), c.text, c.name);
+    if (at) assert.equal(mint(c.chain, fromHex(c.account), key, at, fromHex(c.random)), c.text, c.name);
   }
 });

@@ -21,6 +21,8 @@ import {
   Transfer,
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
+import { ORIGIN } from "../src/once/book.js";
+import { mint } from "../src/once/mint.js";
 import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { answering, stranding, through, type Trick, withholding } from "./front.js";
 import { rigOf } from "./rig.js";
@@ -312,13 +314,26 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
       patient,
     );
     const [{ height }, read] = [await latest(honest, me.address), [] as number[]];
-    const payment = { ref: await honest.newRef(me.address, patient), to, amount: 10n };
+    const payment = { ref: await machine(me).newRef(patient), to, amount: 10n };
     const watching: Trick = ({ url }) =>
       void (url.pathname.endsWith("/receipts") && read.push(Number(url.searchParams.get("from_height"))));
     const first = await through(devnet, watching).wallet(me).send(payment, patient);
     await passWindow();
     assert.equal((await through(devnet, watching).wallet(me).send(payment, patient)).id, first.id);
     assert.deepEqual([read.filter((from) => from <= height), await books(to)], [[], [12n, 0]]);
+  });
+
+  promise("reads the account's whole past for a forged new ref", async (me, to) => {
+    const { height } = await machine(me).send({ to, amount: 1n }, patient);
+    const claim = { ...ORIGIN, height: height! - 1, nonce: 1 }; // the nonce is one too high
+    const ref = mint(honest.genesis.chainId, me.publicKey, new Uint8Array(32), claim, new Uint8Array(16));
+    const first = await machine(me).send({ ref, to, amount: 10n }, patient);
+    await passWindow();
+    const read: number[] = [];
+    const watching: Trick = ({ url }) =>
+      void (url.pathname.endsWith("/receipts") && read.push(Number(url.searchParams.get("from_height"))));
+    assert.equal((await through(devnet, watching).wallet(me).send({ ref, to, amount: 10n }, patient)).id, first.id);
+    assert.deepEqual([read[0], await books(to)], [1, [11n, 0]]);
   });
 
   promise(

@@ -111,7 +111,7 @@ const questions: Record<string, Question> = {
   prepare: async (c, until) => (await stored(c)).prepare({ to: payee, ...until }),
   send: async (c, until) => fates(await c.wallet(newcomer).send(food, until)),
   closeRefs: async (c, until) => fates(...(await c.wallet(newcomer).closeRefs("refused", [food.ref], until))),
-  newRef: async (c, until) => (await c.newRef(newcomer.address, until)).split("-")[2],
+  newRef: async (c, until) => (await c.wallet(newcomer).newRef(until)).split("-")[2],
   usesRefs: async (c, until) => [await c.wallet(newcomer).usesRefs(until)],
   publish: (c, until) =>
     c

@@ -31,8 +31,12 @@ export class Admission {
 
   /** Reads the old store, and asks no gateway. */
   async recall(): Promise<void> {
-    const { payer } = this.#engine;
+    const { payer, minter } = this.#engine;
     if (!this.orders.some(({ text }) => text)) return;
+    for (const order of this.orders) {
+      const at = minter.looksMinted(order.text) && (await minter.mintedAt(order.text));
+      if (at) order.noteMinted(at);
+    }
     const stored = await payer.inTurn(() => payer.recall(this.orders.map((o) => o.payment ?? { ref: o.text })));
     for (const [i, t] of stored.entries()) if (!t?.ref) this.orders[i]!.old = t;
   }

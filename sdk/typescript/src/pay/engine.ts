@@ -1,5 +1,6 @@
 import type { Payer } from "../payer.js";
 import { Bookkeeper } from "./follow.js";
+import { Minter } from "./newref.js";
 import { OldStore } from "./oldstore.js";
 import { Orders } from "./orders.js";
 
@@ -7,12 +8,14 @@ import { Orders } from "./orders.js";
 export class Engine {
   readonly payer: Payer;
   readonly orders: Orders;
+  readonly minter: Minter;
   readonly old: OldStore;
   readonly keeper: Bookkeeper;
 
   constructor(payer: Payer) {
     this.payer = payer;
     this.orders = new Orders(payer);
+    this.minter = new Minter(payer);
     this.old = new OldStore(payer, this.orders);
     this.keeper = new Bookkeeper(payer, this.orders, this.old);
   }

@@ -4,7 +4,6 @@
 
 import { sleep } from "../deadline.js";
 import type { Checkpoint } from "../once/book.js";
-import { mintedAt } from "../once/mint.js";
 import { type Draft, type Naming, OrderState, type Step, type View } from "../once/order.js";
 import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
 import type { Payer } from "../payer.js";
@@ -55,6 +54,11 @@ export class OpenOrder {
     if (clear) [this.state.clear, this.isClear] = [clear, true];
   }
 
+  /** Takes the checkpoint in the order's own text. */
+  noteMinted(at: Checkpoint): void {
+    [this.state.naming, this.state.clear, this.isClear] = ["minted", at, true];
+  }
+
   /** Takes a checkpoint up to which the book, or a span, lacks the ref. */
   noteClear(to: Checkpoint): void {
     if (this.state.naming !== "named" && !(this.isClear && to.unread <= this.state.clear.nonce)) return;
@@ -80,16 +84,10 @@ export class Orders {
     this.#payer = payer;
   }
 
-  /** The checkpoint in a text that `newRef` gave for the wallet's account. */
-  mintedAt(text: string | undefined): Checkpoint | undefined {
-    return text ? mintedAt(this.#payer.prover.genesis.chainId, this.#payer.sender.account, text) : undefined;
-  }
-
-  /** An order that knows of its ref only what the text says. It is not open yet. */
+  /** An order that knows nothing of its ref's past. It is not open yet. */
   create(text?: string): OpenOrder {
     if (!text) return new OpenOrder(newUnnamedRef(), "unnamed");
-    const minted = this.mintedAt(text);
-    const order = new OpenOrder(namedRef(this.#payer.sender.account, text), minted ? "minted" : "named", minted);
+    const order = new OpenOrder(namedRef(this.#payer.sender.account, text), "named");
     order.text = text;
     return order;
   }
