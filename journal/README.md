@@ -188,6 +188,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Suspicions about the rules](suspicions-about-the-rules.md)
 - [Suspicions about wallets](suspicions-about-wallets.md)
 - [Tests that got easier](tests-that-got-easier.md)
+- [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [A way past a forged anchor](trusted-block.md)
 
 <!-- end -->

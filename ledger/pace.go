@@ -97,6 +97,18 @@ func (t *Tip) BlockInterval() time.Duration { return t.Settings.BlockInterval(t.
 // Slack is how long the next block may be overdue.
 func (t *Tip) Slack() time.Duration { return t.Settings.Slack() }
 
+// MaxWindow is the most heights above its tip at which a signer votes at once.
+const MaxWindow = 16
+
+// Window is how many heights above this tip signers vote on at once: as many as come within the slack. So a producer need
+// wait for a certificate only when signers would find that overdue.
+func (t *Tip) Window() uint64 {
+	if !t.Settings.Has(HeightWindow) {
+		return 1
+	}
+	return min(t.BlocksIn(t.Slack(), 1), MaxWindow)
+}
+
 // BlocksIn is how many blocks come in a span of time at the pace after this tip, but no fewer than least.
 func (t *Tip) BlocksIn(span time.Duration, least uint64) uint64 {
 	return max(uint64(span/t.BlockInterval()), least)

@@ -10,7 +10,7 @@ import "github.com/tallyport/quillway/ledger"
 // close ends only a turn that signers would have ended anyway.
 func (m *Machine) cancelled(hash ledger.Hash) {
 	l := m.lead
-	if l == nil || m.watch.cause == ledger.CauseNone {
+	if l == nil || m.pacemaker.cause() == ledger.CauseNone {
 		return
 	}
 	proposed := l.proposal != nil && m.next.proposed.hash == hash && m.next.proposed.pledged == nil && m.next.decided == nil
@@ -25,6 +25,6 @@ func (m *Machine) mayBeWithdrawn(b *block) bool {
 	if b.pledged != nil || m.now.Sub(b.head.Time()) <= m.timing.Slack {
 		return false
 	}
-	stalled := m.now.Sub(m.watch.signedAt) > m.tip.BlockInterval()+m.timing.Slack
-	return m.watch.resigned || stalled && m.now.Sub(b.seenAt) < m.timing.Heartbeat
+	stalled := m.now.Sub(m.pacemaker.signedAt()) > m.tip.BlockInterval()+m.timing.Slack
+	return m.pacemaker.hasResigned() || stalled && m.now.Sub(b.seenAt) < m.timing.Heartbeat
 }

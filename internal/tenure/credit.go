@@ -52,57 +52,57 @@ func (t *trial) isBlamedBy(height uint64, acting ledger.Turn, now time.Time, tri
 }
 
 // beginTrial follows the entry to a turn.
-func (m *Machine) beginTrial() {
-	c := &m.complaints
-	c.nextTrial = trial{turn: m.mandate.Turn, producer: m.mandate.Producer().Key}
-	if m.mandate.Turn.Elected() {
+func (pm *pacemaker) beginTrial() {
+	c := &pm.complaints
+	c.nextTrial = trial{turn: pm.mandate.Turn, producer: pm.mandate.Producer().Key}
+	if pm.mandate.Turn.Elected() {
 		return
 	}
-	for _, gateway := range m.tip.Settings.Gateways {
-		if r := c.credit[gateway.Key]; r != nil && m.now.Sub(r.heardAt) < m.timing.Drain {
+	for _, gateway := range pm.tip.Settings.Gateways {
+		if r := c.credit[gateway.Key]; r != nil && pm.now.Sub(r.heardAt) < pm.timing.Drain {
 			c.nextTrial.gateways = append(c.nextTrial.gateways, gateway.Key)
 		}
 	}
 }
 
 // extendTrial follows a block of the acting turn.
-func (m *Machine) extendTrial() {
-	c := &m.complaints
+func (pm *pacemaker) extendTrial() {
+	c := &pm.complaints
 	c.trial = c.nextTrial
-	c.trial.first, c.trial.last, c.trial.signedAt = m.watch.firstBlock, m.tip.Height, m.now
+	c.trial.first, c.trial.last, c.trial.signedAt = pm.watch.firstBlock, pm.tip.Height, pm.now
 }
 
-func (m *Machine) noteComplaint(from ledger.Key, height uint64) {
-	c := &m.complaints
+func (pm *pacemaker) noteComplaint(from ledger.Key, height uint64) {
+	c := &pm.complaints
 	r := c.credit[from]
-	if r == nil || m.now.Sub(r.heardAt) > m.timing.Memory {
+	if r == nil || pm.now.Sub(r.heardAt) > pm.timing.Memory {
 		r = &credit{grumbled: accusations{}, accused: accusations{}}
 		c.credit[from] = r
 	}
-	if m.now.Sub(r.heardAt) > m.timing.Drain {
-		r.spellAt = m.now
+	if pm.now.Sub(r.heardAt) > pm.timing.Drain {
+		r.spellAt = pm.now
 	}
-	if m.now.Sub(r.heardAt) > pauseBeats*m.timing.Heartbeat {
-		r.runAt = m.now
+	if pm.now.Sub(r.heardAt) > pauseBeats*pm.timing.Heartbeat {
+		r.runAt = pm.now
 	}
-	r.heardAt, r.height = m.now, height
-	m.secondOusting()
-	m.secondLoss()
+	r.heardAt, r.height = pm.now, height
+	pm.secondOusting()
+	pm.rules.secondLoss()
 }
 
 // noteAccusation follows a complaint for which the producer has no excuse.
-func (m *Machine) noteAccusation(from ledger.Key, height uint64) {
-	c, r := &m.complaints, m.complaints.credit[from]
-	flowing := m.overdue() <= m.timing.Slack/4 && height > c.resumed // or the wait may be that of an outage, which no producer could have spared it
-	if flowing && (!m.inWakeOfFailure() || m.complainers() == 1) && c.trial.isBlamedBy(height, m.mandate.Turn, m.now, m.timing.Slack/2) && slices.Contains(c.trial.gateways, from) {
-		r.grumbled[c.trial.producer] = m.now
-		if m.hasLasted(r) {
-			r.accused[c.trial.producer] = m.now
+func (pm *pacemaker) noteAccusation(from ledger.Key, height uint64) {
+	c, r := &pm.complaints, pm.complaints.credit[from]
+	flowing := pm.overdue() <= pm.timing.Slack/4 && height > c.resumed // or the wait may be that of an outage, which no producer could have spared it
+	if flowing && (!pm.inWakeOfFailure() || pm.complainers() == 1) && c.trial.isBlamedBy(height, pm.mandate.Turn, pm.now, pm.timing.Slack/2) && slices.Contains(c.trial.gateways, from) {
+		r.grumbled[c.trial.producer] = pm.now
+		if pm.hasLasted(r) {
+			r.accused[c.trial.producer] = pm.now
 		}
 	}
 }
 
-func (m *Machine) hasLasted(r *credit) bool { return m.now.Sub(r.runAt) >= m.timing.Slack/4 }
+func (pm *pacemaker) hasLasted(r *credit) bool { return pm.now.Sub(r.runAt) >= pm.timing.Slack/4 }
 
 // heeds reports whether the complaint that a gateway has just made is reason to end the rung.
 //
@@ -112,44 +112,44 @@ func (m *Machine) hasLasted(r *credit) bool { return m.now.Sub(r.runAt) >= m.tim
 //
 // If several have, in one unbroken spell, the network is overloaded, and each hand-off would void a block. The job then moves
 // only as often as the longest slack, so that no producer can keep it for good.
-func (m *Machine) heeds(from ledger.Key) bool {
-	r, long := m.complaints.credit[from], accusationMemories*m.timing.Memory
+func (pm *pacemaker) heeds(from ledger.Key) bool {
+	r, long := pm.complaints.credit[from], accusationMemories*pm.timing.Memory
 	// A producer that is passed over cannot be accused, and one that keeps failing never makes a block to complain of.
 	exhausts := func(made accusations, within time.Duration) bool {
-		lately := m.now.Add(-within)
-		return m.everyStanding(func(p ledger.Key) bool { return made[p].After(lately) || m.failedLately(p) && len(made) > 0 })
+		lately := pm.now.Add(-within)
+		return pm.everyStanding(func(p ledger.Key) bool { return made[p].After(lately) || pm.failedLately(p) && len(made) > 0 })
 	}
 	switch {
-	case m.isOverworked() && m.tipIsBusy():
-		return m.rungHasHad(m.maxSlack())
-	case exhausts(r.grumbled, long) && !m.hasLasted(r):
+	case pm.isOverworked() && pm.tipIsBusy():
+		return pm.rungHasHad(pm.maxSlack())
+	case exhausts(r.grumbled, long) && !pm.hasLasted(r):
 		return false
 	case !exhausts(r.accused, long):
 		return true
-	case m.complainers() < min(2, len(m.tip.Settings.Gateways)):
-		return !exhausts(r.accused, m.timing.Memory)
+	case pm.complainers() < min(2, len(pm.tip.Settings.Gateways)):
+		return !exhausts(r.accused, pm.timing.Memory)
 	}
-	overloaded := m.everyStanding(func(p ledger.Key) bool { return !r.accused[p].Before(r.spellAt) })
-	working := m.tipIsBusy()
-	return !overloaded || !working || m.rungHasHad(m.maxSlack())
+	overloaded := pm.everyStanding(func(p ledger.Key) bool { return !r.accused[p].Before(r.spellAt) })
+	working := pm.tipIsBusy()
+	return !overloaded || !working || pm.rungHasHad(pm.maxSlack())
 }
 
 // tipIsBusy reports whether the last block was far from empty, as an overloaded producer's are.
-func (m *Machine) tipIsBusy() bool { return 8*m.tip.Count >= m.complaints.largest }
+func (pm *pacemaker) tipIsBusy() bool { return 8*pm.tip.Count >= pm.complaints.largest }
 
 // everyStanding reports whether something holds for each standing producer that could take a turn.
-func (m *Machine) everyStanding(holds func(ledger.Key) bool) bool {
-	return !slices.ContainsFunc(m.tip.Settings.Standing, func(p ledger.Member) bool { return m.eligible(p.Key) && !holds(p.Key) })
+func (pm *pacemaker) everyStanding(holds func(ledger.Key) bool) bool {
+	return !slices.ContainsFunc(pm.tip.Settings.Standing, func(p ledger.Member) bool { return pm.eligible(p.Key) && !holds(p.Key) })
 }
 
 // complainers counts the gateways that are complaining now.
-func (m *Machine) complainers() int {
-	return m.complainersSince(m.now.Add(-pauseBeats * m.timing.Heartbeat))
+func (pm *pacemaker) complainers() int {
+	return pm.complainersSince(pm.now.Add(-pauseBeats * pm.timing.Heartbeat))
 }
 
 // complainersSince counts the gateways that have complained since some time.
-func (m *Machine) complainersSince(since time.Time) (count int) {
-	for _, r := range m.complaints.credit {
+func (pm *pacemaker) complainersSince(since time.Time) (count int) {
+	for _, r := range pm.complaints.credit {
 		if !r.heardAt.Before(since) {
 			count++
 		}
@@ -158,11 +158,11 @@ func (m *Machine) complainersSince(since time.Time) (count int) {
 }
 
 // forgetFormerMembers bounds the records by the members that the settings now name.
-func (m *Machine) forgetFormerMembers() {
-	settings := m.tip.Settings
+func (pm *pacemaker) forgetFormerMembers() {
+	settings := pm.tip.Settings
 	former := func(producer ledger.Key, _ time.Time) bool { return !settings.Standing.Has(producer) }
-	maps.DeleteFunc(m.failures.at, former)
-	maps.DeleteFunc(m.complaints.credit, func(gateway ledger.Key, r *credit) bool {
+	maps.DeleteFunc(pm.failures.at, former)
+	maps.DeleteFunc(pm.complaints.credit, func(gateway ledger.Key, r *credit) bool {
 		maps.DeleteFunc(r.grumbled, former)
 		maps.DeleteFunc(r.accused, former)
 		return !settings.Gateways.Has(gateway)

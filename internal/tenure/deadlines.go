@@ -51,7 +51,7 @@ func (m *Machine) leastDeadline() uint64 {
 	}
 	absent := m.absentWeight()
 	latest := m.clockOffset(func(weight, total uint64) bool { return !m.signers().IsQuorum(total - absent - weight) }, false, 0)
-	return uint64(m.now.Add(latest + m.stretched(m.timing.Slack) - m.deadlineGrace()).UnixMilli())
+	return uint64(m.now.Add(latest + m.pacemaker.stretched(m.timing.Slack) - m.deadlineGrace()).UnixMilli())
 }
 
 func (m *Machine) absentWeight() (weight uint64) {

@@ -1,7 +1,6 @@
 package tenure
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -27,7 +26,7 @@ const fedAtOnce = 1 << 14
 
 // noteElection follows a mandate that is about to be entered.
 func (m *Machine) noteElection(next *ledger.Mandate) {
-	e, w := &m.elections, &m.watch
+	e := &m.elections
 	if !next.Turn.Elected() {
 		e.due = nil
 	}
@@ -37,7 +36,7 @@ func (m *Machine) noteElection(next *ledger.Mandate) {
 	case !m.inForce():
 	case next.Turn.Elected() && election == e.last:
 		e.lostAt, e.returns = time.Time{}, min(e.returns+1, maxReturnSteps)
-	case m.mandate.Turn.Elected() && (!m.blamesActing() || w.cause == ledger.CauseBacklog):
+	case m.mandate.Turn.Elected() && (!m.pacemaker.blamesActing() || m.pacemaker.cause() == ledger.CauseBacklog):
 		e.lostAt = m.now
 		m.secondLoss()
 	}
@@ -56,8 +55,7 @@ func (m *Machine) reopenElection() {
 // Invariant: no winner takes a standing producer's place in the ring, because an election waits until the rung has made a block,
 // gateways have had time to complain of that, and the backlog that it inherited has gone. The one exception is in ringIsLost.
 func (m *Machine) noteBase() {
-	provedAt, drained := m.watch.provedAt, len(m.complaints.inherited) == 0
-	if m.inForce() && !provedAt.IsZero() && drained && m.winnerIsFed() && (m.mandate.Turn.Elected() || m.now.Sub(provedAt) > m.electionWait()) {
+	if m.pacemaker.allowsElection(m.electionWait()) && m.winnerIsFed() {
 		m.elections.due, m.elections.rung = m.base, m.rung()
 	}
 }
@@ -88,7 +86,7 @@ func (m *Machine) electionWait() time.Duration {
 
 func (m *Machine) askForElection() {
 	e := &m.elections
-	if !m.inForce() || m.ringIsLost() {
+	if !m.inForce() || m.pacemaker.ringIsLost() {
 		e.due, e.rung = m.base, m.rung()
 	}
 	if e.rung == m.rung() && m.elects(e.due) {
@@ -103,22 +101,15 @@ func (m *Machine) elects(base *BaseMoved) bool {
 	}
 	turn := base.Turn.OnRung(m.rung())
 	return m.opens(turn) && turn != m.tip.Turn &&
-		(base.Turn.After(m.elections.last) || m.inForce() && (m.ringIsLost() || base.Turn == m.elections.last && !m.elections.lostAt.IsZero()))
+		(base.Turn.After(m.elections.last) || m.inForce() && (m.pacemaker.ringIsLost() || base.Turn == m.elections.last && !m.elections.lostAt.IsZero()))
 }
 
 // secondLoss keeps the last winner from returning if a second gateway complained about when it lost its turn. A later
 // complaint says nothing of the winner: it may be of the delay that a liar's hand-off caused.
 func (m *Machine) secondLoss() {
-	if e := &m.elections; m.now.Sub(e.lostAt) <= 2*m.timing.Heartbeat && m.complainersSince(e.lostAt.Add(-m.waitLimit())) > 1 {
+	if e := &m.elections; m.now.Sub(e.lostAt) <= 2*m.timing.Heartbeat && m.pacemaker.complainersSince(e.lostAt.Add(-m.waitLimit())) > 1 {
 		e.lostAt = time.Time{}
 	}
-}
-
-// ringIsLost reports whether to lend this rung to the winner, because no standing producer is within reach, or because
-// all have failed and a switch is waiting that may replace them. The lent rung is another producer's in each lap.
-func (m *Machine) ringIsLost() bool {
-	reached := func(p ledger.Member) bool { return m.reaches(p.Key) }
-	return m.lapFailed() && m.failedRungs()%(m.lap()+1) == 0 && (!m.approvedAt.IsZero() || !slices.ContainsFunc(m.tip.Settings.Standing, reached))
 }
 
 func (m *Machine) rung() uint32 {
@@ -138,7 +129,7 @@ func (m *Machine) winner() ledger.Key {
 	if !m.elects(m.base) {
 		return ledger.Key{}
 	}
-	if first := m.rankingOf(m.base).At(0); m.eligible(first.Key) {
+	if first := m.rankingOf(m.base).At(0); m.pacemaker.eligible(first.Key) {
 		return first.Key
 	}
 	return ledger.Key{}

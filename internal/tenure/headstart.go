@@ -31,4 +31,4 @@ func (m *Machine) runsAhead() bool {
 
 // owesTime reports whether heights are further ahead than an honest producer hurries. It then lets the clock catch up, so
 // that the head start is there again for the next hand-offs.
-func (m *Machine) owesTime() bool { return m.countedAt.Sub(m.watch.signedAt) > m.timing.Drift/2 }
+func (m *Machine) owesTime() bool { return m.countedAt.Sub(m.pacemaker.signedAt()) > m.timing.Drift/2 }

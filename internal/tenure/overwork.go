@@ -9,27 +9,27 @@ import "github.com/tallyport/quillway/ledger"
 
 // noteOverwork follows a complaint that the acting producer must answer for. It notes that producer if several gateways
 // complain, though this node needs over half of an interval to check its block.
-func (m *Machine) noteOverwork() {
-	c := &m.complaints
+func (pm *pacemaker) noteOverwork() {
+	c := &pm.complaints
 	var count uint32
-	if p := m.next.proposal; m.tip.Turn == m.mandate.Turn {
-		count = m.tip.Count
-	} else if p != nil && m.mandate.Turn == m.watch.began {
-		count = p.Head.Count
+	if pm.tip.Turn == pm.mandate.Turn {
+		count = pm.tip.Count
+	} else if pm.mandate.Turn == pm.watch.began {
+		count = pm.rules.proposedCount()
 	}
 	gateways := 0
 	for _, r := range c.credit {
-		if r.height == m.tip.Height && m.now.Sub(r.heardAt) <= pauseBeats*m.timing.Heartbeat {
+		if r.height == pm.tip.Height && pm.now.Sub(r.heardAt) <= pauseBeats*pm.timing.Heartbeat {
 			gateways++
 		}
 	}
-	producer := m.mandate.Producer().Key
-	if c.speed > 0 && float64(count) > float64(c.speed)*m.tip.BlockInterval().Seconds()/2 && gateways > 1 && m.tip.Settings.Standing.Has(producer) {
+	producer := pm.mandate.Producer().Key
+	if c.speed > 0 && float64(count) > float64(c.speed)*pm.tip.BlockInterval().Seconds()/2 && gateways > 1 && pm.tip.Settings.Standing.Has(producer) {
 		c.overworkedBy[producer] = true
 	}
 }
 
 // isOverworked reports whether that has happened under every standing producer, in one spell of complaints.
-func (m *Machine) isOverworked() bool {
-	return m.everyStanding(func(p ledger.Key) bool { return m.complaints.overworkedBy[p] })
+func (pm *pacemaker) isOverworked() bool {
+	return pm.everyStanding(func(p ledger.Key) bool { return pm.complaints.overworkedBy[p] })
 }

@@ -11,17 +11,17 @@ const (
 	slowestSync = 10 * time.Second
 )
 
-// Saved tells the machine how long the Save of its last step took.
-func (m *Machine) Saved(took time.Duration) {
-	if m.role != Signer {
+// saved takes the time that the last vote record took to reach the disk.
+func (pm *pacemaker) saved(took time.Duration) {
+	if pm.role != Signer {
 		return
 	}
-	m.saves = [2]time.Duration{took, m.saves[0]}
-	m.watch.heardAt = m.watch.heardAt.Add(took) // heartbeats that came meanwhile are still unread
+	pm.saves = [2]time.Duration{took, pm.saves[0]}
+	pm.watch.heardAt = pm.watch.heardAt.Add(took) // heartbeats that came meanwhile are still unread
 }
 
 // diskAllowance is how much longer a block may take at this signer. The slack allows for a usual disk. One slow save counts
 // for nothing, since the process may only have been paused.
-func (m *Machine) diskAllowance() time.Duration {
-	return syncsPerBlock * max(min(m.saves[0], m.saves[1], slowestSync)-m.timing.Slack/8, 0)
+func (pm *pacemaker) diskAllowance() time.Duration {
+	return syncsPerBlock * max(min(pm.saves[0], pm.saves[1], slowestSync)-pm.timing.Slack/8, 0)
 }

@@ -29,71 +29,71 @@ type failures struct {
 }
 
 // noteCause follows the first cause on a rung.
-func (m *Machine) noteCause() {
-	w := &m.watch
-	w.blamed = m.mandate
+func (pm *pacemaker) noteCause() {
+	w := &pm.watch
+	w.blamed = pm.mandate
 	// Liars can open an election just before a deadline, or in a backlog, that its winner inherits.
-	w.unfair = m.mandate.Turn != w.began && w.firstBlock == 0 && (w.cause == ledger.CauseBacklog || m.now.Sub(w.enteredAt) < m.timing.Slack)
+	w.unfair = pm.mandate.Turn != w.began && w.firstBlock == 0 && (w.cause == ledger.CauseBacklog || pm.now.Sub(w.enteredAt) < pm.timing.Slack)
 }
 
 // noteFailure follows the end of a rung.
-func (m *Machine) noteFailure() {
-	w, f := &m.watch, &m.failures
-	if m.inForce() && m.lapFailed() { // that is an outage, in which only a hostile producer can keep its record clean
+func (pm *pacemaker) noteFailure() {
+	w, f := &pm.watch, &pm.failures
+	if pm.inForce() && pm.lapFailed() { // that is an outage, in which only a hostile producer can keep its record clean
 		clear(f.at)
 		return
 	}
-	if !m.inForce() || w.blamed == nil || w.unfair || !m.tip.Settings.Standing.Has(w.blamed.Producer().Key) {
+	if !pm.inForce() || w.blamed == nil || w.unfair || !pm.tip.Settings.Standing.Has(w.blamed.Producer().Key) {
 		return
 	}
 	switch cause := w.cause; {
 	case cause == ledger.CausePassedOver, cause == ledger.CauseCensored:
 	case cause == ledger.CauseResigned && w.awaitsFirst: // as every producer does once when it starts
 	case cause == ledger.CauseBacklog:
-		if !w.inherits && !m.inWakeOfFailure() {
-			f.ousted, f.oustedAt, f.first, f.tip = w.blamed.Producer().Key, m.now, w.firstBlock, m.tip.Height
-			m.secondOusting()
+		if !w.inherits && !pm.inWakeOfFailure() {
+			f.ousted, f.oustedAt, f.first, f.tip = w.blamed.Producer().Key, pm.now, w.firstBlock, pm.tip.Height
+			pm.secondOusting()
 		}
 	default:
 		f.last = w.blamed.Producer().Key
-		f.at[f.last] = m.now
+		f.at[f.last] = pm.now
 	}
 }
 
 // secondOusting counts the last ousting as a failure if a second gateway complained at about that time.
-func (m *Machine) secondOusting() {
-	f := &m.failures
-	if m.tip.Producer == f.ousted { // its last block may be signed after its turn has ended
-		f.tip = m.tip.Height
+func (pm *pacemaker) secondOusting() {
+	f := &pm.failures
+	if pm.tip.Producer == f.ousted { // its last block may be signed after its turn has ended
+		f.tip = pm.tip.Height
 	}
 	var gateways int
-	for _, r := range m.complaints.credit {
-		if f.first <= r.height && r.height <= f.tip && f.oustedAt.Sub(r.heardAt) <= 2*m.timing.Heartbeat {
+	for _, r := range pm.complaints.credit {
+		if f.first <= r.height && r.height <= f.tip && f.oustedAt.Sub(r.heardAt) <= 2*pm.timing.Heartbeat {
 			gateways++
 		}
 	}
-	if m.now.Sub(f.oustedAt) <= 2*m.timing.Heartbeat && gateways > 1 {
-		f.last, f.at[f.ousted] = f.ousted, m.now
+	if pm.now.Sub(f.oustedAt) <= 2*pm.timing.Heartbeat && gateways > 1 {
+		f.last, f.at[f.ousted] = f.ousted, pm.now
 	}
 }
 
-func (m *Machine) inWakeOfFailure() bool {
-	return m.now.Sub(m.failures.at[m.failures.last]) < m.timing.Drain
+func (pm *pacemaker) inWakeOfFailure() bool {
+	return pm.now.Sub(pm.failures.at[pm.failures.last]) < pm.timing.Drain
 }
 
-func (m *Machine) failedLately(producer ledger.Key) bool {
-	return len(m.tip.Settings.Gateways) >= fewestToPassOver && m.now.Sub(m.failures.at[producer]) < m.timing.Memory
+func (pm *pacemaker) failedLately(producer ledger.Key) bool {
+	return len(pm.tip.Settings.Gateways) >= fewestToPassOver && pm.now.Sub(pm.failures.at[producer]) < pm.timing.Memory
 }
 
 // passesOver reports whether to end a hand-off as it opens. It is called while the watch is still that of the rung before.
-func (m *Machine) passesOver(next *ledger.Mandate) bool {
-	cause, producer := m.watch.cause, next.Producer().Key
-	onWord := cause == ledger.CauseBacklog || cause == ledger.CausePassedOver || cause == ledger.CauseNone && m.complainers() > 0
+func (pm *pacemaker) passesOver(next *ledger.Mandate) bool {
+	cause, producer := pm.watch.cause, next.Producer().Key
+	onWord := cause == ledger.CauseBacklog || cause == ledger.CausePassedOver || cause == ledger.CauseNone && pm.complainers() > 0
 	// With two in the ring, the job would go straight back to the producer that gateways complain of.
-	returnsTooSoon := m.inWakeOfFailure() && producer == m.failures.last && m.lap() > 2
-	unwanted := m.complainers() <= 1 && m.failedLately(producer) || returnsTooSoon
-	sound := func(p ledger.Member) bool { return m.eligible(p.Key) && p.Key != producer && !m.failedLately(p.Key) }
+	returnsTooSoon := pm.inWakeOfFailure() && producer == pm.failures.last && pm.lap() > 2
+	unwanted := pm.complainers() <= 1 && pm.failedLately(producer) || returnsTooSoon
+	sound := func(p ledger.Member) bool { return pm.eligible(p.Key) && p.Key != producer && !pm.failedLately(p.Key) }
 	// A winner that signers saw fail has used up its place in the ring, if that comes next.
-	succeedsItself := m.isActing(producer) && m.mandate.Turn.Elected() && m.failures.at[producer].Equal(m.now)
-	return (onWord && unwanted || succeedsItself) && !next.Turn.Elected() && slices.ContainsFunc(m.tip.Settings.Standing, sound)
+	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && pm.failures.at[producer].Equal(pm.now)
+	return (onWord && unwanted || succeedsItself) && !next.Turn.Elected() && slices.ContainsFunc(pm.tip.Settings.Standing, sound)
 }

@@ -35,7 +35,7 @@ func (m *Machine) aheadAt() (at time.Time, waiting bool) {
 	}
 	firm := b.pledged != nil && b.pledged.Turn == turn && (m.tip.Turn == turn || m.next.holds(m.next.decided))
 	// A block that an election cuts short must be signed in the winner's turn, before the winner's own.
-	if !firm || !m.approvedAt.IsZero() || m.elects(m.base) {
+	if !firm || m.pacemaker.switchIsDue() || m.elects(m.base) {
 		return time.Time{}, false
 	}
 	interval := m.tip.BlockInterval()

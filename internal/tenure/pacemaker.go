@@ -1,0 +1,167 @@
+package tenure
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The pacemaker is the policy for replacing a producer: it decides when a turn has failed, and why. It bears only on how soon
+// blocks flow. Whatever it decides, the voting rules sign one chain.
+//
+// It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
+// in this file, and never touch its fields. Its parts are watch.go, backlog.go, credit.go, inherit.go, overwork.go, passover.go
+// and owndisk.go.
+type pacemaker struct {
+	*view
+	rules pacedRules
+
+	watch      watch
+	complaints complaints
+	failures   failures
+	slack      time.Duration    // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
+	saves      [2]time.Duration // how long the last two took
+	approvedAt time.Time        // when it heard of an approved switch that no block has carried yet
+	leftOut    omission         // the first of a lap: see lapLeftOut
+}
+
+// pacedRules is all that the pacemaker may ask of the rules. None of it depends on how many blocks are in flight.
+type pacedRules interface {
+	isActive() bool
+	isLeading() bool
+	// awaitsProposal reports whether no block is on its way to being signed, so that only the producer can make progress.
+	awaitsProposal() bool
+	// proposedCount is how many transfers the acting turn has proposed that are not yet signed.
+	proposedCount() uint32
+	proposedTwice(producer ledger.Key) bool
+	holdsDatesBack() bool
+
+	send(to []ledger.Key, message Message)
+	// hurry has this node seal its next block early, if it leads.
+	hurry()
+	forgetReadies()
+	secondLoss()
+}
+
+func newPacemaker(v *view, rules pacedRules) pacemaker {
+	pm := pacemaker{
+		view: v, rules: rules,
+		complaints: complaints{
+			cutOffAt: v.now, early: map[ledger.Key]*Complaint{}, credit: map[ledger.Key]*credit{}, inherited: map[ledger.Key]inheritance{},
+			overworkedBy: map[ledger.Key]bool{},
+		},
+		failures: failures{at: map[ledger.Key]time.Time{}},
+	}
+	pm.caughtUp()
+	return pm
+}
+
+// caughtUp starts the timeouts afresh.
+func (pm *pacemaker) caughtUp() { pm.watch.restart(pm.now) }
+
+// recalled takes the turn that the node found on its disk.
+func (pm *pacemaker) recalled(turn ledger.Turn) { pm.watch.began = turn }
+
+// heardFrom takes any message or new link as a sign of life.
+func (pm *pacemaker) heardFrom(peer ledger.Key) {
+	if pm.isActing(peer) {
+		pm.watch.heardAt = pm.now
+	}
+}
+
+// proposed notes a sound proposal of the acting turn.
+func (pm *pacemaker) proposed() { pm.watch.awaitsFirst = false }
+
+// resigned takes the acting producer's word that it leads no longer.
+func (pm *pacemaker) resigned() {
+	pm.watch.resigned = true
+	pm.blame(pm.mandate.Turn, ledger.CauseResigned)
+}
+
+// checked takes this node's speed, if it could tell.
+func (pm *pacemaker) checked(speed uint32) { pm.complaints.speed = cmp.Or(speed, pm.complaints.speed) }
+
+func (pm *pacemaker) approved(e Approved) {
+	switch {
+	case e.Epoch != pm.epoch()+1:
+	case e.Waits:
+		pm.approvedAt = time.Time{}
+	case pm.approvedAt.IsZero():
+		pm.approvedAt = pm.now
+	}
+}
+
+// switched follows a switch block.
+func (pm *pacemaker) switched() {
+	pm.forgetFormerMembers()
+	pm.approvedAt = time.Time{}
+}
+
+// beforeTip is told of a tip that is about to replace the view's, and may be many blocks on. It returns how overdue that was, for afterTip.
+func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
+	overdue = pm.overdue()
+	if pm.now.Sub(pm.watch.signedAt) >= pm.waitLimit() {
+		pm.complaints.resumed = tip.Height
+	}
+	pm.watch.signedAt = pm.now
+	return overdue
+}
+
+// afterTip judges the new tip, once the rules have entered any turn that it shows.
+func (pm *pacemaker) afterTip(overdue time.Duration) {
+	pm.watchBlock(overdue)
+	pm.forgetDrained()
+	pm.complaints.largest = max(pm.tip.Count, pm.complaints.largest/8*7)
+	pm.replayComplaints()
+}
+
+// judge looks for a cause to end the rung, unless it has one.
+func (pm *pacemaker) judge() {
+	if pm.watch.cause == ledger.CauseNone || !pm.inForce() {
+		if pm.watch.cause = pm.findCause(); pm.watch.cause != ledger.CauseNone && pm.inForce() {
+			pm.noteCause()
+		}
+	}
+}
+
+// cause is why the rung should end, as last judged.
+func (pm *pacemaker) cause() ledger.Cause { return pm.watch.cause }
+
+func (pm *pacemaker) hasFault() bool { return pm.watch.fault != ledger.CauseNone }
+
+func (pm *pacemaker) hasResigned() bool { return pm.watch.resigned }
+
+func (pm *pacemaker) awaitsFirstProposal() bool { return pm.watch.awaitsFirst }
+
+func (pm *pacemaker) switchIsDue() bool { return !pm.approvedAt.IsZero() }
+
+// signedAt is when the node saw the tip signed, or caught up.
+func (pm *pacemaker) signedAt() time.Time { return pm.watch.signedAt }
+
+// allowsElection reports whether the rung has made a block, gateways have had so long to complain of that, and the backlog that
+// it inherited has gone.
+func (pm *pacemaker) allowsElection(wait time.Duration) bool {
+	provedAt, drained := pm.watch.provedAt, len(pm.complaints.inherited) == 0
+	return pm.inForce() && !provedAt.IsZero() && drained && (pm.mandate.Turn.Elected() || pm.now.Sub(provedAt) > wait)
+}
+
+// ringIsLost reports whether to lend this rung to the winner, because no standing producer is within reach, or because
+// all have failed and a switch is waiting that may replace them. The lent rung is another producer's in each lap.
+func (pm *pacemaker) ringIsLost() bool {
+	reached := func(p ledger.Member) bool { return pm.reaches(p.Key) }
+	return pm.lapFailed() && pm.failedRungs()%(pm.lap()+1) == 0 && (!pm.approvedAt.IsZero() || !slices.ContainsFunc(pm.tip.Settings.Standing, reached))
+}
+
+// ended says why the turn that is being left has ended.
+func (pm *pacemaker) ended(next *ledger.Mandate) Ended {
+	e := Ended{Producer: pm.mandate.Producer().Key, Next: next}
+	switch {
+	case !pm.inForce():
+		e.Cause = ledger.CauseSwitched
+	case pm.watch.blamed != nil: // which may be an earlier turn on this rung
+		e.Producer, e.Cause, e.Complainers = pm.watch.blamed.Producer().Key, pm.watch.cause, pm.complaints.gateways
+	}
+	return e
+}
