@@ -124,31 +124,50 @@ func (o *Outcome) withholdForTerms(u use) {
 // checkNamesAll fails if the account has old transfers that were only accepted. That was said of this wallet's orders, and
 // another wallet may be asked for a ref that one of them paid.
 func (w *Wallet) checkNamesAll(ctx context.Context, book once.Checkpoint) error {
-	stored, err := w.storedEnd(book.Nonce)
-	if err != nil {
-		return err
-	}
-	strangers, err := w.strangers(ctx, stored)
-	if err != nil {
-		return err
-	}
 	entries, err := w.book.From(ctx, 0)
 	if err != nil {
 		return err
 	}
-	named, nonces := map[ledger.Hash]bool{}, []uint64(nil)
+	named, settled := map[ledger.Hash]bool{}, uint64(0)
 	for _, e := range entries {
-		named[e.ID] = named[e.ID] || !e.Ref.IsZero()
-	}
-	for _, e := range strangers {
-		if !named[e.ID] {
-			nonces = append(nonces, e.Transfer.SignedNonce())
+		named[e.ID], settled = named[e.ID] || !e.Ref.IsZero(), max(settled, once.SettledBy(e.sent().Close))
+		if id, isPublished := PaidEarlier(e.Transfer); isPublished {
+			named[id] = true
 		}
 	}
-	book.Settled = 0
-	if first, end := once.Unanswered(book, stored, nonces); end > 0 {
-		return fmt.Errorf("this store's refs are published, but it names none for some payments among nonces %d to %d, "+
-			"so other wallets still stop for those; publish from the store that made them", first, end-1)
+	spans, err := w.unvouchedNonces(settled, book.Nonce)
+	if err != nil {
+		return err
+	}
+	const stillStop = "this store's refs are published, but other wallets still stop, since"
+	for _, span := range spans {
+		missing, err := w.missingFromBook(ctx, &span)
+		if i := slices.IndexFunc(missing, func(o Outcome) bool { return !named[o.ID] && mayHaveDecidedRef(o.Transfer) }); i >= 0 {
+			return fmt.Errorf("%s it names no ref for the payment %s, at nonce %d; publish from the store that made that payment",
+				stillStop, missing[i].ID, missing[i].Transfer.SignedNonce())
+		} else if err != nil {
+			return fmt.Errorf("%s it may lack payments among nonces %d to %d: %w", stillStop, span.First, span.End-1, err)
+		}
 	}
 	return nil
 }
+
+// unvouchedNonces returns those of some nonces that the store is not proven to have the transfers of, in spans that Missing can
+// read. Only the part of a checkpoint above the last mark is proof. An accept below rule version 4 left a mark whether or not it
+// named the payments, and the checkpoint then went on from there.
+func (w *Wallet) unvouchedNonces(first, end uint64) (spans []StoreBehindError, _ error) {
+	stored, err := w.storedSince(first)
+	if err != nil {
+		return nil, err
+	}
+	checked, err := w.storedEnd(end)
+	for _, span := range [][2]uint64{{first, afterLastMark(stored)}, {max(first, checked), end}} {
+		for from := span[0]; from < span[1]; from += maxMissing {
+			spans = append(spans, StoreBehindError{First: from, End: min(from+maxMissing, span[1])})
+		}
+	}
+	return spans, err
+}
+
+// mayHaveDecidedRef is false for the head of a round. Any other filler may have cancelled a ref, which must then stay rejected.
+func mayHaveDecidedRef(t ledger.Transfer) bool { return t.Kind().MayHaveRef() && roundEnd(t) == 0 }

@@ -51,7 +51,7 @@ func Extend(from, account Checkpoint, sent []Sent, earlier bool) (to Checkpoint,
 	for _, s := range sent {
 		isBefore := s.Height <= from.Height || !s.HasRef && s.Nonce < from.Nonce // a book may begin at a nonce whose height it does not know
 		if !isBefore && s.Height <= account.Height {
-			seen[s.ID], to.Settled = true, max(to.Settled, settledBy(s.Close))
+			seen[s.ID], to.Settled = true, max(to.Settled, SettledBy(s.Close))
 		}
 	}
 	if !earlier && from.Settled >= from.Nonce {
@@ -67,7 +67,8 @@ const settledMemo = "settled below "
 // SettledMemo is the memo of the close which says that each ref that was decided below a nonce has a close of its own.
 func SettledMemo(nonce uint64) string { return settledMemo + strconv.FormatUint(nonce, 10) }
 
-func settledBy(memo string) uint64 {
+// SettledBy undoes SettledMemo, and returns 0 for any other memo.
+func SettledBy(memo string) uint64 {
 	digits, isSettling := strings.CutPrefix(memo, settledMemo)
 	if nonce, err := strconv.ParseUint(digits, 10, 53); isSettling && err == nil {
 		return nonce

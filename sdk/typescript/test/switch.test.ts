@@ -149,12 +149,29 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       assert.deepEqual([missing.map(({ id }) => id), unread], [[first.id], 0]);
       const laptop = devnet.connect().wallet(me, new LastingStore());
       await laptop.reconcile(behind, [], patient);
-      await assert.rejects(laptop.publish(patient), /without naming the refs/);
       await wallet.reconcile(behind, [{ ref: "rent", transfer: missing[0]!.transfer }], patient);
       await wallet.checkStore(patient);
       const [again, other] = await wallet.sendAll([rent, { ...rent, ref: "other" }], patient);
       assert.deepEqual([again!.id, other!.transfer.nonce, await balanceOf(to)], [first.id, 1, 10n]);
+      await assert.rejects(laptop.publish(patient), /without naming the refs/);
       assert.equal(await wallet.publish(patient), 1);
+    };
+  },
+
+  async "a store that accepted old transfers before the switch lifts no other's stop unless it named them"(me, to) {
+    const rent = { ref: "rent", to, amount: 5n };
+    const { id, transfer } = await devnet.connect().wallet(me, new LastingStore()).send(rent, patient);
+    const [unnamed, named] = [new CheckpointStore(), new CheckpointStore()];
+    for (const store of [unnamed, named]) {
+      const wallet = devnet.connect().wallet(me, store);
+      const behind = await wallet.checkStore(patient).catch((error) => error);
+      await wallet.reconcile(behind, store === named ? [{ ref: "rent", transfer }] : [], patient);
+    }
+    return async () => {
+      await assert.rejects(devnet.connect().wallet(me, unnamed).publish(patient), /without naming the refs/);
+      await assert.rejects(devnet.connect().wallet(me).send(rent, patient), StoreBehindError);
+      assert.equal(await devnet.connect().wallet(me, named).publish(patient), 1);
+      assert.deepEqual([(await devnet.connect().wallet(me).send(rent, patient)).id, await balanceOf(to)], [id, 5n]);
     };
   },
 

@@ -14,7 +14,7 @@ import type { Transfer } from "../transfer.js";
 import { hasTransfer } from "./oldstore.js";
 
 /** Bounds the transfers that `missing` reads. */
-const MAX_MISSING = 1 << 20;
+export const MAX_MISSING = 1 << 20;
 
 export interface Missing {
   /** Each proven, oldest first. */

@@ -26,7 +26,7 @@ export async function checkBook(engine: Engine, signal: AbortSignal): Promise<vo
 }
 
 /** Only a transfer with a tag can have paid a ref that the chain does not show. */
-async function missingFromBook(engine: Engine, behind: StoreBehindError, signal: AbortSignal): Promise<Missing> {
+export async function missingFromBook(engine: Engine, behind: StoreBehindError, signal: AbortSignal): Promise<Missing> {
   const [{ payer, old }, { first, end }, book] = [engine, behind, await newestOf(engine, signal)];
   const below = Math.max(Math.min(book.unread, end), first);
   const read =
