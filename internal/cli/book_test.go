@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http/httptest"
@@ -20,10 +21,11 @@ type office struct {
 	*testing.T
 	*clienttest.Network
 	flags, dir string
+	ctx        context.Context // of its commands
 }
 
 func newOffice(t *testing.T) *office {
-	o := &office{T: t, dir: t.TempDir()}
+	o := &office{T: t, dir: t.TempDir(), ctx: t.Context()}
 	t.Chdir(o.dir)
 	t.Setenv("XDG_CACHE_HOME", o.dir)
 	o.moveTo(clienttest.New(nil))
@@ -45,7 +47,7 @@ func (o *office) run(line string) error {
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
 	root.SetArgs(strings.Fields(line + o.flags))
-	return root.ExecuteContext(o.Context())
+	return root.ExecuteContext(o.ctx)
 }
 
 func (o *office) pay(rows, flags string) error {

@@ -11,15 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 
 type cancelFlags struct {
 	networkFlags
 	payerFlags
-	all bool
-	ref string
+	all, separateRefs bool
+	ref               string
+	trials            trials
 }
 
 func newCancelCommand() *cobra.Command {
@@ -30,7 +30,11 @@ func newCancelCommand() *cobra.Command {
 		Long: `Race a pending payment with a close of its ref, and say which won. It succeeds only
 if the payment is proven rejected. The close costs the least fee, and the ref is then
 never paid, from any machine. --all cancels every pending payment that this machine
-has signed for the account, such as the rest of a wrong payout.
+has signed for the account.
+
+--ref takes a payment's ref, or a payout's name. For a payout it cancels each pending row,
+and no machine then signs another row under that name. Cancel a payout on the machine
+that runs it, since no other knows which rows it has signed.
 
 Below rule version 4 the rival is a payment of 1 to yourself under the same nonce. Those
 are confirmed in order, so if earlier transfers are pending it names them and stops.`,
@@ -46,7 +50,9 @@ are confirmed in order, so if earlier transfers are pending it names them and st
 	f.bind(command, time.Minute)
 	f.bindPayer(command, defaultKey, fromUsage)
 	command.Flags().BoolVar(&f.all, "all", false, "cancel every transfer that this machine has signed for the account, and that is still pending")
-	command.Flags().StringVar(&f.ref, "ref", "", "cancel the payment that has this `name`, even if it has yet to be ordered")
+	command.Flags().StringVar(&f.ref, "ref", "", "cancel the payment or payout that has this `name`, even if it has yet to be ordered")
+	command.Flags().BoolVar(&f.separateRefs, "separate-refs", false, "close a name even if this wallet has used it from another account")
+	bindTrials(command, &f.trials)
 	command.Flags().StringVar(&f.maxFee, "max-fee", "", "the greatest `amount` to pay for each cancellation (default: whatever the least fee is)")
 	return command
 }
@@ -65,12 +71,13 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 		return err
 	}
 	defer p.store.Close()
-	outcomes, err := f.cancelNamed(ctx, p, args)
+	p.separateRefs, p.trials, p.separateNetwork = f.separateRefs, f.trials, c.Genesis().Opening.Dev != nil
+	outcomes, isPayout, err := f.cancelNamed(ctx, p, args)
 	if earlier, ok := errors.AsType[*client.EarlierOpenError](err); ok {
 		return fmt.Errorf("%w. With --all it cancels every one.%s", err, listPayments(c, earlier.Transfers, p.shown()))
 	}
 	if err == nil {
-		err = f.report(cmd, outcomes, p.shown())
+		err = f.report(cmd, outcomes, isPayout, p.shown())
 	}
 	switch {
 	case err != nil:
@@ -79,57 +86,37 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 		return errMayBePaid
 	case slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Pending }):
 		return exitError{errors.New("it is still possible; run the same command again"), exitUndecided}
+	case isPayout && slices.ContainsFunc(outcomes, client.Outcome.Paid):
+		return fmt.Errorf("it is too late for the rows above: %q names a payout, and they are confirmed", f.ref)
 	case slices.ContainsFunc(outcomes, client.Outcome.Paid):
 		return errors.New("it is too late: the transfer is confirmed")
 	}
 	return nil
 }
 
-func (f *cancelFlags) cancelNamed(ctx context.Context, p *payer, args []string) (_ []client.Outcome, err error) {
+// cancelNamed also reports whether --ref has named a payout.
+func (f *cancelFlags) cancelNamed(ctx context.Context, p *payer, args []string) (_ []client.Outcome, isPayout bool, err error) {
 	var unwanted []ledger.Transfer
-	switch signed := p.signedByRef()[f.ref]; {
+	switch {
+	case f.ref != "":
+		return p.cancelByName(ctx, f.ref)
 	case f.all:
 		unwanted, err = p.openPayments(ctx)
-	case f.ref == "":
-		unwanted, err = p.signedAs(ctx, args[0])
-	case signed != nil && signed.Verify(p.client.Genesis().ChainID()):
-		unwanted = []ledger.Transfer{signed}
 	default:
-		if err := p.refuseMisaimed(f.ref); err != nil {
-			return nil, err
-		}
-		outcomes, err := p.CloseRefs(ctx, client.ReasonCancelled, f.ref)
-		if errors.Is(err, client.ErrNoRefs) {
-			err = fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
-		}
-		return outcomes, p.adviseReconciling(err)
+		unwanted, err = p.signedAs(ctx, args[0])
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return p.CancelAll(ctx, unwanted)
+	outcomes, err := p.CancelAll(ctx, unwanted)
+	return outcomes, false, err
 }
 
-// refuseMisaimed fails if closing a ref here would leave the payment that this wallet knows by that name as it is.
-func (p *payer) refuseMisaimed(name string) error {
-	for ref, t := range p.signedByRef() {
-		if payout.IsRowOf(name, ref, t.To()) {
-			return fmt.Errorf("nothing was cancelled: %q names a payout, whose rows have refs of their own; use --all", name)
+func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, isPayout bool, currency currencyReport) error {
+	if !f.all && !isPayout {
+		if o := outcomes[0]; o.Status == client.Rejected && o.Transfer == nil {
+			cmd.PrintErrf("The ref %q is closed. If another machine has begun a payout with that name, its rows are NOT cancelled: run this there.\n", f.ref)
 		}
-	}
-	others, err := p.othersThatCount()
-	for _, other := range others {
-		records, _ := client.ReadFileStore(other.StorePath()) // one that is damaged must not stop a cancellation
-		if other.Address() != p.folder.Address() && slices.ContainsFunc(records, func(r client.Record) bool { return r.Ref == name }) {
-			return fmt.Errorf("nothing was cancelled: this wallet signed the ref %.160q from its account %s; "+
-				"name that with --from, and any currency but the first as NAME@CODE", name, other.Address())
-		}
-	}
-	return err
-}
-
-func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, currency currencyReport) error {
-	if !f.all {
 		return showOutcome(cmd, f.asJSON, outcomes[0], currency)
 	}
 	report := struct {
@@ -142,9 +129,14 @@ func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, curr
 		switch {
 		case o.Status == client.Rejected:
 			report.Cancelled++
+		case o.Paid() && o.Transfer == nil:
+			fmt.Fprintf(&text, "too late: id %s\n", o.ID)
 		case o.Paid():
 			fmt.Fprintf(&text, "too late: %s to %s, id %s\n", currency.format(o.Transfer.Amount()), o.Transfer.To().Address(), o.ID)
 		}
+	}
+	if isPayout {
+		return show(cmd, f.asJSON, report, "%s%d of the %d rows that this machine knows of the payout %q are cancelled.\n", &text, report.Cancelled, len(outcomes), f.ref)
 	}
 	return show(cmd, f.asJSON, report, "%s%d of %d pending transfers are cancelled. Any that were paid before this run stay paid.\n", &text, report.Cancelled, len(outcomes))
 }

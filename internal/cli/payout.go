@@ -226,6 +226,9 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile) (err er
 	if err := read.Compare(read.Rows, p.amounts.Currency); err != nil || book == nil {
 		return err
 	}
+	if err := p.refuseCancelled(book, read); err != nil {
+		return err
+	}
 	return p.refuseUnknown(book, read, f.dryRun)
 }
 

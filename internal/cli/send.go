@@ -162,10 +162,14 @@ func (f *sendFlags) bindRef(cmd *cobra.Command, usage string) {
 	cmd.MarkFlagsMutuallyExclusive("order", "ref")
 }
 
-func bindRefounding(cmd *cobra.Command, separate *trials, recordChecked *bool) {
+func bindTrials(cmd *cobra.Command, separate *trials) {
 	cmd.Flags().StringSliceVar((*[]string)(separate), "separate-network", nil,
 		"take a ref even if this wallet has signed it on the networks with these `ids`; with none, on its only other network")
 	cmd.Flag("separate-network").NoOptDefVal = onlyOther
+}
+
+func bindRefounding(cmd *cobra.Command, separate *trials, recordChecked *bool) {
+	bindTrials(cmd, separate)
 	cmd.Flags().BoolVar(recordChecked, "record-checked", false, "you have made sure that nothing here repeats a payment that this machine has no record of; it asks for this when it needs it")
 }
 

@@ -42,6 +42,9 @@ func (p Past) hasBegun() bool {
 // inventedRef matches the ref that a wallet gives a single payment which came with none.
 var inventedRef = regexp.MustCompile(`^([0-9a-f]{8}-)?[A-Z2-7]{26}$|^qr1-[-0-9a-f]+$`)
 
+// IsInvented reports whether a ref is such a one.
+func IsInvented(ref string) bool { return inventedRef.MatchString(ref) }
+
 // linesEqualTo finds those of a receiver's rows that have the amount and memo of one of its payments, however a spreadsheet spells
 // the memo. Two refs that the user chose say that the payments are two.
 func linesEqualTo(payments []absentee, rows []Row) (lines []int) {

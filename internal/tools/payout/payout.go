@@ -101,7 +101,7 @@ func Parse(data []byte, name string, amounts Amounts) (*File, error) {
 		row := &f.Rows[i]
 		if row.Ref == "" {
 			earlier[row.To]++
-			row.Ref, row.numbered = numberedRef(name, row.To, earlier[row.To]), true
+			row.Ref, row.numbered = NumberedRef(name, row.To, earlier[row.To]), true
 		}
 		if line, ok := lines[row.Ref]; ok {
 			return nil, fmt.Errorf("line %d: line %d has the same ref, %.80q", row.Line, line, row.Ref)

@@ -9,7 +9,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func numberedRef(name string, to ledger.Key, number int) string {
+// NumberedRef is the ref of a payout's row that has none of its own. The number counts such rows for one receiver, from 1.
+func NumberedRef(name string, to ledger.Key, number int) string {
 	return fmt.Sprintf("%s/%s/%d", name, to.Address(), number)
 }
 
@@ -53,14 +54,14 @@ func (p Past) Recognise(rows []Row) {
 			return len(refs) > 0
 		})
 		for number := 1; len(unmatched) > 0; number++ {
-			if ref := numberedRef(p.Name, to, number); !taken[ref] {
+			if ref := NumberedRef(p.Name, to, number); !taken[ref] {
 				unmatched[0].Ref, unmatched = ref, unmatched[1:]
 			}
 		}
 	}
 }
 
-// payoutOf undoes numberedRef, and reports whether the ref has that form.
+// payoutOf undoes NumberedRef, and reports whether the ref has that form.
 func payoutOf(ref string, to ledger.Key) (name string, numbered bool) {
 	return strings.CutSuffix(strings.TrimRight(ref, "0123456789"), "/"+to.Address()+"/")
 }
