@@ -30,7 +30,7 @@ func TestAnAcceptBeforeTheSwitchLiftsOthersStopsOnlyIfItNamedEveryPayment(t *tes
 				laptop.plain = false // or it could not list its refs
 				if _, err := laptop.start(r.honest).Publish(r.minute()); named < len(paid) {
 					require.ErrorContains(r, err, paid[named].ID.String())
-					r.stops(r.empty(), invoice(2))
+					require.NotNil(r, r.stops(r.empty(), invoice(2)))
 				} else {
 					require.NoError(r, err)
 					r.paysAll(r.empty(), invoices(1, 2, 3))
@@ -57,7 +57,7 @@ func TestAGatewayThatHidesAnAcceptedPaymentDoesNotGetItSettled(t *testing.T) {
 		})
 		_, err := laptop.start(hiding).Publish(r.minute())
 		require.ErrorContains(r, err, "may lack payments")
-		r.stops(r.empty(), invoice(1))
+		require.NotNil(r, r.stops(r.empty(), invoice(1)))
 	})
 }
 
