@@ -3,6 +3,7 @@ package finality
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -76,8 +77,6 @@ type MarkFollower struct {
 	mark  ledger.Mark
 	cut   *View // as last returned
 	borne bool
-	// unmarked is the last View that was shown before SignedStatus. It may be ahead of the first marks.
-	unmarked *View
 }
 
 // Follow returns the latest View as it is to be shown under a tip, and whether that has all of the tip's mark. If not, it has
@@ -92,8 +91,7 @@ func (f *MarkFollower) Follow(latest *View, tip *ledger.Tip) (_ *View, whole boo
 	default:
 		f.forks = append(f.forks[max(0, last+1-keptForks):], latest)
 	}
-	if !tip.HasSignedStatus() {
-		f.unmarked = latest
+	if !tip.Settings.Has(ledger.SignedStatus) {
 		return latest, true
 	}
 	source := latest
@@ -101,20 +99,33 @@ func (f *MarkFollower) Follow(latest *View, tip *ledger.Tip) (_ *View, whole boo
 		source = f.forks[i]
 	}
 	borne := source.bearsOut(tip.Mark)
-	if source = source.through(tip); f.unmarked != nil && f.unmarked.Fork.Tip().Height > source.Fork.Tip().Height {
-		source = f.unmarked
-	} else {
-		f.unmarked = nil
+	mark := tip.Mark
+	if last := latest.lastUnmarked(tip.Genesis); last > mark.BaseHeight {
+		source, mark = latest, ledger.Mark{BaseHeight: last, Anchored: latest.anchoredAt(last), Final: max(latest.finalAt(last), mark.Final)}
 	}
+	source = source.through(mark, tip.Genesis)
 	f.mark, f.cut, f.borne = tip.Mark, latest.showing(source), borne
 	return f.cut, f.borne
 }
 
-// through returns the statuses of v that go no further than a tip's mark.
-func (v *View) through(tip *ledger.Tip) *View {
-	mark := tip.Mark
+// lastUnmarked returns the last base block whose statuses some gateway may have given by its own reading, before the network
+// switched to SignedStatus. The first marks can be older. No gateway shows an anchor of a block that it lacks, so the switch's own
+// anchor is the bound, and every gateway finds the same one whenever it has started.
+func (v *View) lastUnmarked(genesis *ledger.Genesis) uint64 {
+	if genesis.Settings.Has(ledger.SignedStatus) {
+		return 0
+	}
+	i := sort.Search(len(v.validAnchors), func(i int) bool { return v.validAnchors[i].settings.Has(ledger.SignedStatus) })
+	if i == len(v.validAnchors) {
+		return v.Fork.Tip().Height
+	}
+	return v.validAnchors[i].baseHeight - 1
+}
+
+// through returns the statuses of v that go no further than a mark.
+func (v *View) through(mark ledger.Mark, genesis *ledger.Genesis) *View {
 	cut := &View{Fork: v.Fork, FinalHeight: min(v.FinalHeight, mark.Final)}
-	if fork := v.Fork.Through(max(mark.BaseHeight, tip.Genesis.Base.Height)); fork != nil {
+	if fork := v.Fork.Through(max(mark.BaseHeight, genesis.Base.Height)); fork != nil {
 		cut.Fork = fork
 	}
 	cut.validAnchors = v.validAnchors[:min(countThrough(v.validAnchors, mark.BaseHeight), firstCovering(v.validAnchors, mark.Anchored+1))]

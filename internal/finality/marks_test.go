@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,23 +115,36 @@ func TestOnlyTheGatewaysOwnReadingBearsAMarkOut(t *testing.T) {
 }
 
 func TestNoStatusFallsWithTheFirstMarksOfANetworkThatHasSwitched(t *testing.T) {
+	const switchHeight = 3
 	w := newWorld(t)
-	w.mine(w.honest.Grow(2).Anchor(1))
-	n, f := w.newNode(2), new(MarkFollower)
+	w.mine(w.honest.Grow(switchHeight).Anchor(1))
+	n, running := w.newNode(switchHeight), new(MarkFollower)
 	late := n.newestMark()
-	w.mine(w.honest.Anchor(2))
-	under := func(mark ledger.Mark) *View {
-		tip := *n.chain.Tip()
+	requireShown := func(mark ledger.Mark, anchored, final uint64) {
+		t.Helper()
+		tip, view := *n.chain.Tip(), *n.view()
 		tip.Genesis, tip.Mark = w.honest.Signers[0].Founding(ledger.SignedStatus.Since()-1), mark
 		tip.Genesis.Base = w.honest.Genesis.Base
-		shown, _ := f.Follow(n.view(), &tip)
-		return shown
+		view.validAnchors = slices.Clone(view.validAnchors)
+		for i := range firstCovering(view.validAnchors, switchHeight) {
+			view.validAnchors[i].settings = &tip.Genesis.Settings
+		}
+		for _, follower := range []*MarkFollower{running, new(MarkFollower)} { // the second has just restarted
+			shown, _ := follower.Follow(&view, &tip)
+			requireHeights(t, shown, anchored, final)
+		}
 	}
-	requireHeights(t, under(ledger.Mark{}), 2, 0)
-	requireHeights(t, under(late), 2, 0)
 	w.bury()
-	requireHeights(t, under(late), 2, 0)
-	requireHeights(t, under(n.newestMark()), 2, 2)
+	w.mine(w.honest.Anchor(2))
+	requireShown(ledger.Mark{}, 2, 1)
+	requireShown(late, 2, 1)
+
+	t.Log("From the switch's own anchor on, only marks raise a status.")
+	w.mine(w.honest.Anchor(switchHeight))
+	w.bury()
+	requireShown(ledger.Mark{}, 2, 1)
+	requireShown(late, 2, 1)
+	requireShown(n.newestMark(), switchHeight, switchHeight)
 }
 
 func TestAChainThatGrowsWithoutMarksRaisesAnAlarm(t *testing.T) {
