@@ -266,7 +266,7 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 			w.noteUse(o, w.behindClose(ctx, use{Entry: e}))
 		case o.Naming != once.Named:
 			w.noteClear(o, *book)
-		case o.earlier != nil && o.earlier.SignedNonce() < book.Unread: // it may be among those that the book never saw
+		case o.earlier != nil && o.earlier.SignedNonce() < book.Unread && !w.wasNeverPaid(o): // it may be among those that the book never saw
 			w.noteOld(o, once.Old{Fate: once.Unknown})
 			named = append(named, o)
 		case o.old != nil || o.likeOld != nil:

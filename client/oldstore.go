@@ -308,6 +308,8 @@ func (w *Wallet) judgeByStore(orders []*order) error {
 		hasRival := slices.ContainsFunc(stored[nonce], func(t ledger.Transfer) bool { return !samePayment(t, o.old) })
 		if err == nil && nonce < end && nonce >= afterLastMark(stored) && !hasRival && !mayFreeze {
 			w.noteUse(o, use{Entry: Entry{Ref: o.ref, ID: o.old.ID(w.client.earlierChain().ChainID), Transfer: o.old}})
+		} else if w.wasNeverPaid(o) {
+			w.noteOld(o, once.Old{Fate: once.Open})
 		} else {
 			w.noteOld(o, once.Old{Fate: once.Unknown})
 		}

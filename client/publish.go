@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
@@ -16,9 +15,8 @@ import (
 //
 // The store must be able to list its refs, with a ByRef method like FileStore's.
 func (w *Wallet) Publish(ctx context.Context) (closed int, _ error) {
-	store, canList := w.store.(listingStore)
-	if !canList {
-		return 0, errors.New("the store cannot list its refs")
+	if _, canList := w.store.(listingStore); !canList {
+		return 0, errCannotList
 	}
 	if err := errors.Join(w.badKey, w.needRefs(ctx)); err != nil {
 		return 0, err
@@ -39,7 +37,7 @@ func (w *Wallet) Publish(ctx context.Context) (closed int, _ error) {
 			return 0, err
 		}
 	}
-	memos, book, err := w.oldVerdicts(ctx, store)
+	memos, book, err := w.oldVerdicts(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -61,18 +59,9 @@ func (w *Wallet) Publish(ctx context.Context) (closed int, _ error) {
 }
 
 // oldVerdicts returns the memo of the close for each ref that an earlier release decided, and that no ref transfer has.
-func (w *Wallet) oldVerdicts(ctx context.Context, store listingStore) (map[ledger.Ref]string, *once.Checkpoint, error) {
-	var orders []*order
-	w.mu.Lock()
-	for text, t := range store.ByRef() {
-		if !t.HasRef() && !strings.HasPrefix(text, insteadOfPrefix) {
-			orders = append(orders, w.newOrder(text))
-		}
-	}
-	w.mu.Unlock()
-	if _, err := w.newAdmission(orders); err != nil {
-		return nil, nil, err
-	} else if err := w.consultBook(ctx, orders); err != nil {
+func (w *Wallet) oldVerdicts(ctx context.Context) (map[ledger.Ref]string, *once.Checkpoint, error) {
+	orders, err := w.consultStored(ctx, func(t ledger.Transfer) bool { return !t.HasRef() })
+	if err != nil {
 		return nil, nil, err
 	}
 	book, _, err := w.findInBook(ctx, nil)

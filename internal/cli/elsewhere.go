@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
@@ -120,8 +121,12 @@ func (p *payer) checkAgain(read payoutFile) (err error) {
 // A guardedStore is the store as the payer's wallet sees it.
 type guardedStore struct {
 	*client.FileStore
-	guard func(save func()) error // if set, it makes each save of refs, or refuses it
+	guard     func(save func()) error // if set, it makes each save of refs, or refuses it
+	neverPaid keyring.Roster
 }
+
+// NeverPaid implements client.VouchingStore.
+func (s *guardedStore) NeverPaid(ref string) bool { return s.neverPaid.MayHave(ref) }
 
 func (s *guardedStore) Save(records []client.Record) (err error) {
 	if s.guard == nil || !slices.ContainsFunc(records, func(r client.Record) bool { return r.Ref != "" }) {

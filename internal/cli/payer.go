@@ -147,7 +147,7 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 	if err != nil {
 		return nil, err
 	}
-	p.guarded.FileStore = p.store
+	p.guarded.FileStore, p.guarded.neverPaid = p.store, p.folder.NeverPaid()
 	p.Wallet = walletOf(c, from.account, &p.guarded, signers)
 	if f.maxFee != "" {
 		p.LimitFee(maxFee)

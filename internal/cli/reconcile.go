@@ -20,6 +20,7 @@ type reconcileFlags struct {
 	networkFlags
 	payerFlags
 	paid, files, payouts, nonces []string
+	wasPaid, neverPaid           []string
 	accept                       uint64
 	trials                       trials
 	publish                      bool
@@ -49,10 +50,16 @@ Below rule version 4, --accept also cancels the payments that are still pending,
 fee for each. From then on, run --publish once on the machine whose record is whole. It
 puts those refs on the chain, at a fee for each, and no machine stops for them again.
 
+After a refounding it also lists the payments that this machine signed on the earlier
+network and never heard the end of. Those stay pending until you have asked each receiver,
+or looked at the last balances, and given --was-paid or --never-paid. A payment that you
+call never paid is made when you next order it.
+
 Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		Example: `  quillway reconcile --from shop
   quillway reconcile --from shop --accept 41
   quillway reconcile --from shop --accept 41 --paid 9f2c...=rent --csv payroll.csv --ref 2027-01 --nonces 12-40
+  quillway reconcile --from shop --was-paid 9f2c...,41d7... --never-paid rest
   quillway reconcile --from shop --publish`,
 		Args: cobra.NoArgs,
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -71,6 +78,9 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 			if f.publish {
 				return f.publishRefs(ctx, cmd, p)
 			}
+			if len(f.wasPaid)+len(f.neverPaid) > 0 {
+				return f.settleUnheard(ctx, cmd, p)
+			}
 			return f.reconcile(ctx, cmd, p)
 		}),
 	}
@@ -85,8 +95,11 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 	flags.StringArrayVar(&f.nonces, "nonces", nil, "the `nonces` of the missing payments that each --csv made, such as 12-40, or 12-40,45, or none")
 	flags.BoolVar(&f.publish, "publish", false, "put the refs that were decided below rule version 4 on the chain, so that no machine needs this one's record")
 	flags.StringVar(&f.maxFee, "max-fee", "", "the greatest `amount` to pay for each transfer that it sends (default: whatever the least fee is)")
+	flags.StringSliceVar(&f.wasPaid, "was-paid", nil, "the `ids` of listed payments that the network before a refounding has paid, or rest for all others")
+	flags.StringSliceVar(&f.neverPaid, "never-paid", nil, "the `ids` of listed payments that the network before a refounding never paid, or rest for all others")
 	for _, flag := range []string{"accept", "paid", "csv"} {
-		command.MarkFlagsMutuallyExclusive("publish", flag)
+		command.MarkFlagsMutuallyExclusive("publish", flag, "was-paid")
+		command.MarkFlagsMutuallyExclusive("publish", flag, "never-paid")
 	}
 	return command
 }
@@ -125,7 +138,8 @@ type reconcileReport struct {
 	CanPay  bool            `json:"can_pay"`
 	Accept  *uint64         `json:"accept,omitempty"` // for --accept
 	Missing []missingReport `json:"missing"`
-	Unread  string          `json:"unread,omitempty"` // why the list is not whole
+	Unread  string          `json:"unread,omitempty"`  // why the list is not whole
+	Unheard []missingReport `json:"unheard,omitempty"` // see client.Wallet.Unheard
 }
 
 type missingReport struct {
@@ -137,14 +151,19 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	report, accepts := reconcileReport{Missing: []missingReport{}}, cmd.Flags().Changed("accept")
 	err := p.CheckStore(ctx)
 	behind, isBehind := errors.AsType[*client.StoreBehindError](err)
-	switch {
-	case err == nil && len(f.paid)+len(f.files) > 0:
-		return errors.New("the record lacks no payment, so --paid and --csv have named nothing")
-	case err == nil:
-		report.CanPay = true
-		return show(cmd, f.asJSON, report, "The record lacks no payment of %s.\n", p.Key().Address())
-	case !isBehind:
+	if err != nil && !isBehind {
 		return err
+	}
+	var unheard string
+	if report.Unheard, unheard, err = p.listUnheard(ctx); err != nil {
+		return err
+	}
+	switch {
+	case !isBehind && len(f.paid)+len(f.files) > 0:
+		return errors.New("the record lacks no payment, so --paid and --csv have named nothing")
+	case !isBehind:
+		report.CanPay = true
+		return show(cmd, f.asJSON, report, "The record lacks no payment of %s.\n%s", p.Key().Address(), unheard)
 	case accepts && (f.accept < behind.First || f.accept >= behind.End):
 		return fmt.Errorf("the missing payments have nonces %d to %d; run it without --accept to see them", behind.First, behind.End-1)
 	case accepts:
@@ -169,7 +188,7 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 			paid = append(paid, client.Record{Ref: refs[i], Transfer: o.Transfer})
 		}
 	}
-	text := describeMissing(missing, refs, report.Unread, p.shown())
+	text := describeMissing(missing, refs, report.Unread, p.shown()) + unheard
 	if !accepts {
 		report.Accept = new(behind.End - 1)
 		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again", *report.Accept)

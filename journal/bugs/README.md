@@ -766,6 +766,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [One refused order or deposit held all others up](replicas-one-refusal.md)
 - [Replicas rejected an order that the balance covered](replicas-reject-affordable-order.md)
 - [An upgrade of the tables waited for a backup, and stopped all replicas](replicas-upgrade-behind-a-backup.md)
+- [A row stayed pending for good after a refounding](rows-unheard-at-a-refounding.md)
 - [Publishing trusted an old accept, and a cancel missed a payout's rows](unnamed-accepts-and-payout-names.md)
 - [A row that said MXN was paid in dollars](unnamed-cells.md)
 

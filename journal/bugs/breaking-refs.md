@@ -16,7 +16,7 @@ c350c444 mends each in Go, with a test, and TypeScript has the two fixes that ap
 ## What is left
 
 - An accept that was made below version 4 left no record of whether its payments were named, so `Publish` still trusted it ([mended since](unnamed-accepts-and-payout-names.md)).
-- A row of the first find stays `pending` for good, where it used to be paid again.
+- A row of the first find stayed `pending` for good, where it used to be paid again ([mended since](rows-unheard-at-a-refounding.md)).
 - The wallet's author added one more: a `NewRef` text is believed about its height, so a forged one and a lying gateway together can have a ref paid twice. [A MAC under the account's key has ended that](forged-new-ref.md).
 - A payout whose rows all have their own refs was not known by its name ([mended since](unnamed-accepts-and-payout-names.md#a-payouts-name)).
 

@@ -73,3 +73,18 @@ func (a Account) Checked() (height uint64, isChecked bool) {
 
 // NoteChecked durably replaces what Checked returns.
 func (a Account) NoteChecked(height uint64) error { return writeJSON(a.checkedPath(), height) }
+
+// neverPaidPath is not inherited, since what the earlier network never paid this one may have.
+func (a Account) neverPaidPath() string { return string(a) + ".never-paid" }
+
+// NeverPaid returns the refs of which a person has found that the network before this one never paid them. A note that is lost or
+// damaged only has them asked again.
+func (a Account) NeverPaid() Roster {
+	r, _ := readRoster(a.neverPaidPath())
+	return Roster{Refs: r.Refs}
+}
+
+// NoteNeverPaid durably adds to what NeverPaid returns.
+func (a Account) NoteNeverPaid(refs ...string) error {
+	return a.NeverPaid().saveWith(a.neverPaidPath(), refs...)
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/tallyport/quillway/client/internal/once"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A VouchingStore is a Store that also keeps a person's word on the refs that Unheard lists.
+type VouchingStore interface {
+	Store
+	// NeverPaid reports whether a person has found that the network before this one never paid a ref. The wallet may then pay it.
+	// That word must not be carried over to a further refounding, since this network may have paid the ref by then.
+	NeverPaid(ref string) bool
+}
+
+func (w *Wallet) wasNeverPaid(o *order) bool {
+	store, vouches := w.store.(VouchingStore)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return vouches && store.NeverPaid(o.text)
+}
+
+// Unheard returns, by nonce, the store's payments that were signed on the network from which this one was refounded, and whose
+// end neither the store nor the book shows. That network cannot be asked, so an order for such a ref stays Pending until a person
+// has found out. If it was paid, tell PaidBeforeRefounding. If not, say so through a VouchingStore.
+//
+// Call CheckStore first. The store must be able to list its refs, with a ByRef method like FileStore's.
+func (w *Wallet) Unheard(ctx context.Context) (unheard []Record, _ error) {
+	if w.client.earlierChain().ChainID == (ledger.Hash{}) {
+		return nil, nil
+	}
+	orders, err := w.consultStored(ctx, func(ledger.Transfer) bool { return true })
+	if err != nil && !isStoreBehind(err) {
+		return nil, err
+	}
+	for _, o := range orders {
+		if o.isUsed() || o.Old == nil || o.Old.Fate != once.Unknown {
+			continue
+		} else if o.earlier != nil {
+			unheard = append(unheard, Record{o.text, o.earlier})
+		} else {
+			unheard = append(unheard, Record{o.text, o.old})
+		}
+	}
+	slices.SortFunc(unheard, func(a, b Record) int {
+		return cmp.Or(cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce()), cmp.Compare(a.Ref, b.Ref))
+	})
+	return unheard, nil
+}
+
+// PaidBeforeRefounding notes in the book that some of the payments that Unheard has listed are in this network's opening balances.
+func (w *Wallet) PaidBeforeRefounding(ctx context.Context, paid []Record) error {
+	entries := make([]Entry, len(paid))
+	for i, r := range paid {
+		entries[i] = Entry{Ref: ledger.NamedRef(w.key, r.Ref), ID: r.Transfer.ID(w.client.earlierChain().ChainID), Transfer: r.Transfer}
+	}
+	return w.book.Add(ctx, entries)
+}
+
+// consultStored returns an order for each of the store's refs whose transfer is wanted, with what the book and the store say of it.
+func (w *Wallet) consultStored(ctx context.Context, isWanted func(ledger.Transfer) bool) (orders []*order, _ error) {
+	store, canList := w.store.(listingStore)
+	if !canList {
+		return nil, errCannotList
+	}
+	w.mu.Lock()
+	for text, t := range store.ByRef() {
+		if isWanted(t) && !strings.HasPrefix(text, insteadOfPrefix) {
+			orders = append(orders, w.newOrder(text))
+		}
+	}
+	w.mu.Unlock()
+	if _, err := w.newAdmission(orders); err != nil {
+		return nil, err
+	}
+	return orders, w.consultBook(ctx, orders)
+}
+
+var errCannotList = errors.New("the store cannot list its refs")
