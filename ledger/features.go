@@ -5,7 +5,7 @@ package ledger
 const (
 	FirstRuleVersion = 1
 	// DefaultRuleVersion is the one on which a network is founded, unless its founders choose another.
-	DefaultRuleVersion = 3
+	DefaultRuleVersion = 4
 	// NewestRuleVersion is the last that this program knows.
 	NewestRuleVersion = 4
 )
