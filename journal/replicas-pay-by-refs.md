@@ -10,7 +10,7 @@ Under version 4 every replica with the key reads the same queue, gives it to an 
 
 - **The switch ends the lease for good.** A wallet looks a ref up in the old store once. If a replica that had not seen the switch could still save a tagged transfer afterwards, that one could take the nonce, match the store, and leave the first wallet to pay the ref anew. So `quillway_share_term` sets one last term, which all replicas read under. A restore to before it ends their wallets.
 - **A paid row takes its transfer's terms.** After a restore, an order with other terms can take a lost row. If that row were rejected, the true order would be told `ErrRefReused` though it was paid.
-- **Doubt stays for rows from before the switch,** since their rejections left no close. Later rows have the origin `refs`, and are never in doubt.
+- **Doubt stays for rows from before the switch,** since their rejections left no close. [Their stamps are no longer believed.](what-version-4-ends.md#restored-files) Later rows have the origin `refs`, and are never in doubt.
 - **Writes are procedures.** Eight replicas update the same rows, which fails under a default of repeatable read. A procedure can commit and choose its level, and is still one statement.
 - **Batches follow the key's speed.** A wallet signs a whole call before it sends any of it. The old window timed `Save`, which is no longer called, so a wallet now tells its caller when it has signed. That also admits batches in the queue's order on every replica.
 

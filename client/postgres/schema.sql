@@ -107,11 +107,13 @@ CREATE OR REPLACE FUNCTION quillway_is_original(its_xmin xid, stamp text, the_or
 $$;
 
 -- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
+-- Restored files pass for the original, and they cross the switch just as running tables do. So after it no stamp is believed.
 CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o record, the_origin text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF o.status <> 'pending' OR o.origin = 'refs' THEN
     RETURN false;
-  ELSIF (SELECT quillway_is_original(xmin, origin, the_origin) FROM quillway_orders WHERE account = o.account AND ref = o.ref) THEN
+  ELSIF NOT quillway_pays_by_refs(o.account)
+    AND (SELECT quillway_is_original(xmin, origin, the_origin) FROM quillway_orders WHERE account = o.account AND ref = o.ref) THEN
     RETURN false;
   END IF;
   RETURN NOT EXISTS (SELECT FROM quillway_transfers WHERE account = o.account AND ref = o.ref);

@@ -95,6 +95,18 @@ func TestARefoundedNetworkTakesOverTheRecordOfTheEarlierOne(t *testing.T) {
 	require.NoError(t, o.run("send "+ledger.Key{1}.Address()+" 1"), "a payment with no --ref needs no record")
 }
 
+func TestANetworkThatIsRefoundedFromOneWithNoRefsPaysNoneAgain(t *testing.T) {
+	o := newOffice(t)
+	o.moveTo(clienttest.NewUnder(ledger.RefTransfers.Since()-1, nil))
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	o.moveTo(o.Refound(o.Seal()))
+	require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", ""))
+	o.annHas(12)
+	o.loseRecord()
+	require.ErrorContains(t, o.pay("ANN,5,inv-1\n", ""), "quillway reconcile")
+	o.annHas(12)
+}
+
 func TestARefThatWasCancelledBeforeItWasOrderedIsNeverPaid(t *testing.T) {
 	o := newOffice(t)
 	require.NoError(t, o.run("cancel --ref inv-1"))

@@ -145,6 +145,75 @@ func TestAnOrderThatWasRejectedBeforeTheSwitchIsStillInDoubtAfterARestore(t *tes
 	})
 }
 
+func TestFilesThatAreRestoredAfterTheSwitchPayNoOrderThatWasRejectedBeforeIt(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.leave("rejected", 1)
+		p.leave("left", 10)
+		restore := p.backUpFiles()
+		p.exec(durably + "UPDATE quillway_orders SET status = 'rejected' WHERE ref = 'rejected'")
+		p.switchToRefs()
+		restore()
+		p.startTwin(language).paysOnlyWhatIsSentAgain()
+	})
+}
+
+func TestAnOrderThatWaitsAtTheSwitchIsPaidIfItsCallerStillDoes(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		w := p.startTwin(language, "KEYLESS=1")
+		w.orders <- "waits 10\n"
+		p.await("SELECT count(*) = 1 FROM quillway_orders")
+		p.switchToRefs()
+		p.startTwin(language)
+		require.Equal(p, "waits confirmed", w.answer())
+	})
+}
+
+func TestATransferThatWasLostBeforeTheSwitchPaysNoOrderThatIsRejectedAfterIt(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		const dear = clienttest.Opening + 1
+		lost := ledger.Payment{To: dev(shop), Amount: dear, Tag: ledger.NewTag()}.Sign(p.Genesis.ChainID(), ledger.DevKey(payer))
+		p.Hold(lost)
+		p.switchToRefs()
+		p.startTwin(language).sends("lost", dear, "rejected")
+		p.fund()
+		p.Seal(lost)
+		require.Zero(p, p.received())
+	})
+}
+
+func TestTablesWithNoRecordOfAChainBelowVersion4PayNothingOnceItIsRefounded(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.payOnce("wage", 50)
+		p.Network = p.Refound(p.Seal())
+		p.moveTo("UTF8")
+		w := p.startTwin(language)
+		w.orders <- "wage 50\n"
+		w.awaitLog("reconcile")
+		require.EqualValues(p, 50, p.received())
+	})
+}
+
+func TestTheTablesOfAChainBelowVersion4GoOnOnceTheyAreCarriedOverAndReconciled(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		old := p.startTwin(language)
+		old.sends("wage", 50, "confirmed")
+		old.kill()
+		p.Network = p.Refound(p.Seal())
+		p.client = must(client.New(client.Config{Gateways: []string{p.Gateway(nil).URL}, Genesis: p.Genesis, HTTP: p.HTTP()}))
+		p.exec(durably + "DELETE FROM quillway_accounts WHERE decided = 0") // the shop's
+		p.carryOverWhole(p.adviceOfOpen("quillway_carry_over"))
+		require.NoError(p, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
+			wallet, behind := p.wallet(store), new(client.StoreBehindError)
+			require.ErrorAs(p, wallet.CheckStore(ctx), &behind)
+			return wallet.Reconcile(ctx, behind, nil)
+		}))
+		w := p.startTwin(language)
+		w.sends("wage", 50, "confirmed")
+		w.sends("new", 5, "confirmed")
+		require.EqualValues(p, 55, p.received())
+	})
+}
+
 func TestALentStorePaysNoOrderThatWasRejectedBeforeTheSwitch(t *testing.T) {
 	p := onPaper(t)
 	p.leave("rejected", 1)

@@ -41,7 +41,7 @@ type row struct {
 func (b Books) Write(out io.Writer) error {
 	currencies := b.Settings.CurrenciesOn(b.Genesis.Opening)
 	rows, totals := b.rows(len(currencies)), make([]total, len(currencies))
-	earlier := Earlier{EarlierChain: ledger.EarlierChain{Height: b.Height}}
+	earlier := Earlier{EarlierChain: ledger.EarlierChain{ChainID: b.Genesis.ChainID(), Height: b.Height}}
 	for r := range rows {
 		totals[r.key.Currency()].add(r)
 		earlier.Add(r.past)
@@ -53,10 +53,7 @@ func (b Books) Write(out io.Writer) error {
 	}
 	w := bufio.NewWriter(out) // it keeps the first error
 	_, _ = fmt.Fprintf(w, "# After block %d.\n", b.Height)
-	if b.Settings.Has(ledger.RefTransfers) {
-		earlier.ChainID = b.Genesis.ChainID()
-		_, _ = w.WriteString(earlier.note())
-	}
+	_, _ = w.WriteString(earlier.note())
 	for number, c := range currencies {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
@@ -92,7 +89,7 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 		for position := range b.Accounts.Len() {
 			key, account := b.Accounts.At(position)
 			r := row{key: key, amount: account.Balance + gains[key], state: stateOf(account)}
-			if b.Settings.Has(ledger.RefTransfers) && !key.IsPocket() {
+			if !key.IsPocket() {
 				r.past = PastOf(account)
 			}
 			feesListed = feesListed || key == ledger.NetworkAccount

@@ -65,7 +65,12 @@ func (e Earlier) note() string {
 	return fmt.Sprintf(text, e.Height, e.ChainID[:16], e.ChainID[16:], e.Transfers, e.Fences)
 }
 
-// EarlierOf reads the head of a file. It returns zeros unless Write made that for a chain with refs.
+var firstNote = regexp.MustCompile(`(?m)^# After block \d+\.`)
+
+// IsLastBalances reports whether the head of a file shows it to have a chain's last balances, whichever release wrote it.
+func IsLastBalances(head []byte) bool { return firstNote.Match(head) }
+
+// EarlierOf reads the head of a file. It returns zeros unless Write made that.
 func EarlierOf(head []byte) (e Earlier) {
 	note := earlierNote.FindSubmatch(head)
 	if note == nil {

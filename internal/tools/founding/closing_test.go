@@ -158,9 +158,8 @@ func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T)
 		require.NoError(t, closing.Books{Genesis: earlier, Settings: &ledger.Settings{RuleVersion: version}, Height: 9, Accounts: old}.Write(&file))
 		return file.String()
 	}
-	require.NotContains(t, fileUnder(ledger.RefTransfers.Since()-1), "nonce", "earlier rules have no refs to keep")
 	file, terms := fileUnder(ledger.RefTransfers.Since()), []string{"USD,decimals=0,min-fee=0,reserve=0,freezer=" + saver.Address()}
-	for _, whole := range []string{file, regexp.MustCompile(`(?m)^#.*$`).ReplaceAllString(file, "$0,,\r")} {
+	for _, whole := range []string{file, fileUnder(ledger.FirstRuleVersion), fileUnder(ledger.RefTransfers.Since() - 1), regexp.MustCompile(`(?m)^#.*$`).ReplaceAllString(file, "$0,,\r")} {
 		genesis, opened, err := refoundUnder(t, ledger.RefTransfers.Since(), whole, terms)
 		require.NoError(t, err)
 		require.Equal(t, old, opened)
@@ -171,11 +170,12 @@ func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T)
 	}
 
 	for damaged, why := range map[string]string{
-		strings.Replace(file, spent.Address()+",0,nonce 17 fenced\n", "", 1): "keep the row",
-		strings.Replace(file, "nonce 17 fenced", "nonce 17", 1):              "keep the row",
-		strings.Replace(file, ",nonce 4", "", 1):                             "keep the row",
-		strings.Replace(file, "nonce 17", "nonce 1152921504606846976", 1):    "goes on with",
-		regexp.MustCompile(`(?m)^# Up to.*\n`).ReplaceAllString(file, ""):    "lost the note",
+		strings.Replace(file, spent.Address()+",0,nonce 17 fenced\n", "", 1):           "keep the row",
+		strings.Replace(file, "nonce 17 fenced", "nonce 17", 1):                        "keep the row",
+		strings.Replace(file, ",nonce 4", "", 1):                                       "keep the row",
+		strings.Replace(file, "nonce 17", "nonce 1152921504606846976", 1):              "goes on with",
+		regexp.MustCompile(`(?m)^# Up to.*\n`).ReplaceAllString(file, ""):              "lost the note",
+		regexp.MustCompile(`(?m)^# Up to.*\n|,? ?nonce .*`).ReplaceAllString(file, ""): "write the file again",
 	} {
 		_, _, err := refoundUnder(t, ledger.RefTransfers.Since(), damaged, terms, "100")
 		require.ErrorContains(t, err, why)

@@ -100,6 +100,7 @@ type table struct {
 	totals    []string        // at the top of a file of last balances
 	earlier   closing.Earlier // likewise
 	past      closing.Past    // of the rows
+	isLast    bool            // the rows are a chain's last balances
 	hasFrozen bool
 	doubt     error // why the file may lack money, though every row is sound
 }
@@ -120,7 +121,7 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 		return err
 	}
 	t.totals = closing.Totals(head)
-	t.earlier = closing.EarlierOf(head)
+	t.earlier, t.isLast = closing.EarlierOf(head), closing.IsLastBalances(head)
 	reader, err := sheet.NewReader(buffered, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"}, sheet.Column{"state"})
 	if err != nil {
 		return err

@@ -44,6 +44,8 @@ func (b Balances) checkTotals(totals []string, source string, currencies ledger.
 // that lost its nonce would look as if it had paid nothing, and its wallets would pay their refs again.
 func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
 	switch noted := read.earlier; {
+	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{} && read.isLast:
+		return fmt.Errorf("%s has a chain's last balances without its accounts' nonces, so wallets could pay its refs again; write the file again with this release", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{}:
 		return nil
 	case noted.ChainID == ledger.Hash{}:
@@ -53,7 +55,7 @@ func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
 			"get a whole copy, and keep the row and the third cell of every account, even with an amount of 0",
 			b.CSV, read.past.Transfers, read.past.Fences, noted.Transfers, noted.Fences)
 	case !settings.Has(ledger.RefTransfers):
-		return fmt.Errorf("%s is of a chain that paid each ref once, and only rule version %d or later keeps that; give --rule-version %[2]d", b.CSV, ledger.RefTransfers.Since())
+		return fmt.Errorf("%s has the last balances of another chain, and below rule version %d wallets could pay that chain's refs again; give --rule-version %[2]d", b.CSV, ledger.RefTransfers.Since())
 	}
 	settings.SetEarlierChain(read.earlier.EarlierChain)
 	return nil
