@@ -190,6 +190,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Tests that got easier](tests-that-got-easier.md)
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [A way past a forged anchor](trusted-block.md)
+- [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 
 <!-- end -->
 

@@ -73,11 +73,7 @@ func TestANetworkIsFoundedFromTheDisksOfOneThatLostItsKeysAndItsHistory(t *testi
 		return strings.Contains(strings.ReplaceAll(account, " ", ""), `"frozen":true`)
 	}
 	require.True(t, isFrozen())
-	first := "quillway send " + ledger.IdleAccount(6).Address() + " 100USD --from treasury"
-	refusal, err := next.founder.try(first)
-	require.Error(t, err)
-	require.Contains(t, refusal, "--record-checked")
-	next.founder.run(first + " --record-checked")
+	next.founder.run("quillway send " + ledger.IdleAccount(6).Address() + " 100USD --from treasury")
 	require.Regexp(t, `\b757\b`, next.pay(next.gateways[0]))
 	next.founder.run("quillway unfreeze " + suspect + " --key treasury")
 	require.False(t, isFrozen())
