@@ -3,6 +3,7 @@ package child
 
 import (
 	"cmp"
+	"os"
 	"os/exec"
 	"runtime"
 	"sync"
@@ -16,6 +17,15 @@ func Start(command *exec.Cmd) error {
 	started := make(chan error)
 	lastingThread() <- func() { started <- command.Start() }
 	return <-started
+}
+
+// Freeze stops a child, until SIGCONT, and returns once it has stopped. SIGSTOP alone only wakes one of its threads, which must
+// get a processor before it stops the others. On a busy machine those go on answering requests meanwhile.
+func Freeze(process *os.Process) error {
+	if err := process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return awaitStop(process.Pid)
 }
 
 // lastingThread runs functions on a thread that never exits. Linux takes a

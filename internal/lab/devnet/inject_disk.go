@@ -54,7 +54,6 @@ func (d *Devnet) backUp(m *member) (int, error) {
 	if m.process != nil && !m.paused {
 		m.process.signal(syscall.SIGSTOP)
 		defer m.process.signal(syscall.SIGCONT)
-		time.Sleep(10 * time.Millisecond) // for calls that are already in the kernel
 	}
 	return copyDisk(d.backupFolder(m.Name), m.Dir)
 }

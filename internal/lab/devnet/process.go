@@ -45,7 +45,13 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 	if err := child.Start(command); err != nil {
 		return nil, err
 	}
-	p := &process{pid: command.Process.Pid, send: command.Process.Signal, exited: make(chan struct{})}
+	send := func(signal os.Signal) error {
+		if signal == syscall.SIGSTOP {
+			return child.Freeze(command.Process)
+		}
+		return command.Process.Signal(signal)
+	}
+	p := &process{pid: command.Process.Pid, send: send, exited: make(chan struct{})}
 	go func() {
 		_ = command.Wait() // the state tells all
 		p.status, p.how = command.ProcessState.ExitCode(), command.ProcessState.String()

@@ -171,7 +171,7 @@ func (s *Server) Kill() {
 	if s.hasExited() {
 		return
 	}
-	_ = s.process.Signal(syscall.SIGSTOP) // so that it starts no more
+	_ = child.Freeze(s.process) // so that it starts no more
 	list, _ := exec.Command("pgrep", "-P", strconv.Itoa(s.process.Pid)).Output()
 	var children []int
 	for field := range strings.FieldsSeq(string(list)) {

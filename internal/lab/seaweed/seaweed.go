@@ -136,7 +136,7 @@ func (s *Server) awaitBucket(ctx context.Context) error {
 }
 
 // Freeze leaves every request hanging, until Thaw.
-func (s *Server) Freeze() error { return s.process.Signal(syscall.SIGSTOP) }
+func (s *Server) Freeze() error { return child.Freeze(s.process) }
 
 // Thaw undoes Freeze.
 func (s *Server) Thaw() error { return s.process.Signal(syscall.SIGCONT) }
