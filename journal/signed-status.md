@@ -24,7 +24,7 @@ A network that switches keeps the old rule until its first mark, and a gateway t
 
 ## Wrong guesses
 
-- **"Every status below `final` needs a quorum."** A new payment would then wait for a second round trip, and a repeated one be refused in every stall. A payment that was confirmed during its own request needs none. A repeated one takes the word of over 30% in a stall, since to send again must always work. That is the one place where liars, with a partition, could have a lower status shown.
+- **"Every status below `final` needs a quorum."** A new payment would then wait for a second round trip, and a repeated one be refused in every stall. A payment that was confirmed during its own request needs none. A repeated one takes the word of over 30% in a stall, since to send again must always work. That was the one place where liars, with a partition, could have a lower status shown. [The guess was right after all](bugs/bug-payment-status-in-a-stall.md).
 - **"A gateway needs the mark's own base block."** The drill `split-base` then missed its longest gap, with 3,480 ms against 3,000. A quorum saw one fork and the gateways the other, so they refused statuses for the whole tie. On Bitcoin that is ten minutes. Now a rival block of the same height that gives the same two heights will do.
 - **"A mark can take the node's final height."** Nodes differ in which dropped forks they saw, so after a deep reorg they would never agree. A mark goes by its own fork and the chain's last mark.
 

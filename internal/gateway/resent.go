@@ -26,11 +26,16 @@ func (req *request) tokenSuffices() bool {
 // awaitSettledTransfers keeps the reply to a submission from taking a status back. A transfer is refused only if its status may
 // have risen, or if it would be pending while signers have blocks that the gateway could not fetch in time.
 //
-// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here. Only the blocks up to
-// old may have been confirmed before the request came.
+// Signers are asked more often than blocks come, so a payment that has waited for its block seldom waits here. old is for
+// awaitReadStatuses.
 func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	mayRise := func(l *lookup) bool { return l.open() || req.mayHaveShownMore(l) }
-	if req.tokenSuffices() || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
+	marked := req.now().tip.HasSignedStatus()
+	if req.tokenSuffices() || !slices.ContainsFunc(lookups, mayRise) || !marked && req.raw.CutShort() {
+		return
+	}
+	if marked && !slices.ContainsFunc(lookups, (*lookup).open) {
+		req.awaitMarkedStatuses(lookups)
 		return
 	}
 	longest := req.longestSilence
@@ -44,26 +49,21 @@ func (req *request) awaitSettledTransfers(lookups []*lookup, old uint64) {
 	for _, l := range lookups {
 		req.advance(l)
 	}
-	if req.now().tip.HasSignedStatus() {
-		req.awaitMarkedStatuses(lookups, old, heard)
+	if marked {
+		req.awaitMarkedStatuses(lookups)
 	} else {
 		req.awaitReadStatuses(lookups, old, heard)
 	}
-	// A gateway that is cut off has promised to say pending, with that reason.
-	if !heard && !req.now().cutOff && req.standing().OthersHeight > req.chain.Tip().Height {
+	// A gateway that is cut off has promised to say pending, with that reason. A wait that is cut short has had no time to hear.
+	if !heard && !req.now().cutOff && !req.raw.CutShort() && req.standing().OthersHeight > req.chain.Tip().Height {
 		refuseAsBehind(lookups, (*lookup).open)
 	}
 }
 
-// awaitMarkedStatuses treats a repeated payment's status as any read of it, but takes the word of the nearest signers in a stall,
-// since to send again must always be possible. A new payment waits only if the chain may have gone on without the gateway.
-func (req *request) awaitMarkedStatuses(lookups []*lookup, old uint64, heard bool) {
-	view, s, tip := req.standing(), req.now(), req.chain.Tip()
-	stalled, leftBehind := heard && view.Lapsed, !heard && (s.cutOff || view.OthersHeight > tip.Height)
-	inDoubt := func(l *lookup) bool {
-		return l.refusal == nil && req.mayHaveShownMore(l) && (leftBehind || l.entry.Place.Height() <= old && !stalled || s.lacks(tip.Mark, blockOf(l)))
-	}
-	doubted := slices.DeleteFunc(slices.Clone(lookups), func(l *lookup) bool { return !inDoubt(l) })
+// awaitMarkedStatuses treats a payment's status as any read of it. That goes for a payment that looks new too: a machine that
+// has been paused cannot tell a new block from an old one that it has only just been given.
+func (req *request) awaitMarkedStatuses(lookups []*lookup) {
+	doubted := slices.DeleteFunc(slices.Clone(lookups), func(l *lookup) bool { return l.refusal != nil || !req.mayHaveShownMore(l) })
 	if len(doubted) == 0 {
 		return
 	}

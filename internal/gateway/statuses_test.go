@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"testing"
 	"time"
 
@@ -127,9 +128,38 @@ func TestAGatewayThatNoSignerVouchesForGivesANewClientOnlyWhatIsFinal(t *testing
 	require.Equal(t, api.CodeBehind, s.about(paid, "").Code)
 	require.Equal(t, api.CodeBehind, s.send(paid, "").Code)
 	require.Equal(t, api.Confirmed, as[api.Transfer](s.about(paid, "", seen)).Status)
+}
 
-	s.level.Store(true) // the chain waits for signers that have no later block
-	require.Equal(t, api.Confirmed, as[api.Result](s.send(paid, "")).Status, "to send again is always possible")
+// Liars with 39% are all the signers that a gateway reaches. They give it the payment's block, and say that there is no later one.
+func TestLiarsAndAPartitionGetNoLowerStatusForAPayment(t *testing.T) {
+	t.Parallel()
+	for _, looksNew := range []bool{false, true} {
+		w := newWorld(t)
+		s, other, paid := w.open(), w.open(), w.pay(0, 1, 0)
+		s.cutOff()
+		w.seal(paid)
+		if !looksNew {
+			s.catchUp()
+		}
+		w.anchor(ledger.FinalDepth)
+		require.Equal(t, thrice(api.Final), other.settle().statusesOf(paid))
+
+		s.level.Store(true)
+		s.woken.Store(looksNew) // its clocks stood still, so it takes itself for current
+		s.unsure.Store(!looksNew)
+		reply := later(func() answer { return s.send(paid, longWait) })
+		if looksNew {
+			s.awaitWaiters(1)
+			s.catchUpTo(1)
+		}
+		require.Equal(t, api.CodeBehind, reply().Code)
+
+		s.unsure.Store(true)
+		s.woken.Store(false)
+		batch := as[api.BatchReply](s.post("/v1/transfers/batch", api.BatchRequest{Transfers: []string{hex.EncodeToString(paid), hex.EncodeToString(w.pay(2, 1, 0))}}))
+		require.Equal(t, api.CodeBehind, batch.Results[0].Code)
+		require.Equal(t, api.Pending, batch.Results[1].Status, "it still takes payments")
+	}
 }
 
 func TestAStreamTellsOfAnchorsReorgsAndFinalityAsMarksDo(t *testing.T) {

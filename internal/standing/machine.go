@@ -149,7 +149,6 @@ func (m *Machine) weigh(now time.Time) tally {
 	}
 	if overtaken := v.OthersHeight > tip.Height; !overtaken { // or liars and one late signer could say these
 		v.LevelAt = later(v.LevelAt, said.lastHeld(said.includesHonest, func(c claim) bool { return c.Height <= tip.Height }))
-		v.UnpassedAt = later(v.UnpassedAt, said.lastHeld(said.includesHonest, func(c claim) bool { return c.isCoveredBy(tip) }))
 	}
 
 	// In a stall a gateway may have all that there is, and not be current.

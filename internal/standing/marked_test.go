@@ -13,7 +13,7 @@ func TestTheRuleForStatusesThatAreMarked(t *testing.T) {
 	came := dawn
 	after, lately := came.Add(time.Millisecond), came.Add(-time.Second)
 	status, withToken, payment := Need{Statuses: Heights{5, 5}}, Need{HasToken: true, Statuses: Heights{5, 5}}, Need{}
-	nearest := View{VouchedAt: lately, LevelAt: after, UnpassedAt: after}
+	nearest := View{VouchedAt: lately, LevelAt: after}
 	for name, c := range map[string]struct {
 		view View
 		need Need
@@ -22,8 +22,7 @@ func TestTheRuleForStatusesThatAreMarked(t *testing.T) {
 		"a quorum has vouched since the read came":  {View{VouchedAt: after}, status, Met},
 		"the nearest signers are not enough":        {nearest, status, Unheard},
 		"a token needs nobody":                      {View{}, withToken, Met},
-		"a payment needs only the nearest signers":  {nearest, payment, Met},
-		"but not those who have signed a later one": {View{VouchedAt: lately, LevelAt: after}, payment, Unheard},
+		"nor are they for a payment":                {nearest, payment, Unheard},
 		"others' readings of the base do not count": {View{VouchedAt: after, Readings: Readings{Elsewhere: Progress{Final: 9}}}, status, Met},
 	} {
 		c.need.Came, c.need.Marked = came, true
@@ -31,14 +30,18 @@ func TestTheRuleForStatusesThatAreMarked(t *testing.T) {
 	}
 }
 
-func TestOnlySignersThatHaveSignedNothingLaterLeaveAGatewayUnpassed(t *testing.T) {
-	r := newRig(t, 31, 69)
-	r.say(Report{LastSigned: 1}, 0)
-	r.run(time.Second)
-	require.True(t, r.view.UnpassedAt.IsZero())
-	require.False(t, r.view.LevelAt.IsZero())
-	r.commit(1)
-	require.False(t, r.view.UnpassedAt.IsZero())
+func TestSignersAreAskedSoOftenThatAPaymentsBlockFindsItVouchedFor(t *testing.T) {
+	for interval, rounds := range map[uint32]int{2000: 4, 800: 10, 50: 20} {
+		r := newRig(t, 1)
+		tip, settings := *r.facts.Tip, *r.facts.Tip.Settings
+		settings.SetPace(ledger.Pace{IntervalMillis: interval})
+		tip.Settings, r.facts.Tip = &settings, &tip
+		r.sayAll(Report{})
+		r.run(time.Second)
+		before := r.asked[r.signers[0]]
+		r.run(2 * time.Second)
+		require.InDelta(t, rounds, r.asked[r.signers[0]]-before, 1, "with blocks every %d ms", interval)
+	}
 }
 
 func TestOnlyTheChainsMarkShowsThatAGatewaysBaseNodeLags(t *testing.T) {

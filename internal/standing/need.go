@@ -54,8 +54,6 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 		return v.judgeReadings(now, need, shown)
 	case need.HasToken, !v.VouchedAt.Before(need.Came):
 		return Met
-	case !need.NeedsQuorum() && !v.UnpassedAt.Before(need.Came): // the nearest signers will do, so that no payment waits for a quorum
-		return Met
 	}
 	return Unheard
 }

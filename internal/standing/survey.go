@@ -75,7 +75,11 @@ func (m *Machine) askAtTick(now time.Time, calm bool) []Send {
 	if !m.facts.CaughtUp {
 		return nil
 	}
-	return m.ask(now, now.Sub(m.survey.askedAt) > roundEvery-tick/2, func(peer ledger.Key, signer bool) bool {
+	every := roundEvery
+	if calm { // a payment with no token needs a round from after it came, which should be over before its block is
+		every = min(every, m.facts.Tip.BlockInterval()/4)
+	}
+	return m.ask(now, now.Sub(m.survey.askedAt) > every-tick/2, func(peer ledger.Key, signer bool) bool {
 		_, answered := m.reach.reports[peer] // one that has not is asked at each tick, so that a link which comes back counts soon
 		return !calm && (!answered || !signer && m.reach.ticks%ticksPerGatewayRound == 0)
 	})

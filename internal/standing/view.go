@@ -16,8 +16,6 @@ type View struct {
 	VouchedAt time.Time
 	// LevelAt is when signers that every quorum needs had no block that the gateway lacks. They may have signed one more.
 	LevelAt time.Time
-	// UnpassedAt is when such signers had not signed one more either. Unless some of them lied, it is as good as VouchedAt.
-	UnpassedAt time.Time
 	// OthersHeight is the highest block that more signers than may lie say that they have.
 	OthersHeight uint64
 
