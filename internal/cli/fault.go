@@ -49,6 +49,8 @@ The network:
                                       but for the node that bridge=NAME names
   slow              VICTIMS for_ms    delay_ms and loss_percent disturb what they send;
                                       mbit caps what each receives from its peers
+  one_way           VICTIMS tactic for_ms
+                                      are unheard by their peers, or deaf to them; the other way works
   forget            VICTIMS           half of their connections to peers carry nothing any more,
                                       and neither end is told
 
@@ -64,9 +66,11 @@ Any node:
   stop              VICTIMS for_ms    shut down cleanly
   upgrade           VICTIMS           restart as a stand-in for the next release
   pause             VICTIMS for_ms    freeze
+  starve            VICTIMS for_ms    freeze for stopped_ms in each every_ms; by default 450 in 550
   wipe              VICTIMS for_ms    lose all but keys, configuration and genesis
   corrupt           VICTIMS for_ms    have half their files damaged
   full_disk         VICTIMS for_ms    can write nothing; with warns=true they see no free space
+  fill_disk         VICTIMS for_ms    have only free_mib left, by default 0, and whatever they delete
   failed_sync       VICTIMS for_ms    have one sync in four fail, and lose what it was to save
   hung_disk         VICTIMS for_ms    wait in every sync
   slow_disk         VICTIMS for_ms    take delay_ms longer over every sync

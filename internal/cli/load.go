@@ -61,7 +61,7 @@ type mixFlags struct{ country, distinct, refs bool }
 func (f *mixFlags) bind(flags *pflag.FlagSet, c *load.Config) {
 	flags.BoolVar(&f.country, "country", false, "a country's mix, with its surge, as described above")
 	flags.BoolVar(&f.distinct, "distinct-senders", false, "every account pays once before any pays again, in batches too, and receivers are spread evenly")
-	flags.BoolVar(&f.refs, "refs", false, "give generated payments refs in place of nonces, if the network has rule version 4 and a whole window of refs")
+	flags.BoolVar(&f.refs, "refs", true, "give generated payments refs in place of nonces, as wallets do, if the network has rule version 4 and a whole window of refs")
 	flags.Float64Var(&c.Traffic.HotGatewayShare, "hot-gateway", 0, "share of clients that use the first gateway (default: an even share)")
 	flags.Float64Var(&c.Traffic.Surge.Factor, "surge", 1, "multiply the transfers by this within 3 s, for a minute")
 	flags.DurationVar(&c.Traffic.Surge.At, "surge-at", load.CountryTraffic(0).Surge.At, "how long after the warm-up the surge begins")
@@ -84,7 +84,7 @@ func (f *mixFlags) apply(flags *pflag.FlagSet, c *load.Config) (err error) {
 			}
 		}
 	}
-	c.PlainTransfers = !f.refs // so that a script which reads the load's transfers need know no other form
+	c.PlainTransfers = !f.refs
 	if f.distinct {
 		c.Traffic.Senders = load.AllDiffer
 	}
@@ -217,6 +217,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	flags.IntVar(&chosen.Subscribers, "subscribers", 2, "clients that follow the event stream, moving between gateways")
 	flags.BoolVar(&chosen.HTTP1, "http1", false, "speak HTTP/1.1, with a connection for each open request")
 	flags.BoolVar(&chosen.Regions, "regions", false, "put wallets in all five regions, and add each one's round trip to its gateway")
+	flags.BoolVar(&chosen.Near, "near", false, "put each wallet in its gateway's region, and add the round trip only if it moves to another")
 	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, and ever more seldom in an outage")
 	bindShipped(flags, &chosen.Shipped)
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check (default: true, but for a trace)")
@@ -227,6 +228,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	figures.bind(flags)
 	cmd.MarkFlagsMutuallyExclusive("shipped-clients", "cheap-signatures")
 	cmd.MarkFlagsMutuallyExclusive("shipped-clients", "proofs")
+	cmd.MarkFlagsMutuallyExclusive("near", "regions")
 	cmd.MarkFlagsOneRequired("rate", "country", "trace")
 	for _, generated := range []string{"rate", "duration", "country", "distinct-senders", "surge"} {
 		cmd.MarkFlagsMutuallyExclusive(generated, "trace")

@@ -379,7 +379,7 @@ func (d *Devnet) noticeExit(m *member, p *process) {
 	if f := m.starved; f != nil && p.status == 1 && strings.Contains(logTail(log, 12), syscall.ENOSPC.Error()) {
 		f.count("stopped_cleanly", 1)
 		// Stopping takes a while, in which the disk may have been given room again.
-		m.died = d.faultOn(m, "full_disk") != nil
+		m.died = d.faultOn(m, "full_disk", "fill_disk") != nil
 	} else if f := m.unsynced; f != nil && p.status == 1 && strings.Contains(logTail(log, 12), syscall.EIO.Error()) {
 		f.count("stopped_cleanly", 1)
 		m.died = d.faultOn(m, "failed_sync") != nil

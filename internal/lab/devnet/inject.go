@@ -55,6 +55,8 @@ type kind struct {
 	strike func(*Devnet, context.Context, *injection) error
 	// follow runs again and again while the fault lasts.
 	follow func(*Devnet, context.Context, *injection)
+	// last runs once, and returns when its context ends with the fault.
+	last func(*Devnet, context.Context, *injection)
 	// lift runs just before the fault ends, and returns an error if the fault never took place.
 	lift func(*Devnet, context.Context, *injection) error
 	// lasting says that without for_ms it stays until it is healed.
@@ -85,6 +87,9 @@ var kinds = map[string]kind{
 	"stop":             {aim: aimVictims, strike: (*Devnet).stopVictims, lasting: true},
 	"upgrade":          {aim: aimVictims, strike: (*Devnet).upgradeVictims},
 	"pause":            {aim: aimVictims, lasting: true},
+	"starve":           {aim: aimVictims, last: (*Devnet).starve, lasting: true},
+	"one_way":          {aim: aimVictims, lasting: true},
+	"fill_disk":        {aim: aimVictims, lasting: true},
 	"full_disk":        {aim: aimVictims, lift: (*Devnet).proveFullDisk, lasting: true},
 	"failed_sync":      {aim: aimVictims, lasting: true},
 	"hung_disk":        {aim: aimVictims, lasting: true},
@@ -133,6 +138,8 @@ func withDefaults(spec fault.Spec) fault.Spec {
 		spec.Depth = cmp.Or(spec.Depth, 1)
 	case "withhold":
 		spec.Blocks = cmp.Or(spec.Blocks, 2)
+	case "starve":
+		spec.StoppedMs, spec.EveryMs = cmp.Or(spec.StoppedMs, 450), cmp.Or(spec.EveryMs, 550)
 	case "late_commit":
 		spec.Blocks = cmp.Or(spec.Blocks, 1)
 	case "partition", "split_base":
@@ -190,6 +197,9 @@ func (d *Devnet) sustain(lasts context.Context, f *injection) {
 		for wait.For(lasts, 2*pollInterval) {
 			follow(d, lasts, f)
 		}
+	}
+	if last := kinds[f.Spec.Kind].last; last != nil {
+		last(d, lasts, f)
 	}
 	<-lasts.Done()
 	d.finish(f)

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/fault"
@@ -52,8 +51,8 @@ func (d *Devnet) backupFolder(name string) string {
 // node for as long as that takes.
 func (d *Devnet) backUp(m *member) (int, error) {
 	if m.process != nil && !m.paused {
-		m.process.signal(syscall.SIGSTOP)
-		defer m.process.signal(syscall.SIGCONT)
+		_ = m.process.freeze() // it may have exited
+		defer func() { _ = m.process.thaw() }()
 	}
 	return copyDisk(d.backupFolder(m.Name), m.Dir)
 }

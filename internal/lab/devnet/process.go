@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 
 	"github.com/tallyport/quillway/internal/lab/child"
@@ -20,6 +21,9 @@ type process struct {
 	// Once exited is closed, these say how.
 	status int
 	how    string
+
+	freezing sync.Mutex
+	frozenBy int // faults, which may overlap
 }
 
 func openLog(path string) (*os.File, error) {
@@ -62,6 +66,23 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 
 // signal ignores that the process may have exited, which its watcher reports.
 func (p *process) signal(signal syscall.Signal) { _ = p.send(signal) }
+
+// freeze stops a process until each call of it has had its thaw.
+func (p *process) freeze() error {
+	p.freezing.Lock()
+	defer p.freezing.Unlock()
+	p.frozenBy++
+	return p.send(syscall.SIGSTOP)
+}
+
+func (p *process) thaw() error {
+	p.freezing.Lock()
+	defer p.freezing.Unlock()
+	if p.frozenBy--; p.frozenBy > 0 {
+		return nil
+	}
+	return p.send(syscall.SIGCONT)
+}
 
 func (p *process) running() bool {
 	select {

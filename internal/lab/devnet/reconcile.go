@@ -97,10 +97,10 @@ func (d *Devnet) pauseVictims() (err error) {
 		switch {
 		case m.process == nil || m.paused == (f != nil):
 		case f != nil:
-			m.paused, err = true, errors.Join(err, m.process.send(syscall.SIGSTOP))
+			m.paused, err = true, errors.Join(err, m.process.freeze())
 			f.count("paused", 1)
 		default:
-			m.paused, err = false, errors.Join(err, m.process.send(syscall.SIGCONT))
+			m.paused, err = false, errors.Join(err, m.process.thaw())
 			m.conditions = nil // it could not be told of changes while it was frozen
 		}
 	}
@@ -129,6 +129,9 @@ func (d *Devnet) applyConditions() error {
 		conditions := rig.Conditions{Network: network}
 		if f := d.faultOn(m, "full_disk"); f != nil {
 			conditions.FullDisk, conditions.DiskWarns, m.starved = true, f.Spec.Warns, f
+		}
+		if f := d.faultOn(m, "fill_disk"); f != nil {
+			conditions.FreeBytes, m.starved = new(int64(f.Spec.FreeMiB)<<20), f
 		}
 		if f := d.faultOn(m, "failed_sync"); f != nil {
 			conditions.FailingSyncs, m.unsynced = true, f
@@ -183,6 +186,10 @@ func (d *Devnet) networkConditions() (network wan.Conditions) {
 		case !f.inForce:
 		case f.Spec.Kind == "slow":
 			network.Slow = append(network.Slow, wan.Slow{Nodes: f.Victims, DelayMS: f.Spec.DelayMs, LossPercent: f.Spec.LossPercent, Mbit: f.Spec.Mbit})
+		case f.Spec.Kind == "one_way" && f.Spec.Tactic == "deaf":
+			network.Deaf = append(network.Deaf, f.Victims...)
+		case f.Spec.Kind == "one_way":
+			network.Slow = append(network.Slow, wan.Slow{Nodes: f.Victims, LossPercent: 100})
 		case f.Spec.Kind == "partition":
 			var partition wan.Partition
 			for _, side := range f.Sides {

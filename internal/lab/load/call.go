@@ -20,7 +20,7 @@ import (
 const (
 	// answerTimeout is how long a wallet waits before it tries the next gateway.
 	answerTimeout = 5 * time.Second
-	// retryGapUs is the least time between two tries of one request.
+	// retryGapUs is the least time between two tries of one request, unless blocks are quick.
 	retryGapUs = secondUs
 	// maxTries bounds the tries that one record keeps. Past it, each replaces the last.
 	maxTries = 32
@@ -62,6 +62,7 @@ func (c *caller) see(token string) string {
 type request struct {
 	lane   lane
 	client *caller
+	home   *gateway // which its wallet tried first, if that matters
 	path   string
 	body   []byte
 	offer  ledger.Offer
@@ -94,7 +95,7 @@ type call struct {
 }
 
 func (c *call) afterTravel(next func(*call)) {
-	if delay := c.run.distance(c.client, c.gateway); delay > 0 {
+	if delay := c.run.distance(c.client, c.home, c.gateway); delay > 0 {
 		time.AfterFunc(delay, func() { next(c) })
 	} else {
 		next(c)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
@@ -27,12 +28,13 @@ import (
 type link struct {
 	*run
 	from      *caller
+	home      *gateway
 	own       *http.Client // nil if it shares
 	connected atomic.Bool
 }
 
-func (r *run) newLink(from *caller, own bool) *link {
-	l := &link{run: r, from: from}
+func (r *run) newLink(from *caller, home *gateway, own bool) *link {
+	l := &link{run: r, from: from, home: home}
 	if own {
 		l.own = client.NewHTTP(&http.Transport{
 			ForceAttemptHTTP2: true, DisableCompression: true, DialContext: wan.Dial, DialTLSContext: web.DialTLS(nil, "h2", "http/1.1"),
@@ -47,13 +49,15 @@ func (l *link) close() {
 	}
 }
 
+func (l *link) travel(g *gateway) { time.Sleep(l.distance(l.from, l.home, g)) }
+
 // RoundTrip implements http.RoundTripper.
 func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
 	g := l.gateways[slices.IndexFunc(l.gateways, func(g *gateway) bool { return g.host == request.URL.Host })]
 	try := history.Try{Via: g.index, SentUs: l.nowUs(), IsRead: request.Method == http.MethodGet}
-	l.travel(l.from, g)
+	l.travel(g)
 	response, body, err := l.exchange(g, request)
-	l.travel(l.from, g)
+	l.travel(g)
 	var problem api.Problem
 	switch try.AtUs = l.nowUs(); {
 	case errors.Is(err, client.ErrNoCredit):
@@ -79,7 +83,7 @@ func (l *link) exchange(g *gateway, request *http.Request) (response *http.Respo
 	} else {
 		if !l.connected.Swap(true) {
 			for range handshakeTrips[request.URL.Scheme] * 2 {
-				l.travel(l.from, g)
+				l.travel(g)
 			}
 		}
 		response, body, err = wholeTrip(l.own.Transport, request)

@@ -13,6 +13,9 @@ import (
 	"github.com/tallyport/quillway/internal/lab/history"
 )
 
+// LateAfter is the wait beyond which a transfer is late: about what a card processor allows. So is one that is never confirmed.
+const LateAfter = 2 * time.Second
+
 // Result holds the figures of a run, warm-up left out.
 //
 // Two rivals for one nonce count as one transfer, which is confirmed when
@@ -33,6 +36,9 @@ type Result struct {
 	WorstP99Ms        float64 `json:"worst_30s_p99_ms"`
 	ReadP99Ms         float64 `json:"read_p99_ms"`
 	LongestBlockGapMs float64 `json:"longest_block_gap_ms"`
+	// LateSeconds adds up, over each second, the share of the transfers that were due in it and were late. Late counts those.
+	LateSeconds float64 `json:"late_seconds"`
+	Late        int64   `json:"late"`
 	// SignerCPUUsPerTransfer is nil unless the signers run on this machine.
 	SignerCPUUsPerTransfer *float64 `json:"signer_cpu_us_per_transfer,omitempty"`
 
@@ -93,6 +99,7 @@ type Second struct {
 	Second int   `json:"second"`
 	UnixMs int64 `json:"unix_ms"`
 	Count  int64 `json:"count"`
+	Late   int64 `json:"late"`
 	Waits
 	// Buckets are pairs of a wait in ms, at most 1% too high, and how many had
 	// it. Unlike percentiles, they can be added up over any window.
@@ -127,14 +134,32 @@ func bucketsOf(waits *hdrhistogram.Histogram) (buckets [][2]int64) {
 // overlap the given time.
 func (r *Result) Window(from time.Time, length time.Duration) Waits {
 	waits := newCoarseHistogram()
-	for _, s := range r.Series {
-		if at := time.UnixMilli(s.UnixMs); at.Add(time.Second).After(from) && at.Before(from.Add(length)) {
-			for _, bucket := range s.Buckets {
-				_ = waits.RecordValues(bucket[0], bucket[1]) // it came from a histogram of this range
-			}
+	for _, s := range r.seconds(from, length) {
+		for _, bucket := range s.Buckets {
+			_ = waits.RecordValues(bucket[0], bucket[1]) // it came from a histogram of this range
 		}
 	}
 	return waitsOf(waits, time.Millisecond)
+}
+
+// LateSecondsIn is LateSeconds for the same seconds as Window.
+func (r *Result) LateSecondsIn(from time.Time, length time.Duration) float64 {
+	return lateSeconds(r.seconds(from, length))
+}
+
+func (r *Result) seconds(from time.Time, length time.Duration) []Second {
+	return slices.DeleteFunc(slices.Clone(r.Series), func(s Second) bool {
+		at := time.UnixMilli(s.UnixMs)
+		return !at.Add(time.Second).After(from) || !at.Before(from.Add(length))
+	})
+}
+
+// lateSeconds is rounded up, so that it is 0 only if nothing was late.
+func lateSeconds(series []Second) (sum float64) {
+	for _, s := range series {
+		sum += float64(s.Late) / float64(max(s.Count, 1))
+	}
+	return math.Ceil(sum*1000) / 1000
 }
 
 func (r *Result) worstP99Ms() (worst float64) {
@@ -171,6 +196,7 @@ func (r *Result) Print(w io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		line("", "%s: %v", name, r.Groups[name])
 	}
+	line("late", "%g seconds; %d transfers took over %v", r.LateSeconds, r.Late, LateAfter)
 	line("reads", "%d, of which %d failed; p99 %.1f ms", r.Reads, r.ReadsFailed, r.ReadP99Ms)
 	line("blocks", "longest gap %.0f ms", r.LongestBlockGapMs)
 	line("retries", "%d, of which %d after cut_off", r.Retries, r.CutOff)

@@ -1,13 +1,12 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/history"
-	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
 // shippedTimeout is how long the Go and TypeScript clients wait at a gateway, at first.
@@ -36,9 +35,11 @@ type errand interface {
 }
 
 // pursue makes an errand's next try, and calls ended after its last. It never blocks.
-func (r *run) pursue(ctx context.Context, e errand, via, tries int, ended func()) {
+func (r *run) pursue(ctx context.Context, e errand, way route, tries int, ended func()) {
 	p := r.drawProof()
 	q, reply := e.next(p)
+	q.home = way.home()
+	g := way.pick()
 	hear := func(try *history.Try) {
 		if e.hear(ctx, try) {
 			ended()
@@ -46,7 +47,7 @@ func (r *run) pursue(ctx context.Context, e errand, via, tries int, ended func()
 		}
 		go func() {
 			if r.pause(ctx, *try, tries+1) {
-				r.pursue(ctx, e, try.Via+1, tries+1, ended)
+				r.pursue(ctx, e, way.after(g), tries+1, ended)
 			} else {
 				e.giveUp()
 				ended()
@@ -57,7 +58,7 @@ func (r *run) pursue(ctx context.Context, e errand, via, tries int, ended func()
 	if p.drawn { // checking it would hold up the connection's other replies
 		then = func(try *history.Try) { go hear(try) }
 	}
-	r.startTry(ctx, r.gateways.pick(via), q, reply, then)
+	r.startTry(ctx, g, q, reply, then)
 }
 
 // pause comes between two tries of one request, and reports false if ctx has ended. The shipped clients
@@ -66,7 +67,8 @@ func (r *run) pause(ctx context.Context, last history.Try, tries int) bool {
 	if r.ShippedRetries && tries%len(r.gateways) != 0 {
 		return ctx.Err() == nil
 	}
-	return r.sleepUntil(ctx, last.SentUs+retryGapUs)
+	const pauseBlocks = 4
+	return r.sleepUntil(ctx, last.SentUs+min(retryGapUs, pauseBlocks*cmp.Or(r.interval.Load(), retryGapUs)))
 }
 
 // noteCutOff makes every wallet avoid a gateway that has said it is cut off, until its status says
@@ -76,18 +78,3 @@ func (r *run) noteCutOff(g *gateway, answer history.Answer) {
 		g.failed.Store(true)
 	}
 }
-
-// regionOf spreads clients evenly, whichever gateway each prefers.
-func regionOf(client string) string {
-	return wan.Regions[int(crc32.ChecksumIEEE([]byte(client))%uint32(len(wan.Regions)))]
-}
-
-// distance is how long a request, or its answer, is on its way.
-func (r *run) distance(c *caller, g *gateway) time.Duration {
-	if !r.Regions || c == nil {
-		return 0
-	}
-	return wan.RoundTrip(c.region, wan.Regions[g.index%len(wan.Regions)]) / 2
-}
-
-func (r *run) travel(c *caller, g *gateway) { time.Sleep(r.distance(c, g)) }

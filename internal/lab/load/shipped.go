@@ -105,7 +105,7 @@ func (s *store) Since(nonce uint64) ([]ledger.Transfer, error) {
 // connect returns a client whose first gateway is via. With own it has its own connections.
 func (d *devices) connect(name string, via int, own bool) (*client.Client, *link) {
 	via %= len(d.Gateways)
-	l := d.newLink(d.caller(name), own)
+	l := d.newLink(d.caller(name), d.gateways[via], own)
 	c, err := client.New(client.Config{
 		Gateways: slices.Concat(d.Gateways[via:], d.Gateways[:via]), Genesis: d.Genesis, Verifier: d.verifier, HTTP: &http.Client{Transport: l},
 	})

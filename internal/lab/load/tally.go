@@ -49,6 +49,7 @@ type tally struct {
 	waits, reads, lateness  *hdrhistogram.Histogram
 	groups                  map[string]*groupTally
 	seconds                 map[int]map[string]*hdrhistogram.Histogram // by kind
+	late                    map[int]int64                              // transfers, by the second in which they were due
 	shownUs                 map[uint64]int64                           // when any gateway first showed each height
 	firstDoneUs, lastDoneUs int64                                      // of confirmations
 	endUs                   int64
@@ -75,7 +76,7 @@ func newTally(fromUs, untilUs int64) *tally {
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
 		groups:  map[string]*groupTally{},
 		seconds: map[int]map[string]*hdrhistogram.Histogram{},
-		shownUs: map[uint64]int64{}, told: map[int64]int{},
+		shownUs: map[uint64]int64{}, told: map[int64]int{}, late: map[int]int64{},
 	}
 }
 
@@ -161,6 +162,10 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
 	count(t.waits, waitUs)
+	if waitUs > LateAfter.Microseconds() || !last.Paid() {
+		t.counts.Late++
+		t.late[t.secondOf(r)]++
+	}
 	group := entry(t.groups, cmp.Or(r.Group, GroupPlain), func() *groupTally { return &groupTally{waits: newFineHistogram()} })
 	count(group.waits, waitUs)
 	group.requests, group.bytes = group.requests+int64(r.Requests), group.bytes+int64(r.Bytes)
@@ -168,8 +173,10 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	t.addToSecond(r, cmp.Or(r.Group, GroupPlain), waitUs)
 }
 
+func (t *tally) secondOf(r *history.Record) int { return int((r.DueUs - t.fromUs) / secondUs) }
+
 func (t *tally) addToSecond(r *history.Record, kind string, waitUs int64) {
-	i := int((r.DueUs - t.fromUs) / secondUs)
+	i := t.secondOf(r)
 	if t.seconds[i] == nil {
 		t.seconds[i] = map[string]*hdrhistogram.Histogram{}
 	}
@@ -219,10 +226,10 @@ func (t *tally) result() *Result {
 	}
 	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {
 		s := secondOf(t.seconds[i])
-		s.Second, s.UnixMs = i, t.fromUs/1000+int64(i)*1000
+		s.Second, s.UnixMs, s.Late = i, t.fromUs/1000+int64(i)*1000, t.late[i]
 		r.Series = append(r.Series, s)
 	}
-	r.WorstP99Ms = r.worstP99Ms()
+	r.WorstP99Ms, r.LateSeconds = r.worstP99Ms(), lateSeconds(r.Series)
 	return &r
 }
 

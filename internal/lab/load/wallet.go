@@ -39,7 +39,7 @@ func (r *run) startErrand(ctx context.Context, e errand, via int, transfers int6
 	r.requests.Add(1)
 	r.submissions.run(func() {
 		if ctx.Err() == nil {
-			r.pursue(ctx, e, via, 0, ended)
+			r.pursue(ctx, e, r.routeFrom(via), 0, ended)
 			return
 		}
 		e.giveUp()

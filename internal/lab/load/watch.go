@@ -28,7 +28,7 @@ func (r *run) watch(ctx context.Context, first []op) {
 		r.extras.Go(func() { r.watchGateway(ctx, g) })
 	}
 	r.extras.Go(func() { r.check(ctx) })
-	r.extras.Go(func() { r.followFee(ctx) })
+	r.extras.Go(func() { r.followSettings(ctx) })
 	for i := range r.Subscribers {
 		s := r.newSubscriber(i, first)
 		r.extras.Go(func() { s.run(ctx) })
@@ -56,16 +56,21 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 	}
 }
 
-// followFee keeps the load paying the fee in force. What it has signed already it does not replace,
+// followSettings keeps the load to the pace and the fee in force. What it has signed already it does not replace,
 // so a run through a rise needs a Fee that covers it.
-func (r *run) followFee(ctx context.Context) {
+func (r *run) followSettings(ctx context.Context) {
 	for via := 0; wait.For(ctx, time.Second); via++ {
 		var settings api.Settings
 		answer := r.try(ctx, r.gateways.pick(via), request{lane: laneWatch, client: r.caller("setup"), path: "/v1/settings"}, &settings)
 		if answer.Code == "" {
-			r.signer.fee.Store(max(r.Fee, settings.MinFee))
+			r.follow(settings)
 		}
 	}
+}
+
+func (r *run) follow(settings api.Settings) {
+	r.signer.fee.Store(max(r.Fee, settings.MinFee))
+	r.interval.Store(int64(settings.BlockIntervalMs) * 1000)
 }
 
 func (r *run) askStatus(ctx context.Context, g *gateway, c *caller) history.Try {
@@ -122,9 +127,10 @@ func (r *run) lookUp(ctx context.Context, g *gateway, q request) history.Try {
 type checker struct {
 	height atomic.Uint64 // of the newest sample
 
-	mu      sync.Mutex
-	samples []string // ids, at most one for each height, oldest first
-	final   string
+	mu        sync.Mutex
+	sampledAt time.Time
+	samples   []string // ids, at most one for each height, oldest first
+	final     string
 }
 
 func (c *checker) offer(id string, height uint64) {
@@ -133,8 +139,8 @@ func (c *checker) offer(id string, height uint64) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.samples) < maxSamples {
-		c.samples = append(c.samples, id)
+	if len(c.samples) < maxSamples && time.Since(c.sampledAt) >= checkEvery { // or quick blocks would leave it ever further behind finality
+		c.samples, c.sampledAt = append(c.samples, id), time.Now()
 	}
 }
 

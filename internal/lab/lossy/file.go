@@ -48,8 +48,9 @@ func keep(piece []byte) []byte {
 
 // An inode is a file's unsynced writes.
 type inode struct {
-	id      inodeID
-	handles int // under FS.mu
+	id        inodeID
+	handles   int          // under FS.mu
+	allocated atomic.Int64 // bytes of whole blocks, as far as this process has written or allocated
 
 	mu           sync.RWMutex
 	disk         vfs.File // the first writable handle; it stays open, so the inode's number is not reused
@@ -211,7 +212,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if !f.writable || offset < 0 {
 		return 0, &fs.PathError{Op: "write", Path: f.name, Err: fs.ErrInvalid}
 	}
-	if err := f.fs.room("write", f.name); err != nil {
+	if err := f.grow("write", offset+int64(len(p))); err != nil {
 		return 0, err
 	}
 	if err := f.inode.write(p, offset); err != nil {
@@ -227,7 +228,7 @@ func (f *file) Write(p []byte) (int, error) {
 }
 
 func (f *file) Preallocate(offset, length int64) error {
-	if err := f.fs.room("allocate", f.name); err != nil {
+	if err := f.grow("allocate", offset+length); err != nil {
 		return err
 	}
 	return f.File.Preallocate(offset, length)

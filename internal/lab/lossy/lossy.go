@@ -42,7 +42,8 @@ type FS struct {
 	SyncTime time.Duration
 
 	full, warns, failing, hung atomic.Bool
-	delay                      atomic.Int64 // of each sync, in nanoseconds
+	space                      atomic.Pointer[space] // nil unless the disk has been filled
+	delay                      atomic.Int64          // of each sync, in nanoseconds
 
 	mu     sync.Mutex
 	inodes map[inodeID]*inode // open or parked
@@ -105,6 +106,7 @@ func (l *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	if err := l.room("create", name); err != nil {
 		return nil, err
 	}
+	defer l.freeing(name)()
 	f, err := l.FS.Create(name, category)
 	if err != nil {
 		return nil, err
@@ -179,10 +181,26 @@ func (l *FS) roomUnlessExists(op, name string) error {
 }
 
 // Remove implements vfs.FS.
-func (l *FS) Remove(name string) error { return l.afterRemoval(l.FS.Remove(name)) }
+func (l *FS) Remove(name string) error {
+	defer l.freeing(name)()
+	return l.afterRemoval(l.FS.Remove(name))
+}
 
 // RemoveAll implements vfs.FS.
-func (l *FS) RemoveAll(name string) error { return l.afterRemoval(l.FS.RemoveAll(name)) }
+func (l *FS) RemoveAll(name string) error {
+	defer l.freeing(name)()
+	return l.afterRemoval(l.FS.RemoveAll(name))
+}
+
+// Rename implements vfs.FS.
+func (l *FS) Rename(oldname, newname string) error {
+	replaced := l.bytesUnder(newname)
+	err := l.FS.Rename(oldname, newname)
+	if s := l.space.Load(); s != nil && err == nil {
+		s.free.Add(replaced)
+	}
+	return err
+}
 
 func (l *FS) afterRemoval(err error) error {
 	if err != nil {
@@ -214,6 +232,9 @@ func (l *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := l.FS.GetDiskUsage(path)
 	if l.full.Load() && l.warns.Load() {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	} else if s := l.space.Load(); s != nil {
+		usage.AvailBytes = min(usage.AvailBytes, uint64(s.free.Load()))
+		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	}
 	return usage, err
 }

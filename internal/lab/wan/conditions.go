@@ -33,6 +33,8 @@ type Conditions struct {
 	Nodes      []Node      `json:"nodes"`
 	Partitions []Partition `json:"partitions,omitempty"`
 	Slow       []Slow      `json:"slow,omitempty"`
+	// Deaf nodes get nothing from the others, which still hear them. The reverse is a Slow that loses all.
+	Deaf []string `json:"deaf,omitempty"`
 	// Forget is given to some nodes only. Each new number above 0 has the network forget half of the node's open
 	// connections, as a firewall may: they carry nothing more in either direction, and neither end is told.
 	Forget int `json:"forget,omitempty"`
@@ -85,7 +87,7 @@ func (c Conditions) path(from, to Node) path {
 			p.roundTrip += delay
 		}
 	}
-	p.cut = p.cut || p.loss >= 1
+	p.cut = p.cut || p.loss >= 1 || slices.Contains(c.Deaf, to.Name)
 	return p
 }
 
