@@ -169,6 +169,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Counting payments by order](counting-payments-by-order.md)
 - [A deadline is a time](deadlines.md)
 - [Every node keeps every block's hash](every-hash.md)
+- [One choice of pace](one-choice-of-pace.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
 - [A proof of the present](proof-of-the-present.md)
 - [Receiving follows a plan](receiving-plans.md)

@@ -21,6 +21,12 @@ const (
 // DefaultSlack suits signers on several continents.
 const DefaultSlack = 2 * time.Second
 
+// The quick pace gives the shortest waits that signers on several continents can keep up.
+const (
+	QuickInterval = 50 * time.Millisecond
+	QuickSlack    = time.Second
+)
+
 // MaxHeadStart is how far signers let heights run ahead of their clocks, over any span and whatever producers do. It leaves
 // room for a producer that hurries, and then for the first blocks of several quick hand-offs.
 const MaxHeadStart = 15 * time.Second

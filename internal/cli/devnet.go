@@ -35,8 +35,8 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.Uint64Var(&o.Balance, "balance", d.Balance, "the opening balance of each account")
 	flags.StringVar(&o.Base, "base", d.Base, "the base chain: simchain, or bitcoin for a btcd node in regtest mode, which the go command builds")
 	flags.DurationVar(&o.BaseInterval, "base-interval", d.BaseInterval, "the time between base blocks")
-	flags.DurationVar(&o.BlockInterval, "block-interval", d.BlockInterval, "the time between fast blocks")
-	flags.DurationVar(&o.Slack, "slack", d.Slack, slackUsage)
+	o.BlockInterval, o.Slack = d.BlockInterval, d.Slack
+	bindPace(flags, &o.BlockInterval, &o.Slack)
 	flags.IntVar(&o.LibraryEvery, "library-every", d.LibraryEvery, "every `n`th signer checks signatures with the library alone; a drill's default is 2")
 	flags.Uint32Var(&o.PromisedRate, "promised-rate", d.PromisedRate, "the transfers a second that are promised to each listed gateway")
 	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")

@@ -208,8 +208,8 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	bindPromises(flags, &f.promises)
 	command.MarkFlagsMutuallyExclusive("peak", "promised-rate")
 	flags.Uint64Var(&f.genesis.Settings.MaxBlockBytes, "max-block-bytes", 32<<20, "the most bytes of transfers in a block")
-	flags.DurationVar(&f.blockInterval, "block-interval", 2*time.Second, "the time between fast blocks")
-	flags.DurationVar(&f.slack, "slack", ledger.DefaultSlack, slackUsage)
+	f.blockInterval, f.slack = 2*time.Second, ledger.DefaultSlack
+	bindPace(flags, &f.blockInterval, &f.slack)
 	flags.DurationVar(&f.baseInterval, "base-interval", 20*time.Second, "the time between base blocks")
 	flags.StringVar(&f.bitcoinURL, "bitcoin-url", "", "settle on the chain of the Bitcoin node at this `URL`, and not on the simulator")
 	flags.Uint32Var(&f.genesis.Base.EasiestBits, "easiest-bits", 0, "on a Bitcoin test network whose difficulty can drop at any block: its easiest target, such as 0x1d00ffff")

@@ -135,8 +135,6 @@ func (f *bucketFlags) read() succession.BucketEdits {
 
 const peakUsage = "the whole network's peak `RATE`, in transfers a second, from which the promises and the size of blocks are worked out"
 
-const slackUsage = "how long a block may be overdue before its producer is replaced; the other timeouts follow it. Go by the signers' distance, not by the interval"
-
 func bindPromises(set *pflag.FlagSet, p *succession.Promises) {
 	set.Uint32Var(&p.Peak, "peak", 0, peakUsage)
 	set.StringArrayVar(&p.Rates, "gateway-rate", nil, "`GATEWAY=RATE` promises one listed gateway a rate of its own; 0 gives it the others' again")
@@ -151,8 +149,7 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	set.StringArrayVar(&f.currencies, "currency", nil, "`CODE,TERM=VALUE,...` adds or changes a currency; the terms are "+succession.CurrencyTerms)
 	set.Uint64Var(&f.numbers.MaxBlockBytes, "max-block-bytes", 0, "the new limit on the bytes of transfers in a block")
 	set.Uint32Var(&f.numbers.PromisedRate, "promised-rate", 0, "the transfers a second that are promised to each listed gateway from then on")
-	set.DurationVar(&f.interval, "block-interval", 0, "the new time between blocks, from 50ms to 5s")
-	set.DurationVar(&f.slack, "slack", 0, slackUsage)
+	bindPace(set, &f.interval, &f.slack)
 	set.Uint32Var(&f.numbers.RuleVersion, "rule-version", 0, "the new version of the rules; nodes that do not know it stop")
 	set.StringArrayVar(&f.addStanding, "add-standing", nil, "`[NAME=]DESCRIPTOR` of a producer that is to stand")
 	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
