@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -30,9 +31,11 @@ func (w *Wallet) wasNeverPaid(o *order) bool {
 // end neither the store nor the book shows. That network cannot be asked, so an order for such a ref stays Pending until a person
 // has found out. If it was paid, tell PaidBeforeRefounding. If not, say so through a VouchingStore.
 //
-// Call CheckStore first. The store must be able to list its refs, with a ByRef method like FileStore's.
+// It brings the book up to date first. The store must be able to list its refs, with a ByRef method like FileStore's.
 func (w *Wallet) Unheard(ctx context.Context) (unheard []Record, _ error) {
-	if w.client.earlierChain().ChainID == (ledger.Hash{}) {
+	if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) {
+		return nil, err
+	} else if w.client.earlierChain().ChainID == (ledger.Hash{}) {
 		return nil, nil
 	}
 	orders, err := w.consultStored(ctx, func(ledger.Transfer) bool { return true })
@@ -56,8 +59,18 @@ func (w *Wallet) Unheard(ctx context.Context) (unheard []Record, _ error) {
 
 // PaidBeforeRefounding notes in the book that some of the payments that Unheard has listed are in this network's opening balances.
 func (w *Wallet) PaidBeforeRefounding(ctx context.Context, paid []Record) error {
-	entries := make([]Entry, len(paid))
+	unheard, err := w.Unheard(ctx)
+	if err != nil || len(paid) == 0 {
+		return err
+	}
+	listed, entries := map[string]ledger.Transfer{}, make([]Entry, len(paid))
+	for _, r := range unheard {
+		listed[r.Ref] = r.Transfer
+	}
 	for i, r := range paid {
+		if t := listed[r.Ref]; t == nil || !slices.Equal(t, r.Transfer) {
+			return fmt.Errorf("the transfer for %q is not one that Unheard lists", r.Ref)
+		}
 		entries[i] = Entry{Ref: ledger.NamedRef(w.key, r.Ref), ID: r.Transfer.ID(w.client.earlierChain().ChainID), Transfer: r.Transfer}
 	}
 	return w.book.Add(ctx, entries)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +22,9 @@ func (p *payer) earlierID(t ledger.Transfer) ledger.Hash {
 
 // listUnheard reports the payments that only a person can decide after a refounding, for JSON and in words.
 func (p *payer) listUnheard(ctx context.Context) (reports []missingReport, _ string, _ error) {
+	if p.earlier == "" {
+		return nil, "", nil // without a second check of the store
+	}
 	unheard, err := p.Unheard(ctx)
 	if len(unheard) == 0 {
 		return nil, "", err
@@ -41,9 +43,6 @@ func (p *payer) listUnheard(ctx context.Context) (reports []missingReport, _ str
 }
 
 func (f *reconcileFlags) settleUnheard(ctx context.Context, cmd *cobra.Command, p *payer) error {
-	if err := p.CheckStore(ctx); err != nil && !errors.As(err, new(*client.StoreBehindError)) {
-		return err
-	}
 	unheard, err := p.Unheard(ctx)
 	if err != nil {
 		return err

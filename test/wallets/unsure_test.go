@@ -304,6 +304,13 @@ func (r *rig) everyQuestion() map[string]question {
 			}
 			return fmt.Sprint(closed), err
 		},
+		"Unheard": func(ctx context.Context, c *client.Client) (any, error) {
+			unheard, err := stored(c).Unheard(ctx)
+			return fmt.Sprint(len(unheard)), err
+		},
+		"PaidBeforeRefounding": func(ctx context.Context, c *client.Client) (any, error) {
+			return "noted", stored(c).PaidBeforeRefounding(ctx, nil)
+		},
 		"Present": func(ctx context.Context, c *client.Client) (any, error) {
 			header, err := c.Present(ctx)
 			return summed(err, func() any { return header.Height >= paid.Height })
