@@ -51,7 +51,7 @@ func SearchBuckets(standIns bool, flaw StartFlaw) (_ Result, losesWhatADiskHas b
 			visit(s)
 		}
 	}
-	result := explore(first, moves, func(s wake) bool {
+	result := exploreForks(first, moves, func(s wake) bool {
 		lost := s.wentOn && !s.heardOfBlock
 		losesWhatADiskHas = losesWhatADiskHas || lost && s.disks&^s.liar != 0
 		return lost && !s.mayBeLost(standIns)

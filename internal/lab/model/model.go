@@ -7,8 +7,6 @@
 // have already cast every possible vote.
 package model
 
-import "hash/maphash"
-
 const (
 	maxSigners   = 4 // honest ones
 	maxHeights   = 3
@@ -49,31 +47,18 @@ type Result struct {
 
 // Search visits every state that the world can reach.
 func (w World) Search() (result Result) {
-	// A state is remembered by a 128-bit hash, in a ninth of the room. Among a billion states, the
-	// chance that any two collide is under one in 10^20.
-	first, second := maphash.MakeSeed(), maphash.MakeSeed()
-	seen := map[[2]uint64]bool{}
-	var stack []state
-	visit := func(s state) {
-		key := [2]uint64{maphash.Comparable(first, s), maphash.Comparable(second, s)}
-		if !seen[key] {
-			seen[key] = true
-			stack = append(stack, s)
-		}
-	}
-	visit(state{})
-	for len(stack) > 0 && !result.Fork {
-		s := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		for _, signatures := range s.signatures {
-			result.Split = result.Split || signatures[1] != 0 && signatures[2] != 0
-			result.Fork = result.Fork || w.isQuorum(signatures[1]) && w.isQuorum(signatures[2])
-		}
+	moves := func(s state, visit func(state)) {
 		for i := range w.Honest {
 			w.moves(s, i, visit)
 		}
 	}
-	result.States = len(seen)
+	result.States, result.Fork = explore(state{}, moves, func(s state) (isFork bool) {
+		for _, signatures := range s.signatures {
+			result.Split = result.Split || signatures[1] != 0 && signatures[2] != 0
+			isFork = isFork || w.isQuorum(signatures[1]) && w.isQuorum(signatures[2])
+		}
+		return isFork
+	})
 	return result
 }
 
@@ -107,10 +92,12 @@ type state struct {
 	wipes          uint8
 }
 
+func (w World) isQuorum(voters signerSet) bool { return isQuorum(w.Honest, voters) }
+
 // isQuorum counts the liars in.
-func (w World) isQuorum(voters signerSet) bool {
+func isQuorum(honestWeights []int, voters signerSet) bool {
 	weight := totalWeight
-	for i, honest := range w.Honest {
+	for i, honest := range honestWeights {
 		if voters&(1<<i) == 0 {
 			weight -= honest
 		}

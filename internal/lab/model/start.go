@@ -19,26 +19,6 @@ const (
 	OneKeeperStandsIn              // and not more than half of them
 )
 
-// explore reports whether a bad state can be reached, and how many states it saw on the way.
-func explore[S comparable](first S, moves func(S, func(S)), bad func(S) bool) (result Result) {
-	seen := map[S]bool{}
-	var stack []S
-	visit := func(s S) {
-		if !seen[s] {
-			seen[s], stack = true, append(stack, s)
-		}
-	}
-	visit(first)
-	for len(stack) > 0 && !result.Fork {
-		s := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		result.Fork = bad(s)
-		moves(s, visit)
-	}
-	result.States = len(seen)
-	return result
-}
-
 // The blocks of the chain in SearchColdStarts. Those between have only payments.
 const (
 	noticeHeight = 2
@@ -84,7 +64,7 @@ func SearchColdStarts(flaw StartFlaw) Result {
 			}
 		})
 	}
-	return explore(history{}, moves, func(s history) bool {
+	return exploreForks(history{}, moves, func(s history) bool {
 		return !s.starting && (s.anchored > s.disk.tip || s.newcomer >= joinHeight && s.newcomer > s.disk.tip)
 	})
 }
@@ -136,7 +116,7 @@ func SearchLostLocks(flaw StartFlaw) Result {
 			}
 		}
 	}
-	return explore(signers{{locked: true}, {locked: true}, {locked: true}, {}}, moves, func(s signers) bool {
+	return exploreForks(signers{{locked: true}, {locked: true}, {locked: true}, {}}, moves, func(s signers) bool {
 		var free int
 		for _, h := range s {
 			if h.phase == active && !h.locked && !h.told {
