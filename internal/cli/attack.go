@@ -4,6 +4,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ import (
 func newAttackCommand() *cobra.Command {
 	var search sim.Search
 	var file string
+	var interval, slack time.Duration
+	var quick bool
 	var arenas strings.Builder
 	for _, arena := range sim.Arenas {
 		fmt.Fprintf(&arenas, "\n  %-15s %s", arena.Name, arena.About)
@@ -35,6 +38,7 @@ attacks finds far worse ones. The arena says which producers it has:
 ` + arenas.String(),
 		Example: `  quillway simulate attack outsiders --plays 20000 --out worst.json
   quillway simulate attack bidder worst.json internal/lab/sim/testdata/attacks/*.json
+  quillway simulate attack accomplices --quick --seconds 20
   quillway simulate replay worst.json --trace | grep -v '<-'`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -48,6 +52,9 @@ attacks finds far worse ones. The arena says which producers it has:
 				return err
 			}
 			search.Arena, search.Saved = args[0], saved
+			if search.Interval, search.Slack = interval, slack; quick {
+				search.Interval, search.Slack = cmp.Or(interval, sim.QuickInterval), cmp.Or(slack, sim.QuickSlack)
+			}
 			search.Improved = func(plays int, best sim.Finding) {
 				fmt.Fprintf(out, "play %6d: %s\n", plays, describeWaits(best.Waits))
 			}
@@ -75,6 +82,9 @@ attacks finds far worse ones. The arena says which producers it has:
 	flags.StringVar(&search.Goal, "goal", "wait", "what to lengthen: wait, lasting (waits that recur in one tenure), gap (between blocks), resume (the first gap) or tenure (the time taken from winners)")
 	flags.IntVar(&search.Standing, "standing", 0, "how many standing producers the network names; by default the search chooses")
 	flags.IntVar(&search.Start, "start", sim.EarlyStart, "how many seconds after the nodes the attack starts")
+	flags.BoolVar(&quick, "quick", false, "play on a network of quick blocks")
+	flags.DurationVar(&interval, "block-interval", 0, "the time between blocks; by default 2s")
+	flags.DurationVar(&slack, "slack", 0, "how long a block may be overdue before signers replace its producer; by default 2s")
 	flags.IntVar(&search.Plays, "plays", 5000, "how many attacks to try")
 	flags.IntVar(&search.Seconds, "seconds", 60, "for how long each is played, in simulated time")
 	flags.Uint64Var(&search.Seed, "seed", 1, "of the search; the same seed finds the same attack")

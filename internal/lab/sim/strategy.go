@@ -33,6 +33,8 @@ type rule struct {
 
 type millis int
 
+func millisOf(d time.Duration) millis { return millis(d.Milliseconds()) }
+
 func (m millis) duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
 // channel is a kind of thing that the adversary can say or do.
