@@ -61,7 +61,7 @@ type mixFlags struct{ country, distinct, refs bool }
 func (f *mixFlags) bind(flags *pflag.FlagSet, c *load.Config) {
 	flags.BoolVar(&f.country, "country", false, "a country's mix, with its surge, as described above")
 	flags.BoolVar(&f.distinct, "distinct-senders", false, "every account pays once before any pays again, in batches too, and receivers are spread evenly")
-	flags.BoolVar(&f.refs, "refs", true, "give generated payments refs in place of nonces, as wallets do, if the network has rule version 4 and a whole window of refs")
+	flags.BoolVar(&f.refs, "refs", false, "give generated payments refs in place of nonces, as wallets do, if the network has rule version 4 and a whole window of refs")
 	flags.Float64Var(&c.Traffic.HotGatewayShare, "hot-gateway", 0, "share of clients that use the first gateway (default: an even share)")
 	flags.Float64Var(&c.Traffic.Surge.Factor, "surge", 1, "multiply the transfers by this within 3 s, for a minute")
 	flags.DurationVar(&c.Traffic.Surge.At, "surge-at", load.CountryTraffic(0).Surge.At, "how long after the warm-up the surge begins")
@@ -84,7 +84,7 @@ func (f *mixFlags) apply(flags *pflag.FlagSet, c *load.Config) (err error) {
 			}
 		}
 	}
-	c.PlainTransfers = !f.refs
+	c.PlainTransfers = !f.refs // so that a script which reads the load's transfers need know no other form
 	if f.distinct {
 		c.Traffic.Senders = load.AllDiffer
 	}
