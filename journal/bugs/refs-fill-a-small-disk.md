@@ -17,6 +17,8 @@ Those are calculated. The last row writes each payment's bytes at most once more
 
 A signer with less than twice its reserve free now keeps only the bodies above its newer snapshot. If that snapshot is then damaged, it fetches from peers. A snapshot out of turn was rejected: a node that restarted from it would take all later ones at other heights than its peers, who could then not share the serving of one.
 
+On real processes the same scene then ran its whole 480 s with no gap over 1.1 s, and a signer used at most 59 MiB (one run).
+
 ## Counts of blocks, at 20 blocks a second
 
 | Count | Lasts | Verdict |

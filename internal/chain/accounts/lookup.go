@@ -83,35 +83,35 @@ func (s *State) findAll(sought []change) {
 	}
 }
 
-// answer fills in those of the sought accounts that d has changed. A nil draft has changed none.
-func (d *Draft) answer(sought []change) {
-	if d == nil {
+// answer fills in those of the sought accounts that the layer has changed. A nil layer has changed none.
+func (l *layer) answer(sought []change) {
+	if l == nil || len(l.changes) == 0 {
 		return
 	}
-	d.warm(sought)
+	l.warm(sought)
 	for i := range sought {
-		if place := d.byKey.find(d.changes, &sought[i].key, sought[i].hash); place >= 0 {
-			sought[i] = d.changes[place]
+		if place := l.byKey.find(l.changes, &sought[i].key, sought[i].hash); place >= 0 {
+			sought[i] = l.changes[place]
 		}
 	}
 }
 
-// warm brings into the cache what d has of up to lookupBatch accounts, and changes nothing.
-func (d *Draft) warm(sought []change) {
+// warm brings into the cache what the layer has of up to lookupBatch accounts, and changes nothing.
+func (l *layer) warm(sought []change) {
 	var slots [lookupBatch]touchedSlot
 	for i := range sought {
-		slots[i] = d.byKey[d.byKey.home(sought[i].hash)]
+		slots[i] = l.byKey[l.byKey.home(sought[i].hash)]
 	}
 	var sum uint32
 	for i := range sought {
-		for at := d.byKey.home(sought[i].hash); slots[i].place != 0 && slots[i].hash != sought[i].hash; {
-			at = d.byKey.home(at + 1)
-			slots[i] = d.byKey[at]
+		for at := l.byKey.home(sought[i].hash); slots[i].place != 0 && slots[i].hash != sought[i].hash; {
+			at = l.byKey.home(at + 1)
+			slots[i] = l.byKey[at]
 		}
 	}
 	for _, slot := range slots[:len(sought)] {
 		if slot.place != 0 {
-			c := &d.changes[slot.place-1]
+			c := &l.changes[slot.place-1]
 			sum += uint32(c.key[0]) + c.hash
 		}
 	}
@@ -129,8 +129,11 @@ func (d *Draft) lookUp(transfers []ledger.Transfer, parties []change) {
 		}
 		d.state.mu.RLock()
 		d.state.findAll(sought)
+		committed := d.state.version.height
 		d.state.mu.RUnlock()
-		d.parent.answer(sought)
+		for _, l := range d.layersAbove(committed) {
+			l.answer(sought)
+		}
 		parties = parties[len(sought):]
 	}
 }

@@ -139,16 +139,12 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 				require.Equal(t, drafted.apply(transfer, d.Height()), d.Apply(transfer) == nil)
 			},
 			"finish": func(t *rapid.T) {
-				commit()
+				commitAllBut(rapid.IntRange(0, 9).Draw(t, "left"))
 				finish(t, d.Finish)
 			},
-			"finish ahead": func(t *rapid.T) {
-				if len(uncommitted) > 1 {
-					_, err := d.FinishAhead(ledger.Key{})
-					require.ErrorIs(t, err, ErrStale)
-				}
-				commitAllBut(1)
-				finish(t, d.FinishAhead)
+			"finish on top": func(t *rapid.T) {
+				commitAllBut(MaxDepth - 1)
+				finish(t, d.Finish)
 			},
 			"commit": func(t *rapid.T) {
 				commit()
@@ -166,44 +162,4 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 			},
 		})
 	})
-}
-
-func TestDraftsThatAreFinishedAheadDoNotPileUpChanges(t *testing.T) {
-	s, err := Derive(100, ledger.DevOpening{Balance: 100})
-	require.NoError(t, err)
-	defer s.Close()
-	parent := s.Draft(genesis, free)
-	_, err = parent.Finish(ledger.Key{})
-	require.NoError(t, err)
-	for i := range uint64(20) {
-		d := parent.Next(free)
-		require.NoError(t, d.Apply(pay(ledger.IdleAccount(2*i), ledger.IdleAccount(2*i+1), 1, 0, 0, 0)))
-		_, err := d.FinishAhead(ledger.Key{})
-		require.NoError(t, err)
-		require.LessOrEqual(t, len(d.changes), 4)
-		require.NoError(t, s.Commit(parent, nil))
-		parent = d
-	}
-}
-
-func TestADraftHasTheSameRootWhetherOrNotItIsFinishedAhead(t *testing.T) {
-	var roots []ledger.Hash
-	for _, ahead := range []bool{false, true} {
-		s, err := Derive(100, ledger.DevOpening{Balance: 100})
-		require.NoError(t, err)
-		t.Cleanup(s.Close)
-		parent := s.Draft(genesis, free)
-		require.NoError(t, parent.Apply(pay(ledger.IdleAccount(0), ledger.IdleAccount(200), 1, 0, 0, 0)))
-		_, err = parent.Finish(ledger.Key{})
-		require.NoError(t, err)
-		d := parent.Next(free)
-		require.NoError(t, d.Apply(pay(ledger.IdleAccount(50), ledger.IdleAccount(201), 1, 0, 0, 0)))
-		if !ahead {
-			require.NoError(t, s.Commit(parent, nil))
-		}
-		root, err := d.FinishAhead(ledger.Key{})
-		require.NoError(t, err)
-		roots = append(roots, root)
-	}
-	require.Equal(t, roots[0], roots[1])
 }

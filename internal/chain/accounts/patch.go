@@ -15,10 +15,17 @@ var emptyPage page
 // draft is finished, so that committing only copies them.
 type patch struct {
 	page    int
+	changes []change // all of the draft's
 	edits   []edit
 	numbers []uint16      // of the nodes that change, level by level from the leaves
 	hashes  []ledger.Hash // their new values
+
+	// For each of those leaves, and then for each of the other nodes: see lineage.go.
+	slots    [][ledger.AccountsPerLeaf]source
+	children [][2]source
 }
+
+func (p *patch) childrenOf(node int) *[2]source { return &p.children[node-len(p.slots)] }
 
 // An edit pairs a slot of a page with a place in a draft's changes, and sorts by slot.
 type edit uint64
@@ -27,78 +34,117 @@ func (e edit) slot() uint32   { return uint32(e >> 32) }
 func (e edit) change() uint32 { return uint32(e) }
 func (e edit) leaf() uint32   { return e.slot() / ledger.AccountsPerLeaf }
 
-// patchesOf deals the changes out to the pages that they touch.
-func patchesOf(changes []change, pages int) []patch {
-	sizes := make([]int, pages)
-	for i := range changes {
-		sizes[changes[i].position/pageAccounts]++
+// dealPatches deals the changes out to the pages that they touch.
+func (l *layer) dealPatches() {
+	l.patchAt = make([]int32, pagesFor(l.count))
+	touchedPages := 0
+	for i := range l.changes {
+		size := &l.patchAt[l.changes[i].position/pageAccounts]
+		if *size++; *size == 1 {
+			touchedPages++
+		}
 	}
-	patches, room := make([]patch, pages), make([]edit, len(changes))
-	for number, size := range sizes {
-		patches[number], room = patch{page: number, edits: room[:0:size]}, room[size:]
+	l.patches = make([]patch, 0, touchedPages)
+	room := make([]edit, len(l.changes))
+	for number, size := range l.patchAt {
+		if size > 0 {
+			l.patches, room = append(l.patches, patch{page: number, changes: l.changes, edits: room[:0:size]}), room[size:]
+			l.patchAt[number] = int32(len(l.patches))
+		}
 	}
-	for i := range changes {
-		position := changes[i].position
-		p := &patches[position/pageAccounts]
+	for i := range l.changes {
+		position := l.changes[i].position
+		p := l.patchOf(int(position / pageAccounts))
 		p.edits = append(p.edits, edit(position%pageAccounts)<<32|edit(i))
 	}
-	return slices.DeleteFunc(patches, func(p patch) bool { return len(p.edits) == 0 })
 }
 
-// hash works out every node that the patch changes, and returns the page's new root.
-func (p *patch) hash(old *page, changes []change) ledger.Hash {
+// hash works out every node that the patch changes, on top of a committed page and of some layers, oldest first.
+func (p *patch) hash(old *page, uncommitted []*layer) {
+	l := append(make(lineage, 0, 1+len(uncommitted)), p)
+	for _, below := range slices.Backward(uncommitted) {
+		l = append(l, below.patchOf(p.page))
+	}
 	slices.Sort(p.edits)
+	ends := p.number()
+	l.link()
+	p.hashLeaves(old, l)
+	pairs := make([]ledger.Hash, 2*len(p.slots))
+	for level := range pageDepth {
+		p.hashLevel(old, l, ends[level], ends[level+1], pairs)
+	}
+}
+
+func (p *patch) root() ledger.Hash { return p.hashes[len(p.hashes)-1] }
+
+// number lists the nodes that change, makes room for them, and returns where each level of them ends.
+func (p *patch) number() (ends [pageDepth + 1]int) {
 	most := 0
 	for width := pageLeaves; width > 0; width /= 2 {
 		most += min(width, len(p.edits))
 	}
-	p.numbers, p.hashes = make([]uint16, 0, most), make([]ledger.Hash, 0, most)
-	p.hashLeaves(old, changes)
-	children := make([]ledger.Hash, 0, 2*len(p.numbers))
+	numbers, last := make([]uint16, 0, most), uint16(0)
+	for _, e := range p.edits {
+		if leaf := uint16(pageLeaves + e.leaf()); leaf != last {
+			numbers, last = append(numbers, leaf), leaf
+		}
+	}
+	ends[0] = len(numbers)
 	for level, start := 0, 0; level < pageDepth; level++ {
-		start = p.hashLevel(old, start, children)
+		last = 0
+		for _, child := range numbers[start:ends[level]] {
+			if child/2 != last {
+				numbers, last = append(numbers, child/2), child/2
+			}
+		}
+		start, ends[level+1] = ends[level], len(numbers)
 	}
-	return p.hashes[len(p.hashes)-1]
+	p.numbers, p.hashes = numbers, make([]ledger.Hash, len(numbers))
+	p.slots, p.children = make([][ledger.AccountsPerLeaf]source, ends[0]), make([][2]source, len(numbers)-ends[0])
+	return ends
 }
 
-func (p *patch) hashLeaves(old *page, changes []change) {
-	for i, warmed := 0, 0; i < len(p.edits); {
-		if i >= warmed {
-			warmed = min(i+lookupBatch, len(p.edits))
-			warmEdits(p.edits[i:warmed], old, changes)
+func (p *patch) hashLeaves(old *page, l lineage) {
+	warmed := 0
+	for i := range p.slots {
+		number := uint32(p.numbers[i] - pageLeaves)
+		if warmed < len(p.edits) && p.edits[warmed].leaf() <= number {
+			some := p.edits[warmed:min(warmed+lookupBatch, len(p.edits))]
+			warmEdits(some, old, p.changes)
+			warmed += len(some)
 		}
-		number := p.edits[i].leaf()
 		leaf := *old.leaf(number)
-		for ; i < len(p.edits) && p.edits[i].leaf() == number; i++ {
-			c, r := &changes[p.edits[i].change()], recordIn(leaf[:], p.edits[i].slot()%ledger.AccountsPerLeaf)
-			*r.key() = c.key
-			r.setAccount(c.Account)
+		for slot, s := range &p.slots[i] {
+			if s.age > 0 {
+				from := l.at(s)
+				c, r := &from.changes[from.edits[s.index].change()], recordIn(leaf[:], uint32(slot))
+				*r.key() = c.key
+				r.setAccount(c.Account)
+			}
 		}
-		p.numbers, p.hashes = append(p.numbers, uint16(pageLeaves+number)), append(p.hashes, sha256.Sum256(leaf[:]))
+		p.hashes[i] = sha256.Sum256(leaf[:])
 	}
 }
 
-// hashLevel appends the parents of the nodes from start on, and returns where they begin.
-func (p *patch) hashLevel(old *page, start int, children []ledger.Hash) int {
-	end := len(p.numbers)
-	for i := start; i < end; {
-		parent := p.numbers[i] / 2
-		pair := [2]ledger.Hash(old.nodes[2*int(parent):])
-		for ; i < end && p.numbers[i]/2 == parent; i++ {
-			pair[p.numbers[i]%2] = p.hashes[i]
+// hashLevel works out the nodes from start to end, whose children are known.
+func (p *patch) hashLevel(old *page, l lineage, start, end int, pairs []ledger.Hash) {
+	for i := start; i < end; i++ {
+		for side, s := range p.childrenOf(i) {
+			if into := &pairs[2*(i-start)+side]; s.age > 0 {
+				*into = l.at(s).hashes[s.index]
+			} else {
+				*into = old.nodes[2*int(p.numbers[i])+side]
+			}
 		}
-		p.numbers, children = append(p.numbers, parent), append(children, pair[:]...)
 	}
-	p.hashes = p.hashes[:len(p.numbers)]
-	hashPairs(p.hashes[end:], children)
-	return end
+	hashPairs(p.hashes[start:end], pairs)
 }
 
 // apply writes the patch. It leaves alone the keys of accounts below position
 // firstNew, because readers are comparing them.
-func (p *patch) apply(to *page, changes []change, firstNew uint32) {
+func (p *patch) apply(to *page, firstNew uint32) {
 	for _, e := range p.edits {
-		c, r := &changes[e.change()], recordIn(to.records[:], e.slot())
+		c, r := &p.changes[e.change()], recordIn(to.records[:], e.slot())
 		if c.position >= firstNew {
 			*r.key() = c.key
 		}

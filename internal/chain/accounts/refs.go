@@ -121,10 +121,8 @@ func (d *Draft) seekStubs(transfers []ledger.Transfer) []soughtStub {
 		return sought
 	}
 	d.state.ring.find(sought, &d.window)
-	for _, block := range d.uncommitted {
-		if block.height > d.window.floor {
-			block.find(sought)
-		}
+	for _, l := range d.layersAbove(d.window.floor) {
+		l.stubs.find(sought)
 	}
 	d.stubs.warm(sought)
 	return sought

@@ -126,7 +126,7 @@ func TestTheWindowAgreesWithPlainLists(t *testing.T) {
 		ahead, plain := newState(t, 40), newState(t, 40)
 		m := &refModel{most: settings.RefWindow(), blocks: [][]ledger.Stub{nil}, nonces: map[ledger.Key]uint64{}, fenced: map[ledger.Key]bool{}}
 		var offered []ledger.Transfer
-		var parent *Draft
+		var uncommitted []*Draft
 		confirmed := map[string]bool{}
 		for h, d := uint64(1), ahead.Draft(genesis, settings); h < 60; h++ {
 			m.blocks = append(m.blocks, nil)
@@ -150,17 +150,12 @@ func TestTheWindowAgreesWithPlainLists(t *testing.T) {
 				}
 			}
 			m.endBlock()
-			if parent != nil && random.IntN(2) == 0 {
-				require.NoError(t, ahead.Commit(parent, nil))
-				parent = nil
-			}
-			root, err := d.FinishAhead(producer)
+			root, err := d.Finish(producer)
 			require.NoError(t, err)
-			next := d.Next(settings)
-			if parent != nil {
-				require.NoError(t, ahead.Commit(parent, nil))
+			uncommitted, d = append(uncommitted, d), d.Next(settings)
+			for left := random.IntN(1 + int(seed)); len(uncommitted) > left; uncommitted = uncommitted[1:] {
+				require.NoError(t, ahead.Commit(uncommitted[0], nil))
 			}
-			parent, d = d, next
 
 			other := plain.Draft(genesis, settings)
 			_, err = other.ApplyAll(taken)

@@ -84,7 +84,6 @@ func bytesOf(stubs []ledger.Stub) []byte { return unsafe.Slice(&stubs[0][0], len
 
 // A stubSet is the stubs of one draft, in the order of its transfers.
 type stubSet struct {
-	height   uint64
 	list     []ledger.Stub
 	slots    touched // nil until the first is added
 	expected int

@@ -77,7 +77,7 @@ func (l *Liar) spoilAhead(lie *Lie, p *tenure.Proposal, parent *ledger.Block) ([
 	block.Transfers = []ledger.Transfer{l.flawedTransfer(lie.Flaw, draft, &block.Head, parent.TimeMillis)}
 	_ = draft.Apply(block.Transfers[0]) // which takes a bad signature, and refuses an overdraft
 	var err error
-	if block.StateRoot, err = draft.FinishAhead(l.self); err != nil {
+	if block.StateRoot, err = draft.Finish(l.self); err != nil {
 		return nil, err
 	}
 	return []version{l.propose(p, block, blocks.Payload(true, block.Transfers))}, nil
