@@ -267,7 +267,7 @@ func TestRestartsCostNoRoomForAWholeBlockEach(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for range bodies {
-			s.execute(new(body))
+			s.execute(new(body), nil)
 		}
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc

@@ -17,3 +17,6 @@ var errForged = errors.New("a transfer in it lacks its sender's signature")
 func roomLike(transfers int) []ledger.Transfer {
 	return make([]ledger.Transfer, 0, transfers+transfers/8)
 }
+
+// isQuick reports whether a calm network's votes may take as long as an interval.
+func isQuick(tip *ledger.Tip) bool { return tip.BlockInterval() <= tip.Slack()/4 }

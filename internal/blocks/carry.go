@@ -51,10 +51,13 @@ func (b *Builder) carryOver(tip *ledger.Tip) {
 	if b.followsStall(tip) && b.pool.Cancels(transfers) {
 		return
 	}
-	now, _, draft := b.chain.Next()
+	_, _, draft := b.chain.After(f.parent)
+	if draft == nil {
+		return
+	}
 	draft.ReserveAsBefore()
 	draft.DateAtLeast(b.dating.leastDeadline(f))
-	if _, err := draft.ApplyAll(transfers); err != nil || now.Hash != f.parent {
+	if _, err := draft.ApplyAll(transfers); err != nil {
 		return // they were for another parent, a deadline has passed, or their producer was hostile
 	}
 	f.carried = carried{
@@ -127,11 +130,12 @@ func (b *Builder) heedHoldings(tip *ledger.Tip) bool {
 
 // holdingsOf returns what nodes had of a stream as they entered a turn, but for those so far behind that they must fetch blocks anyway.
 func (b *Builder) holdingsOf(id edition, turn ledger.Turn) map[ledger.Key]holding {
+	window := b.chain.Tip().Window()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	all := map[ledger.Key]holding{}
 	for key, h := range b.holdings {
-		if h.Turn != turn || h.Tip+2 < id.Height || h.Tip >= id.Height {
+		if h.Turn != turn || h.Tip+2*window < id.Height || h.Tip >= id.Height {
 			continue
 		}
 		all[key] = holding{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -120,14 +121,14 @@ func carryStory(t *testing.T, edit func(*ledger.Settings)) *chaintest.Story {
 // takesOver returns a producer whose turn begins after another's has streamed some transfers.
 func takesOver(t *testing.T, story *chaintest.Story, streamed []ledger.Transfer, signed int, pace float64) *workshop {
 	w := standsBy(t, story, streamed, signed, pace)
-	w.Lead(story.Blocks[2].Mandate)
+	w.Lead(tenure.Lead{Mandate: story.Blocks[2].Mandate})
 	synctest.Wait()
 	return w
 }
 
 func standsBy(t *testing.T, story *chaintest.Story, streamed []ledger.Transfer, signed int, pace float64) *workshop {
 	w := newWorkshop(t, story)
-	w.Lead(nil)
+	w.Lead(tenure.Lead{})
 	synctest.Wait()
 	story.Tell(w.chain, 1)
 	w.tipMoved()
@@ -206,7 +207,7 @@ func TestAProducerHeedsWhatNodesHoldThoughItMustSealAtOnce(t *testing.T) {
 	for held, count := range map[int]int{streamedBefore - 100: streamedBefore, 0: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			w, node := standsBy(t, story, earlier.Transfers, streamedBefore, 5000), newChecker(t, story)
-			w.LeadAbove(earlier.Mandate, earlier.Height)
+			w.Lead(tenure.Lead{Mandate: earlier.Mandate, Pledged: earlier.Height})
 			story.Tell(node.chain, 1)
 			afterVoiding(node, earlier, earlier.Transfers[:held])
 			require.NoError(t, w.Receive(signer, node.holdings.Frame(earlier.Turn, node.chain.Tip(), signer)))
@@ -242,7 +243,7 @@ func TestAProducerThatWillProposeAPledgedBlockStreamsNoOtherUntilItIsToldToSeal(
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorkshop(t, story)
 		synctest.Wait() // so it has begun a block, and must void that
-		w.LeadAbove(story.Blocks[1].Mandate, 1)
+		w.Lead(tenure.Lead{Mandate: story.Blocks[1].Mandate, Pledged: 1})
 		w.fillChunk(0)
 		require.Empty(t, w.heardChunks())
 		w.requireStreamed(t, worthAChunk)

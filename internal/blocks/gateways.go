@@ -60,7 +60,7 @@ func canBeCancelled(transfers []ledger.Transfer) bool {
 // seal's date up to now meanwhile. Even with every link up it waits a moment, since a producer that was paused has yet to read them.
 func (b *Builder) awaitsCloses(seal *tenure.Seal, tip *ledger.Tip) bool {
 	f := b.open
-	if b.ahead != nil || f.parent != tip.Hash || !b.followsStall(tip) || !canBeCancelled(f.transfers) {
+	if !b.followsStall(tip) || !canBeCancelled(f.transfers) {
 		return false
 	}
 	redate(seal)

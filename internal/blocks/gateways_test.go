@@ -32,7 +32,7 @@ func (w *workshop) toFirstBlock() {
 	time.Sleep(time.Until(w.story.Blocks[1].Time()))
 	w.story.Tell(w.chain, 1)
 	w.tipMoved()
-	w.Lead(w.story.Blocks[2].Mandate)
+	w.Lead(tenure.Lead{Mandate: w.story.Blocks[2].Mandate})
 }
 
 func TestTheFirstBlockAfterAStallWaitsALittleForAGatewayThatWasLostInIt(t *testing.T) {
@@ -51,7 +51,7 @@ func TestTheFirstBlockAfterAStallWaitsALittleForAGatewayThatWasLostInIt(t *testi
 		t.Run(name, func(t *testing.T) {
 			withClock(t, story, func(t *testing.T, w *workshop) {
 				w.toFirstBlock()
-				w.Lead(nil)
+				w.Lead(tenure.Lead{})
 				if w.Up(gateway, 0); c.lostBefore {
 					w.Down(gateway)
 				}
@@ -69,7 +69,7 @@ func TestTheFirstBlockAfterAStallWaitsALittleForAGatewayThatWasLostInIt(t *testi
 					})
 				}
 				began := time.Now()
-				w.Lead(story.Blocks[2].Mandate)
+				w.Lead(tenure.Lead{Mandate: story.Blocks[2].Mandate})
 				block := w.sealAt(t, began)
 				require.WithinRange(t, block.Time(), began.Add(c.least), began.Add(c.most))
 				require.Len(t, block.Transfers, 1)

@@ -29,15 +29,11 @@ func (b *Builder) parentAge() time.Duration {
 
 func (b *Builder) followsStall(tip *ledger.Tip) bool { return b.parentAge() > longStall(tip) }
 
-// isOutdated reports whether the open block must be filled again before it is sealed. That needs its parent to be
-// signed, so a block that may yet turn out so is not sealed ahead.
+// isOutdated reports whether the open block must be filled again before it is sealed.
 func (b *Builder) isOutdated(seal *tenure.Seal, tip *ledger.Tip) bool {
 	f := b.open
-	if b.ahead != nil || f.parent != seal.Parent.Hash {
-		return false
-	}
 	_, datable := f.dateOf(seal)
-	return !datable || f.refilledMillis == 0 && b.followsStall(tip) && (seal.Ahead || b.pool.Cancels(f.transfers))
+	return !datable || f.refilledMillis == 0 && b.followsStall(tip) && b.pool.Cancels(f.transfers)
 }
 
 // refill empties the open block, gives it the time that a turn's first block has, and has the builder go on at once.
@@ -45,8 +41,7 @@ func (b *Builder) refill(mandate *ledger.Mandate, seal *tenure.Seal) {
 	if b.open.begunAt.IsZero() {
 		b.open.begunAt = b.tipSeenAt
 	}
-	b.void()
-	b.follow(mandate)
+	b.beginOn(mandate, b.open.parent)
 	redate(seal)
 	b.open.refilledMillis = max(seal.TimeMillis, seal.LeastDeadlineMillis)
 	b.order(func() {})
@@ -55,6 +50,8 @@ func (b *Builder) refill(mandate *ledger.Mandate, seal *tenure.Seal) {
 // An unsignedBlock is one that this builder has sealed in the present turn.
 type unsignedBlock struct {
 	*ledger.Block
+	chunks             uint32
+	held               func() error
 	deadlineMillis     uint64    // the earliest in it, or 0
 	sealedAt, lookedAt time.Time // for cancelled payments
 }

@@ -156,7 +156,7 @@ func TestTheRulesAreToldOfAStuckBlockThatHasACancelledPayment(t *testing.T) {
 		require.Empty(t, w.events)
 		w.send(cancelled)
 		require.Equal(t, tenure.Cancelled{Hash: block.Hash()}, w.nextEvent(t))
-		w.Lead(nil)
+		w.Lead(tenure.Lead{})
 	})
 }
 
@@ -167,7 +167,7 @@ func TestTheRulesAreToldOfAStuckBlockWhoseDeadlineHasPassed(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Empty(t, w.events)
 		require.Equal(t, tenure.Cancelled{Hash: block.Hash()}, w.nextEvent(t))
-		w.Lead(nil)
+		w.Lead(tenure.Lead{})
 	})
 }
 
@@ -192,7 +192,7 @@ func TestNothingIsCarriedOverWithAPaymentThatWasCancelledInAStallOrHasExpired(t 
 			streamed[0] = c.first.Sign(story.Genesis.ChainID(), ledger.DevKey(0))
 			w := standsBy(t, story, streamed, len(streamed), 100_000)
 			w.send(ledger.Payment{To: payer, Ref: cancelled.Ref, Nonce: 1 << 16})
-			w.Lead(story.Blocks[2].Mandate)
+			w.Lead(tenure.Lead{Mandate: story.Blocks[2].Mandate})
 			synctest.Wait()
 			w.order(func() { require.Equal(t, c.carried, w.open.carried.count > 0, name) })
 		})

@@ -21,7 +21,7 @@ func (b *Builder) Spares(replyBytes int) bool {
 	tip, now := b.chain.Tip(), time.Now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.mandate == nil || b.window.last.isStuck(tip.Height, now) {
+	if b.mandate == nil || b.window.oldestAbove(tip.Height).isStuck(tip.Height, now) {
 		return true
 	}
 	b.ration.SetLimitAt(now, rate.Limit(rationBytesPerSecond+float64(int(tip.Count)*ledger.MinTransferBytes)/tip.BlockInterval().Seconds()))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 )
 
 func TestCallersGetLittleOfTheActingProducersUplinkUnlessItsBlockIsStuck(t *testing.T) {
@@ -30,7 +31,7 @@ func TestCallersGetLittleOfTheActingProducersUplinkUnlessItsBlockIsStuck(t *test
 
 		story.Tell(w.chain, 1)
 		require.Equal(t, rationBytesPerSecond/2, draw())
-		w.Lead(nil)
+		w.Lead(tenure.Lead{})
 		require.Equal(t, askedBytes, draw())
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -21,14 +22,14 @@ func TestUnderAnySlackAProducerFindsItsBlockStuckBeforeItsTurnEnds(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorkshop(t, story)
 			story.Tell(w.chain, 1)
-			w.Lead(story.Blocks[2].Mandate)
+			w.Lead(tenure.Lead{Mandate: story.Blocks[2].Mandate})
 			w.sealNext(t)
 			w.order(func() { w.window.last.transfers = 2 * peakWindow })
 			require.False(t, w.Spares(peer.MaxReplyBytes+1))
 
 			time.Sleep(slack * 3 / 4)
 			require.True(t, w.Spares(peer.MaxReplyBytes+1), "under %s, signers cannot fetch the block", slack)
-			w.Lead(nil)
+			w.Lead(tenure.Lead{})
 			w.order(func() {
 				require.True(t, w.window.cautious, "under %s, false reports would cost it every turn", slack)
 				require.NotZero(t, w.window.narrow, "under %s, its next block would be as large", slack)

@@ -164,8 +164,13 @@ func (s *server) signedFrom(height, count uint64, spentBytes *int) (list signedL
 
 // trace answers from the chain, a held block, the heads kept of a rival, or those above a tip that damage has set back.
 func (s *server) trace(r request) (list headList) {
-	if held := s.chain.Held(r.hash); held != nil {
-		list = headList{held.Head}
+	if branch := s.chain.Branch(r.hash); branch != nil {
+		r.height = branch[len(branch)-1].Height
+		for _, held := range slices.Backward(branch) {
+			if held.Height >= min(r.number, r.height) {
+				list = append(list, held.Head)
+			}
+		}
 	} else if hash, err := s.chain.HashAt(r.height); err != nil || hash != r.hash {
 		if rival := s.tracker.RivalHeads(r.height, r.hash); len(rival) > 0 {
 			return rival[max(0, len(rival)-maxHeads):]
@@ -200,8 +205,8 @@ func (s *server) link(r request) *finality.Link {
 }
 
 func (s *server) block(r request) *ledger.Block {
-	if held := s.chain.Held(r.hash); held != nil && held.Height == r.height {
-		return held
+	if branch := s.chain.Branch(r.hash); branch != nil && branch[len(branch)-1].Height == r.height {
+		return branch[len(branch)-1]
 	}
 	if hash, err := s.chain.HashAt(r.height); err != nil || hash != r.hash {
 		return nil

@@ -71,19 +71,23 @@ func (c *Chain) storeMissing(blocks []*ledger.Block) error {
 	})...)
 }
 
-// saveHead returns a head as the disk has it, which may be with the certificate that SaveAhead was given. BeforeTip runs
-// beside the write, so that the two take the time of one sync. It needs writeMu.
-func (c *Chain) saveHead(signed ledger.Signed) (ledger.Signed, error) {
+// saveHeads writes those of some heads in a row that SaveAhead has not. It replaces the others with the disk's, whose certificates
+// may differ. BeforeTip runs beside the write, so that the two take the time of one sync. It needs writeMu.
+func (c *Chain) saveHeads(heads []*ledger.Signed) error {
 	for _, saved := range c.savedAhead {
-		if saved.Height == signed.Height && saved.Hash() == signed.Hash() {
-			return *saved, nil
+		if len(heads) > 0 && saved.Height == heads[0].Height && saved.Hash() == heads[0].Hash() {
+			heads[0] = saved
+			heads = heads[1:]
 		}
 	}
-	records, err := c.makeWayFor([]*ledger.Signed{&signed})
+	if len(heads) == 0 {
+		return nil
+	}
+	records, err := c.makeWayFor(heads)
 	if err != nil {
-		return signed, err
+		return err
 	}
 	var beside errgroup.Group
-	beside.Go(func() error { return c.config.BeforeTip(signed.Height) })
-	return signed, errors.Join(c.appendHeads(records), beside.Wait())
+	beside.Go(func() error { return c.config.BeforeTip(heads[len(heads)-1].Height) })
+	return errors.Join(c.appendHeads(records), beside.Wait())
 }

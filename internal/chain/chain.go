@@ -2,7 +2,8 @@
 // accounts that they lead to, and the snapshots that keep a restart short.
 //
 // A block arrives in two steps. Hold checks it and puts it on disk; Commit, given
-// its certificate, makes it the tip. Together the two logs, of bodies and of
+// its certificate, makes it the tip. Held blocks form a tree above the tip, so that
+// several can be in flight. Together the two logs, of bodies and of
 // heads, are the write-ahead log of the accounts: Open loads the newest good
 // snapshot and replays them for as far as they are intact. Whatever the disk has
 // lost, the result is a true, if older, chain.
@@ -207,9 +208,12 @@ func (c *Chain) Close() error {
 	return errors.Join(c.heads.Close(), c.bodies.Close(), c.hashes.log.Close())
 }
 
-// publish replaces the view, and wakes those who wait for a change.
+// publish replaces the view, drops the held blocks that have lost, and wakes those who wait for a change.
 func (c *Chain) publish(v *tipView) {
-	v.changed = make(chan struct{})
+	c.held.mu.Lock()
+	defer c.held.mu.Unlock()
+	c.held.on, v.changed = v, make(chan struct{})
+	c.held.prune()
 	if old := c.view.Swap(v); old != nil {
 		close(old.changed)
 	}

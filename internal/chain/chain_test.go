@@ -71,7 +71,7 @@ func TestAnyOfManyRivalsSurvivesPowerLossAndCanBeCommitted(t *testing.T) {
 	s, disk, random := theStory(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 5))
 	c := s.tell(t, s.open(t, disk), 3)
 	var rivals []*ledger.Block
-	for range 2 * maxHeldInMemory {
+	for range 2 * maxRivalsInMemory {
 		rivals = append(rivals, draftBlock(t, c, s.signers[4], random))
 		require.NoError(t, c.Hold(rivals[len(rivals)-1], nil))
 	}

@@ -107,17 +107,6 @@ func join(left, right ledger.Hash) ledger.Hash {
 	return ledger.Hash(tlog.NodeHash(tlog.Hash(left), tlog.Hash(right)))
 }
 
-// HistoryAfter returns the history root for a block whose parent is the tip, or a child of the tip.
-func (c *Chain) HistoryAfter(parent *ledger.Tip) (root ledger.Hash, known bool) {
-	switch v := c.view.Load(); v.tip.Hash {
-	case parent.Hash:
-		return v.history.root(), true
-	case parent.Parent:
-		return v.history.with(parent.Hash).root(), true
-	}
-	return root, false
-}
-
 // ProveHistory returns the path from a block to the history root in a later
 // header. It is checked by
 //

@@ -18,18 +18,19 @@ func (c *Chain) LastAccounts(next []*ledger.Block, use func(*accounts.State) err
 	if v.missing {
 		return errors.New("this node's disk has no sound copy of the accounts")
 	}
+	f := footing{headState: v.headState, state: v.state}
 	for _, b := range next {
-		if err := cmp.Or(c.CheckRules(v.tip), v.checkShape(b)); err != nil {
+		if err := cmp.Or(c.CheckRules(f.tip), f.checkShape(b)); err != nil {
 			return err
 		}
-		draft, err := v.check(b, nil, b.MatchesRoot)
+		held, err := f.check(b, nil, b.MatchesRoot)
 		if err != nil {
 			return err
 		}
-		if err := v.state.Commit(draft, nil); err != nil {
+		if err := v.state.Commit(held.draft, nil); err != nil {
 			return err
 		}
-		v = &tipView{headState: v.after(ledger.Signed{Head: b.Head}), state: v.state}
+		f.headState = held.headState
 	}
 	return use(v.state)
 }

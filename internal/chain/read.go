@@ -156,10 +156,10 @@ func (c *Chain) TransferBytes(height uint64, fromEnd, length uint32) ([]byte, er
 	return c.bodies.ReadPart(height, hash, fromEnd, length)
 }
 
-// BlockByHash returns a held or recently committed block, or nil.
+// BlockByHash returns a block that is held, is about to be, or was recently committed, or nil.
 func (c *Chain) BlockByHash(hash ledger.Hash) *ledger.Block {
-	if b := c.Held(hash); b != nil {
-		return b
+	if held := c.findHeld(hash); held != nil {
+		return held.block
 	}
 	if height, ok := c.heightOf(hash); ok {
 		b, _ := c.Block(height) // the caller can ask someone else

@@ -246,8 +246,8 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 		if err != nil {
 			return err
 		}
-		draft, err := apply(state, h.tip, next.block)
-		if err != nil {
+		draft := state.Draft(h.tip.Genesis, h.tip.Settings)
+		if err := apply(draft, next.block); err != nil {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
 			break
 		}

@@ -72,6 +72,7 @@ type Log struct {
 	failure error  // after a failed write nothing is known about the file, so no more are tried
 
 	mu     sync.Mutex
+	queued *group     // what waits for the write that is under way
 	pinned *segment   // the same as writing, for readers
 	cache  []*segment // most recently used last
 
@@ -116,27 +117,6 @@ func (l *Log) Close() error {
 	defer l.writeMu.Unlock()
 	l.failure = fs.ErrClosed
 	return l.stopWriting()
-}
-
-// Append writes the records and returns once they would survive a power loss.
-func (l *Log) Append(records ...LogRecord) error {
-	return l.write(func() error {
-		l.recyclePages()
-		for len(records) > 0 {
-			number, n := records[0].Height/l.heightsPerSegment, 1
-			for n < len(records) && records[n].Height/l.heightsPerSegment == number {
-				n++
-			}
-			if err := l.writeTo(number); err != nil {
-				return err
-			}
-			if err := l.appendMarked(records[:n]); err != nil {
-				return err
-			}
-			records = records[n:]
-		}
-		return nil
-	})
 }
 
 // recyclePages frees the page cache that a huge record took, just as the next needs as much. Votes wait for the write, and on a
@@ -335,6 +315,10 @@ func (l *Log) DropFrom(height uint64) error {
 func (l *Log) write(do func() error) error {
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
+	return l.writeLocked(do)
+}
+
+func (l *Log) writeLocked(do func() error) error {
 	if l.failure == nil {
 		if err := do(); err != nil {
 			l.failure = cannotWrite(l.dir, err)

@@ -106,7 +106,7 @@ func (d *disk) findSigned(others []Tip) (err error) {
 		named = append(named, want.Hash)
 	}
 	for _, hash := range named {
-		if held := d.Chain.Held(hash); held != nil && !d.tip.HoldsSigned {
+		if held := d.Chain.Held(hash); held != nil && held.Height == d.tip.Height+1 && !d.tip.HoldsSigned {
 			d.signed, d.tip.HoldsSigned = append(d.signed, held), true
 		}
 	}
