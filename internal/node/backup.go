@@ -1,11 +1,7 @@
 package node
 
 import (
-	"context"
-	"fmt"
-
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/votes/recent"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -29,31 +25,4 @@ func (n *Node) peak(level int, run uint64) (ledger.Hash, bool) {
 		return root, true
 	}
 	return n.tracker.Peak(level, run)
-}
-
-func (n *Node) openRecent() (err error) {
-	if n.config.Role != Signer {
-		return nil
-	}
-	if n.recent, err = recent.Open(n.config.FS, n.config.VotesDir, n.chain); err == nil {
-		n.closers = append(n.closers, n.recent)
-	}
-	return err
-}
-
-// keepRecent copies each new block beside a signer's votes, so that its next lock need not wait for that.
-func (n *Node) keepRecent(ctx context.Context) error {
-	for {
-		changed := n.chain.Changed()
-		if isCaughtUp(n.rules()) && !n.lacksRoom() {
-			if err := n.recent.Save(); err != nil {
-				return fmt.Errorf("copying a block to the folder votes: %w", err)
-			}
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }

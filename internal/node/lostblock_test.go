@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -15,9 +17,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -35,10 +40,10 @@ func (d deafToLocks) Receive(from ledger.Key, frame []byte) {
 
 // loseLockedBlock stops every node once the signers are locked on a block that is not decided. The gateway was down by then,
 // and all the others lose their data but keep their votes.
-func loseLockedBlock(t *testing.T) *cluster { return loseLockedBlockAfter(t, 0) }
+func loseLockedBlock(t *testing.T) *cluster { return loseLockedBlockAfter(t, 0, loseSignedBlocks) }
 
 // loseLockedBlockAfter first has some blocks signed without the gateway.
-func loseLockedBlockAfter(t *testing.T, missed uint64) *cluster {
+func loseLockedBlockAfter(t *testing.T, missed uint64, lose func(*testing.T, *host)) *cluster {
 	c, deaf := newCluster(t, 1, 1, 1, 1), new(atomic.Bool)
 	for _, h := range c.hosts() {
 		h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
@@ -55,7 +60,7 @@ func loseLockedBlockAfter(t *testing.T, missed uint64) *cluster {
 	stopAll(c.hosts()...)
 	deaf.Store(false)
 	for _, h := range append([]*host{c.producer}, c.signers...) {
-		loseSignedBlocks(t, h)
+		lose(t, h)
 	}
 	return c
 }
@@ -69,11 +74,13 @@ func TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost(t *testing.T) {
 }
 
 func TestBlocksGoOnWhenALockedBlockAndItsParentAreLeftOnlyBesideTheVotes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := loseLockedBlockAfter(t, 1)
-		c.start()
-		c.requireBlocksAt(c.gateway)
-	})
+	for _, lose := range []func(*testing.T, *host){loseSignedBlocks, keepAsEarlierReleasesDid} {
+		synctest.Test(t, func(t *testing.T) {
+			c := loseLockedBlockAfter(t, 1, lose)
+			c.start()
+			c.requireBlocksAt(c.gateway)
+		})
+	}
 }
 
 // Nodes commit nothing past an anchor that they cannot judge, so the copy must give its head before its parent is the tip.
@@ -103,14 +110,17 @@ func TestBlocksGoOnWhenAnAnchoredBlockIsLeftOnlyBesideTheVotes(t *testing.T) {
 	})
 }
 
-// What a failed copy has written may be the last of the room on the disk of votes.
-func TestASignerThatCannotCopyALockedBlockLeavesNoPartOfItAndVotesAfterARestart(t *testing.T) {
+func isCopy(path string) bool {
+	return strings.Contains(path, "recent/") && strings.HasSuffix(path, ".log")
+}
+
+func TestASignerThatCannotCopyALockedBlockKeepsTheLastCopyAndVotesAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		signer := c.signers[0]
 		var failing atomic.Bool
 		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if failing.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+			if failing.Load() && op.Kind == errorfs.OpFileWriteAt && isCopy(op.Path) {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -119,16 +129,14 @@ func TestASignerThatCannotCopyALockedBlockLeavesNoPartOfItAndVotesAfterARestart(
 		c.awaitBlocks(3)
 		signer.stop()
 		failing.Store(true)
-		for range 2 { // once over the older copy, and once with that gone
+		for range 2 {
 			signer.open()
 			height := signer.Chain().Tip().Height
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			require.ErrorIs(t, signer.Run(ctx), errorfs.ErrInjected)
 			cancel()
 			require.LessOrEqual(t, c.gateway.Chain().Tip().Height, height+1, "only a lock that was saved before may be signed")
-			names, err := signer.config.FS.List("votes")
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(strings.Join(names, " "), "locked-"), "the copy for the saved lock must stay, and no other: %v", names)
+			require.NotNil(t, signer.lockedCopy(signer.votes.record.Lock.Hash), "the copy for the saved lock must stay")
 		}
 		failing.Store(false)
 		signer.start()
@@ -140,7 +148,7 @@ func TestASignerThatCannotCopyALockedBlockLeavesNoPartOfItAndVotesAfterARestart(
 type crampedVotes struct{ vfs.FS }
 
 func (d crampedVotes) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if path == "votes" {
+	if strings.HasPrefix(path, "votes") {
 		return vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 100}, nil
 	}
 	return d.FS.GetDiskUsage(path)
@@ -151,16 +159,16 @@ func TestASignerWithNoRoomToCopyALockedBlockVotesWithoutTrying(t *testing.T) {
 		c := newCluster(t, 1)
 		signer := c.signers[0]
 		signer.config.FS = crampedVotes{errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+			if op.Kind == errorfs.OpFileWriteAt && isCopy(op.Path) {
 				return syscall.ENOSPC
 			}
 			return nil
 		}))}
 		c.start()
 		c.awaitBlocks(5)
-		names, err := signer.config.FS.List("votes")
+		names, err := signer.config.FS.List("votes/recent")
 		require.NoError(t, err)
-		require.NotContains(t, strings.Join(names, " "), "locked-")
+		require.Empty(t, names)
 	})
 }
 
@@ -169,7 +177,7 @@ func TestAFailedCopyOfALockedBlockStopsTheNodeAsAnyFailedWriteDoes(t *testing.T)
 		c := newCluster(t, 1)
 		signer := c.signers[0]
 		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+			if op.Kind == errorfs.OpFileWriteAt && isCopy(op.Path) {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -231,18 +239,50 @@ func (h *hoarder) Receive(from ledger.Key, frame []byte) {
 	}
 }
 
-// loseEveryBlock also takes the copies beside the votes, which a signer begins before it pledges.
-// loseSignedBlocks leaves a signer only its votes, and its copies of the blocks that it has locked.
+// loseSignedBlocks leaves a signer only its votes, and its copies of the last two blocks, with no certificates.
 func loseSignedBlocks(t *testing.T, h *host) {
-	require.NoError(t, h.config.FS.RemoveAll("data"))
-	require.NoError(t, h.config.FS.RemoveAll("votes/recent"))
+	last := lastTwoCopies(h)
+	loseEveryBlock(t, h)
+	if len(last) == 0 {
+		return
+	}
+	log, err := store.Open(h.config.FS, "votes/recent", 16)
+	require.NoError(t, err)
+	for _, block := range last {
+		require.NoError(t, log.Append(store.LogRecord{Height: block.Height, Hash: block.Hash(), Pieces: block.Pieces}))
+	}
+	require.NoError(t, log.Close())
 }
 
-func loseEveryBlock(t *testing.T, h *host) {
-	loseSignedBlocks(t, h)
-	for _, path := range []string{"votes/locked-0", "votes/locked-1"} {
-		require.NoError(t, h.config.FS.RemoveAll(path))
+// lastTwoCopies reads a stopped signer's.
+func lastTwoCopies(h *host) (copies []*ledger.Block) {
+	tip := h.Chain().Tip()
+	hash, isHeld := h.Chain().LikelyParent(tip.Height + 2)
+	if !isHeld {
+		hash = tip.Hash
 	}
+	for h.recent != nil && len(copies) < 2 && h.recent.Find(hash) != nil {
+		copies = append(copies, h.recent.Find(hash))
+		hash = copies[len(copies)-1].Parent
+	}
+	return copies
+}
+
+// keepAsEarlierReleasesDid is loseSignedBlocks for a signer that is about to be upgraded.
+func keepAsEarlierReleasesDid(t *testing.T, h *host) {
+	last := lastTwoCopies(h)
+	loseEveryBlock(t, h)
+	for i, block := range last {
+		hash, data := block.Hash(), codec.Encode(block)
+		file := slices.Concat(binary.BigEndian.AppendUint32(hash[:], uint32(len(data))), data, []byte("older bytes"))
+		require.NoError(t, durable.WriteFile(h.config.FS, fmt.Sprint("votes/locked-", i), file))
+	}
+}
+
+// loseEveryBlock also takes the copies beside the votes, which a signer begins before it pledges.
+func loseEveryBlock(t *testing.T, h *host) {
+	require.NoError(t, h.config.FS.RemoveAll("data"))
+	require.NoError(t, h.config.FS.RemoveAll("votes/recent"))
 }
 
 // afterAHoardedPledge has two honest signers pledge while the third is down, so only the liar has a certificate, and nobody

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,7 @@ import (
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/internal/votes"
-	"github.com/tallyport/quillway/internal/votes/locked"
+	"github.com/tallyport/quillway/internal/votes/recent"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -48,7 +47,7 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeAnyVoteForIt(t *testing.T) {
 		signer, cutter := c.signers[0], &powerCutter{disk: vfs.NewCrashableMem(), left: map[ledger.Statement]*vfs.MemFS{}}
 		require.NoError(t, votes.Create(cutter.disk, signer.config.VotesDir, signer.key()))
 		signer.config.FS = errorfs.Wrap(cutter.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+			if op.Kind == errorfs.OpFileWriteAt && isCopy(op.Path) {
 				time.Sleep(50 * time.Millisecond)
 			}
 			return nil
@@ -77,7 +76,9 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeAnyVoteForIt(t *testing.T) {
 			require.NoError(t, err)
 			require.NotNil(t, after.Held(block.Hash), vote.Kind)
 			require.NoError(t, after.Close())
-			require.True(t, vote.Kind == ledger.KindPledge || locked.Open(disk, signer.config.VotesDir, nil).Find(block.Hash) != nil, vote.Kind)
+			copies, err := recent.Open(disk, signer.config.VotesDir, after)
+			require.NoError(t, err)
+			require.True(t, vote.Kind == ledger.KindPledge || copies.Find(block.Hash) != nil, vote.Kind)
 			checked++
 		}
 		require.Equal(t, 3, checked)

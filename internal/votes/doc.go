@@ -35,12 +35,13 @@ package votes
 // The file `switches` has the certificates of the last 16 switch blocks: `leaf_hash:32 | list of (epoch:u64 | anchor)`. A
 // signer keeps it in `votes`, and other nodes in `data/chain`. A damaged one is ignored.
 //
-// A signer writes each block that it locks on to `locked-0` and `locked-1` in turn, before it saves the lock: `hash:32 |
-// length:u32 | block`, and then any older bytes. A damaged copy is ignored. With no room for the copy, it votes without one.
-// A copy that fails stops it, as any failed write does.
+// The folder `recent` has a signer's newest blocks, in files of 16 heights that are laid out as the chain's logs are. Each
+// block that it locks on is there before it saves the lock. A signed head is filed up to 32 heights above its own, under the
+// hash `height:u64 | zeros`. Package recent says how long they stay. With no room for a copy, a signer votes without one. A
+// copy that fails stops it, as any failed write does.
 //
-// The folder `recent` has a signer's newest blocks with their certificates, in files of 16 heights that are laid out as the
-// chain's logs are. Package recent says how long they stay.
+// Earlier releases wrote each locked block to `locked-0` and `locked-1` in turn: `hash:32 | length:u32 | block`, and then any
+// older bytes. A signer reads those, and deletes them once the keepers have the blocks.
 //
 // While a signer's cold start waits for missing members, the file `waiting` names them. `signer stop-waiting` renames it to
 // `stop-waiting`, which the signer deletes as it goes on. Neither file counts at a later start.

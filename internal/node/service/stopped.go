@@ -143,9 +143,14 @@ func (n *Stopped) readVotes() error {
 	return err
 }
 
-// LockedCopy returns one of the two blocks that a signer last locked on, or nil.
+// LockedCopy returns one of the blocks that a signer last locked on, or nil.
 func (n *Stopped) LockedCopy(hash ledger.Hash) *ledger.Block {
-	return locked.Open(vfs.Default, n.service.config.Votes, nil).Find(hash)
+	if n.Recent == nil {
+		return nil
+	} else if block := n.Recent.Find(hash); block != nil {
+		return block
+	}
+	return locked.Find(vfs.Default, n.service.config.Votes, hash)
 }
 
 // ReadBase brings the node's copy of the base chain up to date.

@@ -43,19 +43,39 @@ func (d *disk) carry() error {
 			bytes += ledger.TransferBytes(block.Transfers)
 		}
 	}
-	if signed := d.LockedCopy(d.tip.SignedHash); signed != nil && signed.Height > d.tip.Height {
-		d.tip.SignedBlock = codec.Encode(signed)
-		if parent := d.LockedCopy(signed.Parent); parent != nil && parent.Height > d.tip.Height {
-			d.tip.SignedParent = codec.Encode(parent)
+	var signed [][]byte
+	for b := d.LockedCopy(d.tip.SignedHash); b != nil && b.Height > d.tip.Height; b = d.LockedCopy(b.Parent) {
+		if len(signed) >= 2 && carries([]Tip{d.tip}, b.Height) {
+			break
+		}
+		signed = append(signed, codec.Encode(b))
+	}
+	for i, block := range signed {
+		switch i {
+		case 0:
+			d.tip.SignedBlock = block
+		case 1:
+			d.tip.SignedParent = block
+		default:
+			d.tip.SignedAncestors = append(d.tip.SignedAncestors, block)
 		}
 	}
 	return nil
 }
 
+// signedBranch returns the tip's last signed block and then its ancestors, as far as it has them.
+func (t *Tip) signedBranch() [][]byte {
+	branch := append([][]byte{t.SignedBlock, t.SignedParent}, t.SignedAncestors...)
+	if end := slices.IndexFunc(branch, func(b []byte) bool { return b == nil }); end >= 0 {
+		return branch[:end]
+	}
+	return branch
+}
+
 // carries reports whether some tip has the block at a height.
 func carries(tips []Tip, height uint64) bool {
 	return slices.ContainsFunc(tips, func(t Tip) bool {
-		return t.SignedBlock != nil && t.SignedHeight == height || t.SignedParent != nil && t.SignedHeight == height+1 ||
+		return height <= t.SignedHeight && t.SignedHeight-height < uint64(len(t.signedBranch())) ||
 			slices.ContainsFunc(t.Later, func(b carriedBlock) bool { return b.Height == height })
 	})
 }
@@ -82,10 +102,10 @@ func carriedIn(tips []Tip) source {
 	}
 }
 
-// signedBlocks returns a tip's last signed block and then its parent, as far as it has them. It checks their transfers' signatures,
+// signedBlocks decodes a tip's signedBranch. It checks their transfers' signatures,
 // since anybody may have written that file and they have no certificates. The chain checks the rest as it executes them.
 func (t *Tip) signedBlocks(chainID ledger.Hash) (blocks []*ledger.Block, _ error) {
-	for hash, left := t.SignedHash, [][]byte{t.SignedBlock, t.SignedParent}; len(left) > 0 && left[0] != nil; left = left[1:] {
+	for hash, left := t.SignedHash, t.signedBranch(); len(left) > 0; left = left[1:] {
 		block := new(ledger.Block)
 		if codec.Decode(left[0], block) != nil || block.Hash() != hash {
 			return nil, errors.New("it is not the one that it signed; make that tip again")

@@ -79,7 +79,7 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 	reach := func(t Tip) uint64 {
 		height := t.Height
 		if t.HoldsSigned {
-			height++
+			height += 1 + t.MoreSigned
 		}
 		for t.Height > 0 && carries(tips, height+1) {
 			height++

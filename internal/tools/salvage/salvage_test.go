@@ -21,7 +21,7 @@ import (
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/votes/guard"
-	"github.com/tallyport/quillway/internal/votes/locked"
+	"github.com/tallyport/quillway/internal/votes/recent"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -358,10 +358,33 @@ func TestAnOldCopyOfASignersVotesDoesNotPassForTheLast(t *testing.T) {
 	r.survivor(producer, 7).refuses(`signer "signer-0-0"`, Survey{Tips: tips(s), Lost: []string{bo, gateway}})
 }
 
+// copyLocked puts blocks beside a signer's votes, with no certificates.
+func (r *ruin) copyLocked(t *testing.T, s survivor, heights ...uint64) {
+	copies, err := recent.Open(vfs.Default, s.config.Votes, r.Open(vfs.NewMem()))
+	require.NoError(t, err)
+	for _, height := range heights {
+		require.NoError(t, copies.Keep([]*ledger.Block{r.Blocks[height]}))
+	}
+	require.NoError(t, copies.Close())
+}
+
+func TestAWindowOfSignedBlocksWithNoCertificatesIsCountedWhereverItIsLeft(t *testing.T) {
+	r := newRuin(t)
+	onlyVotes := r.survivor(bo, 0).havingSigned(9)
+	r.copyLocked(t, onlyVotes, 5, 6, 7, 8, 9)
+	require.NoError(t, os.RemoveAll(onlyVotes.config.Data))
+	r.survivor(gateway, 4).writes(9, Survey{Tips: tips(onlyVotes), Lost: []string{ana, producer}})
+
+	holder, lost := r.survivor(bo, 4).holding(5).holding(6).holding(7).holding(8).havingSigned(7), []string{ana, producer}
+	behind := r.survivor(gateway, 6)
+	behind.refuses("Run this command there", Survey{Tips: tips(holder), Lost: lost})
+	holder.writes(7, Survey{Tips: tips(behind), Lost: lost})
+}
+
 func TestABlockThatIsOnlyInASignersVotesIsCounted(t *testing.T) {
 	r := newRuin(t)
 	onlyVotes := r.survivor(bo, 0).havingSigned(8)
-	require.NoError(t, locked.Open(vfs.Default, onlyVotes.config.Votes, nil).Keep(r.Blocks[8]))
+	r.copyLocked(t, onlyVotes, 8)
 	require.NoError(t, os.RemoveAll(onlyVotes.config.Data))
 	newest, behind := r.survivor(gateway, 7), r.survivor(ana, 5).holding(6).havingSigned(6)
 	survey := Survey{Tips: tips(onlyVotes, newest, behind), Lost: []string{producer}}
@@ -404,10 +427,7 @@ func TestTheParentOfASignedBlockIsCountedWhereverItIsLeft(t *testing.T) {
 	r := newRuin(t)
 	votesWith := func(heights ...uint64) Survey {
 		s := r.survivor(bo, 0).havingSigned(9)
-		copies := locked.Open(vfs.Default, s.config.Votes, nil)
-		for _, height := range heights {
-			require.NoError(t, copies.Keep(r.Blocks[height]))
-		}
+		r.copyLocked(t, s, heights...)
 		require.NoError(t, os.RemoveAll(s.config.Data))
 		return Survey{Tips: tips(s), Lost: []string{ana, producer}}
 	}
@@ -424,7 +444,7 @@ func TestEveryBlockThatIsOnlyInSignersVotesIsCounted(t *testing.T) {
 	r := newRuin(t)
 	onlyVotes := func(r *ruin, name string, height uint64) survivor {
 		s := r.survivor(name, 0).havingSigned(height)
-		require.NoError(t, locked.Open(vfs.Default, s.config.Votes, nil).Keep(r.Blocks[height]))
+		r.copyLocked(t, s, height)
 		require.NoError(t, os.RemoveAll(s.config.Data))
 		return s
 	}

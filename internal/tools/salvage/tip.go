@@ -32,6 +32,7 @@ type Tip struct {
 	SignedHeight uint64      `json:"signed_height"`
 	SignedHash   ledger.Hash `json:"signed_hash"`
 	HoldsSigned  bool        `json:"holds_signed"`
+	MoreSigned   uint64      `json:"more_signed,omitempty"` // how many such blocks follow that one
 	VotesLost    bool        `json:"votes_lost,omitempty"`
 	// WentBack says that a gateway's disk was behind its bucket, and so may not be the one that it last ran on.
 	WentBack bool `json:"went_back,omitempty"`
@@ -45,6 +46,8 @@ type Tip struct {
 	Later []carriedBlock `json:"later,omitempty"`
 	// SignedParent is the parent of SignedBlock, if that is in the votes and not among those.
 	SignedParent []byte `json:"signed_parent,omitempty"`
+	// SignedAncestors are the blocks before that, likewise, newest first.
+	SignedAncestors [][]byte `json:"signed_ancestors,omitempty"`
 	// SignedBlock is the block at SignedHeight, if the votes have it and the disk lacks the accounts before it. Another disk may have those.
 	SignedBlock []byte `json:"signed_block,omitempty"`
 }
@@ -98,16 +101,17 @@ func (d *disk) findSigned(others []Tip) (err error) {
 		if err != nil {
 			return fmt.Errorf("the block in the tip of signer %s: %w", t.Node.Short(), err)
 		}
-		if carried, named = append(carried, blocks...), append(named, t.SignedHash); len(blocks) > 0 {
-			named = append(named, blocks[0].Parent)
+		carried, named = append(carried, blocks...), append(named, t.SignedHash)
+		for _, block := range blocks {
+			named = append(named, block.Parent)
 		}
 	}
 	for _, want := range d.anchors.Wanted {
 		named = append(named, want.Hash)
 	}
 	for _, hash := range named {
-		if held := d.Chain.Held(hash); held != nil && held.Height == d.tip.Height+1 && !d.tip.HoldsSigned {
-			d.signed, d.tip.HoldsSigned = append(d.signed, held), true
+		if branch := d.Chain.Branch(hash); len(branch) > len(d.signed) { // a block is signed only after its ancestors
+			d.signed, d.tip.HoldsSigned, d.tip.MoreSigned = branch, true, uint64(len(branch)-1)
 		}
 	}
 	for isNext := func(b *ledger.Block) bool { return b.Height == d.end()+1 }; slices.ContainsFunc(carried, isNext) && !d.Chain.NeedsSnapshot(); {

@@ -1,14 +1,21 @@
-// Package recent keeps a signer's newest blocks beside its votes, with their certificates, until the keepers have them.
+// Package recent keeps a signer's newest blocks beside its votes: those that it locks on, and the signed ones, with their
+// certificates, until the keepers have them.
 //
-// The buckets are about a second behind the chain, and a quick chain makes twenty blocks in that time. If every node loses
-// its data, these copies lead from the end of the buckets up to the block on which the signers are locked.
+// A lock lets no other branch be signed, so the chain would stop if the lock outlived every copy of its blocks. And the buckets
+// are about a second behind the chain. If every node loses its data, these copies lead from the end of the buckets up to the
+// block on which the signers are locked.
 //
-// Invariant: a signer that has room saves a block here before it locks on the next. A confirmed block has a quorum's locks,
-// so each block below it was saved by a quorum.
+// Invariant: before a signer that has room saves a lock, this log has that block, its ancestors, and their certificates but
+// for those within a window below it, which signers can make again. A confirmed block has a quorum's locks.
+//
+// Each block is written once, as it arrives, and certificates go along with the next. So a block costs one sync.
 package recent
 
 import (
+	"encoding/binary"
 	"errors"
+	"maps"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,16 +29,16 @@ import (
 const (
 	folder        = "recent"
 	blocksPerFile = 16
-	// lookBack is how many of the newest blocks a signer saves when it has missed some. Those who locked have the others.
+	// lookBack is how many windows of the newest blocks a signer saves when it has missed some. Those who locked have the others.
 	lookBack = 4
-
-	// While a bucket is dead the log grows to limitBytes, which is five minutes at 5,000 transfers a second, and then drops its
-	// oldest blocks. It never takes over one part in roomShare of the room on its disk.
-	limitBytes = 256 << 20
-	roomShare  = 4
-	// leastFileBytes bounds the number of files when blocks are empty.
-	leastFileBytes = 256 << 10
+	// reach is the furthest above the tip that a block is copied, and so above its own height that a certificate is filed.
+	reach = 2 * ledger.MaxWindow
+	// mostUnlocked bounds the blocks of one height that are copied before any lock, so that producers cannot fill the log.
+	mostUnlocked = 3
 )
+
+// ErrNoRoom means that Keep has written nothing, because the disk is too full.
+var ErrNoRoom = errors.New("no room for a copy")
 
 // Chain is what a Log needs of a *chain.Chain.
 type Chain interface {
@@ -42,102 +49,224 @@ type Chain interface {
 	Released() uint64
 }
 
-// A Log is safe for concurrent use. Each height has two records: the block under its hash, and its signed head under zeros.
+// A Log is safe for concurrent use. A block is filed under its height and hash. A signed head is filed under headKey, at the
+// height of the newest block, so that all writing is at the end of one file.
 type Log struct {
 	disk    vfs.FS
 	dir     string
 	chain   Chain
 	records *store.Log
 	top     atomic.Uint64
+	trimmed atomic.Uint64 // the file of the tip when Save last dropped old ones
+	begun   sync.WaitGroup
 
-	mu    wait.Mutex
-	saved uint64 // the tip when Save last ended
+	mu        wait.Mutex
+	copies    map[ledger.Hash]blockCopy // above given
+	given     uint64                    // the signed blocks up to here have been given to the store
+	lastHeads *write                    // which has the last of them
+	end       uint64                    // the height at which the last record was filed
+}
+
+type blockCopy struct {
+	height uint64
+	*write
+}
+
+// A write takes some records to the disk, after all that were given before. A nil one has succeeded.
+type write struct {
+	done chan struct{}
+	err  error
+}
+
+func (w *write) wait() error {
+	if w == nil {
+		return nil
+	}
+	<-w.done
+	return w.err
+}
+
+func headKey(height uint64) (key [32]byte) {
+	binary.BigEndian.PutUint64(key[:], height)
+	return key
 }
 
 // Open opens the log in a signer's folder of votes.
 func Open(disk vfs.FS, votesDir string, chain Chain) (_ *Log, err error) {
-	l := &Log{disk: disk, dir: disk.PathJoin(votesDir, folder), chain: chain}
+	l := &Log{disk: disk, dir: disk.PathJoin(votesDir, folder), chain: chain, copies: map[ledger.Hash]blockCopy{}}
 	if l.records, err = store.Open(disk, l.dir, blocksPerFile); err != nil {
 		return nil, err
 	}
-	top, err := l.records.Top()
-	if err != nil {
+	if l.end, err = l.records.Top(); err != nil {
 		return nil, errors.Join(err, l.records.Close())
+	}
+	top := l.end
+	for top > 0 && top+2*reach > l.end && l.Signed(top) == nil {
+		top--
 	}
 	l.top.Store(top)
 	return l, nil
 }
 
-// Close ends all writing.
-func (l *Log) Close() error { return l.records.Close() }
+// Close ends all writing. Reads still work.
+func (l *Log) Close() error {
+	l.begun.Wait()
+	return errors.Join(l.records.Append(), l.records.Close())
+}
 
-// Save returns once the chain's tip would survive a power loss here, unless there is no room for it. An error is the disk's.
-func (l *Log) Save() error {
+// Begin starts to copy a block that the signer will probably lock on, so that the lock need not wait for the disk. If that fails,
+// so does the next Keep.
+func (l *Log) Begin(block *ledger.Block) {
+	l.begun.Go(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		rivals := 0
+		for _, c := range l.copies {
+			if c.height == block.Height {
+				rivals++
+			}
+		}
+		if tip := l.chain.Tip().Height; rivals < mostUnlocked && block.Height > tip && block.Height <= tip+reach {
+			_ = l.give([]*ledger.Block{block}, roomShare) // Keep tries again
+		}
+	})
+}
+
+// Keep returns once a lock on the last of some blocks above the tip may be saved. They are its whole branch. An error is ErrNoRoom,
+// or else the disk's.
+func (l *Log) Keep(branch []*ledger.Block) error {
+	// With more blocks in flight, certificates may lag by more. Those have then gone along with later blocks.
+	lag := min(uint64(2*len(branch)-1), l.chain.Tip().Window())
+	last := branch[len(branch)-1].Height
+	needed := last - min(last, lag)
+
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	isGiven := l.given >= needed
+	for _, block := range branch {
+		isGiven = isGiven && l.has(block.Height, block.Hash())
+	}
+	var err error
+	if !isGiven {
+		err = l.give(branch, 1)
+	}
+	var writes []*write
+	for _, block := range branch {
+		writes = append(writes, l.copies[block.Hash()].write)
+	}
+	if l.top.Load() < needed || l.given >= branch[0].Height {
+		writes = append(writes, l.lastHeads)
+	}
+	l.mu.Unlock()
+	for _, w := range writes {
+		if err == nil {
+			err = w.wait()
+		}
+	}
+	return err
+}
+
+// has reports whether a block that descends from the tip, or once did, has been given to the store. It needs mu.
+func (l *Log) has(height uint64, hash ledger.Hash) bool {
+	_, copied := l.copies[hash]
+	return copied || height <= l.given
+}
+
+// Save returns once the chain's tip would survive a power loss here, unless there is no room for it. It also drops old blocks, which
+// no lock then waits for. An error is the disk's.
+func (l *Log) Save() error {
+	if tip := l.chain.Tip(); l.trimmed.Swap(tip.Height/blocksPerFile) != tip.Height/blocksPerFile {
+		if err := l.trim(tip); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	err := l.give(nil, roomShare)
+	w := l.lastHeads
+	l.mu.Unlock()
+	if errors.Is(err, ErrNoRoom) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return w.wait()
+}
+
+// give begins to write some unsigned blocks, and before them whatever the log lacks of the signed ones. They may take one part in
+// so many of the room that is left. It needs mu.
+func (l *Log) give(unsigned []*ledger.Block, parts uint64) error {
 	tip := l.chain.Tip()
-	var records []store.LogRecord
-	var bytes uint64
-	for height := max(l.saved, tip.Height-min(tip.Height, lookBack)) + 1; height <= tip.Height; height++ {
-		signed, headErr := l.chain.Signed(height)
-		block, bodyErr := l.chain.Block(height)
-		if headErr != nil || bodyErr != nil { // a snapshot skipped it
+	var blocks []*ledger.Block
+	var heads []*ledger.Signed
+	for height := max(l.given, tip.Height-min(tip.Height, lookBack*tip.Window())) + 1; height <= tip.Height; height++ {
+		signed, err := l.chain.Signed(height)
+		if err != nil { // a snapshot skipped it
 			continue
 		}
-		head := codec.Encode(signed)
-		records = append(records, store.LogRecord{Height: height, Hash: block.Hash(), Pieces: block.Pieces}, store.LogRecord{Height: height, Data: head})
-		bytes += uint64(2*len(head) + ledger.TransferBytes(block.Transfers))
+		if !l.has(height, signed.Hash()) {
+			block, err := l.chain.Block(height)
+			if err != nil {
+				continue
+			}
+			blocks = append(blocks, block)
+		}
+		heads = append(heads, signed)
 	}
+	for _, block := range unsigned {
+		if block.Height > tip.Height && !l.has(block.Height, block.Hash()) {
+			blocks = append(blocks, block)
+		}
+	}
+	records, end, bytes := recordsOf(blocks, heads, l.end)
 	if len(records) == 0 {
 		return nil
-	}
-	if fits, err := l.makeRoom(tip, bytes); !fits || err != nil {
+	} else if err := l.makeRoom(tip, bytes, parts); err != nil {
 		return err
 	}
-	if err := l.records.Append(records...); err != nil {
-		return err
+	w := &write{done: make(chan struct{})}
+	l.records.Begin(records, func(err error) {
+		if w.err = err; err == nil && len(heads) > 0 {
+			l.top.Store(max(l.top.Load(), heads[len(heads)-1].Height))
+		}
+		close(w.done)
+	})
+	if l.end = end; len(heads) > 0 {
+		l.lastHeads = w
 	}
-	l.saved = tip.Height
-	l.top.Store(max(l.top.Load(), tip.Height))
+	for _, block := range blocks {
+		l.copies[block.Hash()] = blockCopy{block.Height, w}
+	}
+	l.given = tip.Height
+	maps.DeleteFunc(l.copies, func(_ ledger.Hash, c blockCopy) bool { return c.height <= l.given })
 	return nil
 }
 
-// makeRoom drops what the keepers have, and the oldest blocks beyond the limit. It reports whether so many more bytes fit.
-func (l *Log) makeRoom(tip *ledger.Tip, bytes uint64) (fits bool, _ error) {
-	usage, err := l.disk.GetDiskUsage(l.dir)
-	isKnown := err == nil && usage.TotalBytes > 0 // a disk that does not say is taken to have room
-	if l.saved/blocksPerFile == tip.Height/blocksPerFile && (!isKnown || roomShare*(bytes+leastFileBytes) <= usage.AvailBytes) {
-		return true, nil
+// recordsOf files the heads with the last of the blocks, or else at the end of the log. It returns the new end.
+func recordsOf(blocks []*ledger.Block, heads []*ledger.Signed, end uint64) (records []store.LogRecord, _, bytes uint64) {
+	const usualHeadBytes = 1 << 10
+	for _, block := range blocks {
+		records = append(records, store.LogRecord{Height: block.Height, Hash: block.Hash(), Pieces: block.Pieces})
+		end, bytes = max(end, block.Height), bytes+usualHeadBytes+uint64(ledger.TransferBytes(block.Transfers))
 	}
-	limit := uint64(limitBytes)
-	if isKnown {
-		limit = min(limit, usage.AvailBytes/(roomShare-1))
+	for _, head := range heads {
+		at := min(max(end, head.Height), head.Height+reach)
+		records = append(records, store.LogRecord{Height: at, Hash: headKey(head.Height), Data: codec.Encode(head)})
+		end, bytes = max(end, at), bytes+usualHeadBytes
 	}
-	beyond, err := l.records.Beyond(limit, leastFileBytes)
-	if err != nil {
-		return false, err
-	}
-	below := l.chain.Released()
-	if len(beyond) > 0 {
-		below = max(below, beyond[len(beyond)-1]+blocksPerFile)
-	}
-	if err := l.records.DropBelow(min(below, tip.Height-min(tip.Height, lookBack))); err != nil {
-		return false, err
-	}
-	usage, err = l.disk.GetDiskUsage(l.dir)
-	return !isKnown || err != nil || roomShare*(bytes+leastFileBytes) <= usage.AvailBytes, nil
+	return records, end, bytes
 }
 
-// Top returns the height of the newest block that has been saved.
+// Top returns the height of the newest block that has been saved with its certificate.
 func (l *Log) Top() uint64 { return l.top.Load() }
 
-// Signed returns the head that was last saved for a height, unchecked, or nil.
+// Signed returns a head that was saved for a height, unchecked, or nil.
 func (l *Log) Signed(height uint64) *ledger.Signed {
-	signed := new(ledger.Signed)
-	if l.records.Read(height, new([32]byte), func(r store.LogRecord) bool { return codec.Decode(r.Data, signed) == nil }) != nil {
-		return nil
+	signed, key := new(ledger.Signed), headKey(height)
+	for at := height; at <= height+reach; at++ {
+		if l.records.Read(at, &key, func(r store.LogRecord) bool { return codec.Decode(r.Data, signed) == nil }) == nil {
+			return signed
+		}
 	}
-	return signed
+	return nil
 }
 
 // Block returns a block whose transfers match its hash, or nil.
@@ -150,4 +279,17 @@ func (l *Log) Block(height uint64, hash ledger.Hash) *ledger.Block {
 		return nil
 	}
 	return block
+}
+
+// Find is Block for one of the newest, such as the last lock's or an ancestor of that.
+func (l *Log) Find(hash ledger.Hash) *ledger.Block {
+	l.mu.Lock()
+	end := l.end
+	l.mu.Unlock()
+	for back := range min(end, 2*reach) {
+		if block := l.Block(end-back, hash); block != nil {
+			return block
+		}
+	}
+	return nil
 }

@@ -1,9 +1,13 @@
 package recent
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
@@ -12,12 +16,17 @@ import (
 // A fakeChain has the same transfers in every block.
 type fakeChain struct {
 	height, released uint64
+	isQuick          bool
 	transfers        []ledger.Transfer
 }
 
 func (c *fakeChain) Tip() *ledger.Tip {
 	signed, _ := c.Signed(c.height)
-	return &ledger.Tip{Signed: *signed}
+	tip := &ledger.Tip{Signed: *signed, Settings: &ledger.Settings{RuleVersion: ledger.NewestRuleVersion}, Genesis: &ledger.Genesis{BlockIntervalMillis: 2000}}
+	if c.isQuick {
+		tip.Genesis.BlockIntervalMillis = 50
+	}
+	return tip
 }
 
 func (c *fakeChain) Signed(height uint64) (*ledger.Signed, error) {
@@ -97,4 +106,78 @@ func TestADeadBucketLeavesMostOfTheDiskFreeAndTheNewestBlocksSaved(t *testing.T)
 		require.Greater(t, usage.AvailBytes, disk.bytes*2/3)
 		require.True(t, c.isIn(l, height) && c.isIn(l, height-40))
 	}
+}
+
+func (c *fakeChain) branchTo(height uint64) (branch []*ledger.Block) {
+	for h := c.height + 1; h <= height; h++ {
+		block, _ := c.Block(h)
+		branch = append(branch, block)
+	}
+	return branch
+}
+
+func TestALockHasItsWholeBranchSavedAndEveryCertificateBelowItsWindow(t *testing.T) {
+	for _, depth := range []uint64{1, 2, 7, ledger.MaxWindow} {
+		disk, c := vfs.NewCrashableMem(), chainOf(2)
+		c.isQuick = depth > 1
+		l, err := Open(disk, "votes", c)
+		require.NoError(t, err)
+		for ; c.height < 40; c.height++ {
+			branch := c.branchTo(c.height + depth)
+			if c.height%3 == 0 {
+				l.Begin(branch[len(branch)-1])
+				l.begun.Wait()
+			}
+			require.NoError(t, l.Keep(branch))
+			left, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "votes", c)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, left.Top()+c.Tip().Window(), c.height+depth)
+			for height := uint64(1); height <= c.height+depth; height++ {
+				block, _ := c.Block(height)
+				require.NotNil(t, left.Find(block.Hash()), "block %d, at a tip of %d", height, c.height)
+				require.Equal(t, height <= left.Top(), left.Signed(height) != nil)
+			}
+		}
+	}
+}
+
+func TestABlockAndItsCertificateCostOneSyncAndALockNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncs atomic.Int32
+		c := chainOf(2)
+		c.isQuick = true
+		l, err := Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+				syncs.Add(1)
+			}
+			return nil
+		})), "votes", c)
+		require.NoError(t, err)
+		for height := uint64(1); height <= 100; height++ {
+			l.Begin(c.branchTo(height)[height-c.height-1])
+			synctest.Wait()
+			if c.height = height - min(height, 6); height > 2 {
+				require.NoError(t, l.Keep(c.branchTo(height-2)))
+			}
+		}
+		require.EqualValues(t, 100, syncs.Load())
+	})
+}
+
+func TestRivalsAreCopiedOnlyAFewTimesBeforeALock(t *testing.T) {
+	c := chainOf(2)
+	l, err := Open(vfs.NewMem(), "votes", c)
+	require.NoError(t, err)
+	for i := range uint64(2 * mostUnlocked) {
+		rival := c.branchTo(1)[0]
+		rival.TimeMillis = i
+		l.Begin(rival)
+		l.begun.Wait()
+		require.NoError(t, l.records.Append())
+		require.Equal(t, i < mostUnlocked, l.Find(rival.Hash()) != nil)
+	}
+	locked := c.branchTo(1)
+	locked[0].TimeMillis = 99
+	require.NoError(t, l.Keep(locked))
+	require.NotNil(t, l.Find(locked[0].Hash()))
 }
