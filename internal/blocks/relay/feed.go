@@ -70,7 +70,7 @@ func (r *Relay) changeFeeder(now time.Time) (_ ledger.Key, fed bool) {
 
 func (r *Relay) receiveWhole(from ledger.Key, w *wholeChunk, frame []byte) {
 	r.mu.Lock()
-	v, s := r.view, r.admit(from, &w.Head, frame)
+	v, s := r.view.of(w.Stream), r.admit(from, &w.Head, frame)
 	wanted := s != nil && slices.Contains(r.subscription.feeders, from) && r.hears(from, w.place()) && !s.slots[w.Index].isClosed()
 	r.mu.Unlock()
 	if !wanted {

@@ -63,9 +63,9 @@ func FuzzAProducerThatSignsAnything(f *testing.F) {
 		delivered := map[*stream]uint32{}
 		var r *Relay
 		r = w.newVictim(maxBytes, func(id Stream, index uint32, chunk []byte) {
-			require.Equal(t, delivered[r.streams[id.Height]], index)
+			require.Equal(t, delivered[r.streams[id]], index)
 			require.Equal(t, bytes.Repeat([]byte{byte(id.Height + uint64(index))}, len(chunk)), chunk)
-			delivered[r.streams[id.Height]]++
+			delivered[r.streams[id]]++
 		})
 		for steps := 0; len(script) > 0 && steps < 60; steps++ {
 			id := Stream{ledger.Turn{Work: ledger.WorkOf(uint64(1 + next()%2))}, uint64(next()%7) - 1}

@@ -57,7 +57,7 @@ func (r *Relay) askOwners(s *stream, missing []index, now time.Time) {
 	for owner, signer := range r.view.signers.Signers {
 		from := signer.Key
 		if from == r.self {
-			from = r.view.producer
+			from = r.view.of(s.id).producer
 		}
 		lost := slices.DeleteFunc(slices.Clone(missing), func(i index) bool {
 			return s.slots[uint32(i)].hasHeard(owner) || !r.senders[from].isWorthAsking(place{s.id, uint32(i)}, now)
