@@ -50,6 +50,7 @@ type Problem struct {
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve."`
 	Winner string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
 	Slow   bool   `json:"slow,omitempty" doc:"With behind: the gateway takes blocks in late. If no other answers, send Prefer: wait=30, and it holds the read for up to that many seconds."`
+	CutOff bool   `json:"cut_off,omitempty" doc:"With retry: this gateway cannot reach the chain, so ask another at once."`
 	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
 }
 

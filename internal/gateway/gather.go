@@ -16,9 +16,9 @@ import (
 const (
 	gatheredTransfers = 256
 	// How long a transfer waits for others to share its batch. A wallet that is about to wait two seconds for
-	// a block loses little by the longer one.
-	waitingLinger = 10 * time.Millisecond
-	promptLinger  = time.Millisecond
+	// a block loses little by the longer one, which is never more than a lingerShare of the interval.
+	waitingLinger, lingerShare = 10 * time.Millisecond, 25
+	promptLinger               = time.Millisecond
 
 	// One bad signature makes a whole batch be checked again, which costs others more than its sender. So its
 	// client is charged many times what the check took, and for a while its transfers are checked apart.

@@ -96,18 +96,18 @@ func (req *request) reconsider(lookups []*lookup, height uint64) {
 	}
 	vouched := req.awaitSigners(standing.Need{Present: true, HasToken: req.hasToken}, req.longestSilence) == standing.Met
 	if req.chain.Tip().Height > height && !req.now().view.Halted {
-		req.offerAgain(lookups)
+		req.offerAgain(lookups, (*lookup).isRefusedByState)
 	}
 	if !vouched {
 		refuseAsBehind(lookups, (*lookup).isRefusedByState)
 	}
 }
 
-func (req *request) offerAgain(lookups []*lookup) {
+func (req *request) offerAgain(lookups []*lookup, which func(*lookup) bool) {
 	for piece := range slices.Chunk(lookups, pieceTransfers) {
 		var fresh []*lookup
 		for _, l := range piece {
-			if l.isRefusedByState() {
+			if which(l) {
 				l.refusal = nil
 				fresh = append(fresh, l)
 			}

@@ -181,11 +181,11 @@ func route[In, Out any, P interface {
 		req := requestOf(ctx)
 		err := req.begin(P(in).token())
 		if err != nil {
-			return nil, err
+			return nil, req.explain(err)
 		}
 		body, err := handle(req, in)
 		if err != nil {
-			return nil, problem(err)
+			return nil, req.explain(err)
 		}
 		return &output[Out]{body}, nil
 	}, options...)

@@ -131,7 +131,7 @@ func (req *request) reply(body any, err error) front.Result {
 var overloadedBody = encode(errOverloaded)
 
 func (req *request) refuse(err error) front.Result {
-	p, body := problem(err), overloadedBody
+	p, body := req.explain(err), overloadedBody
 	if p != errOverloaded {
 		body = encode(p)
 	}

@@ -21,6 +21,7 @@ import (
 //	submit or submitBatch, then start, which may refuse it at sight (screen.go)
 //	acceptLone or acceptAll   to the outbox; body.go parses, and gather.go makes batches of lone transfers
 //	settle                    the outbox's answer
+//	awaitFunds                if they may be on their way (funds.go)
 //	wait                      for the block (waiter.go)
 //	answer                    with any proof (attach.go)
 //
@@ -80,6 +81,9 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 			return s.refuse(errOverloaded)
 		}
 	}
+	if !s.hasToken {
+		s.node.AskSignersSoon()
+	}
 	current := s.standing().Current(s.raw.Began)
 	if s.height, s.old = s.chain.Tip().Height, chain.MaxHeight; current {
 		s.old = s.height
@@ -113,7 +117,7 @@ func (req *request) resolveInMemory(l *lookup) bool {
 
 // acceptLone is the hot path: the transfer joins those of other requests for the signature check.
 func (s *submission) acceptLone(l *lookup) front.Result {
-	linger := waitingLinger
+	linger := s.now().linger
 	if s.goal.status == "" {
 		linger = promptLinger
 	}
@@ -121,7 +125,7 @@ func (s *submission) acceptLone(l *lookup) front.Result {
 	s.inline = false
 	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + lookupBytes, Resume: func() front.Result {
 		s.settle(l, batch.errs[place])
-		return s.wait([]*lookup{l})
+		return s.awaitFunds([]*lookup{l})
 	}}}
 }
 
@@ -135,7 +139,7 @@ func (s *submission) acceptAll() front.Result {
 	if err != nil {
 		return s.refuse(err)
 	}
-	return s.wait(lookups)
+	return s.awaitFunds(lookups)
 }
 
 const pieceTransfers, suspectPieceTransfers = 1024, 128
@@ -344,6 +348,9 @@ func (req *request) results(lookups []*lookup) ([]api.Result, *state) {
 			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed, Winner: refusal.Winner}
 			if l.transfer != nil {
 				results[i].ID = v.ID
+			}
+			if req.explain(refusal).CutOff {
+				results[i].Reason = api.ReasonCutOff
 			}
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	leastRecentBlocks = 4
 
 	RecentBlocks    = 64
+	recentTime      = 16 * time.Second // if it has more blocks, so that a wallet which tries again still gets its proof
 	recentTransfers = 200_000
 	LagAllowance    = 4
 )
@@ -71,6 +72,16 @@ func (b *recentBlock) entry(position int) *Entry {
 	return &Entry{slices.Clone(b.Transfers[position]), chain.At(b.Height, position), b.hash, b.TimeMillis}
 }
 
+func (s *Store) recentBlocks() uint64 { return s.chain.Tip().BlocksIn(recentTime, RecentBlocks) }
+
+// IDsInMemory returns those of a block's transfers, if it is in memory. The caller must not change them.
+func (s *Store) IDsInMemory(height uint64) (_ []ledger.Hash, ok bool) {
+	if b := s.recent(height); b != nil {
+		return b.ids, true
+	}
+	return nil, false
+}
+
 func (s *Store) recent(height uint64) *recentBlock { return s.memory.Load().block(height) }
 
 // IsRecent reports whether a block is in memory, or would be but for a start or a leap. There are so few that proving
@@ -92,7 +103,7 @@ func (s *Store) recentFloorOf(m *memory) uint64 {
 	for _, b := range m.blocks {
 		transfers += len(b.ids)
 	}
-	for ; floor > 0 && m.tip-floor < RecentBlocks; floor-- {
+	for ; floor > 0 && m.tip-floor < s.recentBlocks(); floor-- {
 		signed, err := s.chain.Signed(floor)
 		if err != nil {
 			break
@@ -150,14 +161,14 @@ func (s *Store) extend(old *memory, height uint64) []*recentBlock {
 }
 
 func (s *Store) trim(recent []*recentBlock) []*recentBlock {
-	indexed, transfers := s.index.Height(), 0
+	indexed, most, transfers := s.index.Height(), int(s.recentBlocks()), 0
 	for i, b := range slices.Backward(recent) {
 		transfers += len(b.ids)
 		allowance, blocks := 1, len(recent)-i
 		if b.Height > indexed {
 			allowance = LagAllowance
 		}
-		if blocks > leastRecentBlocks && (blocks > allowance*RecentBlocks || transfers > allowance*recentTransfers) {
+		if blocks > leastRecentBlocks && (blocks > allowance*most || transfers > allowance*recentTransfers) {
 			return slices.Delete(recent, 0, i+1)
 		}
 	}

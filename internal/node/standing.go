@@ -16,11 +16,12 @@ import (
 
 // A surveyor holds a gateway's standing.Machine, which the readers of its links and watchStanding share.
 type surveyor struct {
-	published atomic.Pointer[publishedView]
-	readWaits chan struct{} // a read has begun to wait for the signers
-	dueSooner chan struct{} // a message has brought the machine's next step forward
-	answers   allowance.Table
-	polls     sync.Map // the channel of each call of Attest, by its question
+	published   atomic.Pointer[publishedView]
+	readWaits   chan struct{} // a read has begun to wait for the signers
+	dueSooner   chan struct{} // a message has brought the machine's next step forward
+	paymentCame atomic.Bool
+	answers     allowance.Table
+	polls       sync.Map // the channel of each call of Attest, by its question
 
 	mu      sync.Mutex
 	machine *standing.Machine // nil at other roles
@@ -65,6 +66,13 @@ func (n *Node) Standing() (view *standing.View, replaced <-chan struct{}) {
 
 // AskSigners has a gateway begin a round of questions as soon as it may.
 func (n *Node) AskSigners() { nudge(n.surveyor.readWaits) }
+
+// AskSignersSoon has a gateway begin a round in time for a payment that has just come. It is cheap enough to call for each.
+func (n *Node) AskSignersSoon() {
+	if came := &n.surveyor.paymentCame; !came.Load() {
+		came.Store(true)
+	}
+}
 
 func nudge(waiter chan<- struct{}) {
 	select {
@@ -152,6 +160,7 @@ func (n *Node) watchStanding(ctx context.Context) error {
 	defer timer.Stop()
 	for {
 		changed, facts := n.Changed(), n.gatewayFacts()
+		facts.PaymentCame = s.paymentCame.Swap(false)
 		s.mu.Lock()
 		out, view := s.machine.Step(time.Now(), facts), s.machine.View()
 		s.mu.Unlock()

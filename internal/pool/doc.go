@@ -32,7 +32,7 @@ package pool
 //     part. 8 at one nonce, and 8 with one ref, for each gateway and class. A transfer that several have sent counts for each of them.
 //   - `0x30` batch, to a listed gateway. From: Anyone. Time: 1,024 signatures, in turn with wallets', within 1.5 s. Memory:
 //     As one client of the outbox for each address; a listed or named gateway counts as 64. The node sends: An ack.
-//   - A gateway's outbox. From: Wallets. Time: As a pool. Each block also costs a step for each client that has something
+//   - A gateway's outbox. From: Wallets. Time: As a pool. Each block, or half second if that is longer, also costs a step for each client that has something
 //     pending. Memory: 524,288 transfers. Queued ones are admitted to half, and the farthest make way when room is needed;
 //     4 at one nonce or with one ref, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
 //     at most 6 producers and a detour: when it comes, when it becomes executable, and when it becomes owed. A close that

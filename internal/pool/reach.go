@@ -171,7 +171,7 @@ func (g *gate) lacksRoom(t ledger.Transfer, accountNonce uint64, client Client) 
 		short.refused = 0
 	}
 	// Each transfer is answered until the refusals come to a whole outbox. By then clients are sending them again and again.
-	if short.until, short.refused = set.height+queuedBlocks, short.refused+t.Weight(); short.refused > set.capacity {
+	if short.until, short.refused = set.height+g.limits().blocks(queuedBlocks), short.refused+t.Weight(); short.refused > set.capacity {
 		g.admission.shedding.Store(true)
 	}
 	g.metrics.shed.Inc()

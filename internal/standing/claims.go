@@ -104,11 +104,11 @@ func (t tally) reached(measure func(claim) uint64) uint64 {
 	return highest(said, cmp.Compare, t.includesHonest)
 }
 
-// quorumIsLongAhead reports whether a quorum has had a block above the tip for maxLag.
+// quorumIsLongAhead reports whether a quorum has had a block above the tip for maxLag, or less under a short slack.
 func (t tally) quorumIsLongAhead(now time.Time) bool {
 	var ahead uint64
 	for i, list := range t.claims {
-		if slices.ContainsFunc(list, func(c claim) bool { return c.Height > t.tip.Height && now.Sub(c.first) > maxLag }) {
+		if slices.ContainsFunc(list, func(c claim) bool { return c.Height > t.tip.Height && now.Sub(c.first) > hastened(t.tip, maxLag) }) {
 			ahead += t.tip.Signers.Signers[i].Weight
 		}
 	}

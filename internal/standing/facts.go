@@ -4,14 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A node is in touch while it hears its producer's heartbeats, and blocks are no more than a little late.
+// A node is in touch while it hears its producer's heartbeats, and blocks are no more than a little late. See hastened.
 const (
 	heartbeatsMissed = 600 * time.Millisecond
 	blockLate        = 700 * time.Millisecond
 )
+
+// hastened shortens a wait that suits the default slack, in proportion to a shorter one.
+func hastened(tip *ledger.Tip, wait time.Duration) time.Duration {
+	return min(wait, time.Duration(float64(wait)*float64(tip.Slack())/float64(ledger.DefaultSlack)))
+}
 
 // Config describes a node. Every role answers questions, and only a gateway has a Machine that asks them.
 type Config struct {
@@ -44,6 +50,8 @@ type GatewayFacts struct {
 	AnchorAbove bool         // the base chain has the certificate of a block above the tip
 	BaseLost    bool         // its base node fails, is silent, or seems to have lost its peers
 	Connected   []ledger.Key // members first, and then strangers, oldest link first
+	// PaymentCame says that a payment with no token has come since the last step. Its reply needs a round from after that.
+	PaymentCame bool
 	Waits
 }
 
@@ -54,11 +62,15 @@ type Waits struct {
 	KeptWaiting bool          // Overdue has lately been over the limit
 }
 
-func (c Contact) hearsProducer(now time.Time) bool { return now.Sub(c.HeartbeatAt) < heartbeatsMissed }
+func (f Facts) hearsProducer(now time.Time) bool {
+	return now.Sub(f.HeartbeatAt) < hastened(f.Tip, heartbeatsMissed)
+}
 
 func (f Facts) inTouch(now time.Time) bool {
-	return f.hearsProducer(now) && now.Sub(f.BlockAt) < f.Tip.BlockInterval()+blockLate
+	return f.hearsProducer(now) && now.Sub(f.BlockAt) < f.Tip.BlockInterval()+hastened(f.Tip, blockLate)
 }
+
+func (f GatewayFacts) isOverdue() bool { return f.Overdue > tenure.WaitLimit(f.Tip) }
 
 // Knows reports whether a peer is a listed gateway, or one that the operator has named.
 func (c Config) Knows(tip *ledger.Tip, peer ledger.Key) bool {

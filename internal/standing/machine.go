@@ -95,6 +95,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 	}
 	before := m.facts
 	m.facts = facts
+	m.survey.paymentWaits = m.survey.paymentWaits || facts.PaymentCame
 	if said := m.weigh(now); facts.Tip.HasSignedStatus() {
 		out.RereadBase = m.followMark(now, before.Tip.Mark)
 	} else {
@@ -103,7 +104,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 
 	if !now.Before(m.tickAt) {
 		m.tickAt = now.Add(tick)
-		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2)
+		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2) && !facts.isOverdue()
 		out.Sends = m.askAtTick(now, calm)
 		m.findRoute(now, calm)
 		m.view.Missing = m.missing(now)

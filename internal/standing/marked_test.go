@@ -33,12 +33,12 @@ func TestTheRuleForStatusesThatAreMarked(t *testing.T) {
 func TestSignersAreAskedSoOftenThatAPaymentsBlockFindsItVouchedFor(t *testing.T) {
 	for interval, rounds := range map[uint32]int{2000: 4, 800: 10, 50: 20} {
 		r := newRig(t, 1)
-		tip, settings := *r.facts.Tip, *r.facts.Tip.Settings
-		settings.SetPace(ledger.Pace{IntervalMillis: interval})
-		tip.Settings, r.facts.Tip = &settings, &tip
+		r.setPace(ledger.Pace{IntervalMillis: interval})
 		r.sayAll(Report{})
-		r.run(time.Second)
+		r.run(2 * time.Second)
 		before := r.asked[r.signers[0]]
+		require.InDelta(t, 4, before, 1, "while no payment needs it")
+		r.facts.PaymentCame = true
 		r.run(2 * time.Second)
 		require.InDelta(t, rounds, r.asked[r.signers[0]]-before, 1, "with blocks every %d ms", interval)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -13,9 +12,9 @@ import (
 // wallets do best to wait, and in the second to go elsewhere at once. Links take five seconds to notice, so it goes by who
 // answers its questions.
 const (
-	// ticksToConclude leaves time for a round trip across the world.
-	ticksToConclude = 5
-	reportLife      = 1500 * time.Millisecond
+	// ticksToConclude leaves time for a round trip across the world. A short slack cuts it down to leastTicksToConclude, which just does.
+	ticksToConclude, leastTicksToConclude = 5, 3
+	reportLife                            = 1500 * time.Millisecond
 	// ticksPerDetour is how long one gateway is relied on, in case it drops what it is given.
 	ticksPerDetour = 20
 )
@@ -46,6 +45,8 @@ func (m *Machine) findRoute(now time.Time, calm bool) {
 		clear(r.reports)
 	} else if r.ticks++; !f.inTouch(now) {
 		detour, cutOff = r.conclude(now, f)
+	} else {
+		cutOff = r.isUnheard(now, f)
 	}
 	m.view.Detour, r.cutOff = cmp.Or(detour, sponsor), cutOff || stranded && f.CaughtUp
 }
@@ -55,9 +56,41 @@ func (m *Machine) findRoute(now time.Time, calm bool) {
 // left behind. Otherwise either blocks bring its wallets' transfers, or none can be signed and no other
 // gateway would do better.
 func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutOff bool) {
-	signers, interval := f.Tip.Signers, f.Tip.BlockInterval()
-	var helpers []ledger.Key
-	var reached, inTouch uint64
+	signers := f.Tip.Signers
+	reached, inTouch, helpers := r.answered(now, signers)
+	blocksArrive := now.Sub(f.BlockAt) < f.Tip.BlockInterval()+hastened(f.Tip, 2*time.Second)
+	// The wait must be one to complain of, or a producer could have every gateway turn its wallets
+	// away, and still give signers no cause.
+	unserved := !f.hearsProducer(now) && f.isOverdue()
+	sure := r.isSure(f.Tip)
+	if len(helpers) > 0 {
+		sortKeys(helpers)
+		detour = helpers[r.ticks/ticksPerDetour%len(helpers)]
+		if blocksArrive { // or the detour is of no use
+			// A helper that is not listed passes transfers to its sponsor, which may be this very gateway.
+			mayCircle := !slices.ContainsFunc(helpers, f.Tip.Settings.Gateways.Has)
+			return detour, mayCircle && unserved && sure
+		}
+	}
+	leftBehind := (signers.IsQuorum(inTouch) || blocksArrive && inTouch > 0) && unserved
+	// A block is a sign that links are back, so their answers get time to arrive. It is no such sign if it leaves the
+	// gateway's transfers behind: it may have come from another gateway, which reaches no producer either.
+	isolated := signers.IsQuorum(signers.Total()-reached) && (now.Sub(f.BlockAt) > timeToConclude(f.Tip) || unserved)
+	return detour, (isolated || leftBehind) && sure
+}
+
+// isUnheard is for a gateway that hears the chain. It is cut off all the same if nothing that it sends seems to arrive.
+func (r *reach) isUnheard(now time.Time, f GatewayFacts) bool {
+	for _, report := range r.reports {
+		if now.Sub(report.at) <= reportLife {
+			return false
+		}
+	}
+	return f.isOverdue() && r.isSure(f.Tip)
+}
+
+// answered returns the weight of the signers that have lately answered, that of those who are in touch, and the gateways that would forward.
+func (r *reach) answered(now time.Time, signers *ledger.SignerSet) (reached, inTouch uint64, helpers []ledger.Key) {
 	for key, report := range r.reports {
 		index, signer := signers.Index(key)
 		switch {
@@ -71,25 +104,15 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 			helpers = append(helpers, key)
 		}
 	}
-	blocksArrive := now.Sub(f.BlockAt) < interval+2*time.Second
-	// The wait must be one to complain of, or a producer could have every gateway turn its wallets
-	// away, and still give signers no cause.
-	unserved := !f.hearsProducer(now) && f.Overdue > tenure.WaitLimit(f.Tip)
-	sure := r.ticks > ticksToConclude
-	if len(helpers) > 0 {
-		sortKeys(helpers)
-		detour = helpers[r.ticks/ticksPerDetour%len(helpers)]
-		if blocksArrive { // or the detour is of no use
-			// A helper that is not listed passes transfers to its sponsor, which may be this very gateway.
-			mayCircle := !slices.ContainsFunc(helpers, f.Tip.Settings.Gateways.Has)
-			return detour, mayCircle && unserved && sure
-		}
-	}
-	leftBehind := (signers.IsQuorum(inTouch) || blocksArrive && inTouch > 0) && unserved
-	// A block is a sign that links are back, so their answers get time to arrive. It is no such sign if it leaves the
-	// gateway's transfers behind: it may have come from another gateway, which reaches no producer either.
-	isolated := signers.IsQuorum(signers.Total()-reached) && (now.Sub(f.BlockAt) > ticksToConclude*tick || unserved)
-	return detour, (isolated || leftBehind) && sure
+	return reached, inTouch, helpers
+}
+
+func (r *reach) isSure(tip *ledger.Tip) bool {
+	return time.Duration(r.ticks)*tick > timeToConclude(tip)
+}
+
+func timeToConclude(tip *ledger.Tip) time.Duration {
+	return max(hastened(tip, ticksToConclude*tick), leastTicksToConclude*tick)
 }
 
 func sortKeys(keys []ledger.Key) {

@@ -32,10 +32,11 @@ type survey struct {
 	heardAt map[ledger.Key]time.Time // when each signer last answered, itself and caught up
 	fitAt   map[ledger.Key]time.Time // when it last said, by any route, that it can vote
 
-	askedAt  time.Time // when the signers were last asked
-	wantedAt time.Time // when a read last began to wait
-	hurried  bool      // no round has begun since then
-	helper   int       // counts the RelayRequests, to send them in turn
+	askedAt      time.Time // when the signers were last asked
+	wantedAt     time.Time // when a read last began to wait
+	hurried      bool      // no round has begun since then
+	paymentWaits bool      // for a round, which it needs only by the time that its block comes
+	helper       int       // counts the RelayRequests, to send them in turn
 }
 
 type round struct {
@@ -76,7 +77,7 @@ func (m *Machine) askAtTick(now time.Time, calm bool) []Send {
 		return nil
 	}
 	every := roundEvery
-	if calm { // a payment with no token needs a round from after it came, which should be over before its block is
+	if calm && m.survey.paymentWaits {
 		every = min(every, m.facts.Tip.BlockInterval()/4)
 	}
 	return m.ask(now, now.Sub(m.survey.askedAt) > every-tick/2, func(peer ledger.Key, signer bool) bool {
@@ -101,7 +102,7 @@ func (m *Machine) ask(now time.Time, allSigners bool, isDue func(peer ledger.Key
 		}
 	}
 	if allSigners {
-		s.askedAt, s.hurried = now, false
+		s.askedAt, s.hurried, s.paymentWaits = now, false, false
 		if m.needsHelp(now) {
 			helpers = s.nextHelpers(gateways)
 		}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"container/list"
+	"slices"
 	"sync"
 )
 
@@ -14,29 +15,50 @@ type Event struct {
 }
 
 // Fire queues every request that waits. One that comes later is queued at once.
-func (e *Event) Fire() {
+func (e *Event) Fire() { FireAll([]*Event{e}) }
+
+// FireAll fires events of one server as if they were one, so that the replies of a connection share their writes.
+func FireAll(events []*Event) {
 	const dispatchEvery = 256
-	e.mu.Lock()
-	first, again := e.waiting.Front(), e.fired
-	e.fired = true // so nobody else touches the list
-	e.mu.Unlock()
-	if again || first == nil {
+	var requests []waker
+	for _, e := range events {
+		requests = e.take(requests)
+	}
+	if len(requests) == 0 {
 		return
 	}
-	requests := make([]*Request, 0, e.waiting.Len())
-	for element := first; element != nil; element = element.Next() {
-		requests, element.Value = append(requests, element.Value.(*Request)), nil
-	}
-	e.waiting.Init()
 	server, woken := requests[0].conn.server, 0
 	for _, group := range byConnection(requests) {
-		wakeTogether(group, e)
+		wakeTogether(group)
 		if woken += len(group); woken >= dispatchEvery {
 			server.dispatch()
 			woken = 0
 		}
 	}
 	server.dispatch()
+}
+
+// A waker is a request, and the event that has fired for it.
+type waker struct {
+	*Request
+	by *Event
+}
+
+// take marks an event as fired, and appends those who waited.
+func (e *Event) take(requests []waker) []waker {
+	e.mu.Lock()
+	first, again := e.waiting.Front(), e.fired
+	e.fired = true // so nobody else touches the list
+	e.mu.Unlock()
+	if again || first == nil {
+		return requests
+	}
+	requests = slices.Grow(requests, e.waiting.Len())
+	for element := first; element != nil; element = element.Next() {
+		requests, element.Value = append(requests, waker{element.Value.(*Request), e}), nil
+	}
+	e.waiting.Init()
+	return requests
 }
 
 // Waiting is how many requests wait for an event that has yet to fire.

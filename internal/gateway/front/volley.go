@@ -20,7 +20,7 @@ type volley struct {
 }
 
 // byConnection groups requests that could share a volley, in the order of the first of each.
-func byConnection(requests []*Request) (groups [][]*Request) {
+func byConnection(requests []waker) (groups [][]waker) {
 	type key struct {
 		conn   *conn
 		client fair.Client
@@ -37,19 +37,19 @@ func byConnection(requests []*Request) (groups [][]*Request) {
 }
 
 // wakeTogether queues such a group, whose event has fired. Its caller dispatches.
-func wakeTogether(group []*Request, e *Event) {
+func wakeTogether(group []waker) {
 	first := group[0]
 	stream, ok := first.out.(*h2.Stream)
 	if !ok || len(group) == 1 {
 		for _, r := range group {
-			r.wake(e, nil)
+			r.wake(r.by, nil)
 		}
 		return
 	}
-	v := &volley{streams: stream.Conn(), queue: first.conn.server.queues[Replies], left: group[:0]}
+	v := &volley{streams: stream.Conn(), queue: first.conn.server.queues[Replies], left: make([]*Request, 0, len(group))}
 	for _, r := range group {
-		if r.wake(e, v) {
-			v.left = append(v.left, r)
+		if r.wake(r.by, v) {
+			v.left = append(v.left, r.Request)
 		}
 	}
 	if len(v.left) > 0 {

@@ -131,7 +131,7 @@ func (c *call) receive(reply *mux.Reply, err error) {
 	default:
 		c.client.see(reply.Get(seenField))
 		if problem := decode(reply, c.reply); problem != nil {
-			answer.Code, answer.Retry = problem.Code, problem.Retry
+			answer.Code, answer.Retry, answer.CutOff = problem.Code, problem.Retry, problem.CutOff
 		}
 	}
 	c.afterTravel((*call).end)
