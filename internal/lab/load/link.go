@@ -141,8 +141,7 @@ func (m *meter) watch(ctx context.Context) context.Context {
 // isSurvey reports whether a request is one that a client sends to every gateway, to hear who the signers are. It
 // costs the call time and bytes, but is no try at the call's own question.
 func isSurvey(request *http.Request) bool {
-	path, query := request.URL.Path, request.URL.Query()
-	return (path == "/v1/settings" || strings.HasPrefix(path, "/v1/accounts/")) && query.Has(api.AllowStale) || path == "/v1/lineage" && query.Get("limit") == "1"
+	return request.URL.Path == "/v1/settings" && request.URL.Query().Has(api.AllowStale)
 }
 
 func (m *meter) add(try history.Try, isSurvey bool, bytes int) {
