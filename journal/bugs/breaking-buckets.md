@@ -4,7 +4,7 @@ A model that wrote none of the archive tried buckets, cold starts and statuses o
 
 | | What happened | Cause | Fix |
 |---|---|---|---|
-| Lost | One site was down, and payments went on. The other site was then destroyed, but for its buckets. `last-balances` asked for no bucket, and left those payments out. | Any one keeper's bucket excused the others, since each "has all but the last second". That is false of a keeper that was down. | If the lost signers are a quorum, every keeper's bucket must be read, or given up by `--give-up-after`. The exception is deleted. |
+| Lost | One site was down, and payments went on. The other site was then destroyed, but for its buckets. `last-balances` asked for no bucket, and left those payments out. | Any one keeper's bucket excused the others, since each "has all but the last second". That is false of a keeper that was down. | If the lost signers are a quorum, every listed gateway's bucket must be read, or given up by `--give-up-after`. The exception is deleted. Our first fix asked only for keepers', and the same loss came back on a network that names none. |
 | Wrong answer | `bucket verify --deep` passed a copy whose newest objects were empty files. | Listing the tail passes over damaged objects at its top, so that the writer makes them again. The bucket then seemed to end earlier. | The listing keeps their names, and each is a fault. |
 | Wrong answer | A network switched to version 4 while its signers' base node was down. After a restart, a gateway said `confirmed` of what it had called `final`. | The first mark was older than the gateway's own reading, which it remembered only in memory. | Own readings count up to the base block before the switch's anchor, which every gateway can work out. The remembered view is deleted. We could instead have had signers vote only for a fresh first mark, but a base node that has lost its peers looks fresh. |
 

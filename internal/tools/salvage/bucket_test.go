@@ -274,6 +274,14 @@ func TestTheBucketOfAKeeperThatWasDownExcusesNoOther(t *testing.T) {
 	survivor.writes(129, survey)
 }
 
+func TestTheBucketOfALostGatewayIsAskedForThoughItIsNoKeeper(t *testing.T) {
+	r := newRuinWith(t, func(s *ledger.Settings) { s.SetKeepers(nil) })
+	survivor, survey := r.survivor(producer, 7), Survey{Lost: []string{ana, bo, gateway}}
+	survivor.refuses("could not be read or was not given", survey)
+	survivor.buckets = []string{r.backedUp()}
+	survivor.writes(129, survey)
+}
+
 func TestADamagedTailDoesNotPassForABucketsEnd(t *testing.T) {
 	r := newRuin(t)
 	dir, survivor := r.backedUp(), r.survivor(producer, 7)

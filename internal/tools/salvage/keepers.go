@@ -22,18 +22,17 @@ func (d *disk) checkFurther(all members, tips []Tip, last uint64) error {
 
 // checkUnread fails if a bucket that nobody has read may have later blocks. It comes before any advice to give those up.
 //
-// A keeper that is lost and has no tip may still have its bucket. No other keeper's stands in for that, since the other may have been
-// down while payments went on. A bucket does not say whose it is, so each that no tip names counts for one keeper.
-func (d *disk) checkUnread(all members, tips []Tip, last uint64) error {
+// One of the owners that is lost and has no tip may still have its bucket. No other's stands in for that, since the
+// other may have been down while payments went on. A bucket does not say whose it is, so each that no tip names counts for one gateway.
+func (d *disk) checkUnread(all members, tips []Tip, owners ledger.Members, last uint64) error {
 	var unread members
-	keepers := d.settings().Keepers()
 	for _, t := range tips {
 		if t.BucketUnread && !unread.has(t.Node) {
 			unread = append(unread, all.of(t))
 		}
 	}
 	for _, m := range all {
-		if keepers.Has(m.key) && !slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key }) {
+		if owners.Has(m.key) && !slices.ContainsFunc(tips, func(t Tip) bool { return t.Node == m.key }) {
 			unread = append(unread, m)
 		}
 	}
@@ -47,7 +46,7 @@ func (d *disk) checkUnread(all members, tips []Tip, last uint64) error {
 	}
 	if len(unread) > len(given) {
 		return fmt.Errorf("this disk ends at block %d, and the bucket of %s, which may have later blocks, could not be read or was not given. "+
-			"Give each with --bucket. Use --give-up-after only if those that you cannot give are gone for good", last, unread)
+			"Give each with --bucket. Use --give-up-after %d only if those that you cannot give are gone for good, or never were", last, unread, last)
 	}
 	return nil
 }

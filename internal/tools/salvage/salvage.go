@@ -102,8 +102,12 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 	if err := d.checkFurther(all, survey.Tips, last); err != nil {
 		return 0, err
 	}
-	if survey.GiveUpAfter == 0 && (wanted > last || d.maySignUnseen(tips, lost)) { // or else no bucket can have more
-		if err := d.checkUnread(all, tips, last); err != nil {
+	owners, isUnseen := d.settings().Keepers(), d.maySignUnseen(tips, lost)
+	if isUnseen { // nothing else would tell of a loss, and the chain does not say which other gateways have buckets
+		owners = d.settings().Gateways
+	}
+	if survey.GiveUpAfter == 0 && (wanted > last || isUnseen) { // or else no bucket can have more
+		if err := d.checkUnread(all, tips, owners, last); err != nil {
 			return 0, err
 		}
 	}

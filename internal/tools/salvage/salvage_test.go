@@ -320,10 +320,11 @@ func TestACopyOfASignersVotesCountsAndLostOnesMustBeOwnedUpTo(t *testing.T) {
 	require.NoError(t, os.CopyFS(copied, os.DirFS(s.config.Votes)))
 	s.config.Votes = copied
 	s.refuses(`signer "signer-0-0"`, survey)
-	s.writes(8, Survey{Lost: []string{ana, bo, producer, gateway}})
+	s.writes(8, Survey{Lost: []string{ana, bo, producer, gateway}, GiveUpAfter: 8}) // the lost gateway had no bucket
 	require.NoError(t, os.RemoveAll(copied))
 	s.refuses(`signer "signer-0-0"`, survey)
 	survey.Lost = append(survey.Lost, ana)
+	survey.GiveUpAfter = 7
 	s.writes(7, survey)
 }
 
