@@ -15,6 +15,8 @@ type layer struct {
 	stubs   stubSet
 
 	// Of a finished draft:
+	sieve      *sieve // nil if its parent was committed by then
+	bit        uint32 // in that
 	count      uint32
 	patches    []patch
 	patchAt    []int32 // for each page, its place in patches plus one, or 0

@@ -28,8 +28,14 @@ func TestStackedDraftsHaveTheRootsOfBlocksThatAreCommittedInTurn(t *testing.T) {
 			require.NoError(t, err)
 		}
 		other := plain.Draft(genesis, free)
-		churn(t, d, nil, rand.New(rand.NewPCG(2, block)), transfers, min(receivers, opening), receivers)
-		churn(t, other, nil, rand.New(rand.NewPCG(2, block)), transfers, min(receivers, opening), receivers)
+		var applied []ledger.Transfer
+		for range transfers {
+			from := account(random.Uint64N(min(receivers, opening)))
+			applied = append(applied, pay(from, account(random.Uint64N(receivers)), 1, 1, other.Account(from).Nonce, 0))
+			require.NoError(t, other.Apply(applied[len(applied)-1]))
+		}
+		_, err := d.ApplyAll(applied)
+		require.NoError(t, err)
 		root, err := d.Finish(producer)
 		require.NoError(t, err)
 		require.Equal(t, commit(t, plain, other), root, "block %d, on %d others", block, len(uncommitted))

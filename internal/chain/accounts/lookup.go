@@ -131,9 +131,7 @@ func (d *Draft) lookUp(transfers []ledger.Transfer, parties []change) {
 		d.state.findAll(sought)
 		committed := d.state.version.height
 		d.state.mu.RUnlock()
-		for _, l := range d.layersAbove(committed) {
-			l.answer(sought)
-		}
+		answerFrom(d.layersAbove(committed), sought)
 		parties = parties[len(sought):]
 	}
 }

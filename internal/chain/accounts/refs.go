@@ -121,9 +121,7 @@ func (d *Draft) seekStubs(transfers []ledger.Transfer) []soughtStub {
 		return sought
 	}
 	d.state.ring.find(sought, &d.window)
-	for _, l := range d.layersAbove(d.window.floor) {
-		l.stubs.find(sought)
-	}
+	findIn(d.layersAbove(d.window.floor), sought)
 	d.stubs.warm(sought)
 	return sought
 }

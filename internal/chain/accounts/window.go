@@ -105,14 +105,6 @@ func (s *stubSet) has(m *soughtStub) bool {
 	return false
 }
 
-// find flags those of the sought stubs that the set has.
-func (s *stubSet) find(sought []soughtStub) {
-	s.warm(sought)
-	for i := range sought {
-		sought[i].isUsed = sought[i].isUsed || sought[i].isSought && s.has(&sought[i])
-	}
-}
-
 // warm brings the slots of the sought stubs into the cache, and changes nothing.
 func (s *stubSet) warm(sought []soughtStub) {
 	var sum int32
