@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"flag"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -151,4 +152,25 @@ func benchBlock(b *testing.B, c *Chain, signers *ledgertest.Signers, took timing
 	took.time("apply", func() { _, _ = checking.ApplyAll(transfers) })
 	took.time("hold", func() { require.NoError(b, c.Hold(block, checking)) })
 	took.time("commit", func() { require.NoError(b, c.Commit(block.Hash(), certificate)) })
+}
+
+// BenchmarkAYearOfQuickBlocks times what grows with the number of blocks, after a year at 50 ms.
+func BenchmarkAYearOfQuickBlocks(b *testing.B) {
+	const height = 365 * 86_400 * 20 / TileBlocks * TileBlocks
+	genesis, took := ledgertest.NewSigners(0, 1).Genesis(), timings{}
+	h := genesisHeadState(genesis)
+	h.tip = h.tip.After(ledger.Signed{Head: ledger.Head{Header: ledger.Header{Height: height - 2}}})
+	h.history = history{size: height - 1, peaks: make([]ledger.Hash, bits.OnesCount64(height-1)), upper: make([]ledger.Hash, 2*height/TileBlocks)}
+	s, err := openSnapshots(vfs.Default, b.TempDir())
+	require.NoError(b, err)
+	for b.Loop() {
+		took.time("end-a-tile", func() {
+			next := h.history.with(ledger.Hash{})
+			h.history.upper, h.history.room = next.upper, next.room
+		})
+		took.time("write-checkpoint", func() { require.NoError(b, s.writeCheckpoint(h, 1)) })
+		took.time("read-checkpoint", func() { _, err = s.readCheckpoint(h.tip.Height, genesis) })
+		require.NoError(b, err)
+	}
+	took.report(b)
 }

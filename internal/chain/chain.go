@@ -94,9 +94,9 @@ type Config struct {
 type tipView struct {
 	*headState
 	state   *accounts.State
-	recent  []*ledger.Block // up to recentBlocks, ending with the tip
-	changed chan struct{}   // closed when the view is replaced
-	missing bool            // the opening balances have not been installed
+	recent  []recentBlock // ending with the tip
+	changed chan struct{} // closed when the view is replaced
+	missing bool          // the opening balances have not been installed
 }
 
 // Chain is safe for concurrent use.

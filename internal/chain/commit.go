@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/chain/store"
@@ -13,8 +12,6 @@ import (
 )
 
 const (
-	// recentBlocks are kept in memory, for those who follow the tip.
-	recentBlocks = 4
 	// recommitWindow is how far back Commit recognises a block that it already has.
 	recommitWindow = 256
 )
@@ -93,7 +90,7 @@ func (c *Chain) commit(run []*heldBlock, heads []*ledger.Signed, began time.Time
 	for i, held := range run {
 		v := c.view.Load()
 		next := &tipView{headState: c.withoutOldHeads(v.after(*heads[i])), state: v.state}
-		next.recent = append(slices.Clone(v.recent[max(0, len(v.recent)+1-recentBlocks):]), held.block)
+		next.recent = v.recentWith(recentBlock{held.block, &next.tip.Signed, held.bytes})
 		if err := v.state.Commit(held.draft, func() { c.publish(next) }); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/tallyport/quillway/internal/sys/growing"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -66,6 +67,11 @@ func (h *headState) after(next ledger.Signed) *headState {
 	return after
 }
 
+// withPeaksOnly is enough to extend, and not to prove anything. It leaves the room behind the upper nodes to the commit.
+func (h *headState) withPeaksOnly() *headState {
+	return &headState{tip: h.tip, history: history{size: h.history.size, peaks: h.history.peaks}}
+}
+
 // tileDepth splits the history tree. Nodes from this level up stay in memory, at
 // a megabyte for each year of 2 s blocks; lower ones are recomputed from one
 // segment of heads.
@@ -76,19 +82,20 @@ type history struct {
 	size  uint64
 	peaks []ledger.Hash // of the complete subtrees along its right edge, largest first
 	upper []ledger.Hash // every complete node from tileDepth up, in tlog's order; zero if wholly below first
+	room  growing.Room  // of upper
 
 	first uint64        // the lowest block whose hash is known, after SkipTo
 	edge  []ledger.Hash // the peaks of the blocks below first
 }
 
 func (h history) with(block ledger.Hash) history {
-	next := history{size: h.size + 1, peaks: slices.Clone(h.peaks), upper: slices.Clip(h.upper), first: h.first, edge: h.edge}
+	next := history{size: h.size + 1, peaks: slices.Clone(h.peaks), upper: h.upper, room: h.room, first: h.first, edge: h.edge}
 	node := ledger.LeafHash(block[:])
 	for level := 1; level <= bits.TrailingZeros64(next.size); level++ {
 		last := len(next.peaks) - 1
 		node, next.peaks = join(next.peaks[last], node), next.peaks[:last]
 		if level >= tileDepth {
-			next.upper = append(next.upper, node)
+			next.upper, next.room = growing.Append(next.upper, next.room, node)
 		}
 	}
 	next.peaks = append(next.peaks, node)

@@ -125,7 +125,7 @@ func (f footing) check(b *ledger.Block, executed *accounts.Draft, matchesRoot fu
 	case err != nil:
 		return nil, err
 	}
-	after := footing{headState: f.after(ledger.Signed{Head: b.Head}), state: f.state, draft: draft}
+	after := footing{headState: f.withPeaksOnly().after(ledger.Signed{Head: b.Head}), state: f.state, draft: draft}
 	return &heldBlock{footing: after, block: b, bytes: ledger.TransferBytes(b.Transfers)}, nil
 }
 

@@ -21,6 +21,9 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	case height == 0:
 		return &c.config.Genesis.Tip().Signed, nil
 	}
+	if recent := c.view.Load().recentAt(height); recent != nil {
+		return recent.signed, nil
+	}
 	signed, err := c.readHead(height)
 	if errors.Is(err, store.ErrMissing) {
 		return nil, withCause(c.missingHead(height), err)
@@ -116,10 +119,8 @@ func (c *Chain) heightOf(hash ledger.Hash) (uint64, bool) {
 // Block returns a committed block, which the caller must not change. It may give
 // ErrNotFound, ErrPruned or ErrDamaged.
 func (c *Chain) Block(height uint64) (*ledger.Block, error) {
-	for _, b := range c.view.Load().recent {
-		if b.Height == height {
-			return b, nil
-		}
+	if recent := c.view.Load().recentAt(height); recent != nil {
+		return recent.block, nil
 	}
 	if height == 0 {
 		return &ledger.Block{Head: c.config.Genesis.Tip().Head}, nil

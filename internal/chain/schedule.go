@@ -39,6 +39,9 @@ func (s *schedule) due(next *ledger.Tip, accounts, stubs uint64) bool {
 	s.blocks++
 	s.transfers += uint64(next.Count)
 	s.time += next.BlockInterval()
+	if next.Settings.Has(ledger.HeightWindow) { // its checkpoint has so many nodes of the history tree: a million after a year at 50 ms
+		accounts += next.Height >> (tileDepth - 1)
+	}
 	work := s.transfers + s.blocks*transfersLikeABlock
 	isWorthIt := s.blocks >= minBlocksPerSnapshot &&
 		work >= min(accounts, maxTransfersPerSnapshot) &&

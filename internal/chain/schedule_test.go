@@ -42,3 +42,12 @@ func TestBlocksOfRefsBetweenSnapshotsTakeAboutAsMuchDiskAsTheWindow(t *testing.T
 		}
 	}
 }
+
+func TestAnOldQuickChainsCheckpointIsNotWrittenEveryFewSeconds(t *testing.T) {
+	tip := &ledger.Tip{Settings: &ledger.Settings{RuleVersion: ledger.HeightWindow.Since()}, Genesis: &ledger.Genesis{BlockIntervalMillis: 50}}
+	tip.Height = 365 * 86_400 * 20
+	var s schedule
+	for range MaxBlocksPerSnapshot - 1 {
+		require.False(t, s.due(tip, 1000, 0))
+	}
+}

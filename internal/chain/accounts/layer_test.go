@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 func TestStackedDraftsHaveTheRootsOfBlocksThatAreCommittedInTurn(t *testing.T) {
@@ -97,5 +99,40 @@ func BenchmarkStack(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+func TestRivalsWindowsShareNoRunAndHashAsTheyAreEncoded(t *testing.T) {
+	var w window
+	settings := withWindow(300, 0)
+	for height := uint64(1); height < 1000; height++ {
+		first := w.next(height, []ledger.Stub{{1, byte(height)}}, settings)
+		hash := first.hash()
+		second := w.next(height, []ledger.Stub{{2, byte(height)}}, settings)
+		require.Equal(t, hash, first.hash())
+		w = []window{first, first, second}[height%3]
+		require.EqualValues(t, sha256.Sum256(codec.Append([]byte(windowDomain), &w)), w.hash())
+	}
+}
+
+func TestATopTreeThatIsPatchedIsTheOneThatWouldBeBuilt(t *testing.T) {
+	random, roots := rand.New(rand.NewPCG(1, 1)), []ledger.Hash{{1}}
+	tree := newTopTree(slices.Clone(roots), ledger.Hash{})
+	for block := range 200 {
+		var patches []patch
+		var window ledger.Hash
+		for page := range len(roots) + random.IntN(3) {
+			if root := (ledger.Hash{2, byte(block), byte(page)}); page == len(roots) || random.IntN(30) == 0 {
+				roots = resized(roots, max(len(roots), page+1))
+				roots[page], patches = root, append(patches, patch{page: page, hashes: []ledger.Hash{root}})
+			}
+		}
+		if block > 100 {
+			window[0] = byte(block)
+		}
+		before, was := tree, fmt.Sprint(tree)
+		tree = tree.with(patches, len(roots), window)
+		require.Equal(t, newTopTree(slices.Clone(roots), window), tree)
+		require.Equal(t, was, fmt.Sprint(before))
 	}
 }

@@ -2,10 +2,12 @@ package accounts
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"unsafe"
 
+	"github.com/tallyport/quillway/internal/sys/growing"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -39,6 +41,7 @@ func (r *run) Code(c *codec.Codec) {
 type window struct {
 	floor uint64 // the last block whose stubs have been dropped, or 0
 	runs  []run  // oldest first
+	room  growing.Room
 	// Stubs are numbered in the order of the chain, from wherever this state was loaded. These are the window's.
 	first, end uint64
 }
@@ -57,14 +60,26 @@ func (w *window) hash() ledger.Hash {
 	if w.isUnused() {
 		return ledger.Hash{}
 	}
-	return sha256.Sum256(codec.Append(append(make([]byte, 0, 32+len(w.runs)*runBytes), windowDomain...), w))
+	// This is the window's encoding, a few runs at a time. The codec would take three times as long, in every block.
+	hasher, piece := sha256.New(), append(make([]byte, 0, 4<<10), windowDomain...)
+	piece = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(piece, w.floor), uint32(len(w.runs)))
+	for i := range w.runs {
+		if len(piece)+runBytes > cap(piece) {
+			hasher.Write(piece)
+			piece = piece[:0]
+		}
+		r := &w.runs[i]
+		piece = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(piece, r.height), r.count), r.hash[:]...)
+	}
+	hasher.Write(piece)
+	return ledger.Hash(hasher.Sum(nil))
 }
 
 // next returns the window after the block at a height. It drops whole blocks, oldest first, until the rest fit the settings.
 func (w window) next(height uint64, stubs []ledger.Stub, settings *ledger.Settings) window {
-	w.end, w.runs = w.end+uint64(len(stubs)), slices.Clip(w.runs)
+	w.end += uint64(len(stubs))
 	for some := range slices.Chunk(stubs, runStubs) {
-		w.runs = append(w.runs, run{height, uint32(len(some)), sha256.Sum256(bytesOf(some))})
+		w.runs, w.room = growing.Append(w.runs, w.room, run{height, uint32(len(some)), sha256.Sum256(bytesOf(some))})
 	}
 	if len(w.runs) == 0 {
 		return w

@@ -1,0 +1,37 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The last blocks stay in memory for those who follow the tip. That may leap by a window, so two windows of small blocks stay.
+const (
+	leastRecentBlocks = 4
+	mostRecentBytes   = 16 << 20 // of any more than those
+)
+
+type recentBlock struct {
+	block  *ledger.Block
+	signed *ledger.Signed
+	bytes  int
+}
+
+// recentWith returns the recent blocks of the next view.
+func (v *tipView) recentWith(next recentBlock) []recentBlock {
+	first, bytes := len(v.recent), next.bytes
+	for kept := uint64(1); first > 0; kept, first = kept+1, first-1 {
+		if bytes += v.recent[first-1].bytes; kept >= leastRecentBlocks && (kept >= 2*v.tip.Window() || bytes > mostRecentBytes) {
+			break
+		}
+	}
+	return slices.Concat(v.recent[first:], []recentBlock{next})
+}
+
+func (v *tipView) recentAt(height uint64) *recentBlock {
+	if back := v.tip.Height - height; back < uint64(len(v.recent)) {
+		return &v.recent[len(v.recent)-1-int(back)]
+	}
+	return nil
+}
