@@ -162,6 +162,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A quorum of keepers](a-quorum-of-keepers.md)
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [A bucket is a whole backup](a-whole-backup.md)
+- [Many blocks in flight](blocks-in-flight.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [What the fixes cost](costs-of-the-fixes.md)

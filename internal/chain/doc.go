@@ -67,7 +67,7 @@ package chain
 //   - Anchored (View.AnchoredHeight). The last valid anchor on the heaviest fork covers it. A reorg may lower it.
 //   - Signed tip (Chain.Tip). The newest block with signatures of 70% of weight. Transfers up to here are confirmed. It
 //     never falls.
-//   - Next (the tip plus one). The only height at which a signer votes.
+//   - Held (Chain.Held). Valid blocks on disk, up to a window above the tip, on which signers vote. They may have rivals.
 //
 // A body is dropped only once it is final, at or below the older snapshot, and, at a node that keeps bodies for others,
 // released. Those three come in any order. A signer that is short of room goes by the newer snapshot.
