@@ -218,7 +218,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	flags.BoolVar(&chosen.HTTP1, "http1", false, "speak HTTP/1.1, with a connection for each open request")
 	flags.BoolVar(&chosen.Regions, "regions", false, "put wallets in all five regions, and add each one's round trip to its gateway")
 	flags.BoolVar(&chosen.Near, "near", false, "put each wallet in its gateway's region, and add the round trip only if it moves to another")
-	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, and ever more seldom in an outage")
+	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, at a second gateway too if the first is late, and ever more seldom in an outage")
 	bindShipped(flags, &chosen.Shipped)
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check (default: true, but for a trace)")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")

@@ -116,6 +116,34 @@ func TestAGatewayThatNeverAnswersIsLeftAfterFiveSeconds(t *testing.T) {
 	require.GreaterOrEqual(t, result.P50Ms, 5000.0)
 }
 
+func TestShippedRetriesAskASecondGatewayAndLeaveTheFirstOpen(t *testing.T) {
+	t.Parallel()
+	for winner := range 2 {
+		n, secondAsked := newFakeNetwork(10), make(chan struct{})
+		gateway := func(i int) string {
+			return n.gateway(t, func(r *http.Request) *api.Problem {
+				if r.Method != http.MethodPost {
+					return nil
+				} else if i == 1 {
+					close(secondAsked)
+				}
+				if <-secondAsked; i != winner {
+					<-r.Context().Done()
+					return api.NewProblem(api.CodeOverloaded, "")
+				}
+				return nil
+			}).URL
+		}
+		config := traceConfig(t, n, oneTransfer, gateway(0), gateway(1))
+		config.ShippedRetries = true
+		_, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		tries := recorded(t, config.History, history.OpTransfer)[0].Tries
+		require.Len(t, tries, 1+winner)
+		require.Equal(t, []any{winner, api.Confirmed}, []any{tries[winner].Via, tries[winner].Status})
+	}
+}
+
 func TestADeadGatewayIsAvoided(t *testing.T) {
 	t.Parallel()
 	n := newFakeNetwork(10)

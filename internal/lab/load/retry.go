@@ -36,29 +36,38 @@ type errand interface {
 
 // pursue makes an errand's next try, and calls ended after its last. It never blocks.
 func (r *run) pursue(ctx context.Context, e errand, way route, tries int, ended func()) {
-	p := r.drawProof()
-	q, reply := e.next(p)
-	q.home = way.home()
-	g := way.pick()
-	hear := func(try *history.Try) {
+	goOn := func(e errand, try *history.Try) {
 		if e.hear(ctx, try) {
 			ended()
 			return
 		}
 		go func() {
 			if r.pause(ctx, *try, tries+1) {
-				r.pursue(ctx, e, way.after(g), tries+1, ended)
+				r.pursue(ctx, e, way.after(r.gateways[try.Via]), tries+1, ended)
 			} else {
 				e.giveUp()
 				ended()
 			}
 		}()
 	}
-	then := hear
-	if p.drawn { // checking it would hold up the connection's other replies
-		then = func(try *history.Try) { go hear(try) }
+	if s, ok := e.(*submission); ok && r.ShippedRetries && tries == 0 && len(s.open) == 1 && len(r.gateways) > 1 {
+		r.hedge(ctx, s, way, goOn)
+		return
 	}
-	r.startTry(ctx, g, q, reply, then)
+	r.attempt(ctx, e, way.home(), way.pick(), goOn)
+}
+
+func (r *run) attempt(ctx context.Context, e errand, home, g *gateway, hear func(errand, *history.Try)) {
+	p := r.drawProof()
+	q, reply := e.next(p)
+	q.home = home
+	r.startTry(ctx, g, q, reply, func(try *history.Try) {
+		if p.drawn { // checking it would hold up the connection's other replies
+			go hear(e, try)
+		} else {
+			hear(e, try)
+		}
+	})
 }
 
 // pause comes between two tries of one request, and reports false if ctx has ended. The shipped clients
