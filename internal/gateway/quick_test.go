@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/history"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -137,4 +138,12 @@ func TestAPaymentWhoseFundsNeverComeIsRefusedLongBeforeItsTimeout(t *testing.T) 
 	began := time.Now()
 	require.Equal(t, api.CodeInsufficientFunds, s.send(s.pay(200, 1, 0), longWait).Code)
 	require.Less(t, time.Since(began), time.Minute)
+}
+
+func TestWithAShortSlackAGatewayThatIsCutOffHoldsAReadForOneRound(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, func(g *ledger.Genesis) { g.Settings.SetPace(ledger.Pace{SlackMillis: 1000}) }).open()
+	s.isolate(true)
+	req, lately := &request{Gateway: s.Gateway}, &standing.View{VouchedAt: time.Now().Add(time.Hour)}
+	require.Equal(t, 500*time.Millisecond, req.patienceFor(standing.Unheard, standing.Need{Present: true}, lately, s.now()))
 }

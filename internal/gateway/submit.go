@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
@@ -125,6 +126,7 @@ func (s *submission) acceptLone(l *lookup) front.Result {
 	s.inline = false
 	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + lookupBytes, Resume: func() front.Result {
 		s.settle(l, batch.errs[place])
+		s.metrics.accepted.Observe(time.Since(s.raw.Began).Seconds())
 		return s.awaitFunds([]*lookup{l})
 	}}}
 }
@@ -305,6 +307,7 @@ func (s *submission) wait(lookups []*lookup) front.Result {
 		s.awaitSettledTransfers(lookups, s.old)
 		if len(lookups) > 0 {
 			s.countWallet(lookups[0])
+			defer s.timeAnswer(lookups[len(lookups)-1])
 		}
 		return s.answer(lookups)
 	})

@@ -7,7 +7,10 @@ import (
 
 type poolMetrics struct{ checked prometheus.Counter }
 
-type outboxMetrics struct{ forwarded, owed, shed prometheus.Counter }
+type outboxMetrics struct {
+	forwarded, owed, shed prometheus.Counter
+	sent, acknowledged    prometheus.Observer
+}
 
 func newPoolMetrics(registry prometheus.Registerer, set *pendingSet) poolMetrics {
 	observePendingSet(registry, "quillway_pool", set)
@@ -21,7 +24,13 @@ func newOutboxMetrics(registry prometheus.Registerer, set *pendingSet) outboxMet
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	stages := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "quillway_outbox_stage_seconds",
+		Help:    "A batch's time on its way to the acting producer: from when its first transfer was accepted until it is sent, and from then until it is acknowledged.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+	}, []string{"stage"})
 	return outboxMetrics{
+		sent: stages.WithLabelValues("sent"), acknowledged: stages.WithLabelValues("acknowledged"),
 		forwarded: counter("quillway_outbox_forwarded_total", "Transfers sent to a producer, repeats included."),
 		owed:      counter("quillway_outbox_owed_total", "Transfers that this gateway picked for its promised rate."),
 		shed:      counter("quillway_outbox_shed_total", "Transfers, or whole requests, refused because blocks or the outbox were full."),
