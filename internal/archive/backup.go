@@ -151,6 +151,20 @@ func (b *Backup) Open(ctx context.Context) (name ledger.Hash, _ error) {
 	return name, err
 }
 
+// Writer returns the key that signed the newest of the bucket's segments. It reports false if none of the last few can be read.
+func (b *Backup) Writer(ctx context.Context) (_ ledger.Key, known bool, _ error) {
+	const lastFew = 16
+	top := b.Top()/SegmentBlocks + 1
+	for end := top; end > top-min(top, lastFew); end-- {
+		if m, err := b.archive.readManifest(ctx, span{end - 1, 1}, 0); err == nil {
+			return m.signer, true, nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return ledger.Key{}, false, err
+		}
+	}
+	return ledger.Key{}, false, nil
+}
+
 // Block returns the first sound copy of a block whose head passes a test, or nil. An error means that there may be one.
 func (b *Backup) Block(ctx context.Context, height uint64, passes func(*ledger.Signed) bool) (*ledger.Block, *ledger.Signed, error) {
 	records, failure := b.readRecords(ctx, chain.Span{First: height, Last: height})

@@ -11,6 +11,7 @@ package archive
 //	segments/FIRST/rival-ROOT         the manifest that a rival chain had there; nothing reads it
 //	tail/FIRST-LAST-HASH              blocks that are in no segment yet; the hash is the last block's (tail.go)
 //	rivals/FIRST-LAST-HASH            a rival chain's object of the tail; nothing reads it
+//	rivals/segments/FIRST/...         its segments, if an operator set them aside (rivals.go); nothing reads them
 //	snapshots/HEIGHT-HASH/piece-N     the accounts after that block, as peers send them (snapshots.go)
 //	snapshots/HEIGHT-HASH/manifest    signed head | list of each piece's length:u32
 //	links/BASE_HEIGHT                 the links of some final anchors from there on, as peers send them (links.go)

@@ -10,11 +10,13 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // An empty node judges old anchors by their links, and skips the heads below them. Without links, a network that had lost all
-// its data would read every head since the genesis. So a bucket has the links too, in batches that this package does not parse.
+// its data would read every head since the genesis. So a bucket has the links too, in batches.
 const (
 	linksFolder = "links"
 	// batchesAtOnce are read for one answer, and each has at most maxBatchBytes.
@@ -36,6 +38,20 @@ func (a *Archive) listBatches(ctx context.Context) (starts []uint64, _ error) {
 	}
 	slices.Sort(starts)
 	return starts, err
+}
+
+type linkBatch []finality.Link
+
+// Code implements codec.Value.
+func (l *linkBatch) Code(c *codec.Codec) { codec.List(c, (*[]finality.Link)(l), maxBatchBytes) }
+
+// readBatch returns at least one link, unchecked.
+func (a *Archive) readBatch(ctx context.Context, baseHeight uint64) (links linkBatch, _ error) {
+	data, err := a.get(ctx, batchName(baseHeight), 0, maxBatchBytes)
+	if err == nil && (codec.Decode(data, &links) != nil || len(links) == 0) {
+		return nil, damaged(batchName(baseHeight))
+	}
+	return links, err
 }
 
 // writeLinks writes the batches that are complete. After a start, or a change of the bucket, it begins with the last that is there.

@@ -135,6 +135,9 @@ func (a *Archive) checkTableFile(ctx context.Context, name string, want []byte) 
 	if footer := footerOf(found); footer == nil || len(found) == len(want) || bytes.Equal(footer, footerOf(want)) {
 		return damaged(name)
 	}
+	if a.trustsAnyone { // and so writes nothing
+		return nil
+	}
 	a.log.Info("a file for SQL is not as this release writes it, and is being written again", "object", name)
 	return a.put(ctx, name, want)
 }
@@ -157,8 +160,10 @@ func footerOf(file []byte) []byte {
 	return rest[end-length : end]
 }
 
+const tableFolder = "transfers"
+
 func tableFile(date string, first uint64) string {
-	return fmt.Sprintf("transfers/date=%s/%012d.parquet", date, first)
+	return fmt.Sprintf("%s/date=%s/%012d.parquet", tableFolder, date, first)
 }
 
 // tableFiles names the files that a parquetWriter writes for a segment.

@@ -18,7 +18,9 @@ import (
 // does not cost the proofs of all the set's blocks, the roots over those blocks (their peaks) are also kept apart from it.
 // They need no signature, since the switch's header checks them.
 
-func peaksName(height uint64) string { return fmt.Sprintf("switches/%012d", height) }
+const peaksFolder = "switches"
+
+func peaksName(height uint64) string { return fmt.Sprintf("%s/%012d", peaksFolder, height) }
 
 // writePeaks writes the peaks before each change of signers in a segment, largest first, unless the bucket has them.
 func (a *Archive) writePeaks(ctx context.Context, heads []ledger.Signed) error {

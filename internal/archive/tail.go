@@ -197,7 +197,7 @@ func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 	var refused error
 	for _, heights := range slices.Backward(w.unsaved()) {
 		for heights.Len() > 0 {
-			if heights.First, err = w.write(ctx, heights); errors.Is(err, bucket.ErrTooLarge) {
+			if heights.First, err = w.backup.writeTail(ctx, w.Archive, heights, w.onDisk); errors.Is(err, bucket.ErrTooLarge) {
 				refused = err // which must not keep later blocks out
 			} else if err != nil {
 				return false, err
@@ -235,15 +235,23 @@ func (w *tailWriter) unsaved() chain.Coverage {
 	return chain.Cover(chain.Span{First: first, Last: tip.Height}).Without(chain.Cover(saved...))
 }
 
-// write puts the first of some blocks into one object, and returns the height to go on from. It passes over a block that the
-// disk lacks, which a later step takes up once it has been fetched.
-func (w *tailWriter) write(ctx context.Context, heights chain.Span) (next uint64, _ error) {
+// onDisk returns nil for a block that the disk lacks, which a later step takes up once it has been fetched.
+func (w *tailWriter) onDisk(height uint64) (*ledger.Block, *ledger.Signed) {
+	signed, headErr := w.chain.Signed(height)
+	block, bodyErr := w.chain.Block(height)
+	if headErr != nil || bodyErr != nil {
+		return nil, nil
+	}
+	return block, signed
+}
+
+// writeTail puts the first of some blocks into one object, and returns the height to go on from. It passes over a block that is not found.
+func (b *Backup) writeTail(ctx context.Context, w *Archive, heights chain.Span, find func(uint64) (*ledger.Block, *ledger.Signed)) (next uint64, _ error) {
 	var records recordList
 	var pages []byte
 	for next = heights.First; next <= heights.Last && len(records) < maxTailBlocks && len(pages) < objectBytes; next++ {
-		signed, headErr := w.chain.Signed(next)
-		block, bodyErr := w.chain.Block(next)
-		if headErr != nil || bodyErr != nil {
+		block, signed := find(next)
+		if block == nil {
 			next++
 			break
 		}
@@ -258,12 +266,12 @@ func (w *tailWriter) write(ctx context.Context, heights chain.Span) (next uint64
 	o := tailObject{chain.Span{First: heights.First, Last: last.Height}, [16]byte(last.Hash[:16])}
 	data := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(heads))), heads, pages)
 	if err := w.bucket.Put(ctx, o.name(), data); errors.Is(err, bucket.ErrTooLarge) && len(records) > 1 {
-		return w.write(ctx, chain.Span{First: o.First, Last: o.First + o.Len()/2 - 1})
+		return b.writeTail(ctx, w, chain.Span{First: o.First, Last: o.First + o.Len()/2 - 1}, find)
 	} else if err != nil {
 		return next, err
 	}
 	w.writtenBytes.Add(float64(len(data)))
-	w.backup.changeTail(func(t *tail) {
+	b.changeTail(func(t *tail) {
 		t.objects = append(t.objects, o)
 		if slices.SortStableFunc(t.objects, byLastBlock); last.Height >= t.newest.Height {
 			t.newest = last
@@ -284,7 +292,7 @@ func (a *Archive) trimTail(ctx context.Context) (worked bool, err error) {
 			break
 		}
 		if a.isRivalTail(o) {
-			err = a.copyObject(ctx, o.name(), maxTailBytes, "rivals/"+path.Base(o.name()))
+			err = a.copyRivalTail(ctx, o)
 		} else if safe, err := a.isSafeInSegments(ctx, o.Span); err != nil {
 			return false, err
 		} else if !safe {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -22,6 +23,7 @@ type Report struct {
 	ChainID   ledger.Hash
 	Snapshots []uint64 // the heights of the whole ones; 0 stands for the opening balances
 	Faults    []string
+	Notes     []string // what it lacks, and may never have had
 }
 
 func (r *Report) fault(format string, args ...any) {
@@ -36,6 +38,9 @@ type verifier struct {
 	Report
 	deep bool
 	tip  *ledger.Tip
+
+	hasTable, needsTable bool                // the bucket has files for SQL; it has a segment that would have some
+	linked               map[uint64][]linked // by the height of the head
 }
 
 // Verify walks a bucket from the genesis to its newest block, and writes nothing. It checks each object's size, or if deep its
@@ -57,10 +62,18 @@ func Verify(ctx context.Context, options Options, genesis *ledger.Genesis, deep 
 			_ = v.note(damaged(o.name()))
 		}
 	}
-	for _, check := range []func(context.Context) error{v.checkStart, v.checkIndexes, v.walk} {
+	days, err := v.archive.bucket.List(ctx, tableFolder)
+	if err != nil {
+		return nil, err
+	}
+	v.hasTable = len(days) > 0 && !options.NoParquet
+	for _, check := range []func(context.Context) error{v.checkStart, v.checkIndexes, v.checkLinks, v.walk} {
 		if err := check(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if v.needsTable && !v.hasTable && !options.NoParquet {
+		v.Notes = append(v.Notes, "it has no files for SQL; a gateway writes them when it starts on it, unless archive.parquet is false")
 	}
 	return &v.Report, nil
 }
@@ -94,8 +107,12 @@ func (v *verifier) checkStart(ctx context.Context) error {
 		return err
 	}
 	for _, folder := range others { // one with no manifest is still being written, or deleted
-		if s, err := v.archive.readSnapshot(ctx, folder); s != nil && errors.Is(err, ErrDamaged) {
+		if _, err := v.archive.readSnapshot(ctx, folder); !errors.Is(err, ErrDamaged) {
+			continue
+		} else if _, absent := v.archive.get(ctx, folder+"/manifest", 0, 1); absent == nil {
 			_ = v.note(err)
+		} else {
+			v.Notes = append(v.Notes, folder+" has no manifest, as while it is written or deleted, and so does not count")
 		}
 	}
 	for _, s := range *v.snapshots.Load() {
@@ -131,6 +148,42 @@ func (v *verifier) checkPiece(ctx context.Context, s *savedSnapshot, index uint3
 	return nil
 }
 
+// A linked head is one that a batch of links has.
+type linked struct {
+	hash  ledger.Hash
+	batch string
+}
+
+// checkLinks checks each link against the one before it, and leaves it to follow to compare their heads with the chain's.
+// A gap costs a restore only time, and a keeper that never had those links leaves one too.
+func (v *verifier) checkLinks(ctx context.Context) error {
+	starts, err := v.archive.listBatches(ctx)
+	if err != nil {
+		return err
+	}
+	v.linked = map[uint64][]linked{}
+	heights := map[ledger.Hash]uint64{v.tip.Hash: 0}
+	for some := range slices.Chunk(starts, readsAtOnce) {
+		batches, errs := inParallel(len(some), func(i int) (linkBatch, error) { return v.archive.readBatch(ctx, some[i]) })
+		for i, batch := range batches {
+			if err := v.note(errs[i]); err != nil {
+				return err
+			}
+			for at, link := range batch {
+				head, name := ledger.Anchor{Height: link.Head.Height, Hash: link.Head.Hash()}, batchName(some[i])
+				switch ancestor, follows := heights[link.Ancestor]; {
+				case follows && !link.Answers(finality.Want{Height: head.Height, Hash: head.Hash, AncestorHeight: ancestor}):
+					_ = v.note(damaged(name))
+				case !follows && len(v.Notes) < maxFaults:
+					v.Notes = append(v.Notes, fmt.Sprintf("links are missing before number %d in %s, so a restore reads the heads there", at+1, name))
+				}
+				heights[head.Hash], v.linked[head.Height] = head.Height, append(v.linked[head.Height], linked{head.Hash, name})
+			}
+		}
+	}
+	return nil
+}
+
 // checkIndexes checks the merged ones. A gateway that runs may have merged one away meanwhile.
 func (v *verifier) checkIndexes(ctx context.Context) error {
 	a := v.archive
@@ -160,6 +213,9 @@ type stretch struct {
 	heads  [SegmentBlocks]*ledger.Signed
 	whole  blockSet // those that it has with their transfers
 	damage error
+
+	needsTable  bool
+	tableDamage error
 }
 
 func (v *verifier) walk(ctx context.Context) error {
@@ -170,9 +226,10 @@ func (v *verifier) walk(ctx context.Context) error {
 			if errs[i] != nil {
 				return errs[i]
 			}
-			if err := v.note(s.damage); err != nil {
+			if err := v.note(cmp.Or(s.damage, s.tableDamage)); err != nil {
 				return err
 			}
+			v.needsTable = v.needsTable || s.needsTable
 			v.follow(s.heads[:])
 			lacking = append(lacking, (^s.whole).in(first+uint64(i))...)
 		}
@@ -224,6 +281,11 @@ func (v *verifier) read(ctx context.Context, segment uint64) (*stretch, error) {
 			s.damage = a.verifyPart(ctx, m, part)
 		}
 	}
+	if s.needsTable = m.missing == 0 && len(tableFiles(m)) > 0; s.needsTable && v.hasTable && s.damage == nil {
+		if s.tableDamage = a.findTable(ctx, m); s.tableDamage == nil && v.deep {
+			s.tableDamage = a.readInto(ctx, a.newTableChecker(), m)
+		}
+	}
 	if a.givenUp().Covers(in.heights()) && errors.Is(s.damage, ErrDamaged) {
 		s.damage = nil
 	}
@@ -250,6 +312,16 @@ func (v *verifier) follow(heads []*ledger.Signed) {
 		anchor := head.Anchor()
 		if (v.deep || head.Switch != nil || head.Height == v.Through) && head.Epoch.Signers == v.tip.Signers.Hash() && anchor.Verify(v.ChainID, v.tip.Signers) != nil {
 			v.fault("block %d has no valid certificate", head.Height)
+		}
+		for _, link := range v.linked[head.Height] {
+			if link.hash != anchor.Hash {
+				_ = v.note(damaged(link.batch))
+			}
+		}
+		for _, s := range *v.snapshots.Load() {
+			if saved := s.Anchor(); s.Height == head.Height && head.Epoch.Signers == v.tip.Signers.Hash() && saved.Verify(v.ChainID, v.tip.Signers) != nil {
+				_ = v.note(damaged(s.folder() + "/manifest"))
+			}
 		}
 		v.tip = v.tip.After(*head)
 	}

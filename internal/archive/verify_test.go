@@ -2,6 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +16,9 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -27,7 +32,7 @@ func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
 	s, in := chaintest.New(t, simchain.NewGenesis(time.Minute), 3).Grow(100).Renew().Grow(5*SegmentBlocks+10), newBucket()
 	blocks := s.Open(vfs.NewMem())
 	keeper := New(Config{
-		Options: Options{Bucket: in, NoParquet: true}, Genesis: s.Genesis, Chain: blocks, Node: caughtUp{blocks}, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil),
+		Options: Options{Bucket: in}, Genesis: s.Genesis, Chain: blocks, Node: caughtUp{blocks}, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil),
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -40,6 +45,15 @@ func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
 	stop()
 	running.Wait()
 	time.Sleep(time.Minute) // for the requests that were left behind
+	for batch, heights := range [][]uint64{{0, 10, 20}, {20, 30, 40}, {40, 50, 60}} {
+		var links linkBatch
+		for i, height := range heights[1:] {
+			link, err := finality.NewLink(blocks, height, heights[i])
+			require.NoError(t, err)
+			links = append(links, *link)
+		}
+		require.NoError(t, in.Put(t.Context(), batchName(uint64(batch)), codec.Encode(&links)))
+	}
 	return s, in
 }
 
@@ -53,9 +67,11 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 		}
 		whole := verify(true)
 		require.Empty(t, whole.Faults)
+		require.Empty(t, whole.Notes)
 		require.Equal(t, s.Height(), whole.Through)
 		require.NotEmpty(t, whole.Snapshots)
 
+		newestSnapshot := path.Join(snapshotsFolder, slices.Max(in.list(t, snapshotsFolder)))
 		for _, c := range []struct {
 			prefix   string
 			harm     harm
@@ -74,6 +90,12 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 			{tailFolder + "/000000000320", lastByteGone, false, "lacks blocks 320 to 320"},
 			{tailFolder, func([]byte) []byte { return []byte{} }, false, tailFolder + "/"},
 			{snapshotsFolder, halved, false, "snapshots/"},
+			{newestSnapshot + "/manifest", halved, false, "/manifest"},
+			{tableFolder, gone, false, ".parquet"},
+			{tableFolder, lastByteGone, false, ".parquet"},
+			{tableFolder, flipped, true, ".parquet"},
+			{linksFolder, halved, false, "links/"},
+			{linksFolder, func(b []byte) []byte { b[len(b)-1] ^= 1; return b }, false, "links/"},
 		} {
 			names := in.named(c.prefix)
 			require.NotEmpty(t, names, c.prefix)
@@ -83,6 +105,9 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 			require.Contains(t, strings.Join(verify(c.onlyDeep).Faults, "\n"), c.fault, name)
 			require.NoError(t, in.Bucket.Put(t.Context(), name, sound))
 		}
+
+		require.NoError(t, errors.Join(in.DeleteAll(t.Context(), tableFolder), in.Delete(t.Context(), batchName(1))))
+		require.Regexp(t, "links are missing.*no files for SQL", strings.Join(verify(true).Notes, " "))
 
 		in.lose(t, 1)
 		require.Empty(t, verify(true, span{1, 1}.heights()).Faults, "what has been given up is no fault")

@@ -45,6 +45,24 @@ func bucketOf70Blocks(t *testing.T) string {
 	return dir
 }
 
+func TestBucketSetAsideLeavesAWholeBucketThatEndsBeforeTheFork(t *testing.T) {
+	d, dir := newDesk(t), bucketOf70Blocks(t)
+	_, err := d.run("bucket", "set-aside", dir)
+	require.ErrorContains(t, err, "from")
+	_, err = d.run("bucket", "set-aside", dir, "--from", "0")
+	require.ErrorContains(t, err, "the first block is 1")
+
+	out, err := d.run("bucket", "set-aside", dir, "--from", "40")
+	require.NoError(t, err)
+	require.Contains(t, out, "Blocks 40 to 70")
+	out, err = d.run("bucket", "set-aside", dir, "--from", "40")
+	require.NoError(t, err)
+	require.Contains(t, out, "no block after 39")
+	out, err = d.run("bucket", "verify", dir, "--deep")
+	require.NoError(t, err)
+	require.Regexp(t, `is whole, .* to block 39\.`, out)
+}
+
 func TestBucketVerifyPassesOnlyAWholeBucketOfTheNamedNetwork(t *testing.T) {
 	d, dir := newDesk(t), bucketOf70Blocks(t)
 	out, err := d.run("bucket", "verify", dir, "--deep")

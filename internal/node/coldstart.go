@@ -38,7 +38,7 @@ func (n *Node) ownBucket() func() tenure.Bucket {
 	return func() tenure.Bucket {
 		if backup := n.archive.Backup(); backup.IsListed() {
 			newest, _ := backup.Newest()
-			return tenure.Bucket{Newest: newest, Outside: n.config.BucketIsOutside}
+			return tenure.Bucket{Newest: newest, Reached: backup.Reached(), Stopped: backup.TailHasStopped(), Outside: n.config.BucketIsOutside}
 		}
 		return tenure.Bucket{Unread: true}
 	}

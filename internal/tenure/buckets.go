@@ -13,6 +13,8 @@ import (
 type Bucket struct {
 	Unread  bool          // it has one, and has yet to list it
 	Newest  ledger.Anchor // in its tail, unchecked; zero if it has no tail
+	Reached uint64        // the height that its writer is known to have had; a segment, or a damaged object's name, may show one beyond the tail
+	Stopped bool          // its tail takes no more blocks, and so is no witness of the last ones
 	Outside bool          // it is S3, or a folder on another device than the gateway's data
 }
 
@@ -38,16 +40,19 @@ type checkedTail struct {
 //
 // A certificate that the present signers did not make is damaged, or lies beyond a switch that the gateway has forgotten. To
 // name it would void the whole answer, and to leave it out would hide it. So the bucket is Unread until the chain has caught up.
+// The same goes for a bucket that shows a later block than it has a certificate for.
 func (m *Machine) readBucket() (Reading, *ledger.Anchor) {
 	if m.bucket == nil {
 		return NoTail, nil
 	}
 	b, reading := m.bucket(), Read
-	if b.Outside {
+	if b.Stopped {
+		reading = NoTail
+	} else if b.Outside {
 		reading = ReadOutside
 	}
 	switch {
-	case b.Unread:
+	case b.Unread, b.Reached > max(b.Newest.Height, m.tip.Height):
 	case b.Newest.Height == 0:
 		return NoTail, nil
 	case b.Newest.Height <= m.tip.Height:

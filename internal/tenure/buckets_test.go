@@ -76,6 +76,19 @@ func TestAKeeperAnswersForItsBucketOnlyOnceItHasReadAndCheckedTheTail(t *testing
 	require.Equal(t, uint64(1), s.State().Target, "it must not answer clients from before that block")
 }
 
+func TestATailThatEndsEarlyDoesNotPassForTheBucketsEnd(t *testing.T) {
+	b := &tenure.Bucket{Outside: true}
+	s := keeperWith(t, b)
+	b.Newest = s.signedUpTo(s.block(0)).Tip
+	b.Reached = b.Newest.Height + 1
+	require.Equal(t, tenure.Unread, s.ownAnswer(tenure.Query{}).Bucket, "a name or a segment shows a later block")
+
+	b.Reached, b.Stopped = b.Newest.Height, true
+	answer := s.ownAnswer(tenure.Query{})
+	require.Equal(t, tenure.NoTail, answer.Bucket, "a tail that has stopped stands in for nobody")
+	require.Equal(t, b.Newest, answer.Status.Tip)
+}
+
 func TestAnActiveKeeperHoldsNobodyUpForItsBucket(t *testing.T) {
 	s := keeperWith(t, &tenure.Bucket{Unread: true})
 	s.comeBack()

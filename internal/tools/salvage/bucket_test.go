@@ -257,7 +257,9 @@ func TestALostKeepersBucketIsAskedForBeforeAnyLossIsAdvised(t *testing.T) {
 	whole := r.archived()
 	survivor.buckets = []string{r.without(whole, "000000000064")}
 	survivor.refuses("could not be read or was not given", survey)
-	survivor.buckets = append(survivor.buckets, whole)
+	survivor.buckets = append(survivor.buckets, whole, r.archived())
+	survivor.refuses(`bucket of gateway "gateway-west"`, survey) // two copies of one gateway's bucket are not the other's
+	survivor.buckets = append(survivor.buckets, r.archivedBy(west, r.Chain()))
 	survivor.refuses("--give-up-after 127", survey)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -23,7 +24,8 @@ func (d *disk) checkFurther(all members, tips []Tip, last uint64) error {
 // checkUnread fails if a bucket that nobody has read may have later blocks. It comes before any advice to give those up.
 //
 // One of the owners that is lost and has no tip may still have its bucket. No other's stands in for that, since the
-// other may have been down while payments went on. A bucket does not say whose it is, so each that no tip names counts for one gateway.
+// other may have been down while payments went on. A bucket counts for the gateway that signed its newest segment. On a chain
+// that is too young for every bucket to have a segment, each that no tip names counts for one gateway.
 func (d *disk) checkUnread(all members, tips []Tip, owners ledger.Members, last uint64) error {
 	var unread members
 	for _, t := range tips {
@@ -36,15 +38,20 @@ func (d *disk) checkUnread(all members, tips []Tip, owners ledger.Members, last 
 			unread = append(unread, m)
 		}
 	}
-	given := map[string]bool{}
+	unsigned := map[string]bool{}
 	for _, b := range d.buckets {
-		if b.name == (ledger.Hash{}) && b.address != "" {
-			given[b.address] = true
-		} else if b.address != "" && !slices.ContainsFunc(tips, func(t Tip) bool { return t.BucketName == b.name && !t.BucketUnread }) {
-			given[b.name.String()] = true
+		switch isNamed := slices.ContainsFunc(tips, func(t Tip) bool { return t.BucketName == b.name && !t.BucketUnread }); {
+		case b.address == "", isNamed && b.name != (ledger.Hash{}):
+		case b.writer != nil:
+			unread = slices.DeleteFunc(unread, func(m member) bool { return m.key == *b.writer })
+		case last >= 2*archive.SegmentBlocks:
+		case b.name == ledger.Hash{}:
+			unsigned[b.address] = true
+		default:
+			unsigned[b.name.String()] = true
 		}
 	}
-	if len(unread) > len(given) {
+	if len(unread) > len(unsigned) {
 		return fmt.Errorf("this disk ends at block %d, and the bucket of %s, which may have later blocks, could not be read or was not given. "+
 			"Give each with --bucket. Use --give-up-after %d only if those that you cannot give are gone for good, or never were", last, unread, last)
 	}

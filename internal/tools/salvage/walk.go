@@ -25,8 +25,9 @@ type source func(ctx context.Context, height uint64, passes func(*ledger.Signed)
 type openBucket struct {
 	*archive.Backup
 	name    ledger.Hash
-	address string // empty for the node's own
-	failure error  // of its last read
+	writer  *ledger.Key // of its newest segment, if it has any
+	address string      // empty for the node's own
+	failure error       // of its last read
 }
 
 func (b *openBucket) block(ctx context.Context, height uint64, passes func(*ledger.Signed) bool) (block *ledger.Block, signed *ledger.Signed, _ error) {
@@ -38,7 +39,14 @@ func (b *openBucket) block(ctx context.Context, height uint64, passes func(*ledg
 func (d *disk) openBuckets(ctx context.Context) error {
 	open := func(in bucket.Bucket, address string) (err error) {
 		b := &openBucket{Backup: archive.NewBackup(in, d.Chain.Tip().Genesis), address: address}
-		if b.name, err = b.Open(ctx); err == nil {
+		if b.name, err = b.Open(ctx); err != nil {
+			return err
+		}
+		writer, known, err := b.Writer(ctx)
+		if known {
+			b.writer = &writer
+		}
+		if err == nil {
 			d.buckets = append(d.buckets, b)
 		}
 		return err
