@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/tallyport/quillway/ledger/blstcpu"
@@ -45,22 +46,54 @@ func (s *VoteSecret) sign(message, suite []byte) VoteSignature {
 	if !blstcpu.CanRun {
 		return s.plain.sign(message, suite)
 	}
-	return VoteSignature(new(blst.P1Affine).Sign(s.scalar, message, suite).Compress())
+	point := hashToCurve(message, suite)
+	return VoteSignature(point.MultAssign(s.scalar).Compress()) // in constant time, like blst's Sign
 }
 
-// SumVotes adds up signatures of one statement. It does not check them.
-func SumVotes(signatures []VoteSignature) (VoteSignature, error) {
+// hashed has the points of the latest messages, since a signer checks a certificate for each statement that it votes on.
+var hashed, _ = lru.New[string, blst.P1](256) // it fails only for a size below 1
+
+func hashToCurve(message, suite []byte) blst.P1 {
+	key := string(suite) + string(message) // suites are of one length
+	point, kept := hashed.Get(key)
+	if !kept {
+		point = *blst.HashToG1(message, suite)
+		hashed.Add(key, point)
+	}
+	return point
+}
+
+// Hint returns zeros if the signature is not a point.
+func (s VoteSignature) Hint() (hint VoteHint) {
 	if !blstcpu.CanRun {
+		return hint
+	}
+	if point := new(blst.P1Affine).Uncompress(s[:]); point != nil {
+		hint = VoteHint(point.Serialize()[len(s):])
+	}
+	return hint
+}
+
+// SumVotes adds up signatures of one statement. It does not check them. Hints, in the same order, only make it quicker.
+func SumVotes(signatures []VoteSignature, hints ...VoteHint) (VoteSignature, error) {
+	if !blstcpu.CanRun || len(signatures) == 0 {
 		return plainSumVotes(signatures)
 	}
-	var sum blst.P1Aggregate
-	var point blst.P1Affine
+	points := make(blst.P1Affines, len(signatures))
 	for i := range signatures {
-		if point.Uncompress(signatures[i][:]) == nil || !sum.Add(&point, false) {
+		if (i >= len(hints) || !takeHint(&points[i], signatures[i], hints[i])) && points[i].Uncompress(signatures[i][:]) == nil {
 			return VoteSignature{}, fmt.Errorf("vote %d is not a point on the curve", i)
 		}
 	}
-	return VoteSignature(sum.ToAffine().Compress()), nil
+	return VoteSignature(points.Add().Compress()), nil
+}
+
+// takeHint sets point to the signature's, and reports false if the hint is wrong.
+func takeHint(point *blst.P1Affine, signature VoteSignature, hint VoteHint) bool {
+	const flagBits = 0xe0
+	uncompressed := slices.Concat(signature[:], hint[:])
+	uncompressed[0] &^= flagBits
+	return point.Deserialize(uncompressed) != nil && VoteSignature(point.Compress()) == signature
 }
 
 // A keyPoint has one of its two fields.
@@ -90,6 +123,7 @@ func isPublicKey(key *keyPoint) bool {
 	return key.fast.KeyValidate()
 }
 
+// sumKeys needs at least one.
 func sumKeys(keys []*keyPoint) *keyPoint {
 	if !blstcpu.CanRun {
 		plain := make([]*plainKey, len(keys))
@@ -98,28 +132,28 @@ func sumKeys(keys []*keyPoint) *keyPoint {
 		}
 		return &keyPoint{plain: sumPlainKeys(plain)}
 	}
-	var sum blst.P2Aggregate
-	for _, key := range keys {
-		sum.Add(key.fast, false)
+	points := make(blst.P2Affines, len(keys))
+	for i, key := range keys {
+		points[i] = *key.fast
 	}
-	return &keyPoint{fast: sum.ToAffine()}
+	return &keyPoint{fast: points.Add().ToAffine()}
 }
 
 var minusGenerator = sync.OnceValue(func() *blst.P2Affine { return new(blst.P2).Sub(blst.P2Generator()).ToAffine() })
 
 // verifyVote stays on the calling goroutine, unlike blst's own Verify, and runs both pairings in one Miller loop,
-// unlike its CoreVerify.
+// unlike its CoreVerify. The caller has made sure that the key is in its group.
 func verifyVote(key *keyPoint, message, suite []byte, signature VoteSignature) error {
 	if !blstcpu.CanRun {
 		return plainVerifyVote(key.plain, message, suite, signature)
 	}
 	point := new(blst.P1Affine).Uncompress(signature[:])
-	if point == nil || !point.SigValidate(true) || !isPublicKey(key) {
+	if point == nil || !point.SigValidate(true) || key.fast.Equals(new(blst.P2Affine)) {
 		return errBadVote
 	}
-	pairs := blst.PairingCtx(false, nil)
+	pairs, messagePoint := blst.PairingCtx(false, nil), hashToCurve(message, suite)
 	blst.PairingRawAggregate(pairs, minusGenerator(), point)
-	blst.PairingRawAggregate(pairs, key.fast, blst.HashToG1(message, suite).ToAffine())
+	blst.PairingRawAggregate(pairs, key.fast, messagePoint.ToAffine())
 	product, one := blst.PairingAsFp12(pairs), blst.Fp12One()
 	if product.FinalExp(); !product.Equals(&one) {
 		return errBadVote

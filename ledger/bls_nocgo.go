@@ -14,8 +14,13 @@ func NewVoteSecret(seed [32]byte) *VoteSecret { return &VoteSecret{newPlainSecre
 // Key returns the public key.
 func (s *VoteSecret) Key() VoteKey { return s.key() }
 
-// SumVotes adds up signatures of one statement. It does not check them.
-func SumVotes(signatures []VoteSignature) (VoteSignature, error) { return plainSumVotes(signatures) }
+// Hint returns zeros in this build, which is a hint that does no harm.
+func (VoteSignature) Hint() VoteHint { return VoteHint{} }
+
+// SumVotes adds up signatures of one statement. It does not check them. This build has no use for hints.
+func SumVotes(signatures []VoteSignature, _ ...VoteHint) (VoteSignature, error) {
+	return plainSumVotes(signatures)
+}
 
 type keyPoint = plainKey
 

@@ -3,7 +3,9 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -47,6 +49,10 @@ type SignerSet struct {
 
 	decompress sync.Once
 	points     []*keyPoint // nil for a key that is not a point
+
+	sumsTested atomic.Int64
+	testKeys   sync.Once
+	keysAreFit bool
 }
 
 // Code implements codec.Value.
@@ -133,7 +139,26 @@ func (s *SignerSet) VerifyVotes(chainID Hash, statement Statement, signers []int
 		}
 		keys = append(keys, s.point(i))
 	}
-	return verifyVote(sumKeys(keys), statement.Message(chainID), voteSuite, signature)
+	if len(keys) == 0 {
+		return errBadVote
+	}
+	sum := sumKeys(keys)
+	if !s.isInGroup(sum) {
+		return errBadVote
+	}
+	return verifyVote(sum, statement.Message(chainID), voteSuite, signature)
+}
+
+// isInGroup tests a sum of this set's keys. A node checks certificates without end, and a wallet perhaps one. So sums are
+// tested until that has cost as much as testing every key would, and then the keys are, once.
+func (s *SignerSet) isInGroup(sum *keyPoint) bool {
+	if s.sumsTested.Add(1) <= int64(len(s.Signers)) {
+		return isPublicKey(sum)
+	}
+	s.testKeys.Do(func() {
+		s.keysAreFit = !slices.ContainsFunc(s.points, func(key *keyPoint) bool { return key == nil || !isPublicKey(key) })
+	})
+	return s.keysAreFit || isPublicKey(sum)
 }
 
 // Validate checks that the set is fit to sign. It costs about a millisecond for each signer.

@@ -81,6 +81,10 @@ func (s VoteSignature) MarshalText() ([]byte, error) { return hex.AppendEncode(n
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *VoteSignature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }
 
+// A VoteHint is the coordinate that a compressed signature leaves out. It spares whoever adds the vote up a square root,
+// which is nearly all of that work. A wrong hint is ignored, so nobody need trust or sign one.
+type VoteHint [48]byte
+
 // Possession proves that the key's owner has its secret. Without it, a key made from other
 // signers' keys could forge a sum of their votes.
 func (s *VoteSecret) Possession() VoteSignature {

@@ -11,6 +11,42 @@ import (
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
+func hintsOf(votes []ledger.VoteSignature) (hints []ledger.VoteHint) {
+	for _, vote := range votes {
+		hints = append(hints, vote.Hint())
+	}
+	return hints
+}
+
+func TestNoHintChangesASum(t *testing.T) {
+	secrets := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 40)...).Secrets
+	var votes, negated []ledger.VoteSignature
+	for _, secret := range secrets {
+		vote := secret.Vote(ledger.Hash{1}, ledger.Signing(1, ledger.Hash{2}))
+		votes = append(votes, vote, vote) // a sum in bulk must cope with doubling
+		vote[0] ^= 0x20
+		negated = append(negated, vote, vote)
+	}
+	want := ledger.VoteSignature{0xc0} // the identity
+	for _, vote := range votes {
+		var err error
+		want, err = ledger.SumVotes([]ledger.VoteSignature{want, vote})
+		require.NoError(t, err)
+	}
+	right := hintsOf(votes)
+	for name, hints := range map[string][]ledger.VoteHint{
+		"none": nil, "right": right, "too few": right[:3], "zeros": make([]ledger.VoteHint, len(votes)),
+		"of other votes": right[2:], "of the opposite points": hintsOf(negated),
+	} {
+		sum, err := ledger.SumVotes(votes, hints...)
+		require.NoError(t, err, name)
+		require.Equal(t, want, sum, name)
+	}
+	votes[0][0] &^= 0x80 // no longer marked as compressed
+	_, err := ledger.SumVotes(votes, right...)
+	require.Error(t, err)
+}
+
 // BenchmarkCertificate sets a sum of BLS votes beside the alternative, a list of ed25519
 // signatures, for 140 of 200 equal signers.
 func BenchmarkCertificate(b *testing.B) {
@@ -28,13 +64,20 @@ func BenchmarkCertificate(b *testing.B) {
 	certificate := signers.Certify(chainID, statement, voters...)
 
 	b.Run("bls/vote", func(b *testing.B) {
-		for b.Loop() {
-			signers.Secrets[0].Vote(chainID, statement)
+		for fresh := statement; b.Loop(); fresh.Height++ {
+			signers.Secrets[0].Vote(chainID, fresh)
 		}
 	})
 	b.Run("bls/add", func(b *testing.B) {
 		for b.Loop() {
 			_, err := ledger.SumVotes(votes)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("bls/add-with-hints", func(b *testing.B) {
+		hints := hintsOf(votes)
+		for b.Loop() {
+			_, err := ledger.SumVotes(votes, hints...)
 			require.NoError(b, err)
 		}
 	})
