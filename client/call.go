@@ -232,8 +232,17 @@ func unanswered(ctx context.Context, last error) error {
 	if last == nil {
 		return ctx.Err()
 	}
-	return fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
+	err := fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
+	if errors.Is(last, context.DeadlineExceeded) {
+		return silenceError{err}
+	}
+	return err
 }
+
+// A silenceError is that of a call whose last request ran out of time.
+type silenceError struct{ error }
+
+func (e silenceError) Unwrap() error { return e.error }
 
 func isRefusal(err error) bool {
 	problem, ok := errors.AsType[*api.Problem](err)

@@ -11,25 +11,41 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// withholdFinal takes repeated payments that an earlier run may have shown as final, and that the base chain has not borne out
-// in this one. Those that the signers have marked final are left pending, and never called merely confirmed. A new payment lies
+// maxRechecks is how often the status of a payment that may be final is read, before it is left pending. A base node or a
+// gateway that is only slow must not end a call that has time left. One that fails does.
+const maxRechecks = 3
+
+// restoreStatuses gives repeated payments the status that an earlier run may have shown. Those that the signers have marked
+// final, and that the base chain does not bear out, are left pending, and never called merely confirmed. A new payment lies
 // above the mark, so it waits for no base node.
-func (c *Client) withholdFinal(ctx context.Context, doubted []*Outcome) {
+func (c *Client) restoreStatuses(ctx context.Context, repeated []*Outcome) {
+	for tries := 1; len(repeated) > 0; tries++ {
+		doubted, err := c.recheck(ctx, repeated)
+		c.keepFinal(ctx, repeated...)
+		var reason string
+		if repeated, reason = c.mayBeFinal(ctx, doubted); tries == maxRechecks || ctx.Err() != nil || err != nil && !errors.As(err, new(silenceError)) {
+			for _, o := range repeated {
+				*o = Outcome{Transfer: o.Transfer, ID: o.ID, Status: Pending, Reason: reason}
+			}
+			return
+		}
+	}
+}
+
+// mayBeFinal returns those of some paid outcomes that an earlier run may have shown as final, and why they cannot be now.
+func (c *Client) mayBeFinal(ctx context.Context, doubted []*Outcome) (_ []*Outcome, reason string) {
 	doubted = slices.DeleteFunc(doubted, func(o *Outcome) bool { return !o.Paid() || o.Status == Final })
 	if len(doubted) == 0 {
-		return
+		return nil, ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience)
 	defer cancel()
 	mark, err := c.newestMark(ctx)
-	for _, o := range doubted {
-		switch {
-		case err == nil && o.Height <= mark.Final:
-			*o = Outcome{Transfer: o.Transfer, ID: o.ID, Status: Pending, Reason: "it is paid, and the signers call it final, but the base node has not borne that out; try again"}
-		case err != nil && c.mayHaveShownFinal(o.Height):
-			*o = Outcome{Transfer: o.Transfer, ID: o.ID, Status: Pending, Reason: "it is paid, and may be final, but " + err.Error()}
-		}
+	if err != nil {
+		return slices.DeleteFunc(doubted, func(o *Outcome) bool { return !c.mayHaveShownFinal(o.Height) }), "it is paid, and may be final, but " + err.Error()
 	}
+	return slices.DeleteFunc(doubted, func(o *Outcome) bool { return o.Height > mark.Final }),
+		"it is paid, and the signers call it final, but the base node has not borne that out; try again"
 }
 
 // newestMark returns the mark of a proven head that is no older than the token. It is zero before ledger.SignedStatus.

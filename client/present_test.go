@@ -140,6 +140,19 @@ func TestARepeatedPaymentThatSignersCallFinalIsNeverCalledConfirmed(t *testing.T
 	})
 }
 
+func TestOneSlowReadDoesNotLeaveARepeatedPaymentPending(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		old := r.paying(0, 0)
+		r.SealMark(ledger.Mark{BaseHeight: 6, Anchored: r.Seal(old), Final: 1})
+		until := time.Now().Add(5 * time.Second)
+		config := r.config(r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			return strings.HasSuffix(request.URL.Path, "/receipt") && time.Now().Before(until) && always(hanging)(w, request, nil)
+		}))
+		config.Base = ledger.Checkpoints{}
+		require.True(r, r.submit(must(client.New(config)), old).Paid())
+	})
+}
+
 func TestNoGatewayCanHoldAPaymentUpByCallingItFinal(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		paid := r.paying(0, 0)

@@ -142,12 +142,10 @@ func (c *Client) conclude(ctx context.Context, all []*Outcome, proven uint64, go
 	// A new payment never waits for these two: its block is above all that had been proven when the call began, and has
 	// no anchor. After a restart, send must mark a payment that may be old, since a saved token is unproven.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.mayBeAnchored })
-	doubted := c.recheck(ctx, repeated)
+	c.restoreStatuses(ctx, repeated)
 	for _, o := range all {
 		o.mayBeAnchored = false // callers may compare outcomes
 	}
-	c.keepFinal(ctx, repeated...)
-	c.withholdFinal(ctx, doubted)
 	joinLegs(all)
 	c.settle(ctx, all, goal)
 }
@@ -323,8 +321,8 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 
 // recheck reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a post
 // proves no anchor. It waits no longer than Config.Patience for a node that is down. It returns those that no gateway has shown
-// to be less than final.
-func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) (doubted []*Outcome) {
+// to be less than final, and why it stopped reading, if it did.
+func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) (doubted []*Outcome, failure error) {
 	type group struct {
 		height  uint64
 		receipt *Receipt // an outcome that has one needs a new one of its own
@@ -349,7 +347,7 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) (doubted []*O
 		brief, cancel := context.WithTimeout(ctx, c.config.Patience)
 		receipt, err := c.receipt(brief, block[0].ID, "", request{})
 		cancel()
-		if err != nil {
+		if failure = err; err != nil {
 			break
 		}
 		for _, o := range block {
@@ -373,7 +371,7 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) (doubted []*O
 			doubted = append(doubted, blocks[g]...)
 		}
 	}
-	return doubted
+	return doubted, failure
 }
 
 func needsMoreThanABlock(r api.Result) bool { return r.WaitingFor != "block" }

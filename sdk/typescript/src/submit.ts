@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { within } from "./deadline.js";
-import { isUnavailable } from "./errors.js";
+import { isTimeout, isUnavailable, UnreachableError } from "./errors.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
 import { FINAL_DEPTH } from "./proofs.js";
@@ -15,6 +15,11 @@ import type { Paid, Receipt } from "./verifier.js";
 
 /** A larger payout keeps no receipts, which would take a kilobyte each. */
 export const MAX_KEPT_RECEIPTS = 100;
+/**
+ * How often the status of a payment that may be final is read, before it is left pending. A base node or a gateway
+ * that is only slow must not end a call that has time left. One that fails does.
+ */
+const MAX_RECHECKS = 3;
 /** With these a gateway says that a well-formed transfer can never be confirmed. */
 const FINAL_CODES = ["expired", "nonce_used", "ref_used", "lapsed", "fenced"];
 
@@ -59,9 +64,7 @@ export function beginCall(prover: Prover) {
     // no anchor. After a restart, `send` must mark a payment that may be old, since a saved token is unproven.
     const highest = Math.max(proven, await finalHeight);
     const repeated = outcomes.filter((o) => reached(o.status) && (o.height! <= highest || mayBeAnchored.has(o)));
-    const doubted = await recheck(prover, repeated, await finalHeight, signal);
-    await prover.final.keep(repeated, signal);
-    await withholdFinal(prover, doubted, signal);
+    await restoreStatuses(prover, repeated, await finalHeight, signal);
     joinLegs(outcomes);
     await settle(prover, outcomes, wait ?? "confirmed", signal);
   };
@@ -208,7 +211,8 @@ async function recheck(
   outcomes: Outcome[],
   finalHeight: number,
   signal: AbortSignal,
-): Promise<Outcome[]> {
+): Promise<{ doubted: Outcome[]; hasFailed: boolean }> {
+  let hasFailed = false;
   const blocks = new Map<string | number | undefined, Outcome[]>();
   for (const o of outcomes)
     if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, mayBeAnchored.has(o) ? o.height : finalHeight))
@@ -218,7 +222,10 @@ async function recheck(
   for (const block of blocks.values()) {
     if (read.get(block[0]!.blockHash)?.status === "confirmed") continue;
     const brief = { signal, timeoutMs: prover.gateways.patienceMs };
-    const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch(() => undefined);
+    const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch((error) => {
+      const last: unknown = error instanceof UnreachableError ? error.cause : error;
+      hasFailed = last !== undefined && !isTimeout(last);
+    });
     if (!receipt) break;
     for (const outcome of block) raise(outcome, receipt);
     if (receipt.status === "final" && receipt.depth < FINAL_DEPTH) break; // the base node is of no help
@@ -226,26 +233,36 @@ async function recheck(
   }
   // A block's transfers have one status, even if only one receipt could be read.
   for (const outcome of outcomes) raise(outcome, read.get(outcome.blockHash));
-  return [...blocks.values()].flat().filter((o) => (read.get(o.blockHash)?.claimed ?? "final") === "final");
+  const doubted = [...blocks.values()].flat().filter((o) => (read.get(o.blockHash)?.claimed ?? "final") === "final");
+  return { doubted, hasFailed };
 }
 
 /**
- * Takes repeated payments that an earlier run may have shown as final, and that the base chain has not borne out in this
- * one. Those that the signers have marked final are left pending, and never called merely confirmed. A new payment lies
- * above the mark, so it waits for no base node.
+ * Gives repeated payments the status that an earlier run may have shown. Those that the signers have marked final, and that
+ * the base chain does not bear out, are left pending, and never called merely confirmed. A new payment lies above the mark,
+ * so it waits for no base node.
  */
-async function withholdFinal(prover: Prover, doubted: Outcome[], signal: AbortSignal): Promise<void> {
+async function restoreStatuses(prover: Prover, repeated: Outcome[], finalHeight: number, signal: AbortSignal) {
+  for (let tries = 1; repeated.length > 0; tries++) {
+    const { doubted, hasFailed } = await recheck(prover, repeated, finalHeight, signal);
+    await prover.final.keep(repeated, signal);
+    repeated = await mayBeFinal(prover, doubted, signal);
+    if (tries === MAX_RECHECKS || hasFailed || signal.aborted) break;
+  }
+  for (const o of repeated) {
+    o.status = "pending";
+    o.reason = "it is paid, and may be final, but the base node has not borne that out; try again";
+    o.height = o.blockHash = o.timeMs = o.receipt = undefined;
+  }
+}
+
+/** Those of some paid outcomes that an earlier run may have shown as final. */
+async function mayBeFinal(prover: Prover, doubted: Outcome[], signal: AbortSignal): Promise<Outcome[]> {
   const unproven = doubted.filter((o) => reached(o.status) && o.status !== "final");
-  if (unproven.length === 0) return;
+  if (unproven.length === 0) return [];
   const brief = { signal, timeoutMs: prover.gateways.patienceMs };
   const final = await within(brief, (signal) => prover.markedFinal(signal)).catch(() =>
     Math.max(...prover.gateways.tokens.held.map((token) => token.final)),
   );
-  for (const o of unproven.filter((o) => o.height! <= final)) {
-    [o.status, o.reason] = [
-      "pending",
-      "it is paid, and may be final, but the base node has not borne that out; try again",
-    ];
-    o.height = o.blockHash = o.timeMs = o.receipt = undefined;
-  }
+  return unproven.filter((o) => o.height! <= final);
 }

@@ -199,7 +199,8 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
       assert.deepEqual(outcomes.map(fate), ["paid", "paid"], code);
     }
     const replayed = await honest.submit([...signed.values()], patient);
-    assert.deepEqual([new Set(replayed.map(fate)), await books(to)], [new Set(["paid"]), [44n, 0]]);
+    const reasons = replayed.map(({ reason }) => reason).join();
+    assert.deepEqual([new Set(replayed.map(fate)), await books(to)], [new Set(["paid"]), [44n, 0]], reasons);
   });
 
   promise("ends a payment that has had its time with a proof of never, which every machine gets", async (me, to) => {
