@@ -86,7 +86,9 @@ func (a *admission) admit(ctx context.Context) error {
 	if err != nil {
 		return a.asRefusal(err)
 	}
-	account := a.provenAccount()
+	a.mu.Lock()
+	account, isRough := a.account, a.isRough
+	a.mu.Unlock()
 	if err := a.follow(ctx, a.fresh(a.lags), account); err != nil {
 		return err
 	}
@@ -97,7 +99,7 @@ func (a *admission) admit(ctx context.Context) error {
 		if !isFirst {
 			a.client.pause(ctx, misses) // for a moment after every outage, the newest block is too old to take prices from
 		}
-		if isFirst = false; remembers || misses > 0 {
+		if isFirst = false; remembers || isRough || misses > 0 {
 			if failure := a.refresh(ctx, time.Now()); failure != nil && misses > 0 {
 				return err
 			} else if failure != nil {

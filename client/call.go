@@ -15,6 +15,9 @@ import (
 // maxDoublings of a request's time allow for a link 32 times slower than expected.
 const maxDoublings = 5
 
+// manyFailures in a row give the longest pause, at any interval.
+const manyFailures = 10
+
 // maxHolds bounds how often a call doubles the time that it gives a gateway which takes blocks in late.
 const maxHolds = 3
 
@@ -32,6 +35,11 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 // callChecking is call for a check that needs the reply's stamp too.
 func callChecking[T any](ctx context.Context, c *Client, r request, check func(*T, stamp) error) (*T, error) {
 	k := &caller[T]{client: c, request: r, check: check, doubt: c.newTokenDoubt(), failures: map[string]error{}, holds: map[string]int{}}
+	if r.proves {
+		if reply, err := k.beginSurvey(ctx); reply != nil || err != nil {
+			return reply, err
+		}
+	}
 	began, count := time.Now(), len(c.config.Gateways)
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
 	for laps, inOutage := 0, false; ctx.Err() == nil; {
@@ -65,6 +73,27 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 		}
 	}
 	return nil, unanswered(ctx, k.last)
+}
+
+// beginSurvey has a survey that is due run beside the call, or in its place if it can give the reply. That is then the one with
+// the highest block, which no other gateway can have overtaken. It returns nil if the call must ask for itself.
+func (k *caller[T]) beginSurvey(ctx context.Context) (*T, error) {
+	c, s := k.client, k.client.survey
+	first := c.preferred.Load() % uint64(len(c.config.Gateways))
+	f := s.begin(ctx, k.request)
+	if f == nil || !k.request.servesSurvey {
+		return nil, nil
+	}
+	answers, err := s.answersOf(ctx, f)
+	for _, a := range answers {
+		if reply, fits := a.reply.(*T); fits && k.check(reply, a.stamp) == nil {
+			if err := f.answers[first].err; err != nil { // the call would have met it
+				_ = c.report(ctx, c.config.Gateways[first], err)
+			}
+			return reply, nil
+		}
+	}
+	return nil, err
 }
 
 // noteDeadline has the next call begin after the gateway at which this one ran out of time, so many places after its first.
@@ -261,10 +290,10 @@ func IsNotFound(err error) bool {
 	return ok && problem.Code == api.CodeNotFound
 }
 
-// pause is backoff with jitter. It waits longer after each failure in a row, up to half of
-// Config.Patience, so that the clients of a gateway that comes back do not all arrive together.
+// pause is backoff with jitter. It begins at half a block interval, or less. It waits longer after each failure in a row, up to
+// half of Config.Patience, so that the clients of a gateway that comes back do not all arrive together.
 func (c *Client) pause(ctx context.Context, failures int) {
-	longest := c.config.Patience / 32 << min(failures, 4)
+	longest := min(min(c.config.Patience/32, c.interval()/2)<<min(failures, manyFailures), c.config.Patience/2)
 	select {
 	case <-ctx.Done():
 	case <-time.After(longest/2 + rand.N(longest/2+1)):

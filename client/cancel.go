@@ -97,6 +97,10 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 	if _, err := w.proveOrRemember(ctx); err != nil {
 		return outcomes, w.asRefusal(err)
 	}
+	isAhead := func(o *Outcome) bool { return o.Transfer.SignedNonce() > w.provenAccount().Nonce }
+	if slices.ContainsFunc(exact, isAhead) {
+		_ = w.tryRefresh(ctx, time.Now()) // one that still is cannot be closed yet
+	}
 	account := w.provenAccount() // a transfer whose nonce was free here is closed from here
 	if err := w.lookUp(ctx, exact); err != nil {
 		return outcomes, err
@@ -109,7 +113,7 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 		}
 		switch {
 		case o.Status != Pending, texts[i] == "" && t.HasRef() && !ref.IsNamed() && isExact(t) && t.SignedNonce() < account.Nonce:
-		case ref.IsZero():
+		case ref.IsZero(), !ref.IsNamed() && isExact(t) && t.SignedNonce() > account.Nonce:
 			refless = append(refless, o)
 		case places[ref] == nil:
 			closing = append(closing, i)

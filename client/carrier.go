@@ -90,7 +90,7 @@ func (c *carrier) attempt(whole context.Context) (isQuick bool) {
 		case <-ctx.Done():
 		}
 	case len(c.pending) > 0: // nothing can be sent, but another machine may yet decide them
-		c.client.pause(ctx, maxMisses)
+		c.client.pause(ctx, manyFailures)
 		if c.tryRefresh(ctx, time.Now()) == nil {
 			c.lookAt(ctx, c.pending)
 		}

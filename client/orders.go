@@ -164,7 +164,7 @@ func (w *Wallet) millisAt(t time.Time) uint64 { return uint64(t.Sub(w.madeAt).Mi
 
 // next is called with w.mu held.
 func (w *Wallet) next(o *order, view once.View) once.Step {
-	if o.payment != nil {
+	if o.payment != nil && w.account.Proof != nil { // an order that was signed early knows better than the genesis
 		view.LeastFee = w.leastFee(*o.payment)
 	}
 	step := o.Next(view)

@@ -28,13 +28,19 @@ import (
 // An outage is gateways that confirm nothing. Those named cut-off say so at once, and the others wait.
 type outage struct {
 	began  time.Time
+	mu     sync.Mutex
 	posts  []string // to whom, and when
 	bodies map[string]bool
 }
 
 func (o *outage) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return allIsWell(), nil
+	}
+	o.mu.Lock()
 	o.posts = append(o.posts, fmt.Sprint(request.Host, " at ", time.Since(o.began)))
 	o.bodies[string(must(io.ReadAll(request.Body)))] = true
+	o.mu.Unlock()
 	result := api.Result{Status: api.Pending, Reason: api.ReasonCutOff}
 	if !strings.HasPrefix(request.Host, "cut-off") {
 		result.Reason = ""
@@ -42,6 +48,11 @@ func (o *outage) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	body := must(json.Marshal(api.BatchReply{Results: []api.Result{result}}))
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
+}
+
+// allIsWell is the reply of a gateway that proves nothing, and does not say that the chain has stopped.
+func allIsWell() *http.Response {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}
 }
 
 func postsInAMinute(t *testing.T, gateways ...string) (posts []string) {
@@ -77,6 +88,9 @@ type stalled struct {
 }
 
 func (s *stalled) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return allIsWell(), nil
+	}
 	var body api.BatchRequest
 	var reply api.BatchReply
 	var nonces []uint64

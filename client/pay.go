@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ func (w *Wallet) payAll(ctx context.Context, payments []Payment, options Options
 		orders := make([]*order, len(payments))
 		for i, p := range payments {
 			orders[i] = w.newOrder(p.Ref)
-			orders[i].payment = &p
+			orders[i].payment, orders[i].ref = &p, cmp.Or(p.early, orders[i].ref)
 		}
 		return orders
 	})

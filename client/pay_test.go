@@ -780,3 +780,21 @@ func TestAPreparedWalletWithAStorePaysANamedRefInOneRequest(t *testing.T) {
 		require.Equal(r, before+1, len(r.honest.Heard()))
 	})
 }
+
+func TestTheBatchesOfAPayoutShareBlocks(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Seal()
+		began := time.Now()
+		g := r.Gateway(onPosts(func(w http.ResponseWriter, request *http.Request) { // the real work of so many would be slow
+			time.Sleep(time.Second)
+			clienttest.Reply(w, api.BatchReply{Results: slices.Repeat([]api.Result{{Status: api.Confirmed}}, api.MaxBatch)})
+		}))
+		transfer := r.sign(0, ledger.Payment{To: shop, Amount: 5, Ref: ledger.Ref{1}, Since: 1})
+		client.SendUnchecked(r.within(3500*time.Millisecond), r.connect(g), slices.Repeat([]ledger.Transfer{transfer}, 20*api.MaxBatch))
+		var perSecond [4]int
+		for _, post := range posts(g) {
+			perSecond[post.At.Sub(began)/time.Second]++
+		}
+		require.Equal(r, [4]int{1, 2, 4, 8}, perSecond)
+	})
+}

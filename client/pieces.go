@@ -103,7 +103,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (whole answer, err error
 		whole, err = q.exchangeAll(ctx, pieces, terms)
 	}
 	if err == nil && all(whole.results, isOverloaded) {
-		return answer{}, later(errOverloaded, overloadRest)
+		return answer{}, later(errOverloaded, min(overloadRest, 4*q.client.interval()))
 	}
 	return whole, err
 }

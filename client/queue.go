@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// postGap is the least time between two posts to one gateway. What comes meanwhile shares the next.
+	// postGap is the least time between two posts to one gateway, unless blocks are quick. What comes meanwhile shares the next.
 	postGap = 40 * time.Millisecond
 	// maxOpenPosts lasts a busy client through a block of 2.5 s. A gateway that takes longer gets no more.
 	maxOpenPosts = 64
@@ -24,7 +24,7 @@ const (
 	maxStuckPosts = 32
 	// Postings that have waited so many times Patience count as equally old, or each would need a request of its own.
 	ancientPatiences = 32
-	// overloadRest stands in for Retry-After when a gateway refuses each transfer of a batch.
+	// overloadRest stands in for Retry-After when a gateway refuses each transfer of a batch, unless four blocks take less.
 	overloadRest = time.Second
 )
 
@@ -103,6 +103,7 @@ type queue struct {
 // A ticket is a posting's place in one queue.
 type ticket struct {
 	posting
+	queue    *queue
 	ctx      context.Context
 	answered chan struct{}
 	batch    *batch // nil while it waits to be sent
@@ -112,7 +113,7 @@ type ticket struct {
 
 // join queues a posting. The caller must leave.
 func (q *queue) join(ctx context.Context, p posting) *ticket {
-	t := &ticket{posting: p, ctx: ctx, answered: make(chan struct{})}
+	t := &ticket{posting: p, queue: q, ctx: ctx, answered: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.insert(t)
@@ -130,6 +131,23 @@ func (q *queue) isSent(t *ticket) bool {
 	defer q.mu.Unlock()
 	return t.batch != nil
 }
+
+// isCongested reports whether the gateway has lately refused a batch for want of room, or answered one late.
+func (q *queue) isCongested() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !q.window.isOpen()
+}
+
+// gap follows the interval while that leaves requests to spare. The caller holds q.mu.
+func (q *queue) gap() time.Duration {
+	if q.open >= maxOpenPosts/2 {
+		return postGap
+	}
+	return min(postGap, q.client.interval()/4)
+}
+
+func (c *Client) queueOf(gateway uint64) *queue { return c.queues[gateway%uint64(len(c.queues))] }
 
 // leave gives up a ticket. The last caller to leave a request ends it, so none outlives its callers.
 func (q *queue) leave(t *ticket) {
@@ -165,7 +183,7 @@ func (q *queue) dispatch() {
 	b := q.take()
 	if b.callers == 0 {
 		if len(q.waiting) > 0 { // none may go now, and they are not to be looked through again for each that joins
-			q.next = time.Now().Add(postGap)
+			q.next = time.Now().Add(q.gap())
 		}
 		return
 	}
@@ -177,7 +195,7 @@ func (q *queue) dispatch() {
 		ctx = context.WithValue(ctx, withinCredit{}, true)
 	}
 	ctx, b.cancel = context.WithCancel(ctx)
-	q.open, q.next = q.open+1, time.Now().Add(postGap)
+	q.open, q.next = q.open+1, time.Now().Add(q.gap())
 	b.sentAt = time.Now()
 	q.window.flying += b.load()
 	go func() {
@@ -252,6 +270,7 @@ func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, 
 	c, weight := q.client, ledger.TotalWeight(transfers)
 	r := request{path: "/v1/transfers/batch", body: batchBody(transfers), extra: time.Duration(weight) * timePerTransfer, tokenless: true}
 	if terms.wait {
+		c.survey.begin(ctx, r)
 		r = r.waiting(Confirmed, terms.hold(c.config.Patience))
 		if !q.proofTooLong.Swap(false) {
 			r.path += "&proof=true"
@@ -277,7 +296,7 @@ func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, 
 		return a, fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(transfers))
 	}
 	a.results, a.unvouched = reply.Results, s.stale != nil
-	a.receipts, err = c.checkAttached(ctx, &reply, len(transfers))
+	a.receipts, err = c.checkAttached(ctx, &reply, began, len(transfers))
 	if err != nil { // the results say which receipts to fetch instead
 		_ = c.report(ctx, q.gateway, err)
 	}
@@ -285,11 +304,11 @@ func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, 
 }
 
 // checkAttached returns what the bundle in a reply proves, or the receipt of a lone transfer, by id.
-func (c *Client) checkAttached(ctx context.Context, reply *api.BatchReply, sent int) (map[ledger.Hash]*Receipt, error) {
+func (c *Client) checkAttached(ctx context.Context, reply *api.BatchReply, sentAt time.Time, sent int) (map[ledger.Hash]*Receipt, error) {
 	if reply.Bundle == "" && (sent != 1 || reply.Results[0].Receipt == "") {
 		return nil, nil
 	}
-	if err := c.survey.await(ctx, 0); err != nil { // only now, so that a refusal is acted on at once
+	if err := c.survey.await(ctx, sentAt, 0); err != nil { // only now, so that a refusal is acted on at once
 		return nil, err
 	}
 	if reply.Bundle == "" {
@@ -334,7 +353,10 @@ func batchBody(transfers []ledger.Transfer) []byte {
 
 func isOverloaded(r api.Result) bool { return r.Code == api.CodeOverloaded }
 func isConfirmed(r api.Result) bool  { return Status(r.Status).Reached(Confirmed) }
-func isCutOff(r api.Result) bool     { return r.Reason == api.ReasonCutOff }
+func isBehindChain(r api.Result) bool {
+	return r.Code == api.CodeCatchingUp || r.Code == api.CodeBehind
+}
+func isCutOff(r api.Result) bool { return r.Reason == api.ReasonCutOff }
 
 func all(results []api.Result, is func(api.Result) bool) bool {
 	return !slices.ContainsFunc(results, func(r api.Result) bool { return !is(r) })

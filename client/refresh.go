@@ -14,18 +14,22 @@ var errUnread = errors.New("no gateway has proven the account")
 
 // refresh sees to it that the account was read at a time or later. Concurrent callers share one read.
 func (w *Wallet) refresh(ctx context.Context, since time.Time) error {
-	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, decision.ProveAbsent, false) })
+	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, request{goal: decision.ProveAbsent}) })
 }
 
 // refreshIfVouched is refresh for a wallet that has no account to remember. If the signers vouch for no gateway, it keeps
 // the newest proof that any has. The account then still counts as unread, and Wallet.maySign says what may be signed.
 // Gateways pay an outage's backlog in the order in which it came, so a payment that waited for a new proof would go last.
 func (w *Wallet) refreshIfVouched(ctx context.Context, since time.Time) error {
-	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, decision.ProveAbsent, true) })
+	return w.unlessRead(ctx, since, func() error { return w.readAccount(ctx, request{goal: decision.ProveAbsent, oldProofWillDo: true}) })
 }
 
 // tryRefresh is refresh for a caller that can go on without it. It asks each gateway once, and concurrent callers share a failure too.
 func (w *Wallet) tryRefresh(ctx context.Context, since time.Time) error {
+	return w.tryRead(ctx, since, request{goal: decision.Try})
+}
+
+func (w *Wallet) tryRead(ctx context.Context, since time.Time, r request) error {
 	began := time.Now()
 	queueing, cancel := context.WithTimeout(ctx, 2*w.client.config.Patience) // a refresh may be waiting for an outage to end
 	defer cancel()
@@ -33,7 +37,10 @@ func (w *Wallet) tryRefresh(ctx context.Context, since time.Time) error {
 		if w.triedAt.After(began) {
 			return errUnread
 		}
-		err := w.readAccount(ctx, decision.Try, false)
+		err := w.readAccount(ctx, r)
+		if err == nil && r.oldProofWillDo && !w.wasReadSince(since) {
+			err = errUnread // nobody vouches for what it has got
+		}
 		if err != nil && ctx.Err() == nil {
 			w.triedAt = time.Now()
 		}
@@ -64,9 +71,13 @@ func (w *Wallet) mayRemember(ctx context.Context) bool {
 	return w.wasReadSince(time.Time{}) && ctx.Err() == nil && w.client.verifier.Err() == nil
 }
 
-// mustRemember reports whether a wallet that may do so has tried to read the account, and failed.
+// mustRemember reports whether a wallet that may do so has tried to read the account, and failed. A gateway answers at once if
+// an old proof will do, and otherwise asks the signers first. Only a freeze is worth that wait.
 func (w *Wallet) mustRemember(ctx context.Context, since time.Time) bool {
-	return w.mayRemember(ctx) && w.tryRefresh(ctx, since) != nil && w.mayRemember(ctx)
+	w.mu.Lock()
+	r := request{goal: decision.Try, oldProofWillDo: w.hasSeenRefs() && !w.mayFreeze()}
+	w.mu.Unlock()
+	return w.mayRemember(ctx) && w.tryRead(ctx, since, r) != nil && w.mayRemember(ctx)
 }
 
 // awaitsFirstVouched reports whether the wallet has only a proof that nobody vouched for, and another call is asking for a
@@ -107,13 +118,13 @@ func (w *Wallet) distrust() {
 
 // readAccount proves the account, and the settings if they have changed. It never goes back to an older state, since
 // reads come one at a time and the client refuses a proof that is older than one it has seen.
-func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale bool) error {
+func (w *Wallet) readAccount(ctx context.Context, r request) error {
 	began := time.Now()
 	w.mu.Lock()
 	settings := w.settings
 	w.mu.Unlock()
 	known := settings.Hash()
-	r := request{path: "&known_settings=" + known.String(), goal: goal, tokenless: true, oldProofWillDo: allowStale, prefersRecent: true}
+	r.path, r.tokenless, r.prefersRecent, r.servesSurvey = "&known_settings="+known.String(), true, true, r.oldProofWillDo
 	read, err := w.client.account(ctx, w.Key(), r, anyAge)
 	if err != nil {
 		return err
@@ -135,7 +146,9 @@ func (w *Wallet) readAccount(ctx context.Context, goal decision.Goal, allowStale
 	}
 	isRecent := w.client.ageOf(&account.Proof.Header, began) <= w.client.oldestProof()
 	w.pricesProven = w.pricesProven || isRecent
-	w.provenAt = time.Now()
+	w.provenAt, w.isRough = time.Now(), r.oldProofWillDo
+	w.client.cadence.set(&account.Proof.Header, settings.BlockInterval(w.client.Genesis()))
+	w.believeGlimpse()
 	if w.account = account; read.isVouched {
 		w.readAt = began
 	}

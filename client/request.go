@@ -62,6 +62,10 @@ type request struct {
 	skipsSilent bool
 	// proves says that the reply will be believed on the signers' word.
 	proves bool
+	// servesSurvey says that the reply proves the gateway's newest block, so that a survey which is due can answer the request.
+	// It then sends the nearest gateway's reply, unchecked, on nearest, if that is set and has room.
+	servesSurvey bool
+	nearest      chan<- *api.Account
 	// carriesSwitches says that the reply has the changes of signers that the client does not name as known.
 	carriesSwitches bool
 	// account, if set, is the one whose balance proof is asked for. Each exchange then fills in held, with what the client has.
@@ -122,7 +126,7 @@ func (c *Client) askStamped(ctx context.Context, gateway string, r request, repl
 	s.gateway = gateway
 	c.keepToken(s.token)
 	if err == nil && r.proves {
-		err = c.survey.await(ctx, time.Since(s.askedAt)-r.extra)
+		err = c.survey.await(ctx, s.askedAt, time.Since(s.askedAt)-r.extra)
 	}
 	return s, err
 }

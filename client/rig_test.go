@@ -164,7 +164,8 @@ func unsurveyed(g *clienttest.Gateway) []clienttest.Exchange {
 
 func isSurvey(request *http.Request) bool {
 	query := request.URL.Query()
-	return request.URL.Path == "/v1/settings" && query.Has(api.AllowStale) || request.URL.Path == "/v1/lineage" && query.Has("limit")
+	isForNewest := request.URL.Path == "/v1/settings" || query.Has("known_settings")
+	return isForNewest && query.Has(api.AllowStale) || request.URL.Path == "/v1/lineage" && query.Has("limit")
 }
 
 // carried returns the transfers of a post.

@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	errCutOff = errors.New("it holds the transfer, but is cut off from the chain")
-	errMoved  = errors.New("the sender has moved to another gateway")
-	errUnsent = errors.New("it takes no more transfers from this client")
+	errCutOff      = errors.New("it holds the transfer, but is cut off from the chain")
+	errBehindChain = errors.New("it lacks blocks that may bear on the transfer")
+	errMoved       = errors.New("the sender has moved to another gateway")
+	errUnsent      = errors.New("it takes no more transfers from this client")
 )
 
 // A route keeps all of one sender's open transfers at one gateway. In full blocks a gateway is owed only a sender's
@@ -41,6 +42,7 @@ type stop struct {
 	// The route's lock guards them.
 	oldest, seenAt time.Time
 	stall          stall
+	hedgedAt       time.Time
 }
 
 func newStop(gateway uint64) *stop {
@@ -164,7 +166,7 @@ func (r *route) move(from *stop) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stop == from && len(r.client.queues) > 1 {
-		r.stop, r.servedAt = newStop(from.gateway+1), time.Time{}
+		r.stop, r.servedAt = newStop(r.client.after(from.gateway)), time.Time{}
 		r.client.preferred.Store(r.stop.gateway)
 		close(from.ended)
 	}
@@ -183,8 +185,8 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 			at, misses = r.now()
 		}
 		p.misses = max(p.misses, misses)
-		q := c.queues[at.gateway%uint64(len(c.queues))]
-		a, err := r.postAt(ctx, at, q, p)
+		a, at, err := r.postAt(ctx, at, p)
+		q := c.queueOf(at.gateway)
 		if errors.Is(err, errSmallerNext) {
 			continue
 		}
@@ -223,24 +225,58 @@ func asksToWait(err error) bool {
 	return ok && problem.Code == api.CodeOverloaded && !retryAt(err).IsZero()
 }
 
-// postAt sends transfers once. A request's own timeout begins only when it leaves the queue.
-func (r *route) postAt(ctx context.Context, at *stop, q *queue, p posting) (answer, error) {
+// postAt sends transfers once, and hedges them if they are late. A request's own timeout begins only when it leaves the queue.
+// It returns the stop at which the wait ended: if the first gateway gives nothing, a hedge takes its place.
+func (r *route) postAt(ctx context.Context, at *stop, p posting) (answer, *stop, error) {
+	c, q, began := r.client, r.client.queueOf(at.gateway), time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	p.transfers = leading(p.transfers, q.mostWeight())
 	t := q.join(ctx, p)
 	defer q.leave(t)
-	patience := time.NewTicker(r.client.config.Patience)
+	patience := time.NewTicker(c.config.Patience)
 	defer patience.Stop()
+	var late <-chan time.Time
+	if r.mayHedge(p) {
+		late = time.After(c.hedging.lateAfter(c.interval()))
+	}
+	var hedge *ticket
+	var isWell, hedgeAnswered chan struct{}
 	for {
 		select {
 		case <-t.answered:
-			return t.answer()
+			a, err := t.answer()
+			if late != nil && len(a.receipts) > 0 {
+				c.hedging.noteConfirmed(time.Since(began))
+			}
+			if hedgeAnswered == nil || err == nil && !a.onlyWaits() {
+				return a, at, err
+			}
+			r.noteMiss(at)
+			next, _ := r.now()
+			if c.queueOf(next.gateway) != hedge.queue {
+				return a, at, err
+			}
+			at, t, hedgeAnswered = next, hedge, nil
+		case <-late:
+			isWell = r.askAboutHedge(ctx, at, t, began)
+		case <-isWell:
+			hedge = c.queueOf(c.after(at.gateway)).join(ctx, p)
+			hedgeAnswered = hedge.answered
+			defer hedge.queue.leave(hedge)
+		case <-hedgeAnswered:
+			if a, err := hedge.answer(); err == nil && a.proves(c.Genesis().ChainID(), p.transfers) {
+				r.move(at)
+				return a, at, nil
+			}
+			hedgeAnswered = nil
 		case <-ctx.Done():
-			return answer{}, ctx.Err()
+			return answer{}, at, ctx.Err()
 		case <-at.ended:
-			return answer{}, errMoved
+			return answer{}, at, errMoved
 		case <-patience.C:
-			if r.isHeldUp(at, p, q.isSent(t)) && !r.bearsOverload() && len(r.client.queues) > 1 {
-				return answer{}, errUnsent
+			if r.isHeldUp(at, p, t.queue.isSent(t)) && !r.bearsOverload() && len(c.queues) > 1 {
+				return answer{}, at, errUnsent
 			}
 		}
 	}
@@ -257,6 +293,8 @@ func (t *ticket) answer() (answer, error) {
 		return answer{}, later(errOverloaded, 0)
 	case t.wait && all(results, isCutOff):
 		return answer{}, errCutOff
+	case all(results, isBehindChain):
+		return answer{}, errBehindChain
 	}
 	return answer{results, t.batch.receipts, t.batch.unvouched}, nil
 }

@@ -20,7 +20,7 @@ func (c *Client) Settings(ctx context.Context) (*ledger.Settings, error) {
 
 func (c *Client) currentSettings(ctx context.Context) (settings *ledger.Settings, header *ledger.Header, err error) {
 	floor := c.prove(0)
-	_, err = callChecking(ctx, c, c.proving(request{path: "/v1/settings?proof=true", goal: decision.Fetch}), func(reply *api.Settings, s stamp) (err error) {
+	_, err = callChecking(ctx, c, c.proving(request{path: "/v1/settings?proof=true", goal: decision.Fetch, servesSurvey: c.Token() == ""}), func(reply *api.Settings, s stamp) (err error) {
 		header, err = c.checkHeader(reply.Proof)
 		if err != nil {
 			return err

@@ -44,13 +44,18 @@ func (r *route) sitsOutStall(ctx context.Context, at *stop) bool {
 		if stale == nil || !s.confirmedAt.IsZero() && stale.Height != s.height {
 			return false
 		}
-		r.mu.Lock()
-		at.stall.asked, at.stall.confirmedAt, at.stall.height = s.asked, time.Now(), stale.Height
-		r.misses = min(r.misses+1, maxMisses)
-		r.mu.Unlock()
+		r.noteStall(at, s.asked, stale.Height)
 		return true
 	}
 	return false
+}
+
+// noteStall is told that the last of so many questions has found another gateway stalled at a height.
+func (r *route) noteStall(at *stop, asked, height uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at.stall = stall{asked: asked, askedAt: time.Now(), confirmedAt: time.Now(), height: height}
+	r.misses = min(r.misses+1, maxMisses)
 }
 
 // staleness returns nil for a gateway that is current. It is brief, since its caller has no wait open meanwhile.

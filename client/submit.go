@@ -168,48 +168,29 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 	defer release()
 	p := posting{since: since, terms: terms{wait: true}}
 	stayed := false // after the last wait that decided nothing
+	idle := 0       // such waits in a row
 	for pending := all; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
-		began, left := time.Now(), len(pending)
-		var at *stop
-		var last answer
-		for rest := pending; len(rest) > 0; {
-			batch := rest[:min(len(rest), api.MaxBatch)]
-			p.transfers = transfersOf(batch)
-			a, from, err := route.post(ctx, p)
-			if err != nil {
-				explain(batch, err)
-				return
-			}
-			batch, rest = rest[:len(a.results)], rest[len(a.results):]
-			c.decide(ctx, batch, rest, a, len(all) <= transfersPerReceipt, w)
-			left, rest = left-len(rest), pendingOf(rest)
-			if err := c.verifier.Err(); err != nil {
-				for _, o := range pendingOf(all) {
-					o.Reason = err.Error()
-				}
-				return
-			}
-			if slices.ContainsFunc(batch, (*Outcome).Paid) {
-				route.noteServed()
-			}
-			at, left = from, left-len(batch)+len(pendingOf(batch))+len(rest)
-			last = a
-			if options.Progress != nil {
-				options.Progress(len(all)-left, len(all))
-			}
-			if slices.ContainsFunc(a.results, isOverloaded) {
-				break // later nonces would only wait for the ones that were refused
-			}
+		began := time.Now()
+		last := c.makePass(ctx, route, p, all, pending, options.Progress, w)
+		if last == nil {
+			return
 		}
-		if left < len(pending) {
-			p.misses = 0
+		at := last.from
+		if len(pendingOf(pending)) < len(pending) {
+			p.misses, idle = 0, 0
+			continue
+		}
+		// A gateway that is stopping ends its waits early. Nothing is wrong with the transfers, so they go on at once.
+		isCutShort := time.Since(began) < c.config.Patience/2 && !last.unvouched && !slices.ContainsFunc(last.results, needsMoreThanABlock)
+		if idle++; isCutShort && idle == 1 && len(c.queues) > 1 {
+			route.noteMiss(at)
 			continue
 		}
 		stays := last.unvouched && route.sitsOutStall(ctx, at)
 		if !stays {
 			route.noteMiss(at)
 		}
-		c.pauseIfQuick(ctx, began, p.misses)
+		c.pauseIfQuick(ctx, began, idle-1)
 		p.misses = min(p.misses+1, maxMisses)
 		// When a stall ends, every sender would read its account at once, with no wait open to hear of its block.
 		if !stays && !stayed || slices.ContainsFunc(last.results, needsMoreThanABlock) {
@@ -217,6 +198,32 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 		}
 		stayed = stays
 	}
+}
+
+// makePass sends the pending among a call's transfers once, and returns the last batch. That is nil if the call must end.
+func (c *Client) makePass(ctx context.Context, route *route, p posting, all, pending []*Outcome, progress func(decided, total int), w watch) (last *openBatch) {
+	pass, posts := route.newPass(ctx, p, pending)
+	defer pass.end()
+	for b := pass.next(posts); b != nil; last, b = b, pass.next(posts) {
+		if b.err != nil {
+			explain(b.outcomes, b.err)
+			return nil
+		}
+		c.decide(ctx, b.outcomes, pass.unsent, b.answer, len(all) <= transfersPerReceipt, w)
+		if err := c.verifier.Err(); err != nil {
+			for _, o := range pendingOf(all) {
+				o.Reason = err.Error()
+			}
+			return nil
+		}
+		if slices.ContainsFunc(b.outcomes, (*Outcome).Paid) {
+			route.noteServed()
+		}
+		if progress != nil {
+			progress(len(all)-len(pendingOf(pending)), len(all))
+		}
+	}
+	return last
 }
 
 func transfersOf(outcomes []*Outcome) []ledger.Transfer {

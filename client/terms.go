@@ -68,7 +68,8 @@ type Payment struct {
 	// EvenIfFrozen pays a receiver, or holds for a payee, that is frozen or not admitted. Without it that is ErrReceiverFrozen.
 	EvenIfFrozen bool
 
-	isFirstHold bool // its pocket is not known to have had one
+	isFirstHold bool       // its pocket is not known to have had one
+	early       ledger.Ref // of the order that signEarly has opened for it
 }
 
 func (p Payment) kind() ledger.TransferKind { return cmp.Or(p.Kind, ledger.Pay) }

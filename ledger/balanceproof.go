@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -59,6 +60,22 @@ func (v *Verifier) Account(p *BalanceProof, key Key) (Account, error) {
 		err = ErrBeforeCurrencies
 	}
 	if err != nil {
+		return Account{}, err
+	}
+	return p.Account.Claim(), nil
+}
+
+// Glimpse is Account for a reader that has yet to find out whether the proof's signers have retired. The verifier does not
+// take their word, so it refuses the proof later, and does not stop, if it then learns that they had.
+func (v *Verifier) Glimpse(p *BalanceProof, key Key) (Account, error) {
+	if _, _, err := p.Account.Check(p.Header.StateRoot, key); err != nil {
+		return Account{}, err
+	}
+	known, err := v.learn(p.Switches)
+	if err == nil {
+		_, err = v.checkHeader(known, &p.Header, p.Certificate)
+	}
+	if err := cmp.Or(err, v.CheckCurrent(&p.Header), CheckRules(p.Header.Epoch.RuleVersion)); err != nil {
 		return Account{}, err
 	}
 	return p.Account.Claim(), nil

@@ -761,6 +761,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
 - [A member could be added under rules that give no notice](members-with-no-notice.md)
+- [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
 - [Payments with refs filled a small disk](refs-fill-a-small-disk.md)
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
 - [Replicas assumed too much of their server](replicas-and-their-server.md)

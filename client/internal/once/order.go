@@ -230,12 +230,20 @@ func (o *Order) Next(v View) Step {
 // needsFence reports whether an earlier release may have signed a transfer for the ref that could still be confirmed.
 func (o *Order) needsFence(v View) bool { return v.Earlier && o.Naming == Named && !o.Clear.Fenced }
 
+// isAhead reports whether the last transfer has an exact nonce that Clear has not reached, as one that was signed early may.
+// No other may be signed meanwhile. If that were confirmed and forgotten first, this one could still be confirmed too.
+func (o *Order) isAhead() bool {
+	return o.Signed != nil && o.Signed.Since == 0 && o.Signed.Nonce > o.Clear.Nonce
+}
+
 func (o *Order) mustFollow(v View) bool {
 	switch {
 	case o.isDoubted:
 		return true
 	case v.Account.Height <= o.Clear.Height:
 		return false
+	case o.isAhead():
+		return true
 	case o.needsFence(v), o.Naming == Unnamed && o.Expiry.EndsBy(v.Account):
 		return true
 	}
@@ -257,6 +265,9 @@ func (o *Order) closeIfOver(v View) {
 
 // draft returns the transfer that should be out now. It keeps the last one's claim for as long as that may be good.
 func (o *Order) draft(v View) Draft {
+	if o.isAhead() {
+		return *o.Signed
+	}
 	d := Draft{Since: o.Clear.Height, Nonce: o.Clear.Nonce, Fee: v.CloseFee, Close: o.Closing}
 	if o.needsFence(v) {
 		// Only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.

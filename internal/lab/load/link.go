@@ -129,7 +129,7 @@ type meter struct {
 	via             int // of the last request
 	failed          []history.Try
 	requests, bytes int
-	surveys         int // among the requests
+	surveyed        []int // the gateways that have had such a request; a second is a try
 }
 
 type meterKey struct{}
@@ -138,17 +138,18 @@ func (m *meter) watch(ctx context.Context) context.Context {
 	return context.WithValue(ctx, meterKey{}, m)
 }
 
-// isSurvey reports whether a request is one that a client sends to every gateway, to hear who the signers are. It
-// costs the call time and bytes, but is no try at the call's own question.
+// isSurvey reports whether a request is of the kind that a client sends to every gateway, to hear who the signers are. A new
+// wallet asks each for its account instead of the settings. That costs the call time and bytes, but is no try at its own question.
 func isSurvey(request *http.Request) bool {
-	return request.URL.Path == "/v1/settings" && request.URL.Query().Has(api.AllowStale)
+	query := request.URL.Query()
+	return query.Has(api.AllowStale) && (request.URL.Path == "/v1/settings" || query.Has("known_settings"))
 }
 
 func (m *meter) add(try history.Try, isSurvey bool, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.requests, m.bytes = m.requests+1, m.bytes+bytes; isSurvey {
-		m.surveys++
+	if m.requests, m.bytes = m.requests+1, m.bytes+bytes; isSurvey && !slices.Contains(m.surveyed, try.Via) {
+		m.surveyed = append(m.surveyed, try.Via)
 		return
 	}
 	m.via = try.Via
@@ -164,7 +165,7 @@ func (m *meter) fill(record *history.Record, outcome history.Answer, nowUs int64
 	record.Tries = append(slices.Clone(m.failed), history.Try{Via: m.via, SentUs: m.beganUs, AtUs: nowUs, Answer: outcome})
 	record.Tries[0].SentUs = m.beganUs
 	if withCost {
-		record.Requests, record.Surveys, record.Bytes = m.requests, m.surveys, m.bytes
+		record.Requests, record.Surveys, record.Bytes = m.requests, len(m.surveyed), m.bytes
 	}
 	return record
 }

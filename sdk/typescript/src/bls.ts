@@ -45,6 +45,9 @@ export interface Claim {
 
 let generatorLines: ReturnType<typeof utils.calcPairingPrecomputes> | undefined;
 
+/** Computes, once, what every check needs of the generator. */
+export const preparePairing = () => (generatorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE));
+
 /**
  * Whether every claim is true. They share one final exponentiation. All but the first are multiplied by a
  * random number, so that false signatures cannot cancel each other out.
@@ -69,7 +72,7 @@ export async function allHold(claims: Claim[]): Promise<boolean> {
       if (pairs.push([utils.calcPairingPrecomputes(key), x, y]) === PAIRS_AT_ONCE) await flush();
     }
     const { x, y } = signatures.negate().toAffine();
-    pairs.push([(generatorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE)), x, y]);
+    pairs.push([preparePairing(), x, y]);
     await flush();
     await yieldIfDue();
     return Fp12.eql(Fp12.finalExponentiate(product), Fp12.ONE);

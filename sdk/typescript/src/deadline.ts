@@ -70,7 +70,11 @@ let sliceBegan = 0;
 
 /** Lets the page draw, and timers fire, if checking has gone on for a slice. */
 export async function yieldIfDue(): Promise<void> {
-  if (performance.now() - sliceBegan < SLICE_MS) return;
+  if (performance.now() - sliceBegan >= SLICE_MS) await giveWay();
+}
+
+/** Lets the page draw, and timers fire, now. */
+export async function giveWay(): Promise<void> {
   await new Promise((resume) => {
     if (typeof setImmediate === "function") return setImmediate(resume);
     // A timer would wait a second in a hidden tab.

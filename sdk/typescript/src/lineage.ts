@@ -2,7 +2,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 
-import { allHold } from "./bls.js";
+import { allHold, preparePairing } from "./bls.js";
 import { concat, demand, equal, fromHex, hashOf, Reader, toHex, u32, u64, utf8 } from "./codec.js";
 import { yieldIfDue } from "./deadline.js";
 import type { Genesis } from "./genesis.js";
@@ -109,6 +109,7 @@ export class Lineage {
   #ruleVersion = 0;
   /** Settles once the cache is read, and every switch shown so far is checked. Learning takes turns. */
   #settled: Promise<unknown>;
+  #warming?: Promise<unknown>;
   /** The last certificates that were checked, newest last. Many receipts share a block, and pairings are slow. */
   readonly #certified = new Map<string, Promise<boolean>>();
 
@@ -219,6 +220,14 @@ export class Lineage {
     return last
       ? { set: last.next, hash: last.header.nextSigners }
       : { set: this.#genesis.signers, hash: this.#genesis.signers.hash };
+  }
+
+  /** Reads the newest signers' keys, and prepares the pairing, in the background. */
+  warmUp(): void {
+    this.#warming ??= this.#settled
+      .then(() => this.#signersAt(Infinity).set.readKeys())
+      .then(preparePairing)
+      .catch(() => undefined); // the check itself meets what is wrong
   }
 
   /** Takes the switch blocks of a proof. */

@@ -6,6 +6,7 @@ import type { Currency } from "./currency.js";
 import { unlessAborted, within } from "./deadline.js";
 import type { Goal } from "./decision.js";
 import { OutdatedError, UnknownAccountError } from "./errors.js";
+import type { Request } from "./gateways.js";
 import { toAddress } from "./keys.js";
 import type * as once from "./once/book.js";
 import { addTo, type Outcome } from "./outcome.js";
@@ -27,6 +28,7 @@ import {
   InsufficientFundsError,
   leastFee,
   NotAllowedError,
+  intervalOf,
   type Priced,
 } from "./terms.js";
 import type { Terms, Transfer } from "./transfer.js";
@@ -77,6 +79,8 @@ export class Payer {
   hasBook = false;
   /** Is told of each proof of the account, and whether that was recent and vouched for. */
   onRead = (_isOfThePresent: boolean) => {};
+  /** Runs once, in the turn in which the next proof of the account is taken. */
+  beforeNextRead?: () => Promise<void>;
   /** What this wallet has signed and saved, and so need not verify. */
   readonly signedHere = new WeakSet<Transfer>();
 
@@ -84,6 +88,8 @@ export class Payer {
   #ownsBook = false;
   /** When the account was asked for, by the wall clock, since the other stands still while a phone sleeps. */
   #readAt = -Infinity;
+  /** The last read took an answer that may have been a moment old. */
+  #isRough = false;
   /** The read of the account that is under way. */
   #reading?: Promise<unknown>;
   /** Reads are numbered. These are the last that has begun, the last that succeeded, and the last try that has ended. */
@@ -166,7 +172,7 @@ export class Payer {
    * `refresh` for a caller that can go on without it, which says whether it succeeded. It asks each gateway once, and
    * overlapping callers share a failure too.
    */
-  async tryRefresh(maxAgeMs: number, signal: AbortSignal): Promise<boolean> {
+  async tryRefresh(maxAgeMs: number, signal: AbortSignal, oldProofWillDo = false): Promise<boolean> {
     if (this.#wasReadWithin(maxAgeMs)) return true;
     if (maxAgeMs > 0 && this.#reading) {
       // That read may be waiting for an outage to end.
@@ -174,8 +180,8 @@ export class Payer {
       await within({ signal, timeoutMs }, (s) => unlessAborted(reading, s));
       return this.#wasReadWithin(maxAgeMs);
     }
-    return this.#read("try", signal).then(
-      () => true,
+    return this.#read("try", signal, oldProofWillDo).then(
+      () => !oldProofWillDo || this.#wasReadWithin(maxAgeMs),
       () => false,
     );
   }
@@ -202,20 +208,37 @@ export class Payer {
     return !this.isInDoubt && !signal.aborted;
   }
 
-  /** Whether a wallet that may do so has tried to read the account, and failed. */
-  async #mustRemember(maxAgeMs: number, signal: AbortSignal): Promise<boolean> {
-    return this.mayRemember(signal) && !(await this.tryRefresh(maxAgeMs, signal)) && this.mayRemember(signal);
+  /** Reads the account by a survey that is due, which gives it the nearest gateway's reply, unchecked, on the way. */
+  async scout(onNearest: Request["onNearest"], signal: AbortSignal): Promise<void> {
+    if (!this.#reading) await this.#read("absent", signal, true, onNearest);
   }
 
-  async #read(goal: Goal, signal: AbortSignal, oldProofWillDo = false): Promise<void> {
+  /**
+   * Whether a wallet that may do so has tried to read the account, and failed. A gateway answers at once if an old proof will
+   * do, and otherwise asks the signers first. Only a freeze is worth that wait.
+   */
+  async #mustRemember(maxAgeMs: number, signal: AbortSignal): Promise<boolean> {
+    const mayBeOld = this.hasSeenRefs && !this.currency.freezer;
+    return this.mayRemember(signal) && !(await this.tryRefresh(maxAgeMs, signal, mayBeOld)) && this.mayRemember(signal);
+  }
+
+  async #read(
+    goal: Goal,
+    signal: AbortSignal,
+    oldProofWillDo = false,
+    onNearest?: Request["onNearest"],
+  ): Promise<void> {
     const [began, number] = [Date.now(), ++this.#reads.begun];
     const reading = this.prover
-      .accountAndSettings(this.address, this.settings, goal, signal, oldProofWillDo)
+      .accountAndSettings(this.address, this.settings, goal, signal, oldProofWillDo, onNearest)
       .then(({ account, settings, isVouched }) => {
         const cameAt = performance.now();
         return this.inTurn(async () => {
           if (isVouched) this.#reads.good = Math.max(this.#reads.good, number);
           if (account.height < this.account.height) return;
+          await this.beforeNextRead?.();
+          [this.beforeNextRead, this.#isRough] = [undefined, oldProofWillDo];
+          this.prover.cadence.set(account.header.nextSettings, intervalOf(settings, this.prover.genesis));
           const isRecent = this.prover.present.ageMs(account.header, began) <= this.prover.oldestProofMs;
           this.pricesProven = isRecent || (this.pricesProven && settings === this.settings);
           [this.account, this.settings, this.provenAt] = [account, settings, cameAt];
@@ -245,9 +268,10 @@ export class Payer {
 
   /** What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come. */
   async fromProof<T>(signal: AbortSignal, sign: (remembered: boolean) => Promise<T>): Promise<T> {
-    if (await this.proveOrRemember(signal)) {
+    const remembered = await this.proveOrRemember(signal);
+    if (remembered || (this.#isRough && this.hasSeenRefs)) {
       try {
-        return await sign(true);
+        return await sign(remembered);
       } catch (error) {
         if (!mayPass(error)) throw error;
       }

@@ -40,3 +40,6 @@ export function newUnnamedRef(): string {
 }
 
 export const isNamed = (ref?: string) => ref !== undefined && ref >= "8";
+
+/** For how many blocks the ledger remembers a ref, at most. */
+export const windowBlocksOf = ({ refWindow }: { refWindow?: { blocks: number } }) => refWindow?.blocks || 4096;

@@ -1,10 +1,11 @@
 // Keeping each sender at one gateway.
 
 import { demand, equal, toHex } from "./codec.js";
-import { within } from "./deadline.js";
+import { sleep, within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
 import { asksToWait, overloaded, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
+import { MAX_HEDGED } from "./hedging.js";
 import { SMALLER_NEXT } from "./pieces.js";
 import { leading } from "./portion.js";
 import { type Answer, holdMs, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
@@ -22,6 +23,8 @@ export interface Stop {
   seenAt: number;
   /** How many other gateways have been asked whether the chain has stopped, when the last was, and when one said so. */
   stall: { asked: number; askedAt: number; confirmedAt: number; height?: number };
+  /** When a posting here was last hedged. */
+  hedgedAt: number;
   /** Each ends one caller's wait here. */
   waits: Set<(error: unknown) => void>;
 }
@@ -33,6 +36,7 @@ const stopAt = (gateway: number): Stop => ({
   oldest: Infinity,
   seenAt: -Infinity,
   stall: { asked: 0, askedAt: -Infinity, confirmedAt: -Infinity },
+  hedgedAt: -Infinity,
   waits: new Set(),
 });
 const MOVED = new Error("the sender has moved to another gateway");
@@ -149,9 +153,7 @@ export class Route {
     stall.askedAt = performance.now();
     for (let tries = 0; tries < others && !signal.aborted; tries++) {
       const other = (gateway + 1 + (stall.asked++ % others)) % (others + 1);
-      const briefly = { signal, timeoutMs: patienceMs / 4 }; // since the caller has no wait open meanwhile
-      const request = { path: "/v1/status?allow_stale=true", tokenless: true };
-      const reply = await within(briefly, (s) => this.#gateways.askStamped(other, request, s)).catch(() => undefined);
+      const reply = await this.#askStatus(other, signal);
       if (!reply) continue;
       if (!reply.stale || reply.stale.height !== (stall.height ??= reply.stale.height)) return false;
       stall.confirmedAt = performance.now();
@@ -159,6 +161,13 @@ export class Route {
       return true;
     }
     return false;
+  }
+
+  /** It is brief, since the caller may have no wait open meanwhile. */
+  #askStatus(gateway: number, signal: AbortSignal) {
+    const briefly = { signal, timeoutMs: this.#gateways.patienceMs / 4 };
+    const request = { path: "/v1/status?allow_stale=true", tokenless: true };
+    return within(briefly, (s) => this.#gateways.askStamped(gateway, request, s)).catch(() => undefined);
   }
 
   /** Takes note of a post that its caller gave up. The sender's other calls stay until the gateway has had its time. */
@@ -172,7 +181,7 @@ export class Route {
   /** Takes the sender on from a stop, unless another of its calls has done so. */
   #move(from: Stop): void {
     if (this.#stop !== from || this.#queues.length === 1) return;
-    this.#stop = stopAt((this.#gateways.preferred = from.gateway + 1));
+    this.#stop = stopAt((this.#gateways.preferred = this.#gateways.after(from.gateway)));
     for (const end of from.waits) end(MOVED);
   }
 
@@ -185,12 +194,15 @@ export class Route {
     const round = { gateways: this.#queues.length, replies: [] as Reply[], overdue: false };
     for (let laps = 0; !signal.aborted;) {
       if (this.#hasOutstayed(posting)) this.#move(this.#stop);
-      const at = this.#stop;
+      let at = this.#stop;
       try {
-        const answer = await this.#postAt(at, { ...posting, misses: Math.max(posting.misses, this.#misses) }, signal);
+        const mine = { ...posting, misses: Math.max(posting.misses, this.#misses) };
+        const answer = await this.#postHedged(at, mine, (next) => (at = next), signal);
         if (answer.results.every(isOverloaded)) throw overloaded(0);
         const cutOff = posting.wait && answer.results.every((result) => result.reason === "cut_off");
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
+        const isBehind = answer.results.every(({ code }) => code === "catching_up" || code === "behind");
+        demand(!isBehind, "it lacks blocks that may bear on the transfer");
         return { ...answer, at };
       } catch (error) {
         if (error === SMALLER_NEXT) continue;
@@ -214,9 +226,76 @@ export class Route {
     throw unanswered(last);
   }
 
+  #queueOf(gateway: number): Queue {
+    return this.#queues[gateway % this.#queues.length]!;
+  }
+
+  /**
+   * Sends transfers once, and hedges them if they are late in their first wait. After that the sender moves from gateway to
+   * gateway, or sits out a stall. If the first gateway gives nothing, a hedge takes its place, and `onMove` is told its stop.
+   */
+  async #postHedged(at: Stop, posting: Posting, onMove: (to: Stop) => void, whole: AbortSignal): Promise<Answer> {
+    const [{ hedging, intervalMs }, { wait, misses, transfers }] = [this.#gateways, posting];
+    if (!wait || misses > 0 || transfers.length > MAX_HEDGED || this.#queues.length === 1)
+      return this.#postAt(at, posting, whole);
+    return within({ signal: whole }, async (signal) => {
+      const [began, next] = [performance.now(), stopAt(this.#gateways.after(at.gateway))];
+      let [ticket, hedge] = [] as [Ticket?, Promise<Answer>?];
+      const first = this.#postAt(at, posting, signal, (t) => (ticket = t));
+      const hedgeIfLate = async (): Promise<Answer> => {
+        await sleep(hedging.lateAfterMs(intervalMs), signal);
+        if (!signal.aborted && ticket!.batch && (await this.#isWorthHedging(at, next.gateway, began, signal))) {
+          const answer = await (hedge = this.#postAt(next, posting, signal)).catch(() => undefined);
+          const proven = [...(answer?.receipts.values() ?? [])];
+          if (transfers.every((t) => proven.some(({ transfer }) => equal(transfer.bytes, t.bytes)))) return answer!;
+          hedge = undefined;
+        }
+        return new Promise(() => {});
+      };
+      const outrun = hedgeIfLate();
+      const [answer, isHedge] = await Promise.race([
+        first.then(
+          (a) => [a, false] as const,
+          () => [undefined, false] as const,
+        ),
+        outrun.then((a) => [a, true] as const),
+      ]);
+      if (isHedge) {
+        this.#move(at);
+        onMove(this.#stop);
+        return answer!;
+      }
+      if (answer?.receipts.size) hedging.noteConfirmed(performance.now() - began);
+      if (!hedge || signal.aborted || answer?.results.some(({ status }) => status !== "pending")) return first;
+      this.noteMiss(at);
+      if (this.#queueOf(this.#stop.gateway) !== this.#queueOf(next.gateway)) return first;
+      for (const end of next.waits) this.#stop.waits.add(end);
+      next.waits = this.#stop.waits;
+      onMove(this.#stop);
+      return hedge;
+    });
+  }
+
+  /**
+   * Asks the next gateway whether the chain goes on, since in a stall a hedge would only add to its backlog. It does not ask if
+   * the sender has been served since the posting was sent, or has hedged another since: a hedge that wins moves the sender whole.
+   */
+  async #isWorthHedging(at: Stop, next: number, sentAt: number, signal: AbortSignal): Promise<boolean> {
+    if (this.#queueOf(at.gateway).isCongested || this.#queueOf(next).isCongested || this.#misses > 0) return false;
+    if (Math.max(at.servedAt, at.hedgedAt) > sentAt || !this.#gateways.hedging.spend()) return false;
+    at.hedgedAt = performance.now();
+    const reply = await this.#askStatus(next % this.#queues.length, signal);
+    if (reply?.stale) {
+      const now = performance.now();
+      Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height: reply.stale.height });
+      this.#misses++;
+    }
+    return !!reply && !reply.stale && !signal.aborted;
+  }
+
   /** Sends transfers once. A request's own timeout begins only when it leaves the queue. */
-  #postAt(at: Stop, posting: Posting, signal: AbortSignal): Promise<Answer> {
-    const queue = this.#queues[at.gateway % this.#queues.length]!;
+  #postAt(at: Stop, posting: Posting, signal: AbortSignal, onJoin?: (ticket: Ticket) => void): Promise<Answer> {
+    const queue = this.#queueOf(at.gateway);
     return new Promise((resolve, reject) => {
       const leaving =
         <T>(settle: (value: T) => void) =>
@@ -235,6 +314,7 @@ export class Route {
       }, this.#gateways.patienceMs);
       at.waits.add(ticket.reject);
       signal.addEventListener("abort", ticket.reject);
+      onJoin?.(ticket);
       queue.join(ticket);
     });
   }

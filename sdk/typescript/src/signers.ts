@@ -2,7 +2,7 @@
 
 import { type Claim, parseKey, parseTrustedKey, type VoteKey } from "./bls.js";
 import { demand, equal, hashOf, InvalidError, type Reader, tagged, toHex, u64 } from "./codec.js";
-import { yieldIfDue } from "./deadline.js";
+import { giveWay, yieldIfDue } from "./deadline.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -103,6 +103,14 @@ export class SignerSet {
     }
     this.quorum({ bitmap, signature: new Uint8Array() });
     return indexes.map((i) => this.#signers[i]!.key);
+  }
+
+  /** Decompresses every key. It gives way after each, so that it holds up no step of a request. The set must be known to be fit. */
+  async readKeys(): Promise<void> {
+    for (const signer of this.#signers) {
+      await giveWay();
+      signer.point ??= parseTrustedKey(signer.voteKey);
+    }
   }
 
   /** Returns what must hold for a quorum to have signed a message. The set must be known to be fit. */

@@ -1,13 +1,13 @@
 // Seeing signed transfers through: the same bytes again and again, until there is proof.
 
-import * as api from "./api.js";
 import { within } from "./deadline.js";
 import { isTimeout, isUnavailable, UnreachableError } from "./errors.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
+import { pass } from "./pass.js";
 import { FINAL_DEPTH } from "./proofs.js";
 import type { Prover } from "./prover.js";
-import { type Answer, isOverloaded } from "./queue.js";
+import type { Answer } from "./queue.js";
 import { proveRejected } from "./rejection.js";
 import type { Route, Stop } from "./route.js";
 import type { Transfer } from "./transfer.js";
@@ -84,14 +84,21 @@ export async function decideAll(
 
   async function decideOn(route: Route): Promise<void> {
     let pending = pendingOf(outcomes);
-    for (let misses = 0, stayed = false; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
+    for (
+      let misses = 0, stayed = false, hasHurried = false;
+      pending.length > 0 && !signal.aborted;
+      pending = pendingOf(pending)
+    ) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];
       let [unvouched, inLine] = [false, false];
-      for (let rest = pending; rest.length > 0;) {
-        const transfers = rest.slice(0, api.MAX_BATCH).map((o) => o.transfer);
-        const answer = await route.post({ transfers, since, wait: true, misses }, signal);
-        const [batch, unsent] = [rest.slice(0, answer.results.length), rest.slice(answer.results.length)];
+      for await (const { batch, unsent, answer } of pass(
+        route,
+        pending,
+        { since, misses },
+        prover.gateways.patienceMs,
+        signal,
+      )) {
         await decide(prover, batch, unsent, answer, outcomes.length <= MAX_KEPT_RECEIPTS, disputed, signal).catch(
           (error) => {
             if (mustStop(error)) throw error;
@@ -99,18 +106,22 @@ export async function decideAll(
           },
         );
         joinLegs(batch);
-        left -= rest.length;
-        rest = pendingOf(unsent);
-        [left, at] = [left + pendingOf(batch).length + rest.length, answer.at];
+        [left, at] = [pendingOf(pending).length, answer.at];
         if (batch.some((o) => reached(o.status))) route.noteServed(at);
         [unvouched, inLine] = [answer.unvouched === true, answer.results.every((r) => r.waiting_for === "block")];
         // In a task of its own, so that a callback that throws cannot hide what has been sent.
         const decided = outcomes.length - left;
         queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
-        if (answer.results.some(isOverloaded)) break; // later nonces would only wait for the ones that were refused
       }
       if (left < pending.length) {
-        misses = 0;
+        [misses, hasHurried] = [0, false];
+        continue;
+      }
+      // Nothing is wrong with the transfers if a gateway that is stopping ends their wait, so they go on at once.
+      const endedEarly = inLine && !unvouched && performance.now() - began < prover.gateways.patienceMs / 2;
+      if (endedEarly && misses === 0 && !hasHurried && prover.gateways.urls.length > 1) {
+        route.noteMiss(at!);
+        hasHurried = true;
         continue;
       }
       const stays = unvouched && (await route.sitsOutStall(at!, signal));

@@ -1,10 +1,11 @@
 import type * as api from "./api.js";
 import { fromHex, Reader, toHex } from "./codec.js";
 import { unlessAborted, within } from "./deadline.js";
-import { SlowReplyError, TooLargeError } from "./errors.js";
-import { allowingStale, type Gateways, type Request, withParameter } from "./gateways.js";
+import { byDistance, leewayMs } from "./distance.js";
+import { isTimeout, SlowReplyError, TooLargeError } from "./errors.js";
+import { allowingStale, type Gateways, type Request, type Stamp, withParameter } from "./gateways.js";
 import { encodeLineage, mustStop } from "./lineage.js";
-import { readHeaderProof, readLineage } from "./proofs.js";
+import { type HeaderProof, readBalanceProof, readHeaderProof, readLineage } from "./proofs.js";
 import type { Verifier } from "./verifier.js";
 
 /** A survey is repeated after the first of these, or after the second if some gateway did not answer it. */
@@ -15,13 +16,35 @@ const LINEAGE_PAGE = 32;
 
 const LINEAGE = allowingStale({ path: "/v1/lineage", tokenless: true });
 
+/** A survey's question, unless a wallet needs its account. A change of signers is true however old a gateway's state is. */
+const NEWEST_BLOCK = allowingStale({ path: "/v1/settings?proof=true", tokenless: true });
+
 /** What one gateway has said in time, unchecked. Either part may be missing. */
 interface Answer {
   /** The proof of its newest block. It has every change of signers that the client lacks, so it can be of any length. */
-  newest?: { proof: Uint8Array; height: number; switches: string };
+  newest?: { proof: HeaderProof; reply: Stamp & { body: unknown }; question: Request; tookMs: number };
+  /** The failure of the question. */
+  error?: unknown;
   /** Only the first of those changes, so an honest gateway can always give it in time. */
   next?: { switches: string; generation: number };
 }
+
+/** One survey. */
+interface Flight {
+  question: Request;
+  /** For each gateway's answer. */
+  limitMs: number;
+  /** It began beside a call's first request, and so before anything was known of the link's speed. */
+  isEarly?: boolean;
+  answers?: Answer[];
+  /** By `performance.now()`. */
+  endedAt?: number;
+}
+
+const isWhole = ({ answers }: Flight) => answers!.every(({ newest }) => newest);
+/** True of an early flight that some gateway did not answer. It counts only once a reply shows that its limit was enough. */
+const isPartial = (flight: Flight) => flight.isEarly && !isWhole(flight);
+const ifVouched = ({ newest }: Answer) => (newest?.reply.stale ? undefined : newest);
 
 /**
  * Asks every gateway for its newest block, before the client believes its first proof and now and then after that. So
@@ -30,12 +53,16 @@ interface Answer {
 export class Survey {
   /** The highest block that it has found. */
   newest = 0;
+  /** It is waiting for some gateway. */
+  isGathering = false;
   readonly #gateways: Gateways;
   readonly #verifier: Verifier;
   /** By the wall clock, since the other stands still while a phone sleeps. */
   #takenAtMs = -Infinity;
   #intervalMs = 0;
-  #running?: Promise<void>;
+  #running?: Promise<Flight>;
+  /** The last, if it was partial and no call has judged it yet. */
+  #partial?: Flight;
 
   constructor(gateways: Gateways, verifier: Verifier) {
     this.#gateways = gateways;
@@ -76,66 +103,147 @@ export class Survey {
     return Math.abs(Date.now() - this.#takenAtMs) - this.#intervalMs;
   }
 
-  /**
-   * Takes a survey if one is due. It is told how long a request has just taken, to allow for a slow link. A survey outlives
-   * the call that began it. Otherwise a liar could answer just before each call's deadline, and no honest gateway would
-   * ever have the time to.
-   */
-  async whenTaken(tookMs: number, signal: AbortSignal): Promise<void> {
-    const { urls, patienceMs } = this.#gateways;
-    if (urls.length === 1 || this.#latenessMs < 0) return;
-    if (this.#running && this.#latenessMs < SHORT_INTERVAL_MS) return; // so a busy client's calls do not all wait
-    // A new connection takes three round trips. A gateway that needs longer than that, and than a second, is left out.
-    const limitMs = Math.min(Math.max(3 * tookMs, patienceMs / 4), patienceMs);
-    const running = (this.#running ??= this.#take(limitMs).finally(() => (this.#running = undefined)));
-    await unlessAborted(running, signal);
-    signal.throwIfAborted();
-    await running;
+  /** Whether every proof must wait for a survey. */
+  get isOverdue(): boolean {
+    return this.#gateways.urls.length > 1 && this.#latenessMs >= SHORT_INTERVAL_MS;
   }
 
-  async #take(limitMs: number): Promise<void> {
-    const { signal } = new AbortController(); // each request has a limit of its own
-    let answers: Answer[];
-    for (;;) {
-      const known = this.#verifier.generation;
-      answers = await Promise.all(this.#gateways.urls.map((_, gateway) => this.#ask(gateway, limitMs, signal)));
-      if (!(await this.#catchUp(answers, known, signal))) break;
+  /** Does beside a request what its proof would have to wait for: it warms the verifier up, and starts a survey if one is due. */
+  begin(question = NEWEST_BLOCK): Promise<Flight> | undefined {
+    this.#verifier.warmUp();
+    const sincePartialMs = performance.now() - (this.#partial?.endedAt ?? -Infinity);
+    if (!this.isOverdue || this.#running || sincePartialMs < SHORT_INTERVAL_MS) return;
+    return this.#start({ question, limitMs: this.#limitAfter(0), isEarly: true });
+  }
+
+  /**
+   * `begin`, for a call. If the survey can answer the request, this waits for it, and returns the replies that have the newest
+   * block, nearest first. No other gateway can have overtaken those.
+   */
+  async beginFor(request: Request, signal: AbortSignal): Promise<(Stamp & { body: unknown })[]> {
+    const [question, began] = [request.servesSurvey && request.balance ? request : NEWEST_BLOCK, performance.now()];
+    const [first, running] = [this.#gateways.preferred % this.#gateways.urls.length, this.begin(question)];
+    if (!running || !request.servesSurvey) return [];
+    await unlessAborted(running, signal);
+    if (signal.aborted) return [];
+    const answers = (await running).answers!;
+    const vouched = answers.flatMap((answer) => ifVouched(answer) ?? []).sort((a, b) => a.tookMs - b.tookMs);
+    if (vouched.length === 0) return [];
+    await this.whenTaken(began, vouched[0]!.tookMs, signal).catch((error) => signal.aborted || Promise.reject(error));
+    if (signal.aborted) return [];
+    if (answers[first]!.error) this.#gateways.report(first, answers[first]!.error); // the call would have met it
+    return vouched.flatMap((a) => (a.question === question && a.proof.header.height === this.newest ? a.reply : []));
+  }
+
+  /** A new connection takes three round trips. A gateway that needs longer than that, and than a second, is left out. */
+  #limitAfter(tookMs: number): number {
+    const { patienceMs } = this.#gateways;
+    return Math.min(Math.max(3 * tookMs, patienceMs / 4), patienceMs);
+  }
+
+  /** Takes a survey if one is due. It is told of the request that has just been answered, to allow for a slow link. */
+  async whenTaken(askedAt: number, tookMs: number, signal: AbortSignal): Promise<void> {
+    while (this.#gateways.urls.length > 1 && this.#latenessMs >= 0) {
+      if (this.#running && this.#latenessMs < SHORT_INTERVAL_MS) return; // so a busy client's calls do not all wait
+      const [partial, limitMs] = [this.#partial, this.#limitAfter(tookMs)];
+      // The link was up, and quick enough, while those were gathered.
+      const answers =
+        partial && limitMs <= partial.limitMs && askedAt <= partial.endedAt! ? partial.answers : undefined;
+      const running = this.#running ?? this.#start({ question: NEWEST_BLOCK, limitMs, answers });
+      await unlessAborted(running, signal);
+      signal.throwIfAborted();
+      if (!isPartial(await running)) return;
     }
-    await this.#findNewest(answers);
-    const isWhole = answers.every(({ newest }) => newest);
-    [this.#takenAtMs, this.#intervalMs] = [Date.now(), isWhole ? INTERVAL_MS : SHORT_INTERVAL_MS];
+  }
+
+  /**
+   * A survey outlives the call that began it. Otherwise a liar could answer just before each call's deadline, and no honest
+   * gateway would ever have the time to.
+   */
+  #start(flight: Flight): Promise<Flight> {
+    this.#partial = undefined;
+    this.#running = this.#take(flight).finally(() => (this.#running = undefined));
+    this.#running.catch(() => undefined); // the verifier keeps what must stop a call
+    return this.#running;
+  }
+
+  /** Gathers a flight's answers, unless it has them, and finds the highest block that they prove. */
+  async #take(flight: Flight): Promise<Flight> {
+    const { signal } = new AbortController(); // each request has a limit of its own
+    for (let again = !flight.answers; again;) {
+      const known = this.#verifier.generation;
+      flight.answers = await this.#gather(flight, signal);
+      again = await this.#catchUp(flight.answers, known, signal);
+    }
+    this.#gateways.byDistance = byDistance(flight.answers!.map((answer) => ifVouched(answer)?.tookMs));
+    flight.endedAt = performance.now();
+    if (isPartial(flight)) return (this.#partial = flight);
+    await this.#findNewest(flight.answers!);
+    [this.#takenAtMs, this.#intervalMs] = [Date.now(), isWhole(flight) ? INTERVAL_MS : SHORT_INTERVAL_MS];
+    return flight;
+  }
+
+  /** Returns an answer for each gateway. It has the client prefer the nearest as soon as that is known. */
+  async #gather({ question, limitMs }: Flight, signal: AbortSignal): Promise<Answer[]> {
+    const { urls, preferred: before } = this.#gateways;
+    let [quickest, isChosen] = [undefined as Answer["newest"], false];
+    let leeway: ReturnType<typeof setTimeout> | undefined;
+    const choose = (nearest = quickest) => {
+      if (isChosen || !nearest) return;
+      isChosen = true;
+      this.#gateways.preferNearer(before, nearest.reply.gateway);
+      nearest.question.onNearest?.(nearest.reply.body as api.Account);
+    };
+    this.isGathering = true;
+    const answers = await Promise.all(
+      urls.map(async (_, gateway) => {
+        const answer = await this.#ask(gateway, question, limitMs, signal);
+        const vouched = ifVouched(answer);
+        if (vouched && gateway === before % urls.length) choose(vouched);
+        else if (vouched && !quickest) leeway = setTimeout(choose, leewayMs((quickest = vouched).tookMs));
+        return answer;
+      }),
+    );
+    this.isGathering = false;
+    clearTimeout(leeway);
+    choose();
+    return answers;
   }
 
   /**
    * Takes one request of a gateway whose proof comes promptly. Any other is asked for the next change of signers too. That
    * may outlast the limit only if the proof has begun to come, so a gateway that hangs costs no more for it.
    */
-  async #ask(gateway: number, timeoutMs: number, signal: AbortSignal): Promise<Answer> {
+  async #ask(gateway: number, question: Request, timeoutMs: number, signal: AbortSignal): Promise<Answer> {
     const stop = new AbortController();
     const get = (request: Request, signal: AbortSignal) =>
-      within(
-        { signal, timeoutMs },
-        async (s) => (await this.#gateways.exchange(gateway, await this.withKnownSigners(request), s)).body,
+      within({ signal, timeoutMs }, async (s) =>
+        this.#gateways.exchange(gateway, await this.withKnownSigners(request), s),
       );
     let next: Promise<Answer["next"]> | undefined;
     const getNext = () =>
       (next ??= get(withParameter(LINEAGE, "limit", "1"), AbortSignal.any([signal, stop.signal]))
-        .then((body) => {
+        .then(({ body }) => {
           const { switches } = body as api.Lineage;
           return { switches, generation: Reader.whole(fromHex(switches), readLineage).at(-1)?.next.generation ?? 0 };
         })
         .catch(() => undefined));
     const overdue = setTimeout(getNext, timeoutMs / 4);
     try {
-      // A change of signers is true however old the gateway's state is.
-      const body = await get(allowingStale({ path: "/v1/settings?proof=true", tokenless: true }), signal);
-      const proof = fromHex((body as api.Settings).proof ?? "");
-      const { header, switches } = Reader.whole(proof, readHeaderProof);
-      return { newest: { proof, height: header.height, switches: toHex(encodeLineage(switches)) } };
+      const [began, reply] = [performance.now(), await get(question, signal)];
+      const bytes = fromHex((reply.body as api.Settings | api.Account).proof ?? "");
+      const proof = question.balance
+        ? { ...Reader.whole(bytes, readBalanceProof), retirement: [] }
+        : Reader.whole(bytes, readHeaderProof);
+      return { newest: { proof, reply, question, tookMs: performance.now() - began } };
     } catch (error) {
-      if (error instanceof TooLargeError || error instanceof SlowReplyError) await getNext();
+      const isTooLong = error instanceof TooLargeError || error instanceof SlowReplyError;
+      if (isTooLong) await getNext();
       stop.abort();
-      return { next: await next };
+      // It may not know the account.
+      if (question.balance && !isTooLong && !isTimeout(error))
+        return this.#ask(gateway, NEWEST_BLOCK, timeoutMs, signal);
+      return { next: await next, error };
     } finally {
       clearTimeout(overdue);
       stop.abort();
@@ -148,7 +256,8 @@ export class Survey {
    * asked again. Only a change that is true and new earns a gateway more time, so a liar cannot keep the client waiting.
    */
   async #catchUp(answers: Answer[], known: number, signal: AbortSignal): Promise<boolean> {
-    for (const { newest } of answers) if (newest) await holds(this.#verifier.learn(newest.switches));
+    for (const { newest } of answers)
+      if (newest) await holds(this.#verifier.learn(toHex(encodeLineage(newest.proof.switches))));
     const shown = this.#verifier.generation;
     const hadMore = await Promise.all(
       answers.map(async ({ newest, next }, gateway) => {
@@ -163,10 +272,13 @@ export class Survey {
 
   /** It follows `#catchUp`, so that a block from retired keys is refused, and not believed and then contradicted. */
   async #findNewest(answers: Answer[]): Promise<void> {
-    for (const { newest } of answers) {
-      if (newest && newest.height > this.newest && (await holds(this.#verifier.header(newest.proof))))
-        this.newest = newest.height;
-    }
+    const proofs = answers
+      .flatMap(({ newest }) => newest?.proof ?? [])
+      .sort((a, b) => b.header.height - a.header.height);
+    // From the top, since each takes a pairing.
+    for (const proof of proofs)
+      if (proof.header.height > this.newest && (await holds(this.#verifier.checkHeader(proof))))
+        this.newest = proof.header.height;
   }
 }
 

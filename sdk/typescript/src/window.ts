@@ -15,8 +15,13 @@ export class CongestionWindow {
   #most = 0;
   #halvedAt = -Infinity;
 
+  /** The gateway has not lately refused a batch for want of room, or answered one late. */
+  get isOpen(): boolean {
+    return performance.now() - this.#halvedAt > WINDOW_LIFE_MS;
+  }
+
   fits(weight: number): boolean {
-    return this.flying + weight <= this.#most || performance.now() - this.#halvedAt > WINDOW_LIFE_MS;
+    return this.flying + weight <= this.#most || this.isOpen;
   }
 
   /** Counts once for all the batches that were open together. */

@@ -3,6 +3,7 @@ import { test } from "node:test";
 
 import { sleep } from "../src/deadline.js";
 import { Line } from "../src/legacy/line.js";
+import { Gateways } from "../src/gateways.js";
 import { Portion } from "../src/portion.js";
 import type { Prover } from "../src/prover.js";
 import type { Queue, Ticket } from "../src/queue.js";
@@ -85,7 +86,7 @@ test("a gateway that confirms one transfer at a time keeps a sender for a minute
     leave() {},
     portion: new Portion(),
   } as unknown as Queue;
-  const route = new Route({ gateways: { preferred: 0, patienceMs: 4000 } } as Prover, [queue, queue]);
+  const route = new Route({ gateways: new Gateways({ gateways: ["http://a", "http://b"] }) } as Prover, [queue, queue]);
   const posting = { transfers: [signed(0, 0)], since: performance.now(), wait: true, misses: 0 };
   for (let waits = 0; waits < 18; waits++) {
     const { at } = await route.post(posting, signal());

@@ -324,6 +324,61 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     assert.deepEqual([read.filter((from) => from <= height), await books(to)], [[], [12n, 0]]);
   });
 
+  /** The first gateway is so far that its first answer comes only after a post. */
+  function farThenNear() {
+    const [posts, reads] = [[] as [string, Transfer][], [] as string[]];
+    let onPost = () => {};
+    const posted = new Promise<void>((resolve) => (onPost = resolve));
+    const trick: Trick = async ({ url, transfers }) => {
+      if (transfers.length === 0) reads.push(url.pathname.replace(/[0-9a-f]{64}/, ""));
+      for (const t of transfers) (posts.push([url.origin, t]), onPost());
+      if (url.origin === gateways[0]) await posted;
+    };
+    return { client: through(devnet, trick, gateways, PATIENCE_MS), posts, reads };
+  }
+
+  promise("sends a first payment to the nearest gateway before the farthest has answered", async (me, to) => {
+    for (const [ref, nonce] of [
+      ["first", 0],
+      [undefined, 1],
+    ] as const) {
+      const { client, posts, reads } = farThenNear();
+      assert.equal(fate(await client.wallet(me).send({ ref, to, amount: 1n }, patient)), "paid");
+      assert.deepEqual([posts[0]![0], posts[0]![1].since, posts[0]![1].nonce], [gateways[1], 0, nonce]);
+      assert.deepEqual(reads.slice(0, 2), ["/v1/accounts/", "/v1/accounts/"]);
+      await books(me.address);
+    }
+    assert.deepEqual(await books(to), [2n, 0]);
+  });
+
+  promise("signs no name early that another machine has paid, and nothing beyond the funds", async (me, to) => {
+    const first = await machine(me).send({ ref: "rent", to, amount: 1n }, patient);
+    await passWindow();
+    const posts: Transfer[] = [];
+    const far: Trick = async ({ url, transfers }) => {
+      posts.push(...transfers);
+      if (url.origin === gateways[0]) await new Promise((resolve) => setTimeout(resolve, 200));
+    };
+    const wallet = () => through(devnet, far, gateways, 8000).wallet(me);
+    assert.equal((await wallet().send({ ref: "rent", to, amount: 1n }, patient)).id, first.id);
+    await assert.rejects(wallet().send({ to, amount: OPENING }, patient), InsufficientFundsError);
+    assert.deepEqual(posts, []);
+  });
+
+  promise("takes the proof of a late payment from a second gateway, and stays there", async (me, to) => {
+    const hosts: string[] = [];
+    let release = () => {};
+    const hanging: Trick = ({ url, transfers }) => {
+      if (transfers.length > 0 && hosts.push(url.origin) === 1)
+        return new Promise<void>((resolve) => (release = resolve));
+    };
+    const wallet = through(devnet, hanging, gateways, 2 * PATIENCE_MS).wallet(me); // so only a hedge can be in time
+    await wallet.prepare(patient);
+    for (const _ of [1, 2]) assert.equal(fate(await wallet.send({ to, amount: 1n }, patient)), "paid");
+    release();
+    assert.deepEqual([hosts[0] === hosts[1], hosts[1] === hosts[2], await books(to)], [false, true, [2n, 0]]);
+  });
+
   promise("reads the account's whole past for a forged new ref", async (me, to) => {
     const { height } = await machine(me).send({ to, amount: 1n }, patient);
     const claim = { ...ORIGIN, height: height! - 1, nonce: 1 }; // the nonce is one too high

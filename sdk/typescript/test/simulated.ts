@@ -54,7 +54,9 @@ export function simulate(t: TestContext, gateways: Record<string, Gateway>, nowM
       const transfers = body ? JSON.parse(body as string).transfers.map((hex: string) => Transfer.parse(hex)) : [];
       const request = { host, path, query, atMs: Date.now(), transfers, headers: new Headers(headers) };
       const isSurvey =
-        path === "/v1/lineage" ? query.has("limit") : path === "/v1/settings" && query.has("allow_stale");
+        path === "/v1/lineage"
+          ? query.has("limit")
+          : (path === "/v1/settings" || query.has("known_settings")) && query.has("allow_stale");
       (isSurvey ? surveyed : heard).push(request);
       const hang = () =>
         new Promise<never>((_, reject) => signal!.addEventListener("abort", () => reject(signal!.reason)));

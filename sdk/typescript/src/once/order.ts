@@ -169,10 +169,19 @@ export class OrderState {
     return earlier && this.naming === "named" && !this.clear.fenced;
   }
 
+  /**
+   * Whether the last transfer has an exact nonce that `clear` has not reached, as one that was signed early may. No other may
+   * be signed meanwhile. If that were confirmed and forgotten first, this one could still be confirmed too.
+   */
+  private get isAhead(): boolean {
+    return this.signed?.since === 0 && this.signed.nonce > this.clear.nonce;
+  }
+
   private mustFollow(view: View): boolean {
     if (this.isDoubted) return true;
     if (view.account.height <= this.clear.height) return false;
-    if (this.needsFence(view) || (this.naming === "unnamed" && endsBy(this.expiry, view.account))) return true;
+    if (this.isAhead || this.needsFence(view) || (this.naming === "unnamed" && endsBy(this.expiry, view.account)))
+      return true;
     return this.naming === "named" && !this.signed && view.account.timeMs > this.clear.timeMs + CLAIM_LIFE_MS;
   }
 
@@ -189,6 +198,7 @@ export class OrderState {
   /** The transfer that should be out now. It keeps the last one's claim for as long as that may be good. */
   private draft(view: View): Draft {
     const { clear, closing: close, signed: last } = this;
+    if (this.isAhead) return last!;
     if (!close) this.raiseFee(view);
     const fee = close ? view.closeFee : this.fee;
     if (last?.fee === fee && last.close === close && !this.isStale && (last.since > 0 || last.nonce === clear.nonce))

@@ -3,7 +3,7 @@
 import { checkHolds } from "../holds.js";
 import { OmissionError } from "../incoming.js";
 import { mustStop } from "../lineage.js";
-import { type LastProven, mayPass } from "../payer.js";
+import { type LastProven, mayPass, type Payer } from "../payer.js";
 import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
 import { expiryOf, intervalOf, leastFee, ReceiverFrozenError, spanOf } from "../terms.js";
 import type { Engine } from "./engine.js";
@@ -129,7 +129,8 @@ export class Admission {
     open.checkFreeFunds(cost, account.balance);
     const view = open.view(true);
     for (const [place, order] of fresh.entries()) {
-      if (order.payment) this.#price(order, checked!.get(order) ?? { ...order.payment }, place, remembered);
+      if (order.payment)
+        price(payer, order, checked!.get(order) ?? { ...order.payment }, this.began, place, remembered);
       if (!order.isClear) [order.state.clear, order.isClear] = [view.account, true];
     }
     await open.sign(fresh.filter((order) => open.next(order, view).do === "sign"));
@@ -137,32 +138,42 @@ export class Admission {
     for (const [i, order] of shared.entries()) {
       order.state.cancel(this.orders[i]!.state.closing);
       const expiresMs = this.wanted[i]?.expiresMs;
-      if (expiresMs) this.#closeWithin(order, expiresMs);
+      if (expiresMs) closeBy(order, this.began + expiresMs);
       order.calls++;
       this.orders[i] = order;
     }
   }
+}
 
-  /** Shortens an order's time, and never lengthens it. */
-  #closeWithin({ state }: OpenOrder, spanMs: number): void {
-    state.closeAtMs = Math.min(state.closeAtMs || Infinity, this.began + spanMs);
-  }
+/** Shortens an order's time, and never lengthens it. */
+function closeBy({ state }: OpenOrder, atMs: number): void {
+  state.closeAtMs = Math.min(state.closeAtMs || Infinity, atMs);
+}
 
-  /** Fills in an order's fee and expiry. A payment that an earlier release has signed keeps its amount and its fee. */
-  #price(order: OpenOrder, payment: Payment, place: number, remembered: boolean): void {
-    const { account, provenAt, settings, currency, prover } = this.#engine.payer;
-    const [{ state, old }, usualMs] = [order, usualLifeMs(payment, currency, place)];
-    const [spentMs, spanMs] = [performance.now() - this.began, spanOf(payment, usualMs)];
-    state.expiry = expiryOf(payment, usualMs, {
-      header: account.header!,
-      intervalMs: intervalOf(settings, prover.genesis),
-      nowMs: Date.now() - spentMs,
-      sinceProofMs: this.began - provenAt,
-    });
-    if (spanMs > 0) this.#closeWithin(order, spanMs);
-    const [asked, least] = [BigInt(payment.fee ?? 0), leastFee(payment, currency)];
-    state.fee = old && !prover.genesis.settings.earlierChain ? old.fee : asked > least ? asked : least;
-    if (remembered && !payment.fee) state.guessedAt = account.height;
-    order.payment = old ? { ...payment, amount: old.amount } : payment;
-  }
+/**
+ * Fills in the fee and expiry of a payment that was ordered at a time, with so many before it in its call. One that an earlier
+ * release has signed keeps its amount and its fee.
+ */
+export function price(
+  payer: Payer,
+  order: OpenOrder,
+  payment: Payment,
+  began: number,
+  place: number,
+  remembered: boolean,
+): void {
+  const { account, provenAt, settings, currency, prover } = payer;
+  const [{ state, old }, usualMs] = [order, usualLifeMs(payment, currency, place)];
+  const [spentMs, spanMs] = [performance.now() - began, spanOf(payment, usualMs)];
+  state.expiry = expiryOf(payment, usualMs, {
+    header: account.header!,
+    intervalMs: intervalOf(settings, prover.genesis),
+    nowMs: Date.now() - spentMs,
+    sinceProofMs: began - provenAt,
+  });
+  if (spanMs > 0) closeBy(order, began + spanMs);
+  const [asked, least] = [BigInt(payment.fee ?? 0), leastFee(payment, currency)];
+  state.fee = old && !prover.genesis.settings.earlierChain ? old.fee : asked > least ? asked : least;
+  if (remembered && !payment.fee) state.guessedAt = account.height;
+  order.payment = old ? { ...payment, amount: old.amount } : payment;
 }

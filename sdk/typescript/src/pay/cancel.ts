@@ -44,6 +44,8 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
   const isExact = (i: number) => !texts[i] && transfers[i]!.since === 0 && !isNamed(transfers[i]!.ref);
   const exact = outcomes.filter((_, i) => isExact(i));
   await payer.proveOrRemember(signal);
+  // One that is still ahead then cannot be closed yet.
+  if (exact.some(({ transfer }) => transfer.nonce > payer.account.nonce)) await payer.tryRefreshAnew(signal);
   const { account } = payer; // a transfer whose nonce was free here is closed from here
   const hole = await lookUp(prover, exact, signal);
   if (hole) throw hole;
@@ -51,7 +53,7 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
   for (const [i, t] of transfers.entries()) {
     const ref = texts[i] ? namedRef(payer.sender.account, texts[i]) : t.ref;
     if (outcomes[i]!.status !== "pending" || (ref && isExact(i) && t.nonce < account.nonce)) continue;
-    if (ref) addTo(places, ref, i);
+    if (ref && !(isExact(i) && t.nonce > account.nonce)) addTo(places, ref, i);
     else refless.push(outcomes[i]!);
   }
   const groups = [...places.values()];

@@ -157,7 +157,8 @@ export class Orders {
 
   /** After the step `sign`, the caller must give the order to `sign` within the same turn. */
   next(order: OpenOrder, view: View): Step {
-    if (order.payment) view.leastFee = leastFee(order.payment, this.#payer.currency);
+    // An order that was signed early knows better than the genesis.
+    if (order.payment && this.#payer.account.proof) view.leastFee = leastFee(order.payment, this.#payer.currency);
     const step = order.state.next(view);
     if (step.do === "rejected") this.#drop(order);
     return step;

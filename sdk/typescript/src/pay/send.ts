@@ -21,8 +21,11 @@ export async function payAll(
   options: SendOptions,
   began: number,
   signal: AbortSignal,
+  /** The ref of the only payment, if its order has been opened early. */
+  early?: string,
 ) {
-  const newOrders = () => payments.map((payment) => Object.assign(engine.orders.create(payment.ref), { payment }));
+  const newOrders = () =>
+    payments.map((payment) => Object.assign(engine.orders.create(payment.ref), { payment }, early && { ref: early }));
   const outcomes = (await carryOut(engine, newOrders, signal, options, began)) as Outcome[];
   if (outcomes.length > 0 && outcomes.every(({ reason }) => reason === REUSED))
     throw new RefReusedError(`the ref "${payments[0]!.ref}" was paid by ${outcomes[0]!.rival}, with other terms`);

@@ -1,0 +1,35 @@
+// A gateway can die, or lose its producer, while a payment waits there. So a payment that is late goes to the next nearest
+// gateway too, and the first proof wins. Under overload every payment is late, so such hedges are rationed.
+
+/** The most transfers of a posting that is hedged. Nobody stands at a till for a larger one. */
+export const MAX_HEDGED = 16;
+/** A client may hedge so many postings in a row, and after that one for each so many that are confirmed. */
+const [BURST, POSTS_PER_HEDGE] = [8, 10];
+/** How long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions. */
+const WORLDWIDE_VOTES_MS = 650;
+
+/** What a client has measured of its waits, and how many hedges it may send. */
+export class Hedging {
+  /** A moving average of the waits that ended in a confirmation. */
+  #usualMs?: number;
+  /** In confirmed postings. */
+  #debt = 0;
+
+  /** Half as much again as the usual wait. A gateway can stretch that, so it stays near what the interval implies. */
+  lateAfterMs(intervalMs: number): number {
+    const expectedMs = 1.25 * intervalMs + WORLDWIDE_VOTES_MS;
+    if (this.#usualMs === undefined) return expectedMs;
+    return Math.min(Math.max(1.5 * this.#usualMs, expectedMs - WORLDWIDE_VOTES_MS / 2), 2 * expectedMs);
+  }
+
+  noteConfirmed(tookMs: number): void {
+    this.#debt = Math.max(this.#debt - 1, 0);
+    this.#usualMs = (7 * (this.#usualMs ?? tookMs) + tookMs) / 8;
+  }
+
+  spend(): boolean {
+    if (this.#debt + POSTS_PER_HEDGE > BURST * POSTS_PER_HEDGE) return false;
+    this.#debt += POSTS_PER_HEDGE;
+    return true;
+  }
+}
