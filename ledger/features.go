@@ -46,12 +46,13 @@ const (
 	KeeperQuorum Feature = 4
 	// StandIns lets signers choose that most keepers' buckets stand in for a dead member at a cold start.
 	StandIns Feature = 4
+	// HeightWindow has signers pledge on a block's head, and vote on several heights at once.
+	HeightWindow Feature = 4
 )
 
 // Names that are reserved in rule version 4. No rule depends on them yet.
 const (
 	AddressRecords    Feature = 4 // members announce their own addresses
-	HeightWindow      Feature = 4 // signers vote on several heights at once
 	CheckedComplaints Feature = 4 // a gateway's complaint carries its evidence
 	ReaderVersions    Feature = 4 // wallets stop only for a change of proofs
 	BulkTransfers     Feature = 4 // one signature for many payments

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -70,8 +71,12 @@ func (s *Settings) SetPace(pace Pace) {
 	s.setAdditions(a)
 }
 
-// lastPace spares decoding the additions, since a node asks for the pace several times for each message.
-var lastPace atomic.Pointer[decodedPace]
+// lastPaces spares decoding the additions, since a node asks for the pace several times for each message. A simulation has many
+// settings in one process, so there are places for several.
+var (
+	lastPaces [64]atomic.Pointer[decodedPace]
+	paceSeed  = maphash.MakeSeed()
+)
 
 type decodedPace struct {
 	more string
@@ -79,6 +84,7 @@ type decodedPace struct {
 }
 
 func (s *Settings) pace() Pace {
+	lastPace := &lastPaces[maphash.Bytes(paceSeed, s.More)%uint64(len(lastPaces))]
 	last := lastPace.Load()
 	if last == nil || last.more != string(s.More) {
 		last = &decodedPace{string(s.More), s.Additions().Pace}

@@ -50,8 +50,6 @@ func (b *Builder) refill(mandate *ledger.Mandate, seal *tenure.Seal) {
 // An unsignedBlock is one that this builder has sealed in the present turn.
 type unsignedBlock struct {
 	*ledger.Block
-	chunks             uint32
-	held               func() error
 	deadlineMillis     uint64    // the earliest in it, or 0
 	sealedAt, lookedAt time.Time // for cancelled payments
 }

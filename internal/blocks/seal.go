@@ -3,7 +3,6 @@ package blocks
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/budget"
@@ -45,7 +44,7 @@ func (b *Builder) close(seal *tenure.Seal, change *ledger.Switch) (err error) {
 
 	b.sealed = f.height
 	b.dating.sealed(f, parent)
-	b.unsigned = append(b.unsigned, unsignedBlock{Block: block, chunks: f.chunks, held: held, deadlineMillis: f.draft.EarliestDeadline(), sealedAt: time.Now()})
+	b.unsigned = append(b.unsigned, unsignedBlock{Block: block, deadlineMillis: f.draft.EarliestDeadline(), sealedAt: time.Now()})
 	b.begin(&filling{mandate: f.mandate, height: f.height + 1, parent: after.Hash, draft: f.draft.Next(after.Settings), waits: block.Switch != nil})
 	b.open.draft.ReserveAsBefore()
 	b.open.transfers = roomLike(len(f.transfers))
@@ -62,19 +61,7 @@ func (b *Builder) answer(seal *tenure.Seal, block *ledger.Block, chunks uint32) 
 		b.seal = nil
 	}
 	b.mu.Unlock()
-	b.report(tenure.Sealed{Head: block.Head, Chunks: chunks, Ahead: seal.Ahead})
-}
-
-// sealsAgain answers an order with the block that this turn already has on the same parent, if any.
-func (b *Builder) sealsAgain(mandate *ledger.Mandate, seal *tenure.Seal) bool {
-	i := slices.IndexFunc(b.unsigned, func(u unsignedBlock) bool { return u.Parent == seal.Parent.Hash })
-	if i < 0 || b.open.mandate != mandate {
-		return false
-	}
-	u := b.unsigned[i]
-	b.answer(seal, u.Block, u.chunks)
-	b.keeping.Go(func() error { return b.keep(u.Block, u.held) })
-	return true
+	b.report(tenure.Sealed{Head: block.Head, Chunks: chunks})
 }
 
 // keep waits for a sealed block to be written, while the next is being filled.

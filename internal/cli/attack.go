@@ -4,7 +4,6 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,13 +16,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/internal/lab/sim"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func newAttackCommand() *cobra.Command {
 	var search sim.Search
 	var file string
-	var interval, slack time.Duration
-	var quick bool
+	search.Interval, search.Slack = 2*time.Second, ledger.DefaultSlack
 	var arenas strings.Builder
 	for _, arena := range sim.Arenas {
 		fmt.Fprintf(&arenas, "\n  %-15s %s", arena.Name, arena.About)
@@ -52,9 +51,6 @@ attacks finds far worse ones. The arena says which producers it has:
 				return err
 			}
 			search.Arena, search.Saved = args[0], saved
-			if search.Interval, search.Slack = interval, slack; quick {
-				search.Interval, search.Slack = cmp.Or(interval, sim.QuickInterval), cmp.Or(slack, sim.QuickSlack)
-			}
 			search.Improved = func(plays int, best sim.Finding) {
 				fmt.Fprintf(out, "play %6d: %s\n", plays, describeWaits(best.Waits))
 			}
@@ -82,9 +78,7 @@ attacks finds far worse ones. The arena says which producers it has:
 	flags.StringVar(&search.Goal, "goal", "wait", "what to lengthen: wait, lasting (waits that recur in one tenure), gap (between blocks), resume (the first gap) or tenure (the time taken from winners)")
 	flags.IntVar(&search.Standing, "standing", 0, "how many standing producers the network names; by default the search chooses")
 	flags.IntVar(&search.Start, "start", sim.EarlyStart, "how many seconds after the nodes the attack starts")
-	flags.BoolVar(&quick, "quick", false, "play on a network of quick blocks")
-	flags.DurationVar(&interval, "block-interval", 0, "the time between blocks; by default 2s")
-	flags.DurationVar(&slack, "slack", 0, "how long a block may be overdue before signers replace its producer; by default 2s")
+	bindPace(flags, &search.Interval, &search.Slack)
 	flags.IntVar(&search.Plays, "plays", 5000, "how many attacks to try")
 	flags.IntVar(&search.Seconds, "seconds", 60, "for how long each is played, in simulated time")
 	flags.Uint64Var(&search.Seed, "seed", 1, "of the search; the same seed finds the same attack")

@@ -111,7 +111,7 @@ func newAcceptLostVotesCommand() *cobra.Command {
 once 70% of the weight has signed a block without it. This command is for when
 the others cannot make 70%, so that the chain is waiting.
 
-The signer may then contradict a vote that it has forgotten. For one height it
+The signer may then contradict a vote that it has forgotten. For a few blocks it
 counts towards the 40% of weight that may lie without a fork, so agree with the
 other operators first. Stop the signer, run this, and start it again.
 

@@ -166,28 +166,34 @@ func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T)
 }
 
 // A slowRecent disk takes several blocks' time to open each file of a signer's newest blocks.
-type slowRecent struct{ vfs.FS }
+type slowRecent struct {
+	vfs.FS
+	interval time.Duration
+}
 
 func (d slowRecent) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.Contains(name, "recent/") {
-		time.Sleep(time.Second)
+		time.Sleep(5 * d.interval)
 	}
 	return d.FS.OpenReadWrite(name, category, options...)
 }
 
-func TestNoBlockIsConfirmedBeforeAQuorumHasItsParentBesideTheVotes(t *testing.T) {
+func TestNoBlockIsConfirmedBeforeAQuorumHasItAndAllButAWindowOfCertificatesBesideTheVotes(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := startBackedUp(t, 200*time.Millisecond, func(config *Config) { config.FS = slowRecent{config.FS} })
-		c.until("blocks have been confirmed", func() bool {
-			confirmed, saved := c.gateway.Chain().Tip().Height, 0
-			for _, signer := range c.signers {
-				if signer.recent.Top()+1 >= confirmed {
-					saved++
+	for _, interval := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond} { // the second has a window of one
+		synctest.Test(t, func(t *testing.T) {
+			c := startBackedUp(t, interval, func(config *Config) { config.FS = slowRecent{config.FS, interval} })
+			c.until("blocks have been confirmed", func() bool {
+				confirmed, saved := c.gateway.Chain().Tip(), 0
+				for _, signer := range c.signers {
+					hasBlock := confirmed.Height == 0 || signer.recent.Block(confirmed.Height, confirmed.Hash) != nil
+					if hasBlock && signer.recent.Top()+confirmed.Window() >= confirmed.Height {
+						saved++
+					}
 				}
-			}
-			require.GreaterOrEqual(t, saved, 3, "at block %d", confirmed)
-			return confirmed > 20
+				require.GreaterOrEqual(t, saved, 3, "at block %d", confirmed.Height)
+				return confirmed.Height > 20
+			})
 		})
-	})
+	}
 }

@@ -103,7 +103,7 @@ func TestARequestToStopWaitingEndsNoLaterWait(t *testing.T) {
 // giving the block up, and those then restart in turn.
 func TestALiarWithALostLockCannotTurnRestartsIntoAColdStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, 1, 1, 1)
+		c := newClusterUnder(t, beforeTheWindow, 1, 1, 1, 1) // later rules hold nobody to a block that has not come
 		c.start()
 		c.confirm(0)
 		time.Sleep(time.Second)

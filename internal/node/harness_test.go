@@ -54,6 +54,9 @@ func newCluster(t testing.TB, weights ...uint64) *cluster {
 // beforeNotices is the last version of the rules under which a switch may add members that no notice has named.
 const beforeNotices = uint32(ledger.Notices) - 1
 
+// beforeTheWindow is the last version under which a pledge waits for its block.
+const beforeTheWindow = uint32(ledger.HeightWindow) - 1
+
 // newClusterUnder founds the cluster on an earlier version of the rules. Under the first, its one gateway keeps history.
 func newClusterUnder(t testing.TB, ruleVersion uint32, weights ...uint64) *cluster {
 	return newClusterWith(t, under(ruleVersion), weights...)

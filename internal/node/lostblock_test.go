@@ -358,8 +358,16 @@ func (c choosy) Receive(from ledger.Key, frame []byte) {
 // Nobody lies. All that is left of a confirmed block is one signer's lock. It tells another of that, and dies before it has handed
 // the block over. That other is cut off meanwhile, for longer than it waits for the block.
 func TestASignerThatStopsWaitingForABlockStillExposesOldDisksThatPledgedForIt(t *testing.T) {
+	afterALockWhoseTellerDies(t, beforeTheWindow, func(c *cluster) { require.True(c.t, c.signers[1].Condition().LostVotes) })
+}
+
+func TestASignerThatWasToldOfALockAndNotServedIsNoWitnessForOldDisks(t *testing.T) {
+	afterALockWhoseTellerDies(t, uint32(ledger.HeightWindow), func(c *cluster) { requireWaitFor(c.signers[0], c.signers[1:]...) })
+}
+
+func afterALockWhoseTellerDies(t *testing.T, ruleVersion uint32, check func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := runningCluster(t, 1, 1, 1, 1)
+		c := runningClusterWith(t, under(ruleVersion), 1, 1, 1, 1)
 		all, a, d := append(c.hosts(), c.standby), c.signers[0], c.signers[3]
 		var deaf, cut, slow atomic.Bool
 		stopAll(all...)
@@ -399,6 +407,6 @@ func TestASignerThatStopsWaitingForABlockStillExposesOldDisksThatPledgedForIt(t 
 		slow.Store(false)
 		c.standby.start()
 		requireKept(d)
-		require.True(t, c.signers[1].Condition().LostVotes)
+		check(c)
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"math"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ type metrics struct {
 	complaints *prometheus.CounterVec
 	stages     *prometheus.HistogramVec
 
-	stageAt time.Time // when the next height passed its last stage; zero before its proposal
+	stageAt map[uint64]time.Time // when each height above the tip passed its last stage, from its proposal on
 }
 
 func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
@@ -27,6 +28,7 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 		registry.MustRegister(collector{n})
 	}
 	m := &metrics{
+		stageAt: map[uint64]time.Time{},
 		turns: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_turns_total", Help: "Turns that ended, by the cause that this node saw for itself.",
 		}, []string{"cause"}),
@@ -55,37 +57,41 @@ func (m *metrics) expectComplaints(gateways ledger.Members) {
 	}
 }
 
-// observe times the stages of a block by what goes in and out of the rules.
+// observe times the stages of each block by what goes in and out of the rules.
 func (m *metrics) observe(event tenure.Event, out tenure.Output) {
-	switch event.(type) {
+	switch e := event.(type) {
 	case tenure.Sealed:
-		m.stageAt = time.Now()
+		m.stageAt[e.Head.Height] = time.Now()
 	case tenure.Checked:
-		m.passed("checked")
+		m.passed(e.Head.Height, "checked")
 	case tenure.Advanced:
-		m.passed("committed")
-		m.stageAt = time.Time{}
+		maps.DeleteFunc(m.stageAt, func(height uint64, _ time.Time) bool {
+			if height <= e.Tip.Height {
+				m.passed(height, "committed")
+			}
+			return height <= e.Tip.Height
+		})
 	}
 	for _, effect := range out.Effects {
 		switch e := effect.(type) {
 		case tenure.Obtain:
-			m.stageAt = time.Now()
+			m.stageAt[e.Height] = time.Now()
 		case tenure.Send:
 			if vote, ok := e.Message.(*tenure.Vote); ok && out.Save != nil && vote.Kind == ledger.KindLock {
-				m.passed("locked")
+				m.passed(vote.Height, "locked")
 			}
 		case tenure.Sign:
-			m.passed("signed")
+			m.passed(e.Height, "signed")
 		case tenure.Commit:
-			m.passed("certified")
+			m.passed(e.Height, "certified")
 		}
 	}
 }
 
-func (m *metrics) passed(stage string) {
-	if !m.stageAt.IsZero() {
-		m.stages.WithLabelValues(stage).Observe(time.Since(m.stageAt).Seconds())
-		m.stageAt = time.Now()
+func (m *metrics) passed(height uint64, stage string) {
+	if at, begun := m.stageAt[height]; begun {
+		m.stages.WithLabelValues(stage).Observe(time.Since(at).Seconds())
+		m.stageAt[height] = time.Now()
 	}
 }
 

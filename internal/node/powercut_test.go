@@ -35,7 +35,7 @@ func (p *powerCutter) Send(to ledger.Key, lane peer.Lane, frame []byte) {
 }
 
 // The copy of so large a block is begun in the background, and here it is slow.
-func TestALargeBlockIsSafeFromAPowerCutBeforeAnyVoteForIt(t *testing.T) {
+func TestALargeBlockIsSafeFromAPowerCutBeforeItIsLockedOn(t *testing.T) {
 	if testing.Short() {
 		t.Skip("signs a large block")
 	}
@@ -69,7 +69,7 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeAnyVoteForIt(t *testing.T) {
 		block, checked := c.gateway.Chain().Tip(), 0
 		require.EqualValues(t, large, block.Count)
 		for vote, disk := range cutter.left {
-			if vote.Hash != block.Hash {
+			if vote.Hash != block.Hash || vote.Kind == ledger.KindPledge { // which is cast on the head
 				continue
 			}
 			after, err := chain.Open(chain.Config{FS: disk, Dir: "data/chain", Genesis: c.genesis})
@@ -78,9 +78,9 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeAnyVoteForIt(t *testing.T) {
 			require.NoError(t, after.Close())
 			copies, err := recent.Open(disk, signer.config.VotesDir, after)
 			require.NoError(t, err)
-			require.True(t, vote.Kind == ledger.KindPledge || copies.Find(block.Hash) != nil, vote.Kind)
+			require.NotNil(t, copies.Find(block.Hash), vote.Kind)
 			checked++
 		}
-		require.Equal(t, 3, checked)
+		require.Equal(t, 2, checked)
 	})
 }

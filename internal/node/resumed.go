@@ -32,12 +32,12 @@ func (l *loop) watchForResumption() (end func()) {
 
 // checkResumed comes before each step of the rules, and so before each vote. A snapshot that is taken between the two
 // casts the same vote each time that it is resumed.
-func (l *loop) checkResumed() error {
+func (l *loop) checkResumed() {
 	if l.config.Role != Signer || !l.resumption.Resumed(time.Now()) {
-		return nil
+		return
 	}
 	l.log.Warn("this machine's clock was stepped, or it was resumed from a snapshot; the signer asks the others again before it votes")
 	var event tenure.Resumed
 	_, _ = rand.Read(event.Nonce[:]) // it never fails
-	return l.step(event)
+	l.step(event)
 }

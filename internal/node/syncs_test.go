@@ -12,8 +12,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// They are the body beside its copy, the pledge, the lock, and the decision beside the guard.
-func TestASignatureWaitsForFourSyncsInARow(t *testing.T) {
+// They are the pledge beside the body and its copy, the lock, and the decision beside the guard.
+func TestASignatureWaitsForThreeSyncsInARow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sync = 100 * time.Millisecond
 		c := newCluster(t, 1, 1)
@@ -31,7 +31,7 @@ func TestASignatureWaitsForFourSyncsInARow(t *testing.T) {
 		c.until("the block is confirmed", func() bool { return c.gateway.Chain().Tip().Height >= height })
 		head, err := c.gateway.Chain().Signed(height)
 		require.NoError(t, err)
-		require.EqualValues(t, 4, signedAt.Sub(head.Time())/sync)
+		require.EqualValues(t, 3, signedAt.Sub(head.Time())/sync)
 	})
 }
 

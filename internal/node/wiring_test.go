@@ -37,6 +37,9 @@ func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
 				h.assembler.Deliver(relay.Stream{Turn: block.Turn, Height: 1}, 0, blocks.Payload(false, block.Transfers))
 				proposal := &tenure.Proposal{Mandate: *block.Mandate, Head: block.Head, Chunks: 1}
 				require.NoError(t, h.obtain(t.Context(), tenure.Obtain{Height: 1, Hash: block.Hash(), Streamed: proposal}))
+				if h.config.Role == Signer {
+					require.Equal(t, tenure.Found{Head: block.Head}, h.inbox.urgent())
+				}
 				require.Equal(t, !forged, h.inbox.urgent().(tenure.Checked).Valid, h.config.Role)
 				h.assembler.Close()
 				require.NoError(t, h.close())

@@ -6,15 +6,14 @@ import "github.com/tallyport/quillway/ledger"
 // beat the closes that their senders sent meanwhile. A producer may not propose twice in a turn, so it resigns instead, and
 // its successor fills a new block. A block that a quorum has pledged may be locked, and is finished as it is.
 
-// cancelled resigns, unless the block has a pledge certificate or signers may still be waiting for it. So a stranger's
+// cancelled resigns, unless the block is under a certificate or signers may still be waiting for it. So a stranger's
 // close ends only a turn that signers would have ended anyway.
 func (m *Machine) cancelled(hash ledger.Hash) {
-	l := m.lead
-	if l == nil || m.pacemaker.cause() == ledger.CauseNone {
+	if m.lead == nil || m.pacemaker.cause() == ledger.CauseNone {
 		return
 	}
-	proposed := l.proposal != nil && m.next.proposed.hash == hash && m.next.proposed.pledged == nil && m.next.decided == nil
-	if ahead := l.ahead.proposal; proposed || ahead != nil && ahead != l.proposal && ahead.Head.Hash() == hash {
+	b, settled := m.window.highest(func(b *block) bool { return b.hash == hash }), m.window.lastSettled()
+	if b != nil && b.proposal != nil && !b.backed && (settled == nil || settled.height < b.height) {
 		m.resign()
 	}
 }

@@ -22,9 +22,9 @@ type reading struct {
 
 // reportClock follows a new block's proposal. A date that only waits for real time says nothing of any clock.
 // A signer reports once more when dates suit it again. Otherwise clocks that were fast in turn would add up.
-func (m *Machine) reportClock(head *ledger.Head) {
+func (m *Machine) reportClock(head *ledger.Head, parent *ledger.Tip) {
 	ahead := head.Time().Sub(m.now)
-	suits := ahead.Abs() <= m.timing.Drift || ahead > 0 && head.TimeMillis == m.tip.TimeMillis+1
+	suits := ahead.Abs() <= m.timing.Drift || ahead > 0 && head.TimeMillis == parent.TimeMillis+1
 	if !m.votes() || suits && !m.objected {
 		return
 	}

@@ -18,23 +18,23 @@ const checkingGraces = 3
 
 func (m *Machine) deadlineGrace() time.Duration { return max(ledger.DeadlineGrace, m.timing.Slack) }
 
-// isOverdue reports whether a block is too late for one of its transfers. One that a quorum has pledged may be locked, and
+// isOverdue reports whether a block is too late for a deadline. One that a quorum has pledged may be locked, and
 // is finished whatever its date.
 //
 // A signer whose clock is fast would refuse every short payment. So it gives way to the clocks of 40% of the weight, which is
 // more than may lie, as it does for a date that seems early.
-func (m *Machine) isOverdue(b *block) bool {
-	if b.pledged != nil || b.deadlineMillis == 0 {
+func (m *Machine) isOverdue(b *block, deadlineMillis uint64) bool {
+	if b.pledged != nil || deadlineMillis == 0 {
 		return false
 	}
-	late := m.now.Sub(time.UnixMilli(int64(b.deadlineMillis))) + min(0, m.clockOffset(overSixtyPercent, true, 0))
+	late := m.now.Sub(time.UnixMilli(int64(deadlineMillis))) + min(0, m.clockOffset(overSixtyPercent, true, 0))
 	return late-m.now.Sub(b.seenAt) > m.deadlineGrace() || late > checkingGraces*m.deadlineGrace()
 }
 
 // refusesOverdue is isOverdue for a signer that is about to pledge. It asks the others for their clocks, once for each block.
 // The producer hears its clock too, in case that is the one that is slow.
 func (m *Machine) refusesOverdue(b *block) bool {
-	isOverdue := m.isOverdue(b)
+	isOverdue := m.isOverdue(b, b.deadlineMillis)
 	if isOverdue && !b.askedClocks {
 		b.askedClocks = true
 		m.tellClock(m.peersWhere(func(peer ledger.Key) bool { return m.isActing(peer) || m.isSigner(peer) }), false)

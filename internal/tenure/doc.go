@@ -40,15 +40,15 @@ package tenure
 //   - `0x02` ready. From: Signers, to a producer. Time: One pairing for a quorum. A forgery among them is found by halving.
 //     Memory: 4 for each signer. The node sends: A status, if the turn is past.
 //   - `0x03` proposal. From: Counts from the acting producer. Time: One signature, and a pairing for each certificate that
-//     is news. Then one block is checked for each turn and height. Memory: One for each of 3 heights; 64 offers; its block.
-//     The node sends: Votes.
+//     is news. Then one block is checked for each turn and height. Memory: One for each height of two windows and one more; 64
+//     offers; the blocks of one window, with no more transfers than two full ones. The node sends: Votes.
 //   - `0x04` vote. From: Signers. Time: One pairing for a quorum. A forger is found by halving, goes unheard for 4 to 64 s,
-//     and is then checked alone. Memory: One for each signer, step and height, for 3 heights of one turn. The node sends: A
-//     status, if it is for another block.
+//     and is then checked alone. Memory: One for each signer, step and height, for those heights of one turn, and the
+//     locks of the turn before. The node sends: A status, if it is for another block.
 //   - `0x05` status, `0x09` proof. From: Anyone. Time: A pairing for each certificate that is news. After a false one the
 //     sender goes unheard for 4 to 64 s; one that is no signer, only until it connects again. Memory: The height that the
-//     peer claims. Of the blocks that pledge certificates name, the four of the latest turns are fetched. The node sends:
-//     One status; a reply gets no reply.
+//     peer claims. Of the blocks that pledge certificates name, the latest are fetched: three more than the window. A node
+//     that leads or is starting also fetches each signer's lock. The node sends: One status; a reply gets no reply.
 //   - A tip in a status. From: Anyone. Time: One that is more than 8 blocks old is looked up away from the rules, 50 a
 //     second. Rival tips cost a pairing each, 32 a second. Memory: 16 old tips, and 8 rival ones; the rest are dropped.
 //   - `0x06` query. From: Anyone. Time: One signature. The node sends: One answer, or an abstention.

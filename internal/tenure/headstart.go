@@ -24,9 +24,10 @@ func (m *Machine) countAt(tip *ledger.Tip, wasCandidate bool) time.Time {
 	return earliest(at, m.now.Add(ledger.MaxHeadStart))
 }
 
-// runsAhead reports whether one more block, at this moment, would take heights too far ahead of the clock.
-func (m *Machine) runsAhead() bool {
-	return m.now.Add(ledger.MaxHeadStart).Before(m.countedAt.Add(ledger.LeastInterval(m.tip.BlockInterval())))
+// runsAhead reports whether a block in the window, at this moment, would take heights too far ahead of the clock.
+func (m *Machine) runsAhead(height uint64) bool {
+	counted := time.Duration(height-m.tip.Height) * ledger.LeastInterval(m.tip.BlockInterval())
+	return m.now.Add(ledger.MaxHeadStart).Before(m.countedAt.Add(counted))
 }
 
 // owesTime reports whether heights are further ahead than an honest producer hurries. It then lets the clock catch up, so

@@ -8,9 +8,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// heightsAhead is how far past its tip a node keeps votes and proposals, for when it gets there.
-const heightsAhead = 3
-
 // slot is a place where each signer has one vote.
 type slot struct {
 	kind   ledger.Kind
@@ -60,20 +57,20 @@ func (m *Machine) onVote(from ledger.Key, vote *Vote) {
 	}
 	t.ballots = append(t.ballots, ballot{signer: signer, hash: vote.Hash, signature: vote.Signature})
 	t.weights[vote.Hash] += m.signers().Signers[signer].Weight
-	if p := m.next.proposal; p != nil && slotOf(vote.Statement) == slotOf(m.next.pledge()) && vote.Hash != m.next.proposed.hash {
+	if b := m.window.proposed(vote.Height); b != nil && vote.Kind == ledger.KindPledge && vote.Hash != b.hash {
 		m.sendTo(from, m.status()) // it may have been offered another block: let it see both
 	}
 	m.count(vote.Statement, from)
 }
 
-// expects bounds the tallies: three steps, one turn, a few heights.
+// expects bounds the tallies: three steps, one turn, a few heights, and the last turn's locks.
 func (m *Machine) expects(vote ledger.Statement) bool {
-	if vote.Height <= m.tip.Height || vote.Height > m.tip.Height+heightsAhead {
+	if vote.Height <= m.tip.Height || vote.Height > m.horizon() {
 		return false
 	}
 	switch vote.Kind {
 	case ledger.KindPledge, ledger.KindLock:
-		return m.inForce() && vote.Turn == m.mandate.Turn
+		return m.inForce() && vote.Turn == m.mandate.Turn || m.countsLeftTurn(slotOf(vote))
 	case ledger.KindSign:
 		return vote.Turn == ledger.Turn{}
 	default:
@@ -81,10 +78,16 @@ func (m *Machine) expects(vote ledger.Statement) bool {
 	}
 }
 
-// count turns a quorum of ballots into a certificate, once their height is the next.
+// countsLeftTurn reports whether a slot has locks of the turn before. Blocks were in flight as that ended, and would otherwise
+// wait for two more votes.
+func (m *Machine) countsLeftTurn(s slot) bool {
+	return s.kind == ledger.KindLock && m.window.leftTurn != nil && s.turn == *m.window.leftTurn
+}
+
+// count turns a quorum of ballots into a certificate, once they are known to be this set's.
 func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 	t := m.tallies[slotOf(statement)]
-	if t.done || !m.signers().IsQuorum(t.weights[statement.Hash]) || !m.isNews(statement) {
+	if t == nil || t.done || !m.signers().IsQuorum(t.weights[statement.Hash]) || !m.isNews(statement) || !m.isOfThisSet(statement) {
 		return
 	}
 	if t.piles[statement.Hash] == nil {
@@ -112,8 +115,8 @@ func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
 	trusted, suspect, weight := m.unchecked(p, ballots)
 	if neededAt := p.begunAt.Add(m.timing.Grace); !m.signers().IsQuorum(weight) && m.now.Before(neededAt) {
-		if m.next.recountAt.IsZero() || neededAt.Before(m.next.recountAt) {
-			m.next.recountAt = neededAt
+		if m.window.recountAt.IsZero() || neededAt.Before(m.window.recountAt) {
+			m.window.recountAt = neededAt
 		}
 		return nil
 	}
@@ -149,20 +152,35 @@ func (m *Machine) unchecked(p *pile, ballots []ballot) (trusted, suspect []ballo
 }
 
 func (m *Machine) countOverdue() {
-	if at := m.next.recountAt; !at.IsZero() && !m.now.Before(at) {
-		m.next.recountAt = time.Time{}
-		m.countEarly()
+	if at := m.window.recountAt; !at.IsZero() && !m.now.Before(at) {
+		m.window.recountAt = time.Time{}
+		m.countNext()
+		for _, b := range slices.Clone(m.window.blocks) {
+			m.countVotesFor(b)
+		}
 	}
 }
 
-// countEarly counts the votes that arrived before their height was the next.
-func (m *Machine) countEarly() {
-	slots := []slot{{ledger.KindSign, ledger.Turn{}, m.tip.Height + 1}}
+// slotsAt lists where votes of a height are kept, the last step first.
+func (m *Machine) slotsAt(height uint64) []slot {
+	slots := []slot{{ledger.KindSign, ledger.Turn{}, height}}
 	if m.inForce() {
-		slots = append(slots, slot{ledger.KindLock, m.mandate.Turn, m.tip.Height + 1}, slot{ledger.KindPledge, m.mandate.Turn, m.tip.Height + 1})
+		slots = append(slots, slot{ledger.KindLock, m.mandate.Turn, height}, slot{ledger.KindPledge, m.mandate.Turn, height})
 	}
-	for _, s := range slots {
-		if t := m.tallies[s]; t != nil {
+	return slots
+}
+
+// countVotesFor counts the votes that arrived before their block's place was known.
+func (m *Machine) countVotesFor(b *block) {
+	for _, s := range m.slotsAt(b.height) {
+		m.count(b.statement(s.kind, s.turn), m.self)
+	}
+}
+
+// countNext counts the votes that arrived before their height was the next, for whatever block.
+func (m *Machine) countNext() {
+	for _, s := range m.slotsAt(m.tip.Height + 1) {
+		if t := m.tallies[s]; t != nil && !t.done {
 			for _, b := range slices.Clone(t.ballots) {
 				m.count(ledger.Statement{Kind: s.kind, Turn: s.turn, Height: s.height, Hash: b.hash}, m.signers().Signers[b.signer].Key)
 			}

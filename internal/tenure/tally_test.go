@@ -46,8 +46,9 @@ func (c *counter) forge(from, to int) {
 // finish requires a true certificate, and returns what the height cost. It lets all distrust run out.
 func (c *counter) finish() (checks int) {
 	c.t.Helper()
-	require.NotNil(c.t, c.next.certified)
-	require.NoError(c.t, c.signers.Set.Verify(c.tip.Genesis.ChainID(), c.statement(), c.next.certified.Certificate))
+	signed := c.window.lastSettled()
+	require.NotNil(c.t, signed)
+	require.NoError(c.t, c.signers.Set.Verify(c.tip.Genesis.ChainID(), c.statement(), signed.certified.Certificate))
 	tip := *c.tip
 	tip.Height++
 	c.Step(c.now.Add(c.timing.Distrust<<maxOffences), Advanced{&tip})

@@ -137,11 +137,12 @@ func TestALockYieldsOnlyToALaterPledgeCertificateOfTheProposedBlock(t *testing.T
 			return &tenure.Proof{Statement: statement(ledger.KindPledge, 3, rival), Certificate: s.proof(ledger.KindPledge, 1, rival).Certificate}
 		},
 	}, func(t *testing.T, certificate func(*subject, ledger.Head) *tenure.Proof, isSound bool) {
-		s := activeSigner(t)
-		s.lockOn(2)
-		rival := s.block(0)
-		s.offer(s.proposal(4, rival, certificate(s, rival)))
-		require.Equal(t, isSound, s.voted(ledger.KindPledge, rival))
+		for _, s := range []*subject{activeSigner(t), activeSigner(t, beforeTheWindow)} {
+			s.lockOn(2)
+			rival := s.block(0)
+			s.offer(s.proposal(4, rival, certificate(s, rival)))
+			require.Equal(t, isSound, s.voted(ledger.KindPledge, rival))
+		}
 	})
 }
 

@@ -162,7 +162,19 @@ func (w Window) cast(s *windowState, before signerSet, may func(int) bool, isLoc
 	}
 }
 
-func (w Window) mayYetForget(s *windowState) signerSet { return (1<<w.Forgetful - 1) &^ s.wiped }
+// mayYetForget leaves out a signer that would then sit out every block, since that is only a signer that stops voting.
+func (w Window) mayYetForget(s *windowState) (signers signerSet) {
+	for i := range w.Forgetful {
+		if w.votesAgainAfter(w.Blocks.height[s.voters[i].tip]) {
+			signers |= 1 << i
+		}
+	}
+	return signers &^ s.wiped
+}
+
+func (w Window) votesAgainAfter(told uint8) bool {
+	return told+w.heightsToSitOut() < slices.Max(w.Blocks.height[:]) || w.Flaw == ResumesAtASwitch
+}
 
 // add reports whether the votes are a certificate.
 func (w Window) add(voters *signerSet, i int) bool {
@@ -397,7 +409,7 @@ func (w Window) recover(s *windowState, i int, visit func(windowState)) {
 				me.turn, me.told, counts = max(me.turn, peer.turn), max(me.told, w.Blocks.height[peer.tip]), counts && !w.sitsOut(peer)
 			}
 		}
-		if me.asking, me.floor = false, me.told+w.heightsToSitOut(); counts {
+		if me.asking, me.floor = false, me.told+w.heightsToSitOut(); counts && w.votesAgainAfter(me.told) {
 			visit(next)
 		}
 	}

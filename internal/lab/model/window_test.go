@@ -35,7 +35,11 @@ func TestAWindowOfHeightsNeverSplitsOrStalls(t *testing.T) {
 	expectInWindow(t, "a block that nobody serves", Window{Blocks: NewTree("xa", "ax", "aa"), Turns: 2}, 6_433, Nothing)
 	expectInWindow(t, "a switch, 2 turns", Window{Blocks: NewTree("sa", "sb", "aa"), Turns: 2}, 165_850, Nothing)
 	expectInWindow(t, "a switch, 3 turns", Window{Blocks: oneSwitch, Turns: 3}, 4_045_450, Nothing)
-	expectInWindow(t, "a wipe, 2 turns", Window{Blocks: lateFork, Turns: 2, Forgetful: 1}, 2_157_116, Nothing)
+	expectInWindow(t, "a wipe, 2 turns", Window{Blocks: lateFork, Turns: 2, Forgetful: 1}, 215_579, Nothing)
+	expectInWindow(t, "a wipe, 3 turns", Window{Blocks: lateFork, Turns: 3, Forgetful: 1}, 2_691_901, Nothing)
+	expectInWindow(t, "3 heights, 2 turns", Window{Blocks: NewTree("aaa", "aab", "aba", "baa"), Size: 3, Turns: 2}, 538_755, Nothing)
+	expectInWindow(t, "4 turns", Window{Blocks: twoHeights, Turns: 4}, 8_353_383, Nothing)
+	expectInWindow(t, "30% lie, and four do not", Window{Honest: []int{20, 20, 20, 10}, Blocks: twoHeights, Turns: 2}, 1_057_395, Nothing)
 }
 
 func TestFortyPercentCanSplitAWindow(t *testing.T) {
@@ -56,8 +60,28 @@ func TestEachRuleOfTheWindowIsNeeded(t *testing.T) {
 }
 
 func TestEachRuleForASignerThatIsWipedInAWindowIsNeeded(t *testing.T) {
-	expectInWindow(t, "sits out one height", Window{Blocks: NewTree("aa", "ab"), Turns: 2, Forgetful: 1, Flaw: SitsOutOneHeight}, 724, Split)
-	expectInWindow(t, "sits out one window", Window{Blocks: NewTree("aaa", "aab"), Turns: 3, Forgetful: 1, Flaw: SitsOutOneWindow}, 96_941, Split)
-	expectInWindow(t, "runs ahead of signatures", Window{Blocks: lateFork, Turns: 2, Forgetful: 1, Flaw: RunsAheadOfSignatures}, 7_223, Split)
+	expectInWindow(t, "sits out one height", Window{Blocks: NewTree("aa", "ab"), Turns: 2, Forgetful: 1, Flaw: SitsOutOneHeight}, 427, Split)
+	expectInWindow(t, "sits out one window", Window{Blocks: NewTree("aaa", "aab"), Turns: 3, Forgetful: 1, Flaw: SitsOutOneWindow}, 16_768, Split)
+	expectInWindow(t, "freed from below its tip", Window{Blocks: lateFork, Turns: 3, Forgetful: 1, Flaw: FreedFromBelowItsTip}, 9_000_001, Split)
+	expectInWindow(t, "runs ahead of signatures", Window{Blocks: lateFork, Turns: 2, Forgetful: 1, Flaw: RunsAheadOfSignatures}, 2_660, Split)
 	expectInWindow(t, "resumes at a switch", Window{Blocks: oneSwitch, Turns: 2, Forgetful: 1, Flaw: ResumesAtASwitch}, 2_753, Conviction)
+}
+
+func TestStartsOnOldDisksKeepALockOnlyIfItsTellerCountsOnceItHasServedTheBlock(t *testing.T) {
+	for w, want := range map[WindowStart]Finding{
+		{Flaw: HeldToAnyCertificate}:            Stall,
+		{Flaw: IgnoresUnservedLocks}:            Split,
+		{Flaw: HeldOnlyToTheLatest}:             Split,
+		{Flaw: IgnoresLocksOutOfView}:           Split,
+		{Flaw: PassesNoLockOn}:                  Split,
+		{Flaw: SkipsTheBucket, AllGoBack: true}: Loss,
+	} {
+		_, finding := w.Search()
+		require.Equal(t, want, finding, "%+v", w)
+	}
+	for w, want := range map[WindowStart]int{{}: 161_400, {AllGoBack: true}: 505_897} {
+		states, finding := w.Search()
+		require.Equal(t, Nothing, finding, "%+v", w)
+		require.Equal(t, want, states, "%+v", w)
+	}
 }

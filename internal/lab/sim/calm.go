@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
 )
 
-// Whatever else, within calmLimit of the last fault every honest node must be calmBlocks further on.
+// Whatever else, within calmLimit of the last fault every honest node must be calmBlocks further on, or so many windows.
 const (
 	calmLimit  = 60 * time.Second
 	calmBlocks = 3
@@ -26,19 +27,35 @@ func (w *world) recoveryBound() time.Duration {
 			turns++
 		}
 	}
-	return restart + time.Duration(len(w.sets))*tenure.DefaultTiming.Wary + time.Duration(turns)*w.longestTurn()
+	_, sitOut := w.widest()
+	return restart + sitOut + time.Duration(len(w.sets))*tenure.DefaultTiming.Wary + time.Duration(turns)*w.longestTurn()
 }
 
 // longestTurn is how long a turn may take to fail, at the slowest pace of the run.
 func (w *world) longestTurn() (longest time.Duration) {
 	for epoch := range w.sets {
-		tip, settings := *w.genesis, *w.genesis.Settings
-		tip.Settings = &settings
-		w.setRules(&settings, uint64(epoch))
-		t := tenure.DefaultTiming.Under(&tip)
+		tip := w.tipUnder(uint64(epoch))
+		t := tenure.DefaultTiming.Under(tip)
 		longest = max(longest, tip.BlockInterval()+t.Start+t.Slack+t.Gather)
 	}
 	return longest
+}
+
+// tipUnder returns the genesis as it would be under an epoch's rules and pace.
+func (w *world) tipUnder(epoch uint64) *ledger.Tip {
+	tip, settings := *w.genesis, *w.genesis.Settings
+	tip.Settings = &settings
+	w.setRules(&settings, epoch)
+	return &tip
+}
+
+// widest returns the most heights in any epoch's window, and the longest that a wiped signer sits out beyond its first block.
+func (w *world) widest() (window uint64, sitOut time.Duration) {
+	for epoch := range w.sets {
+		tip := w.tipUnder(uint64(epoch))
+		window, sitOut = max(window, tip.Window()), max(sitOut, time.Duration(2*tip.Window()-2)*tip.BlockInterval())
+	}
+	return window, sitOut
 }
 
 // calm ends the faults and waits for blocks. Lying producers go on lying, and so do lying signers
@@ -79,8 +96,12 @@ func (w *world) calm() time.Duration {
 		w.fail("liveness", "after %s of calm, not every honest node is active above height %d with the transfers from before:%s", bound, height, w.rollCall())
 	}
 	took := w.now - began
-	if !w.runUntil(calmLimit-took, everyHonestNodeHas(calmBlocks)) {
-		w.fail("liveness", "after %s of calm, not every honest node is active at height %d:%s", calmLimit, height+calmBlocks, w.rollCall())
+	blocks := calmBlocks * w.oracle.chain[w.oracle.height()].Window()
+	if !w.runUntil(calmLimit-took, func() bool {
+		blocks = min(blocks, calmBlocks*w.oracle.chain[w.oracle.height()].Window())
+		return everyHonestNodeHas(blocks)()
+	}) {
+		w.fail("liveness", "after %s of calm, not every honest node is active at height %d:%s", calmLimit, height+blocks, w.rollCall())
 	}
 	return took
 }

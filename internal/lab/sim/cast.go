@@ -48,6 +48,7 @@ type cast struct {
 	standing  []*member           // producers that the chain names; if none is given, the first four
 	listed    []*member           // gateways that it names
 	oldEpochs uint64              // how many of the first epochs are under rule version 1
+	versions  []uint32            // by epoch, in place of oldEpochs
 	paces     []ledger.Pace       // by epoch; with none, the genesis's interval and the default slack last
 
 	// Together these two hold under 40% of every set.
@@ -80,12 +81,15 @@ func (c *cast) addSet(signers []*member, weights []uint64) {
 
 // setRules gives an epoch's settings their rule version and pace.
 func (c *cast) setRules(s *ledger.Settings, epoch uint64) {
-	if epoch < c.oldEpochs {
+	switch {
+	case c.versions != nil:
+		s.RuleVersion = c.versions[epoch]
+	case epoch < c.oldEpochs:
 		s.RuleVersion = ledger.FirstRuleVersion
-		return
+	default:
+		s.RuleVersion = ledger.NewestRuleVersion
 	}
-	s.RuleVersion = ledger.NewestRuleVersion
-	if c.paces != nil {
+	if c.paces != nil && s.Has(ledger.MoreSettings) {
 		s.SetPace(c.paces[epoch])
 	}
 }
@@ -149,6 +153,33 @@ func drawPacedCast(d dice) *cast {
 		c.paces = append(c.paces, ledger.Pace{IntervalMillis: pick[uint32](d, 0, 50, 100, 500, 5000), SlackMillis: pick[uint32](d, 0, 400, 1000, 4000, 10_000)})
 	}
 	return c
+}
+
+// drawWindowCast mostly has quick blocks under the newest rules, and sometimes comes to those by switches, or leaves them.
+func drawWindowCast(d dice) *cast {
+	c := drawCastOf(d, 1, 3, 4, 4, 4, 4, 5, 5, 6, 7)
+	version := pick[uint32](d, 1, 2, 3, 4, 4, 4, 4, 4, 4)
+	if len(c.sets) == 1 {
+		version = max(version, pick[uint32](d, 1, 4, 4, 4))
+	}
+	for range c.sets {
+		c.versions, version = append(c.versions, version), min(version+pick[uint32](d, 0, 1, 1, 3), ledger.NewestRuleVersion)
+		c.paces = append(c.paces, pick(d, windowPaces...))
+	}
+	for _, m := range c.members {
+		if m.role == tenure.Producer && m != c.standing[0] && d.chance(50) {
+			m.lies, c.liars = m.lies&pick(d, 0, lies(d.Uint32()))|lies(d.Uint32())&windowProducerLies|pick(d, withholds, forks), c.liars|m.alone()
+		} else if m.role == tenure.Signer && m.lies != 0 && d.chance(60) {
+			m.lies |= boasts
+		}
+	}
+	return c
+}
+
+// windowPaces give windows of 16, 10, 16, 4, 2, 3 and 1 heights. Narrow ones fill up, and are passed, in fewer steps.
+var windowPaces = []ledger.Pace{
+	{IntervalMillis: 50, SlackMillis: 1000}, {IntervalMillis: 100, SlackMillis: 1000}, {IntervalMillis: 100, SlackMillis: 2000},
+	{IntervalMillis: 250, SlackMillis: 1000}, {IntervalMillis: 500, SlackMillis: 1000}, {IntervalMillis: 500, SlackMillis: 1500}, {IntervalMillis: 2000},
 }
 
 func drawCastOf(d dice, sizes ...int) *cast {

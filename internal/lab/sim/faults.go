@@ -118,6 +118,7 @@ func (w *world) strike(f fault, victim *node) {
 func (w *world) offerSwitch() {
 	w.epoch++
 	w.log("producers are offered signer set %d", w.epoch)
+	w.eachOf(everyone, (*node).hearOfSwitch)
 }
 
 func (w *world) drawOutage() traffic { return pick(w.dice, allTraffic, allTraffic&^connections) }
@@ -220,6 +221,9 @@ func (w *world) absent() (g group) {
 // wipe loses the votes, the blocks or both. It spares a signer without which the chain would have to
 // wait for ever, unless an operator may accept the loss.
 func (w *world) wipe(n *node) func() {
+	if w.hasLostData { // its copies may be the last
+		return nil
+	}
 	votes := w.dice.chance(85)
 	blocks := !votes || w.dice.chance(70)
 	if !w.canSpare(w.absent() | n.alone()) {
@@ -239,7 +243,7 @@ func (n *node) erase(votes, blocks bool) {
 	n.world.oracle.wiped(n, votes)
 	empty := n.world.emptyDisk()
 	if votes {
-		n.disk.record, n.disk.guard = tenure.VoteRecord{Lost: n.role == tenure.Signer}, empty.guard
+		n.disk.record, n.disk.guard, n.disk.locked = tenure.VoteRecord{Lost: n.role == tenure.Signer}, empty.guard, nil
 	}
 	if blocks {
 		n.disk.chain, n.disk.held, n.disk.evidence, n.disk.base = empty.chain, empty.held, nil, nil
@@ -256,11 +260,14 @@ func (w *world) restore(n *node) func() {
 		n.backup = n.disk.clone()
 	}
 	return func() {
+		if w.hasLostData {
+			return
+		}
 		present := n.disk
 		n.putBack()
 		if w.dice.chance(25) {
 			w.counts["old journal beside present blocks"]++
-			present.record, present.guard = n.disk.record, n.disk.guard
+			present.record, present.guard, present.locked = n.disk.record, n.disk.guard, n.disk.locked
 			n.disk = present
 		}
 		w.after(w.dice.upTo(time.Second), n.start)

@@ -22,9 +22,16 @@ const (
 	spoils                        // proposes invalid blocks
 	stalls                        // sends heartbeats, and few proposals
 	feignsStart                   // answers no query, or says that it is still starting
+	withholds                     // proposes blocks whose transfers it serves to some peers, or to none
+	forks                         // proposes a line of blocks of its own, from anywhere in the window
+	overruns                      // proposes many blocks at once, beyond the window, and on switch blocks
+	boasts                        // reports, as its lock, the latest pledge certificate that liars could make
 
 	signerLies   = twins | shuns | forges | echoes | understates
 	producerLies = twins | shuns | forges | equivocates | ignoresLocks | spoils | stalls
+
+	// Only the seeds from FirstWindow on draw these, and boasts.
+	windowProducerLies = withholds | forks | overruns
 )
 
 func drawLies(d dice, among lies) lies {
@@ -35,6 +42,7 @@ func drawLies(d dice, among lies) lies {
 type plot struct {
 	favoured  group                 // get the true proposal and the echoes, and are not shunned
 	blocks    map[ledger.Hash]group // who may fetch each of the liars' blocks
+	withheld  map[ledger.Hash]group // who may not fetch each of the blocks that their rules sealed
 	pledged   []*tenure.Proof       // certificates seen, for later misuse
 	overheard []tenure.Message      // a sample of all that was said
 	retired   group                 // keys that the base chain has finally put out of office
@@ -115,7 +123,7 @@ func (w *world) echo(voter *node, to []ledger.Key, message tenure.Message) {
 func (w *world) overhear(from *node, message tenure.Message) {
 	p := &w.plot
 	if lock := from.disk.record.Lock; lock != nil && !slices.Contains(p.pledged, lock) {
-		p.pledged = append(slices.DeleteFunc(p.pledged, func(old *tenure.Proof) bool { return old.Height < lock.Height }), lock)
+		p.pledged = append(slices.DeleteFunc(p.pledged, func(old *tenure.Proof) bool { return old.Height+from.disk.tip().Window() <= lock.Height }), lock)
 	}
 	if trafficOf(message)&(statuses|heartbeats) == 0 || w.dice.chance(10) {
 		p.overheard = append(p.overheard, message)
@@ -152,6 +160,9 @@ func (n *node) sendLies(to []ledger.Key, message tenure.Message) {
 		n.proposeLies(to, m)
 		return
 	case *tenure.Status:
+		if n.lies&boasts != 0 {
+			message = n.boast(m)
+		}
 		if n.lies&understates != 0 {
 			message = &tenure.Status{Tip: w.genesis.Anchor(), Mandate: m.Mandate, Refusing: w.dice.chance(50), Reply: m.Reply}
 		}
@@ -160,6 +171,10 @@ func (n *node) sendLies(to []ledger.Key, message tenure.Message) {
 			return
 		}
 	case *tenure.Answer:
+		if n.lies&boasts != 0 {
+			m = &tenure.Answer{Nonce: m.Nonce, Status: *n.boast(&m.Status), Switch: m.Switch, Starting: m.Starting}
+			m.Signature, message = keys{n.key}.Sign(m.Statement()), m
+		}
 		if n.lies&feignsStart != 0 {
 			answer := *m
 			answer.Starting = true
@@ -186,15 +201,11 @@ func (n *node) transmitOrForge(to []ledger.Key, message tenure.Message) {
 
 func (n *node) proposeLies(to []ledger.Key, p *tenure.Proposal) {
 	w, d := n.world, n.world.dice
-	if n.lies&stalls != 0 && d.chance(70) || p.Head.Height > uint64(len(n.disk.chain)) {
+	if n.lies&stalls != 0 && d.chance(70) || n.misusesWindow(to, p) {
 		return
 	}
-	order := tenure.Seal{Parent: n.disk.chain[p.Head.Height-1], Mandate: &p.Mandate, TimeMillis: p.Head.TimeMillis}
-	instead := func(b *block, pledged *tenure.Proof) *tenure.Proposal {
-		other := &tenure.Proposal{Mandate: p.Mandate, Head: b.head, Pledged: pledged}
-		other.Signature = keys{n.key}.Sign(other.Statement())
-		return other
-	}
+	order := tenure.Seal{Parent: w.blocks[p.Head.Hash()].parent, Mandate: &p.Mandate, TimeMillis: p.Head.TimeMillis}
+	instead := func(b *block, pledged *tenure.Proof) *tenure.Proposal { return n.proposal(order.Mandate, b, pledged) }
 	stale := slices.IndexFunc(w.plot.pledged, func(old *tenure.Proof) bool { return old.Height == p.Head.Height })
 	switch {
 	case n.lies&spoils != 0 && d.chance(50):
@@ -212,4 +223,10 @@ func (n *node) proposeLies(to []ledger.Key, p *tenure.Proposal) {
 		to = slices.DeleteFunc(to, func(key ledger.Key) bool { return !favoured(key) })
 	}
 	n.transmitOrForge(to, p)
+}
+
+func (n *node) proposal(mandate *ledger.Mandate, b *block, pledged *tenure.Proof) *tenure.Proposal {
+	p := &tenure.Proposal{Mandate: *mandate, Head: b.head, Pledged: pledged}
+	p.Signature = keys{n.key}.Sign(p.Statement())
+	return p
 }

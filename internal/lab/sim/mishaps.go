@@ -7,6 +7,7 @@ const (
 	FirstMishap = 1_000_000_000_000 // from here on, mishaps meet the other faults, and a node sleeps through switches by a pause
 	FirstCrowd  = 2_000_000_000_000 // from here on, that befalls 20 to 47 signers
 	FirstPaced  = 3_000_000_000_000 // from here on, it befalls a few signers again, and each epoch has its own interval and slack
+	FirstWindow = 4_000_000_000_000 // from here on, epochs have any rule version, most blocks are quick, and liars use the window
 )
 
 var mishaps = []fault{

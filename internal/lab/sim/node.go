@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -13,12 +14,36 @@ import (
 
 // disk is what survives a crash.
 type disk struct {
-	record   tenure.VoteRecord
-	guard    ledger.Statement // the last signature
-	chain    []*ledger.Tip    // by height
-	held     map[ledger.Hash]bool
-	evidence []ledger.Evidence
-	base     *baseBlock // nil if it has no copy of the base chain
+	record     tenure.VoteRecord
+	guard      guard
+	locked     []*block      // copies beside the votes: see lockedCopies
+	recentUpTo uint64        // the height up to which it has copies of signed blocks there too
+	chain      []*ledger.Tip // by height
+	held       map[ledger.Hash]bool
+	evidence   []ledger.Evidence
+	base       *baseBlock // nil if it has no copy of the base chain
+}
+
+// guard is the last signature, and those of the window below it, each at its height modulo their number.
+type guard struct {
+	ledger.Statement
+	recent [ledger.MaxWindow]ledger.Statement
+}
+
+func (g *guard) hasSigned(s ledger.Statement) bool { return g.recent[s.Height%ledger.MaxWindow] == s }
+
+func (g *guard) hasPassed(height, window uint64) bool {
+	return g.Height-height < window && g.recent[height%ledger.MaxWindow].Height != height
+}
+
+// add forgets what lies more than a window below.
+func (g *guard) add(s ledger.Statement, window uint64) {
+	g.Statement, g.recent[s.Height%ledger.MaxWindow] = s, s
+	for i, old := range g.recent {
+		if old.Height+window <= s.Height {
+			g.recent[i] = ledger.Statement{}
+		}
+	}
 }
 
 func (d disk) clone() disk {
@@ -41,6 +66,7 @@ type node struct {
 	world       *world
 	disk        disk
 	backup      disk
+	bucket      *bucket       // nil unless it is a listed gateway that has one
 	skew        time.Duration // of its clock at dawn
 	drift       int64         // of its clock, in parts per thousand
 	hungUntil   time.Duration // its disk finishes no write before this
@@ -56,19 +82,20 @@ type process struct {
 	paused  bool
 	writing bool
 	effects []tenure.Effect // of steps taken, still to carry out
+	signed  []task          // from the guard, which go before the inbox
 	inbox   []task          // that came while it was paused or writing
 	wakeAt  time.Duration
 	alarmAt time.Duration // of the earliest tick on the agenda
 
-	links    map[int]int // the members that it takes to be connected, and in which of their lives
-	settled  bool        // it has read the base chain, or a recent copy of it
-	read     bool        // and not just the copy
-	needed   uint64      // the highest anchor that it has seen, on any fork
-	fetching bool
-	wanted   map[ledger.Hash]bool
-	sealed   ledger.Hash
-	ahead    *block // sealed before its parent was signed
-	mustHave uint64 // the highest signed block when it started
+	links     map[int]int // the members that it takes to be connected, and in which of their lives
+	settled   bool        // it has read the base chain, or a recent copy of it
+	read      bool        // and not just the copy
+	needed    uint64      // the highest anchor that it has seen, on any fork
+	fetching  bool
+	hasListed bool   // its bucket
+	mustHave  uint64 // the highest signed block when it started
+	line      line   // at a lying producer
+	flight
 }
 
 func (w *world) addNode(m *member) {
@@ -110,13 +137,15 @@ func (n *node) start() {
 	}
 	n.log("starts at height %d", n.disk.tip().Height)
 	n.incarnation++
-	n.process = process{links: map[int]int{}, wanted: map[ledger.Hash]bool{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
+	n.process = process{links: map[int]int{}, flight: flight{wanted: map[ledger.Hash]bool{}}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
 	n.machine = tenure.New(n.clock(), tenure.Config{
 		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
-		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence, SwitchBlock: n.disk.switchBlock,
+		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence, SwitchBlock: n.disk.switchBlock, Bucket: n.describeBucket(),
 		Founding: w.adversary != nil && w.now == 0, // an attack is measured on a network that is running
 	})
 	n.post(0, tenure.Tick{})
+	n.hearOfSwitch()
+	n.keepBucket()
 	n.openBase()
 	w.rewire()
 }
@@ -189,6 +218,8 @@ func (n *node) work() {
 			effect := n.effects[0]
 			n.effects = n.effects[1:]
 			n.carryOut(effect)
+		case len(n.signed) > 0:
+			n.inbox, n.signed = append(n.signed, n.inbox...), nil
 		case len(n.inbox) > 0:
 			t := n.inbox[0]
 			n.inbox = n.inbox[1:]
@@ -203,13 +234,34 @@ func (n *node) work() {
 	}
 }
 
+// step takes a step, and saves what it must. In a window, as in a real node, the events that are waiting share that write.
 func (n *node) step(event tenure.Event) {
-	w, now := n.world, n.clock()
+	w := n.world
 	if n.seized() {
 		n.wakeAt = math.MaxInt64
 		w.adversary.receive(event)
 		return
 	}
+	out := n.apply(event)
+	for out.Save != nil && n.disk.tip().Window() > 1 && len(n.inbox) > 0 && n.inbox[0].event != nil {
+		event, n.inbox = n.inbox[0].event, n.inbox[1:]
+		more := n.apply(event)
+		out.Save, out.Effects = cmp.Or(more.Save, out.Save), append(out.Effects, more.Effects...)
+	}
+	n.effects = append(n.effects, out.Effects...)
+	if out.Save == nil {
+		n.show()
+		return
+	}
+	copies, recentUpTo := n.lockedCopies(out.Save.Lock)
+	n.write(func() {
+		w.oracle.saved(n, out.Save)
+		n.disk.record, n.disk.locked, n.disk.recentUpTo = *out.Save, copies, recentUpTo
+	}, n.show)
+}
+
+func (n *node) apply(event tenure.Event) tenure.Output {
+	w, now := n.world, n.clock()
 	if n.lies&ignoresLocks != 0 {
 		event = withoutLocks(event)
 	}
@@ -219,15 +271,7 @@ func (n *node) step(event tenure.Event) {
 	w.steps++
 	out := n.machine.Step(now, event)
 	n.wakeAt = w.now + n.machine.Wake().Sub(now)
-	n.effects = append(out.Effects, n.effects...)
-	if out.Save == nil {
-		n.show()
-		return
-	}
-	n.write(func() {
-		w.oracle.saved(n, out.Save)
-		n.disk.record = *out.Save
-	}, n.show)
+	return out
 }
 
 // write blocks the node for a while. The data lands at some moment within it, so a crash may leave
@@ -275,10 +319,9 @@ func (n *node) carryOut(effect tenure.Effect) {
 	case tenure.Send:
 		n.send(e.To, e.Message)
 	case tenure.Obtain:
-		n.wanted[e.Hash] = true
-		n.obtain(e)
+		n.beginObtaining(e)
 	case tenure.Abandon:
-		delete(n.wanted, e.Hash)
+		n.abandon(e.Hash)
 	case tenure.Sign:
 		n.sign(ledger.Signing(e.Height, e.Hash))
 	case tenure.Commit:
@@ -293,15 +336,26 @@ func (n *node) carryOut(effect tenure.Effect) {
 	}
 }
 
-// sign models package guard: one hash for a height, never a lower height, and on disk first.
+// sign models package guard: one hash for a height, never a new one below the last, and on disk first. One write covers all
+// the signatures that are waiting.
 func (n *node) sign(s ledger.Statement) {
-	signed := func() { n.step(tenure.Signed{Vote: tenure.Vote{Statement: s, Signature: keys{n.key}.Vote(s)}}) }
-	switch {
-	case s.Height > n.disk.guard.Height:
-		n.write(func() { n.disk.guard = s }, signed)
-	case s == n.disk.guard:
+	signed := func() {
+		n.signed = append(n.signed, task{event: tenure.Signed{Vote: tenure.Vote{Statement: s, Signature: keys{n.key}.Vote(s)}}})
+	}
+	switch next, window := n.disk.guard, n.world.blocks[s.Hash].parent.Window(); {
+	case s.Height > next.Height:
+		next.add(s, window)
+		for _, effect := range n.effects {
+			if e, signs := effect.(tenure.Sign); signs && e.Height > next.Height {
+				next.add(ledger.Signing(e.Height, e.Hash), window)
+			}
+		}
+		n.write(func() { n.disk.guard = next }, signed)
+	case next.hasSigned(s):
 		signed()
+	case next.hasPassed(s.Height, window) && s.Height <= n.world.oracle.height():
+		n.world.counts["signature passed over"]++
 	case n.honest():
-		n.world.fail("P1", "only its guard kept %s from signing %s after %s", n.name, describe(s), describe(n.disk.guard))
+		n.world.fail("P1", "only its guard kept %s from signing %s after %s", n.name, describe(s), describe(next.Statement))
 	}
 }

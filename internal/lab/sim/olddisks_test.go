@@ -23,13 +23,16 @@ func accidentSeeds() uint64 {
 }
 
 // honestWorld has no liars, two listed gateways, and no base block that could expose anything.
-func honestWorld(seed uint64) *world {
+func honestWorld(seed uint64) *world { return honestWorldWith(seed, func(*world) {}) }
+
+func honestWorldWith(seed uint64, prepare func(*world)) *world {
 	d := newDice(seed)
 	c := &cast{interval: pick(d, 300*time.Millisecond, time.Second), tellers: pick(d, 1, 2, tenure.DefaultTellers)}
 	signers := c.addMany(d, tenure.Signer, pick(d, 4, 4, 5, 7, 10))
 	c.addSet(signers, drawWeights(d, len(signers)))
 	c.standing, c.listed = c.addMany(d, tenure.Producer, 3), c.addMany(d, tenure.Gateway, 2)
 	w := newWorld(d, c, nil)
+	prepare(w)
 	w.startAll()
 	w.runFor(9 * time.Second)
 	return w
@@ -162,6 +165,30 @@ func TestOldDisksNeverReplaceABlockThatAnyMemberRemembers(t *testing.T) {
 				t.Errorf("seed %d: %s has another block %d than %s", seed, n.name, height, last.name)
 				break
 			}
+		}
+	}
+}
+
+// Every disk goes back, with a window of blocks in flight, and one bucket may be out for a while. Only the buckets remember.
+func TestOldDisksNeverReplaceABlockThatTheBucketsHave(t *testing.T) {
+	for seed := range min(accidentSeeds(), 60) {
+		w := honestWorldWith(seed, (*world).giveBuckets)
+		d, buckets := w.dice, [...]*bucket{w.listed[0].nodes[0].bucket, w.listed[1].nodes[0].bucket}
+		w.eachOf(everyone, func(n *node) { w.after(d.upTo(time.Second), func() { n.backup = n.disk.clone() }) })
+		w.runFor(d.between(4*time.Second, 6*time.Second))
+		w.eachOf(everyone, (*node).putBack)
+		kept := buckets[0].chain[min(len(buckets[0].chain), len(buckets[1].chain))-1]
+		require.Greater(t, kept.Height, w.listed[0].nodes[0].disk.tip().Height)
+
+		for _, b := range buckets {
+			b.isOut = d.chance(50)
+			w.after(d.between(0, 15*time.Second), func() { b.isOut = false })
+		}
+		w.eachOf(everyone, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
+		w.runToAFork(25 * time.Second)
+		for _, n := range w.nodes {
+			require.GreaterOrEqual(t, n.disk.tip().Height, kept.Height, "seed %d:%s", seed, w.rollCall())
+			require.Equal(t, kept.Hash, n.disk.chain[kept.Height].Hash, "seed %d", seed)
 		}
 	}
 }

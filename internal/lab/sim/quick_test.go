@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/tenure"
-	"github.com/tallyport/quillway/ledger"
 )
 
 const quickInterval = 250 * time.Millisecond
@@ -43,34 +42,26 @@ func TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap(t *testing.T) {
 	}
 }
 
-func TestAProducerCannotPutAnElectionOffByProposingAhead(t *testing.T) {
+func TestAProducerCannotPutAnElectionOffByKeepingBlocksInFlight(t *testing.T) {
 	s := newQuickScript(t)
-	s.network.latency *= 2 // so that each true proposal comes early, and replaces the false one
+	s.network.latency *= 2
 	producer, mandate, old := s.producer(), s.tip().Tenure, s.base.tip
 	s.reorg(0)
 	for began := s.now; s.tip().Turn.OnRung(0) != s.base.tip.turn; s.runFor(time.Millisecond) {
 		producer.step(tenure.BaseMoved{Turn: old.turn, Height: old.height, Ranking: old.ranking})
-		for _, signer := range s.signers {
-			if producer.ahead != nil && producer.ahead.head.Height >= signer.state.Height+3 {
-				continue // the false one would replace the true one
-			}
-			p := &tenure.Proposal{Mandate: *mandate, Head: ledger.Head{Header: ledger.Header{Height: signer.state.Height + 3}}}
-			p.Signature = keys{producer.key}.Sign(p.Statement())
-			signer.step(tenure.Received{From: producer.key, Message: p})
-			p.Mandate = ledger.Mandate{} // it keeps its place, and is ignored if its height comes before the true one
-		}
 		require.Less(t, s.now-began, 5*time.Second)
 		require.Equal(t, mandate.Turn.Rung(), s.tip().Turn.Rung(), "it took a hand-off")
 	}
 }
 
 // The oracle fails a producer that proposes twice.
-func TestAProducerThatLosesABlockThatItProposedAheadProposesNoOther(t *testing.T) {
+func TestAProducerThatLosesBlocksThatItHasProposedProposesNoOthers(t *testing.T) {
 	s := newQuickScript(t)
 	producer, turn := s.producer(), s.tip().Turn
-	s.until("no block is sealed ahead", func() bool { return producer.ahead == nil })
-	s.until("a block is sealed ahead", func() bool { return producer.ahead != nil })
-	producer.ahead = nil
+	s.until("two blocks are in flight", func() bool { return len(producer.sealed) > 1 })
+	producer.crash()
+	clear(producer.disk.held)
+	producer.start()
 	s.blocksFlow(10)
 	require.NotEqual(t, turn, s.tip().Turn)
 }

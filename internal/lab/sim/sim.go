@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,12 +49,19 @@ func Run(seed uint64, trace io.Writer) Result {
 		kinds := withMishaps(dice)
 		storm = func(w *world) { w.stormOf(kinds, (*node).pause) }
 	}
-	if seed >= FirstPaced {
+	if seed >= FirstWindow {
+		lostData := fault{"lost data", (*world).loseData}
+		kinds := slices.Concat(pick(dice, faults, withMishaps(dice)), []fault{lostData, lostData})
+		draw, storm = drawWindowCast, func(w *world) { w.stormOf(kinds, (*node).pause) }
+	} else if seed >= FirstPaced {
 		draw = drawPacedCast
 	} else if seed >= FirstCrowd {
 		draw = drawCrowd
 	}
 	w := newWorld(dice, draw(dice), trace)
+	if seed >= FirstWindow && dice.chance(50) {
+		w.giveBuckets()
+	}
 	result := Result{Seed: seed, Counts: w.counts}
 	w.play(func() {
 		if len(w.listed) > 0 {

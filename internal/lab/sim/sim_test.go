@@ -57,6 +57,25 @@ func TestThePromisesHoldWhenMishapsMeetTheOtherFaults(t *testing.T) {
 	}
 }
 
+func TestThePromisesHoldInAWindowOfHeights(t *testing.T) {
+	seeds := uint64(600)
+	if testing.Short() || raceDetector {
+		seeds = 40
+	}
+	counts := map[string]int{}
+	Sweep(t.Context(), FirstWindow, seeds, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Violation != nil {
+			t.Errorf("%s\nsee how with: go run ./cmd/quillway simulate --trace --from %d", result.Violation, result.Seed)
+		}
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+	})
+	for _, name := range []string{"switch", "disk wiped", "data lost", "blocks taken from a bucket", "block came before its parent", "body withheld", "window forked", "window overrun", "lock boasted of"} {
+		require.Positive(t, counts[name], name)
+	}
+}
+
 // A change to the simulator gives a seed another story, so each bug has a scenario as well.
 func TestEverySeedThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{
@@ -64,7 +83,9 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 		972, 1387, // a signer that had slept signed a rival block that retired keys had decided
 		1392,     // the check of a proposal against the saved turn was itself wrong
 		576, 701, // so was the first check of the height that a node aims for
-		FirstPaced + 7551, // the model of a gateway had no anchors to go by, when sold keys vouched for it
+		FirstPaced + 7551,  // the model of a gateway had no anchors to go by, when sold keys vouched for it
+		FirstWindow + 965,  // every node lost its data, and no signer signed again below an anchor
+		FirstWindow + 2169, // a signer that was catching up chased its own signatures
 	} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { require.Nil(t, Run(seed, nil).Violation) })
 	}

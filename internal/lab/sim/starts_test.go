@@ -75,8 +75,44 @@ func TestOldDisksWaitForASignerThatJoinedLaterThoughTheBaseChainIsReorganised(t 
 	}
 }
 
-// Nobody lies. Two signers go back to votes from between pledge and lock, and have lost their blocks. All that is left of a
-// confirmed block is a third signer's lock. It tells of that in the cold start, and is gone before it has handed the block over.
+// leaveOnlyALock has two signers go back to votes from between pledge and lock, and lose their blocks. All that is left of a confirmed
+// block is then a third signer's lock. It tells of that in the cold start, and serves no block until heal is called. Nobody lies.
+func (s *script) leaveOnlyALock() (teller *node, confirmed *ledger.Tip, heal func()) {
+	s.runFor(s.interval / 2)
+	teller = s.signers[0]
+	height := s.oracle.height() + s.tip().Window()
+	heal = s.sever(cut{everyone, ^teller.alone(), pledges | statuses})
+	s.signers[3].crash()
+	s.until("the teller alone has locked", func() bool { return teller.disk.record.Lock.Height >= height })
+	s.takeImages()
+	heal()
+	s.until("the gateway has the block", func() bool { return s.listed[0].nodes[0].disk.tip().Height >= height })
+	confirmed = s.tip()
+
+	s.eachOf(everyone, (*node).putBack)
+	s.eachOf(^teller.alone(), func(n *node) { clear(n.disk.held); n.disk.locked = nil })
+	heal = s.sever(cut{teller.alone(), everyone, bodies})
+	s.startAll()
+	return teller, confirmed, heal
+}
+
+func TestAStartingSignerCountsTheTellerOfALockAsMissingUntilItHasServedTheBlock(t *testing.T) {
+	for _, pace := range []time.Duration{interval, quickInterval} {
+		s := newPacedScript(t, pace, 1, equal(4))
+		teller, confirmed, heal := s.leaveOnlyALock()
+		require.Empty(t, s.runToAFork(15*time.Second))
+		teller.crash()
+		heal()
+		require.Empty(t, s.runToAFork(2*tenure.DefaultTiming.Memory))
+		require.True(t, s.signers[1].state.NoWitness)
+		require.Equal(t, teller.alone(), groupOfKeys(s.signers[1].machine.Missing()))
+
+		teller.start()
+		s.requireAllKeep(confirmed)
+	}
+}
+
+// Under the earlier rules they become active, and are held to the lock. Its teller is gone before it has handed the block over.
 func TestSignersGiveUpNoLockWhileItsTellerIsAway(t *testing.T) {
 	for name, meanwhile := range map[string]func(*script){
 		"nothing else happens": func(*script) {},
@@ -85,21 +121,8 @@ func TestSignersGiveUpNoLockWhileItsTellerIsAway(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newListingScript(t, 1, equal(4))
-			s.runFor(interval / 2)
-			teller, height := s.signers[0], s.oracle.height()+1
-			heal := s.sever(cut{everyone, ^teller.alone(), pledges | statuses})
-			s.signers[3].crash()
-			s.until("the teller alone has locked", func() bool { return teller.disk.record.Lock.Height == height })
-			s.takeImages()
-			heal()
-			s.until("the gateway has the block", func() bool { return s.listed[0].nodes[0].disk.tip().Height == height })
-			confirmed := s.tip()
-
-			s.eachOf(everyone, (*node).putBack)
-			s.eachOf(^teller.alone(), func(n *node) { clear(n.disk.held) })
-			heal = s.sever(cut{teller.alone(), everyone, bodies})
-			s.startAll()
+			s := newScriptOf(t, &cast{interval: interval, versions: []uint32{ledger.HeightWindow.Since() - 1}}, 1, equal(4))
+			teller, confirmed, heal := s.leaveOnlyALock()
 			require.Empty(t, s.runToAFork(15*time.Second))
 			require.Equal(t, tenure.Active, s.signers[1].state.Phase)
 			teller.crash()

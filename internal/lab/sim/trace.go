@@ -24,7 +24,9 @@ func (w *world) describe() {
 		return
 	}
 	w.log("blocks every %s, latency up to %s, writes up to %s, tellers %d", w.interval, w.network.latency, w.diskTime, w.tellers)
-	for _, set := range w.sets {
+	for epoch, set := range w.sets {
+		tip := w.tipUnder(uint64(epoch))
+		w.log("epoch %d: rule version %d, interval %s, slack %s, window %d", epoch, tip.Settings.RuleVersion, tip.BlockInterval(), tip.Slack(), tip.Window())
 		var weights []string
 		for _, s := range set.Signers {
 			weights = append(weights, fmt.Sprintf("%s=%d", s.Name, s.Weight))
@@ -53,6 +55,8 @@ func (n *node) logEvent(event tenure.Event) {
 		n.log("<- base tip %s", e.Turn)
 	case tenure.Anchored:
 		n.log("<- anchored up to %d", e.Needed)
+	case tenure.Found:
+		n.log("<- has the head of block %d (%s)", e.Head.Height, e.Head.Hash().Short())
 	case tenure.Checked:
 		n.log("<- block %d (%s) is valid: %t", e.Head.Height, e.Head.Hash().Short(), e.Valid)
 	}
@@ -154,7 +158,7 @@ func (t traffic) String() string {
 }
 
 func (l lies) String() string {
-	return bitNames(l, "twins shuns forges echoes understates equivocates ignores-locks spoils stalls")
+	return bitNames(l, "twins shuns forges echoes understates equivocates ignores-locks spoils stalls feigns-start withholds forks overruns boasts")
 }
 
 func bitNames[T ~uint16](set T, names string) string {

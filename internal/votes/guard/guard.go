@@ -1,5 +1,5 @@
 // Package guard makes the signatures that confirm blocks: one hash for a
-// height, ever, and never a lower height than the last. It keeps a file of its
+// height, ever, and never a new one below the last. It keeps a file of its
 // own and trusts nothing else, so a bug elsewhere can stall the chain but not
 // fork it. Nothing else in a node may sign a ledger.Signing statement.
 package guard
@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,12 +19,19 @@ import (
 
 const (
 	fileName  = "guard"
-	markBytes = 8 + len(ledger.Hash{}) // the last height signed, and its hash
+	markBytes = 8 + len(ledger.Hash{}) // a height that was signed, and its hash
+	// The file has a mark for each block that was signed in the last window of heights, the highest first. A signer signs several
+	// before any has a certificate. If the votes are lost in a crash, it must be able to give them all again.
+	fileBytes = ledger.MaxWindow * markBytes
 )
 
 // ErrRefused means that signing could make a second signature at one height.
 // Any other error from Sign is a failed disk, and must stop the node.
 var ErrRefused = errors.New("the guard refuses to sign")
+
+// ErrPassed is the ErrRefused for a height that the guard has passed over within its last window. A signer passes over the
+// blocks that it gets by catching up, and may be asked for those after it has lost its chain's data.
+var ErrPassed = fmt.Errorf("%w below its last height", ErrRefused)
 
 // A Guard is safe for concurrent use.
 type Guard struct {
@@ -32,14 +40,20 @@ type Guard struct {
 
 	mu       sync.Mutex
 	register *register.Register
-	height   uint64
-	hash     ledger.Hash
+	marks    []Block // the highest first; never empty
+	window   uint64  // of the last Prepare
+}
+
+// A Block is one that is signed, or is to be.
+type Block struct {
+	Height uint64
+	Hash   ledger.Hash
 }
 
 // Create makes the file of a guard that has signed nothing. It is for package
 // votes, which knows when that is safe.
 func Create(disk vfs.FS, dir string) error {
-	return register.Create(disk, disk.PathJoin(dir, fileName), markBytes, make([]byte, markBytes))
+	return register.Create(disk, disk.PathJoin(dir, fileName), fileBytes, make([]byte, markBytes))
 }
 
 // Check reports whether Open would succeed.
@@ -55,48 +69,75 @@ func Check(disk vfs.FS, dir string) error {
 // the error is register.ErrLost.
 func Open(disk vfs.FS, dir string, chainID ledger.Hash, secret *ledger.VoteSecret) (*Guard, error) {
 	path := disk.PathJoin(dir, fileName)
-	r, mark, err := register.Open(disk, path, markBytes)
+	r, value, err := register.Open(disk, path, fileBytes)
 	if err != nil {
 		return nil, err
 	}
-	if len(mark) != markBytes {
-		return nil, errors.Join(fmt.Errorf("%s %w: it is not a guard's file", path, register.ErrLost), r.Close())
+	marks, err := decode(path, value)
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
 	}
-	return &Guard{
-		chainID: chainID, secret: secret, register: r,
-		height: binary.BigEndian.Uint64(mark), hash: ledger.Hash(mark[8:]),
-	}, nil
+	return &Guard{chainID: chainID, secret: secret, register: r, marks: marks, window: 1}, nil
+}
+
+func decode(path string, value []byte) (marks []Block, _ error) {
+	if len(value) == 0 || len(value)%markBytes != 0 {
+		return nil, fmt.Errorf("%s %w: it is not a guard's file", path, register.ErrLost)
+	}
+	for mark := range slices.Chunk(value, markBytes) {
+		marks = append(marks, Block{binary.BigEndian.Uint64(mark), ledger.Hash(mark[8:])})
+	}
+	return marks, nil
 }
 
 // Sign returns a signature only once the height and hash are on disk. Asking
-// again for the last one gives the same signature, with no write.
+// again for one of the last window gives the same signature, with no write.
 func (g *Guard) Sign(height uint64, hash ledger.Hash) (ledger.VoteSignature, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.moveUpTo(height, hash); err != nil {
+	if err := g.moveUpTo(Block{height, hash}); err != nil {
 		return ledger.VoteSignature{}, err
 	}
-	if height == 0 || height != g.height || hash != g.hash {
+	hasMark := slices.ContainsFunc(g.marks, func(b Block) bool { return b.Height == height })
+	if !hasMark && height > 0 && g.marks[0].Height-height < g.window {
+		return ledger.VoteSignature{}, ErrPassed
+	}
+	if height == 0 || !slices.Contains(g.marks, Block{height, hash}) {
 		return ledger.VoteSignature{}, fmt.Errorf("%w %s at height %d: it has signed %s at height %d",
-			ErrRefused, hash.Short(), height, g.hash.Short(), g.height)
+			ErrRefused, hash.Short(), height, g.marks[0].Hash.Short(), g.marks[0].Height)
 	}
 	return g.secret.Vote(g.chainID, ledger.Signing(height, hash)), nil
 }
 
-// Prepare does the writing for a Sign that is to follow, and binds the guard just as that would. If the write fails, so does the Sign.
-func (g *Guard) Prepare(height uint64, hash ledger.Hash) {
+// Prepare does the writing for the calls of Sign that are to follow, in one sync, and binds the guard just as they would. If the
+// write fails, so do they. From now on the guard remembers a window of so many heights.
+func (g *Guard) Prepare(window uint64, rising ...Block) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_ = g.moveUpTo(height, hash) // a register that has failed fails every later save
+	g.window = min(max(window, 1), ledger.MaxWindow)
+	_ = g.moveUpTo(rising...) // a register that has failed fails every later save
 }
 
-func (g *Guard) moveUpTo(height uint64, hash ledger.Hash) error {
-	if height > g.height {
-		if err := g.register.Save(append(binary.BigEndian.AppendUint64(nil, height), hash[:]...)); err != nil {
-			return err
+func (g *Guard) moveUpTo(rising ...Block) error {
+	marks := g.marks
+	for _, b := range rising {
+		if b.Height > marks[0].Height {
+			marks = append([]Block{b}, marks...)
 		}
-		g.height, g.hash = height, hash
 	}
+	if len(marks) == len(g.marks) {
+		return nil
+	}
+	highest := marks[0].Height
+	marks = slices.DeleteFunc(marks, func(b Block) bool { return highest-b.Height >= g.window })
+	var value []byte
+	for _, b := range marks {
+		value = append(binary.BigEndian.AppendUint64(value, b.Height), b.Hash[:]...)
+	}
+	if err := g.register.Save(value); err != nil {
+		return err
+	}
+	g.marks = marks
 	return nil
 }
 
@@ -104,7 +145,7 @@ func (g *Guard) moveUpTo(height uint64, hash ledger.Hash) error {
 func (g *Guard) HasSigned() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.height > 0
+	return g.marks[0].Height > 0
 }
 
 // Close releases the file.

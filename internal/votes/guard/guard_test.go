@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,4 +84,41 @@ func TestEachRefusalStandsAlone(t *testing.T) {
 
 	require.NoError(t, register.Create(disk, "/"+fileName, markBytes, []byte("short")))
 	require.ErrorIs(t, Check(disk, "/"), register.ErrLost)
+}
+
+func TestAWindowOfSignaturesCanBeGivenAgainAfterACrashAndNoOthers(t *testing.T) {
+	for _, window := range []uint64{1, 4, ledger.MaxWindow} {
+		disk := vfs.NewCrashableMem()
+		require.NoError(t, Create(disk, "/"))
+		g, err := Open(disk, "/", chainID, secret)
+		require.NoError(t, err)
+		const last, skipped = 40, 38
+		for height := uint64(1); height < skipped; height++ {
+			g.Prepare(window, Block{height, ledger.Hash{byte(height)}})
+		}
+		g.Prepare(window, Block{last - 1, ledger.Hash{last - 1}}, Block{last, ledger.Hash{last}})
+
+		g, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "/", chainID, secret)
+		require.NoError(t, err)
+		for height := range uint64(last + 1) {
+			_, err = g.Sign(height, ledger.Hash{byte(height)})
+			require.Equal(t, height+window > last && height != skipped, err == nil, "height %d in a window of %d", height, window)
+			_, err = g.Sign(height, ledger.Hash{byte(height), 1})
+			require.ErrorIs(t, err, ErrRefused)
+		}
+	}
+}
+
+func TestTheGuardTellsAHeightThatItPassedOverFromASecondSignature(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, Create(disk, "/"))
+	g, err := Open(disk, "/", chainID, secret)
+	require.NoError(t, err)
+
+	g.Prepare(4, Block{1, ledger.Hash{1}}, Block{5, ledger.Hash{5}}, Block{7, ledger.Hash{7}})
+	for height, isPassed := range map[uint64]bool{1: false, 3: false, 4: true, 5: false, 6: true, 7: false} {
+		_, err = g.Sign(height, ledger.Hash{})
+		require.ErrorIs(t, err, ErrRefused)
+		require.Equal(t, isPassed, errors.Is(err, ErrPassed), "height %d", height)
+	}
 }
