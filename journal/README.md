@@ -163,6 +163,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A quorum of keepers](a-quorum-of-keepers.md)
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [A bucket is a whole backup](a-whole-backup.md)
+- [Signers vote on a window of heights](a-window-of-heights.md)
 - [Many blocks in flight](blocks-in-flight.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
@@ -170,6 +171,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
 - [Counting payments by order](counting-payments-by-order.md)
 - [A deadline is a time](deadlines.md)
+- [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
 - [One choice of pace](one-choice-of-pace.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)

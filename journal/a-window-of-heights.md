@@ -34,8 +34,10 @@
 
 ## Promises and tests that changed
 
+Three promises were replaced, since the window that halves the wait cannot keep their old words.
+
 - E7 said: "A signer's vote and its block are on its disk before the vote is sent". A pledge no longer waits for its block. A confirmed block is on as many disks as before, since the lock does wait.
-- D68 said that a signer "sits out until one block is signed without it". That holds at the default pace. With a window it is up to 31 blocks, which is under twice the slack.
+- D68 said: "A signer that lost its votes sits out until one block is signed without it, and then votes again by itself." That holds at the default pace. With a window it is up to 31 blocks, which is under twice the slack.
 - E202 said "checked within three" graces. It now says "pledged", which is what was enforced.
 - Three tests of a signer that is held to a block which has not come now pin version 3. `TestAnAnswerCountsOnlyOnceTheBlockOfItsLockHasCome` has version 4's rule.
 - So do two tests of whole nodes that give up such a lock. One has a twin for version 4, and `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` covers the other's scene.
