@@ -33,7 +33,9 @@ func TestAQuickBlockWakesOnlyThoseWhoseTransfersItHas(t *testing.T) {
 	s.eventually(due.HasFired)
 	require.False(t, early.HasFired())
 	require.Nil(t, s.eventAfter(stale, nil), "a block that has come wakes nobody again")
-	s.isolate(true)
+	now := s.now()
+	s.wakeFor(now, &state{tip: now.tip, view: now.view, caughtUp: now.caughtUp, cutOff: true})
+	require.NotSame(t, early, eventOf(passedOver))
 	s.eventually(early.HasFired)
 }
 
@@ -137,7 +139,7 @@ func TestAPaymentWhoseFundsNeverComeIsRefusedLongBeforeItsTimeout(t *testing.T) 
 	s := newWorld(t, quickBlocks).open()
 	began := time.Now()
 	require.Equal(t, api.CodeInsufficientFunds, s.send(s.pay(200, 1, 0), longWait).Code)
-	require.Less(t, time.Since(began), time.Minute)
+	require.WithinRange(t, time.Now(), began.Add(longestFundsWait), began.Add(time.Minute))
 }
 
 func TestWithAShortSlackAGatewayThatIsCutOffHoldsAReadForOneRound(t *testing.T) {

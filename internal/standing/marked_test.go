@@ -28,6 +28,8 @@ func TestTheRuleForStatusesThatAreMarked(t *testing.T) {
 		c.need.Came, c.need.Marked = came, true
 		require.Equal(t, c.want, c.view.Judge(after, c.need, Progress{Height: 9}), name)
 	}
+	status.Marked = true
+	require.True(t, status.NeedsQuorum(), "so it is refused, and not given as an old answer")
 }
 
 func TestSignersAreAskedSoOftenThatAPaymentsBlockFindsItVouchedFor(t *testing.T) {

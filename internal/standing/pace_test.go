@@ -30,13 +30,15 @@ func TestWithAShortSlackAGatewaySeesSoonerThatItIsCutOff(t *testing.T) {
 }
 
 func TestWithQuickBlocksAFarGatewayDoesNotTakeAStallForACut(t *testing.T) {
-	r := newRig(t, 1)
-	r.setPace(ledger.Pace{IntervalMillis: 50, SlackMillis: 400})
-	r.roundTrip = 250 * time.Millisecond
-	r.sayAll(Report{})
-	r.run(time.Second)
-	r.facts.Contact = Contact{r.now, r.now}
-	r.stays("the signers answer", func() bool { return !r.view.CutOff })
+	for phase := time.Duration(0); phase < roundEvery; phase += tick {
+		r := newRig(t, 1)
+		r.setPace(ledger.Pace{IntervalMillis: 50, SlackMillis: 400})
+		r.roundTrip = 250 * time.Millisecond
+		r.sayAll(Report{})
+		r.run(time.Second + phase)
+		r.facts.Contact = Contact{r.now, r.now}
+		r.stays("the signers answer", func() bool { return !r.view.CutOff })
+	}
 }
 
 func TestAGatewayThatHearsTheChainAndIsNotHeardIsCutOff(t *testing.T) {
