@@ -63,7 +63,7 @@ func gather(t require.TestingT, c *Code, parcels []Parcel) (enough []checkedParc
 
 func TestWhateverTheWeightsAnyLiarsLeaveEnoughPieces(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := newCode(drawSet(t))
+		c := newWideCode(drawSet(t))
 		require.Greater(t, weightToStop(c), scale(c.set.Total(), 33, 100))
 		require.Less(t, c.pieces(), 3*c.needed)
 
@@ -77,7 +77,7 @@ func TestWhateverTheWeightsAnyLiarsLeaveEnoughPieces(t *testing.T) {
 
 func TestAStripeThatIsCodedWronglyIsRefusedWhicheverParcelsCome(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := newCode(drawSet(t))
+		c := newWideCode(drawSet(t))
 		if c.needed == c.pieces() {
 			t.Skip("with no piece to spare, any pieces are some chunk's")
 		}

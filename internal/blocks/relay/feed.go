@@ -76,7 +76,7 @@ func (r *Relay) receiveWhole(from ledger.Key, w *wholeChunk, frame []byte) {
 	if !wanted {
 		return
 	}
-	if !w.signedBy(r.config.ChainID, v.producer) || !CodeOf(v.signers).matches(w) {
+	if !w.signedBy(r.config.ChainID, v.producer) || !v.codeOf(&w.Head).matches(w) {
 		r.ignore(from)
 		return
 	}

@@ -214,7 +214,7 @@ func TestMeasureSpreading(t *testing.T) {
 	}
 	fmt.Println("| Network | Liars | Quorum, ms | Last honest node, ms | Producer sends | Most sent | Most received | Most frames | Between regions |")
 	for network := range strings.SplitSeq(*measure, ",") {
-		trial := trial{shape: shape{gateways: 15, streamBytes: 2 * ledger.MaxBlockBytes}, interval: *interval, lossShare: *loss}
+		trial := trial{shape: shape{gateways: 15, streamBytes: 2 * ledger.MaxBlockBytes, blockInterval: *interval}, interval: *interval, lossShare: *loss}
 		_, err := fmt.Sscanf(network, "%d:%d:%g", &trial.signers, &trial.perSecond, &trial.gigabits)
 		require.NoError(t, err)
 		for trial.liars = range strings.SplitSeq(*liars, ",") {
