@@ -55,7 +55,8 @@ type conn struct {
 	room    chan struct{} // holds a token when a waiting Write should look again
 
 	mu       sync.Mutex
-	flight   []delayedWrite // while it is not empty, carry is running
+	flight   []delayedWrite // while it is not empty, carry is running or its timer is set
+	timer    *time.Timer
 	bytes    int
 	deadline time.Time
 	closedAt time.Time
@@ -130,14 +131,25 @@ func (c *conn) post(p delayedWrite) {
 	c.flight = append(c.flight, p)
 	c.bytes += len(p.data)
 	if len(c.flight) == 1 {
-		go c.carry(p)
+		c.carryAt(p.due)
 	}
 }
 
-// carry delivers writes in order until there are none.
-func (c *conn) carry(next delayedWrite) {
+// carryAt uses a timer, and not a goroutine that sleeps, which would have to be woken twice. The caller holds c.mu.
+func (c *conn) carryAt(due time.Time) {
+	if c.timer == nil {
+		c.timer = time.AfterFunc(time.Until(due), c.carry)
+	} else {
+		c.timer.Reset(time.Until(due))
+	}
+}
+
+// carry delivers writes in order until none is due.
+func (c *conn) carry() {
+	c.mu.Lock()
+	next := c.flight[0]
+	c.mu.Unlock()
 	for more := true; more; {
-		time.Sleep(time.Until(next.due))
 		err := c.awaitPath()
 		if err == nil && next.data != nil {
 			_, err = c.Conn.Write(next.data)
@@ -164,6 +176,7 @@ func (c *conn) awaitPath() error {
 	return nil
 }
 
+// advance returns the next write if that is due too.
 func (c *conn) advance() (next delayedWrite, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -171,10 +184,14 @@ func (c *conn) advance() (next delayedWrite, more bool) {
 	c.flight[0] = delayedWrite{}
 	c.flight = c.flight[1:]
 	c.wake()
-	if len(c.flight) == 0 {
-		return delayedWrite{}, false
+	switch {
+	case len(c.flight) == 0:
+	case time.Now().Before(c.flight[0].due):
+		c.carryAt(c.flight[0].due)
+	default:
+		return c.flight[0], true
 	}
-	return c.flight[0], true
+	return delayedWrite{}, false
 }
 
 func (c *conn) fail(err error) {
