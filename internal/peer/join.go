@@ -61,7 +61,7 @@ func (m *Mesh) join(key ledger.Key, wires bundle, roundTrip time.Duration) (err 
 		return fmt.Errorf("the peer declined the link: %w", err)
 	}
 	for _, w := range wires {
-		w.socket.secured = true
+		w.socket.secured, w.writeBy = true, time.Time{}
 		if err := w.SetDeadline(time.Time{}); err != nil {
 			return err
 		}

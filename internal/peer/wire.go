@@ -100,7 +100,8 @@ func readBody(r io.Reader, size, trustedBytes int) ([]byte, error) {
 // A wire is one TLS connection.
 type wire struct {
 	*tls.Conn
-	socket *socket
+	socket  *socket
+	writeBy time.Time // the deadline that flush last set
 }
 
 func newWire(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *wire {
@@ -147,8 +148,11 @@ func (w *wire) flush(plain []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := w.SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {
-		return err
+	if now := time.Now(); w.writeBy.Sub(now) < stallLimit { // most writes then move no timer
+		w.writeBy = now.Add(stallLimit + beatInterval)
+		if err := w.SetWriteDeadline(w.writeBy); err != nil {
+			return err
+		}
 	}
 	_, err = w.socket.Conn.Write(*sealed)
 	return err
