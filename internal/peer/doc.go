@@ -52,6 +52,6 @@ package peer
 //     1 KiB each. The node sends: The caller's `max_reply`, and at most 6 MiB, in the bandwidth that frames leave.
 //   - Reply, refusal. From: The peer that was called. Time: Until its caller gives up. Memory: The call's `max_reply`, in a
 //     buffer that ends with the call, finished or not; 8 calls for each link.
-//   - Queues for sending. From: Anyone, by not reading. Time: A write that takes 20 s ends the link. Memory: For each link 4
+//   - Queues for sending. From: Anyone, by not reading. Time: A write that takes 21 s ends the link. Memory: For each link 4
 //     MiB of votes, 32 of bulk and 49 of replies. For all strangers 256 MiB, and for all members' replies 512: the largest
 //     holder loses its link.

@@ -17,6 +17,9 @@ package relay
 // The turn's producer signs `"quillway/stripe/v1" | chain_id | head`, without the signature. `signers` is the hash of the set
 // that will vote on the block. Its weights fix how many pieces each signer owns, and how many rebuild a chunk: see sharesOf.
 //
+// In a narrow code `signers` is `SHA-256(that hash | needed:u8)`, and narrowShares gives the shares. The chunk's size and the
+// settings fix `needed`, so a producer has only the choice between that code and the wide one.
+//
 // A chunk is padded with zeros, and cut into that many pieces, each a multiple of 64 bytes. The other pieces follow in the
 // systematic code that github.com/klauspost/reedsolomon calls CheetahTowerLCH; TestStripesMatchTheirVectors pins it.
 // Signers own consecutive pieces, in their order. `root` is that of a Merkle tree whose leaves are the SHA-256 of each signer's pieces.
