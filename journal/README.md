@@ -166,6 +166,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Signers vote on a window of heights](a-window-of-heights.md)
 - [Many blocks in flight](blocks-in-flight.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
+- [What a quick block costs a signer](cheap-blocks.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
@@ -173,6 +174,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A deadline is a time](deadlines.md)
 - [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
+- [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [One choice of pace](one-choice-of-pace.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
 - [A proof of the present](proof-of-the-present.md)
