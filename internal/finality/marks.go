@@ -103,7 +103,9 @@ func (f *MarkFollower) Follow(latest *View, tip *ledger.Tip) (_ *View, whole boo
 	if last := latest.lastUnmarked(tip.Genesis); last > mark.BaseHeight {
 		source, mark = latest, ledger.Mark{BaseHeight: last, Anchored: latest.anchoredAt(last), Final: max(latest.finalAt(last), mark.Final)}
 	}
-	source = source.through(mark, tip.Genesis)
+	if source = source.through(mark, tip.Genesis); !borne {
+		source.FinalHeight = min(source.FinalHeight, source.AnchoredHeight) // no receipt could prove more
+	}
 	f.mark, f.cut, f.borne = tip.Mark, latest.showing(source), borne
 	return f.cut, f.borne
 }

@@ -114,6 +114,19 @@ func TestOnlyTheGatewaysOwnReadingBearsAMarkOut(t *testing.T) {
 	}
 }
 
+func TestAGatewayCallsNothingFinalWhoseOnlyAnchorLiesBeyondTheMark(t *testing.T) {
+	w := newWorld(t)
+	w.mine(w.honest.Grow(3).Anchor(3))
+	w.bury()
+	n := w.newNode(3)
+	ofALostFork := n.newestMark()
+	ofALostFork.BaseHeight, ofALostFork.Anchored, ofALostFork.Final = ofALostFork.BaseHeight+10, 2, 1
+	tip := n.bring(ofALostFork)
+	shown, whole := new(MarkFollower).Follow(n.view(), tip)
+	require.False(t, whole)
+	requireHeights(t, shown, 0, 0)
+}
+
 func TestNoStatusFallsWithTheFirstMarksOfANetworkThatHasSwitched(t *testing.T) {
 	const switchHeight = 3
 	w := newWorld(t)

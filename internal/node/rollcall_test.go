@@ -66,6 +66,26 @@ func TestNodesSayThatTheBaseRoleHasGoneBackAndGoOnOnceItHasItsData(t *testing.T)
 	})
 }
 
+func TestTheChainsMarkShowsThatTheBaseRoleHasGoneBackToNodesThatLostTheirCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.start()
+		for nonce := range uint64(2) {
+			c.confirm(nonce)
+			c.mineUntilFinal()
+		}
+		require.False(t, c.gateway.Alarms().Raised(alarm.BaseWentBack))
+		stopAll(c.hosts()...)
+		for _, h := range c.hosts() {
+			require.NoError(t, h.config.FS.RemoveAll("data/base"))
+		}
+		empty, err := simchain.Open(simchain.Config{Genesis: c.genesis})
+		require.NoError(t, err)
+		c.restartOn(empty)
+		require.True(t, c.gateway.Alarms().Raised(alarm.BaseWentBack))
+	})
+}
+
 func TestAStoppedChainGoesOnOnceTheBaseRoleHasBeenToldToMineWhatItLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newClusterThatLostItsBase(t)

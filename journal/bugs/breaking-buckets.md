@@ -7,6 +7,7 @@ A model that wrote none of the archive tried buckets, cold starts and statuses o
 | Lost | One site was down, and payments went on. The other site was then destroyed, but for its buckets. `last-balances` asked for no bucket, and left those payments out. | Any one keeper's bucket excused the others, since each "has all but the last second". That is false of a keeper that was down. | If the lost signers are a quorum, every listed gateway's bucket must be read, or given up by `--give-up-after`. The exception is deleted. Our first fix asked only for keepers', and the same loss came back on a network that names none. |
 | Wrong answer | `bucket verify --deep` passed a copy whose newest objects were empty files. | Listing the tail passes over damaged objects at its top, so that the writer makes them again. The bucket then seemed to end earlier. | The listing keeps their names, and each is a fault. |
 | Wrong answer | A network switched to version 4 while its signers' base node was down. After a restart, a gateway said `confirmed` of what it had called `final`. | The first mark was older than the gateway's own reading, which it remembered only in memory. | Own readings count up to the base block before the switch's anchor, which every gateway can work out. The remembered view is deleted. We could instead have had signers vote only for a fresh first mark, but a base node that has lost its peers looks fresh. |
+| Wrong answer | Every `data` was lost, the base role's too. A gateway called a transfer `final`, and gave its receipt as `confirmed`. No alarm said why it was not ready. | The only anchor on the new base chain lay above the old mark, and was cut away. The final height stayed. The alarm went by the node's own copy of the base chain, which was lost too. | A gateway that cannot bear a mark out calls final only what it has an anchor for, and withholds the rest. `base_went_back` goes by the mark too. |
 
 The second had a sibling, which we found by reading: `last-balances` took such a copy to end early too. The names now count as a sign that the chain went further.
 
