@@ -214,24 +214,26 @@ func TestCallsWithShortDeadlinesShareTheWaitForAGatewayThatHangs(t *testing.T) {
 }
 
 func TestALiarThatAnswersJustBeforeEachDeadlineCannotUseUpTheSurveysTime(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		forger, _ := r.forging()
-		c := r.connect(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
-			return delayed(250*time.Millisecond)(w, request, honest) || forger(w, request, honest)
-		}), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
-			if strings.HasPrefix(request.URL.Path, "/v1/accounts/") { // so only a survey can learn from it
-				w.WriteHeader(http.StatusBadGateway)
-				return true
+	for _, honestDelay := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+		onPaper(t, func(r *rig) {
+			forger, _ := r.forging()
+			c := r.connect(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				return delayed(250*time.Millisecond)(w, request, honest) || forger(w, request, honest)
+			}), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if strings.HasPrefix(request.URL.Path, "/v1/accounts/") { // so only a survey can learn from it
+					w.WriteHeader(http.StatusBadGateway)
+					return true
+				}
+				return delayed(honestDelay)(w, request, honest)
+			}))
+			for range 30 {
+				if account, err := c.Account(r.within(300*time.Millisecond), shop); err == nil {
+					require.EqualValues(r, clienttest.Opening, account.Balance)
+				}
 			}
-			return delayed(100*time.Millisecond)(w, request, honest)
-		}))
-		for range 30 {
-			if account, err := c.Account(r.within(300*time.Millisecond), shop); err == nil {
-				require.EqualValues(r, clienttest.Opening, account.Balance)
-			}
-		}
-		require.NotEmpty(r, c.Verifier().Lineage())
-	})
+			require.NotEmpty(r, c.Verifier().Lineage())
+		})
+	}
 }
 
 func TestOnASlowLinkTheOtherGatewaysGetLonger(t *testing.T) {

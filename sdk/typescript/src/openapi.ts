@@ -949,6 +949,8 @@ export interface components {
              * @enum {string}
              */
             code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            /** @description With retry: this gateway cannot reach the chain, so ask another at once. */
+            cut_off?: boolean;
             /** @description What happened and what to do next. */
             detail: string;
             /** @description With unavailable, the blocks that the answer depends on and that this gateway lacks. */
