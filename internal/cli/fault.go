@@ -33,7 +33,7 @@ The acting producer:
   equivocate        split for_ms      sends each side its own version of every block;
                                       nodes=NAME in place of split names the producer, in a partition
   bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root, replay, omit_orphaned,
-                                      repeated_ref or late_payment
+                                      repeated_ref, late_payment, no_body or fork_window
   bad_stripes       tactic for_ms     makes good blocks, but its stripes equivocate, or it may miscode them,
                                       or starve half of the signers of their parcels, or swamp the heaviest with junk
   censor            account for_ms    leaves out a sender, given by index or address

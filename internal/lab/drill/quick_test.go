@@ -12,6 +12,21 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+func playQuickly(t *testing.T, d *Drill) {
+	for seed, last := seeds(t, d); seed <= last; seed++ {
+		t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
+			devnettest.Simulate(t, func(t *testing.T) {
+				config := simulated(t, d, seed)
+				network := &config.Network
+				network.Regions, network.BaseInterval = true, 2*time.Second
+				network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
+				config.Window, config.Load.WarmUp = time.Second, time.Second
+				require.Empty(t, keepsThePromises(t, d, config).Missed)
+			})
+		})
+	}
+}
+
 // The drills of the three promised faults have been played at the usual pace. Here a whole window of blocks is in flight when each fault comes.
 func TestInSimulatedTimeThePromisedFaultsAreBorneAmongQuickBlocks(t *testing.T) {
 	drills := slices.DeleteFunc(All(), func(d *Drill) bool {
@@ -22,17 +37,30 @@ func TestInSimulatedTimeThePromisedFaultsAreBorneAmongQuickBlocks(t *testing.T) 
 		r.Scene("two halves of a partition", Outage, func() { r.equivocateInPartition("0.5,0.5", int(30*time.Second/ledger.QuickInterval)) })
 	}})
 	for _, d := range drills {
-		for seed, last := seeds(t, d); seed <= last; seed++ {
-			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
-				devnettest.Simulate(t, func(t *testing.T) {
-					config := simulated(t, d, seed)
-					network := &config.Network
-					network.Regions, network.BaseInterval = true, 2*time.Second
-					network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
-					config.Window, config.Load.WarmUp = time.Second, time.Second
-					require.Empty(t, keepsThePromises(t, d, config).Missed)
-				})
-			})
-		}
+		playQuickly(t, d)
 	}
+}
+
+// A restart in the same moment meets signers that know of the certificate.
+func TestInSimulatedTimeAHeadWithNoBodyCostsOneHandOff(t *testing.T) {
+	playQuickly(t, &Drill{Name: "no-body", Weights: quarters, MinSigners: 4, Script: func(r *Run) {
+		halt := r.Steady()
+		r.Scene("no_body", HandOff, func() {
+			lie := r.awaitDeed(r.Inject("bad_block flaw=no_body"), "bad_blocks")
+			r.Restart(r.Inject("kill role=signer count=1"))
+			r.Heal(r.replaced(lie))
+		})
+		r.Heal(halt)
+	}})
+}
+
+func TestInSimulatedTimeASuccessorThatForksTheWindowCostsOneHandOff(t *testing.T) {
+	playQuickly(t, &Drill{Name: "fork-window", Script: func(r *Run) {
+		r.Scene("fork_window", HandOff, func() {
+			lie := r.Inject("bad_block flaw=fork_window")
+			r.Await("a winner to fork the window", func() bool { return r.deeds(lie, "bad_blocks") > 0 })
+			r.AwaitBlocks(2 * ledger.MaxWindow)
+			r.Heal(lie)
+		})
+	}})
 }
