@@ -1,6 +1,6 @@
-// Package model searches every state of a small model of the three voting steps, of the rule for
-// a signer that has lost its votes, of the rule for starting, and of weakened forms of each. It shares no code with the
-// nodes, so it checks the design and not the program; package sim does that.
+// Package model searches every state of a small model of the three voting steps, at one height and in a window of
+// heights; of the rule for a signer that has lost its votes; of the rule for starting; and of weakened forms of each. It shares
+// no code with the nodes, so it checks the design and not the program; package sim does that.
 //
 // The network and the producers are the adversary: either of two blocks may be proposed to any
 // signer at any time, any certificate that could exist may be shown or hidden, and lying signers

@@ -37,7 +37,6 @@ const (
 	KeepsDeadLocks                   // a lock binds though the tip is on another branch
 	SitsOutOneHeight                 // after a wipe, sit out through H+1
 	SitsOutOneWindow                 // through H+Size, and not H+2*Size-1
-	FreedFromBelowItsTip             // a certificate frees a lock though its block is signed already
 	RunsAheadOfSignatures            // the window begins at the decided block, and not at the signed one
 	BuildsOnASwitch                  // a block is pledged while a switch block below it is unsigned
 	ForgetsItsReach                  // a switch reopens turns for a signer that has voted above it on another branch
@@ -247,7 +246,7 @@ func (w Window) isFree(s *windowState, me *voter, b block, certifiedIn func(bloc
 	if !w.binds(s, me) || t.extends(b, lock.block) || w.Flaw == PledgesBelowItsLock && t.extends(lock.block, b) {
 		return true
 	}
-	for ; b != 0 && (b != me.tip || w.Flaw == FreedFromBelowItsTip); b = t.parent[b] {
+	for ; b != me.tip; b = t.parent[b] {
 		proof := mark{certifiedIn(b), b}
 		if t.later(proof, lock) || w.Flaw == FreedByItsOwnTurn && proof.turn == lock.turn ||
 			w.Flaw == OrdersByHeight && proof.turn > 0 && t.height[b] > t.height[lock.block] {
@@ -366,7 +365,7 @@ func (w Window) mayStillVote(s *windowState, m mark) (able signerSet, isRead boo
 			}
 		}
 	}
-	return able, isRead || w.Flaw == FreedFromBelowItsTip
+	return able, isRead
 }
 
 func (v voter) number() (n int) {
@@ -416,7 +415,7 @@ func (w Window) recover(s *windowState, i int, visit func(windowState)) {
 }
 
 // A wiped signer may have voted up to H+Size. One of those votes may yet complete a certificate of a later turn than the signer
-// now knows of, for a block that is decided already. That would free signers from a lock above it, unless their tips have passed it.
+// now knows of, for a block that is decided already. That would free signers from a lock above it, unless the floor is higher still.
 func (w Window) heightsToSitOut() uint8 {
 	switch w.Flaw {
 	case SitsOutOneHeight:

@@ -62,7 +62,6 @@ func TestEachRuleOfTheWindowIsNeeded(t *testing.T) {
 func TestEachRuleForASignerThatIsWipedInAWindowIsNeeded(t *testing.T) {
 	expectInWindow(t, "sits out one height", Window{Blocks: NewTree("aa", "ab"), Turns: 2, Forgetful: 1, Flaw: SitsOutOneHeight}, 427, Split)
 	expectInWindow(t, "sits out one window", Window{Blocks: NewTree("aaa", "aab"), Turns: 3, Forgetful: 1, Flaw: SitsOutOneWindow}, 16_768, Split)
-	expectInWindow(t, "freed from below its tip", Window{Blocks: lateFork, Turns: 3, Forgetful: 1, Flaw: FreedFromBelowItsTip}, 9_000_001, Split)
 	expectInWindow(t, "runs ahead of signatures", Window{Blocks: lateFork, Turns: 2, Forgetful: 1, Flaw: RunsAheadOfSignatures}, 2_660, Split)
 	expectInWindow(t, "resumes at a switch", Window{Blocks: oneSwitch, Turns: 2, Forgetful: 1, Flaw: ResumesAtASwitch}, 2_753, Conviction)
 }

@@ -65,10 +65,15 @@ func (o *oracle) voted(n *node, s ledger.Statement) {
 func (o *oracle) checkOrder(n *node, s ledger.Statement, b *block) {
 	w, a, tip := o.world, &o.accounts[n.id], n.disk.tip().Height
 	isBound := s.Height > a.excused && b.head.Epoch.Number == a.epoch
+	if s.Kind == ledger.KindPledge {
+		votesFor(o.pledges, s).sent |= n.alone()
+	}
 	switch last := a.pledge; {
 	case !isBound:
 	case a.turn.After(s.Turn) && a.reach > max(tip, a.excused):
 		w.fail("P1", "%s sent %s after voting in turn %s at height %d", n.name, describe(s), a.turn, a.reach)
+	case s.Kind == ledger.KindPledge && last.Turn == s.Turn && w.extends(last.Hash, s.Height, s.Hash):
+		s = last // this one was cast first, when there was nobody to send it to
 	case s.Kind == ledger.KindPledge && last.Turn == s.Turn && last.Height > tip && !w.extends(s.Hash, last.Height, last.Hash):
 		w.fail("P1", "%s sent %s, which does not extend its %s", n.name, describe(s), describe(last))
 	}
@@ -77,7 +82,6 @@ func (o *oracle) checkOrder(n *node, s ledger.Statement, b *block) {
 	}
 	if a.reach = max(a.reach, s.Height); s.Kind == ledger.KindPledge {
 		a.pledge = s
-		votesFor(o.pledges, s).sent |= n.alone()
 		return
 	}
 	locks := votesFor(o.locks, s)

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+)
 
 // Seeds come in families, so that a new kind of fault changes no older seed's story.
 const (
@@ -16,6 +20,25 @@ var mishaps = []fault{
 	{"clocks far off", (*world).missetClocks},
 	{"long pause", (*world).pauseMany},
 	{"new disks in turn", (*world).wipeInTurn},
+}
+
+var windowFaults = []fault{
+	{"lost data", (*world).loseData},
+	{"lost data", (*world).loseData},
+	{"fickle turns", (*world).makeTurnsFickle},
+	{"fickle turns", (*world).makeTurnsFickle},
+	{"private cause", (*world).giveCause},
+	{"stepped clocks", func(w *world, victim *node) func() {
+		w.eachOf(w.andMaybeOthers(victim), func(n *node) { n.post(0, tenure.Resumed{Nonce: w.dice.hash()}) })
+		return nil
+	}},
+}
+
+// makeTurnsFickle also keeps blocks from some nodes, so that a successor may not be able to build on what a few have locked.
+func (w *world) makeTurnsFickle(victim *node) func() {
+	w.network.steady = true
+	w.makeFickle(victim)
+	return w.sever(cut{everyone, pick(w.dice, 0, w.dice.some()), bodies})
 }
 
 // withMishaps leaves few of the other faults, so that a storm is likely to draw both kinds.

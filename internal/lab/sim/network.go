@@ -66,6 +66,7 @@ type network struct {
 	weather weather
 	cuts    []*cut
 	fickle  uint64 // unless zero, draws an audience for each step of each turn
+	steady  bool   // at every height of a turn alike, or in a window each certificate would make up for the one before
 }
 
 // audience is who may hear a message. A fickle network shows each step's votes, and the certificate
@@ -90,7 +91,9 @@ func (net *network) audience(message tenure.Message) group {
 }
 
 func (net *network) audienceOf(step ledger.Statement) group {
-	step.Hash = ledger.Hash{}
+	if step.Hash = (ledger.Hash{}); net.steady {
+		step.Height = 0
+	}
 	a := mix(net.fickle, digest(step))
 	b, c := mix(a, 1), mix(a, 2)
 	switch choice := mix(a, 3) % 4; {

@@ -50,8 +50,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		storm = func(w *world) { w.stormOf(kinds, (*node).pause) }
 	}
 	if seed >= FirstWindow {
-		lostData := fault{"lost data", (*world).loseData}
-		kinds := slices.Concat(pick(dice, faults, withMishaps(dice)), []fault{lostData, lostData})
+		kinds := slices.Concat(pick(dice, faults, withMishaps(dice), nil), windowFaults)
 		draw, storm = drawWindowCast, func(w *world) { w.stormOf(kinds, (*node).pause) }
 	} else if seed >= FirstPaced {
 		draw = drawPacedCast

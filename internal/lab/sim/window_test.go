@@ -50,3 +50,17 @@ func TestSignersSignAWindowAgainThoughItsLastBlockIsAnchored(t *testing.T) {
 	s.blocksFlow(3)
 	s.requireAllKeep(last)
 }
+
+// Its clock runs three times too fast, so its rules always find the next block due.
+func TestAProducerThatKeepsTheWindowFullGainsNoMoreThanTheHeadStart(t *testing.T) {
+	const span = 20 * time.Second
+	s := newWindowScript(t, equal(4))
+	s.network.latency = 2 * time.Millisecond
+	s.eachOf(groupOf(s.producers...), func(n *node) { n.skew, n.drift = n.skew-2*s.now, 2000 })
+	height := s.oracle.height()
+	s.runFor(span)
+	require.Nil(t, s.violation)
+	took := time.Duration(s.oracle.height()-height) * ledger.QuickInterval
+	require.Greater(t, took, span+time.Second, "the producers did not hurry")
+	require.Less(t, took, span+ledger.MaxHeadStart)
+}
