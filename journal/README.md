@@ -167,6 +167,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Many blocks in flight](blocks-in-flight.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [What a quick block costs a signer](cheap-blocks.md)
+- [Checking the window of heights](checking-the-window.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)

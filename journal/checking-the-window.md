@@ -66,6 +66,7 @@ Six other failures were the simulator's own: effects carried out in the wrong or
 |---|---|---|
 | `TestSignersGiveUpNoLockWhileItsTellerIsAway` | Pinned to rule version 3 | Under version 4 those signers never become active. A new test plays the same scene there, at two paces. |
 | `TestAProducerCannotPutAnElectionOffByProposingAhead` | Now `…ByKeepingBlocksInFlight`, without the false early proposals | Nothing waits for early proposals any more. The producer still never hears of the base block, and the limit is the same. |
+| `TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap` | Each of its 20 base blocks has a winner that does not lead | A winner that leads keeps its turn now. The limits are the same. |
 | `TestAProducerThatLosesABlockThatItProposedAheadProposesNoOther` | The producer restarts with two blocks in flight, and loses them | No seal is ordered twice now. The oracle still fails a second proposal. |
 | `TestBlocksResumeWithinThreeSecondsOfAHealThatLeftASignerBehind`, an open bug | Replays its attack on 200 seeds | The saved seed lost its edge when the messages changed. |
 | The oracle | A pledge under version 4 needs no valid block on disk, but for a switch | That is the new rule. The lock is held to it instead. |
