@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -49,10 +51,6 @@ type SignerSet struct {
 
 	decompress sync.Once
 	points     []*keyPoint // nil for a key that is not a point
-
-	sumsTested atomic.Int64
-	testKeys   sync.Once
-	keysAreFit bool
 }
 
 // Code implements codec.Value.
@@ -149,16 +147,31 @@ func (s *SignerSet) VerifyVotes(chainID Hash, statement Statement, signers []int
 	return verifyVote(sum, statement.Message(chainID), voteSuite, signature)
 }
 
+// keyTests is what is known of whether one set's keys are in their group.
+type keyTests struct {
+	sums   atomic.Int64
+	all    sync.Once
+	allFit bool
+}
+
+// keyTestsBySet is apart from the sets, so that equal sets stay equal however often each is used.
+var keyTestsBySet, _ = lru.New[Hash, *keyTests](16) // it fails only for a size below 1
+
 // isInGroup tests a sum of this set's keys. A node checks certificates without end, and a wallet perhaps one. So sums are
 // tested until that has cost as much as testing every key would, and then the keys are, once.
 func (s *SignerSet) isInGroup(sum *keyPoint) bool {
-	if s.sumsTested.Add(1) <= int64(len(s.Signers)) {
+	tests, known := keyTestsBySet.Get(s.Hash())
+	if !known {
+		tests = new(keyTests)
+		keyTestsBySet.Add(s.Hash(), tests)
+	}
+	if tests.sums.Add(1) <= int64(len(s.Signers)) {
 		return isPublicKey(sum)
 	}
-	s.testKeys.Do(func() {
-		s.keysAreFit = !slices.ContainsFunc(s.points, func(key *keyPoint) bool { return key == nil || !isPublicKey(key) })
+	tests.all.Do(func() {
+		tests.allFit = !slices.ContainsFunc(s.points, func(key *keyPoint) bool { return key == nil || !isPublicKey(key) })
 	})
-	return s.keysAreFit || isPublicKey(sum)
+	return tests.allFit || isPublicKey(sum)
 }
 
 // Validate checks that the set is fit to sign. It costs about a millisecond for each signer.
