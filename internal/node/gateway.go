@@ -8,6 +8,7 @@ import (
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/pool/returns"
 	"github.com/tallyport/quillway/internal/standing"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -49,21 +50,15 @@ func (l *loop) direct(m *ledger.Mandate, winner ledger.Key) {
 
 // watchBacklog tells a gateway's rules how long its wallets are waiting.
 func (n *Node) watchBacklog(ctx context.Context) error {
-	ticker := time.NewTicker(backlogLookEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		wait, height := n.outbox.Overdue()
-		n.noteBacklog(wait)
-		own := standing.Waits{Backlog: n.outbox.Backlog(), Overdue: wait, KeptWaiting: n.Backlog() > 0}
+	for wait.For(ctx, tenure.WaitedEvery(n.chain.Tip())) {
+		overdue, height := n.outbox.Overdue()
+		n.noteBacklog(overdue)
+		own := standing.Waits{Backlog: n.outbox.Backlog(), Overdue: overdue, KeptWaiting: n.Backlog() > 0}
 		n.backlog.mu.Lock()
 		n.backlog.own = own
 		n.backlog.mu.Unlock()
 		// The next block may hold the transfer. A producer answers for sending that late, but not for this disk.
-		n.inbox.post(tenure.Waited{Longest: max(wait-n.chain.WriteTime(height), 0), Height: height})
+		n.inbox.post(tenure.Waited{Longest: max(overdue-n.chain.WriteTime(height), 0), Height: height})
 	}
+	return nil
 }

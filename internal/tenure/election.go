@@ -55,7 +55,7 @@ func (m *Machine) reopenElection() {
 // Invariant: no winner takes a standing producer's place in the ring, because an election waits until the rung has made a block,
 // gateways have had time to complain of that, and the backlog that it inherited has gone. The one exception is in ringIsLost.
 func (m *Machine) noteBase() {
-	if m.pacemaker.allowsElection(m.electionWait()) && m.winnerIsFed() {
+	if m.pacemaker.allowsElection(m.electionWait()) && m.winnerIsFed() && !m.pacemaker.isBehind(m.winner()) {
 		m.elections.due, m.elections.rung = m.base, m.rung()
 	}
 }

@@ -26,7 +26,7 @@ type inheritance struct {
 
 // noteInheritance follows a complaint. Only those from before the hand-off's first block say what it inherits.
 func (pm *pacemaker) noteInheritance(from ledger.Key, c *Complaint) {
-	if w := &pm.watch; pm.mandate.Turn == w.began && !w.began.Elected() && w.firstBlock == 0 && pm.now.Before(w.graceUntil) {
+	if w := &pm.watch; pm.tip.Window() == 1 && pm.mandate.Turn == w.began && !w.began.Elected() && w.firstBlock == 0 && pm.now.Before(w.graceUntil) {
 		oldest := pm.now.Add(-c.Waited())
 		pm.complaints.inherited[from] = inheritance{oldest, w.graceUntil.Sub(oldest)}
 	}

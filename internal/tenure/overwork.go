@@ -19,7 +19,7 @@ func (pm *pacemaker) noteOverwork() {
 	}
 	gateways := 0
 	for _, r := range c.credit {
-		if r.height == pm.tip.Height && pm.now.Sub(r.heardAt) <= pauseBeats*pm.timing.Heartbeat {
+		if r.height+pm.tip.Window() > pm.tip.Height && pm.now.Sub(r.heardAt) <= pauseBeats*pm.timing.Heartbeat {
 			gateways++
 		}
 	}

@@ -12,8 +12,8 @@ import (
 // blocks flow. Whatever it decides, the voting rules sign one chain.
 //
 // It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
-// in this file, and never touch its fields. Its parts are watch.go, backlog.go, credit.go, inherit.go, overwork.go, passover.go
-// and owndisk.go.
+// in this file, and never touch its fields. Its timeouts are in watch.go, heads.go and owndelay.go; its gateways' complaints
+// in backlog.go, overdue.go, credit.go, inherit.go and overwork.go; and whom it passes over in passover.go and behind.go.
 type pacemaker struct {
 	*view
 	rules pacedRules
@@ -21,13 +21,15 @@ type pacemaker struct {
 	watch      watch
 	complaints complaints
 	failures   failures
-	slack      time.Duration    // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
-	saves      [2]time.Duration // how long the last two took
-	approvedAt time.Time        // when it heard of an approved switch that no block has carried yet
-	leftOut    omission         // the first of a lap: see lapLeftOut
+	slack      time.Duration // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
+	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
+	own        ownDelays
+	behindAt   map[ledger.Key]time.Time // when each connected peer last showed a tip that is far behind
+	approvedAt time.Time                // when it heard of an approved switch that no block has carried yet
+	leftOut    omission                 // the first of a lap: see lapLeftOut
 }
 
-// pacedRules is all that the pacemaker may ask of the rules. None of it depends on how many blocks are in flight.
+// pacedRules is all that the pacemaker may ask of the rules.
 type pacedRules interface {
 	isActive() bool
 	isLeading() bool
@@ -35,6 +37,10 @@ type pacedRules interface {
 	awaitsProposal() bool
 	// proposedCount is how many transfers the acting turn has proposed that are not yet signed.
 	proposedCount() uint32
+	// hasRoomForProposal reports whether the acting turn's next proposal would be in the window, and no hand-over is due.
+	hasRoomForProposal() bool
+	// oldestProposalAt is when the acting turn's lowest unsigned block was first heard of, or zero if it has none.
+	oldestProposalAt() time.Time
 	proposedTwice(producer ledger.Key) bool
 	holdsDatesBack() bool
 
@@ -52,7 +58,7 @@ func newPacemaker(v *view, rules pacedRules) pacemaker {
 			cutOffAt: v.now, early: map[ledger.Key]*Complaint{}, credit: map[ledger.Key]*credit{}, inherited: map[ledger.Key]inheritance{},
 			overworkedBy: map[ledger.Key]bool{},
 		},
-		failures: failures{at: map[ledger.Key]time.Time{}},
+		failures: failures{at: map[ledger.Key]time.Time{}}, behindAt: map[ledger.Key]time.Time{},
 	}
 	pm.caughtUp()
 	return pm
@@ -72,7 +78,7 @@ func (pm *pacemaker) heardFrom(peer ledger.Key) {
 }
 
 // proposed notes a sound proposal of the acting turn.
-func (pm *pacemaker) proposed() { pm.watch.awaitsFirst = false }
+func (pm *pacemaker) proposed() { pm.watch.awaitsFirst, pm.watch.headDueFrom = false, pm.now }
 
 // resigned takes the acting producer's word that it leads no longer.
 func (pm *pacemaker) resigned() {
@@ -102,6 +108,9 @@ func (pm *pacemaker) switched() {
 // beforeTip is told of a tip that is about to replace the view's, and may be many blocks on. It returns how overdue that was, for afterTip.
 func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 	overdue = pm.overdue()
+	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
+		pm.votesTook = max(pm.now.Sub(at), pm.votesTook/16*15)
+	}
 	if pm.now.Sub(pm.watch.signedAt) >= pm.waitLimit() {
 		pm.complaints.resumed = tip.Height
 	}
@@ -119,6 +128,9 @@ func (pm *pacemaker) afterTip(overdue time.Duration) {
 
 // judge looks for a cause to end the rung, unless it has one.
 func (pm *pacemaker) judge() {
+	if pm.watch.missesHead = pm.missesHead(); pm.watch.missesHead {
+		pm.watch.missedHeadAt = pm.now
+	}
 	if pm.watch.cause == ledger.CauseNone || !pm.inForce() {
 		if pm.watch.cause = pm.findCause(); pm.watch.cause != ledger.CauseNone && pm.inForce() {
 			pm.noteCause()
@@ -128,6 +140,23 @@ func (pm *pacemaker) judge() {
 
 // cause is why the rung should end, as last judged.
 func (pm *pacemaker) cause() ledger.Cause { return pm.watch.cause }
+
+// wantsHandOff returns what this signer should say ready for at this moment, or CauseNone.
+func (pm *pacemaker) wantsHandOff() ledger.Cause {
+	if pm.watch.cause == ledger.CauseNone && pm.watch.missesHead {
+		return ledger.CauseLate
+	}
+	return pm.watch.cause
+}
+
+// leaving follows a mandate that is about to be entered. If that is a hand-off just after a head was missing, a quorum missed it too.
+func (pm *pacemaker) leaving(next *ledger.Mandate) {
+	w := &pm.watch
+	if pm.inForce() && !next.Turn.Elected() && w.cause == ledger.CauseNone && pm.now.Sub(w.missedHeadAt) < pm.timing.Resend {
+		w.cause = ledger.CauseLate
+		pm.noteCause()
+	}
+}
 
 func (pm *pacemaker) hasFault() bool { return pm.watch.fault != ledger.CauseNone }
 

@@ -93,7 +93,8 @@ func (pm *pacemaker) passesOver(next *ledger.Mandate) bool {
 	returnsTooSoon := pm.inWakeOfFailure() && producer == pm.failures.last && pm.lap() > 2
 	unwanted := pm.complainers() <= 1 && pm.failedLately(producer) || returnsTooSoon
 	sound := func(p ledger.Member) bool { return pm.eligible(p.Key) && p.Key != producer && !pm.failedLately(p.Key) }
-	// A winner that signers saw fail has used up its place in the ring, if that comes next.
-	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && pm.failures.at[producer].Equal(pm.now)
+	// A winner that signers saw fail has used up its place in the ring, if that comes next. With a window, so has one that
+	// gateways complained of: to pass an honest one over costs little, and a hostile one would have two turns in a row.
+	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && (pm.failures.at[producer].Equal(pm.now) || pm.tip.Window() > 1)
 	return (onWord && unwanted || succeedsItself) && !next.Turn.Elected() && slices.ContainsFunc(pm.tip.Settings.Standing, sound)
 }

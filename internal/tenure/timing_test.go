@@ -20,5 +20,6 @@ func TestTimeoutsFollowTheSlackAndNotTheInterval(t *testing.T) {
 	require.Equal(t, tenure.DefaultTiming, usual)
 	require.Equal(t, []time.Duration{usual.Slack / 4, usual.Gather / 4, usual.Heartbeat / 4}, []time.Duration{short.Slack, short.Gather, short.Heartbeat})
 	require.Equal(t, []time.Duration{usual.Slack * 4, usual.Gather * 4, usual.Heartbeat}, []time.Duration{long.Slack, long.Gather, long.Heartbeat})
+	require.Equal(t, []time.Duration{usual.Drain / 4, usual.Memory / 4}, []time.Duration{short.Drain, short.Memory})
 	require.Equal(t, []time.Duration{usual.Wary, usual.Drift}, []time.Duration{short.Wary, short.Drift}, "those guard against old disks and wrong clocks")
 }

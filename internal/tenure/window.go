@@ -151,6 +151,18 @@ func (m *Machine) awaitsProposal() bool {
 	return m.window.lastSettled() == nil && m.window.highest(func(b *block) bool { return b.proposal != nil }) == nil
 }
 
+func (m *Machine) hasRoomForProposal() bool {
+	last := m.window.highest(func(b *block) bool { return b.proposal != nil })
+	return len(m.window.pending) == 0 && !m.awaitsHandOver() && (last == nil || last.height < m.top() && last.head.Switch == nil)
+}
+
+func (m *Machine) oldestProposalAt() time.Time {
+	if i := slices.IndexFunc(m.window.blocks, func(b *block) bool { return b.proposal != nil }); i >= 0 {
+		return m.window.blocks[i].seenAt
+	}
+	return time.Time{}
+}
+
 func (m *Machine) proposedCount() (count uint32) {
 	for _, b := range m.window.blocks {
 		if b.proposal != nil {

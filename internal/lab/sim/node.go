@@ -269,6 +269,7 @@ func (n *node) apply(event tenure.Event) tenure.Output {
 		n.logEvent(event)
 	}
 	w.steps++
+	n.machine.Woke(now)
 	out := n.machine.Step(now, event)
 	n.wakeAt = w.now + n.machine.Wake().Sub(now)
 	return out

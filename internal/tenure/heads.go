@@ -1,0 +1,36 @@
+package tenure
+
+import "time"
+
+// With a window of heights a producer sends a head in every interval, so a missing head shows a failure long before the
+// blocks in flight have been signed. But one lost packet looks the same. So unlike a cause, a missing head ends a turn only if a
+// quorum misses it at the same time: a signer says ready only while it lasts, and producers forget such a ready soon.
+
+// missesHead reports whether the producer has had room in the window for too long, and has proposed nothing.
+func (pm *pacemaker) missesHead() bool {
+	w := &pm.watch
+	if pm.tip.Window() == 1 || !pm.inForce() || w.awaitsFirst || pm.switchIsDue() || !pm.rules.hasRoomForProposal() {
+		w.headDueFrom = pm.now
+		return false
+	}
+	limit := max(pm.tip.BlockInterval(), pm.spacing()) + pm.stretched(pm.timing.Slack)/4 + pm.diskAllowance() + pm.sealAllowance()
+	return pm.awakeSince(w.headDueFrom) > limit && pm.hasStandby()
+}
+
+// spacing is the least time between two proposals, or 0 while the window has room for one in every interval. If the votes take
+// longer than that, a producer that kept the interval would fill the window in a burst, and transfers would then wait for room.
+func (pm *pacemaker) spacing() time.Duration {
+	interval, heights := pm.tip.BlockInterval(), time.Duration(pm.tip.Window())
+	if spread := pm.votesTook / heights; heights > 1 && spread > interval {
+		return min(spread+spread/heights, interval+pm.timing.Slack/8)
+	}
+	return 0
+}
+
+// sealAllowance is for large blocks, which take a producer about as long to seal as they take this node to check.
+func (pm *pacemaker) sealAllowance() time.Duration {
+	if speed := pm.complaints.speed; speed > 0 {
+		return time.Duration(pm.rules.proposedCount()) * time.Second / time.Duration(speed) / 2
+	}
+	return 0
+}

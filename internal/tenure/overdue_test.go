@@ -1,0 +1,136 @@
+package tenure_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+var quickLimit = quickInterval + tenure.DefaultTiming.Slack/2
+
+func asAGateway(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] }
+
+// newQuickObserver has a window of heights, and a winner that has just made a block.
+func newQuickObserver(t *testing.T, change ...func(*subject)) *observer {
+	o := newObserver(t, append(change, withAWindow)...)
+	o.enter(0)
+	o.signsOwn()
+	return o
+}
+
+func newQuickGateway(t *testing.T) *observer {
+	o := newQuickObserver(t, asAGateway)
+	o.wait(tenure.DefaultTiming.Drain)
+	o.signsOwn()
+	return o
+}
+
+// proposes has the winner send the heads of so many blocks after the tip, and returns them.
+func (o *observer) proposes(count int) (heads []ledger.Head) {
+	for tip := o.config.Tip; len(heads) < count; tip = tip.After(ledger.Signed{Head: heads[len(heads)-1]}) {
+		head := o.signers.Next(tip).Head
+		head.Turn, head.Producer, head.Mandate, head.TimeMillis = o.turn(0), bidder, nil, tip.TimeMillis+1
+		head.Extras = head.HashExtras()
+		o.hear(bidder, o.signedBy(bidderKey, &tenure.Proposal{Mandate: *o.mandate(0), Head: head}))
+		heads = append(heads, head)
+	}
+	return heads
+}
+
+// complainsOf reports whether a gateway complains of its longest wait.
+func (o *observer) complainsOf(longest time.Duration) bool {
+	o.effects = nil
+	o.step(tenure.Waited{Longest: longest, Height: o.config.Tip.Height})
+	return len(sent[*tenure.Complaint](o.subject)) > 0
+}
+
+func TestWithAWindowAGatewayTakesTheVotesOffAWaitButOnlySoMuch(t *testing.T) {
+	for votes, excused := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, 5 * time.Second: 1500 * time.Millisecond} {
+		for _, signed := range []bool{false, true} {
+			o := newQuickGateway(t)
+			head := o.proposes(1)[0]
+			if o.wait(votes); signed {
+				o.advance(head)
+			}
+			require.False(t, o.complainsOf(quickLimit+excused), votes)
+			require.True(t, o.complainsOf(quickLimit+excused+time.Millisecond), votes)
+		}
+	}
+}
+
+func TestWithAWindowASuccessorKeepsTheJobOnlyWhileItWorksABacklogOff(t *testing.T) {
+	const found = 10 * time.Second
+	handedOff := func() *observer {
+		o := newQuickGateway(t)
+		require.True(t, o.complainsOf(found))
+		o.handOff()
+		return o
+	}
+	o := handedOff()
+	o.wait(time.Second)
+	require.False(t, o.complainsOf(found+time.Second), "it has had no time")
+	o.wait(200 * time.Millisecond)
+	require.True(t, o.complainsOf(found+1200*time.Millisecond), "it has served nobody")
+
+	o = handedOff()
+	o.wait(tenure.DefaultTiming.Drain - time.Millisecond)
+	o.signsOwn()
+	require.False(t, o.complainsOf(found/2))
+	o.wait(time.Millisecond)
+	require.True(t, o.complainsOf(found/2), "the excuse has no end")
+
+	o = handedOff()
+	o.wait(time.Second)
+	o.signsOwn()
+	require.False(t, o.complainsOf(0))
+	require.True(t, o.complainsOf(2*quickLimit), "the excuse outlasts the backlog")
+}
+
+func TestWithAWindowAGatewayThatHasJustStartedComplainsOnceWaitsHaveBeenUsual(t *testing.T) {
+	o := newQuickObserver(t, asAGateway)
+	o.wait(2 * time.Second)
+	o.signsOwn()
+	require.False(t, o.complainsOf(2*quickInterval))
+	require.True(t, o.complainsOf(2*quickLimit))
+}
+
+func TestAComplaintCountsFromAnywhereInTheWindow(t *testing.T) {
+	for offset, counts := range map[int]bool{-quickWindow - 1: false, -quickWindow: true, 0: true, 3: true, 2 * quickWindow: false} {
+		o := newQuickObserver(t)
+		for range 2 * quickWindow {
+			o.signsOwn()
+		}
+		height := uint64(int(o.config.Tip.Height) + offset)
+		o.hear(listed[0], &tenure.Complaint{Height: height, WaitedMillis: uint32(quickLimit.Milliseconds())})
+		for range 2 * quickWindow {
+			o.signsOwn()
+		}
+		require.Equal(t, counts, o.cause() == "backlog", offset)
+	}
+}
+
+func TestWithAWindowAWinnerThatIsComplainedOfDoesNotSucceedItself(t *testing.T) {
+	o := newQuickObserver(t)
+	o.elect(standing[0])
+	o.signsOwn()
+	o.complaint(listed[0])
+	o.handOff()
+	require.Equal(t, standing[0], o.acting())
+	require.Equal(t, "passed_over", o.cause())
+}
+
+func TestASwitchHasTimeForTheWindowToDrain(t *testing.T) {
+	o := newQuickObserver(t)
+	o.step(tenure.Approved{Epoch: 1})
+	began := o.now
+	for o.cause() == "" {
+		o.passes(quickInterval)
+		o.signsOwn()
+	}
+	require.Equal(t, "censored", o.cause())
+	require.Equal(t, quickLimit+tenure.DefaultTiming.Slack*3/2, o.now.Sub(began))
+}
