@@ -94,3 +94,4 @@ An empty node's wait does not depend on the number of blocks, but for the checkp
 | The two tests of `FinishAhead` | `TestStackedDraftsHaveTheRootsOfBlocksThatAreCommittedInTurn`, `TestADraftKeepsNoBlockAlive...`, and the two models at any depth |
 | The tests of package `locked` | `TestALockHasItsWholeBranchSaved...`, which cuts the power after every lock, and `TestRivalsAreCopiedOnlyAFewTimes...`. A log overwrites nothing. |
 | `TestASignerThatCannotCopyALockedBlockLeavesNoPartOfIt...` | `...KeepsTheLastCopy...`. A torn record now stays in the log, and room is checked beforehand. A disk that fills between that check and the write stops the signer, where a copy that was only begun ahead used to be tried again. |
+| `TestNoBlockIsConfirmedBeforeAQuorumHasItsParentBesideTheVotes` | `...HasItAndAllButAWindowOfCertificates...`. With a window of one it asks the same, and the block itself too. With a wider one no signer can have the parent's certificate, and `TestNothingConfirmedIsLostWhenEveryNodeLosesItsData...` shows that none is needed. |

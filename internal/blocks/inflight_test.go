@@ -19,6 +19,8 @@ import (
 func (w *workshop) sealOn(t *testing.T, parent *ledger.Block) *ledger.Block {
 	tip, _, _ := w.chain.After(parent.Hash())
 	w.Seal(tenure.Seal{Parent: tip, TimeMillis: parent.TimeMillis + 1})
+	synctest.Wait()
+	require.Len(t, w.events, 2)
 	sealed := (<-w.events).(tenure.Sealed)
 	require.Equal(t, tenure.Checked{Head: sealed.Head, Valid: true}, <-w.events)
 	return w.chain.Held(sealed.Head.Hash())

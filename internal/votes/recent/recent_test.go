@@ -181,3 +181,17 @@ func TestRivalsAreCopiedOnlyAFewTimesBeforeALock(t *testing.T) {
 	require.NoError(t, l.Keep(locked))
 	require.NotNil(t, l.Find(locked[0].Hash()))
 }
+
+// The blocks of a whole window may be copied before any of them is signed, and so take no certificate along.
+func TestALockSavesTheCertificatesThatNoBlockHasTakenAlong(t *testing.T) {
+	c := chainOf(2)
+	l, err := Open(vfs.NewMem(), "votes", c)
+	require.NoError(t, err)
+	for _, block := range c.branchTo(3) {
+		l.Begin(block)
+	}
+	l.begun.Wait()
+	c.height = 2
+	require.NoError(t, l.Keep(c.branchTo(3)))
+	require.NotNil(t, l.Signed(2))
+}
