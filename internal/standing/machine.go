@@ -104,7 +104,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 
 	if !now.Before(m.tickAt) {
 		m.tickAt = now.Add(tick)
-		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2) && !facts.isOverdue()
+		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2) && !facts.isOverdue() && !m.reach.unheard
 		out.Sends = m.askAtTick(now, calm)
 		m.findRoute(now, calm)
 		m.view.Missing = m.missing(now)
@@ -116,7 +116,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 	if m.view.Current(now) || !facts.CaughtUp {
 		m.staleTicks = 0
 	}
-	m.view.Lapsed, m.view.CutOff = m.staleTicks > ticksToLapse, m.reach.cutOff || m.view.Lagging
+	m.view.Lapsed, m.view.CutOff = m.staleTicks > ticksToLapse, m.reach.cutOff || m.reach.unheard || m.view.Lagging
 	m.view.PassedBy = facts.BlockAt.Sub(m.view.VouchedAt) > MaxStaleness && now.Sub(facts.BlockAt) < facts.Tip.BlockInterval()+maxLag
 	return out
 }

@@ -58,4 +58,8 @@ func TestAGatewayThatHearsTheChainAndIsNotHeardIsCutOff(t *testing.T) {
 	r.run(2 * tick)
 	r.facts.Waits = overdue
 	require.LessOrEqual(t, r.timeTo(func() bool { return r.view.CutOff }), (leastTicksToConclude+1)*tick)
+	r.facts.Waits = Waits{}
+	r.stays("its wallets have paid elsewhere", func() bool { return r.view.CutOff })
+	r.sayAll(Report{InTouch: true})
+	require.LessOrEqual(t, r.timeTo(func() bool { return !r.view.CutOff }), 2*tick)
 }

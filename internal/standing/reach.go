@@ -24,6 +24,7 @@ type reach struct {
 	ticks   int
 	reports map[ledger.Key]heardReport // of the peers that have answered it themselves
 	cutOff  bool
+	unheard bool // see isUnheard
 }
 
 type heardReport struct {
@@ -45,9 +46,8 @@ func (m *Machine) findRoute(now time.Time, calm bool) {
 		clear(r.reports)
 	} else if r.ticks++; !f.inTouch(now) {
 		detour, cutOff = r.conclude(now, f)
-	} else {
-		cutOff = r.isUnheard(now, f)
 	}
+	r.unheard = r.isUnheard(now, f)
 	m.view.Detour, r.cutOff = cmp.Or(detour, sponsor), cutOff || stranded && f.CaughtUp
 }
 
@@ -79,14 +79,15 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 	return detour, (isolated || leftBehind) && sure
 }
 
-// isUnheard is for a gateway that hears the chain. It is cut off all the same if nothing that it sends seems to arrive.
+// isUnheard reports whether nothing that the gateway sends seems to arrive. It is then cut off, though it may hear the chain, and stays
+// so until somebody answers: its backlog also ends when its wallets have paid elsewhere.
 func (r *reach) isUnheard(now time.Time, f GatewayFacts) bool {
 	for _, report := range r.reports {
 		if now.Sub(report.at) <= reportLife {
 			return false
 		}
 	}
-	return f.isOverdue() && r.isSure(f.Tip)
+	return r.ticks > 0 && (r.unheard || f.isOverdue() && r.isSure(f.Tip))
 }
 
 // answered returns the weight of the signers that have lately answered, that of those who are in touch, and the gateways that would forward.

@@ -77,7 +77,7 @@ func (m *Machine) askAtTick(now time.Time, calm bool) []Send {
 		return nil
 	}
 	every := roundEvery
-	if calm && m.survey.paymentWaits {
+	if m.survey.paymentWaits {
 		every = min(every, m.facts.Tip.BlockInterval()/4)
 	}
 	return m.ask(now, now.Sub(m.survey.askedAt) > every-tick/2, func(peer ledger.Key, signer bool) bool {

@@ -56,3 +56,21 @@ func TestInSimulatedTimeAGatewayThatIsStoppedConfirmsThePaymentsThatWaitAtIt(t *
 		keepsThePromises(t, d, config)
 	})
 }
+
+// On a slow machine an anchor can land in the drill's first scene. Here one always does.
+func TestInSimulatedTimeAGatewayThatIsCutOffSeesLaterAnchors(t *testing.T) {
+	devnettest.Simulate(t, func(t *testing.T) {
+		d := &Drill{Name: "anchor-in-a-cut", Script: func(r *Run) {
+			r.AwaitBlocks(2)
+			partition, height := r.Inject("partition nodes=gateway-0"), r.Status().Height
+			r.Require(!r.hasAnchorAbove(r.ctx, height), "a block is anchored before it is signed")
+			r.Await("a later block's anchor", func() bool { return r.hasAnchorAbove(r.ctx, height+1) })
+			r.AwaitBlocks(2)
+			r.requireOnlyThePast(r.node("gateway-0").URL)
+			r.Heal(partition)
+		}}
+		config := simulated(t, d, 1)
+		config.Network.BaseInterval = 4 * time.Second
+		keepsThePromises(t, d, config)
+	})
+}
