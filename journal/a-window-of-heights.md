@@ -24,7 +24,7 @@
 - **Switches.** A new epoch takes up the switch block's turn, so it can revisit a turn and height at which a signer voted on a dead branch. Votes do not name their epoch, so the two would convict it. We weighed a jump in the rungs at each switch, which breaks the count of failed turns, and ignoring evidence near a switch, which weakens a promise. Instead the record raises a *fence* round those votes. It costs a hand-off, and only when a dead branch reaches above the switch.
 - **Certificates high in the window** may be a later set's, so one that fails convicts nobody. Its sender gets no further pairing for such certificates for 4 s.
 - **Repeats.** Votes are repeated by the time since the last at the *next* height. By the last vote of any height, a row of failing turns could have put off the repeat of a lost signature for ever.
-- **Syncs.** A signer saves three times for each block. Events that are waiting now share a sync, for no longer than the last sync took.
+- **Syncs.** A signer saves three times for each block. Events that are waiting now share a sync, for no longer than the last sync took. With syncs of 70 ms and an interval of 100 ms, in simulated time, that took blocks from 215 ms apart to 99, and the tip's age from 3.3 s to 0.4 s.
 
 **One gap is left.** A signer that lost its votes, and whose wait a switch block cuts short, knows the old epoch's turns only from others' answers. If it voted in a later one, on a dead branch, and the new epoch comes to that turn within a window of heights, it is convicted of voting twice. No block can fork from it.
 
