@@ -28,6 +28,16 @@
 
 **One gap is left.** A signer that lost its votes, and whose wait a switch block cuts short, knows the old epoch's turns only from others' answers. If it voted in a later one, on a dead branch, and the new epoch comes to that turn within a window of heights, it is convicted of voting twice. No block can fork from it.
 
+## A full window is a queue
+
+Our first run on real processes had too few cores for 20 blocks a second: 7 signers and 8 other nodes on four. The window stayed full, so every payment waited behind 16 blocks, and gateways' complaints ended 11 turns in 20 s. One height at a time had slowed down by itself.
+
+- **A narrower window** cannot tell queueing from distance.
+- **A limit on blocks in flight that adapts,** as in TCP Vegas, would have the producer fall silent with room in the window, and signers take that for a failure.
+- **Chosen: space the blocks out** by a sixth of the time by which they exceed the least that a block has lately taken (`congestion.go`). Heads keep coming, and signers work out the same allowance.
+
+In simulated time, with an interval of 100 ms and a signer that needs 150 ms for each block, the tip's age falls from 2,355 ms to 445. The least time drifts up by 1 ms a second, so an overload of many minutes with no break fills the window again.
+
 ## Deleted
 
 `quick.go`, `height.go`, `m.early`, `Seal.Ahead`, the builder's second seal, and the timing of elections by the decision. Quick networks of versions 1 to 3 lose proposing ahead, and go at the pace of their votes until they switch.

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/frames"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -24,5 +27,41 @@ func TestVotesShareSyncsSoThatSlowDisksKeepUpWithQuickBlocks(t *testing.T) {
 		height, began := c.gateway.Chain().Tip().Height, time.Now()
 		c.until("more blocks are signed", func() bool { return c.gateway.Chain().Tip().Height >= height+blocks })
 		require.Less(t, time.Since(began)/blocks, interval*3/2)
+	})
+}
+
+// A slowChecker takes its time over each proposal, as a signer does that is short of processor time. Other frames queue behind.
+type slowChecker struct {
+	peer.Handler
+	takes *atomic.Int64
+}
+
+func (s slowChecker) Receive(from ledger.Key, frame []byte) {
+	if frame[0] == frames.Proposal {
+		time.Sleep(time.Duration(s.takes.Load()))
+	}
+	s.Handler.Receive(from, frame)
+}
+
+func TestBlocksAreSpacedOutWhileEachCostsMoreThanAnInterval(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const interval, cost = 100 * time.Millisecond, 150 * time.Millisecond
+		c := newClusterWith(t, func(g *ledger.Genesis) { g.BlockIntervalMillis = uint64(interval.Milliseconds()) }, 1)
+		signer, takes := c.signers[0], new(atomic.Int64)
+		signer.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+			return c.plug(signer.key(), slowChecker{handler, takes}), nil
+		}
+		c.start()
+		c.awaitBlocks(10)
+		takes.Store(int64(cost))
+		time.Sleep(10 * time.Second)
+		require.Less(t, time.Since(c.gateway.Chain().Tip().Time()), ledger.MaxWindow*cost/3, "the window has filled")
+
+		takes.Store(0)
+		time.Sleep(time.Second)
+		height := c.gateway.Chain().Tip().Height
+		time.Sleep(20 * interval)
+		require.InDelta(t, height+20, c.gateway.Chain().Tip().Height, 1)
 	})
 }

@@ -19,12 +19,17 @@ func (pm *pacemaker) missesHead() bool {
 
 // spacing is the least time between two proposals, or 0 while the window has room for one in every interval. If the votes take
 // longer than that, a producer that kept the interval would fill the window in a burst, and transfers would then wait for room.
+// Blocks are also spaced out while they queue: see congestion.go.
 func (pm *pacemaker) spacing() time.Duration {
 	interval, heights := pm.tip.BlockInterval(), time.Duration(pm.tip.Window())
-	if spread := pm.votesTook / heights; heights > 1 && spread > interval {
-		return min(spread+spread/heights, interval+pm.timing.Slack/8)
+	spacing := interval + pm.congestion.delay(max(interval, pm.timing.Slack/16))
+	if spread := pm.votesTook / heights; spread > interval {
+		spacing = max(spacing, spread+spread/heights)
 	}
-	return 0
+	if heights == 1 || spacing == interval {
+		return 0
+	}
+	return min(spacing, interval+pm.timing.Slack/8)
 }
 
 // sealAllowance is for large blocks, which take a producer about as long to seal as they take this node to check.

@@ -23,6 +23,7 @@ type pacemaker struct {
 	failures   failures
 	slack      time.Duration // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
 	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
+	congestion congestion
 	own        ownDelays
 	behindAt   map[ledger.Key]time.Time // when each connected peer last showed a tip that is far behind
 	approvedAt time.Time                // when it heard of an approved switch that no block has carried yet
@@ -110,6 +111,7 @@ func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 	overdue = pm.overdue()
 	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
 		pm.votesTook = max(pm.now.Sub(at), pm.votesTook/16*15)
+		pm.congestion.sample(pm.now, pm.now.Sub(at))
 	}
 	if pm.now.Sub(pm.watch.signedAt) >= pm.waitLimit() {
 		pm.complaints.resumed = tip.Height
