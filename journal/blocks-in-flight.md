@@ -36,6 +36,7 @@ The two rows at depth 0 ran the same code, and show the noise. The number of ste
 - Held blocks are a tree. A block can be built on as soon as it is checked, and counts as held once it is on disk. The log saves in order, so that covers its ancestors.
 - Blocks that come during a sync share the next, and so do certificates. Sixteen of either take two syncs, where they took sixteen.
 - A stream does not name its parent, so an assembly guesses until the proposal comes. A draft used to be taken if its height and root were right. With guesses, a producer could have given the root that a wrong guess leads to, so the draft's parent is checked too.
+- An invalid block is on disk too, since it is written while it is checked. At first every look for a parent went to the disk, so each chunk of a child had that block executed again. Only a call that holds a block looks there now.
 - The root is hashed beside the last signatures, and not after them.
 - Only half of the cores checked blocks above the next. With a window that is every block, so the limit now holds only for a window of one.
 - The producer's flow control looked at one sealed block, and would have allowed 16 times as much. It now adds up what is unchecked in all. It measures its pace over a quarter of a second, since quick blocks are committed in bursts.
@@ -61,6 +62,7 @@ A lock need not wait for the certificates of the window below it, since signers 
 | Cost | Before | After |
 |---|---|---|
 | The root of a block of one ref, with 4,096 blocks in the window | 415 µs, 387 KB of garbage | 148 µs, 9 KB |
+| Writing 1,500 transfers to one log, without the kernel | 260 µs, 969 KB of garbage | 180 µs, 2 KB |
 | The top of the state tree | A hash for each 65,536 accounts | One for each changed node, and a copy |
 | Every 1,024th commit, after a year at 50 ms | 100 ms, to copy the history's upper nodes | 7 µs |
 | The checkpoint, after that year | 39 MB, as often as every 3.2 s | Every 100 s |

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -174,3 +175,24 @@ func BenchmarkAYearOfQuickBlocks(b *testing.B) {
 	}
 	took.report(b)
 }
+
+// BenchmarkStore times the writing of a quick block at a country's load, as processor time. It spares the syncs.
+func BenchmarkStore(b *testing.B) {
+	block := &ledger.Block{Transfers: slices.Repeat([]ledger.Transfer{ledger.Payment{}.Sign(ledger.Hash{}, ledger.DevKey(0))}, 1500)}
+	log, err := store.Open(discardingDisk{vfs.NewMem()}, "bodies", bodiesPerSegment)
+	require.NoError(b, err)
+	for b.ReportAllocs(); b.Loop(); block.Height++ {
+		require.NoError(b, log.Append(store.LogRecord{Height: block.Height, Pieces: block.Pieces}))
+	}
+}
+
+type discardingDisk struct{ vfs.FS }
+
+type discardingFile struct{ vfs.File }
+
+func (d discardingDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return discardingFile{file}, err
+}
+
+func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }

@@ -210,9 +210,10 @@ func (c *Chain) LikelyParent(height uint64) (_ ledger.Hash, found bool) {
 	return h.on.tip.Hash, h.on.tip.Height+1 == height
 }
 
-// After is Next for a child of the tip or of a held block. The draft is nil if no such child can be held at present.
+// After is Next for a child of the tip or of a held block. The draft is nil if no such child can be held at present. It reads
+// no disk, since an invalid parent may be there, and would be executed again for each chunk of its children.
 func (c *Chain) After(parent ledger.Hash) (*ledger.Tip, ledger.Hash, *accounts.Draft) {
-	if f, ok := c.footingOf(parent, false); ok {
+	if f, ok := c.held.footingOf(parent, false); ok {
 		if draft := f.nextDraft(); draft.Follows(&f.tip.Header) {
 			return f.tip, f.history.root(), draft
 		}

@@ -169,3 +169,30 @@ func TestBlocksAndCertificatesThatComeDuringASyncShareOneSync(t *testing.T) {
 		require.EqualValues(t, 2, syncs.Load())
 	})
 }
+
+func TestChildrenOfAnInvalidBlockDoNotHaveItReadAgainAndAgain(t *testing.T) {
+	s := theStory(t)
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int32
+		c := s.tell(t, s.open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, bodiesDir) {
+				reads.Add(1)
+			}
+			return nil
+		}))), 12)
+		flawed, child := *s.blocks[13], s.blocks[14].Head
+		flawed.StateRoot[0]++
+		child.Parent = flawed.Hash()
+		require.ErrorIs(t, c.Hold(&flawed, nil), ErrInvalid)
+		go func() { _ = c.AwaitParent(t.Context(), &child) }()
+		synctest.Wait()
+		reads.Store(0)
+		for _, b := range s.blocks[13:20] {
+			require.NoError(t, c.Hold(b, nil))
+			_, _, draft := c.After(child.Parent)
+			require.Nil(t, draft)
+			synctest.Wait()
+		}
+		require.Zero(t, reads.Load())
+	})
+}

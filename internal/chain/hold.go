@@ -33,11 +33,14 @@ func (c *Chain) BeginHold(b *ledger.Block, executed *accounts.Draft, transferRoo
 
 // AwaitParent returns nil once Hold can judge a block, or can say that the chain has gone past it. It fails only if ctx ends.
 func (c *Chain) AwaitParent(ctx context.Context, head *ledger.Head) error {
+	if head.Height > c.Tip().Height+1 {
+		c.findHeld(head.Parent) // only once, since it may be invalid
+	}
 	for {
 		changed := c.HeldChanged()
 		if head.Height <= c.Tip().Height+1 {
 			return nil
-		} else if _, ok := c.footingOf(head.Parent, head.Switch != nil); ok {
+		} else if _, ok := c.held.footingOf(head.Parent, head.Switch != nil); ok {
 			return nil
 		}
 		select {

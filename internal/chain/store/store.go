@@ -68,6 +68,7 @@ type Log struct {
 	writeMu wait.Mutex // taken before mu
 	writing *segment   // kept in memory while file is open, so that it is never scanned mid-write
 	file    vfs.File
+	buffer  []byte // for what is being written; at most about twice copyBytes
 	highest uint64 // no segment on disk has a higher number
 	failure error  // after a failed write nothing is known about the file, so no more are tried
 
