@@ -16,8 +16,8 @@ type Crypto interface {
 	// Vote signs a ready, pledge, lock or mark with the signer's vote key. Signatures of blocks come
 	// from the guard alone.
 	Vote(ledger.Statement) ledger.VoteSignature
-	// Sum adds up votes without checking them.
-	Sum([]ledger.VoteSignature) (ledger.VoteSignature, error)
+	// Sum adds up votes without checking them. Their hints change nothing but its cost.
+	Sum([]ledger.VoteSignature, ...ledger.VoteHint) (ledger.VoteSignature, error)
 	// VerifySum checks that a signature is the sum of these signers' votes.
 	VerifySum(set *ledger.SignerSet, statement ledger.Statement, signers []int, sum ledger.VoteSignature) bool
 }
@@ -48,8 +48,8 @@ func (k Keys) Vote(s ledger.Statement) ledger.VoteSignature {
 }
 
 // Sum implements Crypto.
-func (Keys) Sum(votes []ledger.VoteSignature) (ledger.VoteSignature, error) {
-	return ledger.SumVotes(votes)
+func (Keys) Sum(votes []ledger.VoteSignature, hints ...ledger.VoteHint) (ledger.VoteSignature, error) {
+	return ledger.SumVotes(votes, hints...)
 }
 
 // VerifySum implements Crypto.

@@ -22,6 +22,7 @@ type ballot struct {
 	signer    int
 	hash      ledger.Hash
 	signature ledger.VoteSignature
+	hint      ledger.VoteHint
 }
 
 // tally holds the first ballot of each signer in one slot.
@@ -55,7 +56,7 @@ func (m *Machine) onVote(from ledger.Key, vote *Vote) {
 		m.compareBallots(from, vote, t.ballots[i])
 		return
 	}
-	t.ballots = append(t.ballots, ballot{signer: signer, hash: vote.Hash, signature: vote.Signature})
+	t.ballots = append(t.ballots, ballot{signer: signer, hash: vote.Hash, signature: vote.Signature, hint: vote.Hint})
 	t.weights[vote.Hash] += m.signers().Signers[signer].Weight
 	if b := m.window.proposed(vote.Height); b != nil && vote.Kind == ledger.KindPledge && vote.Hash != b.hash {
 		m.sendTo(from, m.status()) // it may have been offered another block: let it see both
@@ -238,10 +239,11 @@ func (m *Machine) certificateOf(p *pile) *ledger.Certificate {
 
 func (m *Machine) sum(statement ledger.Statement, ballots []ballot) (ledger.VoteSignature, bool) {
 	signers, signatures := make([]int, len(ballots)), make([]ledger.VoteSignature, len(ballots))
+	hints := make([]ledger.VoteHint, len(ballots))
 	for i, b := range ballots {
-		signers[i], signatures[i] = b.signer, b.signature
+		signers[i], signatures[i], hints[i] = b.signer, b.signature, b.hint
 	}
-	sum, err := m.crypto.Sum(signatures)
+	sum, err := m.crypto.Sum(signatures, hints...)
 	return sum, err == nil && m.crypto.VerifySum(m.signers(), statement, signers, sum)
 }
 

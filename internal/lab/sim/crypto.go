@@ -46,7 +46,7 @@ func (k keys) Vote(s ledger.Statement) ledger.VoteSignature {
 	return voteOf(mixBytes(digest(s), k.self[:]))
 }
 
-func (keys) Sum(votes []ledger.VoteSignature) (ledger.VoteSignature, error) {
+func (keys) Sum(votes []ledger.VoteSignature, _ ...ledger.VoteHint) (ledger.VoteSignature, error) {
 	var sum uint64
 	for i := range votes {
 		sum += binary.LittleEndian.Uint64(votes[i][:])
