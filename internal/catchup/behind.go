@@ -18,6 +18,8 @@ const (
 	// A node is near the tip if the blocks that it lacks were sealed within nearSpan of each other. Fetching them takes
 	// round trips, so with short blocks it may come no nearer without stripes. Any further, and it has no use for those.
 	nearSpan = 900 * time.Millisecond
+	// Under a window of heights it keeps what comes early, and so has a use for stripes from further away.
+	nearSpanInAWindow = 2 * time.Second
 	// stripesResume is long enough for peers to send stripes again, and for the node to have used the first.
 	stripesResume = 8 * time.Second
 	// A node that has needed so many replays in a row is trailing: the others sign each block before it has that.
@@ -69,8 +71,11 @@ func (s *Syncer) lacksStripes() bool {
 
 // sawHeads takes the checked heads that follow the node's tip, and the height that the anchors prove.
 func (l *lag) sawHeads(tips []*ledger.Tip, goal uint64) {
-	last := tips[len(tips)-1]
-	if goal <= last.Height && last.Time().Sub(tips[0].Time()) < nearSpan {
+	last, near := tips[len(tips)-1], nearSpan
+	if last.Window() > 1 {
+		near = nearSpanInAWindow
+	}
+	if goal <= last.Height && last.Time().Sub(tips[0].Time()) < near {
 		l.forget()
 		return
 	}

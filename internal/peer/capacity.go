@@ -66,6 +66,13 @@ func (c *capacity) beat(frameBytes int64) {
 	}
 }
 
+// presume raises the estimate to what the operator should have provided, unless the link has ever shown its own limit.
+func (c *capacity) presume(bytesPerSecond float64) {
+	if c.fellAt.IsZero() {
+		c.found = max(c.found, bytesPerSecond)
+	}
+}
+
 // rise follows a round in which no queue showed. Its probes left at its start, so that says something only if the
 // estimate was being used just before.
 func (c *capacity) rise(usedBytes int64, began time.Time) {
@@ -130,6 +137,7 @@ func (m *Mesh) keepProbing() {
 		var used int64
 		var took time.Duration
 		var cleared bool
+		firstLate := round
 		for until := time.Now().Add(maxHold); !cleared && time.Now().Before(until); cleared = isClear() {
 			used, took = u.usedBytes()-before, time.Since(began)
 		}
@@ -138,7 +146,8 @@ func (m *Mesh) keepProbing() {
 				u.credit, used = used/creditParts, 0 // it is not known to have left
 			}
 			// The first probes after a rest had no reply in front of them, so their queue was not the estimate's doing.
-			if !cleared || began.Sub(endedAt) < restAfter {
+			// Nor was one that the very next probes missed: they left as the replies stopped, when such a queue is longest.
+			if !cleared || began.Sub(endedAt) < restAfter && round > firstLate+1 {
 				u.capacity.fall(used, took)
 			}
 		})

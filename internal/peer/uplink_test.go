@@ -231,7 +231,27 @@ func TestSignersThatAreShortOfTimeDoNotStopANodeServingBlocks(t *testing.T) {
 		s.streamFrames(framesPerSecond, seconds*time.Second)
 		share := float64(s.callers[4].fetchedBytes.Load()-before) / seconds / framesPerSecond
 		t.Logf("replies got %.3f of what frames took", share)
-		require.Greater(t, share, 0.1)
+		require.Greater(t, share, 0.5)
+	})
+}
+
+func TestAPresumedUplinkIsUsedAtOnceAndNotBelievedAgainOnceItHasFailed(t *testing.T) {
+	const presumed = 6e6
+	playStar(t, 100, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+		s.server.Presume(presumed)
+		s.keepFetching(s.callers[4], 256<<10)
+		time.Sleep(500 * time.Millisecond)
+		require.Greater(t, s.callers[4].fetchedBytes.Load(), int64(presumed/4))
+	})
+	playStar(t, 5, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+		const link = 5e6 / 8
+		s.server.Presume(presumed)
+		s.keepFetching(s.callers[4], 64<<10)
+		s.streamFrames(link/2, 10*time.Second)
+		t.Logf("on a tenth of the link that was presumed, the slowest frame took %v", time.Duration(s.callers[0].slowestFrame.Swap(0)))
+		s.server.Presume(presumed)
+		s.streamFrames(link/2, 10*time.Second)
+		require.Less(t, time.Duration(s.callers[0].slowestFrame.Load()), 300*time.Millisecond)
 	})
 }
 

@@ -11,7 +11,7 @@ package tenure
 //   - ready. From, to: signer, the ranked producers. Layout: `0x02 | turn | ranking | signer set's hash:32 | cause:u8 |
 //     signature:48`.
 //   - proposal. From, to: producer, all. Layout: `0x03 | mandate | head | chunks:u32 | pledged:proof? | signature:64`.
-//   - vote. From, to: signer, those who count it. Layout: `0x04 | statement | signature:48`.
+//   - vote. From, to: signer, those who count it. Layout: `0x04 | statement | signature:48 | hint:48`. The hint may be left out, and is below rule version 4.
 //   - status. From, to: any. Layout: `0x05 | status`.
 //   - query. From, to: any, any. Layout: `0x06 | nonce:32 | epoch:u64 | giving_up:flag`. The epoch is that of the asker's next
 //     block. The flag says that the asker has waited in vain for a pledged block.

@@ -27,7 +27,7 @@ func newCounter(t *testing.T) *counter {
 func (c *counter) statement() ledger.Statement { return ledger.Signing(c.tip.Height+1, ledger.Hash{1}) }
 
 func (c *counter) hear(signer int, said, signed ledger.Statement) Output {
-	vote := &Vote{said, c.signers.Secrets[signer].Vote(c.tip.Genesis.ChainID(), signed)}
+	vote := &Vote{Statement: said, Signature: c.signers.Secrets[signer].Vote(c.tip.Genesis.ChainID(), signed)}
 	return c.Step(c.now, Received{c.signers.Set.Signers[signer].Key, vote})
 }
 

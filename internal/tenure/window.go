@@ -133,8 +133,10 @@ func (w *window) lastSettled() *block {
 // top is the highest height in the window.
 func (m *Machine) top() uint64 { return m.tip.Height + m.tip.Window() }
 
-// horizon is the highest height for which a node keeps votes and proposals, since others' tips may be ahead of its own.
-func (m *Machine) horizon() uint64 { return m.top() + m.tip.Window() + 1 }
+// Horizon is the highest height for which the rules keep votes and proposals, since others' tips may be ahead of this one.
+func Horizon(tip *ledger.Tip) uint64 { return tip.Height + 2*tip.Window() + 1 }
+
+func (m *Machine) horizon() uint64 { return Horizon(m.tip) }
 
 // signedUpTo is the height that the tip will reach by the certificates that are known.
 func (m *Machine) signedUpTo() uint64 {

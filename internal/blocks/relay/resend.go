@@ -32,7 +32,7 @@ const (
 func (r *Relay) askForOverdue(now time.Time) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	wait := earlyLimit
+	wait := EarlyLimit
 	for _, s := range r.streams {
 		missing := s.missing()
 		if len(missing) == 0 {
