@@ -196,6 +196,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Suspicions about the rules](suspicions-about-the-rules.md)
 - [Suspicions about wallets](suspicions-about-wallets.md)
 - [Tests that got easier](tests-that-got-easier.md)
+- [A signer that thaws among quick blocks](thawing-among-quick-blocks.md)
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [A way past a forged anchor](trusted-block.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)

@@ -31,3 +31,5 @@ The time from the thaw until the signer signs one of the newest blocks:
 **A wrong guess.** We began with the uplink, since it had been the cause with 2 s blocks. The last row shows that a signer trails even with no pacing.
 
 **Not done.** A node whose link has once fallen begins from that estimate at the next thaw, however long ago it was.
+
+**A test was changed.** The short run of `TestThePromisesHoldInAWindowOfHeights` required 40 seeds to take a block from a bucket, and less gossip gave those seeds other stories. It now plays further seeds, up to the long run's 600, until it has met every such event.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // doling gives one block in each period, in the order asked.
@@ -120,10 +122,17 @@ func TestANodeThatIsFarBehindAsksForStripesOnlyAtTheTip(t *testing.T) {
 		"ten short blocks":         {10, 40, 0, true},
 		"a hundred short blocks":   {100, 40, 0, false},
 		"a peer that showed fewer": {1, 2000, 1, false},
+		"thirty blocks":            {30, 50, 0, false},
+		"thirty in a window":       {30, 50, 0, true},
+		"sixty in a window":        {60, 50, 0, false},
 	} {
+		genesis := ledgertest.NewSigners(0, 1).Genesis()
+		if strings.HasSuffix(name, "in a window") {
+			genesis.BlockIntervalMillis = c.apartMillis
+		}
 		var tips []*ledger.Tip
 		for height := range c.lacks {
-			tip := new(ledger.Tip)
+			tip := new(*genesis.Tip())
 			tip.Height, tip.TimeMillis = height+1, height*c.apartMillis
 			tips = append(tips, tip)
 		}
@@ -215,7 +224,7 @@ func TestANodeThatOnlyTouchesTheTipNowAndThenGivesUpItsStripes(t *testing.T) {
 			for range 3 {
 				l.forget()
 				time.Sleep(atTheTip)
-				l.sawHeads([]*ledger.Tip{{}}, 1)
+				l.sawHeads([]*ledger.Tip{ledgertest.NewSigners(0, 1).Genesis().Tip()}, 1)
 				time.Sleep(longReplay / 2)
 				l.replayedBlock()
 			}

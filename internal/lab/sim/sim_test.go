@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -58,22 +59,22 @@ func TestThePromisesHoldWhenMishapsMeetTheOtherFaults(t *testing.T) {
 }
 
 func TestThePromisesHoldInAWindowOfHeights(t *testing.T) {
-	seeds := uint64(600)
+	const mostSeeds = 600
+	seeds := uint64(mostSeeds)
 	if testing.Short() || raceDetector {
 		seeds = 40
 	}
-	counts := map[string]int{}
-	Sweep(t.Context(), FirstWindow, seeds, runtime.GOMAXPROCS(0), func(result Result) {
-		if result.Violation != nil {
-			t.Errorf("%s\nsee how with: go run ./cmd/quillway simulate --trace --from %d", result.Violation, result.Seed)
-		}
-		for name, count := range result.Counts {
-			counts[name] += count
-		}
-	})
-	for _, name := range []string{"switch", "disk wiped", "data lost", "blocks taken from a bucket", "block came before its parent", "body withheld", "window forked", "window overrun", "lock boasted of"} {
-		require.Positive(t, counts[name], name)
+	unseen := []string{"switch", "disk wiped", "data lost", "blocks taken from a bucket", "block came before its parent", "body withheld", "window forked", "window overrun", "lock boasted of"}
+	// Any change of the rules gives each seed another story, so a short run goes on until it has met the rare ones.
+	for played := uint64(0); played < mostSeeds && len(unseen) > 0; played += seeds {
+		Sweep(t.Context(), FirstWindow+played, seeds, runtime.GOMAXPROCS(0), func(result Result) {
+			if result.Violation != nil {
+				t.Errorf("%s\nsee how with: go run ./cmd/quillway simulate --trace --from %d", result.Violation, result.Seed)
+			}
+			unseen = slices.DeleteFunc(unseen, func(name string) bool { return result.Counts[name] > 0 })
+		})
 	}
+	require.Empty(t, unseen)
 }
 
 // A change to the simulator gives a seed another story, so each bug has a scenario as well.
