@@ -275,3 +275,17 @@ func TestRestartsCostNoRoomForAWholeBlockEach(t *testing.T) {
 	first := allocated(1)
 	require.Less(t, allocated(1000), 100*first)
 }
+
+func TestABlockWhoseParentHasLostIsForeignAndNotInvalid(t *testing.T) {
+	story := storyOf(t, 2)
+	lost := story.Branch(0).Add(3, func(*ledger.Block) {}).Add(1, func(*ledger.Block) {})
+	synctest.Test(t, func(t *testing.T) {
+		c, signed := newChecker(t, story), story.Blocks[1]
+		require.NoError(t, c.chain.Hold(signed, nil))
+		require.NoError(t, c.chain.Commit(signed.Hash(), story.Signed[1].Certificate))
+		c.served = lost.Blocks[2]
+		event, err := c.Obtain(t.Context(), tenure.Obtain{Height: 2, Hash: c.served.Hash()})
+		require.NoError(t, err)
+		require.Equal(t, tenure.Checked{Head: c.served.Head, Foreign: true}, event)
+	})
+}

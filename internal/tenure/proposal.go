@@ -82,7 +82,7 @@ func (m *Machine) consider(p *Proposal) {
 		m.reportClock(&p.Head, on)
 	}
 	if !m.wellProposed(p, on) {
-		m.pacemaker.blame(m.mandate.Turn, ledger.CauseInvalid)
+		m.refuseProposal(on != nil && on.Hash != p.Head.Parent)
 		return
 	}
 	m.pacemaker.proposed()
@@ -93,6 +93,16 @@ func (m *Machine) consider(p *Proposal) {
 		m.back()
 	}
 	m.link()
+}
+
+// refuseProposal ends the turn. In a window, an honest producer's branch dies if an earlier turn's block is signed after all. It
+// may not propose at those heights again, so it resigns as soon as it hears.
+func (m *Machine) refuseProposal(isForeign bool) {
+	cause := ledger.CauseInvalid
+	if isForeign && m.tip.Window() > 1 {
+		cause = ledger.CauseResigned
+	}
+	m.pacemaker.blame(m.mandate.Turn, cause)
 }
 
 // wellProposed checks the rules that hold for a proposal, as opposed to its block: the block is new

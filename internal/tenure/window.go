@@ -292,7 +292,7 @@ func (m *Machine) link() {
 			m.countVotesFor(b)
 		}
 		if b.proposal != nil && b.isDead() {
-			m.pacemaker.blame(m.mandate.Turn, ledger.CauseInvalid)
+			m.refuseProposal(b.foreign)
 		}
 	}
 }
@@ -355,8 +355,8 @@ func (m *Machine) checked(e Checked) {
 	case b == nil:
 	case e.Valid:
 		b.head, b.valid, b.waits, b.deadlineMillis = &e.Head, true, e.Waits, e.DeadlineMillis
-	default:
-		b.head, b.invalid = &e.Head, true
+	default: // link dismisses a foreign one, once the rules have that tip too
+		b.head, b.invalid = &e.Head, !e.Foreign
 	}
 }
 

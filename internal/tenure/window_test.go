@@ -548,3 +548,24 @@ func TestAProposalThatDoesNotFollowItsParentIsNotSentFor(t *testing.T) {
 	require.Len(t, asked[tenure.Obtain](s), 1)
 	require.Equal(t, ledger.CauseInvalid, s.State().Trouble)
 }
+
+func TestAProducerWhoseBranchAnEarlierTurnsBlockHasEndedIsNotCalledInvalid(t *testing.T) {
+	for name, hear := range map[string]func(s *subject, signed, child ledger.Head){
+		"the tip comes last": func(s *subject, signed, child ledger.Head) {
+			s.propose(1, child)
+			s.step(tenure.Checked{Head: child, Foreign: true})
+			s.advance(signed)
+		},
+		"the proposal comes last": func(s *subject, signed, child ledger.Head) {
+			p := s.proposal(1, child, nil)
+			s.advance(signed)
+			s.hear(producer, p)
+		},
+	} {
+		s := activeSigner(t, withAWindow)
+		heads := s.branch(1, 2)
+		s.propose(1, heads[0])
+		hear(s, s.block(0), heads[1])
+		require.Equal(t, ledger.CauseResigned, s.State().Trouble, name)
+	}
+}

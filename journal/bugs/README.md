@@ -747,6 +747,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 <!-- titles of .; edit those files, and run make pages -->
 
+- [An honest producer's dead branch was called invalid](a-dead-branch-called-invalid.md)
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [Buckets that passed for whole](breaking-buckets.md)
