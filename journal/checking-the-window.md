@@ -21,10 +21,12 @@ The first form had every vote and signature as a step. With two heights and thre
 | Four honest signers, and 30% lying | 1,057,395 | Nothing |
 | A switch beside a rival branch, three turns | 4,045,450 | Nothing |
 | A wipe, four heights, three turns | 2,691,901 | Nothing |
+| Two wipes, two turns | 656,721 | Nothing |
+| A wipe in a window of three, six heights, two turns | 6,744,712 | Nothing |
 | Starts on old disks, with a liar's certificate of no block, and a bucket | 161,400 and 505,897 | Nothing |
 
 Each of 14 weakened rules of voting gives a split, a stall or a conviction, and so does each of 6 weakened rules of starting. The tests name them.
-It has no clocks. It has not searched two wipes in a window, or a wipe in a window wider than two.
+It has no clocks. It has not searched three turns with two wipes, or with a wipe in a window wider than two.
 
 ### Sitting out one window is not enough
 
@@ -37,7 +39,7 @@ The rules first had a wiped signer sit out until H + W is signed, where W is the
 
 With one height at a time a certificate of X says nothing about Y. In a window it does. A wiped signer now sits out until H + 2W - 1, which is H + 1 for a window of one.
 
-**A wrong guess.** We took the cure to rest on B's tip having passed X, so that the certificate frees nobody. The model found no split even when such a certificate does. The slow signer is needed to decide the block above X, and then will not pledge for X. So H + W + 1 would probably do. For a window of two that is the same height, and no wider one has been searched, so the longer wait stays. It costs a wiped signer 0.7 s at the quickest pace.
+**A wrong guess.** We took the cure to rest on B's tip having passed X, so that the certificate frees nobody. The model found no split even when such a certificate does. The slow signer is needed to decide the block above X, and then will not pledge for X. So H + W + 1 would probably do. For a window of two that is the same height, and no wider one has been searched for three turns, so the longer wait stays. It costs a wiped signer 0.7 s at the quickest pace.
 
 A wiped signer that stops sitting out at a switch block can pledge twice in one turn and height, once on the dead branch. That forks nothing, but convicts it. The rules now fence off the turns that its answers told of. A later turn that only liars knew of is still open.
 
@@ -55,6 +57,7 @@ A seventh, that a lock on a dead branch binds, was not found in 1,200, and is le
 | A restarted signer never became active among quick blocks | It aimed at its own newest signature. It signs while it catches up, and so that kept a few blocks ahead of its tip. | Aiming at the last signature from before it asked |
 | Every node lost its data just after a window was anchored, and the chain stopped for good | The anchor has one block's certificate. Those below it were lost, and signers cast no vote below an anchor. | Repeating the signatures that the record already has |
 | A signer that had lost its data told its operator to report a refusal by its guard | It asked for the ancestors of its last signature, some of which it had passed over while it caught up. | The guard tells that case apart |
+| After a switch to slow blocks, the chain stopped for minutes | The switch block was 18 rungs old when it was signed. A signer had voted above it once, earlier still, and fenced off every turn up to its last. Each had to fail. | The record keeps the turn of those votes. A signer that is fenced out also says so, and a producer that needs it resigns at once. |
 
 The second is rarer on real nodes, which copy certificates beside their votes a moment after they commit. A test on real nodes could not set the scene, and was dropped.
 
@@ -69,5 +72,6 @@ Six other failures were the simulator's own: effects carried out in the wrong or
 | `TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap` | Each of its 20 base blocks has a winner that does not lead | A winner that leads keeps its turn now. The limits are the same. |
 | `TestAProducerThatLosesABlockThatItProposedAheadProposesNoOther` | The producer restarts with two blocks in flight, and loses them | No seal is ordered twice now. The oracle still fails a second proposal. |
 | `TestBlocksResumeWithinThreeSecondsOfAHealThatLeftASignerBehind`, an open bug | Replays its attack on 200 seeds | The saved seed lost its edge when the messages changed. |
+| `TestASignerDoesNotVoteAgainWhereItVotedOnABranchThatASwitchLeftDead` | The signer must pledge from turn 2, and not from turn 4 | It voted on that branch in turn 1, and must still not pledge there. The test also has a record with no such vote left. |
 | The oracle | A pledge under version 4 needs no valid block on disk, but for a switch | That is the new rule. The lock is held to it instead. |
 | The bound on recovery | Longer by 2W - 2 intervals | A wiped signer sits that out. The calm now needs three windows of blocks, where it needed three blocks. |

@@ -30,6 +30,8 @@ type Spread struct {
 	Ahead uint64 // how many unsigned blocks may lie below the highest of those votes
 	Reach uint64 // the highest height at which it has voted or proposed, if that is above them
 	Fence Fence
+	// Dropped surrounds the pledges and locks that lower ones have replaced, until the tip has passed them.
+	Dropped Fence
 }
 
 // A Fence surrounds what a node said in an earlier epoch, on a branch that the switch block left dead. A new epoch takes up
@@ -44,12 +46,24 @@ func (f Fence) covers(s ledger.Statement) bool {
 	return s.Kind != ledger.KindSign && f.Height > 0 && s.Height <= f.Height && !s.Turn.After(f.Turn)
 }
 
+// widen takes in a turn and a height, if that is above a tip.
+func (f *Fence) widen(turn ledger.Turn, height, tip uint64) {
+	if height <= tip {
+		return
+	}
+	if f.Height = max(f.Height, height); turn.After(f.Turn) {
+		f.Turn = turn
+	}
+}
+
 // Code implements codec.Value.
 func (s *Spread) Code(c *codec.Codec) {
 	c.U64(&s.Ahead)
 	c.U64(&s.Reach)
-	s.Fence.Turn.Code(c)
-	c.U64(&s.Fence.Height)
+	for _, f := range []*Fence{&s.Fence, &s.Dropped} {
+		f.Turn.Code(c)
+		c.U64(&f.Height)
+	}
 }
 
 // Code implements codec.Value.
@@ -115,19 +129,29 @@ func (r *VoteRecord) knownSigned() uint64 { return max(r.height(), r.Ahead+1) - 
 // update records a vote that is cast above a tip of this height.
 func (r *VoteRecord) update(tip uint64, change func(*VoteRecord)) {
 	signed, reach := max(r.knownSigned(), tip), r.reach()
-	change(r)
+	before := [...]ledger.Statement{r.Pledge, r.last(ledger.KindLock)}
+	if change(r); r.Dropped.Height <= tip {
+		r.Dropped = Fence{}
+	}
+	for _, vote := range before {
+		if vote.Height > r.last(vote.Kind).Height {
+			r.Dropped.widen(vote.Turn, vote.Height, tip)
+		}
+	}
 	if r.Ahead, r.Reach = max(r.height(), signed+1)-signed-1, 0; reach > r.height() {
 		r.Reach = reach
 	}
 }
 
-// raiseFence is for a record whose epoch has ended, at a tip of this height or below.
-func (r *VoteRecord) raiseFence(tip uint64) {
-	if r.reach() <= tip {
-		return
+// raiseFence is for a record whose epoch has ended, at a tip of this height or below. Each fenced turn may cost a hand-off, and many
+// may have failed since a signer last voted above the tip. So its fence ends at the turn of that vote. Proposals are not recorded.
+func (r *VoteRecord) raiseFence(tip uint64, role Role) {
+	if role == Producer {
+		r.Fence.widen(r.Mandate.Turn, r.reach(), tip)
 	}
-	if r.Fence.Height = r.reach(); r.Mandate.Turn.After(r.Fence.Turn) {
-		r.Fence.Turn = r.Mandate.Turn
+	lock := r.last(ledger.KindLock)
+	for _, said := range [...]Fence{r.Dropped, {r.Pledge.Turn, r.Pledge.Height}, {lock.Turn, lock.Height}} {
+		r.Fence.widen(said.Turn, said.Height, tip)
 	}
 }
 

@@ -201,7 +201,7 @@ func (m *Machine) slide(switched bool) {
 // recallCertificates takes in what the record and recovery know of the window.
 func (m *Machine) recallCertificates() {
 	if m.record.Mandate != nil && m.record.Mandate.Epoch < m.epoch() && m.tip.Settings.Has(ledger.HeightWindow) {
-		m.record.raiseFence(m.tip.Height)
+		m.record.raiseFence(m.tip.Height, m.role)
 	}
 	for _, proof := range []*Proof{m.record.Lock, m.record.Decided, m.recovery.highest} {
 		if proof != nil && (proof != m.record.Lock || m.binds(proof)) && m.isNews(proof.Statement) {

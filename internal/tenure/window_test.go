@@ -1,6 +1,7 @@
 package tenure_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -369,14 +370,24 @@ func (s *subject) inEpoch(attempt uint32) *tenure.Proposal {
 	return s.signedBy(producerKey, &tenure.Proposal{Mandate: *mandate, Head: head})
 }
 
+// It voted there in turn 1. The turns from then until the switch block was signed must not be lost too.
 func TestASignerDoesNotVoteAgainWhereItVotedOnABranchThatASwitchLeftDead(t *testing.T) {
-	s := activeSigner(t, withAWindow)
+	for _, locksOnTheSwitch := range []bool{false, true} {
+		votesOnlyAfterTheFence(t, activeSigner(t, withAWindow), locksOnTheSwitch)
+	}
+}
+
+func votesOnlyAfterTheFence(t *testing.T, s *subject, locksOnTheSwitch bool) {
 	change := s.switching(s.block(0))
 	s.lockOnLast(1, s.branch(1, 3)...)
 	s.offer(s.proposal(3, change, s.proof(ledger.KindPledge, 2, change)))
 	require.True(t, s.voted(ledger.KindPledge, change))
+	if locksOnTheSwitch { // and so its record has no vote on that branch
+		s.show(s.proof(ledger.KindPledge, 3, change), change)
+		require.Equal(t, change.Hash(), s.config.Record.Lock.Hash)
+	}
 	s.advance(change)
-	for attempt, pledges := range []bool{false, false, false, false, true} {
+	for attempt, pledges := range []bool{false, false, true} {
 		var record tenure.VoteRecord
 		require.NoError(t, codec.Decode(codec.Encode(&s.config.Record), &record))
 		s.config.Record = record
@@ -385,6 +396,17 @@ func TestASignerDoesNotVoteAgainWhereItVotedOnABranchThatASwitchLeftDead(t *test
 		p := s.inEpoch(uint32(attempt))
 		s.offer(p)
 		require.Equal(t, pledges, s.voted(ledger.KindPledge, p.Head), "turn %d", attempt)
+	}
+}
+
+func TestASignerThatCanVoteNowhereInANarrowerWindowTellsTheProducerAtOnce(t *testing.T) {
+	s := activeSigner(t, withAWindow)
+	s.config.Record.Fence = tenure.Fence{Turn: s.mandate(1).Turn, Height: s.config.Tip.Height + ledger.MaxWindow}
+	for attempt, refuses := range []bool{true, true, false} {
+		s.restart()
+		s.comeBack()
+		s.offer(s.proposal(uint32(attempt), s.block(uint32(attempt)), nil))
+		require.Equal(t, refuses, slices.ContainsFunc(sent[*tenure.Status](s), func(s *tenure.Status) bool { return s.Refusing }), "turn %d", attempt)
 	}
 }
 

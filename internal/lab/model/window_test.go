@@ -37,6 +37,8 @@ func TestAWindowOfHeightsNeverSplitsOrStalls(t *testing.T) {
 	expectInWindow(t, "a switch, 3 turns", Window{Blocks: oneSwitch, Turns: 3}, 4_045_450, Nothing)
 	expectInWindow(t, "a wipe, 2 turns", Window{Blocks: lateFork, Turns: 2, Forgetful: 1}, 215_579, Nothing)
 	expectInWindow(t, "a wipe, 3 turns", Window{Blocks: lateFork, Turns: 3, Forgetful: 1}, 2_691_901, Nothing)
+	expectInWindow(t, "2 wipes", Window{Blocks: lateFork, Turns: 2, Forgetful: 2}, 656_721, Nothing)
+	expectInWindow(t, "a wipe in a window of 3", Window{Blocks: NewTree("aaaaaa", "aaaaab"), Size: 3, Turns: 2, Forgetful: 1}, 6_744_712, Nothing)
 	expectInWindow(t, "3 heights, 2 turns", Window{Blocks: NewTree("aaa", "aab", "aba", "baa"), Size: 3, Turns: 2}, 538_755, Nothing)
 	expectInWindow(t, "4 turns", Window{Blocks: twoHeights, Turns: 4}, 8_353_383, Nothing)
 	expectInWindow(t, "30% lie, and four do not", Window{Honest: []int{20, 20, 20, 10}, Blocks: twoHeights, Turns: 2}, 1_057_395, Nothing)

@@ -84,9 +84,10 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 		972, 1387, // a signer that had slept signed a rival block that retired keys had decided
 		1392,     // the check of a proposal against the saved turn was itself wrong
 		576, 701, // so was the first check of the height that a node aims for
-		FirstPaced + 7551,  // the model of a gateway had no anchors to go by, when sold keys vouched for it
-		FirstWindow + 965,  // every node lost its data, and no signer signed again below an anchor
-		FirstWindow + 2169, // a signer that was catching up chased its own signatures
+		FirstPaced + 7551,     // the model of a gateway had no anchors to go by, when sold keys vouched for it
+		FirstWindow + 965,     // every node lost its data, and no signer signed again below an anchor
+		FirstWindow + 2169,    // a signer that was catching up chased its own signatures
+		FirstWindow + 204_450, // a fence took in 18 turns in which its signer had cast no vote above the switch
 	} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { require.Nil(t, Run(seed, nil).Violation) })
 	}
