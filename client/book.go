@@ -84,41 +84,70 @@ func (c Checkpoint) Merge(other *Checkpoint) Checkpoint {
 type memoryBook struct {
 	mu       sync.Mutex
 	newest   *Checkpoint
-	byRef    map[ledger.Ref][]*Entry
-	byHeight []*Entry // sorted only if isSorted
+	byRef    map[ledger.Ref]*slot // the newest that has it
+	byHeight []*slot              // sorted only if isSorted
 	isSorted bool
 	refless  map[ledger.Hash]bool // the ids under the zero ref, which may be many
+	// read fetches the entry of a slot that has none. It is called with mu held.
+	read func(*slot) (Entry, error)
+}
+
+// A slot is an entry's place in a book.
+type slot struct {
+	ref    ledger.Ref
+	id     ledger.Hash
+	height uint64
+	older  *slot  // with the same ref
+	entry  *Entry // nil once it is in the file
+	line   linePlace
 }
 
 func newMemoryBook() *memoryBook {
-	return &memoryBook{byRef: map[ledger.Ref][]*Entry{}, refless: map[ledger.Hash]bool{}, isSorted: true}
+	return &memoryBook{byRef: map[ledger.Ref]*slot{}, refless: map[ledger.Hash]bool{}, isSorted: true}
 }
 
-func (b *memoryBook) Find(_ context.Context, refs []ledger.Ref) (newest *Checkpoint, entries []Entry, _ error) {
+func (b *memoryBook) Find(_ context.Context, refs []ledger.Ref) (newest *Checkpoint, _ []Entry, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var found []*slot
 	for _, ref := range refs {
-		for _, e := range b.byRef[ref] {
-			entries = append(entries, *e)
+		first := len(found)
+		for s := b.byRef[ref]; s != nil; s = s.older {
+			found = append(found, s)
 		}
+		slices.Reverse(found[first:])
 	}
 	if b.newest != nil {
 		newest = new(*b.newest)
 	}
-	return newest, entries, nil
+	entries, err := b.entriesOf(found)
+	return newest, entries, err
 }
 
-func (b *memoryBook) From(_ context.Context, height uint64) (entries []Entry, _ error) {
+func (b *memoryBook) From(_ context.Context, height uint64) ([]Entry, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	compare := func(e *Entry, height uint64) int { return cmp.Compare(e.Height, height) }
+	compare := func(s *slot, height uint64) int { return cmp.Compare(s.height, height) }
 	if !b.isSorted {
-		slices.SortFunc(b.byHeight, func(x, y *Entry) int { return compare(x, y.Height) })
+		slices.SortStableFunc(b.byHeight, func(x, y *slot) int { return compare(x, y.height) })
 		b.isSorted = true
 	}
 	first, _ := slices.BinarySearchFunc(b.byHeight, height, compare)
-	for _, e := range b.byHeight[first:] {
-		entries = append(entries, *e)
+	return b.entriesOf(b.byHeight[first:])
+}
+
+// entriesOf is called with b.mu held.
+func (b *memoryBook) entriesOf(slots []*slot) (entries []Entry, err error) {
+	entries = slices.Grow(entries, len(slots))
+	for _, s := range slots {
+		var e Entry
+		if s.entry != nil {
+			e = *s.entry
+		} else if e, err = b.read(s); err != nil {
+			return nil, err
+		}
+		e.Height = s.height // a refounding has changed it
+		entries = append(entries, e)
 	}
 	return entries, nil
 }
@@ -130,21 +159,35 @@ func (b *memoryBook) Add(_ context.Context, entries []Entry) error {
 	return nil
 }
 
-// add returns those of the entries that are new. The caller holds b.mu.
-func (b *memoryBook) add(entries []Entry) (added []*Entry) {
+// add returns the slots of those entries that are new. The caller holds b.mu.
+func (b *memoryBook) add(entries []Entry) (added []*slot) {
 	for _, e := range entries {
-		if e.Ref.IsZero() && b.refless[e.ID] || !e.Ref.IsZero() && slices.ContainsFunc(b.byRef[e.Ref], func(held *Entry) bool { return held.ID == e.ID }) {
-			continue
+		if s := (&slot{ref: e.Ref, id: e.ID, height: e.Height, entry: &e}); b.insert(s) {
+			added = append(added, s)
 		}
-		if e.Ref.IsZero() {
-			b.refless[e.ID] = true
-		}
-		if last := len(b.byHeight) - 1; last >= 0 && b.byHeight[last].Height > e.Height {
-			b.isSorted = false
-		}
-		b.byRef[e.Ref], b.byHeight, added = append(b.byRef[e.Ref], &e), append(b.byHeight, &e), append(added, &e)
 	}
 	return added
+}
+
+// insert reports whether a slot is new. The caller holds b.mu.
+func (b *memoryBook) insert(s *slot) bool {
+	s.older = b.byRef[s.ref]
+	if s.ref.IsZero() {
+		if b.refless[s.id] {
+			return false
+		}
+		b.refless[s.id] = true
+	}
+	for held := s.older; held != nil && !s.ref.IsZero(); held = held.older {
+		if held.id == s.id {
+			return false
+		}
+	}
+	if last := len(b.byHeight) - 1; last >= 0 && b.byHeight[last].height > s.height {
+		b.isSorted = false
+	}
+	b.byRef[s.ref], b.byHeight = s, append(b.byHeight, s)
+	return true
 }
 
 func (b *memoryBook) Advance(_ context.Context, from uint64, to Checkpoint, entries []Entry) error {
@@ -154,8 +197,8 @@ func (b *memoryBook) Advance(_ context.Context, from uint64, to Checkpoint, entr
 	return err
 }
 
-// advance returns those of the entries that are new. The caller holds b.mu.
-func (b *memoryBook) advance(from uint64, to Checkpoint, entries []Entry) ([]*Entry, error) {
+// advance returns the slots of those entries that are new. The caller holds b.mu.
+func (b *memoryBook) advance(from uint64, to Checkpoint, entries []Entry) ([]*slot, error) {
 	if from > 0 && (b.newest == nil || b.newest.Height < from) {
 		return nil, ErrBookBehind
 	}
@@ -175,14 +218,14 @@ func (b *memoryBook) refound(lastHeight uint64, opening Checkpoint) {
 	if b.newest != nil && b.newest.ChainID == opening.ChainID {
 		return
 	}
-	var kept []Entry
-	for _, e := range b.byHeight {
-		if e.Height <= lastHeight {
-			kept = append(kept, Entry{Ref: e.Ref, ID: e.ID, Transfer: e.Transfer, BlockHash: e.BlockHash, Time: e.Time})
-		}
-	}
+	slots := b.byHeight
 	clear(b.byRef)
 	clear(b.refless)
 	b.newest, b.byHeight, b.isSorted = &opening, nil, true
-	b.add(kept)
+	for _, s := range slots {
+		if s.height <= lastHeight {
+			s.height = 0
+			b.insert(s)
+		}
+	}
 }

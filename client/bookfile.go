@@ -1,14 +1,17 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,7 +21,7 @@ import (
 // bookSuffix is added to the name of a FileStore to give that of its book.
 const bookSuffix = ".book"
 
-// A fileBook is a Book in a file of lines that only grows, and in memory. A line is words with a space after each, and then
+// A fileBook is a Book in a file of lines that only grows. Memory has only its index. A line is words with a space after each, and then
 // eight hex digits: the CRC-32 of all the words and spaces so far, in this line and those before it.
 //
 //	entry REF ID HEIGHT BLOCK_HASH TIME_MS TRANSFER
@@ -32,13 +35,32 @@ type fileBook struct {
 	path string
 
 	// The memoryBook's lock guards these.
-	file    *os.File // nil until the book is first used
-	size    int64
-	sum     uint32
+	file *os.File // nil until the book is first used
+	size int64
+	sum  uint32
+	// ahead is the part of the file that was last read, from aheadAt on, since entries are mostly asked for in their order.
+	ahead   []byte
+	aheadAt int64
 	failure error // after a failed write, only reading the file again tells what it holds
 }
 
-func newFileBook(path string) *fileBook { return &fileBook{memoryBook: newMemoryBook(), path: path} }
+// A linePlace says where a line is, and what the sum was before it.
+type linePlace struct {
+	offset    int64
+	size, sum uint32
+}
+
+const (
+	// longerThanAnyEntry is the size of the buffer through which a book is loaded.
+	longerThanAnyEntry = 1 << 20
+	readAheadBytes     = 16 << 10
+)
+
+func newFileBook(path string) *fileBook {
+	b := &fileBook{memoryBook: newMemoryBook(), path: path}
+	b.read = b.readEntry
+	return b
+}
 
 // with runs a function on the loaded book, under its lock. A book that has no file gets one only when it is written.
 func (b *fileBook) with(do func() error) error {
@@ -60,50 +82,68 @@ func (b *fileBook) load() error {
 	if err != nil {
 		return err
 	}
-	data, err := io.ReadAll(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
 	b.file = file
-	b.size, b.sum = b.replay(data)
-	// The chain cannot give again what Reconcile was told, or what is of an earlier network, so a person may want the rest.
-	if bytes.Contains(data[b.size:], []byte("\n")) {
-		b.failure = os.WriteFile(fmt.Sprintf("%s.damaged-%08x", b.path, crc32.ChecksumIEEE(data)), data, 0o600)
-	}
-	if b.failure == nil && b.size < int64(len(data)) {
-		b.failure = file.Truncate(b.size)
+	if b.failure = b.replay(bufio.NewReaderSize(file, longerThanAnyEntry)); b.failure == nil {
+		b.failure = b.cutRest()
 	}
 	return b.failure
 }
 
-// replay takes the good lines at the beginning of a file, and returns their size and sum. The caller holds b.mu.
-func (b *memoryBook) replay(data []byte) (size int64, sum uint32) {
-	for line := range bytes.Lines(data) {
-		words := line[:bytes.LastIndexByte(line, ' ')+1]
-		next := crc32.Update(sum, crc32.IEEETable, words)
-		if string(line[len(words):]) != fmt.Sprintf("%08x\n", next) || !b.replayLine(bytes.Fields(words)) {
-			break
-		}
-		size, sum = size+int64(len(line)), next
+// cutRest removes what follows the good lines.
+func (b *fileBook) cutRest() error {
+	if info, err := b.file.Stat(); err != nil || info.Size() == b.size {
+		return err
 	}
-	return size, sum
+	data, err := os.ReadFile(b.path)
+	// The chain cannot give again what Reconcile was told, or what is of an earlier network, so a person may want the rest.
+	if err == nil && bytes.Contains(data[min(b.size, int64(len(data))):], []byte("\n")) {
+		err = os.WriteFile(fmt.Sprintf("%s.damaged-%08x", b.path, crc32.ChecksumIEEE(data)), data, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return b.file.Truncate(b.size)
 }
 
-func (b *memoryBook) replayLine(words [][]byte) (isGood bool) {
-	r := wordReader{words: words}
-	switch kind := string(r.next()); kind {
-	case "entry":
-		var e Entry
-		r.fill(e.Ref[:])
-		r.fill(e.ID[:])
-		e.Height = r.number()
-		r.fill(e.BlockHash[:])
-		e.Time = time.UnixMilli(int64(r.number()))
-		t, err := fromHex(string(r.next()), ledger.ParseTransfer)
-		if e.Transfer = t; err != nil || r.failed {
-			return false
+// replay takes the good lines at the beginning of the file. The caller holds b.mu.
+func (b *fileBook) replay(file *bufio.Reader) error {
+	for {
+		line, err := file.ReadSlice('\n')
+		if errors.Is(err, io.EOF) || errors.Is(err, bufio.ErrBufferFull) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-		b.add([]Entry{e})
+		words, sum, isGood := checkLine(line, b.sum)
+		if !isGood || !b.replayLine(words, linePlace{b.size, uint32(len(line)), b.sum}) {
+			return nil
+		}
+		b.size, b.sum = b.size+int64(len(line)), sum
+	}
+}
+
+// checkLine returns a line's words, and the sum after them.
+func checkLine(line []byte, before uint32) (words []byte, sum uint32, isGood bool) {
+	words = line[:bytes.LastIndexByte(line, ' ')+1]
+	sum = crc32.Update(before, crc32.IEEETable, words)
+	var digits [9]byte
+	return words, sum, bytes.Equal(line[len(words):], appendSum(digits[:0], sum))
+}
+
+func appendSum(line []byte, sum uint32) []byte {
+	var data [4]byte
+	binary.BigEndian.PutUint32(data[:], sum)
+	return append(hex.AppendEncode(line, data[:]), '\n')
+}
+
+func (b *memoryBook) replayLine(words []byte, at linePlace) (isGood bool) {
+	r := wordReader{words: words}
+	switch string(r.next()) {
+	case "entry":
+		if s := r.slot(); !r.failed {
+			s.line = at
+			b.insert(s)
+		}
 	case "checkpoint":
 		if c := r.checkpoint(); !r.failed {
 			b.newest = new(c.Merge(b.newest))
@@ -118,19 +158,55 @@ func (b *memoryBook) replayLine(words [][]byte) (isGood bool) {
 	return !r.failed
 }
 
+// readEntry checks the line again, since a disk may have lost what was not synced. The caller holds b.mu.
+func (b *fileBook) readEntry(s *slot) (Entry, error) {
+	at, size := s.line.offset, int64(s.line.size)
+	if b.failure != nil {
+		return Entry{}, b.failure
+	} else if at < b.aheadAt || at+size > b.aheadAt+int64(len(b.ahead)) {
+		wanted := int(min(max(size, readAheadBytes), b.size-at))
+		b.ahead, b.aheadAt = slices.Grow(b.ahead[:0], wanted)[:wanted], at
+		if _, err := b.file.ReadAt(b.ahead, at); err != nil {
+			b.failure = fmt.Errorf("%w; open the store again", err)
+			return Entry{}, b.failure
+		}
+	}
+	words, _, isGood := checkLine(b.ahead[at-b.aheadAt:][:size], s.line.sum)
+	r := wordReader{words: words}
+	r.next()
+	r.slot()
+	e := Entry{Ref: s.ref, ID: s.id}
+	r.fill(e.BlockHash[:])
+	e.Time = time.UnixMilli(int64(r.number()))
+	data, err := hex.AppendDecode(nil, r.next())
+	if err == nil {
+		e.Transfer, err = ledger.ParseTransfer(data)
+	}
+	if !isGood || r.failed || err != nil {
+		b.failure = fmt.Errorf("%s is damaged at byte %d; open the store again", b.path, at)
+	}
+	return e, b.failure
+}
+
 // A wordReader takes the words of a line in turn.
 type wordReader struct {
-	words  [][]byte
+	words  []byte
 	failed bool
 }
 
 func (r *wordReader) next() (word []byte) {
-	if len(r.words) == 0 {
-		r.failed = true
-		return nil
-	}
-	word, r.words = r.words[0], r.words[1:]
+	word, rest, isWhole := bytes.Cut(r.words, []byte(" "))
+	r.words, r.failed = rest, r.failed || !isWhole
 	return word
+}
+
+// slot takes the words of an entry that its index has.
+func (r *wordReader) slot() *slot {
+	s := new(slot)
+	r.fill(s.ref[:])
+	r.fill(s.id[:])
+	s.height = r.number()
+	return s
 }
 
 func (r *wordReader) number() uint64 {
@@ -140,8 +216,11 @@ func (r *wordReader) number() uint64 {
 }
 
 func (r *wordReader) fill(value []byte) {
-	data, err := hex.AppendDecode(nil, r.next())
-	r.failed = r.failed || err != nil || copy(value, data) != len(value)
+	if word := r.next(); len(word) != hex.EncodedLen(len(value)) {
+		r.failed = true
+	} else if _, err := hex.Decode(value, word); err != nil {
+		r.failed = true
+	}
 }
 
 func (r *wordReader) checkpoint() (c Checkpoint) {
@@ -160,16 +239,17 @@ func checkpointWords(c Checkpoint) string {
 }
 
 // write appends the lines of some entries, and then one of these words unless they are empty. The caller holds b.mu.
-func (b *fileBook) write(entries []*Entry, last string, sync bool) (err error) {
+func (b *fileBook) write(slots []*slot, last string, sync bool) (err error) {
 	var lines []byte
 	endLine := func(start int) {
 		b.sum = crc32.Update(b.sum, crc32.IEEETable, lines[start:])
-		lines = fmt.Appendf(lines, "%08x\n", b.sum)
+		lines = appendSum(lines, b.sum)
 	}
-	for _, e := range entries {
-		start := len(lines)
+	for _, s := range slots {
+		e, start, sum := s.entry, len(lines), b.sum
 		lines = fmt.Appendf(lines, "entry %x %x %d %x %d %x ", e.Ref[:], e.ID[:], e.Height, e.BlockHash[:], max(e.Time.UnixMilli(), 0), []byte(e.Transfer))
 		endLine(start)
+		s.entry, s.line = nil, linePlace{b.size + int64(start), uint32(len(lines) - start), sum}
 	}
 	if start := len(lines); last != "" {
 		lines = append(lines, last...)

@@ -628,6 +628,19 @@ func TestADamagedOrOldBookIsReadAgain(t *testing.T) {
 	}
 }
 
+func TestABookThatIsDamagedWhileItIsOpenGivesNoFalseEntry(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		device := r.device()
+		wallet := device.start(r.honest)
+		first := r.pays(wallet, invoice(1))
+		book := must(os.ReadFile(device.path + ".book"))
+		book = bytes.ReplaceAll(book, []byte(first.BlockHash.String()), []byte(ledger.Hash{}.String()))
+		require.NoError(r, os.WriteFile(device.path+".book", book, 0o600))
+		r.refuses(wallet, "open the store again", invoice(1))
+		require.Equal(r, first.ID, r.pays(device.start(r.honest), invoice(1)).ID)
+	})
+}
+
 func TestAnotherAccountsBookIsRefused(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		store := r.store()

@@ -334,7 +334,7 @@ func TestTransfersWaitForCreditAndOpenNoOtherConnection(t *testing.T) {
 func TestAGatewayThatConfirmsOneTransferAtATimeKeepsASenderForAMinute(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		var transfers []ledger.Transfer
-		for nonce := range uint64(30) {
+		for nonce := range uint64(50) { // so many that what is left is never hedged
 			transfers = append(transfers, r.sign(0, ledger.Payment{To: shop, Amount: 5, Nonce: nonce}))
 		}
 		left := transfers

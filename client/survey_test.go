@@ -249,6 +249,7 @@ func TestOnASlowLinkTheOtherGatewaysGetLonger(t *testing.T) {
 func TestABlockThatComesDuringASurveyCostsTheFirstGatewayNoClient(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		second := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			time.Sleep(time.Millisecond) // until the first has answered
 			r.Seal()
 			return giving("00000000ffffffff-")(w, request, honest)
 		})

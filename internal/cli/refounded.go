@@ -44,7 +44,7 @@ func (o *unnamedOrder) refuseUnfinished() error {
 // refuseUnchecked fails before the first ref of an account that has been on another network, until a person has compared the record
 // with their books. Nonces begin again on a new network, so nothing here can show that the record is from a backup.
 func (p *payer) refuseUnchecked() error {
-	if p.isRecordChecked || len(p.store.ByRef()) > 0 {
+	if p.isRecordChecked || p.store.CountRefs() > 0 {
 		return nil
 	}
 	return p.onOtherNetworks(func(other keyring.Account, records []client.Record) error {

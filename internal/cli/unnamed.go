@@ -60,7 +60,7 @@ func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client
 
 // isRetry reports whether a command plainly carries on the last: it is the same and comes soon, or that payment is still not made.
 func (p *payer) isRetry(ctx context.Context, last *keyring.Ending, wait client.Status) bool {
-	hasMovedOn := last.IsPaid && len(p.store.ByRef()) != last.Refs
+	hasMovedOn := last.IsPaid && p.store.CountRefs() != last.Refs
 	if last.Wait == string(wait) && time.Since(last.At).Abs() < retryWithin && !hasMovedOn {
 		return true
 	}
@@ -85,5 +85,5 @@ func (o *unnamedOrder) end(outcome client.Outcome, wait client.Status) error {
 	if outcome.Status == client.Rejected || outcome.Status.Reached(wait) {
 		return o.payer.folder.Forget(o.mark)
 	}
-	return o.payer.folder.NoteEnding(o.mark, keyring.Ending{Ref: o.ref, Wait: string(wait), At: time.Now(), IsPaid: outcome.Paid(), Refs: len(o.payer.store.ByRef())})
+	return o.payer.folder.NoteEnding(o.mark, keyring.Ending{Ref: o.ref, Wait: string(wait), At: time.Now(), IsPaid: outcome.Paid(), Refs: o.payer.store.CountRefs()})
 }
