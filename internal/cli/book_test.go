@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -150,4 +153,29 @@ func TestARowThatWasSignedAsItsNetworkDiedIsNotPaidAgain(t *testing.T) {
 	exit, _ := errors.AsType[exitError](o.pay("ANN,5,inv-1\nANN,7,inv-2\n", "--timeout 3s"))
 	require.Equal(t, exitUndecided, exit.status)
 	o.annHas(12)
+}
+
+func TestAGenesisIsFetchedOnceAndItsCacheIsNotTrusted(t *testing.T) {
+	o, fetches := newOffice(t), new(atomic.Int64)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/genesis" {
+			fetches.Add(1)
+		}
+		o.ServeHTTP(w, request)
+	}))
+	defer gateway.Close()
+	chainID := o.Genesis.ChainID().String()
+	o.flags = " --from dev:0 --gateways " + gateway.URL + " --genesis " + chainID
+	for range 2 {
+		require.NoError(t, o.run("ref"))
+	}
+	require.EqualValues(t, 1, fetches.Load())
+
+	other := *o.Genesis
+	other.Name = "another"
+	data, err := json.Marshal(&other)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(o.dir, "quillway", chainID+".genesis"), data, 0o600))
+	require.NoError(t, o.run("ref"))
+	require.EqualValues(t, 2, fetches.Load())
 }

@@ -24,7 +24,7 @@ import (
 var networkHelp = forLab(`
 With no --gateways or --dir, it uses the devnet that runs on this machine, or in QUILLWAY_DIR.`, "") + `
 QUILLWAY_GATEWAYS, QUILLWAY_GENESIS and QUILLWAY_SIGNERS stand in for those flags.
-It remembers the changes of signers, the highest block and the highest final block that it has checked, in your cache folder.`
+It remembers the genesis, the changes of signers, the highest block and the highest final block that it has checked, in your cache folder.`
 
 // A localDevnet is what a wallet command needs to know of a devnet on this machine. The zero value is none.
 type localDevnet struct {
@@ -47,7 +47,7 @@ type networkFlags struct {
 
 func (f *networkFlags) bind(cmd *cobra.Command, timeout time.Duration) {
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.gateways, "gateways", nil, "the `URLs` of gateways, tried in turn")
+	flags.StringSliceVar(&f.gateways, "gateways", nil, "the `URLs` of gateways, tried in turn from the nearest")
 	flags.StringVar(&f.genesis, "genesis", "", "the network's genesis `file`, or its chain id; every proof is checked against it")
 	bindSigners(cmd, &f.signers)
 	flags.StringVar(&f.dir, "dir", "", "a devnet's `folder`, in place of --gateways and --genesis")
@@ -192,11 +192,19 @@ func signerCache(devnetDir string, genesis *ledger.Genesis) client.SignerCache {
 	if devnetDir != "" {
 		return client.SignerFile(filepath.Join(devnetDir, name))
 	}
+	if file, hasCache := cacheFile(name); hasCache {
+		return file
+	}
+	return nil
+}
+
+// cacheFile reports false if the user has no cache folder.
+func cacheFile(name string) (client.SignerFile, bool) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
-		return nil
+		return "", false
 	}
-	return client.SignerFile(filepath.Join(cache, "quillway", name))
+	return client.SignerFile(filepath.Join(cache, "quillway", name)), true
 }
 
 // show prints a value as JSON if that was asked for, and otherwise the text.
@@ -229,11 +237,25 @@ func gatewaysFromEnvironment() []string {
 	return nil
 }
 
-// namedGenesis takes a file, or a chain id whose genesis the gateways supply.
+// namedGenesis takes a file, or a chain id whose genesis the gateways supply. That is kept, so that later commands do not begin
+// with a request to the first gateway. The chain id is its hash, so the cache need not be trusted.
 func namedGenesis(ctx context.Context, config client.Config, name string) (*ledger.Genesis, error) {
 	var chainID ledger.Hash
-	if chainID.UnmarshalText([]byte(name)) == nil {
-		return config.FetchGenesis(ctx, chainID)
+	if chainID.UnmarshalText([]byte(name)) != nil {
+		return service.LoadGenesis(name)
 	}
-	return service.LoadGenesis(name)
+	file, hasCache := cacheFile(chainID.String() + ".genesis")
+	if data, err := file.Load(); err == nil {
+		if genesis, err := ledger.ParseGenesis(data); err == nil && genesis.ChainID() == chainID {
+			return genesis, nil
+		}
+	}
+	genesis, err := config.FetchGenesis(ctx, chainID)
+	if err != nil {
+		return nil, err
+	}
+	if data, err := json.Marshal(genesis); err == nil && hasCache {
+		_ = file.Save(data) // the next command would only ask again
+	}
+	return genesis, nil
 }
