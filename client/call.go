@@ -42,9 +42,17 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	}
 	began, count := time.Now(), len(c.config.Gateways)
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
+	mayHedge := r.account != nil && count > 1 && !c.survey.isOverdue() // during a survey every proof is late
 	for laps, inOutage := 0, false; ctx.Err() == nil; {
 		place := len(round.Replies)
-		attempts[place] = k.try(ctx, c.config.Gateways[(first+uint64(place))%uint64(count)])
+		if mayHedge {
+			a, isHedge := k.tryHedged(ctx, first)
+			if attempts[place], mayHedge = a, false; isHedge {
+				return a.body, nil
+			}
+		} else {
+			attempts[place] = k.try(ctx, c.config.Gateways[(first+uint64(place))%uint64(count)])
+		}
 		if attempts[place].err != nil && ctx.Err() != nil {
 			c.noteDeadline(ctx, first, uint64(place))
 			break // that gateway has not had its chance

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ import (
 const (
 	// maxHedged is the most transfers of a posting that is hedged. Nobody stands at a till for a larger one.
 	maxHedged = 16
-	// A client may hedge so many postings in a row, and after that one for each postsPerHedge that are confirmed.
+	// A client may hedge so many postings in a row, and after that one for each postsPerHedge that are confirmed, or reads that are on time.
 	hedgeBurst, postsPerHedge = 8, 10
 	// worldwideVotes is how long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions.
 	worldwideVotes = 650 * time.Millisecond
@@ -47,6 +48,12 @@ func (h *hedging) noteConfirmed(took time.Duration) {
 		h.usual = took
 	}
 	h.usual += (took - h.usual) / 8
+}
+
+func (h *hedging) noteOnTime() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.debt = max(h.debt-1, 0)
 }
 
 func (h *hedging) spend() bool {
@@ -97,4 +104,46 @@ func (a answer) proves(chainID ledger.Hash, transfers []ledger.Transfer) bool {
 // onlyWaits reports whether an answer says of each transfer only that it is pending.
 func (a answer) onlyWaits() bool {
 	return all(a.results, func(r api.Result) bool { return r.Status == api.Pending })
+}
+
+// A read of a balance is late after these. A gateway gives an answer that may be old at once, and any other after a round
+// of questions to the signers.
+const lateOldRead, lateRead = 350 * time.Millisecond, worldwideVotes
+
+var errOutrun = errors.New("the next gateway has answered first")
+
+// tryHedged is a call's first try at a balance. If that is late it asks the next gateway too, and returns that one's attempt if it is good.
+// A liar there can cut the first gateway short, but only this once.
+func (k *caller[T]) tryHedged(whole context.Context, first uint64) (_ attempt[T], isHedge bool) {
+	c, late := k.client, lateRead
+	if k.request.oldProofWillDo {
+		late = lateOldRead
+	}
+	ctx, cancel := context.WithCancelCause(whole)
+	defer cancel(nil)
+	next := c.after(first)
+	second := attempt[T]{gateway: c.queueOf(next).gateway, body: new(T)}
+	timer := time.AfterFunc(late, func() {
+		if !c.hedging.spend() {
+			return
+		}
+		if s, err := c.askStamped(ctx, second.gateway, k.request, second.body); err == nil && s.stale == nil {
+			second.stamp = s
+			cancel(errOutrun)
+		}
+	})
+	a := k.try(ctx, c.queueOf(first).gateway)
+	if timer.Stop() {
+		c.hedging.noteOnTime()
+	}
+	if a.err == nil || !errors.Is(context.Cause(ctx), errOutrun) {
+		return a, false
+	}
+	delete(k.failures, a.gateway)
+	if k.last = nil; k.check(second.body, second.stamp) != nil {
+		return k.try(whole, a.gateway), false
+	}
+	_ = c.report(whole, a.gateway, errOutrun) // the call goes on without it
+	c.preferred.CompareAndSwap(first, next)
+	return second, true
 }

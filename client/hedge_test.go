@@ -43,6 +43,22 @@ func TestALatePaymentGoesToTheNextNearestGatewayToo(t *testing.T) {
 	})
 }
 
+func TestALateReadGoesToTheNextNearestGatewayToo(t *testing.T) {
+	withQuickBlocks(t, func(r *rig, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		time.Sleep(time.Minute)
+		gateways[2].Play(always(hanging))
+		require.Less(r, timed(func() { r.pays(wallet, five) }), time.Second)
+		require.Equal(r, []int{0, 0, 0, 0, 1}, postsTo(gateways))
+	})
+	onPaper(t, func(r *rig) {
+		slow, liar := r.Gateway(nil), r.Gateway(nil)
+		c := r.surveyed(slow, liar)
+		slow.Play(delayed(time.Second))
+		liar.Play(clienttest.Saying(map[string]any{shop.String(): api.Account{Proof: "00"}}))
+		require.Less(r, timed(func() { must(c.Account(r.minute(), shop)) }), 2*time.Second, "a liar cuts the first gateway short only once")
+	})
+}
+
 func TestASecondGatewayThatLiesEndsNoWaitAtTheFirst(t *testing.T) {
 	withQuickBlocks(t, func(r *rig, wallet *client.Wallet, gateways []*clienttest.Gateway) {
 		gateways[2].Play(delayed(2 * time.Second))

@@ -57,6 +57,25 @@ The first version posted at once. It failed three tests of stalls, rightly: each
 
 A client may hedge eight postings in a row, and then one for each ten that are confirmed. It hedges nothing for a minute after either gateway has refused it for want of room. Wallets that each pay once cannot share that ration, so if all are late and no gateway refuses, each adds one read and one post.
 
+A read of a balance is hedged from the same ration, after 350 ms if an old proof will do, and otherwise after 650 ms. Simulated runs with a frozen gateway showed why: a wallet's own read held its payment up for seconds before the post could be late.
+
+## The command line
+
+Counted through proxies at the distances above, `quillway send` on a devnet made 8 requests, and posted after 656 ms, to the first gateway. It now makes 7, and posts after 345 ms, to the nearest. It still waits for the survey in two cases: it must prove that the currency has no name, and with no `--ref` it mints one, whose checkpoint must be believed. Saving the survey between commands would spare that, but keys that had retired meanwhile could then fool a command. A genesis that is named by its chain id is now cached, which spares each later command a trip to the first gateway.
+
+## Large inputs
+
+One run each, on four busy cores, with 2 s blocks.
+
+| | Before | After |
+|---|---|---|
+| A payout of 200,000 rows. Its batches overlap: one more for each that is confirmed in time, up to eight. | 58 s, in an earlier run | 28 s, with 26 s of processor |
+| One `send` after it, in processor time | 5.0 s | 2.0 s |
+| Opening its store, whose plain lines skip the JSON decoder | 1.5 s, 809 MB allocated | 0.5 s, 243 MB |
+| Opening its book, of which only an index is kept | 1.9 s, 512 MB allocated | 0.34 s, 43 MB |
+
+Running that payout again takes 12 s of processor, and its profile is flat. Books still only grow: dropping an entry would let its ref be paid again.
+
 ## Pauses
 
 The first backoff was 125 ms, and is now at most half an interval. It still doubles up to 2 s. A busy client's gap between posts was 40 ms, and is a quarter of an interval while it has requests to spare.

@@ -3,10 +3,15 @@
 
 /** The most transfers of a posting that is hedged. Nobody stands at a till for a larger one. */
 export const MAX_HEDGED = 16;
-/** A client may hedge so many postings in a row, and after that one for each so many that are confirmed. */
+/** A client may hedge so many postings in a row, and after that one for each so many that are confirmed, or reads that are on time. */
 const [BURST, POSTS_PER_HEDGE] = [8, 10];
 /** How long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions. */
 const WORLDWIDE_VOTES_MS = 650;
+/**
+ * A read of a balance is late after these. A gateway gives an answer that may be old at once, and any other after a round of
+ * questions to the signers.
+ */
+export const [LATE_OLD_READ_MS, LATE_READ_MS] = [350, WORLDWIDE_VOTES_MS];
 
 /** What a client has measured of its waits, and how many hedges it may send. */
 export class Hedging {
@@ -22,8 +27,12 @@ export class Hedging {
     return Math.min(Math.max(1.5 * this.#usualMs, expectedMs - WORLDWIDE_VOTES_MS / 2), 2 * expectedMs);
   }
 
-  noteConfirmed(tookMs: number): void {
+  noteOnTime(): void {
     this.#debt = Math.max(this.#debt - 1, 0);
+  }
+
+  noteConfirmed(tookMs: number): void {
+    this.noteOnTime();
     this.#usualMs = (7 * (this.#usualMs ?? tookMs) + tookMs) / 8;
   }
 

@@ -7,6 +7,8 @@ export interface Passing {
   url: URL;
   /** Of a post. */
   transfers: Transfer[];
+  /** Aborts when the client gives the request up. */
+  signal: AbortSignal;
   /** Sends the request on, or one for another address. */
   forward(url?: URL): Promise<Response>;
 }
@@ -32,7 +34,10 @@ export function through(devnet: Devnet, trick: Trick, gateways: string[] = devne
     const url = new URL(String(input));
     const posted: string[] = url.pathname.endsWith("/batch") ? JSON.parse(init!.body as string).transfers : [];
     const forward = (to = url) => fetchJSON(to, init);
-    return (await trick({ url, transfers: posted.map((hex) => Transfer.parse(hex)), forward })) ?? forward();
+    return (
+      (await trick({ url, transfers: posted.map((hex) => Transfer.parse(hex)), signal: init!.signal!, forward })) ??
+      forward()
+    );
   };
   return new Client({ gateways, genesis: devnet.genesis, base: baseNode(devnet.base), patienceMs, fetch: front });
 }

@@ -38,6 +38,9 @@ const machine = (me: PrivateKey) => devnet.connect().wallet(me);
 const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) =>
   reached(status) ? "paid" : status === "rejected" ? reason : status;
 
+const hang = (signal: AbortSignal) =>
+  new Promise<never>((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+
 /** The balance and the nonce, in a block that comes after all that has happened. */
 async function books(address: string): Promise<[bigint, number]> {
   const { balance, nonce } = await latest(honest, address);
@@ -367,16 +370,26 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
 
   promise("takes the proof of a late payment from a second gateway, and stays there", async (me, to) => {
     const hosts: string[] = [];
-    let release = () => {};
-    const hanging: Trick = ({ url, transfers }) => {
-      if (transfers.length > 0 && hosts.push(url.origin) === 1)
-        return new Promise<void>((resolve) => (release = resolve));
+    const hanging: Trick = ({ url, transfers, signal }) => {
+      if (transfers.length > 0 && hosts.push(url.origin) === 1) return hang(signal);
     };
     const wallet = through(devnet, hanging, gateways, 2 * PATIENCE_MS).wallet(me); // so only a hedge can be in time
     await wallet.prepare(patient);
     for (const _ of [1, 2]) assert.equal(fate(await wallet.send({ to, amount: 1n }, patient)), "paid");
-    release();
     assert.deepEqual([hosts[0] === hosts[1], hosts[1] === hosts[2], await books(to)], [false, true, [2n, 0]]);
+  });
+
+  promise("takes a late balance from a second gateway", async (me) => {
+    let hangs = false;
+    const hanging: Trick = ({ url, signal }) => {
+      if (!hangs || !url.pathname.includes("/accounts/")) return;
+      hangs = false;
+      return hang(signal);
+    };
+    const client = through(devnet, hanging, gateways, 2 * PATIENCE_MS); // so only a hedge can be in time
+    await client.settings(patient);
+    hangs = true;
+    assert.ok((await client.account(me.address, patient)).balance > 0n);
   });
 
   promise("reads the account's whole past for a forged new ref", async (me, to) => {
