@@ -171,9 +171,7 @@ func TestAGenesisIsFetchedOnceAndItsCacheIsNotTrusted(t *testing.T) {
 	}
 	require.EqualValues(t, 1, fetches.Load())
 
-	other := *o.Genesis
-	other.Name = "another"
-	data, err := json.Marshal(&other)
+	data, err := json.Marshal(clienttest.NewUnder(ledger.FirstRuleVersion, nil).Genesis)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(o.dir, "quillway", chainID+".genesis"), data, 0o600))
 	require.NoError(t, o.run("ref"))
