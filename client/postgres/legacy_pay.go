@@ -51,6 +51,7 @@ func (p *leasePayer) run() error {
 	p.paying.Go(p.endIfSwitched)
 	p.paying.Go(p.retrySetAside)
 	var last placedOrder
+	checkRules := sync.OnceValue(p.checkNotSwitched)
 	for more, rereadAt := true, time.Now(); more || sleep(p.ctx, pollEvery); {
 		if p.open.Load() == 0 && time.Since(rereadAt) > rereadEvery {
 			last, rereadAt = placedOrder{}, time.Now()
@@ -62,13 +63,26 @@ func (p *leasePayer) run() error {
 		})
 		if err == nil && payments != nil {
 			p.open.Add(int64(len(payments)))
-			err = p.start(p.withoutFailed(payments))
+			if err = checkRules(); err == nil {
+				err = p.start(p.withoutFailed(payments))
+			}
 		}
 		if more = err == nil && len(payments) == maxBatch; err != nil {
 			p.end(err)
 		}
 	}
 	return context.Cause(p.ctx)
+}
+
+// checkNotSwitched comes before a term's first payment. Tables that were restored from before the switch still give a lease, and
+// with it orders that may have been rejected since.
+func (p *leasePayer) checkNotSwitched() error {
+	usesRefs, err := p.wallet.UsesRefs(p.ctx)
+	if !usesRefs {
+		return err
+	}
+	p.account.hasRefs.Store(true)
+	return errSwitched
 }
 
 func (p *leasePayer) endIfSwitched() {
@@ -138,12 +152,10 @@ func (p *leasePayer) pay(payments []client.Payment) {
 }
 
 func (p *leasePayer) decide(payments []client.Payment, outcomes []client.Outcome) {
-	if slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Rejected }) {
-		if usesRefs, _ := p.wallet.UsesRefs(p.ctx); usesRefs { // only a close can reject now
-			p.account.hasRefs.Store(true)
-			p.end(errSwitched)
-			return
-		}
+	rejects := slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Rejected })
+	if rejects && errors.Is(p.checkNotSwitched(), errSwitched) { // only a close can reject now
+		p.end(errSwitched)
+		return
 	}
 	count, undecided := len(outcomes), error(nil)
 	refs, statuses, reasons, ids, heights := make([]string, count), make([]string, count), make([]string, count), make([]string, count), make([]uint64, count)

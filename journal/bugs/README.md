@@ -768,6 +768,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
 - [Replicas assumed too much of their server](replicas-and-their-server.md)
 - [TypeScript's replicas paid an order to freeze](replicas-dropped-kind.md)
+- [A restored replica paid an old rejection before it heard of the switch](replicas-lease-after-the-switch.md)
 - [One refused order or deposit held all others up](replicas-one-refusal.md)
 - [Replicas rejected an order that the balance covered](replicas-reject-affordable-order.md)
 - [An upgrade of the tables waited for a backup, and stopped all replicas](replicas-upgrade-behind-a-backup.md)

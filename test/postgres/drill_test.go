@@ -41,6 +41,7 @@ type service struct {
 	dueAt   map[string]time.Time
 	waits   []time.Duration
 	answers map[string]string
+	refused []string
 }
 
 func newService(t testing.TB, options devnet.Options, receives bool, languages ...string) *service {
@@ -76,7 +77,11 @@ func (s *service) start(i int) {
 		if status != "confirmed" {
 			id = "-"
 		}
-		if earlier, ok := s.answers[ref]; ok && status != "error" {
+		if status == "error" { // apart, since another replica's answer to the ref's own order may come later
+			s.refused = append(s.refused, ref)
+			return
+		}
+		if earlier, ok := s.answers[ref]; ok {
 			assert.Equal(s, earlier, status+" "+id, "two replicas' answers for order %s", ref)
 		} else {
 			s.waits = append(s.waits, time.Since(s.dueAt[ref]))
@@ -102,6 +107,12 @@ func (s *service) answer(ref string) string {
 	return s.answers[ref]
 }
 
+func (s *service) refusals() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.refused)
+}
+
 func (s *service) awaitAnswers(count int) {
 	s.Helper()
 	require.Eventually(s, func() bool {
@@ -116,6 +127,7 @@ func (s *service) awaitAnswers(count int) {
 func (s *service) checkPaidOnce(orders int) {
 	s.order(orders, time.Now(), 0)
 	s.awaitAnswers(orders + 1)
+	require.Empty(s, s.refusals())
 	var sum uint64
 	for n := range orders + 1 {
 		require.Contains(s, s.answer(fmt.Sprint(n)), "confirmed")
@@ -213,7 +225,7 @@ func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *te
 			for i := range 2 { // one in each language
 				s.replicas[i].orders <- fmt.Sprintf("dear%d 900000000000000\n%[1]d 99\n", i)
 				require.Eventually(t, func() bool {
-					return s.answer(fmt.Sprint("dear", i)) == "rejected -" && s.answer(fmt.Sprint(i)) == "error -"
+					return s.answer(fmt.Sprint("dear", i)) == "rejected -" && slices.Contains(s.refusals(), fmt.Sprint(i))
 				}, patience, 10*time.Millisecond)
 			}
 		})

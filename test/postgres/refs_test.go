@@ -157,6 +157,23 @@ func TestFilesThatAreRestoredAfterTheSwitchPayNoOrderThatWasRejectedBeforeIt(t *
 	})
 }
 
+func TestARestoredReplicaPaysNoOldRejectionWhileItHasYetToHearOfTheSwitch(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.leave("rejected", 1)
+		p.switchToRefs()
+		var asked atomic.Bool
+		w := p.startTwinAt(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/settings" && !asked.Swap(true) {
+				<-r.Context().Done() // the replica's first look at the rules gets no answer
+				return
+			}
+			p.Network.ServeHTTP(w, r)
+		}), language)
+		w.sends("new", 100, "confirmed")
+		require.EqualValues(p, 100, p.received())
+	})
+}
+
 func TestAnOrderThatWaitsAtTheSwitchIsPaidIfItsCallerStillDoes(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {
 		w := p.startTwin(language, "KEYLESS=1")

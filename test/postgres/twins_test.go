@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -50,7 +51,11 @@ type twin struct {
 }
 
 func (p *paper) startTwin(language string, env ...string) *twin {
-	genesis, gateway := filepath.Join(p.TempDir(), "genesis.json"), httptest.NewServer(p.Network)
+	return p.startTwinAt(p.Network, language, env...)
+}
+
+func (p *paper) startTwinAt(network http.Handler, language string, env ...string) *twin {
+	genesis, gateway := filepath.Join(p.TempDir(), "genesis.json"), httptest.NewServer(network)
 	p.Cleanup(gateway.Close)
 	require.NoError(p, os.WriteFile(genesis, must(json.Marshal(p.Genesis)), 0o600))
 	usual := []string{"DATABASE_URL=" + p.url, "GATEWAYS=" + gateway.URL, "GENESIS=" + genesis, fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop), "PGAPPNAME=twin"}

@@ -36,6 +36,7 @@ export async function payOrders(
   const { signal } = lease;
   let [open, movedAt] = [0, performance.now()];
   let last: OrderRow | undefined;
+  let hadSwitched: Promise<boolean> | undefined;
   let rereadAt = performance.now();
   /** The open orders that the wallet could not sign, as when a key service refuses one. They stay pending. */
   const aside = new Set<Named>();
@@ -150,6 +151,8 @@ export async function payOrders(
     const rows = await lease.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
     [last, open, more] = [rows.at(-1) ?? last, open + rows.length, rows.length === MAX_BATCH];
     if (rows.length === 0) continue;
+    // Tables that were restored from before the switch still give a lease, and with it orders that may have been rejected since.
+    if (await (hadSwitched ??= wallet.usesRefs({ signal }))) throw new SwitchedError();
     const payments = rows.map(paymentOf);
     for (const payment of payments) if (failedAt.has(payment.ref)) aside.add(payment);
     await start(payments.filter(({ ref }) => !failedAt.has(ref)));
