@@ -120,7 +120,10 @@ func (a Additions) More() (more More) {
 	return more
 }
 
-func (m More) parse() (Additions, error) {
+func (m More) parse() (Additions, error) { return m.parseUnder(NewestRuleVersion) }
+
+// parseUnder passes over the settings that a later rule version than this program's has added, which follow all that it knows.
+func (m More) parseUnder(ruleVersion uint32) (Additions, error) {
 	var a Additions
 	fields := a.fields()
 	err := codec.Decode(m, layout(func(c *codec.Codec) {
@@ -128,6 +131,8 @@ func (m More) parse() (Additions, error) {
 			tag := settingTag(c.Take(1)[0])
 			if i := slices.IndexFunc(fields, func(f field) bool { return f.tag == tag }); i >= 0 {
 				fields[i].value(c)
+			} else if ruleVersion > NewestRuleVersion && tag > fields[len(fields)-1].tag {
+				c.Take(len(c.Rest()))
 			} else {
 				c.Fail("no setting has the tag %d", tag)
 			}
@@ -139,18 +144,17 @@ func (m More) parse() (Additions, error) {
 	return a, nil
 }
 
-// Additions decodes More. They are all zero under the first rule version, and if More is from a later version than
-// this program can read.
+// Additions decodes More. They are all zero under the first rule version, and if this program cannot read More.
 func (s *Settings) Additions() Additions {
 	if len(s.More) == 0 {
 		return Additions{}
 	}
-	a, _ := s.More.parse() // Validate reports the error, under the versions that this program knows
+	a, _ := s.More.parseUnder(s.RuleVersion) // Validate reports the error, under the versions that this program knows
 	return a
 }
 
-// setAdditions leaves a More that cannot be read as it is, for Validate to refuse. Its additions read as zeros, and to
-// write those back would drop every one of them in silence.
+// setAdditions leaves a More that cannot be read as it is, for Validate to refuse. To write back what
+// could be read would drop the rest in silence.
 func (s *Settings) setAdditions(a Additions) {
 	if _, err := s.More.parse(); err == nil {
 		s.More = a.More()

@@ -69,14 +69,6 @@ func (v *Verifier) Err() error {
 	return cmp.Or(v.conflict.err(), v.outdated)
 }
 
-// CheckRules returns ErrUnknownRules for a rule version that is too new.
-func CheckRules(version uint32) error {
-	if version > NewestRuleVersion {
-		return fmt.Errorf("rule version %d is above %d: %w", version, NewestRuleVersion, ErrUnknownRules)
-	}
-	return nil
-}
-
 // CheckNextRules is CheckRules for the settings that a checked header names. If they are too new the verifier stops, as it
 // does at a header under them: a network that no old node can follow may never show one.
 func (v *Verifier) CheckNextRules(settings *Settings) error {

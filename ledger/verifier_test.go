@@ -162,7 +162,7 @@ func TestARenewedReceiptHoldsForEverAndDoesNotGrow(t *testing.T) {
 }
 
 func TestAVerifierStopsAtRulesThatItDoesNotKnow(t *testing.T) {
-	before := newTale().underRules(ledger.NewestRuleVersion + 1)
+	before := newTale().underRules(ledger.FirstUnreadableVersion)
 	after := before.plain()
 	v := before.told(t)
 	require.NoError(t, v.Err())
@@ -180,8 +180,29 @@ func TestAVerifierStopsAtRulesThatItDoesNotKnow(t *testing.T) {
 	require.ErrorIs(t, err, ledger.ErrUnknownRules)
 
 	future := newTale().signers.Genesis()
-	future.Settings.RuleVersion = ledger.NewestRuleVersion + 1
+	future.Settings.RuleVersion = ledger.FirstUnreadableVersion
 	require.ErrorIs(t, ledger.NewVerifier(future).Header(&ledger.HeaderProof{Header: future.Tip().Header}), ledger.ErrUnknownRules)
+}
+
+func TestAVerifierGoesOnUnderLaterRulesThatKeepItsProofs(t *testing.T) {
+	for _, version := range []uint32{ledger.NewestRuleVersion + 1, ledger.FirstUnreadableVersion - 1} {
+		before := newTale().underRules(version)
+		v := before.told(t)
+		require.NoError(t, before.plain().tell(v))
+		require.NoError(t, v.Err())
+		require.False(t, ledger.StopsWallets(ledger.NewestRuleVersion, version))
+	}
+	require.True(t, ledger.StopsWallets(ledger.NewestRuleVersion, ledger.FirstUnreadableVersion))
+	require.True(t, ledger.StopsWallets(ledger.ReaderVersions.Since()-1, ledger.ReaderVersions.Since()))
+}
+
+func TestTheSettingsOfALaterVersionKeepWhatThisOneKnows(t *testing.T) {
+	settings := ledgertest.Settings()
+	settings.SetSimulator(ledger.Key{1})
+	settings.More = append(settings.More, 200, 1, 2)
+	require.Zero(t, settings.Additions().Simulator)
+	settings.RuleVersion++
+	require.Equal(t, ledger.Key{1}, settings.Additions().Simulator)
 }
 
 func TestASwitchToUnknownRulesCanBeRead(t *testing.T) {

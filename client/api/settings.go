@@ -6,7 +6,7 @@ type Settings struct {
 	Raw             string     `json:"raw" doc:"The bytes that are hashed."`
 	Height          uint64     `json:"height" doc:"They are in force at this height: by default, that of the next block."`
 	SinceHeight     uint64     `json:"since_height" doc:"They have not changed since this height."`
-	RuleVersion     uint32     `json:"rule_version" doc:"A program that does not know this version of the rules must stop."`
+	RuleVersion     uint32     `json:"rule_version" doc:"A node that does not know this version of the rules must stop. A wallet that knows version 4 goes on below 50."`
 	BlockIntervalMs uint64     `json:"block_interval_ms" doc:"The time between blocks."`
 	SlackMs         uint64     `json:"slack_ms" doc:"How long a block may be overdue before signers replace its producer."`
 	MaxBlockBytes   uint64     `json:"max_block_bytes" doc:"Of transfers."`

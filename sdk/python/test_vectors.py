@@ -139,6 +139,14 @@ class Vectors(unittest.TestCase):
                 else:
                     self.assertRaises(Retired, chain.receipt, saved, fork, heights)
 
+    def test_only_a_change_of_proofs_stops_a_wallet(self):
+        def least_fee(version):
+            settings = version.to_bytes(4, "big") + bytes(8) + (7).to_bytes(8, "big")
+            return network.least_fee(settings, SimpleNamespace(next_settings=digest(b"quillway/settings/v1", settings)))
+
+        self.assertEqual([least_fee(5), least_fee(49)], [7, 7])
+        self.assertRaises(UnknownRules, least_fee, 50)
+
     def test_proofs(self):
         for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches
             with self.subTest(vector["name"]):

@@ -150,6 +150,11 @@ func (p *Proposal) describeSettings() string {
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
 	}
+	if ledger.StopsWallets(old.RuleVersion, next.RuleVersion) {
+		text += "So would every wallet that was built for an earlier one, so release those first.\n"
+	} else if next.RuleVersion != old.RuleVersion {
+		text += "Wallets would go on as they are.\n"
+	}
 	if !bytes.Equal(next.More, old.More) && !bytes.Equal(next.More, next.Additions().More()) {
 		text += fmt.Sprintf("\nSettings that this program cannot read would change, to %x.\n", []byte(next.More))
 	}

@@ -8,7 +8,7 @@ import { yieldIfDue } from "./deadline.js";
 import type { Genesis } from "./genesis.js";
 import { leafHash, onPath } from "./merkle.js";
 import { type Header, readLineage, type SwitchBlock } from "./proofs.js";
-import { NEWEST_RULE_VERSION } from "./settings.js";
+import { FIRST_UNREADABLE_VERSION } from "./settings.js";
 import { approving, type Certificate, type SignerSet, signing } from "./signers.js";
 
 const REMEMBERED_CERTIFICATES = 64;
@@ -379,7 +379,7 @@ export interface Finality {
 }
 
 export function checkRules(version: number): void {
-  if (version > NEWEST_RULE_VERSION)
+  if (version >= FIRST_UNREADABLE_VERSION)
     throw new UnknownRulesError(
       `the network follows rule version ${version}, which this client does not know; upgrade it`,
     );

@@ -1108,7 +1108,7 @@ export interface components {
             reserve: string;
             /**
              * Format: int32
-             * @description A program that does not know this version of the rules must stop.
+             * @description A node that does not know this version of the rules must stop. A wallet that knows version 4 goes on below 50.
              */
             rule_version: number;
             /** @description From rule version 2: the key with which the simulated base chain must sign. */

@@ -5,6 +5,8 @@ import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 /** The last version of the rules that this client knows. */
 export const NEWEST_RULE_VERSION = 4;
+/** Later versions below this one change nothing that a wallet signs or reads. */
+export const FIRST_UNREADABLE_VERSION = 50;
 
 const MAX_STANDING = 4;
 const MAX_LISTED_GATEWAYS = 64;
@@ -43,8 +45,8 @@ const ADDITIONS = {
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
 
-/** Reads the tag and the value of each addition that is not zero. */
-function readAdditions(more: Uint8Array): Additions {
+/** Reads the tag and the value of each addition that is not zero. Those of a later rule version come last. */
+function readAdditions(more: Uint8Array, ruleVersion: number): Additions {
   return Reader.whole(more, (r) => {
     const additions: Record<string, unknown> = {};
     let at = 0;
@@ -55,7 +57,9 @@ function readAdditions(more: Uint8Array): Additions {
       additions[name] = value;
       at += 1 + bytes.length;
     }
-    demand(at === more.length, `no setting has the tag ${more[at]} at that place`);
+    const isLater = ruleVersion > NEWEST_RULE_VERSION && (more[at] ?? 0) > Object.keys(ADDITIONS).length;
+    demand(at === more.length || isLater, `no setting has the tag ${more[at]} at that place`);
+    r.take(more.length - at);
     return additions;
   });
 }
@@ -72,9 +76,9 @@ export function readSettings(r: Reader) {
     /** What later versions of the rules add. */
     more: r.bytes(MAX_MORE_BYTES),
   }));
-  // A switch to a later version must still be read, so that the client can stop there and say why.
-  const known = fields.ruleVersion >= 2 && fields.ruleVersion <= NEWEST_RULE_VERSION;
-  const additions = known ? readAdditions(fields.more) : {};
+  // A switch to an unreadable version must still be read, so that the client can stop there and say why.
+  const known = fields.ruleVersion >= 2 && fields.ruleVersion < FIRST_UNREADABLE_VERSION;
+  const additions = known ? readAdditions(fields.more, fields.ruleVersion) : {};
   demand(!additions.joining || fields.ruleVersion >= 3, "no setting has the tag 6 under rule version 2");
   demand(!additions.noticeId || fields.ruleVersion >= 3, "no setting has the tag 7 under rule version 2");
   const [newer] = Object.keys(ADDITIONS)

@@ -39,4 +39,5 @@ test("only settings of rule version 3 name who is joining", () => {
 test("an unknown setting is refused, unless it belongs to a later rule version", () => {
   assert.throws(() => read(2, "ff00"), InvalidError);
   assert.equal(toHex(read(NEWEST_RULE_VERSION + 1, "ff00").more), "ff00");
+  assert.deepEqual(read(NEWEST_RULE_VERSION + 1, `02${key(8)}ff00`).simulatorKey, fromHex(key(8)));
 });
