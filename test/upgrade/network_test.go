@@ -149,11 +149,11 @@ func (n *network) awaitFinal(height uint64) {
 	}
 }
 
-// awaitDropped waits until a signer and the gateways have dropped a block, which then is in the buckets alone.
-func (n *network) awaitDropped(height uint64) {
+// awaitDropped waits until a signer and some gateways have dropped a block, which then is in the buckets alone.
+func (n *network) awaitDropped(height uint64, gateways ...string) {
 	metric := regexp.MustCompile(`(?m)^quillway_chain_first_body_height .*`)
 	signer := n.Nodes[slices.IndexFunc(n.Nodes, func(node devnet.Node) bool { return node.Name == "signer-1" })]
-	for _, url := range append([]string{signer.URL}, n.Gateways...) {
+	for _, url := range append([]string{signer.URL}, gateways...) {
 		n.await(func(ctx context.Context) error {
 			metrics, err := web.Fetch(ctx, url+"/metrics", nil)
 			var first uint64

@@ -55,7 +55,7 @@ func (u *upgrade) play(faults [][]string, oldWalletsMustPay bool) {
 		switched := u.submit(u.old, u.approved(u.old, "--replace", "signer-0="+u.path("signer-4", "signer.json")))
 		u.awaitFinal(switched + 1)
 		u.run(u.old.quillway, "devnet", "retire", "signer-0", "--dir", u.dir)
-		u.awaitDropped(switched)
+		u.awaitDropped(switched, u.Gateways...)
 		u.order(u.old, "second")
 	})
 	stray := u.payMarkedAddresses()
