@@ -10,13 +10,17 @@ import (
 // An UnknownRulesError says that the next block is under rules that this program does not know. It
 // can tell neither that such a block is valid nor that it is not, so all it can do is stop.
 type UnknownRulesError struct {
-	Height         uint64 // of the last block that it has
+	Height         uint64 // of the last block that it has, or 0 if that has not been read
 	InForce, Known uint32
 }
 
 func (e *UnknownRulesError) Error() string {
-	return fmt.Sprintf("after block %d the network follows rule version %d, and this program knows only up to version %d; "+
-		"install a release that knows it and start the node again on the same folders, which are intact", e.Height, e.InForce, e.Known)
+	var since string
+	if e.Height > 0 {
+		since = fmt.Sprintf("after block %d ", e.Height)
+	}
+	return fmt.Sprintf("%sthe network follows rule version %d, and this program knows only up to version %d; "+
+		"install a release that knows it and start the node again on the same folders, which are intact", since, e.InForce, e.Known)
 }
 
 // NewestRules is the last rule version under which this chain takes blocks.

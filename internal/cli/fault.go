@@ -65,6 +65,7 @@ Any node:
   kill              VICTIMS for_ms    lose power, and with it unsynced writes
   stop              VICTIMS for_ms    shut down cleanly
   upgrade           VICTIMS           restart as a stand-in for the next release
+  roll_back         VICTIMS           restart as this release again
   pause             VICTIMS for_ms    freeze
   starve            VICTIMS for_ms    freeze for stopped_ms in each every_ms; by default 450 in 550
   wipe              VICTIMS for_ms    lose all but keys, configuration and genesis

@@ -26,6 +26,7 @@ const (
 	LostVotes          Reason = "lost_votes"
 	BaseUnread         Reason = "base_unread"
 	NeedsAccounts      Reason = "needs_accounts"
+	Settling           Reason = "settling"
 )
 
 // Unready says why a gateway's wallets would do better at another.
@@ -47,6 +48,7 @@ type Own struct {
 	View           *View // nil unless it is a gateway
 	LacksVoteKey   bool
 	LacksHistory   bool
+	Settling       bool // it has caught up, and has yet to follow a window of blocks
 	LacksBase      bool // a gateway has yet to read the base block that the signers had when it started
 	BadCertificate bool // wallets refuse a gateway's TLS certificate for its dates
 }
@@ -70,6 +72,8 @@ func (o Own) Unready(now time.Time) Reason {
 		return DiskFull
 	case o.LacksHistory:
 		return HistoryGap
+	case o.Settling:
+		return Settling
 	case o.LacksBase:
 		return BaseLags
 	case o.View != nil:

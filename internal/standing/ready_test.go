@@ -16,18 +16,19 @@ func TestANodeThatHasCaughtUpIsReadyOnlyIfItDoesItsShare(t *testing.T) {
 		own  Own
 		want Reason
 	}{
-		"a signer":               {Own{Condition: active}, ""},
-		"a gateway":              {Own{Condition: active, View: &View{VouchedAt: now}}, ""},
-		"a gateway in a stall":   {Own{Condition: active, View: &View{LevelAt: now}}, ""},
-		"starting":               {Own{}, "asking"},
-		"halted":                 {Own{Condition: Condition{Phase: tenure.Active, Halted: true}}, "halted"},
-		"full":                   {Own{Condition: Condition{Phase: tenure.Active, DiskFull: true}}, "disk_full"},
-		"another's vote key":     {Own{Condition: active, LacksVoteKey: true}, "wrong_vote_key"},
-		"lacks history":          {Own{Condition: active, LacksHistory: true}, "history_gap"},
-		"cut off":                {Own{Condition: active, View: &View{VouchedAt: now, CutOff: true}}, "cut_off"},
-		"blocks pass it by":      {Own{Condition: active, View: &View{LevelAt: now, PassedBy: true}}, "not_current"},
-		"its base node is down":  {Own{Condition: active, View: &View{VouchedAt: now, BaseLags: true}}, "base_lags"},
-		"its base node is older": {Own{Condition: active, View: &View{VouchedAt: now}, LacksBase: true}, "base_lags"},
+		"a signer":                   {Own{Condition: active}, ""},
+		"a gateway":                  {Own{Condition: active, View: &View{VouchedAt: now}}, ""},
+		"a gateway in a stall":       {Own{Condition: active, View: &View{LevelAt: now}}, ""},
+		"starting":                   {Own{}, "asking"},
+		"halted":                     {Own{Condition: Condition{Phase: tenure.Active, Halted: true}}, "halted"},
+		"full":                       {Own{Condition: Condition{Phase: tenure.Active, DiskFull: true}}, "disk_full"},
+		"another's vote key":         {Own{Condition: active, LacksVoteKey: true}, "wrong_vote_key"},
+		"lacks history":              {Own{Condition: active, LacksHistory: true}, "history_gap"},
+		"cut off":                    {Own{Condition: active, View: &View{VouchedAt: now, CutOff: true}}, "cut_off"},
+		"blocks pass it by":          {Own{Condition: active, View: &View{LevelAt: now, PassedBy: true}}, "not_current"},
+		"its base node is down":      {Own{Condition: active, View: &View{VouchedAt: now, BaseLags: true}}, "base_lags"},
+		"it has only just come back": {Own{Condition: active, Settling: true}, "settling"},
+		"its base node is older":     {Own{Condition: active, View: &View{VouchedAt: now}, LacksBase: true}, "base_lags"},
 	} {
 		require.Equal(t, c.want, c.own.Unready(now), name)
 	}

@@ -16,7 +16,7 @@ import (
 //
 // Invariant: none of this bears on safety, and no producer holds a mandate back for over half of the slack.
 
-// A handOver is an election's mandate that this producer is holding back.
+// A handOver is the mandate of an election, or after a producer that is leaving, that this producer is holding back.
 type handOver struct {
 	mandate *ledger.Mandate
 	until   time.Time
@@ -46,8 +46,10 @@ func (m *Machine) admit(from ledger.Key, mandate *ledger.Mandate) {
 }
 
 func (m *Machine) canHandOver(next *ledger.Mandate) bool {
-	return m.role == Producer && m.tip.Window() > 1 && m.inForce() && next.Turn.Elected() && next.Turn.Rung() == m.mandate.Turn.Rung() &&
-		m.pacemaker.cause() == ledger.CauseNone && m.pacemaker.eligible(next.Producer().Key)
+	if m.role != Producer || m.tip.Window() == 1 || !m.inForce() || !m.pacemaker.eligible(next.Producer().Key) {
+		return false
+	}
+	return next.Turn.Elected() && next.Turn.Rung() == m.mandate.Turn.Rung() && m.pacemaker.cause() == ledger.CauseNone || m.isHandedOn(next)
 }
 
 func (m *Machine) isHeldBack(turn ledger.Turn) bool {

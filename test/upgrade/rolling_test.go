@@ -53,7 +53,7 @@ func TestARunningNetworkRollsForwardAndBackAndThenSwitches(t *testing.T) {
 		signer := f.nodes["signer-0"]
 		f.halt(signer, syscall.SIGTERM)
 		_, err := u.try(old.quillway, signer.Role, "--config", u.path(signer.Name, "config.toml"))
-		require.ErrorContains(u, err, fmt.Sprint("exit status ", service.OutdatedStatus))
+		require.ErrorContains(u, err, "run the release that wrote it")
 		f.launch(signer, next)
 		f.awaitReady(signer)
 		f.halt(f.nodes["signer-1"], syscall.SIGTERM) // so that its votes are needed

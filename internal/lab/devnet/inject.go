@@ -85,6 +85,7 @@ var kinds = map[string]kind{
 	"slow":             {aim: aimVictims, lasting: true},
 	"kill":             {aim: aimVictims, lasting: true},
 	"stop":             {aim: aimVictims, strike: (*Devnet).stopVictims, lasting: true},
+	"roll_back":        {aim: aimVictims, strike: (*Devnet).upgradeVictims},
 	"upgrade":          {aim: aimVictims, strike: (*Devnet).upgradeVictims},
 	"pause":            {aim: aimVictims, lasting: true},
 	"starve":           {aim: aimVictims, last: (*Devnet).starve, lasting: true},

@@ -83,10 +83,10 @@ func (d *Devnet) stopVictims(_ context.Context, f *injection) error {
 	})
 }
 
-// upgradeVictims stops each victim, and starts it as the lab's stand-in for the next release.
+// upgradeVictims stops each victim, and starts it as the lab's stand-in for the next release, or as this one again.
 func (d *Devnet) upgradeVictims(ctx context.Context, f *injection) (err error) {
 	for _, name := range f.Victims {
-		err = errors.Join(err, rig.Upgrade(RigFolder(d.Dir, name)))
+		err = errors.Join(err, rig.Upgrade(RigFolder(d.Dir, name), f.Spec.Kind == "upgrade"))
 	}
 	return errors.Join(err, d.stopVictims(ctx, f))
 }

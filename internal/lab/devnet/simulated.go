@@ -26,7 +26,7 @@ const simulatedPID = math.MaxInt32
 type simulatedNode struct {
 	dir, image string // its folder, and where its disk is kept as it was when the power failed
 	host       *wan.Host
-	stop       func()
+	stop       context.CancelCauseFunc
 
 	mu            sync.Mutex
 	killed, ended bool
@@ -48,7 +48,7 @@ func (d *Devnet) simulate(m *member, network *wan.Memory) (*process, error) {
 	if m.Role == "producer" {
 		mbit = max(mbit, d.producerMbit)
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	n := &simulatedNode{
 		dir: m.Dir, image: filepath.Join(folder, "power-loss"), stop: stop,
 		host: network.Host(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index), 1}), mbit),
@@ -86,16 +86,16 @@ func (n *simulatedNode) signal(signal os.Signal) error {
 			n.killed = true
 			_, n.err = copyDisk(n.image, n.dir)
 		}
-		n.stop()
+		n.stop(service.ErrKilled)
 	default:
-		n.stop()
+		n.stop(nil)
 	}
 	return nil
 }
 
 // end does what the kernel would once the node has returned err.
 func (n *simulatedNode) end(err error) error {
-	n.stop()
+	n.stop(nil)
 	n.host.Kill()
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/rig"
-	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -33,6 +31,13 @@ func upgrade(r *Run) {
 		r.requireNotSubmitted(files, "until 70% does")
 		r.upgradeInTurn(signers[:len(signers)-1]...)
 		r.requireNotSubmitted(files, "no standing producer")
+	})
+	r.Scene("one goes back, and is upgraded again", Unnoticed, func() {
+		r.Inject("roll_back nodes=%s", signers[0])
+		height := r.Status().Height
+		r.Await("a signature of "+signers[0], func() bool { return r.signedAbove(signers[0], height+1) })
+		r.requireNotSubmitted(files, "until 70% does")
+		r.upgradeInTurn(signers[0])
 	})
 	r.Scene("the producers upgrade", HandOff, func() { r.upgradeInTurn(r.named("producer")...) })
 	r.Scene("the gateways upgrade", GatewayLost, func() { r.upgradeInTurn(r.named("gateway")...) })
@@ -61,10 +66,6 @@ func (r *Run) upgradeInTurn(names ...string) {
 	for _, name := range names {
 		r.Inject("upgrade nodes=%s", name)
 		r.Await(name+" to be back at the tip", r.atTip(r.Status().Height+1))
-		config, err := service.LoadConfig(r.node(name).ConfigFile())
-		r.Must(err)
-		_, err = os.Stat(filepath.Join(config.Data, rig.MigratedFile))
-		r.Require(err == nil, "%s did not migrate its data: %v", name, err)
 	}
 }
 

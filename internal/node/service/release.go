@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,8 +20,8 @@ const OutdatedStatus = 78
 type Release struct {
 	Version     string
 	NewestRules uint32
-	// Migrations[i] takes a node's folders from format i+1 to the next, so a release that changes
-	// what is on disk appends one.
+	// Migrations[i] takes a node's folders from format i+1 to the next. One shuts every earlier release out, so that no node
+	// could go back. Put new records in new files instead, or write them only under a new rule version (rules.go).
 	Migrations []Migration
 }
 
@@ -44,6 +45,8 @@ func recordReleased(disk vfs.FS, config *Config) error {
 	}
 	return chain.RecordReleased(disk, disk.PathJoin(config.Data, "chain"))
 }
+
+func (r Release) newestRules() uint32 { return cmp.Or(r.NewestRules, ledger.NewestRuleVersion) }
 
 // format is that of the data folders that the release reads and writes.
 func (r Release) format() int { return 1 + len(r.Migrations) }

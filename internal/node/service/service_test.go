@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -239,6 +240,18 @@ func TestADataFolderServesOneChainAndRole(t *testing.T) {
 
 	require.NoError(t, disk.Rename("/srv/data/"+label(1, Signer, genesis.ChainID()), "/srv/data/"+label(0, Signer, genesis.ChainID())))
 	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 0")
+}
+
+func TestAFolderOfLaterRulesIsRefusedBeforeAnythingIsOpened(t *testing.T) {
+	disk, genesis := vfs.NewMem(), ledgertest.NewSigners(0, 1).Genesis()
+	labelled := func(version int) error {
+		require.NoError(t, openFolder(disk, Signer, genesis))
+		require.NoError(t, durable.WriteFile(disk, fmt.Sprintf("/srv/data/quillway.rules-%d.signer.%s", version, genesis.ChainID()), nil))
+		return openFolder(disk, Signer, genesis)
+	}
+	require.NoError(t, labelled(ledger.NewestRuleVersion))
+	var outdated *chain.UnknownRulesError
+	require.ErrorAs(t, labelled(ledger.NewestRuleVersion+1), &outdated)
 }
 
 func TestTheBaseRoleIsNeverAdvisedToStartOnAnEmptyFolder(t *testing.T) {
