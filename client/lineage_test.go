@@ -160,7 +160,9 @@ func TestAWalletPaysOnUnderLaterRulesThatKeepItsProofs(t *testing.T) {
 	under(t, ledger.NewestRuleVersion, func(r *rig) {
 		wallet := r.wallet(r.honest)
 		require.NoError(r, wallet.Prepare(r.minute()))
-		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion, s.More = ledger.NewestRuleVersion+1, append(s.More, 200, 1, 2) })
+		r.SetSettings(func(s *ledger.Settings) {
+			s.RuleVersion, s.More = ledger.NewestRuleVersion+1, append(s.More, 200, 1, 2)
+		})
 		require.True(r, r.send(wallet, five).Paid())
 		_, err := r.connect(r.honest).Settings(r.minute())
 		require.NoError(r, err)
