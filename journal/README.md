@@ -176,6 +176,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
+- [No maintenance window](no-maintenance-window.md)
 - [One choice of pace](one-choice-of-pace.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
 - [A proof of the present](proof-of-the-present.md)
