@@ -19,5 +19,10 @@ Whole nodes in simulated time, where work takes no time: 10 signers and 5 gatewa
 
 | | Gap between blocks at an election | p50 | p99 | Longest |
 |---|---|---|---|---|
+| Before: one height, and proposing ahead | not recorded | 551 ms | 927 ms | 1,011 ms |
 | The window alone | 157 to 290 ms | 347 ms | 655 ms | 767 ms |
 | With the hand-over | 104 to 118 ms, or none if the winner leads | 343 ms | 443 ms | 515 ms |
+
+With the default 2 s blocks and 20 s base blocks, for 40 s, the window is one height and only the pledge on the head applies. The p50 went from 1,407 to 1,335 ms, and the p99 from 2,415 to 2,303 ms.
+
+The builds that are compared also differ in some work on gateways and signatures. None of these runs had a load for which processor time matters.
