@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/ledger"
@@ -148,4 +149,32 @@ func TestWithAShortSlackAGatewayThatIsCutOffHoldsAReadForOneRound(t *testing.T) 
 	s.isolate(true)
 	req, lately := &request{Gateway: s.Gateway}, &standing.View{VouchedAt: time.Now().Add(time.Hour)}
 	require.Equal(t, 500*time.Millisecond, req.patienceFor(standing.Unheard, standing.Need{Present: true}, lately, s.now()))
+}
+
+// Several blocks have come together, and the gateway has yet to show them.
+func TestAFinalReceiptDoesNotWaitForNewBlocksToBeShown(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	paid := s.pay(0, 1, 0)
+	s.seal(paid)
+	s.anchor(ledger.FinalDepth)
+	s.settle().isolate(true)
+	shown := s.now()
+	s.stopFollowing()
+	s.seal()
+	s.seal()
+	req := s.newRequest(&front.Request{})
+	req.inline = true // so it cannot wait
+	l := &lookup{id: paid.ID(s.chainID)}
+	req.advance(l)
+	require.NotNil(t, l.entry, l.refusal)
+	require.Same(t, shown, s.now())
+}
+
+func TestAGatewayIsNotLeftBehindByBlocksThatItHas(t *testing.T) {
+	tip := newWorld(t).chain.Tip()
+	for _, s := range []*state{{tip: tip, cutOff: true, movedAt: time.Now()}, {tip: tip}} { // the second is after a stall
+		require.False(t, s.leftBehind(3, 3))
+		require.True(t, s.leftBehind(3, 2))
+	}
 }

@@ -181,7 +181,7 @@ func (req *request) reach(t token) (*state, error) {
 			return s, nil
 		case s.view.Halted && s.tip.Height >= req.chain.Tip().Height:
 			return nil, errHalted
-		case s.leftBehind(t.height), !req.pause(s.replaced):
+		case s.leftBehind(t.height, req.chain.Tip().Height), !req.pause(s.replaced):
 			return nil, errBehind
 		}
 	}

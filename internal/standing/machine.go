@@ -104,7 +104,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 
 	if !now.Before(m.tickAt) {
 		m.tickAt = now.Add(tick)
-		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2) && !facts.isOverdue() && !m.reach.unheard
+		calm := facts.inTouch(now) && isWithin(now, m.view.VouchedAt, MaxStaleness/2)
 		out.Sends = m.askAtTick(now, calm)
 		m.findRoute(now, calm)
 		m.view.Missing = m.missing(now)

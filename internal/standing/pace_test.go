@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -55,11 +56,30 @@ func TestAGatewayThatHearsTheChainAndIsNotHeardIsCutOff(t *testing.T) {
 	r.sayAll(Report{InTouch: true})
 	r.run(time.Second)
 	clear(r.reports)
-	r.run(2 * tick)
+	r.run(tenure.WaitLimit(r.facts.Tip))
 	r.facts.Waits = overdue
 	require.LessOrEqual(t, r.timeTo(func() bool { return r.view.CutOff }), (leastTicksToConclude+1)*tick)
 	r.facts.Waits = Waits{}
 	r.stays("its wallets have paid elsewhere", func() bool { return r.view.CutOff })
 	r.sayAll(Report{InTouch: true})
 	require.LessOrEqual(t, r.timeTo(func() bool { return !r.view.CutOff }), 2*tick)
+}
+
+// On a busy machine payments are overdue, and answers or heartbeats now and then come a second late.
+func TestABacklogMakesAGatewayNoQuickerToCallItselfCutOff(t *testing.T) {
+	r := newRig(t, 1)
+	r.facts.Waits = Waits{Backlog: time.Minute, Overdue: time.Minute, KeptWaiting: true}
+	staysFor := func(span time.Duration) {
+		for end := r.now.Add(span); r.now.Before(end); r.run(10 * time.Millisecond) {
+			require.False(t, r.view.CutOff)
+		}
+	}
+	r.sayAll(Report{InTouch: true})
+	staysFor(2 * time.Second)
+	r.facts.HeartbeatAt = r.now
+	staysFor(time.Second)
+	r.facts.HeartbeatAt = forEver
+	staysFor(2 * time.Second)
+	clear(r.reports)
+	staysFor(2500 * time.Millisecond)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -24,7 +25,9 @@ type reach struct {
 	ticks   int
 	reports map[ledger.Key]heardReport // of the peers that have answered it themselves
 	cutOff  bool
-	unheard bool // see isUnheard
+
+	silentTicks int // since anybody answered
+	unheard     bool
 }
 
 type heardReport struct {
@@ -41,13 +44,16 @@ func (m *Machine) findRoute(now time.Time, calm bool) {
 		sponsor = m.sponsor.choose(now, m.config.Self, f.Tip, f.Connected, f.Backlog)
 		stranded = m.sponsor.isStranded(now, f.Tip, f.BlockAt, f.Backlog)
 	}
+	if r.silentTicks++; !f.CaughtUp { // it asks nobody
+		r.silentTicks = 0
+	}
+	r.unheard = r.isUnheard(now, f)
 	if calm || !f.CaughtUp {
 		r.ticks = 0
 		clear(r.reports)
 	} else if r.ticks++; !f.inTouch(now) {
 		detour, cutOff = r.conclude(now, f)
 	}
-	r.unheard = r.isUnheard(now, f)
 	m.view.Detour, r.cutOff = cmp.Or(detour, sponsor), cutOff || stranded && f.CaughtUp
 }
 
@@ -62,7 +68,7 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 	// The wait must be one to complain of, or a producer could have every gateway turn its wallets
 	// away, and still give signers no cause.
 	unserved := !f.hearsProducer(now) && f.isOverdue()
-	sure := r.isSure(f.Tip)
+	sure := time.Duration(r.ticks)*tick > timeToConclude(f.Tip)
 	if len(helpers) > 0 {
 		sortKeys(helpers)
 		detour = helpers[r.ticks/ticksPerDetour%len(helpers)]
@@ -79,15 +85,11 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 	return detour, (isolated || leftBehind) && sure
 }
 
-// isUnheard reports whether nothing that the gateway sends seems to arrive. It is then cut off, though it may hear the chain, and stays
-// so until somebody answers: its backlog also ends when its wallets have paid elsewhere.
+// isUnheard reports whether the gateway hears the chain, and nothing that it has sent for as long as a payment may take seems to have
+// arrived. It is then cut off, and stays so until somebody answers: its backlog also ends when its wallets have paid elsewhere.
 func (r *reach) isUnheard(now time.Time, f GatewayFacts) bool {
-	for _, report := range r.reports {
-		if now.Sub(report.at) <= reportLife {
-			return false
-		}
-	}
-	return r.ticks > 0 && (r.unheard || f.isOverdue() && r.isSure(f.Tip))
+	silent := time.Duration(r.silentTicks)*tick > max(tenure.WaitLimit(f.Tip), 2*roundEvery)
+	return silent && (r.unheard || f.hearsProducer(now) && f.isOverdue())
 }
 
 // answered returns the weight of the signers that have lately answered, that of those who are in touch, and the gateways that would forward.
@@ -106,10 +108,6 @@ func (r *reach) answered(now time.Time, signers *ledger.SignerSet) (reached, inT
 		}
 	}
 	return reached, inTouch, helpers
-}
-
-func (r *reach) isSure(tip *ledger.Tip) bool {
-	return time.Duration(r.ticks)*tick > timeToConclude(tip)
 }
 
 func timeToConclude(tip *ledger.Tip) time.Duration {

@@ -157,7 +157,7 @@ func (m *Machine) hear(now time.Time, from ledger.Key, a *Answer) {
 	}
 	_, signer := m.facts.Tip.Signers.Index(author)
 	if a.Signed == nil && (signer || m.config.Knows(m.facts.Tip, from)) {
-		m.reach.reports[from] = heardReport{a.Report, now}
+		m.reach.reports[from], m.reach.silentTicks = heardReport{a.Report, now}, 0
 		if !signer && !m.claims.hasAnswered(from, r.askedAt) {
 			m.claims.add(from, a.Report, r.askedAt, now)
 			m.unweighed = true

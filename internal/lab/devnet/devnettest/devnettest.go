@@ -138,7 +138,7 @@ func Simulate(t *testing.T, test func(*testing.T)) {
 		defer watchClock()()
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(wan.Simulate())
-			go countSeconds(t.Context())
+			go countBeats(t.Context())
 			test(t)
 		})
 		return
@@ -156,11 +156,12 @@ func Simulate(t *testing.T, test func(*testing.T)) {
 	require.NoError(t, command.Wait())
 }
 
-var simulatedSeconds atomic.Int64
+var simulatedBeats atomic.Int64
 
-func countSeconds(ctx context.Context) {
-	for wait.For(ctx, time.Second) {
-		simulatedSeconds.Add(1)
+// countBeats counts often, since a whole second of a flood can take minutes of a busy machine.
+func countBeats(ctx context.Context) {
+	for wait.For(ctx, 50*time.Millisecond) {
+		simulatedBeats.Add(1)
 	}
 }
 
@@ -168,8 +169,8 @@ func countSeconds(ctx context.Context) {
 func watchClock() (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for seen := int64(-1); wait.For(ctx, Timeout); seen = simulatedSeconds.Load() {
-			if simulatedSeconds.Load() == seen {
+		for seen := int64(-1); wait.For(ctx, Timeout); seen = simulatedBeats.Load() {
+			if simulatedBeats.Load() == seen {
 				debug.SetTraceback("all")
 				panic("simulated time has stopped: look for a goroutine that spins, uses a real socket, or waits for a mutex whose holder is waiting")
 			}
