@@ -752,9 +752,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [Buckets that passed for whole](breaking-buckets.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
+- [A gateway said `behind` for a final receipt](bug-behind-its-own-blocks.md)
 - [The drill `cut-off` expected a token to count after an anchor had landed](bug-cut-off-drill-and-anchors.md)
 - [A bucket that the lab had frozen still answered](bug-frozen-bucket-answers.md)
 - [Liars and a partition could get a payment a lower status](bug-payment-status-in-a-stall.md)
+- [A slow simulated second passed for a stopped clock](bug-simulated-second-takes-minutes.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
