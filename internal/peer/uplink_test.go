@@ -155,6 +155,24 @@ func TestRepliesThatBeginBehindABurstOfFramesSoonGetTheUplink(t *testing.T) {
 	})
 }
 
+func TestALongBurstOfFramesBeforeTheFirstRepliesDoesNotLowerTheEstimate(t *testing.T) {
+	const presumed = 6e6
+	playStar(t, 100, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
+		s.server.Presume(presumed)
+		for range 5 { // 400 ms of the link
+			for _, to := range s.callers[:4] {
+				s.server.Send(to.key, peer.Bulk, append(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())), make([]byte, 250_000)...))
+			}
+		}
+		time.Sleep(10 * time.Millisecond)
+		s.keepFetching(s.callers[4], 64<<10)
+		for range 70 {
+			time.Sleep(10 * time.Millisecond)
+			require.GreaterOrEqual(t, s.server.UplinkEstimate(), presumed)
+		}
+	})
+}
+
 // Thirty light signers and thirty strangers ask for the largest replies. Frames alone take 250 ms and the way.
 func TestNoCrowdOfCallersHoldsFramesUpOrStarvesAnHonestCaller(t *testing.T) {
 	weights := append([]uint64{20, 20, 20, 10}, make([]uint64, 60)...)

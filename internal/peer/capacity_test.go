@@ -1,0 +1,21 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// UplinkEstimate is for the tests outside the package.
+func (m *Mesh) UplinkEstimate() float64 { return m.uplink.bytesPerSecond() }
+
+func TestNoRunOfFallsTakesTheEstimateBelowWhatFramesTake(t *testing.T) {
+	const framesPerBeat = 2 << 20
+	c := newCapacity()
+	for beat := range int64(20) {
+		c.beat(beat * framesPerBeat)
+		c.fall(0, time.Second)
+	}
+	require.Greater(t, c.bytesPerSecond(), framesPerBeat/beatInterval.Seconds())
+}
