@@ -160,7 +160,7 @@ func TestALongBurstOfFramesBeforeTheFirstRepliesDoesNotLowerTheEstimate(t *testi
 	playStar(t, 100, []uint64{30, 30, 20, 19, 1}, func(t *testing.T, s *star) {
 		s.server.Presume(presumed)
 		time.Sleep(500 * time.Millisecond) // so that the first slice does not wait for these frames
-		for range 5 { // 400 ms of the link
+		for range 5 {                      // 400 ms of the link
 			for _, to := range s.callers[:4] {
 				s.server.Send(to.key, peer.Bulk, append(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())), make([]byte, 250_000)...))
 			}
