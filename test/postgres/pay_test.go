@@ -104,7 +104,7 @@ func TestAnOrderWithInvalidTermsIsRejectedAndStopsNoOther(t *testing.T) {
 		_, err := p.open(payer).Send(p.ctx, postgres.Order{Ref: "zeros", Amount: 1})
 		require.ErrorContains(p, err, "names no receiver")
 		p.place([]postgres.Order{order("zeros", 1), {Ref: "head", To: dev(payer), Amount: 1, Memo: []byte("round to 7")}})
-		p.exec("SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET receiver = decode(repeat('00', 32), 'hex'), origin = quillway_stamp() WHERE ref = 'zeros'")
+		p.exec("SET LOCAL synchronous_commit = on; UPDATE quillway_orders SET receiver = decode(repeat('00', 32), 'hex'), origin = CASE origin WHEN 'refs' THEN origin ELSE quillway_stamp() END WHERE ref = 'zeros'")
 		p.startTwin(language).sends("sound", 5, "confirmed")
 		p.await("SELECT every(status <> 'pending') FROM quillway_orders")
 		want := "{zeros,head}"
