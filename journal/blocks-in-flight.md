@@ -69,6 +69,19 @@ A lock need not wait for the certificates of the window below it, since signers 
 
 The 148 µs are nearly all SHA-256 over the window's runs. A running hash would take 1 µs, but changes the formats for 2% of a signer's work on a block.
 
+## On real processes
+
+Three runs of each, in turn, on 32 cores without IFMA, with no audit. Both sides have everything above but the reused buffers, so this is what the window's rules gain on top. Other tenants took much of the processor in one run of the window, and in two without it.
+
+| Load | One height at a time | A window |
+|---|---|---|
+| 300,000 a second offered to 4 signers with 100 ms blocks: carried | 133,000, 147,000, 94,000 | 167,000, 78,000, 174,000 |
+| 30,000 a second, 30 signers, five regions, `--quick`: p99 | 7.1, 14.7, 12.8 s | 4.0, 24.8, 1.9 s |
+
+Neither is limited by the chain. In the first, two gateways use 15 cores, mostly beside payments that time out and come again, while each signer uses under two. In the second the machine is full: signers take 21 µs a transfer, which is 19 cores, and each of five gateways 49 µs. That was before votes and frames were made cheaper. No run compared the ceiling with that of 2 s blocks on a quiet machine, and one pair on four busy cores had quick blocks well below it.
+
+**The roofline of this part.** A transfer needs about 1 µs to execute, 2 µs for the root and 0.25 µs for two copies on disk, and up to 2 µs more at depth. In a signer's profile those are a fifth, beside a third for BLS and a fifth for signatures with IFMA. Execution alone must run in order, which allows over 500,000 a second.
+
 ## A year of 20 blocks a second
 
 That is 631 million blocks. These are calculated from the formats, without transfers.

@@ -25,6 +25,7 @@ On real processes the same scene then ran its whole 480 s with no gap over 1.1 s
 |---|---|---|
 | A snapshot after 64 blocks at the least | 3.2 s | Sound: the time and the bytes above decide for any state that costs something |
 | A snapshot after 2,000 at the most | 100 s | Sound: it bounds a replay, whose cost goes by blocks |
+| A peer's snapshot is at most 4,000 blocks old | 200 s | Sound for 200 million accounts, whose snapshot takes 40 s to write. Too short from about twice that. |
 | A million old heads | 14 hours | Sound: it bounds bytes, and the buckets have them all |
 | `votes/recent`: 1,024 files of 16 blocks | 14 minutes | Sound: over the five minutes that its 256 MiB last at 5,000 a second |
 | The window of refs, 4,096 blocks | 205 s | Safe, but a claim lapses that soon, and its wallet must read the account and sign again |
