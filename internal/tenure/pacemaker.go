@@ -40,6 +40,8 @@ type pacedRules interface {
 	proposedCount() uint32
 	// hasRoomForProposal reports whether the acting turn's next proposal would be in the window, and no hand-over is due.
 	hasRoomForProposal() bool
+	// knowsPledged reports whether a block above the tip has a pledge certificate.
+	knowsPledged() bool
 	// oldestProposalAt is when the acting turn's lowest unsigned block was first heard of, or zero if it has none.
 	oldestProposalAt() time.Time
 	proposedTwice(producer ledger.Key) bool

@@ -95,6 +95,9 @@ func (pm *pacemaker) passesOver(next *ledger.Mandate) bool {
 	sound := func(p ledger.Member) bool { return pm.eligible(p.Key) && p.Key != producer && !pm.failedLately(p.Key) }
 	// A winner that signers saw fail has used up its place in the ring, if that comes next. With a window, so has one that
 	// gateways complained of: to pass an honest one over costs little, and a hostile one would have two turns in a row.
-	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && (pm.failures.at[producer].Equal(pm.now) || pm.tip.Window() > 1)
-	return (onWord && unwanted || succeedsItself) && !next.Turn.Elected() && slices.ContainsFunc(pm.tip.Settings.Standing, sound)
+	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && !next.Turn.Elected()
+	if succeedsItself && pm.tip.Window() > 1 {
+		return pm.hasStandby()
+	}
+	return (onWord && unwanted || succeedsItself && pm.failures.at[producer].Equal(pm.now)) && !next.Turn.Elected() && slices.ContainsFunc(pm.tip.Settings.Standing, sound)
 }

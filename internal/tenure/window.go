@@ -158,6 +158,8 @@ func (m *Machine) hasRoomForProposal() bool {
 	return len(m.window.pending) == 0 && !m.awaitsHandOver() && (last == nil || last.height < m.top() && last.head.Switch == nil)
 }
 
+func (m *Machine) knowsPledged() bool { return m.window.latestPledged(false) != nil }
+
 func (m *Machine) oldestProposalAt() time.Time {
 	if i := slices.IndexFunc(m.window.blocks, func(b *block) bool { return b.proposal != nil }); i >= 0 {
 		return m.window.blocks[i].seenAt

@@ -17,6 +17,7 @@ type flight struct {
 	wanted  map[ledger.Hash]bool // by an Obtain that has not ended
 	sealed  []*block             // by this node, which serves them before they are on disk
 	arrived []*block             // that wait for their parents
+	traced  []*block             // whose heads came with a descendant's
 	commits []tenure.Commit      // in order; the first is being written
 }
 
@@ -57,6 +58,8 @@ func (n *node) beginObtaining(want tenure.Obtain) {
 	n.wanted[want.Hash] = true
 	if want.Streamed != nil && n.role == tenure.Signer && tip.Settings.Has(ledger.HeightWindow) {
 		n.post(0, tenure.Found{Head: want.Streamed.Head})
+	} else if i := slices.IndexFunc(n.traced, func(b *block) bool { return b.hash == want.Hash }); i >= 0 {
+		n.post(0, tenure.Found{Head: n.traced[i].head})
 	}
 	n.obtain(want)
 }
@@ -73,11 +76,24 @@ func (n *node) obtain(want tenure.Obtain) {
 	}
 	for _, peer := range w.nodes {
 		if (peer.serves(b) && !w.plot.withholds(peer, n, b) || w.plot.serves(peer, n, want.Hash)) && w.canFetch(n, peer) {
-			n.later(w.delay()+n.writeTime(), func() { n.arrive(b) })
+			n.later(w.delay()+n.writeTime(), func() {
+				if want.Streamed == nil {
+					n.trace(b)
+				}
+				n.arrive(b)
+			})
 			return
 		}
 	}
 	n.later(min(retry, 2*n.disk.tip().BlockInterval()), func() { n.obtain(want) })
+}
+
+// trace takes the heads of a fetched block's ancestors, which come with its own.
+func (n *node) trace(b *block) {
+	n.traced = slices.DeleteFunc(n.traced, func(b *block) bool { return !n.isAbove(b) })
+	for b = n.world.blocks[b.head.Parent]; b != nil && n.isAbove(b) && !slices.Contains(n.traced, b); b = n.world.blocks[b.head.Parent] {
+		n.traced = append(n.traced, b)
+	}
 }
 
 // canJudge reports whether a block's parent has been executed, or never will be. Nothing is held on a switch block before it is signed.
