@@ -162,7 +162,6 @@ func (pm *pacemaker) forgetFormerMembers() {
 	settings := pm.tip.Settings
 	former := func(producer ledger.Key, _ time.Time) bool { return !settings.Standing.Has(producer) }
 	maps.DeleteFunc(pm.failures.at, former)
-	maps.DeleteFunc(pm.complaints.early, func(gateway ledger.Key, _ *Complaint) bool { return !settings.Gateways.Has(gateway) })
 	maps.DeleteFunc(pm.complaints.credit, func(gateway ledger.Key, r *credit) bool {
 		maps.DeleteFunc(r.grumbled, former)
 		maps.DeleteFunc(r.accused, former)

@@ -21,7 +21,7 @@ func (pm *pacemaker) missesHead() bool {
 // longer than that, a producer that kept the interval would fill the window in a burst, and transfers would then wait for room.
 // Blocks are also spaced out while they queue: see congestion.go.
 func (pm *pacemaker) spacing() time.Duration {
-	interval, heights := pm.tip.BlockInterval(), time.Duration(pm.tip.Window())
+	interval, heights := pm.tip.BlockInterval(), time.Duration(pm.depth())
 	spacing := interval + pm.congestion.delay(max(interval, pm.timing.Slack/16))
 	if spread := pm.votesTook / heights; spread > interval {
 		spacing = max(spacing, spread+spread/heights)

@@ -6,7 +6,8 @@ import "time"
 // off what the producer does not answer for, and complains of the rest at a shorter limit. For example, with 50 ms blocks and a
 // slack of 1 s, it complains of a transfer that a block leaves out after 550 ms, or that is unconfirmed for any reason after 1.3 s.
 
-// heldOver is the wait that a hand-off found at this gateway.
+// heldOver is the wait that a hand-off found at this gateway. It is never less than a calm network's, since a successor
+// may have to get the last turn's blocks signed before it can serve anyone.
 type heldOver struct {
 	wait time.Duration
 	at   time.Time
@@ -28,7 +29,9 @@ func (pm *pacemaker) producersPart(longest time.Duration) time.Duration {
 		return wait
 	}
 	c.lastWait, wait = wait, wait-pm.timeOnVotes()
-	if !pm.watch.provedAt.IsZero() && wait <= pm.complaintLimit() {
+	// A successor's later blocks may have to wait for room in the window, until those that it inherited are signed.
+	provedAt := pm.watch.provedAt
+	if !provedAt.IsZero() && (pm.now.Sub(provedAt) > pm.timing.Slack || pm.mandate.Turn.Elected()) && wait <= pm.complaintLimit() {
 		c.heldOver = heldOver{} // the backlog has gone
 	}
 	return wait - pm.heldOverPart()

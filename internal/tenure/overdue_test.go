@@ -18,7 +18,9 @@ func asAGateway(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, lis
 func newQuickObserver(t *testing.T, change ...func(*subject)) *observer {
 	o := newObserver(t, append(change, withAWindow)...)
 	o.enter(0)
-	o.signsOwn()
+	for began := o.now; o.now.Sub(began) <= grace; o.signsOwn() {
+		o.passes(quickInterval)
+	}
 	return o
 }
 
@@ -87,6 +89,10 @@ func TestWithAWindowASuccessorKeepsTheJobOnlyWhileItWorksABacklogOff(t *testing.
 	o.wait(time.Second)
 	o.signsOwn()
 	require.False(t, o.complainsOf(0))
+	require.False(t, o.complainsOf(2*quickLimit), "its next block may have waited for room")
+	o.wait(tenure.DefaultTiming.Slack + time.Millisecond)
+	o.signsOwn()
+	require.False(t, o.complainsOf(0))
 	require.True(t, o.complainsOf(2*quickLimit), "the excuse outlasts the backlog")
 }
 
@@ -99,16 +105,13 @@ func TestWithAWindowAGatewayThatHasJustStartedComplainsOnceWaitsHaveBeenUsual(t 
 }
 
 func TestAComplaintCountsFromAnywhereInTheWindow(t *testing.T) {
-	for offset, counts := range map[int]bool{-quickWindow - 1: false, -quickWindow: true, 0: true, 3: true, 2 * quickWindow: false} {
+	for offset, counts := range map[int]bool{-quickWindow - 1: false, -quickWindow: true, 0: true, 3: true, 2 * quickWindow: true} {
 		o := newQuickObserver(t)
 		for range 2 * quickWindow {
 			o.signsOwn()
 		}
 		height := uint64(int(o.config.Tip.Height) + offset)
 		o.hear(listed[0], &tenure.Complaint{Height: height, WaitedMillis: uint32(quickLimit.Milliseconds())})
-		for range 2 * quickWindow {
-			o.signsOwn()
-		}
 		require.Equal(t, counts, o.cause() == "backlog", offset)
 	}
 }

@@ -111,7 +111,7 @@ func TestAFarSignerGivesABlockLongerToBeSigned(t *testing.T) {
 	o := newQuickObserver(t)
 	o.step(tenure.Distance{RoundTrip: time.Second})
 	o.proposes(quickWindow)
-	o.passes(tenure.DefaultTiming.Start + tenure.DefaultTiming.Slack + 1500*time.Millisecond)
+	o.passes(quickInterval + tenure.DefaultTiming.Slack + 1500*time.Millisecond)
 	require.Empty(t, o.cause())
 	o.passes(time.Millisecond)
 	require.Equal(t, "stuck", o.cause())

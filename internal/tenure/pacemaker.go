@@ -80,8 +80,12 @@ func (pm *pacemaker) heardFrom(peer ledger.Key) {
 	}
 }
 
-// proposed notes a sound proposal of the acting turn.
-func (pm *pacemaker) proposed() { pm.watch.awaitsFirst, pm.watch.headDueFrom = false, pm.now }
+// proposed notes a sound proposal of the acting turn, and whether it is of an earlier turn's block that fills the window.
+func (pm *pacemaker) proposed(inheritsFullWindow bool) {
+	w := &pm.watch
+	w.awaitsRoom = w.awaitsRoom || inheritsFullWindow && w.awaitsFirst && pm.tip.Window() > 1
+	w.awaitsFirst, w.headDueFrom = false, pm.now
+}
 
 // resigned takes the acting producer's word that it leads no longer.
 func (pm *pacemaker) resigned() {
@@ -124,6 +128,9 @@ func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 
 // afterTip judges the new tip, once the rules have entered any turn that it shows.
 func (pm *pacemaker) afterTip(overdue time.Duration) {
+	if w := &pm.watch; w.awaitsRoom && !pm.mandate.Turn.Elected() { // only now can the turn propose a block of its own
+		w.awaitsRoom, w.graceUntil = false, latest(w.graceUntil, pm.now.Add(pm.stretched(pm.timing.Slack)*3/4))
+	}
 	pm.watchBlock(overdue)
 	pm.forgetDrained()
 	pm.complaints.largest = max(pm.tip.Count, pm.complaints.largest/8*7)

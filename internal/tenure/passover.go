@@ -88,16 +88,17 @@ func (pm *pacemaker) failedLately(producer ledger.Key) bool {
 // passesOver reports whether to end a hand-off as it opens. It is called while the watch is still that of the rung before.
 func (pm *pacemaker) passesOver(next *ledger.Mandate) bool {
 	cause, producer := pm.watch.cause, next.Producer().Key
+	if pm.tip.Window() > 1 {
+		// A hostile turn is short here, but liars can make an honest producer seem to fail. So only a winner is passed over, and
+		// only in the turn straight after its own.
+		return pm.isActing(producer) && pm.mandate.Turn.Elected() && !next.Turn.Elected() && pm.hasStandby()
+	}
 	onWord := cause == ledger.CauseBacklog || cause == ledger.CausePassedOver || cause == ledger.CauseNone && pm.complainers() > 0
 	// With two in the ring, the job would go straight back to the producer that gateways complain of.
 	returnsTooSoon := pm.inWakeOfFailure() && producer == pm.failures.last && pm.lap() > 2
 	unwanted := pm.complainers() <= 1 && pm.failedLately(producer) || returnsTooSoon
 	sound := func(p ledger.Member) bool { return pm.eligible(p.Key) && p.Key != producer && !pm.failedLately(p.Key) }
-	// A winner that signers saw fail has used up its place in the ring, if that comes next. With a window, so has one that
-	// gateways complained of: to pass an honest one over costs little, and a hostile one would have two turns in a row.
-	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && !next.Turn.Elected()
-	if succeedsItself && pm.tip.Window() > 1 {
-		return pm.hasStandby()
-	}
-	return (onWord && unwanted || succeedsItself && pm.failures.at[producer].Equal(pm.now)) && !next.Turn.Elected() && slices.ContainsFunc(pm.tip.Settings.Standing, sound)
+	// A winner that signers saw fail has used up its place in the ring, if that comes next.
+	succeedsItself := pm.isActing(producer) && pm.mandate.Turn.Elected() && pm.failures.at[producer].Equal(pm.now)
+	return (onWord && unwanted || succeedsItself) && !next.Turn.Elected() && slices.ContainsFunc(pm.tip.Settings.Standing, sound)
 }

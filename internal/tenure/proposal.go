@@ -85,7 +85,7 @@ func (m *Machine) consider(p *Proposal) {
 		m.refuseProposal(on != nil && on.Hash != p.Head.Parent)
 		return
 	}
-	m.pacemaker.proposed()
+	m.pacemaker.proposed(p.Pledged != nil && p.Head.Height >= m.top())
 	b := m.want(p.Head.Height, p.Head.Hash(), producer, streamed)
 	b.head, b.proposal = &p.Head, p
 	if p.Pledged != nil {

@@ -69,6 +69,23 @@ func (v *view) reachesQuorum() bool {
 	return v.signers().IsQuorum(weight)
 }
 
+// reservedHeights, at the top of a wide window, are only for a turn's first new block. A hostile producer could otherwise leave
+// the window full of empty blocks, and its successor would have to get those signed before it could propose the backlog.
+const reservedHeights = 2
+
+// depth is how many blocks one turn may have in flight.
+func (v *view) depth() uint64 {
+	if window := v.tip.Window(); window < ledger.MaxWindow {
+		return window
+	}
+	return ledger.MaxWindow - reservedHeights
+}
+
+// hasRoomOn reports whether the acting turn may have a new block on a parent.
+func (v *view) hasRoomOn(parent *ledger.Head) bool {
+	return parent.Height < v.tip.Height+v.depth() || parent.Height < v.tip.Height+v.tip.Window() && parent.Turn != v.mandate.Turn
+}
+
 func (v *view) lap() int { return len(v.tip.Settings.Standing) }
 
 // failedRungs counts the hand-offs since the last block.

@@ -155,7 +155,7 @@ func (m *Machine) awaitsProposal() bool {
 
 func (m *Machine) hasRoomForProposal() bool {
 	last := m.window.highest(func(b *block) bool { return b.proposal != nil })
-	return len(m.window.pending) == 0 && !m.awaitsHandOver() && (last == nil || last.height < m.top() && last.head.Switch == nil)
+	return len(m.window.pending) == 0 && !m.awaitsHandOver() && (last == nil || m.hasRoomOn(last.head) && last.head.Switch == nil)
 }
 
 func (m *Machine) knowsPledged() bool { return m.window.latestPledged(false) != nil }
