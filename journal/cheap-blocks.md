@@ -52,5 +52,6 @@ A full machine does not recover by itself among 200: late blocks are larger, and
 ## Tried, and not kept
 
 - **One batch of signatures for a whole block,** in place of one for each core. Signatures were 37% of the profile with it, and 35% without.
+- **A signer's signature certificates, checked along with its next pledge or lock.** Two together took 2.35 ms, and 3.15 apart, on busy cores. That saves 4% of a block, and adds 0.8 ms to a vote's path and up to 55 ms to a signer's commit. It was built, and never timed on a whole network, so it is not merged.
 - **Keys added by their difference from the whole set's sum.** With skewed weights a certificate names about half of the signers, so there is nothing to save. Not built.
 - **No pings on busy links.** Routine pings are about 5% of the frames among 200, and 2% among 30. Not built.

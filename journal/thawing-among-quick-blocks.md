@@ -13,7 +13,7 @@ After 10 s of trailing it had also asked to be sent no stripes, until it was wit
 **One late round of probes lowered a peer's estimate of its uplink.** Busy signers echo late now and then, and a fall is far larger than a rise, so the estimate sat on its floor. But a queue that replies have made is longest just as they stop, so the very next probes must be late too. Only then does the estimate fall.
 With starved signers on 1 Gbit/s, replies went from 0.19 of what frames take to 3.8 times that. A crowd of callers on 5 and 50 Mbit/s holds a frame up as long as before: 0.49 to 0.85 s in eight runs, against 0.44 to 0.84.
 
-**The estimate begins at 4 Mbit/s,** and rises by an eighth in each round trip. Under a window of eight or more, a node now presumes 50 Mbit/s, half of the least that we advise, until its link first shows a limit. On a link of 5 Mbit/s that holds frames up once, for 0.7 s.
+**The estimate begins at 4 Mbit/s,** and rises by an eighth in each round trip. With blocks of 250 ms or less under rule version 4, a node now presumes 50 Mbit/s, half of the least that we advise, until its link first shows a limit. On a link of 5 Mbit/s that holds frames up once, for 0.7 s.
 
 ## What each gains
 

@@ -69,10 +69,16 @@ func (c *Code) narrowest(chunkBytes, mostParcelBytes int) *Code {
 	return narrow
 }
 
+// IsQuick reports whether blocks come so often that operators are told to give every signer 100 Mbit/s. A window alone
+// does not say so, since a long slack gives slow blocks one too, and that is a remedy for thin links.
+func IsQuick(tip *ledger.Tip) bool {
+	return tip.Window() > 1 && tip.BlockInterval() <= 250*time.Millisecond
+}
+
 // narrowParcelBytes bounds the pieces of a narrow parcel. It is 0 where all stripes are wide: slow blocks have few stripes,
 // and nodes of earlier releases know no other code.
 func narrowParcelBytes(tip *ledger.Tip) int {
-	if tip.Window() == 1 {
+	if !IsQuick(tip) {
 		return 0
 	}
 	listeners := len(tip.Signers.Signers) + len(tip.Settings.Gateways) + len(tip.Settings.Standing)

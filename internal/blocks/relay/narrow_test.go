@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 const quickInterval = 100 * time.Millisecond
@@ -77,13 +78,19 @@ func TestTheOwnersOfANarrowStripeCanBeWhoLie(t *testing.T) {
 }
 
 func TestSlowBlocksAndSmallSetsHaveOnlyWideStripes(t *testing.T) {
-	for _, s := range []shape{{signers: 100}, {signers: 30, blockInterval: quickInterval}} {
+	for _, s := range []shape{{signers: 100}, {signers: 100, blockInterval: 500 * time.Millisecond}, {signers: 30, blockInterval: quickInterval}} {
 		scene(t, s, func(t *testing.T, w *network) {
 			w.publish(firstStream, 1, 100)
 			time.Sleep(time.Second)
 			w.locked(func() { require.Equal(t, s.signers, w.nodes[0].receivedFrames) })
 		})
 	}
+}
+
+func TestNoStripeIsNarrowWhileAnEarlierReleaseMayBeListening(t *testing.T) {
+	genesis := ledgertest.NewSigners(0, 1).Founding(ledger.HeightWindow.Since() - 1)
+	genesis.BlockIntervalMillis = uint64(quickInterval.Milliseconds())
+	require.Zero(t, narrowParcelBytes(genesis.Tip()))
 }
 
 // A hostile producer would like the heaviest signer to send whole copies of large chunks, and of small ones without end.
