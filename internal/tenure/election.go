@@ -64,9 +64,7 @@ func (m *Machine) moveBase(base *BaseMoved) {
 	if m.base == nil || m.base.Turn != base.Turn {
 		m.elections.wonAt = m.now
 	}
-	if m.base = base; base.Turn.After(m.elections.last) && m.keepsTurn(base) {
-		m.elections.last, m.elections.lostAt, m.elections.returns = base.Turn, time.Time{}, 0 // as if it had opened
-	}
+	m.base = base
 }
 
 // winnerIsFed reports whether gateways have had time to send the winner what is waiting. One that is neither standing nor

@@ -92,14 +92,3 @@ func (m *Machine) awaitsHandOver() bool {
 	r := m.election.ready
 	return m.tip.Window() > 1 && r != nil && r.Epoch == m.epoch() && m.opens(r.Turn)
 }
-
-// renewEvery is how often, in base blocks, even a winner that leads is elected anew. A node that skips old heads must read them
-// from one that carries a mandate, so those must not be far apart.
-const renewEvery = 8
-
-// keepsTurn reports whether a base block's winner leads already, by an earlier election. Where a window is in flight it keeps
-// that turn, since even a hand-over would leave a gap.
-func (m *Machine) keepsTurn(base *BaseMoved) bool {
-	return m.tip.Window() > 1 && base.Height%renewEvery != 0 && m.inForce() && m.mandate.Turn.Elected() && m.pacemaker.cause() == ledger.CauseNone &&
-		m.isActing(m.rankingOf(base).At(0).Key) && !m.awaitsHandOver() // or another may be about to take over
-}

@@ -130,24 +130,21 @@ func TestASignerFinishesItsLocksOfATurnThatIsHandedOver(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, s.heights(ledger.KindSign))
 }
 
-func TestOnlyWithAWindowDoesAWinnerThatLeadsKeepItsTurn(t *testing.T) {
+func TestEveryBaseBlockOpensATurnAndSignersPledgeToItsWinnerToo(t *testing.T) {
 	for name, c := range map[string]struct {
 		rules  func(*subject)
 		winner ledger.Key
-		base   uint64
-		asks   bool
 	}{
-		"it leads":            {withAWindow, producer, 1, false},
-		"its turn is renewed": {withAWindow, producer, 8, true},
-		"another":             {withAWindow, winner, 1, true},
-		"a window of one":     {func(*subject) {}, producer, 1, true},
+		"it leads":        {withAWindow, producer},
+		"another":         {withAWindow, winner},
+		"a window of one": {func(*subject) {}, producer},
 	} {
 		s := activeSigner(t, c.rules)
 		s.step(tenure.Connected{Peer: winner})
 		s.advance(s.block(0))
-		s.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(2)}, Height: c.base, Ranking: ledger.Ranking{{Key: c.winner}}})
+		s.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(2)}, Height: 1, Ranking: ledger.Ranking{{Key: c.winner}}})
 		s.advance(s.block(0))
-		require.Equal(t, c.asks, len(sent[*tenure.Ready](s)) > 0, name)
+		require.NotEmpty(t, sent[*tenure.Ready](s), name)
 
 		s.effects = nil
 		s.propose(0, s.block(0))

@@ -1,7 +1,6 @@
 package browser_test
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -79,17 +78,14 @@ func (v *visitor) awaitSettledTenure() (height uint64) {
 	v.t.Helper()
 	tip, err := v.network.BaseTip(v.t.Context())
 	require.NoError(v.t, err)
-	var began uint64
 	require.Eventually(v.t, func() bool {
 		tenures := ask[api.Tenures](v, "/v1/tenures?limit=1").Tenures
 		if len(tenures) == 0 {
 			return false
 		}
 		height = tenures[0].LastHeight
-		// A hand-off names no base block, and a winner that leads already keeps its turn. One that has led for this long
-		// since the halt has no winner waiting behind it.
-		began = cmp.Or(began, height)
-		return tenures[0].Turn.Base == tip.String() || height > max(began, tenures[0].FirstHeight)+30
+		// A hand-off names no base block. One that has led for this long has no winner waiting behind it.
+		return tenures[0].Turn.Base == tip.String() || tenures[0].Turn.Attempt > 0 && tenures[0].Blocks > 30
 	}, devnettest.Timeout, 25*time.Millisecond)
 	return height
 }

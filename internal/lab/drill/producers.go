@@ -121,9 +121,6 @@ func badBlock(r *Run) {
 func (r *Run) omitOrphaned() {
 	halt := r.Steady()
 	for tries := 1; !r.winnerHasBlock(); tries++ { // or the reorg would orphan no block, and its winner would have none to leave out
-		if r.winnerKeptItsTurn(r.Status()) {
-			tries--
-		}
 		r.Prove(tries < maxSceneTries, "%d winners in a row were passed over", maxSceneTries)
 		r.mine()
 		r.Heal(r.Steady())
@@ -144,21 +141,15 @@ func (r *Run) omitOrphaned() {
 // A winner that is slow to see the new fork, or to take its turn, is passed over, and with
 // the base chain halted only another reorg gives anyone a new chance. Nothing else excuses it.
 func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
-	for tries := 0; tries < maxSceneTries; tries++ {
+	for range maxSceneTries {
 		before := r.Status()
 		r.Inject("reorg depth=1")
 		var first api.Block
-		var kept bool
 		r.Await("a block after the new fork's election", func() bool {
 			status := r.Status()
 			first = r.Block(status.Height)
-			kept = status.Height > before.Height+2*ledger.MaxWindow && first.Turn == before.Turn && r.winnerKeptItsTurn(status)
-			return status.Base.Hash != before.Base.Hash && (first.Turn.Base == status.Base.Hash || first.Turn.Rung > before.Turn.Rung || kept)
+			return status.Base.Hash != before.Base.Hash && (first.Turn.Base == status.Base.Hash || first.Turn.Rung > before.Turn.Rung)
 		})
-		if kept { // there was no election, so that was no try
-			tries--
-			continue
-		}
 		for first.Height > before.Height+1 && r.Block(first.Height-1).Turn != before.Turn {
 			first = r.Block(first.Height - 1)
 		}

@@ -26,19 +26,11 @@ func TestQuickBlocksKeepTheirIntervalThoughEachTakesLongerToSign(t *testing.T) {
 	require.InEpsilon(t, quickInterval, (s.now-began)/100, 0.04)
 }
 
-// electAnother mines until the winner is not the producer that leads, which might keep its turn.
-func (s *script) electAnother() {
-	parent := s.base.tip
-	for s.reorg(0); s.base.tip.ranking[0].Key == s.tip().Producer; s.reorg(0) {
-		s.base.tip = parent // no node has read that block yet
-	}
-}
-
 func TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap(t *testing.T) {
 	s := newQuickScript(t)
 	for i := range time.Duration(20) {
 		s.runFor(i * quickInterval / 20)
-		s.electAnother()
+		s.reorg(0)
 		began := s.now
 		var longest time.Duration
 		for s.tip().Turn.OnRung(0) != s.base.tip.turn {
@@ -54,7 +46,7 @@ func TestAProducerCannotPutAnElectionOffByKeepingBlocksInFlight(t *testing.T) {
 	s := newQuickScript(t)
 	s.network.latency *= 2
 	producer, mandate, old := s.producer(), s.tip().Tenure, s.base.tip
-	s.electAnother()
+	s.reorg(0)
 	for began := s.now; s.tip().Turn.OnRung(0) != s.base.tip.turn; s.runFor(time.Millisecond) {
 		producer.step(tenure.BaseMoved{Turn: old.turn, Height: old.height, Ranking: old.ranking})
 		require.Less(t, s.now-began, 5*time.Second)
