@@ -14,9 +14,25 @@ Five gateways on paper, 190, 220, 30, 125 and 60 ms away, with a block before ev
 | With no book, with a name, for an account that has paid | 9, four far, 1,430 ms | 7, one far and one near, 730 ms |
 | Prepared | 1, none, 640 ms | 1, none, 480 ms |
 
+## Measured
+
+The commit before and the commit itself, in turn, three runs each, on a quiet machine of 32 cores. Every audit was clean.
+
+    bench/measure --net '--regions --gateways 5 --accounts 200000 --signers 10 --tls --quick' \
+      --load '--rate 300 --singles 1 --regions --shipped-clients --new-wallets 0.7 --reads 0 --duration 30s'
+
+| | Before | After |
+|---|---|---|
+| New wallets, p99, ms | 2,365, 2,355, 2,421 | 906, 950, 902 |
+| Prepared wallets, p99, ms | 1,090, 1,035, 1,116 | 895, 926, 894 |
+| New wallets, median, ms | 1,761 to 1,789 | 582 to 597 |
+| Requests and bytes of a new wallet | 11.2; 26 KB | 6.0; 7.8 KB |
+
+The gap between new and prepared wallets fell from 1.3 s to between 8 and 25 ms. The rest of the p99 is the chain's, whose longest gap between blocks was 0.6 s. Two things flatter these figures: connections were open, and a gateway in the wallet's own region is 0 ms away. The TypeScript client was not timed.
+
 ## What each change gains by itself
 
-| Change | Gain, in that scene |
+| Change | Gain, calculated for the scene on paper |
 |---|---|
 | The survey asks each gateway for the account, and the highest answer is the read. Nothing can overtake it. | Two trips, 380 ms |
 | The nearest gateway is preferred | 160 ms, for every payment |
