@@ -37,3 +37,9 @@ A checker sees the rule version in each header, and often has no settings, as wi
 Settings have tags with no lengths. Under a later version a client therefore reads up to the first tag that it does not know, and new tags must come last. Before, it read all further settings as zero, which was harmless only because it then stopped.
 
 Promise D34 said that "a checker stops at a version that it does not know". It now says "whose proofs it does not know", and E390 adds that wallets go on otherwise. `TestAVerifierStopsAtRulesThatItDoesNotKnow` uses version 50 in place of 5 for that reason. The commands that propose and approve changes still stop at any version that they do not know.
+
+## Versions that switch on by themselves
+
+This is a setting, and off by default. Each signer polls the members' releases, saves what it found, and after the wait sends an ordinary approval to the listed gateways, which add those up and offer the switch. Gateways do that, and not producers, because a gateway already passes an offer on to every signer.
+
+We would have liked to hold it back while over 30% has approved another change. But approvals are files until they are submitted, so no node knows of them. It waits only for changes that have been submitted, and for notices. A signer that is down cannot see support lapse and come back meanwhile, but 70% must approve.

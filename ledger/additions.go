@@ -42,6 +42,8 @@ type Additions struct {
 	Copies uint8
 	// StandIns is read with Settings.StandIns.
 	StandIns bool
+	// SelfUpgradeSeconds is read with Settings.SelfUpgrade.
+	SelfUpgradeSeconds uint32
 }
 
 // An EarlierChain is where a network's opening balances came from. Its accounts kept their nonces and fences, so a
@@ -93,6 +95,7 @@ func (a *Additions) fields() []field {
 		{tagRefWindow, a.RefWindow.Code},
 		{tagCopies, func(c *codec.Codec) { c.U8(&a.Copies) }},
 		{tagStandIns, func(c *codec.Codec) { c.Bool(&a.StandIns) }},
+		{tagSelfUpgrade, func(c *codec.Codec) { c.U32(&a.SelfUpgradeSeconds) }},
 	}
 }
 

@@ -48,13 +48,16 @@ const (
 	StandIns Feature = 4
 	// HeightWindow has signers pledge on a block's head, and vote on several heights at once.
 	HeightWindow Feature = 4
+	// ReaderVersions has wallets stop only at a version that changes proofs: see readers.go.
+	ReaderVersions Feature = 4
+	// SelfUpgrade lets signers choose that a new version switches on by itself, once nearly all have run it for a while.
+	SelfUpgrade Feature = 4
 )
 
 // Names that are reserved in rule version 4. No rule depends on them yet.
 const (
 	AddressRecords    Feature = 4 // members announce their own addresses
 	CheckedComplaints Feature = 4 // a gateway's complaint carries its evidence
-	ReaderVersions    Feature = 4 // wallets stop only for a change of proofs
 	BulkTransfers     Feature = 4 // one signature for many payments
 	PrivateReads      Feature = 4 // reads need a pass
 	KeyChanges        Feature = 4 // an account's keys change, and its address stays
@@ -93,8 +96,6 @@ const (
 	tagRefWindow
 	tagCopies
 	tagStandIns
-	tagHeightWindow
-	tagReaderVersion
 	tagSelfUpgrade
 	tagPrivateReads
 	tagOpeners

@@ -26,4 +26,5 @@ package blocks
 //     after each of 16 blocks and then every 16th, or every 8 s while no block comes, until one includes it. A gateway
 //     passes one on to the signers at most once a second. A signer calls each of the next signers twice a second.
 //   - `0x53` far behind. From: Members, who are then sent no stripes for 2.5 s. Memory: One time for each member.
+//   - `0x7a` approval. From: Signers, to listed gateways. Time: One pairing for each signer and epoch. Memory: One signature for each signer.
 //   - `0x52` vouch. From: Signers, to producers. Time: No check. Memory: One time for each signer and switch.

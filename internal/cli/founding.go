@@ -129,6 +129,7 @@ type genesisFlags struct {
 	standing, keepers           []string
 	promises                    succession.Promises
 	buckets                     bucketFlags
+	selfUpgrade                 time.Duration
 	anySimulator                bool
 	balances, out               string
 	blockInterval, baseInterval time.Duration
@@ -178,7 +179,7 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 			}
 			nodes := founding.Descriptors{
 				Nodes: descriptors, Standing: f.standing, Keepers: f.keepers, Promises: f.promises, NeedsSimulator: f.bitcoinURL == "" && !f.anySimulator,
-				Currencies: currencyEdits(f.currencies), Buckets: f.buckets.read(),
+				Currencies: currencyEdits(f.currencies), Buckets: f.buckets.read(), SelfUpgrade: f.selfUpgrade,
 			}
 			balances := withProgress(cmd, f.balances, f.unit)
 			balances.Totals = f.totals
@@ -205,6 +206,7 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	flags.BoolVar(&f.anySimulator, "any-simulator", false, "name no key for the simulated base chain, so that nodes believe any simulator")
 	flags.Uint32Var(&f.genesis.Settings.PromisedRate, "promised-rate", ledger.DefaultPromisedRate, "the transfers a second that are promised to each listed gateway")
 	f.buckets.bind(flags)
+	flags.DurationVar(&f.selfUpgrade, "self-upgrade", 0, selfUpgradeUsage)
 	bindPromises(flags, &f.promises)
 	command.MarkFlagsMutuallyExclusive("peak", "promised-rate")
 	flags.Uint64Var(&f.genesis.Settings.MaxBlockBytes, "max-block-bytes", 32<<20, "the most bytes of transfers in a block")

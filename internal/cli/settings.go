@@ -75,15 +75,16 @@ func newShowSettingsCommand() *cobra.Command {
 func spelledOut(s *ledger.Settings, genesis *ledger.Genesis) any {
 	return struct {
 		*ledger.Settings
-		IntervalMs int64                `json:"block_interval_ms"`
-		SlackMs    int64                `json:"slack_ms"`
-		Keepers    ledger.Members       `json:"keepers"`
-		Copies     int                  `json:"copies,omitempty"`
-		StandIns   bool                 `json:"stand_ins"`
-		Simulator  ledger.Key           `json:"simulator_key,omitzero"`
-		Rates      []ledger.GatewayRate `json:"own_rates,omitempty"`
-		Currencies ledger.Currencies    `json:"currencies"`
-	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Copies(), s.StandIns(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
+		IntervalMs    int64                `json:"block_interval_ms"`
+		SlackMs       int64                `json:"slack_ms"`
+		Keepers       ledger.Members       `json:"keepers"`
+		Copies        int                  `json:"copies,omitempty"`
+		StandIns      bool                 `json:"stand_ins"`
+		SelfUpgradeMs int64                `json:"self_upgrade_ms,omitempty"`
+		Simulator     ledger.Key           `json:"simulator_key,omitzero"`
+		Rates         []ledger.GatewayRate `json:"own_rates,omitempty"`
+		Currencies    ledger.Currencies    `json:"currencies"`
+	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Copies(), s.StandIns(), s.SelfUpgrade().Milliseconds(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -110,6 +111,7 @@ type settingsFlags struct {
 	interval, slack                                          time.Duration
 	promises                                                 succession.Promises
 	buckets                                                  bucketFlags
+	selfUpgrade                                              time.Duration
 }
 
 // bucketFlags are a succession.BucketEdits as the command line gives it.
@@ -122,6 +124,8 @@ type bucketFlags struct {
 const copiesUsage = "`N` keepers must have a block in separate buckets, and the rest are spares; 0 needs them all (a new network needs more than half)"
 
 const standInsUsage = "a cold start goes on without dead members once most keepers have read their buckets; if signers' disks were rolled back, that can lose the last seconds' blocks"
+
+const selfUpgradeUsage = "signers approve the next rule version unasked once 90% of the weight has known it for this `long`, such as 336h; with 0 they never do"
 
 func (f *bucketFlags) bind(set *pflag.FlagSet) {
 	f.set = set
@@ -151,6 +155,7 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	set.Uint32Var(&f.numbers.PromisedRate, "promised-rate", 0, "the transfers a second that are promised to each listed gateway from then on")
 	bindPace(set, &f.interval, &f.slack)
 	set.Uint32Var(&f.numbers.RuleVersion, "rule-version", 0, "the new version of the rules; nodes that do not know it stop")
+	set.DurationVar(&f.selfUpgrade, "self-upgrade", 0, selfUpgradeUsage)
 	set.StringArrayVar(&f.addStanding, "add-standing", nil, "`[NAME=]DESCRIPTOR` of a producer that is to stand")
 	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
 	set.StringArrayVar(&f.addGateways, "add-gateway", nil, "`[NAME=]DESCRIPTOR` of a gateway to list")
@@ -171,6 +176,7 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 		return edits, errors.New("--peak works out the promised rate; give only one of the two")
 	}
 	edits.Currencies, edits.Buckets = currencyEdits(f.currencies), f.buckets.read()
+	edits.SelfUpgrade = given(f.set, "self-upgrade", &f.selfUpgrade)
 	edits.Keepers, edits.NoBucket = f.keepers, founding.WithoutBuckets(f.addGateways)
 	if edits.Simulator = given(f.set, "simulator", new(ledger.Key)); edits.Simulator != nil && f.simulator != succession.None {
 		*edits.Simulator, err = founding.ReadSimulator(f.simulator)

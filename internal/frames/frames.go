@@ -71,4 +71,5 @@ const (
 	MarkProof            = 0x69 // marks
 	AnswerWithBucket     = 0x70 // tenure
 	CallAudit            = 0x71 // catchup
+	Approval             = 0x7a // offers
 )

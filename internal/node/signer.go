@@ -7,7 +7,7 @@ import (
 
 // openSigner adds the parts that only a signer has.
 func (n *Node) openSigner() {
-	n.parts = append(n.parts, n.offers.Vouch, n.heedOperators, n.keepRecent)
+	n.parts = append(n.parts, n.offers.Vouch, n.selfUpgrade, n.heedOperators, n.keepRecent)
 	n.openMarks()
 }
 

@@ -1,5 +1,5 @@
 // Package offers holds the approved switches of signers or settings that no block has carried yet. It passes them on, saves
-// them, and says when a block should carry one. It casts no vote.
+// them, and says when a block should carry one. It casts no vote on a block.
 //
 // Approvals are public, so anyone can offer an approved switch at any time. But only a signer set can replace
 // itself, so a switch to one that cannot sign would stop the chain for good. Hence:
@@ -100,6 +100,8 @@ func New(config Config) *Book { return &Book{Config: config} }
 // A Book holds a node's offers. It holds several, so that one that must wait keeps no other out.
 type Book struct {
 	Config
+
+	approvals approvals
 
 	mu       sync.Mutex
 	list     []*offer

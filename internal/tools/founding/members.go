@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -19,12 +20,13 @@ import (
 
 // Descriptors name the public files of a network's first nodes.
 type Descriptors struct {
-	Currencies succession.CurrencyEdits
-	Nodes      []string // of signers, producers, gateways and the simulator, each as [NAME=]FILE
-	Standing   []string // of the producers that stand; by default, the first in Nodes
-	Keepers    []string // names or keys of gateways, or succession.None; by default, those that have buckets
-	Buckets    succession.BucketEdits
-	Promises   succession.Promises
+	Currencies  succession.CurrencyEdits
+	Nodes       []string // of signers, producers, gateways and the simulator, each as [NAME=]FILE
+	Standing    []string // of the producers that stand; by default, the first in Nodes
+	Keepers     []string // names or keys of gateways, or succession.None; by default, those that have buckets
+	Buckets     succession.BucketEdits
+	SelfUpgrade time.Duration
+	Promises    succession.Promises
 	// NeedsSimulator refuses Nodes that lack the simulator's descriptor.
 	NeedsSimulator bool
 }
@@ -157,6 +159,9 @@ func (e *enrolment) nameAdditions(descriptors Descriptors) error {
 		return err
 	}
 	e.genesis.Settings.SpareSomeKeepers()
+	if err := e.genesis.Settings.SetSelfUpgrade(descriptors.SelfUpgrade); err != nil {
+		return fmt.Errorf("--self-upgrade: %w", err)
+	}
 	return descriptors.Buckets.Apply(&e.genesis.Settings)
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -17,13 +18,14 @@ type SettingsEdits struct {
 	MaxBlockBytes, MinFee, Reserve *uint64
 	Standing, Gateways             MemberEdits
 
-	Keepers    []string     // all of them, by name or key; or None
-	NoBucket   []ledger.Key // the added gateways that could not be keepers
-	Buckets    BucketEdits
-	Simulator  *ledger.Key
-	Promises   Promises
-	Pace       PaceEdits
-	Currencies CurrencyEdits
+	Keepers     []string     // all of them, by name or key; or None
+	NoBucket    []ledger.Key // the added gateways that could not be keepers
+	Buckets     BucketEdits
+	SelfUpgrade *time.Duration
+	Simulator   *ledger.Key
+	Promises    Promises
+	Pace        PaceEdits
+	Currencies  CurrencyEdits
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -54,6 +56,11 @@ func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) 
 			return nil, errors.New("only settings of rule version 2 or later name the simulator's key; add --rule-version 2")
 		}
 		settings.SetSimulator(*e.Simulator)
+	}
+	if e.SelfUpgrade != nil {
+		if err := settings.SetSelfUpgrade(*e.SelfUpgrade); err != nil {
+			return nil, fmt.Errorf("--self-upgrade: %w", err)
+		}
 	}
 	paceErr := e.Pace.Apply(&settings, genesis)
 	interval := settings.BlockInterval(genesis)
@@ -187,6 +194,10 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 	if s.Copies() > 0 {
 		copies = fmt.Sprint(s.Copies())
 	}
+	selfUpgrade := "off"
+	if s.SelfUpgrade() > 0 {
+		selfUpgrade = fmt.Sprint("after ", s.SelfUpgrade())
+	}
 	earlier := None
 	if e := s.Additions().Earlier; e != (ledger.EarlierChain{}) {
 		earlier = fmt.Sprintf("%s, after block %d", e.ChainID, e.Height)
@@ -206,6 +217,7 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"earlier chain", earlier},
 		{"copies", copies},
 		{"stand-ins", map[bool]string{false: "off", true: "on"}[s.StandIns()]},
+		{"self-upgrade", selfUpgrade},
 	}
 }
 

@@ -41,6 +41,8 @@ const ADDITIONS = {
   copies: (r: Reader) => r.u8(),
   /** From rule version 4: most keepers' buckets may stand in for a dead member at a cold start. */
   standIns: (r: Reader) => r.u8() === 1,
+  /** From rule version 4: for how long nearly all must have known the next version before it switches on by itself. */
+  selfUpgradeSeconds: (r: Reader) => r.u32(),
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };

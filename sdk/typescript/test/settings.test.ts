@@ -36,6 +36,10 @@ test("only settings of rule version 3 name who is joining", () => {
   assert.throws(() => read(2, `07${key(8)}`), InvalidError);
 });
 
+test("signers may have chosen that rule versions switch on by themselves", () => {
+  assert.equal(read(4, "0c00000e10").selfUpgradeSeconds, 3600);
+});
+
 test("an unknown setting is refused, unless it belongs to a later rule version", () => {
   assert.throws(() => read(2, "ff00"), InvalidError);
   assert.equal(toHex(read(NEWEST_RULE_VERSION + 1, "ff00").more), "ff00");
