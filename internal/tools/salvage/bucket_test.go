@@ -218,16 +218,19 @@ func TestASnapshotInABucketLeadsPastAHoleAndTheTailToTheLastBlock(t *testing.T) 
 
 func TestTheBlocksBesideASignersVotesLeadOnFromABucketsEnd(t *testing.T) {
 	r := newRuin(t)
-	keeper := r.keeper(r.archived(), 0)
-	onlyVotes, blocks := r.Grow(140).Open(vfs.NewMem()), r.survivor(bo, 0).havingSigned(140)
-	log, err := recent.Open(vfs.Default, blocks.config.Votes, onlyVotes)
-	require.NoError(t, err)
-	for height := uint64(120); height <= 140; height++ {
-		r.Tell(onlyVotes, height)
-		require.NoError(t, log.Save())
+	archived := r.archived()
+	r.Grow(140)
+	for _, signed := range []uint64{140, 119} { // by its last signature, and by the certificates of blocks that others signed
+		onlyVotes, blocks := r.Open(vfs.NewMem()), r.survivor(bo, 0).havingSigned(signed)
+		log, err := recent.Open(vfs.Default, blocks.config.Votes, onlyVotes)
+		require.NoError(t, err)
+		for height := uint64(120); height <= 140; height++ {
+			r.Tell(onlyVotes, height)
+			require.NoError(t, log.Save())
+		}
+		require.NoError(t, errors.Join(log.Close(), os.RemoveAll(blocks.config.Data)))
+		r.keeper(archived, 0).writes(140, Survey{Tips: tips(blocks), Lost: []string{ana, producer, gateway}})
 	}
-	require.NoError(t, errors.Join(log.Close(), os.RemoveAll(blocks.config.Data)))
-	keeper.writes(140, Survey{Tips: tips(blocks), Lost: []string{ana, producer, gateway}})
 }
 
 func TestNoFlagPassesOverABucketThatGoesFurther(t *testing.T) {
