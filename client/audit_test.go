@@ -471,6 +471,9 @@ func TestAFalseListOfTenuresStopsNoCredit(t *testing.T) {
 				r.Seal()
 			}
 			liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				if isSurvey(request) { // or the client would turn to the honest gateway for being nearer
+					return false
+				}
 				time.Sleep(3 * time.Second)
 				before, _ := strconv.ParseUint(request.URL.Query().Get("before"), 10, 64)
 				return clienttest.Saying(map[string]any{"/tenures": lie(before), "/receipts": api.Bundle{Bundle: toHex(&ledger.Bundle{}), NextHeight: 99}})(w, request, nil)

@@ -99,4 +99,5 @@ The first backoff was 125 ms, and is now at most half an interval. It still doub
 ## Tests that changed
 
 - The fakes in `outage_test.go` took every request for a post. They now answer a read as a gateway that is well, so those tests meet the hedge. Their limits are the same.
+- The liar of `TestAFalseListOfTenuresStopsNoCredit` now answers the survey promptly, and `TestAGatewayThatConfirmsOneTransferAtATimeKeepsASenderForAMinute` sends 50 transfers, not 30. The choice of the nearest gateway, and the hedge, had let both pass without the rules that they test.
 - `isSurvey`, in the rigs of both clients, also knows the survey's question for an account.

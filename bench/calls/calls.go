@@ -81,12 +81,6 @@ func (t *trial) inGo(ctx context.Context, c *client.Client) ledger.Hash {
 	withWallet("Send", "store", func(w *client.Wallet) error {
 		return errorOf(w.Send(ctx, client.Payment{To: payee, Amount: 5}, client.Options{}))
 	})
-	withWallet("Missing, Reconcile", "empty", func(w *client.Wallet) error {
-		behind, ok := errors.AsType[*client.StoreBehindError](w.CheckStore(ctx))
-		if !ok {
-			return errors.New("an empty store was not found to be behind")
-		}
-		return errors.Join(errorOf(w.Missing(ctx, behind)), w.Reconcile(ctx, behind, nil))
-	})
+	withWallet("CheckStore, with no book", "empty", func(w *client.Wallet) error { return w.CheckStore(ctx) })
 	return paid.ID
 }

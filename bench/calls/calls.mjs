@@ -46,8 +46,4 @@ await time("statement", () => client.statement(key.address, patient));
 await time("incoming", () => count(client.incoming(to), () => true));
 await time("events", () => count(client.events({ accounts: [to], from: height }), ({ name }) => name === "transfer"));
 await withWallet("send", "store", (wallet) => wallet.send({ to, amount: 5n }));
-await withWallet("missing, reconcile", "empty", async (wallet) => {
-  const behind = await wallet.checkStore().catch((error) => error);
-  await wallet.missing(behind, patient);
-  await wallet.reconcile(behind);
-});
+await withWallet("checkStore, with no book", "empty", (wallet) => wallet.checkStore(patient));
