@@ -61,7 +61,7 @@ A seventh, that a lock on a dead branch binds, was not found in 1,200, and is le
 
 The second is rarer on real nodes, which copy certificates beside their votes a moment after they commit. A test on real nodes could not set the scene, and was dropped.
 
-Six other failures were the simulator's own: effects carried out in the wrong order, a guard's window taken from the wrong tip, a reformed liar that still withheld, and three checks that were too strict about a lagging signer. Each was traced to its cause before the check was changed.
+Seven other failures were the simulator's own: effects carried out in the wrong order, a guard's window taken from the wrong tip, a reformed liar that still withheld, a loss of all data after the only signer with copies had been switched off for good, and three checks that were too strict about a lagging signer. Each was traced to its cause before the check was changed.
 
 ## Tests that were changed
 
@@ -69,9 +69,21 @@ Six other failures were the simulator's own: effects carried out in the wrong or
 |---|---|---|
 | `TestSignersGiveUpNoLockWhileItsTellerIsAway` | Pinned to rule version 3 | Under version 4 those signers never become active. A new test plays the same scene there, at two paces. |
 | `TestAProducerCannotPutAnElectionOffByProposingAhead` | Now `…ByKeepingBlocksInFlight`, without the false early proposals | Nothing waits for early proposals any more. The producer still never hears of the base block, and the limit is the same. |
-| `TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap` | Each of its 20 base blocks has a winner that does not lead | A winner that leads keeps its turn now. The limits are the same. |
+| `TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap` | Each of its 20 base blocks has a winner that does not lead | For a while a winner that led kept its turn, and then there was no election to time. The limits are the same. |
 | `TestAProducerThatLosesABlockThatItProposedAheadProposesNoOther` | The producer restarts with two blocks in flight, and loses them | No seal is ordered twice now. The oracle still fails a second proposal. |
 | `TestBlocksResumeWithinThreeSecondsOfAHealThatLeftASignerBehind`, an open bug | Replays its attack on 200 seeds | The saved seed lost its edge when the messages changed. |
 | `TestASignerDoesNotVoteAgainWhereItVotedOnABranchThatASwitchLeftDead` | The signer must pledge from turn 2, and not from turn 4 | It voted on that branch in turn 1, and must still not pledge there. The test also has a record with no such vote left. |
 | The oracle | A pledge under version 4 needs no valid block on disk, but for a switch | That is the new rule. The lock is held to it instead. |
 | The bound on recovery | Longer by 2W - 2 intervals | A wiped signer sits that out. The calm now needs three windows of blocks, where it needed three blocks. |
+
+## What was run
+
+| Rules | Seeds | Failures |
+|---|---|---|
+| While the window was being built | About 35,000 | The first three above |
+| The later commits that have the window, while the pacemaker was still changing | About 69,000 | The fence above, and the simulator's own last one |
+
+About half of those seeds are of the window's family. The counts are sums over several commits, and no one commit has had 100,000.
+
+The drills `reorg`, `equivocation`, `silent-producer` and `late-commit` are played in simulated time at both paces. Among quick blocks so are a partition of 30 s, a head with no body, and a successor that forks the window.
+With a head that has no body, and a signer restarted in the same moment, the longest wait was 1.26 s. Quick blocks have not been drilled on real processes here.

@@ -62,7 +62,7 @@ func (n *node) keepBucket() {
 // loseData deletes the folder `data` of some nodes or of all, at one moment. A signer still has what lies beside its votes: the blocks
 // up to its tip when it last locked, and those from there to its lock. Below rule version 4 the loss of a pledged block costs a minute.
 func (w *world) loseData(victim *node) func() {
-	if !w.tipUnder(0).Settings.Has(ledger.HeightWindow) {
+	if !w.tipUnder(0).Settings.Has(ledger.HeightWindow) || w.plot.retired != 0 { // a retired signer may have taken the last copies with it
 		return nil
 	}
 	losers := pick(w.dice, everyone, w.andMaybeOthers(victim))
