@@ -28,6 +28,7 @@ const (
 	Tick = 250 * time.Millisecond
 
 	// patienceBlocks is how many blocks a producer may make without a mark that it was given, however slow they are.
+	// Those that may have been in flight by then come on top.
 	patienceBlocks = 3
 	// Votes and proofs are repeated after repeatAfter. The pause between votes then doubles, since all signers send to all
 	// for as long as 30% of the weight has lost its base node.
@@ -131,7 +132,7 @@ func (m *Machine) Step(now time.Time, f Facts) (out Output) {
 	}
 	out.Sends = append(out.Sends, m.passOn(now, f)...)
 	g := m.given
-	out.LeftOut = f.Tip.Producer == g.to && f.Tip.Height >= g.height+patienceBlocks && now.Sub(g.at) > repeatAfter+tenure.WaitLimit(f.Tip)
+	out.LeftOut = f.Tip.Producer == g.to && f.Tip.Height >= g.height+patienceBlocks+f.Tip.Window()-1 && now.Sub(g.at) > repeatAfter+tenure.WaitLimit(f.Tip)
 	return out
 }
 

@@ -282,3 +282,14 @@ func BenchmarkCertify(b *testing.B) {
 		})
 	}
 }
+
+func TestAProducerIsNotBlamedForTheBlocksThatWereInFlightWhenItWasGivenAMark(t *testing.T) {
+	n := newNet(t, 1, 1, 1, 1)
+	n.tip.Settings.SetPace(ledger.Pace{IntervalMillis: 250})
+	n.read([]int{0, 1, 2, 3}, markAt(1, 0))
+	n.pass(time.Minute)
+	n.makeBlocks(patienceBlocks+int(n.tip.Window())-2, false)
+	require.Zero(t, n.blamers())
+	n.makeBlocks(1, false)
+	require.Equal(t, 4, n.blamers())
+}

@@ -22,14 +22,14 @@ func (pm *pacemaker) missesHead() bool {
 // Blocks are also spaced out while they queue: see congestion.go.
 func (pm *pacemaker) spacing() time.Duration {
 	interval, heights := pm.tip.BlockInterval(), time.Duration(pm.depth())
-	spacing := interval + pm.congestion.delay(max(interval, pm.timing.Slack/16))
+	spacing := interval + min(pm.congestion.delay(max(interval, pm.timing.Slack/16)), pm.timing.Slack/8)
 	if spread := pm.votesTook / heights; spread > interval {
 		spacing = max(spacing, spread+spread/heights)
 	}
 	if heights == 1 || spacing == interval {
 		return 0
 	}
-	return min(spacing, interval+pm.timing.Slack/8)
+	return min(spacing, interval+pm.timing.Slack/2)
 }
 
 // sealAllowance is for large blocks, which take a producer about as long to seal as they take this node to check.

@@ -98,7 +98,7 @@ func TestASuccessorWaitsForEverySignerOnlyIfTheLastTurnWasStillProposing(t *test
 
 func TestAProducerSpreadsItsBlocksOverTheTimeThatVotesTake(t *testing.T) {
 	for votes, spacing := range map[time.Duration]time.Duration{
-		time.Second: quickInterval, 3200 * time.Millisecond: 450 * time.Millisecond, time.Minute: quickInterval + tenure.DefaultTiming.Slack/8,
+		time.Second: quickInterval, 3200 * time.Millisecond: 450 * time.Millisecond, time.Minute: 563 * time.Millisecond, // an outage counts as twice the slack
 	} {
 		s := quickProducer(t, 0)
 		s.hearReports(0, nil)

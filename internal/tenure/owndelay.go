@@ -40,7 +40,11 @@ func (pm *pacemaker) saved(took time.Duration) {
 // diskAllowance is how much longer a block may take at this signer. The slack allows for a usual disk. One slow save counts
 // for nothing, since the process may only have been paused.
 func (pm *pacemaker) diskAllowance() time.Duration {
-	return syncsPerBlock * max(min(pm.own.saves[0], pm.own.saves[1], slowestSync)-pm.timing.Slack/8, 0)
+	allowance := syncsPerBlock * max(min(pm.own.saves[0], pm.own.saves[1], slowestSync)-pm.timing.Slack/8, 0)
+	if pm.tip.Window() > 1 {
+		return 2 * allowance // each of its syncs may first wait for another block's
+	}
+	return allowance
 }
 
 // woke notes a pause if the step that is about to be taken is over a tick late.

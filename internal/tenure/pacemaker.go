@@ -116,7 +116,8 @@ func (pm *pacemaker) switched() {
 func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 	overdue = pm.overdue()
 	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
-		pm.votesTook = max(pm.now.Sub(at), pm.votesTook/16*15)
+		// It rises by steps, since the blocks that an outage held up say nothing of the next.
+		pm.votesTook = max(min(pm.now.Sub(at), 2*max(pm.votesTook, pm.timing.Slack)), pm.votesTook/16*15)
 		pm.congestion.sample(pm.now, pm.now.Sub(at))
 	}
 	if pm.now.Sub(pm.watch.signedAt) >= pm.waitLimit() {
