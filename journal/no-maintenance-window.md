@@ -20,7 +20,9 @@ Options that we left:
 - **Drain, and then resign.** It needs no change to the hand-over, but by count leaves three trips between regions with no proposal.
 - **A frame of its own for "leaving".** The release before would not understand it. But a plain resignation must then not be held back, and a hostile producer must gain nothing by one. So the hold lasts only while heads keep coming, blocks are signed on time, and no gateway complains.
 
-A restarted producer resigns any turn that it may have led, for a window of blocks. So it and a signer say `settling` until then. A stalled chain does not keep them unready.
+A restarted producer resigns any turn that it may have led, for a window of blocks. The drill caught one that won an election just then, which left gaps of 444 and 798 ms. So with quick blocks, signers put an election off for three slacks after its winner's link has gone or come back, as long as the acting producer works. It also caught a winner that left as its turn was being handed to it, and that now stays.
+
+For the same reason a restarted producer and a signer say `settling` for that window. A stalled chain does not keep them unready.
 
 ## Going back
 

@@ -89,7 +89,7 @@ func (m *Machine) askForElection() {
 	if !m.inForce() || m.pacemaker.ringIsLost() {
 		e.due, e.rung = m.base, m.rung()
 	}
-	if e.rung == m.rung() && m.elects(e.due) {
+	if e.rung == m.rung() && m.elects(e.due) && !m.isRestarting(m.rankingOf(e.due).At(0).Key) {
 		m.sayReady(&m.election, e.due.Turn.OnRung(e.rung), m.rankingOf(e.due), ledger.CauseNone)
 	}
 }
