@@ -1,6 +1,10 @@
 package tenure
 
-import "github.com/tallyport/quillway/ledger"
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
 
 // A node that is told to stop first hands its work over, so that a restart costs wallets nothing.
 //
@@ -65,8 +69,15 @@ func (m *Machine) hasLeft() bool {
 
 // isAboutToLead reports whether a turn is on its way to this producer, which then does better to take it and hand it on.
 func (m *Machine) isAboutToLead() bool {
-	held := m.handOver.mandate
-	return m.role == Producer && m.lead == nil && (m.winner() == m.self || held != nil && held.Producer().Key == m.self)
+	electsIt := func(r ready) bool {
+		return r.Turn.Elected() && m.opens(r.Turn) && len(r.Ranking) > 0 && r.Ranking[0].Key == m.self
+	}
+	for _, readies := range m.readies {
+		if slices.ContainsFunc(readies, electsIt) {
+			return true
+		}
+	}
+	return m.handOver.mandate != nil && m.handOver.mandate.Producer().Key == m.self
 }
 
 // isSettling reports whether a node that has caught up would still cost a wait if the others had to rely on it. Until a window
