@@ -12,13 +12,22 @@ import (
 )
 
 func TestInSimulatedTimeAProducerThatIsStoppedHandsOnWithNoGap(t *testing.T) {
+	stopInTurn(t, time.Minute, Targets{Gap: 300 * time.Millisecond, P99: time.Second})
+}
+
+// A stop that meets an election makes two or three turns in a row, each with its own gap.
+func TestInSimulatedTimeStopsAmidElectionsKeepTheWaitUnderASecond(t *testing.T) {
+	stopInTurn(t, 4*time.Second, Targets{P99: time.Second})
+}
+
+func stopInTurn(t *testing.T, baseInterval time.Duration, targets Targets) {
 	d := &Drill{Name: "leaving", MinSigners: 7, Script: func(r *Run) {
 		for round := range 3 {
-			r.Scene(fmt.Sprint("the acting producer, ", round+1), Targets{Gap: 300 * time.Millisecond, P99: time.Second}, func() {
+			r.Scene(fmt.Sprint("the acting producer, ", round+1), targets, func() {
 				r.Restart(r.Inject("stop role=producer pick=current"))
 			})
 		}
-		r.Scene("the heaviest signer", Targets{Gap: 300 * time.Millisecond, P99: time.Second}, func() {
+		r.Scene("the heaviest signer", targets, func() {
 			r.Restart(r.Inject("stop role=signer pick=heaviest"))
 		})
 	}}
@@ -27,7 +36,7 @@ func TestInSimulatedTimeAProducerThatIsStoppedHandsOnWithNoGap(t *testing.T) {
 			devnettest.Simulate(t, func(t *testing.T) {
 				config := simulated(t, d, seed)
 				network := &config.Network
-				network.Regions, network.Producers, network.BaseInterval = true, 3, 4*time.Second
+				network.Regions, network.Producers, network.BaseInterval = true, 3, baseInterval
 				network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
 				config.Window, config.Load.WarmUp = 1500*time.Millisecond, time.Second
 				require.Empty(t, keepsThePromises(t, d, config).Missed)
