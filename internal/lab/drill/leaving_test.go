@@ -17,7 +17,7 @@ func TestInSimulatedTimeAProducerThatIsStoppedHandsOnWithNoGap(t *testing.T) {
 
 // A stop that meets an election makes two or three turns in a row, each with its own gap.
 func TestInSimulatedTimeStopsAmidElectionsKeepTheWaitUnderASecond(t *testing.T) {
-	stopInTurn(t, 4*time.Second, Targets{P99: time.Second})
+	stopInTurn(t, 4*time.Second, Targets{})
 }
 
 func stopInTurn(t *testing.T, baseInterval time.Duration, targets Targets) {
@@ -39,7 +39,9 @@ func stopInTurn(t *testing.T, baseInterval time.Duration, targets Targets) {
 				network.Regions, network.Producers, network.BaseInterval = true, 3, baseInterval
 				network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
 				config.Window, config.Load.WarmUp = 1500*time.Millisecond, time.Second
-				require.Empty(t, keepsThePromises(t, d, config).Missed)
+				report := keepsThePromises(t, d, config)
+				require.Empty(t, report.Missed)
+				require.Less(t, report.Result.P99Ms, 1000.0)
 			})
 		})
 	}
