@@ -25,10 +25,10 @@ func (s *subject) saidResigned() bool {
 // leadingBesideAStandby has sealed one block.
 func leadingBesideAStandby(t *testing.T) (*subject, ledger.Head) {
 	s := newSubject(t, tenure.Producer, withAWindow, func(s *subject) {
-		genesis := *s.signers.Genesis()
+		genesis := s.signers.Genesis()
 		genesis.BlockIntervalMillis = uint64(quickInterval.Milliseconds())
 		genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Key: winner})
-		s.found(&genesis)
+		s.found(genesis)
 	})
 	s.comeBack()
 	s.askForTurn(0, 1, 2, 3)
@@ -90,9 +90,10 @@ func TestAProducerToWhichATurnIsBeingHandedStaysToTakeIt(t *testing.T) {
 
 func TestAnElectionWaitsAWhileForAWinnerThatHasJustRestarted(t *testing.T) {
 	s := activeSigner(t, withAWindow, func(s *subject) {
-		genesis := *s.config.Tip.Genesis
+		genesis := s.signers.Genesis()
+		genesis.BlockIntervalMillis = uint64(quickInterval.Milliseconds())
 		genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Key: winner})
-		s.found(&genesis)
+		s.found(genesis)
 	})
 	s.step(tenure.Disconnected{Peer: winner})
 	s.step(tenure.Connected{Peer: winner})
