@@ -169,6 +169,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [What a quick block costs a signer](cheap-blocks.md)
 - [Checking the window of heights](checking-the-window.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
+- [Complaints that carry their evidence](complaints-with-evidence.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
 - [Counting payments by order](counting-payments-by-order.md)
@@ -201,6 +202,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Tests that got easier](tests-that-got-easier.md)
 - [A signer that thaws among quick blocks](thawing-among-quick-blocks.md)
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
+- [The producer's part of a wait](the-producers-part-of-a-wait.md)
 - [A way past a forged anchor](trusted-block.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 

@@ -56,7 +56,7 @@ The test is `TestBalancesCanBeReadThoughEveryGatewaysDiskCrawls`.
 We had this down as a delay. Measured over 150 s, it was an outage: from 5 s a sync, hardly a block was signed. A block takes five syncs, and the slack never grows beyond 16 s.
 Quicker disks also cost a hand-off or more for every second block. A signer that comes back from its disk has not read the heartbeats that came meanwhile, and gateways complain of waits that no producer could shorten.
 
-Now a signer does not count its own saves as the producer's silence, and allows a block six of them (`internal/tenure/owndisk.go`). It goes by the shorter of its last two, less an eighth of the slack, so a sound disk or one pause changes nothing.
+Now a signer does not count its own saves as the producer's silence, and allows a block six of them (`internal/tenure/owndelay.go`). It goes by the shorter of its last two, less an eighth of the slack, so a sound disk or one pause changes nothing.
 We did not raise the slack's limit: it grows by an eighth for each failed rung, which would take minutes. Simulated, with 4 signers and three seeds:
 
 | Every signer's syncs | Blocks in 150 s | After | Hand-offs | After | A payment's p99, in s | After |
