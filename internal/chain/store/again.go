@@ -25,7 +25,7 @@ const markSuffix = ".unsynced"
 // appendMarked appends to the segment that is open for writing.
 func (l *Log) appendMarked(records []LogRecord) error {
 	if l.writing.number >= l.highest {
-		return l.writing.append(l.file, records, &l.buffer)
+		return l.writing.append(l.file, records, &l.buffer, l.sync)
 	}
 	path := l.writing.path + markSuffix
 	mark, err := l.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -35,7 +35,7 @@ func (l *Log) appendMarked(records []LogRecord) error {
 	if err := mark.Close(); err != nil {
 		return err
 	}
-	if err := l.writing.append(l.file, records, &l.buffer); err != nil {
+	if err := l.writing.append(l.file, records, &l.buffer, l.sync); err != nil {
 		return err
 	}
 	return l.fs.Remove(path)

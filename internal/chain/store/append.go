@@ -1,5 +1,16 @@
 package store
 
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+)
+
+// mostNamed is how many segments the blocks in flight can span.
+const mostNamed = 4
+
 // A group is the records that share a sync, in the order in which they were given.
 type group struct {
 	records []LogRecord
@@ -40,6 +51,9 @@ func (l *Log) writeQueued() {
 
 func (l *Log) append(records []LogRecord) error {
 	l.recyclePages()
+	slices.SortStableFunc(records, func(a, b LogRecord) int { // so that each file is synced once
+		return cmp.Compare(a.Height/l.heightsPerSegment, b.Height/l.heightsPerSegment)
+	})
 	for len(records) > 0 {
 		number, n := records[0].Height/l.heightsPerSegment, 1
 		for n < len(records) && records[n].Height/l.heightsPerSegment == number {
@@ -54,4 +68,16 @@ func (l *Log) append(records []LogRecord) error {
 		records = records[n:]
 	}
 	return nil
+}
+
+// sync saves the file that is open for writing. If its name may not be saved yet, it syncs the folder meanwhile, so that a new
+// file keeps a vote waiting no longer than an old one.
+func (l *Log) sync() error {
+	if slices.Contains(l.named, l.writing.number) {
+		return l.file.SyncData()
+	}
+	folder := make(chan error, 1)
+	go func() { folder <- durable.SyncDir(l.fs, l.dir) }()
+	l.named = append(l.named[max(len(l.named)+1-mostNamed, 0):], l.writing.number) // a failure ends all writing
+	return errors.Join(l.file.SyncData(), <-folder)
 }

@@ -68,9 +68,10 @@ type Log struct {
 	writeMu wait.Mutex // taken before mu
 	writing *segment   // kept in memory while file is open, so that it is never scanned mid-write
 	file    vfs.File
-	buffer  []byte // for what is being written; at most about twice copyBytes
-	highest uint64 // no segment on disk has a higher number
-	failure error  // after a failed write nothing is known about the file, so no more are tried
+	buffer  []byte   // for what is being written; at most about twice copyBytes
+	named   []uint64 // the last few segments whose names in the folder this process has synced
+	highest uint64   // no segment on disk has a higher number
+	failure error    // after a failed write nothing is known about the file, so no more are tried
 
 	mu     sync.Mutex
 	queued *group     // what waits for the write that is under way
@@ -102,7 +103,7 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 		if err := l.writeTo(numbers[len(numbers)-1]); err != nil {
 			return nil, err
 		}
-		if err := l.file.SyncData(); err != nil {
+		if err := l.sync(); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
@@ -359,7 +360,7 @@ func (l *Log) writeTo(number uint64) error {
 		return err
 	}
 	l.writing, l.file, l.highest = s, file, max(l.highest, number)
-	return durable.SyncDir(l.fs, l.dir)
+	return nil
 }
 
 func (l *Log) pin(number uint64) (*segment, error) {
@@ -392,6 +393,7 @@ func (l *Log) remove(number uint64) error {
 		return err
 	}
 	l.forget(number)
+	l.named = slices.DeleteFunc(l.named, func(n uint64) bool { return n == number })
 	return durable.SyncDir(l.fs, l.dir)
 }
 

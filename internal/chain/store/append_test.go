@@ -1,0 +1,41 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAWriteTakesOneSyncsTimeForEachFileWhetherOrNotThatIsNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})), "log", 16)
+		require.NoError(t, err)
+		for _, write := range []struct {
+			heights []uint64
+			files   time.Duration
+		}{{[]uint64{1}, 1}, {[]uint64{16, 14, 17, 15}, 2}, {[]uint64{32}, 1}, {[]uint64{31}, 1}} {
+			var records []LogRecord
+			for _, height := range write.heights {
+				records = append(records, LogRecord{Height: height, Data: []byte{1}})
+			}
+			began := time.Now()
+			require.NoError(t, l.Append(records...))
+			require.Equal(t, write.files*time.Second, time.Since(began))
+			left, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "log", 16)
+			require.NoError(t, err)
+			for _, height := range write.heights {
+				require.NoError(t, left.Read(height, nil, func(LogRecord) bool { return true }))
+			}
+		}
+	})
+}
