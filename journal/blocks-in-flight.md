@@ -49,7 +49,7 @@ A signer wrote each block three times: to its chain, to a file of locked blocks,
 
 Certificates were first to be filed under their own heights. Those lie in an older file for half of the time, and each such write costs three more syncs. They are filed at the end instead.
 
-A lock need not wait for the certificates of the window below it, since signers can sign those blocks again. `last-balances` therefore counts every ancestor of a signed block, and not just its parent.
+A lock need not wait for the certificates of the window below it, since signers can sign those blocks again. At first it waited for more of them, and for the newest write in place of the one that had them, and each new file cost a sync of the folder in a row. With syncs of 3 s that gave a p99 of 30 to 51 s. Syncing the folder beside the file gave 33 to 41 s in six runs, and waiting for no more than that window 27 to 38 s in twelve. `last-balances` therefore counts every ancestor of a signed block, and not just its parent.
 
 | Fewer syncs still | Why not |
 |---|---|

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -60,11 +61,11 @@ type Log struct {
 	trimmed atomic.Uint64 // the file of the tip when Save last dropped old ones
 	begun   sync.WaitGroup
 
-	mu        wait.Mutex
-	copies    map[ledger.Hash]blockCopy // above given
-	given     uint64                    // the signed blocks up to here have been given to the store
-	lastHeads *write                    // which has the last of them
-	end       uint64                    // the height at which the last record was filed
+	mu     wait.Mutex
+	copies map[ledger.Hash]blockCopy // above given, or not yet saved
+	given  uint64                    // the signed blocks up to here have been given to the store
+	writes []*write                  // oldest first: the last, and any that had yet to succeed when that began
+	end    uint64                    // the height at which the last record was filed
 }
 
 type blockCopy struct {
@@ -74,8 +75,9 @@ type blockCopy struct {
 
 // A write takes some records to the disk, after all that were given before. A nil one has succeeded.
 type write struct {
-	done chan struct{}
-	err  error
+	given uint64 // as the log's, with these
+	done  chan struct{}
+	err   error
 }
 
 func (w *write) wait() error {
@@ -84,6 +86,17 @@ func (w *write) wait() error {
 	}
 	<-w.done
 	return w.err
+}
+
+func (w *write) hasSucceeded() bool { return w.hasEnded() && w.err == nil }
+
+func (w *write) hasEnded() bool {
+	select {
+	case <-w.done:
+		return true
+	default:
+		return false
+	}
 }
 
 func headKey(height uint64) (key [32]byte) {
@@ -135,10 +148,8 @@ func (l *Log) Begin(block *ledger.Block) {
 // Keep returns once a lock on the last of some blocks above the tip may be saved. They are its whole branch. An error is ErrNoRoom,
 // or else the disk's.
 func (l *Log) Keep(branch []*ledger.Block) error {
-	// With more blocks in flight, certificates may lag by more. Those have then gone along with later blocks.
-	lag := min(uint64(2*len(branch)-1), l.chain.Tip().Window())
 	last := branch[len(branch)-1].Height
-	needed := last - min(last, lag)
+	needed := last - min(last, l.chain.Tip().Window())
 
 	l.mu.Lock()
 	isGiven := l.given >= needed
@@ -153,8 +164,8 @@ func (l *Log) Keep(branch []*ledger.Block) error {
 	for _, block := range branch {
 		writes = append(writes, l.copies[block.Hash()].write)
 	}
-	if l.top.Load() < needed || l.given >= branch[0].Height {
-		writes = append(writes, l.lastHeads)
+	if l.top.Load() < needed {
+		writes = append(writes, l.writeOfHead(needed))
 	}
 	l.mu.Unlock()
 	for _, w := range writes {
@@ -165,14 +176,25 @@ func (l *Log) Keep(branch []*ledger.Block) error {
 	return err
 }
 
+// writeOfHead returns the first write after which the signed blocks up to a height are saved, as far as they have been given.
+// It needs mu.
+func (l *Log) writeOfHead(height uint64) (w *write) {
+	for _, w = range l.writes {
+		if w.given >= height {
+			break
+		}
+	}
+	return w
+}
+
 // has reports whether a block that descends from the tip, or once did, has been given to the store. It needs mu.
 func (l *Log) has(height uint64, hash ledger.Hash) bool {
 	_, copied := l.copies[hash]
 	return copied || height <= l.given
 }
 
-// Save returns once the chain's tip would survive a power loss here, unless there is no room for it. It also drops old blocks, which
-// no lock then waits for. An error is the disk's.
+// Save returns once the chain's tip would survive a power loss here, unless there is no room for it or another write is under way.
+// It also drops old blocks, which no lock then waits for. An error is the disk's.
 func (l *Log) Save() error {
 	if tip := l.chain.Tip(); l.trimmed.Swap(tip.Height/blocksPerFile) != tip.Height/blocksPerFile {
 		if err := l.trim(tip); err != nil {
@@ -180,8 +202,12 @@ func (l *Log) Save() error {
 		}
 	}
 	l.mu.Lock()
+	if len(l.writes) > 0 && !l.writes[len(l.writes)-1].hasEnded() { // a write of its own would keep the next block's waiting
+		l.mu.Unlock()
+		return nil
+	}
 	err := l.give(nil, roomShare)
-	w := l.lastHeads
+	w := l.writeOfHead(l.given)
 	l.mu.Unlock()
 	if errors.Is(err, ErrNoRoom) {
 		return nil
@@ -222,21 +248,19 @@ func (l *Log) give(unsigned []*ledger.Block, parts uint64) error {
 	} else if err := l.makeRoom(tip, bytes, parts); err != nil {
 		return err
 	}
-	w := &write{done: make(chan struct{})}
+	w := &write{given: tip.Height, done: make(chan struct{})}
 	l.records.Begin(records, func(err error) {
 		if w.err = err; err == nil && len(heads) > 0 {
 			l.top.Store(max(l.top.Load(), heads[len(heads)-1].Height))
 		}
 		close(w.done)
 	})
-	if l.end = end; len(heads) > 0 {
-		l.lastHeads = w
-	}
+	l.end, l.writes = end, append(slices.DeleteFunc(l.writes, (*write).hasSucceeded), w)
 	for _, block := range blocks {
 		l.copies[block.Hash()] = blockCopy{block.Height, w}
 	}
 	l.given = tip.Height
-	maps.DeleteFunc(l.copies, func(_ ledger.Hash, c blockCopy) bool { return c.height <= l.given })
+	maps.DeleteFunc(l.copies, func(_ ledger.Hash, c blockCopy) bool { return c.height <= l.given && c.hasSucceeded() })
 	return nil
 }
 
