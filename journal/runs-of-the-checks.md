@@ -11,3 +11,7 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 2 | dfcef885, with `GOMAXPROCS=18` | Stopped after 26 min | 17 tests, and the planted bugs of six packages. `bench/briefly orders` failed because its build cache was trimmed under it. | `long-range`, `abuse` |
 | 3 | 953e1e8f, with `GOMAXPROCS=22` | 33 min, and 26,200 s of a core | 9 tests, the planted bugs of nine packages, and `bench/briefly ageing` | Four: `meddlers`, `promises wallets` at a load of 630, a gateway's test under the race detector, and `TestAHoleThatThePlanAccepts…` |
 | 4 | 0d06f8da | 18 min, with the last job ended by hand | One TypeScript test, three planted bugs, and `bench/briefly ageing`, which hung | Three: a short signature in `TestEachAnchorReplaces…`, a base block that was still in memory in `TestAResumedStream…`, and a first turn that was a hand-off in `TestAMandateThatContradicts…`. Each scene was mended. |
+| 5 | 59af5baa | 954 s | None | None |
+| 6 | 39712766 | 897 s | None | Two: [a frozen bucket still answered](bugs/bug-frozen-bucket-answers.md) in `lost-gateways`, and an older wallet paid its oldest call last after an outage |
+| 7 | 39712766, by the project's CI | 869 s | None | None |
+| 8 | 51e0ad10, the first with a window of heights and version 4 as the default | 47 min, beside other work at a load of 200 to 350 | 21 checks, and the planted bugs of nine packages. Eight checks waited in vain on a winner that kept its turn. One planted bug's test showed [a real loss](bugs/replicas-lease-after-the-switch.md). | `abuse`, `mute-flood`, a race in the test of eight replicas, and two that were the product's: `archive-gap` and `acceptance` |

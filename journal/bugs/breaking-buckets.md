@@ -15,4 +15,6 @@ A model that wrote none of the archive tried buckets, cold starts and statuses o
 
 The second had a sibling, which we found by reading: `last-balances` took such a copy to end early too. The names now count as a sign that the chain went further.
 
+One test of a signer's lost votes now gives `--give-up-after`, since its gateway has no bucket. A second reader found that slightly weaker, as the flag also skips a check of heights that other tests make.
+
 A copy from which the newest objects are missing altogether looks like an older copy, and nothing in it can tell. `bucket verify` prints its last block.
