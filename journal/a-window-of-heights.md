@@ -26,7 +26,11 @@
 - **Repeats.** Votes are repeated by the time since the last at the *next* height. By the last vote of any height, a row of failing turns could have put off the repeat of a lost signature for ever.
 - **Syncs.** A signer saves three times for each block. Events that are waiting now share a sync, for no longer than the last sync took. With syncs of 70 ms and an interval of 100 ms, in simulated time, that took blocks from 215 ms apart to 99, and the tip's age from 3.3 s to 0.4 s.
 
-**One gap is left.** A signer that lost its votes, and whose wait a switch block cuts short, knows the old epoch's turns only from others' answers. If it voted in a later one, on a dead branch, and the new epoch comes to that turn within a window of heights, it is convicted of voting twice. No block can fork from it.
+**Two gaps are left.** A signer that lost its votes, and whose wait a switch block cuts short, knows the old epoch's turns only from others' answers. If it voted in a later one, on a dead branch, and the new epoch comes to that turn within a window of heights, it is convicted of voting twice. No block can fork from it.
+
+The other is in the guard, which signs nothing new below its last signature. A lagging signer can pass over block h and sign h+1, as a real guard's file showed. Suppose that every node then loses `data` before h's certificate is in any `votes/recent`, and one signer of h loses its votes too. The lagging signer refuses h, which may then lack a quorum. Twenty tries did not bring that about. The guard could sign a passed height above the lowest that it remembers, since it knows that it signed nothing there.
+
+**A false alarm** was seen once, after every node had lost `data` and one signer its votes: five nodes raised `heads_withheld`. Signers that are still rebuilding their chains probably count as lacking the anchored block. That was not traced.
 
 ## A full window is a queue
 
@@ -49,7 +53,7 @@ Three promises were replaced, since the window that halves the wait cannot keep 
 - E7 said: "A signer's vote and its block are on its disk before the vote is sent". A pledge no longer waits for its block. A confirmed block is on as many disks as before, since the lock does wait.
 - D68 said: "A signer that lost its votes sits out until one block is signed without it, and then votes again by itself." That holds at the default pace. With a window it is up to 31 blocks, which is under twice the slack.
 - E202 said "checked within three" graces. It now says "pledged", which is what was enforced.
-- Three tests of a signer that is held to a block which has not come now pin version 3. `TestAnAnswerCountsOnlyOnceTheBlockOfItsLockHasCome` has version 4's rule.
+- Three tests of a signer that is held to a block which has not come now pin version 3. `TestAnAnswerCountsOnlyOnceTheBlockOfItsLockHasCome` has version 4's rule for one of them. A second reading found the other two with no twin, and added `TestInAWindowAResumedSignerForgetsNoBlock...` and `TestInAWindowALockThatIsServedAfterTheStartHoldsNobody`.
 - So do two tests of whole nodes that give up such a lock. One has a twin for version 4, and `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` covers the other's scene.
 - The test of a power cut checks the block's copies at the lock and the signature, and no longer at the pledge. A signature now waits for three syncs in a row, where the test demanded four.
 - A confirmed block needed its parent's certificate beside a quorum's votes. It now needs itself and its ancestors there, down to a certificate within one window.
