@@ -54,9 +54,9 @@ Three promises were replaced, since the window that halves the wait cannot keep 
 - D68 said: "A signer that lost its votes sits out until one block is signed without it, and then votes again by itself." That holds at the default pace. With a window it is up to 31 blocks, which is under twice the slack.
 - E202 said "checked within three" graces. It now says "pledged", which is what was enforced.
 - Three tests of a signer that is held to a block which has not come now pin version 3. `TestAnAnswerCountsOnlyOnceTheBlockOfItsLockHasCome` has version 4's rule for one of them. A second reading found the other two with no twin, and added `TestInAWindowAResumedSignerForgetsNoBlock...` and `TestInAWindowALockThatIsServedAfterTheStartHoldsNobody`.
-- So do two tests of whole nodes that give up such a lock. One has a twin for version 4, and `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` covers the other's scene.
+- So do two tests of whole nodes that give up such a lock. One has a twin for version 4. `TestALiarWithALostLockCannotTurnRestartsIntoAColdStart` has none: the nearest, `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost`, plays neither the dead gateway nor the restarts in turn.
 - The test of a power cut checks the block's copies at the lock and the signature, and no longer at the pledge. A signature now waits for three syncs in a row, where the test demanded four.
-- A confirmed block needed its parent's certificate beside a quorum's votes. It now needs itself and its ancestors there, down to a certificate within one window.
+- A confirmed block needed its parent's certificate beside a quorum's votes. The test now asks for the confirmed block itself there, and a certificate within one window. It does not look for the ancestors between them. Only a unit test does, `TestALockHasItsWholeBranchSavedAndEveryCertificateBelowItsWindow`.
 - The rules' test rig required the saved record to hold the very vote that is sent. It now takes a saved vote for a descendant in the same turn, and a saved turn that is no earlier.
 
 [Elections](elections-with-no-gap.md) has the figures.
