@@ -39,3 +39,19 @@ func TestInAWindowALockThatIsServedAfterTheStartHoldsNobody(t *testing.T) {
 	s.offer(s.proposal(1, s.block(1), nil))
 	require.True(t, s.voted(ledger.KindPledge, s.block(1)))
 }
+
+// While quick blocks flow, its newest signature is always above its tip.
+func TestASignerThatSignsAsItCatchesUpNeedNotReachThoseBlocks(t *testing.T) {
+	s := activeSigner(t, withAWindow)
+	s.restart()
+	s.step(tenure.Anchored{Settled: true})
+	heads := s.branch(0, 3)
+	s.answers(s.signedUpTo(heads[0]), 1, 2, 3)
+	s.requirePhase(tenure.CatchingUp)
+	s.hear(s.signer(1), s.proof(ledger.KindLock, 0, heads[2]))
+	s.deliver(heads...)
+	require.Contains(t, asked[tenure.Sign](s), tenure.Sign{Height: 3, Hash: heads[2].Hash()})
+	require.EqualValues(t, 1, s.State().Target)
+	s.advance(heads[0])
+	s.requirePhase(tenure.Active)
+}
