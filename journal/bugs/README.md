@@ -754,6 +754,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
 - [A gateway said `behind` for a final receipt](bug-behind-its-own-blocks.md)
 - [The drill `cut-off` expected a token to count after an anchor had landed](bug-cut-off-drill-and-anchors.md)
+- [The early bids of a race among quick blocks came late](bug-early-bids-came-late.md)
 - [A bucket that the lab had frozen still answered](bug-frozen-bucket-answers.md)
 - [Liars and a partition could get a payment a lower status](bug-payment-status-in-a-stall.md)
 - [A slow simulated second passed for a stopped clock](bug-simulated-second-takes-minutes.md)

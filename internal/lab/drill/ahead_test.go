@@ -97,9 +97,10 @@ func TestAReorgsWinnerLiesInVainThoughTheLastWinnerWasPassedOver(t *testing.T) {
 	}})
 }
 
-func TestTakesRaceTheirDeadlinesAmongBlocksThatAreProposedAhead(t *testing.T) {
+func TestTakesRaceTheirDeadlinesAmongBlocksInFlight(t *testing.T) {
 	playAhead(t, &Drill{Name: "pockets-ahead", Tune: func(c *Config) { c.Network.Money = true }, Script: func(r *Run) {
 		m := newRemitter(r)
+		m.leadBlocks = uint64(10 * time.Second / r.Net.Genesis.BlockInterval()) // a few quick blocks pass in the round trips of one bid
 		m.race(func() {})
 		m.proveEachWon()
 	}})

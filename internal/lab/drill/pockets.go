@@ -23,8 +23,9 @@ func init() {
 }
 
 const (
-	deals = 12 // each has a pocket of dollars and one of pesos
-	held  = 10_000
+	deals      = 12 // each has a pocket of dollars and one of pesos
+	held       = 10_000
+	raceBlocks = 6
 )
 
 // A remitter plays everyone in the drill pockets. It never sends a valid return, so every refund is a gateway's doing.
@@ -34,6 +35,8 @@ type remitter struct {
 	purses []ledgertest.Purse    // two for each deal
 	books  map[ledger.Key]uint64 // what the homes and payees must have, once every pocket is empty
 	wins   map[string]int
+	// leadBlocks is how long before the deadlines a race begins. It must leave the early bids time to be confirmed, one after another.
+	leadBlocks uint64
 }
 
 // A bid is a take, a cancellation or an exchange. All of a deal's bids use one nonce of its pesos.
@@ -86,7 +89,7 @@ func (m *remitter) proveEachWon() {
 }
 
 func newRemitter(r *Run) *remitter {
-	m := &remitter{bank: &bank{Run: r, client: r.newClient()}, books: map[ledger.Key]uint64{}, wins: map[string]int{}}
+	m := &remitter{bank: &bank{Run: r, client: r.newClient()}, books: map[ledger.Key]uint64{}, wins: map[string]int{}, leadBlocks: raceBlocks}
 	m.market = ledgertest.Market{ChainID: r.Net.Genesis.ChainID(), Currencies: r.settings().Currencies(), Read: func(key ledger.Key) (ledger.Account, uint64) {
 		var a api.Account
 		r.Get("/v1/accounts/"+key.String(), &a)
@@ -139,8 +142,7 @@ func (m *remitter) fill(blocks time.Duration) (height uint64, lasts time.Duratio
 
 // race has bids sent in the blocks around their deadlines, while something else happens.
 func (m *remitter) race(meanwhile func()) {
-	const blocks = 6
-	m.fill(blocks)
+	m.fill(raceBlocks)
 	m.awaitGateways()
 	market := m.glance()
 	var bids [deals][]bid
@@ -150,7 +152,7 @@ func (m *remitter) race(meanwhile func()) {
 	}
 	m.Await("the deadlines to come near", func() bool {
 		pocket, height := m.market.Read(m.purses[0].Address())
-		return pocket.Deadline > 0 && height+blocks > pocket.Deadline
+		return pocket.Deadline > 0 && height+m.leadBlocks > pocket.Deadline
 	})
 	stop := m.inBackground(func(ctx context.Context) { sendOnTime(ctx, slices.Concat(bids[:]...)) })
 	meanwhile()
