@@ -40,6 +40,8 @@ func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
 	s.Tell(blocks, 5*SegmentBlocks-1)
 	running.Go(func() { _ = keeper.Run(ctx, noPeers{}) })
 	time.Sleep(time.Minute)
+	s.Tell(blocks, 5*SegmentBlocks)
+	time.Sleep(3 * tailInterval) // so that this block has an object of the tail to itself
 	s.Tell(blocks, s.Height())
 	time.Sleep(time.Minute)
 	stop()
