@@ -41,6 +41,7 @@ Our first run on real processes had too few cores for 20 blocks a second: 7 sign
 - **Chosen: space the blocks out** by a sixth of the time by which they exceed the least that a block has lately taken (`congestion.go`). Heads keep coming, and signers work out the same allowance.
 
 In simulated time, with an interval of 100 ms and a signer that needs 150 ms for each block, the tip's age falls from 2,355 ms to 445. The least time drifts up by 1 ms a second, so an overload of many minutes with no break fills the window again.
+- **Slow blocks with a long slack.** At first 2 s blocks with a slack of 10 s had a window of five. When every signer's syncs took 3 s, those blocks queued behind one another, and turns timed out. The drill's p99 was 54 s against its limit of 42. Sharing syncs brought that to 27 to 44 s, from run to run. With a window of one it was 26.6 s in 16 runs of 16, so an interval of 2 s or more has no window. Crawling disks under a window are still that uneven, and no drill now plays them.
 
 ## Deleted
 

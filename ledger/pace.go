@@ -114,8 +114,12 @@ const MaxWindow = 16
 
 // Window is how many heights above this tip signers vote on at once: as many as come within the slack. So a producer need
 // wait for a certificate only when signers would find that overdue.
+//
+// Blocks that are slowInterval apart are signed one at a time. Votes take far less than that unless disks crawl, and then
+// more blocks in flight only queue behind the same syncs. See journal/a-window-of-heights.md.
 func (t *Tip) Window() uint64 {
-	if !t.Settings.Has(HeightWindow) {
+	const slowInterval = 2 * time.Second
+	if !t.Settings.Has(HeightWindow) || t.BlockInterval() >= slowInterval {
 		return 1
 	}
 	return min(t.BlocksIn(t.Slack(), 1), MaxWindow)
