@@ -16,4 +16,6 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 7 | 39712766, by the project's CI | 869 s | None | None |
 | 8 | 51e0ad10, the first with a window of heights and version 4 as the default | 47 min, beside other work at a load of 200 to 350 | 21 checks, and the planted bugs of nine packages. Eight checks waited in vain on a winner that kept its turn. One planted bug's test showed [a real loss](bugs/replicas-lease-after-the-switch.md). | `abuse`, `mute-flood`, a race in the test of eight replicas, and two that were the product's: `archive-gap` and `acceptance` |
 | 9 | e0d27fbb | 977 s | One planted bug of the rules survived. Four tests of the store raced on their own counters, since a file and its folder are now synced side by side. | Two scenes, both mended: a race of deadlines that gave three requests 1.2 s, and a test of `verify` that needed a block to have an object to itself |
-| 10 | b2ff4825 | Not ended when this was written | | Crawling signers had a p99 of 44 s against 42, which was [the product's fault](a-window-of-heights.md#what-else-had-to-change) |
+| 10 | b2ff4825 | 876 s | | Crawling signers had a p99 of 44 s against 42, which was [the product's fault](a-window-of-heights.md#what-else-had-to-change) |
+| 11 | ca594a4f | 861 s | None | `promises wallets`, by [a mistake in the audit](bugs/audit-counted-a-skipping-anchor.md) that needed a reorg between two switches |
+| 12 | ca594a4f, by the project's CI | 1,348 s | None | None |

@@ -234,6 +234,12 @@ var doctored = []struct {
 		w.remine(2, w.anchor(4).Op())
 		w.toldStatus("", 2, 4, 0)
 	})},
+	{"anchored past a switch of settings alone", CheckDepth, "called anchored", plot{block: func(w *world, b *ledger.Block) {
+		b.SetSwitch(w.sets[1].Approve(w.chainID, 2, nil, &w.genesis.Settings))
+	}, after: func(w *world) {
+		w.mine(w.anchor(6).Op())
+		w.toldStatus("", 8, 6, 4)
+	}}},
 	{"final, then anchored", CheckFinalKept, "final height of at most 3", after(func(w *world) {
 		w.toldOf(history.OpLookup, w.blocks[4].Transfers[0], w.saved(api.Anchored, 4, 5))
 	})},

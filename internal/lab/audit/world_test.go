@@ -144,7 +144,7 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 		Epoch: w.blocks[height-1].NextEpoch(),
 	}
 	b.Mark = w.blocks[height-1].Mark
-	if height == 1 || height == switchHeight+1 {
+	if height == 1 || w.blocks[height-1].Switch != nil {
 		w.mandate(b, ranking)
 	}
 	if height == switchHeight {

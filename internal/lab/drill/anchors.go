@@ -36,7 +36,13 @@ func hostileAnchors(r *Run) {
 	o := outsider{r, r.Net.BaseClient("outsider")}
 	r.AwaitBlocks(2)
 	r.Scene("true anchors among decoys, and old ones again", HandOff, o.postDecoys)
-	r.Scene("an anchor that skips a switch", HandOff, o.skipSwitch)
+	r.Scene("an anchor that skips a switch", HandOff, func() {
+		signer := r.signers().Signers[0]
+		o.skipSwitch("--weight", fmt.Sprintf("%s=%d", signer.Name, signer.Weight-1))
+	})
+	r.Scene("an anchor that skips a switch of settings alone", HandOff, func() {
+		o.skipSwitch("--reserve", fmt.Sprint(r.Net.Genesis.Settings.Reserve+1))
+	})
 	r.Scene("the base chain is full of junk", Unnoticed, o.flood)
 	r.Scene("an empty gateway starts", Unnoticed, func() {
 		began := time.Now()
@@ -97,11 +103,10 @@ func (o outsider) postDecoys() {
 	o.Heal(halt)
 }
 
-// skipSwitch changes only a weight, so that the new set's certificates are the old set's too.
-func (o outsider) skipSwitch() {
+// skipSwitch makes a change that leaves the keys alone, so that the certificates after it would pass before it too.
+func (o outsider) skipSwitch(change ...string) {
 	halt := o.Steady()
-	signer := o.signers().Signers[0]
-	switched := o.submit(o.approved("--weight", fmt.Sprintf("%s=%d", signer.Name, signer.Weight-1)))
+	switched := o.submit(o.approved(change...))
 	o.AwaitBlocks(2)
 	skipping := o.anchorOf(o.Status().Height)
 	o.Prove(skipping.Verify(o.Net.Genesis.ChainID(), o.Net.Genesis.Signers) == nil, "the new set's certificate is not the old one's")
