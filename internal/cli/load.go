@@ -218,6 +218,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	flags.BoolVar(&chosen.HTTP1, "http1", false, "speak HTTP/1.1, with a connection for each open request")
 	flags.BoolVar(&chosen.Regions, "regions", false, "put wallets in all five regions, and add each one's round trip to its gateway")
 	flags.BoolVar(&chosen.Near, "near", false, "put each wallet in its gateway's region, and add the round trip only if it moves to another")
+	flags.IntVar(&chosen.Homes, "homes", 0, "only the first `n` gateways are near this machine; wallets try the others only when those fail (default: all)")
 	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, at a second gateway too if the first is late, and ever more seldom in an outage")
 	bindShipped(flags, &chosen.Shipped)
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check (default: true, but for a trace)")
@@ -228,7 +229,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	figures.bind(flags)
 	cmd.MarkFlagsMutuallyExclusive("shipped-clients", "cheap-signatures")
 	cmd.MarkFlagsMutuallyExclusive("shipped-clients", "proofs")
-	cmd.MarkFlagsMutuallyExclusive("near", "regions")
+	cmd.MarkFlagsMutuallyExclusive("near", "regions", "homes")
 	cmd.MarkFlagsOneRequired("rate", "country", "trace")
 	for _, generated := range []string{"rate", "duration", "country", "distinct-senders", "surge"} {
 		cmd.MarkFlagsMutuallyExclusive(generated, "trace")

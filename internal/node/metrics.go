@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"math"
 	"strings"
 	"time"
@@ -18,9 +17,7 @@ import (
 type metrics struct {
 	turns      *prometheus.CounterVec
 	complaints *prometheus.CounterVec
-	stages     *prometheus.HistogramVec
-
-	stageAt map[uint64]time.Time // when each height above the tip passed its last stage, from its proposal on
+	stages
 }
 
 func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
@@ -28,18 +25,17 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 		registry.MustRegister(collector{n})
 	}
 	m := &metrics{
-		stageAt: map[uint64]time.Time{},
 		turns: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_turns_total", Help: "Turns that ended, by the cause that this node saw for itself.",
 		}, []string{"cause"}),
 		complaints: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_complaints_total", Help: "Turns that a listed gateway complained of, by whether it was the only one.",
 		}, []string{"gateway", "alone"}),
-		stages: promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		stages: stages{log: n.log, open: map[uint64]*passage{}, seconds: promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "quillway_block_stage_seconds",
 			Help:    "Time from the stage before, starting at the proposal: checked, locked, signed, certified, committed.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
-		}, []string{"stage"}),
+		}, []string{"stage"})},
 	}
 	// A counter that first appears at 1 hides that increase from Prometheus.
 	for cause := range ledger.CausePassedOver + 1 {
@@ -54,44 +50,6 @@ func (m *metrics) expectComplaints(gateways ledger.Members) {
 	for _, gateway := range gateways {
 		m.complaints.WithLabelValues(gateway.Key.String(), "true")
 		m.complaints.WithLabelValues(gateway.Key.String(), "false")
-	}
-}
-
-// observe times the stages of each block by what goes in and out of the rules.
-func (m *metrics) observe(event tenure.Event, out tenure.Output) {
-	switch e := event.(type) {
-	case tenure.Sealed:
-		m.stageAt[e.Head.Height] = time.Now()
-	case tenure.Checked:
-		m.passed(e.Head.Height, "checked")
-	case tenure.Advanced:
-		maps.DeleteFunc(m.stageAt, func(height uint64, _ time.Time) bool {
-			if height <= e.Tip.Height {
-				m.passed(height, "committed")
-			}
-			return height <= e.Tip.Height
-		})
-	}
-	for _, effect := range out.Effects {
-		switch e := effect.(type) {
-		case tenure.Obtain:
-			m.stageAt[e.Height] = time.Now()
-		case tenure.Send:
-			if vote, ok := e.Message.(*tenure.Vote); ok && out.Save != nil && vote.Kind == ledger.KindLock {
-				m.passed(vote.Height, "locked")
-			}
-		case tenure.Sign:
-			m.passed(e.Height, "signed")
-		case tenure.Commit:
-			m.passed(e.Height, "certified")
-		}
-	}
-}
-
-func (m *metrics) passed(height uint64, stage string) {
-	if at, begun := m.stageAt[height]; begun {
-		m.stages.WithLabelValues(stage).Observe(time.Since(at).Seconds())
-		m.stageAt[height] = time.Now()
 	}
 }
 

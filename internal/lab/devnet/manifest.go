@@ -47,6 +47,8 @@ type Node struct {
 	// URL serves a gateway's API, the base chain, or the /metrics, /healthz
 	// and /state of a signer or producer.
 	URL string `json:"url"`
+	// Admin is a gateway's admin address, as a URL. Only a layout for named hosts has one.
+	Admin string `json:"admin,omitempty"`
 }
 
 // ManifestFile is the path of devnet.json.

@@ -106,7 +106,15 @@ type Second struct {
 	Buckets [][2]int64 `json:"buckets"`
 	// Kinds has such buckets for each group of transfers, and under KindRead for the reads.
 	Kinds map[string][][2]int64 `json:"kinds"`
+	// Samples has one in sampleEvery of the transfers that were paid.
+	Samples []Sample `json:"samples,omitempty"`
 }
+
+const sampleEvery = 100
+
+// A Sample places one transfer's wait beside its block's stages. It has the microseconds from the start of its second until
+// it was due, those that it waited, its block's height, and the index of the gateway that answered.
+type Sample [4]int64
 
 // KindRead names the reads among a Second's Kinds.
 const KindRead = history.OpRead

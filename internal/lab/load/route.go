@@ -15,10 +15,12 @@ type route struct {
 	next  int
 }
 
-// newRoutes returns the route that begins at each gateway. A wallet that is near its first tries the nearest next.
-func newRoutes(all gateways, near bool) (routes []route) {
-	for i, home := range all {
-		order := slices.Concat(all[i:], all[:i])
+// newRoutes returns the route that begins at each of the first gateways, or of all if homes is 0. A wallet that is near its
+// first tries the nearest next.
+func newRoutes(all gateways, near bool, homes int) (routes []route) {
+	homes = cmp.Or(homes, len(all))
+	for i, home := range all[:homes] {
+		order := slices.Concat(all[i:homes], all[:i], all[homes:])
 		if near {
 			slices.SortStableFunc(order, func(a, b *gateway) int {
 				return cmp.Compare(wan.RoundTrip(home.region(), a.region()), wan.RoundTrip(home.region(), b.region()))

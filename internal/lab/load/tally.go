@@ -50,6 +50,7 @@ type tally struct {
 	groups                  map[string]*groupTally
 	seconds                 map[int]map[string]*hdrhistogram.Histogram // by kind
 	late                    map[int]int64                              // transfers, by the second in which they were due
+	samples                 map[int][]Sample                           // likewise
 	shownUs                 map[uint64]int64                           // when any gateway first showed each height
 	firstDoneUs, lastDoneUs int64                                      // of confirmations
 	endUs                   int64
@@ -76,7 +77,7 @@ func newTally(fromUs, untilUs int64) *tally {
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
 		groups:  map[string]*groupTally{},
 		seconds: map[int]map[string]*hdrhistogram.Histogram{},
-		shownUs: map[uint64]int64{}, told: map[int64]int{}, late: map[int]int64{},
+		shownUs: map[uint64]int64{}, told: map[int64]int{}, late: map[int]int64{}, samples: map[int][]Sample{},
 	}
 }
 
@@ -146,7 +147,9 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	t.counts.Retries += int64(max(len(r.Tries)-1, 0))
 	switch {
 	case last.Paid():
-		t.counts.Confirmed++
+		if t.counts.Confirmed++; t.counts.Confirmed%sampleEvery == 0 {
+			t.sample(r)
+		}
 		t.firstDoneUs, t.lastDoneUs = min(t.firstDoneUs, r.DoneUs), max(t.lastDoneUs, r.DoneUs)
 	case last.Never() && r.Rival:
 		t.counts.RivalsRejected++
@@ -171,6 +174,11 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	group.requests, group.bytes = group.requests+int64(r.Requests), group.bytes+int64(r.Bytes)
 	group.surveys += int64(r.Surveys)
 	t.addToSecond(r, cmp.Or(r.Group, GroupPlain), waitUs)
+}
+
+func (t *tally) sample(r *history.Record) {
+	i, last := t.secondOf(r), r.Tries[len(r.Tries)-1]
+	t.samples[i] = append(t.samples[i], Sample{(r.DueUs - t.fromUs) % secondUs, r.DoneUs - r.DueUs, int64(last.Height), int64(last.Via)})
 }
 
 func (t *tally) secondOf(r *history.Record) int { return int((r.DueUs - t.fromUs) / secondUs) }
@@ -226,7 +234,7 @@ func (t *tally) result() *Result {
 	}
 	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {
 		s := secondOf(t.seconds[i])
-		s.Second, s.UnixMs, s.Late = i, t.fromUs/1000+int64(i)*1000, t.late[i]
+		s.Second, s.UnixMs, s.Late, s.Samples = i, t.fromUs/1000+int64(i)*1000, t.late[i], t.samples[i]
 		r.Series = append(r.Series, s)
 	}
 	r.WorstP99Ms, r.LateSeconds = r.worstP99Ms(), lateSeconds(r.Series)
