@@ -24,7 +24,7 @@ func (t Transfer) DeadlineMillis() uint64 {
 	if t[0]&datedBit == 0 {
 		return 0
 	}
-	return binary.BigEndian.Uint64(t[t.extensionAt()-deadlineBytes:])
+	return binary.BigEndian.Uint64(t[t.generationAt()-deadlineBytes:])
 }
 
 // EarliestDeadline is the latest date of a block with these transfers, or 0 if none has a deadline.

@@ -52,6 +52,10 @@ const (
 	ReaderVersions Feature = 4
 	// SelfUpgrade lets signers choose that a new version switches on by itself, once nearly all have run it for a while.
 	SelfUpgrade Feature = 4
+	// KeyChanges lets an account's keys change while its address stays: see rekey.go.
+	KeyChanges Feature = 4
+	// Openers lets a currency name the accounts that alone add records to the state, so that it needs no reserve.
+	Openers Feature = 4
 )
 
 // Names that are reserved in rule version 4. No rule depends on them yet.
@@ -60,8 +64,6 @@ const (
 	CheckedComplaints Feature = 4 // a gateway's complaint carries its evidence
 	BulkTransfers     Feature = 4 // one signature for many payments
 	PrivateReads      Feature = 4 // reads need a pass
-	KeyChanges        Feature = 4 // an account's keys change, and its address stays
-	Openers           Feature = 4 // named accounts open others with no reserve
 )
 
 // Since is the first rule version that has the feature.

@@ -18,7 +18,7 @@ const (
 	Unfreeze
 	// Seize is sent from a frozen account, and signed by the currency's seizer in place of the owner.
 	Seize
-	// Admit is sent by the currency's freezer. It is an Unfreeze if the receiver is Unadmitted, and otherwise only pays.
+	// Admit is sent by the currency's freezer, or by one of its openers. It is an Unfreeze if the receiver is Unadmitted, and otherwise only pays.
 	Admit
 	// Hold is sent by a pocket's home. It pays the pocket, and keeps it open to its takers for a time.
 	Hold
@@ -28,6 +28,8 @@ const (
 	Return
 	// Exchange is a Take that a block may have only beside its partner, which is from another pocket.
 	Exchange
+	// Rekey carries the approval of its receiver's master. From the next block on, the receiver has the keys that it names.
+	Rekey
 )
 
 // signedBy says whose signatures a kind of transfer carries.
@@ -58,6 +60,7 @@ var kinds = [kindMask + 1]kindRow{
 	Take:     {name: "take", signedBy: byOthers, ofPocket: true},
 	Return:   {name: "return", signedBy: byNobody, ofPocket: true},
 	Exchange: {name: "exchange", signedBy: byOthers, ofPocket: true},
+	Rekey:    {name: "rekey", signedBy: byOwner},
 }
 
 func (k TransferKind) row() *kindRow {
@@ -74,6 +77,12 @@ func (k TransferKind) OfPocket() bool { return k.row().ofPocket }
 
 // ByFreezer reports whether transfers of this kind are the freezer's. They need no amount.
 func (k TransferKind) ByFreezer() bool { return k.row().byFreezer }
+
+// NeedsAmount reports whether a transfer of this kind would do nothing if it paid nothing.
+func (k TransferKind) NeedsAmount() bool { return !k.ByFreezer() && k != Rekey }
+
+// BurnsFee reports whether the network gets all of the fee. Such fees may pay for records, which no producer must add for nothing.
+func (k TransferKind) BurnsFee() bool { return k.OfPocket() || k == Rekey }
 
 // MayHaveRef reports whether the sender's owner signs transfers of this kind. Nobody else can make a claim for the account,
 // and the fence stops nobody else.

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger/codec"
@@ -16,12 +15,13 @@ import (
 // An Order is a transfer that is collecting its signatures. Co-signers pass it round as a JSON file, or sign copies
 // side by side and merge them. It is always well formed, and every signature in it has been checked.
 type Order struct {
-	chainID    Hash
-	preview    Transfer
-	signatures map[Key]Signature
+	chainID Hash
+	preview Transfer
+	cosigning
 }
 
-// Order begins a transfer from an account. The policy is the account's own, or zero if it is a plain key. In a seizure
+// Order begins a transfer from an account. The policy is the account's own, or zero if it is a plain key; with a
+// Generation it is the one that was named then. In a seizure
 // it is the seizer's, and in a take the takers'.
 func (p Payment) Order(chainID Hash, from Key, policy Policy) (*Order, error) {
 	if p.Kind == Exchange {
@@ -43,6 +43,9 @@ func (p Payment) order(chainID Hash, from Key, policy Policy) (*Order, error) {
 	}
 	if len(p.Memo) > MaxMemoBytes || len(p.Tag) != 0 && len(p.Tag) != TagBytes {
 		return nil, fmt.Errorf("%w: a memo has at most %d bytes, and a tag has %d", ErrMalformed, MaxMemoBytes, TagBytes)
+	}
+	if (p.Kind == Rekey) == p.Approval.IsZero() || p.Kind == Rekey && p.To != p.Approval.Change().Account {
+		return nil, fmt.Errorf("%w: a rekey goes to the account whose master has approved it, and no other transfer has an approval", ErrMalformed)
 	}
 	if p.Since != 0 && p.Ref.IsZero() {
 		return nil, fmt.Errorf("%w: only a transfer with a ref has a since", ErrMalformed)
@@ -80,7 +83,7 @@ func newOrder(chainID Hash, unsigned Transfer) (*Order, error) {
 	case unsigned.Kind() == Return:
 		return nil, errors.New("a return is signed by nobody")
 	case unsigned.namesPolicy() != (len(policy) > 0):
-		return nil, fmt.Errorf("%w: a seizure or a transfer from a policy's address needs a policy, and no other has one", ErrMalformed)
+		return nil, fmt.Errorf("%w: a seizure, a transfer from a policy's address, and one with a generation need a policy, and no other has one", ErrMalformed)
 	case unsigned.namesPolicy():
 		parsed, err := ParsePolicy(policy)
 		if err != nil {
@@ -95,7 +98,11 @@ func newOrder(chainID Hash, unsigned Transfer) (*Order, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Order{chainID: chainID, preview: preview, signatures: map[Key]Signature{}}, nil
+	policy := preview.Policy()
+	if policy.IsZero() {
+		policy = SoleKey(preview.From())
+	}
+	return &Order{chainID, preview, newCosigning(policy, preview.AppendMessage(nil, chainID))}, nil
 }
 
 // ChainID names the network that the order is for. Check it before signing.
@@ -107,66 +114,18 @@ func (o *Order) ID() Hash { return o.preview.ID(o.chainID) }
 // Preview is the transfer with blanks for its signatures. Show what it says to whoever is asked to sign.
 func (o *Order) Preview() Transfer { return slices.Clone(o.preview) }
 
-// keys are those that may sign, in the order of their signatures.
-func (o *Order) keys() []Key {
-	if o.preview.HasPolicy() {
-		return o.preview.Policy().Keys
-	}
-	return []Key{o.preview.From()}
-}
-
-// Signers are the keys that have signed, in rising order.
-func (o *Order) Signers() []Key {
-	return slices.DeleteFunc(o.keys(), func(key Key) bool {
-		_, signed := o.signatures[key]
-		return !signed
-	})
-}
-
-// Missing is how many more keys must sign.
-func (o *Order) Missing() int { return max(o.preview.signatureCount()-len(o.signatures), 0) }
-
-// Sign adds the signature of one key, which may be kept elsewhere, as in a hardware module.
-func (o *Order) Sign(signer crypto.Signer) error {
-	key, err := AccountOf(signer)
-	if err != nil {
-		return err
-	}
-	if !slices.Contains(o.keys(), key) {
-		return fmt.Errorf("the key %s is not one of those that may sign this order", key)
-	}
-	signature, err := SignWith(signer, key, o.preview.AppendMessage(nil, o.chainID))
-	if err == nil {
-		o.signatures[key] = signature
-	}
-	return err
-}
-
 // Merge adds the signatures on another copy of the same order.
-func (o *Order) Merge(other *Order) error {
-	if other.ID() != o.ID() {
-		return errors.New("those are different orders; every co-signer must sign a copy of the same file")
-	}
-	maps.Copy(o.signatures, other.signatures)
-	return nil
-}
+func (o *Order) Merge(other *Order) error { return o.merge(&other.cosigning) }
 
 // Finish returns the transfer. If more keys have signed than are needed, it uses the lowest.
 func (o *Order) Finish() (Transfer, error) {
-	needed := o.preview.signatureCount()
-	if o.Missing() > 0 {
-		return nil, fmt.Errorf("the order has %d of the %d signatures that it needs", len(o.signatures), needed)
+	signed, err := o.finish()
+	if err != nil {
+		return nil, err
+	} else if !o.preview.HasPolicy() {
+		signed = signed[1:]
 	}
-	var who uint8
-	var signatures []byte
-	for _, key := range o.Signers()[:needed] {
-		signature := o.signatures[key]
-		who, signatures = who|1<<slices.Index(o.keys(), key), append(signatures, signature[:]...)
-	}
-	if !o.preview.HasPolicy() {
-		return slices.Concat(o.preview.Unsigned(), signatures), nil
-	}
-	return slices.Concat(o.preview.Unsigned(), []byte{who}, signatures), nil
+	return slices.Concat(o.preview.Unsigned(), signed), nil
 }
 
 type orderFile struct {
@@ -230,12 +189,8 @@ func (o *Order) read(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("not an order: %w", err)
 	}
-	message := read.preview.AppendMessage(nil, read.chainID)
-	for key, signature := range file.Signatures {
-		if !slices.Contains(read.keys(), key) || !key.Verify(message, signature) {
-			return fmt.Errorf("the signature of %s is not good for this order; the file was changed after that key signed", key)
-		}
-		read.signatures[key] = signature
+	if err := read.adopt(file.Signatures); err != nil {
+		return err
 	}
 	*o = *read
 	return nil

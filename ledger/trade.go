@@ -73,6 +73,7 @@ func NewTrade(chainID Hash, first, second Payment) (*Trade, error) {
 	for i, leg := range trade.legs {
 		partner := trade.legs[1-i].preview.LegHash()
 		copy(leg.preview[leg.preview.extensionAt()+1:], partner[:])
+		leg.message = leg.preview.AppendMessage(nil, chainID)
 	}
 	if err := CheckPair(trade.legs[0].preview, trade.legs[1].preview); err != nil {
 		return nil, err
@@ -100,7 +101,7 @@ func (x *Trade) Missing() int { return x.legs[0].Missing() }
 func (x *Trade) Sign(signer crypto.Signer) error {
 	var signed Trade
 	for i, leg := range x.legs {
-		signed.legs[i] = &Order{chainID: leg.chainID, preview: leg.preview, signatures: map[Key]Signature{}}
+		signed.legs[i] = &Order{leg.chainID, leg.preview, newCosigning(leg.policy, leg.message)}
 		if err := signed.legs[i].Sign(signer); err != nil {
 			return err
 		}

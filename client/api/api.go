@@ -47,9 +47,9 @@ type Result struct {
 	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected" doc:"Absent if the transfer was refused."`
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
-	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names."`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, an opener, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names."`
 	TimeMs     uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
-	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
+	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Winner     string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
@@ -70,36 +70,42 @@ type BatchReply struct {
 // Transfer answers GET /v1/transfers/{id}, and is an entry of an account's
 // history and the data of a transfer event.
 type Transfer struct {
-	ID          string `json:"id" doc:"The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed."`
-	Status      string `json:"status" enum:"pending,confirmed,anchored,final,rejected" doc:"Only pending is not saved, and only rejected can never be confirmed."`
-	Height      uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
-	BlockHash   string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
-	TimeMs      uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
-	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
-	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
-	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names."`
-	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	Winner      string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
-	Kind        string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit,hold,take,return,exchange" doc:"Each moves its amount. A freeze, unfreeze or admit applies to the receiver."`
-	Currency    uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
-	From        string `json:"from" doc:"The sender's address, in hex."`
-	To          string `json:"to" doc:"The receiver's address, in hex."`
-	FromAddress string `json:"from_address" doc:"The sender in bech32m."`
-	ToAddress   string `json:"to_address" doc:"The receiver in bech32m."`
-	Amount      uint64 `json:"amount,string" doc:"What the receiver gets."`
-	Fee         uint64 `json:"fee,string" doc:"What the sender pays besides the amount."`
-	Nonce       uint64 `json:"nonce" doc:"Its place among its sender's transfers, which count from 0 with no gaps. With a ref, it is only the sender's nonce after the block since."`
-	ValidUntil  uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
-	DeadlineMs  uint64 `json:"deadline_ms,omitempty" doc:"The latest time of a block that may include it, in Unix milliseconds."`
-	Memo        string `json:"memo" doc:"In hex."`
-	Tag         string `json:"tag,omitempty" doc:"In hex: the 8 random bytes that tell this payment from an equal one, if it has them."`
-	Ref         string `json:"ref,omitempty" doc:"In hex: the 16 bytes that the ledger pays at most once for this sender, if it has them."`
-	Since       uint64 `json:"since,omitempty" doc:"With a ref: the height up to which the sender has proven it unused."`
-	Close       bool   `json:"close,omitempty" doc:"It pays nothing and only uses its ref up, so this is no deposit."`
-	Pocket      string `json:"pocket,omitempty" doc:"In a hold, take or exchange: the pocket's terms, in hex."`
-	HoldSeconds uint32 `json:"hold_seconds,omitempty" doc:"How long a hold keeps its pocket open."`
-	Refund      bool   `json:"refund,omitempty" doc:"A pocket pays its own home, so this is no deposit."`
-	Raw         string `json:"transfer" doc:"The signed transfer, in hex."`
+	ID            string `json:"id" doc:"The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed."`
+	Status        string `json:"status" enum:"pending,confirmed,anchored,final,rejected" doc:"Only pending is not saved, and only rejected can never be confirmed."`
+	Height        uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
+	BlockHash     string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
+	TimeMs        uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
+	Index         uint32 `json:"index" doc:"Its position in its block, once confirmed."`
+	Depth         uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
+	WaitingFor    string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, an opener, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names."`
+	Reason        string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
+	Winner        string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
+	Kind          string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit,hold,take,return,exchange,rekey" doc:"Each moves its amount. A freeze, unfreeze, admit or rekey applies to the receiver."`
+	Currency      uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
+	From          string `json:"from" doc:"The sender's address, in hex."`
+	To            string `json:"to" doc:"The receiver's address, in hex."`
+	FromAddress   string `json:"from_address" doc:"The sender in bech32m."`
+	ToAddress     string `json:"to_address" doc:"The receiver in bech32m."`
+	Amount        uint64 `json:"amount,string" doc:"What the receiver gets."`
+	Fee           uint64 `json:"fee,string" doc:"What the sender pays besides the amount."`
+	Nonce         uint64 `json:"nonce" doc:"Its place among its sender's transfers, which count from 0 with no gaps. With a ref, it is only the sender's nonce after the block since."`
+	ValidUntil    uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
+	DeadlineMs    uint64 `json:"deadline_ms,omitempty" doc:"The latest time of a block that may include it, in Unix milliseconds."`
+	Memo          string `json:"memo" doc:"In hex."`
+	Tag           string `json:"tag,omitempty" doc:"In hex: the 8 random bytes that tell this payment from an equal one, if it has them."`
+	Ref           string `json:"ref,omitempty" doc:"In hex: the 16 bytes that the ledger pays at most once for this sender, if it has them."`
+	Since         uint64 `json:"since,omitempty" doc:"With a ref: the height up to which the sender has proven it unused."`
+	Close         bool   `json:"close,omitempty" doc:"It pays nothing and only uses its ref up, so this is no deposit."`
+	Pocket        string `json:"pocket,omitempty" doc:"In a hold, take or exchange: the pocket's terms, in hex."`
+	HoldSeconds   uint32 `json:"hold_seconds,omitempty" doc:"How long a hold keeps its pocket open."`
+	Refund        bool   `json:"refund,omitempty" doc:"A pocket pays its own home, so this is no deposit."`
+	Home          string `json:"home,omitempty" doc:"In a hold, take or exchange: the pocket's home, in hex."`
+	Payee         string `json:"payee,omitempty" doc:"In a hold, take or exchange: the pocket's payee, in hex."`
+	Generation    uint32 `json:"generation,omitempty" doc:"How often the sender's keys had changed when it was signed."`
+	NewGeneration uint32 `json:"new_generation,omitempty" doc:"In a rekey: how often the receiver's keys have then changed."`
+	NewSpender    string `json:"new_spender,omitempty" doc:"In a rekey: the policy that signs the receiver's transfers from the next block on, in hex."`
+	NewMaster     string `json:"new_master,omitempty" doc:"In a rekey that names one: the policy that approves the receiver's later changes, in hex."`
+	Raw           string `json:"transfer" doc:"The signed transfer, in hex."`
 }
 
 // Receipt answers GET /v1/transfers/{id}/receipt and GET /v1/accounts/{address}/refs/{ref}. Only Receipt is proof: a
@@ -128,6 +134,7 @@ type Account struct {
 	Currency uint8  `json:"currency" doc:"The number of the balance's currency. From rule version 2 the address fixes it."`
 	Frozen   bool   `json:"frozen" doc:"Its owner cannot send, and its currency's seizer can. It can still be paid."`
 	Fenced   bool   `json:"fenced,omitempty" doc:"It has made a transfer with a ref, so its owner can send none with a tag."`
+	Rekeyed  bool   `json:"rekeyed,omitempty" doc:"Its keys have changed, so its transfers must name their generation."`
 	Deadline uint64 `json:"deadline,omitempty" doc:"Of a pocket: the last height at which its takers can send."`
 	Height   uint64 `json:"height" doc:"The block after which this was so."`
 	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`

@@ -12,9 +12,11 @@ const (
 	CodeTooLarge     = "too_large"
 	CodeExpired      = "expired"
 	CodeNonceUsed    = "nonce_used"
-	CodeRefUsed      = "ref_used" // another transfer of the sender's has paid or closed the ref
-	CodeLapsed       = "lapsed"   // the claim is older than the window; sign a newer one
-	CodeFenced       = "fenced"   // the sender uses refs, and the transfer has a tag
+	CodeRefUsed      = "ref_used"     // another transfer of the sender's has paid or closed the ref
+	CodeLapsed       = "lapsed"       // the claim is older than the window; sign a newer one
+	CodeFenced       = "fenced"       // the sender uses refs, and the transfer has a tag
+	CodeKeysChanged  = "keys_changed" // since it was signed: the sender's, or in a rekey the receiver's
+	CodeWrongKeys    = "wrong_keys"   // it is signed under a policy that is not the account's
 	CodeNotFound     = "not_found"
 
 	CodeFeeTooLow         = "fee_too_low"
@@ -28,6 +30,7 @@ const (
 	CodeNotOpen           = "not_open"     // a take's pocket is past its deadline
 	CodePocketDue         = "pocket_due"   // a hold's pocket has yet to be refunded
 	CodeNotDue            = "not_due"      // a return is not the one that its pocket calls for
+	CodeNotOpened         = "not_opened"   // the receiver does not exist, and only an opener can add it
 	CodeOverloaded        = "overloaded"
 	CodeBehind            = "behind"
 	CodeCatchingUp        = "catching_up"
@@ -45,7 +48,7 @@ type Problem struct {
 	Title  string `json:"title" doc:"The name of the HTTP status."`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,ref_used,lapsed,fenced,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,not_opened,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve."`
 	Winner string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
@@ -73,11 +76,11 @@ func NewProblem(code, detail string) *Problem {
 		status = http.StatusUnprocessableEntity
 	case CodeExpired:
 		status, retry = http.StatusUnprocessableEntity, false
-	case CodeNonceUsed, CodeRefUsed, CodeLapsed, CodeFenced:
+	case CodeNonceUsed, CodeRefUsed, CodeLapsed, CodeFenced, CodeKeysChanged, CodeWrongKeys:
 		status, retry = http.StatusConflict, false
 	case CodeNotFound:
 		status, retry = http.StatusNotFound, false
-	case CodeInsufficientFunds, CodeNonceTooFar, CodeFrozen, CodeNotFrozen, CodeNotAllowed, CodeNotOpen, CodePocketDue, CodeNotDue:
+	case CodeInsufficientFunds, CodeNonceTooFar, CodeFrozen, CodeNotFrozen, CodeNotAllowed, CodeNotOpen, CodePocketDue, CodeNotDue, CodeNotOpened:
 		status = http.StatusConflict
 	case CodeOverloaded:
 		status = http.StatusTooManyRequests

@@ -239,11 +239,13 @@ func (req *request) settle(l *lookup, err error) {
 var (
 	errBadSignature = api.NewProblem(api.CodeBadSignature, pool.ErrBadSignature.Error())
 	ruledOutDetails = map[string]string{
-		api.CodeExpired:   "the chain is past valid_until or the deadline; sign a new transfer",
-		api.CodeNonceUsed: "another transfer has used this nonce; read the account for its next",
-		api.CodeRefUsed:   "another transfer has paid or closed this ref; get that transfer's receipt, and do not pay again",
-		api.CodeLapsed:    "the claim is too old to show that the ref is unused; read what the account has sent since, and sign a newer claim if the ref is not there",
-		api.CodeFenced:    "the account has begun to use refs, so it can send no transfer with a tag; upgrade this wallet",
+		api.CodeExpired:     "the chain is past valid_until or the deadline; sign a new transfer",
+		api.CodeNonceUsed:   "another transfer has used this nonce; read the account for its next",
+		api.CodeRefUsed:     "another transfer has paid or closed this ref; get that transfer's receipt, and do not pay again",
+		api.CodeLapsed:      "the claim is too old to show that the ref is unused; read what the account has sent since, and sign a newer claim if the ref is not there",
+		api.CodeFenced:      "the account has begun to use refs, so it can send no transfer with a tag; upgrade this wallet",
+		api.CodeKeysChanged: "the account's keys have changed since this was signed, so it can never be confirmed; sign with the present keys, and keep any ref",
+		api.CodeWrongKeys:   "the policy that signed is not the account's spender or, in a rekey's approval, its master",
 	}
 	outboxCodes = map[error]string{
 		pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
@@ -251,6 +253,7 @@ var (
 		pool.ErrFrozen: api.CodeFrozen, pool.ErrNotFrozen: api.CodeNotFrozen, pool.ErrNotAllowed: api.CodeNotAllowed,
 		ledger.ErrFirstRules: api.CodeNotAllowed, ledger.ErrNeedsVersion4: api.CodeNotAllowed, ledger.ErrMalformed: api.CodeMalformed,
 		accounts.ErrNotOpen: api.CodeNotOpen, accounts.ErrDue: api.CodePocketDue, accounts.ErrNotDue: api.CodeNotDue, accounts.ErrWornOut: api.CodeNotAllowed,
+		accounts.ErrNotOpened: api.CodeNotOpened, pool.ErrKeysAhead: api.CodeNotAllowed,
 	}
 )
 
@@ -273,6 +276,9 @@ func (req *request) checkDecided(l *lookup) {
 func outboxRefusal(err error, settings *ledger.Settings, t ledger.Transfer) *api.Problem {
 	currency := func() *ledger.Currency { return settings.Currencies().Of(t.Currency()) } // only where it is needed, since a flood is refused here
 	switch {
+	case errors.Is(err, pool.ErrFeeTooLow) && t.Kind() == ledger.Rekey:
+		fee := currency().RekeyFee(t.Approval().Change())
+		return api.Needs(api.CodeFeeTooLow, fee, fmt.Sprintf("this change's least fee is now %s; %s", currency().Format(fee), raiseFeeAdvice(t)))
 	case errors.Is(err, pool.ErrFeeTooLow):
 		return api.Needs(api.CodeFeeTooLow, currency().MinFee, fmt.Sprintf(
 			"the least fee is now %s; %s", currency().Format(currency().MinFee), raiseFeeAdvice(t)))

@@ -147,7 +147,7 @@ func (p *Pool) Cancels(transfers []ledger.Transfer) bool {
 	}
 	for _, t := range p.pending.warmed(transfers) {
 		for e := range p.pending.rivalsOf(t).ring() {
-			if e.isClose() && !t.IsClose() {
+			if e.isClose() && !t.IsClose() && checkKeys(p.config.Ledger, p.pending.rules, e.transfer()) == nil {
 				return true
 			}
 		}

@@ -15,12 +15,14 @@ type Reading struct {
 	floor      uint64 // of the window of refs
 	dateMillis uint64 // of that block, or of an earlier one
 	refUsed    bool
+	// keys is why the transfer's signers cannot sign for its sender, and approval why a rekey's master cannot approve it.
+	keys, approval error
 }
 
 // Read returns a reading for each transfer.
 func Read(chain Ledger, transfers []ledger.Transfer) []Reading { return read(chain, transfers, true) }
 
-// skim is Read without the window, which costs more than the accounts. So its readings may fail to rule a ref transfer
+// skim is Read without the window and the keys, which cost more than the accounts. So its readings may fail to rule a transfer
 // out. That is enough to choose which signatures to check.
 func skim(chain Ledger, transfers []ledger.Transfer) []Reading { return read(chain, transfers, false) }
 
@@ -45,6 +47,9 @@ func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading 
 			if r.Account = senders[i]; withWindow && t.HasRef() {
 				r.refUsed, next = used[next], next+1
 			}
+			if withWindow && !r.readKeys(chain, t) {
+				r = ReadOne(chain, t)
+			}
 			readings = append(readings, r)
 		}
 	}
@@ -52,7 +57,15 @@ func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading 
 }
 
 // ReadOne is Read for one transfer.
-func ReadOne(chain Ledger, t ledger.Transfer) (r Reading) {
+func ReadOne(chain Ledger, t ledger.Transfer) Reading {
+	for {
+		if r := readSender(chain, t); r.readKeys(chain, t) {
+			return r
+		}
+	}
+}
+
+func readSender(chain Ledger, t ledger.Transfer) (r Reading) {
 	if t.HasRef() {
 		room := &struct { // one allocation, since each payment at a gateway comes this way
 			transfer [1]ledger.Transfer
@@ -85,11 +98,17 @@ func readTogether(chain Ledger, transfers []ledger.Transfer, senders []accounts.
 }
 
 // Spent returns nil if the reading proves that no block so far has the transfer. Otherwise no later block can have it,
-// and the error says why: ErrNonceUsed, ErrRefUsed or ErrLapsed. The cause may be this very transfer, confirmed.
+// and the error says why: ErrNonceUsed, ErrRefUsed, ErrLapsed or ErrKeysChanged. The cause may be this very transfer, confirmed.
 func (r *Reading) Spent(t ledger.Transfer) error {
 	switch {
+	case r.keys == ErrKeysChanged: //nolint:errorlint // it is returned bare
+		return ErrKeysChanged
+	case r.keys != nil:
+		return nil
 	case r.refUsed:
 		return ErrRefUsed
+	case r.approval == ErrKeysChanged: //nolint:errorlint // likewise
+		return ErrKeysChanged
 	case t.SignedNonce() >= r.Nonce:
 		return nil
 	case !t.HasRef():
@@ -100,10 +119,14 @@ func (r *Reading) Spent(t ledger.Transfer) error {
 	return nil
 }
 
-// Ended says why no later block can have a transfer that is not Spent: ErrExpired or ErrFenced. It is nil if one can.
+// Ended says why no later block can have a transfer that is not Spent: ErrExpired, ErrFenced or ErrWrongKeys. It is nil if one can.
 func (r *Reading) Ended(t ledger.Transfer) error {
 	if t.ExpiredAfter(&ledger.Header{Height: r.Height, TimeMillis: r.dateMillis}) {
 		return ErrExpired
+	} else if r.keys == ErrWrongKeys || r.approval == ErrWrongKeys { //nolint:errorlint // it is returned bare
+		return ErrWrongKeys
+	} else if r.keys != nil {
+		return nil
 	}
 	return accounts.CheckFence(t, r.Account)
 }
@@ -118,6 +141,9 @@ func (r *Reading) RuledOut(t ledger.Transfer) error {
 
 // Ahead is how many of its sender's transfers must be confirmed before this one can be.
 func (r *Reading) Ahead(t ledger.Transfer) uint64 {
+	if r.keys != nil {
+		return 0
+	}
 	return t.SignedNonce() - min(t.SignedNonce(), r.Nonce)
 }
 

@@ -232,7 +232,7 @@ func (set *pendingSet) reviewRef(e *entry, now moment) {
 	default:
 		e.ref.stage = stageParked
 		q.queued().parked.pushBack(&e.ref.place, e)
-		if errors.Is(err, accounts.ErrOpensBelowReserve) {
+		if accounts.AwaitsReceiver(err) {
 			set.awaitReceiver(e)
 		} else if t.Kind() == ledger.Hold {
 			set.watches.byPocket[t.PocketAddress()].hasParked = true

@@ -40,6 +40,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 			paid(ledger.NetworkAccountOf(uint8(number)))
 		}
 	}
+	var changes []ledger.KeyChange
 	for _, t := range set.warmed(block.Transfers) {
 		paid(t.To())
 		if t.Kind().ByFreezer() {
@@ -49,7 +50,9 @@ func (set *pendingSet) settle(block *ledger.Block) {
 				touch(s)
 			}
 		}
-		if t.Kind() != ledger.Pay {
+		if t.Kind() == ledger.Rekey {
+			changes = append(changes, t.Approval().Change())
+		} else if t.Kind() != ledger.Pay {
 			set.watches.stir(t)
 		}
 		if s := set.senders.get(t.From()); s != nil {
@@ -74,6 +77,10 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	}
 	if skipped {
 		set.dropUsedRefs()
+		set.followUnseenChanges(touch)
+	}
+	for _, change := range changes {
+		set.followChange(change, fateKeysChanged, touch)
 	}
 	set.reviewPockets(block, touch)
 	set.expire(&block.Header, touch)

@@ -65,7 +65,7 @@ func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (led
 
 // CheckOpening checks that a network could open with this state: the balances of each currency add up to its supply,
 // and no account has a past but for what it brings from an earlier network: a freeze, and if the settings name that
-// network, a nonce and a fence.
+// network, a nonce, a fence and its keys.
 // Nothing else keeps a balance from overflowing, or an issuer's books true.
 func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 	if !genesis.Settings.Has(ledger.Money) {
@@ -82,6 +82,10 @@ func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 		fresh := Account{Balance: account.Balance, Frozen: account.Frozen, Unadmitted: account.Frozen && account.Unadmitted}
 		if keepsNonces && account.Nonce <= ledger.MaxOpeningNonce {
 			fresh.Nonce, fresh.Fenced = account.Nonce, account.Fenced && account.Nonce > 0
+			fresh.Rekeyed, fresh.Opened = account.Rekeyed && s.find(ledger.KeysRecordOf(*r.key())).Nonce > 0, account.Opened && account.Balance == 0
+		}
+		if r.key().IsKeyRecord() && keepsNonces && account == (Account{Nonce: fresh.Nonce}) {
+			continue
 		}
 		if account != fresh || int(currency) >= len(currencies) || r.key().IsPocket() {
 			return fmt.Errorf("%s cannot open as a pocket, or with a nonce or a currency that is not listed", r.key().Address())
