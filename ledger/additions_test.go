@@ -37,6 +37,9 @@ func TestTheAdditionsHaveTheBytesThatTheFormatsGive(t *testing.T) {
 // Every field is filled at random, so one that is added to the struct and not to its layout fails here.
 func TestEveryAdditionSurvivesItsEncoding(t *testing.T) {
 	require.NoError(t, quick.Check(func(a ledger.Additions) bool {
+		if len(a.Openers) == 0 {
+			a.Openers = nil
+		}
 		if len(a.NonKeepers) == 0 {
 			a.NonKeepers = nil
 		}

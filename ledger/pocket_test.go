@@ -129,7 +129,7 @@ func TestReturnsHideNoForgeryInABatch(t *testing.T) {
 	}
 }
 
-func TestTheLongestTransferIsAHold(t *testing.T) {
+func TestTheLongestHoldHasWeightFour(t *testing.T) {
 	home := ownerOf(ledger.MaxNeeded, ledger.MaxPolicyKeys)
 	pocket := ledger.Pocket{Home: home.Address(), Payee: home.Address(), Takers: ownerOf(1, ledger.MaxTakers).Policy}
 	payment := ledger.Payment{Kind: ledger.Hold, To: pocket.Address(), Amount: 1, ValidUntil: 1, Memo: make([]byte, ledger.MaxMemoBytes), Tag: ledger.NewTag(), Pocket: &pocket, HoldSeconds: 1}
@@ -142,7 +142,7 @@ func TestTheLongestTransferIsAHold(t *testing.T) {
 	order, err := payment.Order(chainID, home.Address(), home.Policy)
 	require.NoError(t, err)
 	hold = order.Preview()
-	require.Equal(t, []int{716, 716, ledger.MaxTransferWeight}, []int{len(hold), ledger.MaxTransferBytes, hold.Weight()})
+	require.Equal(t, []int{716, 4}, []int{len(hold), hold.Weight()})
 	require.Equal(t, payment, hold.Payment())
 }
 

@@ -171,8 +171,11 @@ func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	r.Transfer = make(ledger.Transfer, ledger.MaxOtherBytes+ledger.TagBytes)
 	require.LessOrEqual(t, len(r.Bytes()), 5511, "of the longest hold with a tag")
 
-	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	r.Transfer = make(ledger.Transfer, 716)
 	require.LessOrEqual(t, len(r.Bytes()), 5535, "of the longest hold with a ref and a deadline")
+
+	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	require.LessOrEqual(t, len(r.Bytes()), 6055, "of the longest rekey")
 }
 
 func FuzzReceipt(f *testing.F) {

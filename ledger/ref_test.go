@@ -132,7 +132,7 @@ func TestNoNameGivesAnUnnamedRefOrAnotherAccountsStub(t *testing.T) {
 func TestTheFenceSharesARecordWithTheOtherFlags(t *testing.T) {
 	record := make([]byte, ledger.AccountBytes)
 	for _, account := range []ledger.Account{
-		{Balance: 5, Nonce: 1<<59 - 1, Fenced: true}, {Nonce: 1, Fenced: true, Frozen: true}, {Nonce: 3, Deadline: ledger.MaxDeadline},
+		{Balance: 5, Nonce: 1<<58 - 1, Fenced: true, Rekeyed: true}, {Opened: true}, {Nonce: 1, Fenced: true, Frozen: true}, {Nonce: 3, Deadline: ledger.MaxDeadline},
 	} {
 		account.Put(record)
 		require.Equal(t, account, ledger.AccountIn(record))

@@ -499,6 +499,8 @@ export interface components {
             nonce: number;
             /** @description With proof=true, for an account that exists: the binary balance proof, in hex. */
             proof?: string;
+            /** @description Its keys have changed, so its transfers must name their generation. */
+            rekeyed?: boolean;
             /** @description With known_settings, if the proof's header names other settings for the next block: those, in hex. */
             settings?: string;
         } & {
@@ -948,7 +950,7 @@ export interface components {
              * @description What went wrong, for programs.
              * @enum {string}
              */
-            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "keys_changed" | "wrong_keys" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "not_opened" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description With retry: this gateway cannot reach the chain, so ask another at once. */
             cut_off?: boolean;
             /** @description What happened and what to do next. */
@@ -1038,7 +1040,7 @@ export interface components {
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
-            reason?: "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "cut_off";
+            reason?: "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "keys_changed" | "wrong_keys" | "cut_off";
             /** @description With proof=true, once a single transfer is confirmed: its binary receipt, in hex. If it is absent, fetch it. */
             receipt?: string;
             /** @description With code: whether the same bytes may succeed later. */
@@ -1053,7 +1055,7 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, an opener, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names. */
             waiting_for?: string;
             /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
             winner?: string;
@@ -1365,6 +1367,11 @@ export interface components {
             /** @description The sender in bech32m. */
             from_address: string;
             /**
+             * Format: int32
+             * @description How often the sender's keys had changed when it was signed.
+             */
+            generation?: number;
+            /**
              * Format: int64
              * @description Of its block, once confirmed.
              */
@@ -1374,6 +1381,8 @@ export interface components {
              * @description How long a hold keeps its pocket open.
              */
             hold_seconds?: number;
+            /** @description In a hold, take or exchange: the pocket's home, in hex. */
+            home?: string;
             /** @description The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed. */
             id: string;
             /**
@@ -1382,24 +1391,35 @@ export interface components {
              */
             index: number;
             /**
-             * @description Each moves its amount. A freeze, unfreeze or admit applies to the receiver.
+             * @description Each moves its amount. A freeze, unfreeze, admit or rekey applies to the receiver.
              * @enum {string}
              */
-            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit" | "hold" | "take" | "return" | "exchange";
+            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit" | "hold" | "take" | "return" | "exchange" | "rekey";
             /** @description In hex. */
             memo: string;
+            /**
+             * Format: int32
+             * @description In a rekey: how often the receiver's keys have then changed.
+             */
+            new_generation?: number;
+            /** @description In a rekey that names one: the policy that approves the receiver's later changes, in hex. */
+            new_master?: string;
+            /** @description In a rekey: the policy that signs the receiver's transfers from the next block on, in hex. */
+            new_spender?: string;
             /**
              * Format: int64
              * @description Its place among its sender's transfers, which count from 0 with no gaps. With a ref, it is only the sender's nonce after the block since.
              */
             nonce: number;
+            /** @description In a hold, take or exchange: the pocket's payee, in hex. */
+            payee?: string;
             /** @description In a hold, take or exchange: the pocket's terms, in hex. */
             pocket?: string;
             /**
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
-            reason?: "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "cut_off";
+            reason?: "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "keys_changed" | "wrong_keys" | "cut_off";
             /** @description In hex: the 16 bytes that the ledger pays at most once for this sender, if it has them. */
             ref?: string;
             /** @description A pocket pays its own home, so this is no deposit. */
@@ -1432,7 +1452,7 @@ export interface components {
              * @description The last height that may include it, or 0 for none.
              */
             valid_until: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, an opener, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names. */
             waiting_for?: string;
             /** @description With ref_used: the id of the transfer that used the ref, if this gateway knows it. */
             winner?: string;
