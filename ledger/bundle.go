@@ -203,5 +203,5 @@ func (b *BundledBlock) Code(c *codec.Codec) {
 // Code implements codec.Value.
 func (p *Placed) Code(c *codec.Codec) {
 	c.U32(&p.Position)
-	c.Bytes((*[]byte)(&p.Transfer), MaxTransferBytes)
+	c.Bytes((*[]byte)(&p.Transfer), MaxBulkBytes)
 }

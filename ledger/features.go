@@ -56,13 +56,14 @@ const (
 	KeyChanges Feature = 4
 	// Openers lets a currency name the accounts that alone add records to the state, so that it needs no reserve.
 	Openers Feature = 4
+	// BulkTransfers put many payments under one signature.
+	BulkTransfers Feature = 4
 )
 
 // Names that are reserved in rule version 4. No rule depends on them yet.
 const (
 	AddressRecords    Feature = 4 // members announce their own addresses
 	CheckedComplaints Feature = 4 // a gateway's complaint carries its evidence
-	BulkTransfers     Feature = 4 // one signature for many payments
 	PrivateReads      Feature = 4 // reads need a pass
 )
 

@@ -30,6 +30,10 @@ const (
 	Exchange
 	// Rekey carries the approval of its receiver's master. From the next block on, the receiver has the keys that it names.
 	Rekey
+	// Bulk is signed by the sender's owner. It pays its rows, which follow it in its block as transfers of their own.
+	Bulk
+	// Skipped stands for a row of a bulk transfer that could not be paid. It only pays that row's fee.
+	Skipped
 )
 
 // signedBy says whose signatures a kind of transfer carries.
@@ -49,7 +53,7 @@ type kindRow struct {
 	ofPocket  bool
 }
 
-// kinds has a row for every value of a kind's five bits. A row with no name is no kind.
+// kinds has a row for every value of a kind's four bits. A row with no name is no kind.
 var kinds = [kindMask + 1]kindRow{
 	Pay:      {name: "pay", signedBy: byOwner},
 	Freeze:   {name: "freeze", signedBy: byOwner, byFreezer: true},
@@ -61,6 +65,8 @@ var kinds = [kindMask + 1]kindRow{
 	Return:   {name: "return", signedBy: byNobody, ofPocket: true},
 	Exchange: {name: "exchange", signedBy: byOthers, ofPocket: true},
 	Rekey:    {name: "rekey", signedBy: byOwner},
+	Bulk:     {name: "bulk", signedBy: byOwner},
+	Skipped:  {name: "skipped", signedBy: byOthers},
 }
 
 func (k TransferKind) row() *kindRow {
@@ -79,7 +85,9 @@ func (k TransferKind) OfPocket() bool { return k.row().ofPocket }
 func (k TransferKind) ByFreezer() bool { return k.row().byFreezer }
 
 // NeedsAmount reports whether a transfer of this kind would do nothing if it paid nothing.
-func (k TransferKind) NeedsAmount() bool { return !k.ByFreezer() && k != Rekey }
+func (k TransferKind) NeedsAmount() bool {
+	return !k.ByFreezer() && k != Rekey && k != Bulk && k != Skipped
+}
 
 // BurnsFee reports whether the network gets all of the fee. Such fees may pay for records, which no producer must add for nothing.
 func (k TransferKind) BurnsFee() bool { return k.OfPocket() || k == Rekey }
@@ -101,7 +109,10 @@ func (k TransferKind) MarshalText() ([]byte, error) { return []byte(k.String()),
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *TransferKind) UnmarshalText(text []byte) error {
 	var names []string
-	for kind := Pay; kind.isKnown(); kind++ {
+	for kind := Pay; kind <= kindMask; kind++ {
+		if !kind.isKnown() {
+			continue
+		}
 		if names = append(names, kind.String()); kind.String() == string(text) {
 			*k = kind
 			return nil

@@ -214,6 +214,10 @@ func (t Transfer) extensionBytes() int {
 		return takersAt
 	case Exchange:
 		return linkBytes + takersAt
+	case Bulk:
+		return t.bulkBytes()
+	case Pay, Skipped:
+		return int(t[0]&rowBit/rowBit) * markBytes
 	default:
 		return 0
 	}

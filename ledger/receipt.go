@@ -19,7 +19,7 @@ const (
 )
 
 // Receipt proves, to anyone who has the genesis, that a transfer is in a signed block. Its size
-// grows only with the logarithms of the block and of the chain: under 5 KB, besides switches and any policy.
+// grows only with the logarithms of the block and of the chain: under 5 KB, besides switches, any policy and a bulk transfer's rows.
 type Receipt struct {
 	Transfer    Transfer
 	Position    uint32 // in its block
@@ -138,6 +138,8 @@ func (p *Proven) ProvesIn(currencies Currencies) []string {
 		Hold:     "%s held %s in the pocket %s, which pays nobody until it is taken",
 		Take:     "The takers of the pocket %s paid %s from it to %s",
 		Return:   "The pocket %s refunded %s to its home, %s",
+		Bulk:     "%[1]s signed " + fmt.Sprintf("%d payments at once, of which %d were skipped", t.RowCount(), len(t.SkippedRows())),
+		Skipped:  "A row of a bulk transfer from %[1]s was skipped, and paid nobody",
 		Exchange: "In an exchange whose other leg is beside it in the block, the pocket %s paid %s to %s",
 	}[t.Kind()]
 	claims := []string{
@@ -278,7 +280,7 @@ func (v *Verifier) receipt(r *Receipt, final finality) (*Proven, error) {
 	if CheckMerklePath(r.Header.TransferRoot, LeafHash(r.Transfer), uint64(r.Position), uint64(r.Header.Count), r.Path) != nil {
 		return nil, errors.New("the transfer is not in the block")
 	}
-	if !r.Transfer.Verify(chainID) {
+	if !r.Transfer.IsRow() && !r.Transfer.Verify(chainID) { // the signers have checked the signature of a row's bulk
 		return nil, errors.New("the sender did not sign the transfer for this genesis")
 	}
 	known, err := v.learn(r.Switches)
@@ -398,7 +400,7 @@ func isBaseTransaction(node [64]byte) bool {
 // Code implements codec.Value.
 func (r *Receipt) Code(c *codec.Codec) {
 	codeMark(c, receiptMark)
-	c.Bytes((*[]byte)(&r.Transfer), MaxTransferBytes)
+	c.Bytes((*[]byte)(&r.Transfer), MaxBulkBytes)
 	c.U32(&r.Position)
 	codec.List(c, &r.Path, maxPathHashes)
 	r.Header.Code(c)

@@ -63,7 +63,7 @@ func flawedRefTransfers() (list []flawed) {
 	add("a deadline is in Unix milliseconds", with(plain, 0x20, make([]byte, 8)...))
 	add("a deadline is in Unix milliseconds", refPayment(func(p *ledger.Payment) { p.DeadlineMillis = ledger.MaxDeadlineMillis + 1 }))
 	add("a return is from a pocket", with(market.Return(pesoPurse), 0x20, 0, 0, 0, 0, 0, 0, 0, 1))
-	add("unknown kind", with(plain, 0x10))
+	add("unknown kind", with(plain, 0x0e))
 	return list
 }
 

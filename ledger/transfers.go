@@ -64,7 +64,7 @@ func TransferBytes(transfers []Transfer) (size int) {
 
 // CodeTransfers codes a count and then the transfers end to end.
 func CodeTransfers(c *codec.Codec, transfers *[]Transfer) {
-	count := c.Length(len(*transfers), len(c.Rest())/MinTransferBytes)
+	count := c.Length(len(*transfers), len(c.Rest())/minRowBytes)
 	if !c.Decoding() {
 		for _, t := range *transfers {
 			c.Fixed(t)

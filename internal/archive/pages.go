@@ -16,7 +16,7 @@ import (
 const PageTransfers = 256
 
 // maxPageBytes allows for the largest transfers that do not compress, and a path.
-const maxPageBytes = PageTransfers*ledger.MaxTransferBytes + 4<<10
+const maxPageBytes = PageTransfers*ledger.MaxTransferBytes + ledger.MaxBulkBytes + 4<<10
 
 func pagesOf(transfers uint32) int { return (int(transfers) + PageTransfers - 1) / PageTransfers }
 

@@ -71,14 +71,14 @@ func (b *Builder) carryOver(tip *ledger.Tip) {
 	b.pool.Skip(transfers)
 }
 
-// within returns the first transfers that fit in some room. It parts no exchange.
+// within returns the first transfers that fit in some room. It parts no exchange, and no bulk transfer from its rows.
 func within(transfers []ledger.Transfer, room pool.Room) []ledger.Transfer {
-	count := 0
+	count, dueRows := 0, 0
 	for i, t := range transfers {
 		if room.Transfers, room.Bytes = room.Transfers-t.Weight(), room.Bytes-len(t); room.Transfers < 0 || room.Bytes < 0 {
 			break
 		}
-		if t.Kind() != ledger.Exchange || t.IsSecondLeg() {
+		if dueRows = max(dueRows-1, t.PlacedRows()); dueRows == 0 && (t.Kind() != ledger.Exchange || t.IsSecondLeg()) {
 			count = i + 1
 		}
 	}
@@ -118,6 +118,9 @@ func (b *Builder) heedHoldings(tip *ledger.Tip) bool {
 		return false
 	}
 	f.carried.unchecked = max(f.carried.count-checkedByQuorum(signed, tip.Signers), 0)
+	for start < end && f.transfers[start].IsRow() {
+		start-- // a row goes only as part of its bulk transfer
+	}
 	chunks, place := split(f.transfers[start:end], tip.Signers), start
 	for i := range chunks {
 		chunks[i].kind, chunks[i].count = chunkSupply, uint32(place)

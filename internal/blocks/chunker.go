@@ -50,12 +50,15 @@ func (b *Builder) send(signers *ledger.SignerSet) {
 
 // split puts transfers into as few chunks as hold them, of about equal size.
 func split(transfers []ledger.Transfer, signers *ledger.SignerSet) (chunks []chunk) {
-	// A chunk ends with the transfer that takes it past evenBytes.
-	bytes := ledger.TransferBytes(transfers)
-	evenBytes := bytes / (1 + bytes/(relay.CodeOf(signers).MaxChunkBytes()-ledger.MaxTransferBytes-chunkHeaderBytes))
+	// A chunk ends with the transfer that takes it past evenBytes. Rows take no room, since every node can make them from their bulk.
+	bytes, longest := 0, ledger.MaxTransferBytes
+	for _, t := range ledger.WithoutRows(transfers) {
+		bytes, longest = bytes+len(t), max(longest, len(t))
+	}
+	evenBytes := bytes / (1 + bytes/(relay.CodeOf(signers).MaxChunkBytes()-longest-chunkHeaderBytes))
 	for len(transfers) > 0 {
 		count := 0
-		for size := 0; count < len(transfers) && size <= evenBytes; count++ {
+		for size := 0; count < len(transfers) && size <= evenBytes; count = min(count+1+transfers[count].PlacedRows(), len(transfers)) {
 			size += len(transfers[count])
 		}
 		chunks, transfers = append(chunks, chunk{transfers: transfers[:count]}), transfers[count:]

@@ -38,7 +38,7 @@ func (k *chunk) Code(c *codec.Codec) {
 		c.Fail("unknown kind of chunk")
 	}
 	if !c.Decoding() {
-		for _, t := range k.transfers {
+		for _, t := range ledger.WithoutRows(k.transfers) {
 			c.Fixed(t)
 		}
 		return
@@ -48,6 +48,7 @@ func (k *chunk) Code(c *codec.Codec) {
 	if k.transfers, err = ledger.SplitTransfers(make([]ledger.Transfer, 0, len(rest)/ledger.MinTransferBytes), rest); err != nil {
 		c.Fail("%v", err)
 	}
+	k.transfers = ledger.WithRows(k.transfers)
 }
 
 func (k *chunk) beginsEdition() bool { return k.kind == chunkRestart || k.kind == chunkSupply }
@@ -56,7 +57,7 @@ func (k *chunk) beginsEdition() bool { return k.kind == chunkRestart || k.kind =
 const chunkHeaderBytes = 5
 
 func (k *chunk) payload() []byte {
-	return codec.Append(make([]byte, 0, chunkHeaderBytes+ledger.TransferBytes(k.transfers)), k)
+	return codec.Append(make([]byte, 0, chunkHeaderBytes+ledger.TransferBytes(ledger.WithoutRows(k.transfers))), k)
 }
 
 // Payload encodes a chunk of transfers.

@@ -12,7 +12,7 @@ package blocks
 //	carry   = 0x02 | stream | edition:u32 | count:u32     only as the first chunk
 //	supply  = 0x03 | place:u32 | transfers
 //
-// A block's transfers are those of its chunks in order, from the last restart, or from the first. A carry stands for the first
+// A chunk has no rows of bulk transfers: each node makes them from the bulk. A block's transfers are those of its chunks in order, from the last restart, or from the first. A carry stands for the first
 // `count` transfers of an earlier turn's stream, and a supply gives some of those. Both need rule version 2. A node whose
 // chunks do not give the header's transfer root fetches the runs that it lacks, and holds nothing against the producer.
 //

@@ -113,6 +113,6 @@ type proof struct {
 func (p *proof) Code(c *codec.Codec) {
 	p.signed.Code(c)
 	codec.List(c, &p.historyPath, maxPathHashes)
-	c.Bytes(&p.transfers, archive.PageTransfers*ledger.MaxTransferBytes)
+	c.Bytes(&p.transfers, ledger.MostBytesOf(archive.PageTransfers))
 	codec.List(c, &p.pagePath, maxPathHashes)
 }

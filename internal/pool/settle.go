@@ -110,7 +110,7 @@ func (set *pendingSet) eachUpTo(table *timetable, limit uint64, touch func(*send
 // sent follows a transfer of a sender's in the block being settled. It may let go of the lock.
 func (set *pendingSet) sent(s *sender, t ledger.Transfer, height uint64) {
 	s.servedAt = height
-	if !WaitsByRef(t) {
+	if !WaitsByRef(t) && (!t.IsRow() || !t.HasRef()) {
 		set.spend(s, t.SignedNonce()+1, t, set.fateBefore(height))
 	} else if s.count > 0 { // the block does not say which nonce it took
 		s.outrun = true

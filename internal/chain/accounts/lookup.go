@@ -127,11 +127,16 @@ func (d *Draft) lookUp(transfers []ledger.Transfer, parties []change) {
 			sought[2*i].seek(t.From())
 			sought[2*i+1].seek(t.To())
 		}
-		d.state.mu.RLock()
-		d.state.findAll(sought)
-		committed := d.state.version.height
-		d.state.mu.RUnlock()
-		answerFrom(d.layersAbove(committed), sought)
+		d.findBefore(sought)
 		parties = parties[len(sought):]
 	}
+}
+
+// findBefore finds up to lookupBatch accounts that seek has prepared, as they were before the draft.
+func (d *Draft) findBefore(sought []change) {
+	d.state.mu.RLock()
+	d.state.findAll(sought)
+	committed := d.state.version.height
+	d.state.mu.RUnlock()
+	answerFrom(d.layersAbove(committed), sought)
 }

@@ -34,6 +34,10 @@ const (
 	rejectionNeedsClose rule = "a named ref is rejected only by a confirmed close"
 	onlyUnnamedExpire   rule = "only an unnamed ref is rejected by its deadline"
 	noncesAreCarried    rule = "last balances keep nonces"
+	rowsRaiseNonce      rule = "each row of a bulk transfer raises the nonce"
+	rowsEnterWindow     rule = "a paid row's ref enters the window"
+	usedRowIsSkipped    rule = "a row whose stub is in the window is skipped"
+	claimCoversRows     rule = "a bulk transfer's claim holds for each of its rows"
 )
 
 const windowStubs, windowBlocks, namedRefs, oldRefs = 3, 4, 6, 3
@@ -41,6 +45,10 @@ const windowStubs, windowBlocks, namedRefs, oldRefs = 3, 4, 6, 3
 type signed struct {
 	chain, ref, nonce, since, deadline int
 	tagged, closes, unnamed            bool // a tagged transfer is an earlier release's, and only its store knows its ref
+
+	rows     [3]int // the refs of a bulk transfer's rows, which may repeat
+	rowCount int
+	isRow    bool
 }
 
 type proof struct {
@@ -52,6 +60,8 @@ type network struct {
 	id, floor int
 	blocks    [][]signed
 	proofs    []proof
+
+	remembersRows bool
 }
 
 // A book has every transfer that the account made up to a proof, in the order of the chain.
@@ -80,7 +90,7 @@ type world struct {
 func (w *world) has(r rule) bool { return w.without != r }
 
 func (n *network) stubsAbove(height int) []signed {
-	return slices.DeleteFunc(slices.Concat(n.blocks[height+1:]...), func(t signed) bool { return t.tagged })
+	return slices.DeleteFunc(slices.Concat(n.blocks[height+1:]...), func(t signed) bool { return t.tagged || t.isRow && !n.remembersRows })
 }
 
 // isInPlace is the ledger's rule, but for the stub and the date.
@@ -124,6 +134,7 @@ func (w *world) block() {
 		if isInPlace && !isUsed && !isLate && t.chain == n.id {
 			account.nonce, account.fenced = account.nonce+1, account.fenced || !t.tagged
 			n.blocks[h], w.history = append(n.blocks[h], t), append(w.history, t)
+			w.payRows(t, &account)
 		}
 	}
 	n.proofs = append(n.proofs, account)
@@ -132,6 +143,22 @@ func (w *world) block() {
 		if hasStubs && (height+windowBlocks <= h || len(n.stubsAbove(height-1)) > windowStubs) {
 			n.floor = height
 		}
+	}
+}
+
+// payRows follows a bulk transfer. A skipped row is a transfer too, and uses no ref that anyone has.
+func (w *world) payRows(bulk signed, account *proof) {
+	n := &w.net
+	for _, ref := range bulk.rows[:bulk.rowCount] {
+		row := signed{chain: n.id, ref: ref, isRow: true}
+		if w.has(usedRowIsSkipped) && slices.ContainsFunc(n.stubsAbove(n.floor), func(u signed) bool { return u.ref == ref }) {
+			w.unnamed--
+			row.ref = w.unnamed
+		}
+		if w.has(rowsRaiseNonce) {
+			account.nonce++
+		}
+		n.blocks[len(n.blocks)-1], w.history = append(n.blocks[len(n.blocks)-1], row), append(w.history, row)
 	}
 }
 
@@ -145,7 +172,8 @@ func (w *world) follow(b book) book {
 			given, isDistinct = append(given, given[0]), false
 		}
 	}
-	if len(given) != to.nonce-b.at.nonce && w.has(receiptsMatchNonce) || !isDistinct && w.has(receiptsAreDistinct) {
+	counted := slices.DeleteFunc(slices.Clone(given), func(t signed) bool { return t.isRow && !w.has(rowsRaiseNonce) })
+	if len(counted) != to.nonce-b.at.nonce && w.has(receiptsMatchNonce) || !isDistinct && w.has(receiptsAreDistinct) {
 		return b
 	}
 	b.at, b.entries = to, slices.Concat(b.entries, given)
@@ -201,7 +229,24 @@ func (w *world) order() {
 	if t.closes && !w.has(rejectionNeedsClose) {
 		w.rejected[ref] = true
 	}
+	if !t.closes && !isMarked && w.IntN(3) == 0 {
+		t = w.inBulk(t, b)
+	}
 	w.signed = append(w.signed, t)
+}
+
+// inBulk puts a payment into a bulk transfer, with others whose refs the book lacks. A ref that came with a proof is for later
+// blocks only, so a whole book serves for it too.
+func (w *world) inBulk(t signed, b book) signed {
+	w.unnamed--
+	t.rows[0], t.rowCount, t.ref, t.unnamed = t.ref, 1, w.unnamed, true
+	for range w.IntN(len(t.rows)) {
+		ref := w.IntN(w.refs)
+		if !w.has(claimCoversRows) || !slices.ContainsFunc(b.entries, func(u signed) bool { return u.ref == ref }) {
+			t.rows[t.rowCount], t.rowCount = ref, t.rowCount+1
+		}
+	}
+	return t
 }
 
 // expire calls a transfer's ref rejected if a whole book lacks it at a date that has reached its deadline.
@@ -221,7 +266,7 @@ func (w *world) refound() {
 	if last.height = 0; !w.has(noncesAreCarried) {
 		last = proof{}
 	}
-	w.net, w.marked = network{id: w.net.id + 1, blocks: [][]signed{nil}, proofs: []proof{last}}, map[int]proof{}
+	w.net, w.marked = network{id: w.net.id + 1, blocks: [][]signed{nil}, proofs: []proof{last}, remembersRows: w.has(rowsEnterWindow)}, map[int]proof{}
 }
 
 // play reports whether no ref was paid twice, or both paid and called rejected.
@@ -230,6 +275,7 @@ func play(t *testing.T, seed uint64, without rule) (isSafe bool, confirmed int) 
 		Rand: rand.New(rand.NewPCG(seed, 7)), t: t, without: without, refs: namedRefs, net: network{blocks: [][]signed{nil}, proofs: []proof{{}}},
 		oldStore: map[signed]bool{}, marked: map[int]proof{}, rejected: map[int]bool{},
 	}
+	w.net.remembersRows = w.has(rowsEnterWindow)
 	for ref := range w.IntN(oldRefs + 1) { // an earlier release left these pending, and its store may have lost them
 		old := signed{ref: ref, nonce: ref, tagged: true}
 		w.signed, w.oldStore[old] = append(w.signed, old), w.IntN(3) > 0
@@ -274,7 +320,7 @@ func TestTheModelNeedsEachOfItsRules(t *testing.T) {
 	t.Parallel()
 	for _, without := range []rule{
 		stubIsUnused, sinceIsRemembered, fenceRefusesTags, blockMeetsDeadlines, sinceWaitsForFence, receiptsMatchNonce, receiptsAreDistinct,
-		unknownTagStops, rejectionNeedsClose, onlyUnnamedExpire, noncesAreCarried,
+		unknownTagStops, rejectionNeedsClose, onlyUnnamedExpire, noncesAreCarried, rowsRaiseNonce, rowsEnterWindow, usedRowIsSkipped, claimCoversRows,
 	} {
 		isSafe := true
 		for seed := uint64(0); isSafe && seed < 20_000; seed++ {

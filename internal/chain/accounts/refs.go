@@ -110,18 +110,25 @@ func (s *State) Floor() uint64 {
 
 // seekStubs looks for the stubs of up to stubBatch transfers in earlier blocks. Its result is good until the next call.
 func (d *Draft) seekStubs(transfers []ledger.Transfer) []soughtStub {
-	sought, hasAny := d.seeking[:len(transfers)], false
+	sought := d.seeking[:len(transfers)]
+	if d.seekInWindow(transfers, sought) {
+		d.stubs.warm(sought)
+	}
+	return sought
+}
+
+// seekInWindow is the part of seekStubs that may run on any goroutine. It reports whether any transfer has a ref.
+func (d *Draft) seekInWindow(transfers []ledger.Transfer, sought []soughtStub) (hasAny bool) {
+	sought = sought[:len(transfers)]
 	for i, t := range transfers {
 		if sought[i].isSought = false; t.HasRef() {
 			sought[i].seek(t.Stub())
 			hasAny = true
 		}
 	}
-	if !hasAny {
-		return sought
+	if hasAny {
+		d.state.ring.find(sought, &d.window)
+		findIn(d.layersAbove(d.window.floor), sought)
 	}
-	d.state.ring.find(sought, &d.window)
-	findIn(d.layersAbove(d.window.floor), sought)
-	d.stubs.warm(sought)
-	return sought
+	return hasAny
 }
