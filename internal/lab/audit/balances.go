@@ -42,14 +42,13 @@ func (s *state) open(key ledger.Key, opened ledger.Account) error {
 	if s.count%pageAccounts == 0 {
 		s.pages = append(s.pages, make([]account, pageAccounts))
 	}
-	if opened.Frozen {
-		s.openedAs[s.count] = frozenBit
-	}
-	if opened.Unadmitted {
-		s.openedAs[s.count] |= unadmittedBit
-	}
-	if opened.Fenced {
-		s.openedAs[s.count] |= fencedBit
+	for _, flag := range [...]struct {
+		bit   uint64
+		isSet bool
+	}{{frozenBit, opened.Frozen}, {unadmittedBit, opened.Unadmitted}, {fencedBit, opened.Fenced}, {rekeyedBit, opened.Rekeyed}, {openedBit, opened.Opened}} {
+		if flag.isSet {
+			s.openedAs[s.count] |= flag.bit
+		}
 	}
 	if opened.Nonce > 0 {
 		s.openedAs[s.count] |= opened.Nonce
@@ -66,6 +65,7 @@ func (s *state) At(position uint64) (ledger.Key, ledger.Account) {
 	a := s.at(uint32(position))
 	return a.key, ledger.Account{
 		Balance: a.balance, Nonce: a.nonce(), Frozen: a.frozen(), Unadmitted: a.flaggedNonce&unadmittedBit != 0, Fenced: a.fenced(), Deadline: a.deadline(),
+		Rekeyed: a.has(rekeyedBit), Opened: a.has(openedBit),
 	}
 }
 

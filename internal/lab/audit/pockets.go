@@ -44,6 +44,8 @@ func (t *transfer) readPocketFields(take func(int) []byte, at int) {
 	}
 }
 
+func (t *transfer) ofPocket() bool { return kindHold <= t.kind && t.kind <= kindExchange }
+
 func (t *transfer) byTakers() bool { return t.kind == kindTake || t.kind == kindExchange }
 
 func (t *transfer) byFreezer() bool {
@@ -83,7 +85,7 @@ func (t *transfer) pocketFlaw() string {
 	switch {
 	case isPocket(t.to) && t.kind != kindHold && t.amount > 0:
 		return "pays a pocket, and is no hold"
-	case t.kind < kindHold:
+	case !t.ofPocket():
 		return ""
 	case t.kind == kindReturn && (!isPocket(t.from) || t.fee|t.validUntil != 0 || !t.bare || !bytes.Equal(t.signatures, make([]byte, signatureBytes))):
 		return "is a return that is not from a pocket, or has more than a return needs"
@@ -134,7 +136,7 @@ func isPair(first, second *transfer) bool {
 
 // pocketObstacle is the part of obstacle that needs a pocket's record.
 func (e *execution) pocketObstacle(t *transfer, height uint64) string {
-	if t.kind < kindHold || e.state == nil {
+	if !t.ofPocket() || e.state == nil {
 		return ""
 	}
 	pocket, currency := e.holding(t.from), e.listed.Of(t.currency())

@@ -48,7 +48,9 @@ func (t *transfer) closes() bool {
 	return t.ref != nil && t.kind == kindPay && t.amount == 0 && t.to == t.from
 }
 
-func (t *transfer) byOwner() bool { return t.kind == kindPay || t.kind == kindHold || t.byFreezer() }
+func (t *transfer) byOwner() bool {
+	return t.kind == kindPay || t.kind == kindHold || t.kind == kindRekey || t.byFreezer()
+}
 
 // refFlaw is the part of flaw that concerns refs and deadlines.
 func (t *transfer) refFlaw(version uint32) string {
@@ -63,7 +65,7 @@ func (t *transfer) refFlaw(version uint32) string {
 	return ""
 }
 
-func (h holding) fenced() bool { return h.flaggedNonce&(pocketBit|fencedBit) == fencedBit }
+func (h holding) fenced() bool { return h.has(fencedBit) }
 
 // A refWindow is what nodes must remember of refs. The audit itself remembers them all, in chain.refs.
 type refWindow struct {
@@ -164,7 +166,7 @@ func (a *auditor) countRef(t *transfer, height, lastUsed uint64) {
 func (c *chain) isRuledOut(t *transfer) bool {
 	last, sender := &c.blocks[c.height()], c.state.heldAt(t.from, c.height())
 	switch {
-	case t.validUntil != 0 && t.validUntil <= last.Height, t.dated && t.deadlineMillis <= last.TimeMillis:
+	case t.validUntil != 0 && t.validUntil <= last.Height, t.dated && t.deadlineMillis <= last.TimeMillis, c.state.isEndedByKeys(t):
 		return true
 	case t.ref == nil:
 		return t.nonce < sender.nonce() || t.tagged && t.byOwner() && sender.fenced()

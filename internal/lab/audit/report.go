@@ -154,7 +154,7 @@ type findings struct {
 	alarms    map[string]bool
 
 	totals                            []Total
-	kinds                             [kindExchange + 1]uint64
+	kinds                             [kindBits + 1]uint64
 	refs                              Refs
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int

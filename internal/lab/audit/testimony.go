@@ -158,7 +158,7 @@ func (a *auditor) hear(from source, r *history.Record) {
 }
 
 // passingRefusals say that a transfer is not in the chain, and that a later state may take it.
-var passingRefusals = []string{api.CodeFeeTooLow, api.CodeBelowReserve, api.CodeFrozen, api.CodeNotFrozen, api.CodeNotAllowed}
+var passingRefusals = []string{api.CodeFeeTooLow, api.CodeBelowReserve, api.CodeFrozen, api.CodeNotFrozen, api.CodeNotAllowed, api.CodeNotOpened}
 
 func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try history.Try) {
 	where, inChain := a.chain.places.get(shorten(parseHash(r.ID)))

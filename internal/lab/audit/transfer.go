@@ -35,13 +35,17 @@ type transfer struct {
 	stub                  shortID
 	since, deadlineMillis uint64
 
+	keyed      bool
+	generation uint64
+	rekey      *rekey // nil for any other kind
+
 	policy        []byte // nil if from is the key that signs
 	who           byte
 	unsigned      []byte
 	signatures    []byte
 	size          int
 	id            ledger.Hash
-	*pocketFields // nil for the first five kinds
+	*pocketFields // nil unless it is of a pocket
 }
 
 // readTransfer only finds the fields. Whether they make sense together is for flaw to say.
@@ -59,15 +63,21 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 	first := take(1)[0]
 	t.kind, t.from, t.to = first&kindBits, ledger.Key(take(keyBytes)), ledger.Key(take(keyBytes))
 	t.amount, t.fee, t.nonce, t.validUntil = number(), number(), number(), number()
-	memo := take(int(take(1)[0]))
+	memoLength := take(1)[0]
+	memo := take(int(memoLength &^ keyedFlag))
 	t.readOptions(first, take)
-	if t.kind >= kindHold {
+	if t.keyed = memoLength&keyedFlag != 0; t.keyed {
+		t.generation = uint64(binary.BigEndian.Uint32(take(4)))
+	}
+	if t.kind == kindRekey {
+		t.rekey = readRekey(take)
+	} else if t.ofPocket() {
 		t.pocketFields = &pocketFields{bare: first == t.kind && len(memo) == 0}
 		t.readPocketFields(take, len(raw)-len(rest))
 	}
 	end, needed := len(raw)-len(rest), 1
 	// Under the first rules a key that began with the mark paid like any other.
-	if t.kind == kindSeize || t.byTakers() || isPolicyAddress(t.from) && t.kind != kindReturn && (t.kind != kindPay || len(rest) != signatureBytes) {
+	if t.keyed || t.kind == kindSeize || t.byTakers() || isPolicyAddress(t.from) && t.kind != kindReturn && (t.kind != kindPay || len(rest) != signatureBytes) {
 		sizes := take(2)
 		take(keyBytes * int(sizes[1]))
 		t.policy, end, needed = raw[end:len(raw)-len(rest)], len(raw)-len(rest), int(sizes[0])
@@ -77,7 +87,7 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 		t.terms = slices.Concat(t.terms, t.policy)
 	}
 	t.unsigned, t.signatures, t.size = raw[:end], take(signatureBytes*needed), len(raw)
-	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindExchange) {
+	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindRekey) {
 		err = errors.New("it has an unknown kind, too long a memo, or bytes after its signatures")
 	}
 	t.id = sha256.Sum256(t.message(chainID))
@@ -114,13 +124,17 @@ func classOf(key ledger.Key) uint8 {
 
 // signedAs is the account, in the transfer's currency, of those who signed it.
 func (t *transfer) signedAs() ledger.Key {
-	if t.policy == nil {
+	if t.policy == nil || t.keyed { // whose that policy is, only the state shows
 		return t.from
 	} else if t.byTakers() {
 		return pocketOf(t.terms)
 	}
-	hash := sha256.Sum256(append([]byte("quillway/policy/v1"), t.policy...))
-	return ledger.Key(slices.Concat([]byte(addressMark), []byte{t.currency()}, hash[:]))
+	return addressOf(t.policy, t.currency())
+}
+
+func addressOf(policy []byte, currency uint8) ledger.Key {
+	hash := sha256.Sum256(append([]byte("quillway/policy/v1"), policy...))
+	return ledger.Key(slices.Concat([]byte(addressMark), []byte{currency}, hash[:]))
 }
 
 func networkAccount(currency uint8) (key ledger.Key) {
@@ -137,7 +151,9 @@ func (t *transfer) flaw(version uint32) (Check, string) {
 	switch own := t.signedAs() == t.from; {
 	case t.refFlaw(version) != "":
 		return CheckOrder, t.refFlaw(version)
-	case t.amount == 0 && !t.byFreezer() && !t.closes():
+	case t.keysFlaw(version) != "":
+		return CheckControl, t.keysFlaw(version)
+	case t.amount == 0 && !t.byFreezer() && t.rekey == nil && !t.closes():
 		return CheckReplay, "moves nothing"
 	case version == 1 && (t.kind != kindPay || t.policy != nil):
 		return CheckControl, "is of a kind that the first rules do not have"
@@ -173,13 +189,17 @@ func isPolicy(policy []byte) bool {
 }
 
 // signers are the keys that the signatures should be by, in order.
-func (t *transfer) signers() (keys [][]byte) {
+func (t *transfer) signers() [][]byte {
 	if t.policy == nil {
 		return [][]byte{t.from[:]}
 	}
-	for i := range int(t.policy[1]) {
-		if t.who>>i&1 == 1 {
-			keys = append(keys, t.policy[2+i*keyBytes:][:keyBytes])
+	return keysThatSign(t.policy, t.who)
+}
+
+func keysThatSign(policy []byte, who byte) (keys [][]byte) {
+	for i := range int(policy[1]) {
+		if who>>i&1 == 1 {
+			keys = append(keys, policy[2+i*keyBytes:][:keyBytes])
 		}
 	}
 	return keys
@@ -195,19 +215,22 @@ func allSigned(chainID ledger.Hash, transfers []transfer) bool {
 		some := batches[share]
 		batch := ed25519.NewBatchVerifierWithCapacity(len(some)).ForceNoPublicKeyExpansion()
 		signed := false
-		for i := range some {
-			t := &some[i]
-			if t.kind == kindReturn {
-				continue
-			}
-			signed = true
-			keys, message := t.signers(), t.message(chainID)
-			if len(keys)*signatureBytes != len(t.signatures) {
+		add := func(keys [][]byte, message, signatures []byte) {
+			if signed = true; len(keys)*signatureBytes != len(signatures) {
 				forged.Store(true)
 				return
 			}
 			for j, key := range keys {
-				batch.AddWithOptions(key, message, t.signatures[j*signatureBytes:][:signatureBytes], zip215)
+				batch.AddWithOptions(key, message, signatures[j*signatureBytes:][:signatureBytes], zip215)
+			}
+		}
+		for i := range some {
+			t := &some[i]
+			if t.kind != kindReturn {
+				add(t.signers(), t.message(chainID), t.signatures)
+			}
+			if r := t.rekey; r != nil {
+				add(keysThatSign(r.approver, r.who), t.approvedMessage(chainID), r.signatures)
 			}
 		}
 		if signed && !batch.VerifyBatchOnly(nil) {

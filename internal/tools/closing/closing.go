@@ -1,7 +1,8 @@
 // Package closing owns the file of a chain's last balances, from which a new network is founded.
 //
 // Every unit of every currency is in some row, and a frozen account stays frozen. Where the ledger pays each ref once,
-// an account also keeps its nonce and fence, so that no wallet takes it for one that has paid nothing. Notes at the top give each currency's
+// an account also keeps its nonce and fence, so that no wallet takes it for one that has paid nothing. It keeps its
+// present keys too, by a row for each record of them. Notes at the top give each currency's
 // total, so that a copy which has lost rows can be refused. The package knows neither nodes nor gateways, since the
 // accounts may come from a node's disk or from the audit's replay.
 package closing
@@ -35,6 +36,7 @@ type row struct {
 	amount uint64
 	state  string
 	past   Past
+	opened bool
 }
 
 // Write writes the file. It writes nothing unless each currency's rows add up to its supply.
@@ -43,8 +45,9 @@ func (b Books) Write(out io.Writer) error {
 	rows, totals := b.rows(len(currencies)), make([]total, len(currencies))
 	earlier := Earlier{EarlierChain: ledger.EarlierChain{ChainID: b.Genesis.ChainID(), Height: b.Height}}
 	for r := range rows {
-		totals[r.key.Currency()].add(r)
-		earlier.Add(r.past)
+		if earlier.Add(r.past); !r.key.IsKeyRecord() {
+			totals[r.key.Currency()].add(r)
+		}
 	}
 	for number, c := range currencies {
 		if totals[number].all != c.Supply {
@@ -73,8 +76,12 @@ func (b Books) Write(out io.Writer) error {
 }
 
 func (r row) write(w *bufio.Writer, currencies ledger.Currencies) {
-	_, _ = fmt.Fprintf(w, "%s,%s", r.key.Address(), currencies[r.key.Currency()].Format(r.amount))
-	if cell := strings.TrimSpace(r.state + r.past.words()); cell != "" {
+	_, _ = fmt.Fprintf(w, "%s,%s", r.key.Address(), currencies.Of(r.key.Currency()).Format(r.amount))
+	cell := r.state + r.past.words()
+	if r.opened {
+		cell += openedWord
+	}
+	if cell = strings.TrimSpace(cell); cell != "" {
 		_, _ = w.WriteString("," + cell)
 	}
 	_ = w.WriteByte('\n')
@@ -90,7 +97,7 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 			key, account := b.Accounts.At(position)
 			r := row{key: key, amount: account.Balance + gains[key], state: stateOf(account)}
 			if !key.IsPocket() {
-				r.past = PastOf(account)
+				r.past, r.opened = PastOf(key, account), account.Opened
 			}
 			feesListed = feesListed || key == ledger.NetworkAccount
 			switch {
@@ -98,6 +105,7 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 				continue
 			case key.IsPocket() && account.Frozen && account.Balance > 0:
 				r.state = frozenPocket + homes[key].Address()
+			case r.past.Keys.Records > 0:
 			case key.IsPocket(), int(key.Currency()) >= currencies:
 				continue
 			}

@@ -26,10 +26,11 @@ func stateOf(account ledger.Account) string {
 }
 
 // ParseState returns an account with the flags and the nonce that a row's third cell gives it.
-func ParseState(cell string) (ledger.Account, error) {
-	switch state, past := cutPast(strings.ToLower(cell)); {
+func ParseState(key ledger.Key, cell string) (ledger.Account, error) {
+	switch state, account := cutPast(strings.ToLower(cell), key.IsKeyRecord()); {
 	case state == "", state == frozen, state == unadmitted:
-		return ledger.Account{Frozen: state != "", Unadmitted: state == unadmitted, Nonce: past.Transfers, Fenced: past.Fences > 0}, nil
+		account.Frozen, account.Unadmitted = state != "", state == unadmitted
+		return account, nil
 	case strings.HasPrefix(state, frozenPocket):
 		return ledger.Account{}, errors.New("this pocket was frozen, and a network cannot open with a pocket; " +
 			"decide who is to hold its money, add the amount to that account's row, and delete this one")

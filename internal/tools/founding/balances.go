@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -135,13 +136,17 @@ func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *ta
 func (b Balances) accountsUnder(settings *ledger.Settings) accountReader {
 	currencies := settings.Currencies()
 	return func(key ledger.Key, amount, state string) (ledger.Account, error) {
-		account, err := closing.ParseState(state)
+		account, err := closing.ParseState(key, state)
 		number := key.Currency()
 		switch {
 		case err != nil:
 			return account, err
 		case !settings.Has(ledger.Money):
 			number = 0
+		case key.IsKeyRecord() && account.Nonce > 0 && (strings.Trim(amount, "0.,") != "" || account != ledger.Account{Nonce: account.Nonce}):
+			return account, errors.New("the row is a record of some account's keys, which holds no money and has no other state; leave it as it was written")
+		case key.IsKeyRecord() && account.Nonce > 0:
+			return account, nil
 		case key.IsPocket():
 			return account, errors.New("the address is a pocket's, which only a hold can fill; give the money to its home")
 		case int(number) >= len(currencies):
@@ -151,6 +156,7 @@ func (b Balances) accountsUnder(settings *ledger.Settings) accountReader {
 			return account, errors.New("nobody could release this frozen account; name another account as its currency's freezer=, or delete the row's third cell to release it now")
 		}
 		account.Balance, err = sheet.Amount(amount, currencies[number], b.Unit)
+		account.Opened = account.Opened && account.Balance == 0
 		return account, err
 	}
 }

@@ -188,7 +188,7 @@ func (t *table) add(r *row, key ledger.Key) error {
 	if len(t.runs) == 0 || t.runs[len(t.runs)-1].lineOf(t.rows) != uint64(r.line) {
 		t.runs = append(t.runs, run{t.rows, uint64(r.line)})
 	}
-	t.past.Add(closing.PastOf(r.account))
+	t.past.Add(closing.PastOf(key, r.account))
 	t.rows, t.hasFrozen = t.rows+1, t.hasFrozen || r.account.Frozen
 	return nil
 }

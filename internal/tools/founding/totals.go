@@ -50,6 +50,9 @@ func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
 		return nil
 	case noted.ChainID == ledger.Hash{}:
 		return fmt.Errorf("%s gives accounts nonces, but has lost the note at its top that names their chain; get a whole copy", b.CSV)
+	case read.past.Keys != noted.Keys:
+		return fmt.Errorf("%s has %d accounts that are marked rekeyed and %d rows of their keys, which do not match the note at its top, so an account could go back to "+
+			"a stolen key or have none; get a whole copy, and leave those rows and marks as they were written", b.CSV, read.past.Keys.Accounts, read.past.Keys.Records)
 	case read.past != noted.Past:
 		return fmt.Errorf("the rows of %s have sent %d transfers and %d are fenced, but the note at its top says %d and %d, so wallets could pay a ref again; "+
 			"get a whole copy, and keep the row and the third cell of every account, even with an amount of 0",
