@@ -26,10 +26,10 @@ func TestAFewTransfersGoOutInOneChunkAtTheSeal(t *testing.T) {
 func TestWhatIsHeldBackGoesOutOnceShortlyBeforeTheSeal(t *testing.T) {
 	code, dueAt := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
 	f := &filling{dueAt: dueAt, bytes: code.WorthwhileBytes() / 2}
-	require.False(t, f.isWorthSending(code, dueAt.Add(-2*lastChunkPeriod)))
-	require.True(t, f.isWorthSending(code, dueAt.Add(-lastChunkPeriod)))
+	require.False(t, f.isWorthSending(code, false, dueAt.Add(-2*lastChunkPeriod)))
+	require.True(t, f.isWorthSending(code, false, dueAt.Add(-lastChunkPeriod)))
 	f.sentAt = dueAt.Add(-lastChunkPeriod)
-	require.False(t, f.isWorthSending(code, dueAt.Add(-lastChunkPeriod/2)))
+	require.False(t, f.isWorthSending(code, false, dueAt.Add(-lastChunkPeriod/2)))
 }
 
 // Among 1,000 signers, a worthwhile chunk is larger than the window at rest.
@@ -60,8 +60,16 @@ func TestNothingIsStreamedOnTopOfASwitchBlockUntilItIsSigned(t *testing.T) {
 func TestEarlyInABlockChunksAreFewAndLarge(t *testing.T) {
 	code, now := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
 	f := &filling{dueAt: now.Add(time.Second), sentAt: now, bytes: code.WorthwhileBytes()}
-	require.False(t, f.isWorthSending(code, now.Add(earlyChunkPeriod/2)))
-	require.True(t, f.isWorthSending(code, now.Add(earlyChunkPeriod)))
+	require.False(t, f.isWorthSending(code, false, now.Add(earlyChunkPeriod/2)))
+	require.True(t, f.isWorthSending(code, false, now.Add(earlyChunkPeriod)))
 	f.bytes = code.MaxChunkBytes() / 2
-	require.True(t, f.isWorthSending(code, now))
+	require.True(t, f.isWorthSending(code, false, now))
+}
+
+func TestAQuickBlocksChunksAreFewAndLarge(t *testing.T) {
+	code, now := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
+	f := &filling{dueAt: now.Add(50 * time.Millisecond), sentAt: now, bytes: code.MaxChunkBytes()/2 - 1}
+	require.False(t, f.isWorthSending(code, true, now))
+	f.bytes++
+	require.True(t, f.isWorthSending(code, true, now))
 }

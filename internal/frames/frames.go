@@ -72,4 +72,5 @@ const (
 	AnswerWithBucket     = 0x70 // tenure
 	CallAudit            = 0x71 // catchup
 	Approval             = 0x7a // offers
+	Hush                 = 0x7c // tenure
 )

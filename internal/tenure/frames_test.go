@@ -29,30 +29,47 @@ func TestAVoteHasOneFrameWithItsHintAndOneWithout(t *testing.T) {
 	}
 }
 
+// oneOfMany is an active signer among equals, of whom the first are tellers.
+func oneOfMany(t *testing.T, self, signers int, quick bool) *subject {
+	s := newSubject(t, tenure.Signer, func(s *subject) {
+		s.signers = ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, signers)...)
+		s.config.Self, s.config.Crypto = s.signer(self), tenure.Keys{Node: s.signers.Keys[self], Secret: s.signers.Secrets[self]}
+		if s.found(s.signers.Genesis()); quick {
+			withAWindow(s)
+		}
+	})
+	s.step(tenure.Anchored{Settled: true})
+	for _, i := range s.others() {
+		s.step(tenure.Connected{Peer: s.signer(i)})
+		s.answers(tenure.Status{}, i)
+	}
+	return s
+}
+
+func (s *subject) others() (signers []int) {
+	for i, signer := range s.signers.Set.Signers {
+		if signer.Key != s.config.Self {
+			signers = append(signers, i)
+		}
+	}
+	return signers
+}
+
+func (s *subject) firstProposal() *tenure.Proposal {
+	p := s.proposal(0, s.block(0), nil)
+	p.Mandate.Certificate = s.certify(p.Mandate.Statement(), s.others()...)
+	p.Head.Mandate = &p.Mandate
+	p.Head.Extras = p.Head.HashExtras()
+	return s.signedBy(producerKey, p)
+}
+
 func TestAQuickBlocksVotesGoToEightTellersUnlessAllCanBeTellers(t *testing.T) {
 	for _, c := range []struct {
 		signers, tellers int
 		quick            bool
 	}{{20, 16, false}, {20, 8, true}, {16, 16, true}} {
-		s := newSubject(t, tenure.Signer, func(s *subject) {
-			s.signers = ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, c.signers)...)
-			s.config.Self, s.config.Crypto = s.signer(0), tenure.Keys{Node: s.signers.Keys[0], Secret: s.signers.Secrets[0]}
-			if s.found(s.signers.Genesis()); c.quick {
-				withAWindow(s)
-			}
-		})
-		s.step(tenure.Anchored{Settled: true})
-		var others []int
-		for i := 1; i < c.signers; i++ {
-			others = append(others, i)
-			s.step(tenure.Connected{Peer: s.signer(i)})
-			s.answers(tenure.Status{}, i)
-		}
-		p := s.proposal(0, s.block(0), nil)
-		p.Mandate.Certificate = s.certify(p.Mandate.Statement(), others...)
-		p.Head.Mandate = &p.Mandate
-		p.Head.Extras = p.Head.HashExtras()
-		s.offer(s.signedBy(producerKey, p))
+		s := oneOfMany(t, 0, c.signers, c.quick)
+		s.offer(s.firstProposal())
 		sends := asked[tenure.Send](s)
 		i := slices.IndexFunc(sends, func(send tenure.Send) bool { _, is := send.Message.(*tenure.Vote); return is })
 		require.Len(t, sends[i].To, c.tellers, "the other tellers and the producer")
