@@ -81,7 +81,7 @@ type blockFeed struct {
 func (f *blockFeed) run(ctx context.Context) error {
 	for {
 		err := f.advance(ctx)
-		if _, isHole := errors.AsType[*HoleError](err); isHole || mustStop(err) || errors.Is(err, ErrOtherChain) || errors.Is(err, errEnough) {
+		if _, isHole := errors.AsType[*HoleError](err); isHole || mustStop(err) || isDenied(err) || errors.Is(err, ErrOtherChain) || errors.Is(err, errEnough) {
 			return err
 		} else if err != nil {
 			select {

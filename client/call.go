@@ -242,7 +242,7 @@ func classify(err error) decision.Reply {
 		return decision.Reply{Kind: decision.Outdated}
 	case errors.Is(err, errNoAccount):
 		return decision.Reply{Kind: decision.Absent}
-	case isRefusal(err), isUnavailable(err) && problem.Hole != nil && problem.Hole.LastHeight == 0: // no gateway fetches the genesis's balances again
+	case isRefusal(err), isDenied(err), isUnavailable(err) && problem.Hole != nil && problem.Hole.LastHeight == 0: // no gateway fetches the genesis's balances again
 		return decision.Reply{Kind: decision.Refused}
 	case isUnavailable(err) && holeAt(err, Cursor{}) != nil:
 		return decision.Reply{Kind: decision.Hole, Height: problem.Hole.FirstHeight}
@@ -257,7 +257,7 @@ func classify(err error) decision.Reply {
 // report tells Config.OnError of a gateway's failure, and returns the error with the gateway's name. A refusal for
 // good, such as not_found, is an answer and no failure.
 func (c *Client) report(ctx context.Context, gateway string, err error) error {
-	if c.config.OnError != nil && ctx.Err() == nil && !isRefusal(err) {
+	if c.config.OnError != nil && ctx.Err() == nil && !isRefusal(err) && !isDenied(err) {
 		c.config.OnError(gateway, err)
 	}
 	return fmt.Errorf("%s: %w", gateway, err)

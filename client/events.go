@@ -101,7 +101,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
 			refusers[i%count] = err
-			if !isRefusal(err) && !isLost(err) {
+			if !isRefusal(err) && !isDenied(err) && !isLost(err) {
 				clear(refusers)
 			} else if uint64(len(refusers)) == count {
 				for _, other := range refusers {
@@ -158,12 +158,12 @@ func (s Subscription) addresses() (addresses []string) {
 func (c *Client) openStream(ctx context.Context, gateway string, s Subscription, token string) (*http.Response, error) {
 	if len(s.Accounts) > maxAccountsInURL {
 		body, _ := json.Marshal(api.EventsRequest{Accounts: s.addresses()}) // it has only strings
-		response, err := c.open(ctx, gateway, request{path: s.path(false), body: body, token: token})
+		response, err := c.open(ctx, gateway, request{path: s.path(false), body: body, token: token, reads: s.Accounts})
 		if problem, _ := errors.AsType[*api.Problem](err); refusedStatus(err)/100 != 4 && (problem == nil || problem.Code != api.CodeNotFound) {
 			return response, err
 		}
 	}
-	return c.open(ctx, gateway, request{path: s.path(true), token: token})
+	return c.open(ctx, gateway, request{path: s.path(true), token: token, reads: s.Accounts})
 }
 
 // stream reads one connection until it ends or falls silent, or deliver says to stop.

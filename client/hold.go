@@ -109,6 +109,7 @@ func (w *Wallet) checkHolds(ctx context.Context, payments []Payment, signed []le
 			continue
 		}
 		seen[p.To] = true
+		w.client.KnowPocket(p.Pocket)
 		reads.Go(func() error {
 			pocket, err := w.readPocket(ctx, p.To)
 			payments[i].isFirstHold = pocket.Deadline == 0

@@ -30,7 +30,7 @@ func (c *Client) confirmByReceipts(ctx context.Context, byNonce []*Outcome) erro
 		var asking sync.WaitGroup
 		for i, o := range wave {
 			asking.Go(func() {
-				if receipt, err := c.receipt(ctx, o.ID, "", request{tokenless: true, goal: decision.Search}); err == nil {
+				if receipt, err := c.receipt(ctx, o.ID, "", c.about(o.Transfer, request{tokenless: true, goal: decision.Search})); err == nil {
 					o.confirm(receipt)
 				} else if !isRefusal(err) && !isUnavailable(err) {
 					errs[i] = err

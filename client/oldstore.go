@@ -160,7 +160,7 @@ func (w *Wallet) heightOfStored(ctx context.Context, nonce uint64) uint64 {
 	}
 	stored, _ := w.storedSince(nonce - 1)
 	for _, t := range slices.Backward(stored[nonce-1]) {
-		if receipt, err := w.client.receipt(ctx, t.ID(w.client.Genesis().ChainID()), "", request{tokenless: true, goal: decision.Try}); err == nil {
+		if receipt, err := w.client.receipt(ctx, t.ID(w.client.Genesis().ChainID()), "", w.client.about(t, request{tokenless: true, goal: decision.Try})); err == nil {
 			return receipt.Height
 		}
 	}

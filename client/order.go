@@ -34,6 +34,7 @@ type Draft struct {
 // and refuses as a wallet would. Each co-signer then calls Sign on a copy, which needs no network. Merge the
 // copies, and give what Finish returns to Submit.
 func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
+	c.KnowPocket(d.Pocket)
 	if d.Payment = d.addressed(); d.Pocket != nil && d.holds() {
 		d.From = cmp.Or(d.From, d.Pocket.Home)
 	} else if d.Pocket != nil {

@@ -21,7 +21,7 @@ func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 	key, err := ledger.AccountOf(signer)
 	w := c.newWallet(key, ledger.Policy{}, store)
 	w.signers, w.badKey = []crypto.Signer{signer}, err
-	return w
+	return w.readAsOwner()
 }
 
 // NewPolicyWallet is NewWallet for a policy's account in a currency, given at least as many of its keys as it needs. One key
@@ -41,7 +41,7 @@ func (c *Client) NewPolicyWallet(policy ledger.Policy, currency uint8, store Sto
 	if w.badKey == nil && len(w.signers) < policy.Needed {
 		w.badKey = fmt.Errorf("the policy needs %d of its keys, and the wallet was given %d", policy.Needed, len(w.signers))
 	}
-	return w
+	return w.readAsOwner()
 }
 
 func (w *Wallet) signPayment(p ledger.Payment) (ledger.Transfer, error) {

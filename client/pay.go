@@ -129,7 +129,7 @@ func (w *Wallet) conclude(ctx context.Context, outcomes []Outcome, proven uint64
 	brief, cancel := context.WithTimeout(ctx, 2*w.client.config.Patience)
 	defer cancel()
 	eachAtOnce(unproven, func(o *Outcome) {
-		if receipt, err := w.client.receipt(brief, o.ID, "", request{tokenless: true, goal: decision.Search}); err == nil {
+		if receipt, err := w.client.receipt(brief, o.ID, "", w.client.about(o.Transfer, request{tokenless: true, goal: decision.Search})); err == nil {
 			o.confirm(receipt)
 		}
 	})

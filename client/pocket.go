@@ -122,6 +122,7 @@ func (c *Client) Refund(ctx context.Context, terms *ledger.Pocket, options Optio
 	if err := cmp.Or(terms.Validate(), c.checkGoal(options.Wait)); err != nil {
 		return Outcome{}, err
 	}
+	c.KnowPocket(terms)
 	for {
 		pocket, err := c.Pocket(ctx, terms.Address())
 		refund := ledger.NewReturn(pocket.Address, terms.Home, ledger.Account{Balance: pocket.Balance, Nonce: pocket.Nonce})

@@ -26,13 +26,13 @@ const (
 // the header; the rest are proven by the block's transfers, or by receipts if that is cheaper. Those transfers also
 // confirm any others that they have, so that a payout in many batches fetches each block once.
 func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others ...*Outcome) error {
-	receipt, err := c.receipt(ctx, claimed[0].ID, "", request{tokenless: true, goal: decision.Search})
+	receipt, err := c.receipt(ctx, claimed[0].ID, "", c.about(claimed[0].Transfer, request{tokenless: true, goal: decision.Search}))
 	if err != nil {
 		return err
 	}
 	claimed[0].confirm(receipt)
 	header, rest := &receipt.Proof.Header, claimed[1:]
-	if len(rest)*transfersPerReceipt < int(header.Count) {
+	if len(rest)*transfersPerReceipt < int(header.Count) || c.passes != nil && len(rest) <= maxReceiptsAtOnce {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxReceiptsAtOnce)
 		for i := range rest {
@@ -45,7 +45,13 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others 
 
 // confirmByBlock confirms those of some transfers that are in a receipt's block.
 func (c *Client) confirmByBlock(ctx context.Context, receipt *Receipt, outcomes []*Outcome) error {
-	transfers, err := c.blockTransfers(ctx, &receipt.Proof.Header)
+	var transfers []ledger.Transfer
+	var err error
+	if c.passes == nil {
+		transfers, err = c.blockTransfers(ctx, &receipt.Proof.Header)
+	} else {
+		transfers, err = c.sentInBlock(ctx, receipt, outcomes)
+	}
 	if err != nil {
 		return err
 	}

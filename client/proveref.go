@@ -61,7 +61,7 @@ func (c *Client) behindClose(ctx context.Context, u use) use {
 		return u
 	}
 	if u.Height > 0 {
-		if receipt, err := c.receipt(ctx, id, "", request{tokenless: true, goal: decision.Search}); err == nil {
+		if receipt, err := c.receipt(ctx, id, "", c.about(u.Transfer, request{tokenless: true, goal: decision.Search})); err == nil {
 			return useOf(receipt)
 		}
 	}

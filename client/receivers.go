@@ -155,7 +155,11 @@ func (w *Wallet) readReceivers(ctx context.Context, wanted map[ledger.Key]receiv
 	reads.SetLimit(maxReadsAtOnce)
 	for to, question := range wanted {
 		reads.Go(func() error {
-			r, err := w.client.readReceiver(ctx, to, question, currency)
+			read := w.client.readReceiver
+			if w.client.passes != nil {
+				read = w.askAfterReceiver
+			}
+			r, err := read(ctx, to, question, currency)
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if found[to] = r; r.open {

@@ -73,6 +73,11 @@ type request struct {
 	held    *ledger.Held
 	// lone, if set, is the only transfer of a batch, whose reply may then be a short receipt.
 	lone ledger.Transfer
+
+	// These choose the passes, on a private network. A request with an account in its path needs none of them.
+	reads          []ledger.Key // by id, any one of these will do
+	isForFollowers bool
+	passes         []string // as chosen
 }
 
 // with adds a parameter to the query.
@@ -219,6 +224,13 @@ func (c *Client) readReply(ctx context.Context, gateway string, r request, respo
 
 // open returns a successful response, or else the gateway's problem if it gave one.
 func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Response, error) {
+	if c.passes != nil {
+		return c.openWithPasses(ctx, gateway, r)
+	}
+	return c.send(ctx, gateway, r)
+}
+
+func (c *Client) send(ctx context.Context, gateway string, r request) (*http.Response, error) {
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
@@ -231,6 +243,9 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	outgoing, err := http.NewRequestWithContext(ctx, method, gateway+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
+	}
+	if r.passes != nil {
+		outgoing.Header.Set(api.PassHeader, strings.Join(r.passes, ","))
 	}
 	if r.body != nil {
 		outgoing.Header.Set("Content-Type", "application/json")
@@ -271,7 +286,7 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(problem) != nil || problem.Code == "" {
 		return nil, withRetryAfter(statusError{response.StatusCode, response.Status}, response)
 	}
-	return nil, withRetryAfter(problem, response)
+	return nil, withRetryAfter(deniedBy(problem), response)
 }
 
 // errLagging stands for an answer with no proof from a gateway that has not seen what the client has. That it does not

@@ -27,6 +27,10 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 		if err := c.checkSigned(t); err != nil {
 			return nil, fmt.Errorf("transfer %d: %w", i, err)
 		}
+		c.meet(t)
+	}
+	if c.passes != nil && len(transfers) == 1 && transfers[0].Kind() == ledger.Return {
+		return c.awaitReturn(ctx, transfers[0], options)
 	}
 	if err := checkLegs(transfers); err != nil {
 		return nil, err
@@ -65,13 +69,13 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 
 func (c *Client) checkOnce(ctx context.Context, t ledger.Transfer, paying bool) (Outcome, error) {
 	outcome := c.newOutcome(t)
-	receipt, err := c.receipt(ctx, outcome.ID, "", request{tokenless: paying, goal: decision.Search})
+	receipt, err := c.receipt(ctx, outcome.ID, "", c.about(t, request{tokenless: paying, goal: decision.Search}))
 	if err == nil {
 		outcome.confirm(receipt)
 	} else if isRefusal(err) || isUnavailable(err) {
 		err = c.proveRejected(ctx, t.From(), []*Outcome{&outcome})
 		if err == nil && outcome.Paid() && !paying { // at another fee, and that one's receipt was fetched with no token
-			if receipt, err = c.receipt(ctx, outcome.ID, "", request{}); err != nil {
+			if receipt, err = c.receipt(ctx, outcome.ID, "", c.about(t, request{})); err != nil {
 				return c.newOutcome(t), err
 			}
 			outcome.confirm(receipt)
@@ -308,7 +312,7 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 	for _, block := range blocks {
 		for misses := 0; ctx.Err() == nil && c.verifier.Err() == nil && !block[0].Status.Reached(goal); misses++ {
 			began := time.Now()
-			if receipt, err := c.receipt(ctx, block[0].ID, goal, request{tokenless: true}); err == nil {
+			if receipt, err := c.receipt(ctx, block[0].ID, goal, c.about(block[0].Transfer, request{tokenless: true})); err == nil {
 				if receipt.BlockHash != block[0].BlockHash { // signers have signed two chains, and this block may lack the rest
 					block, strays = block[:1], append(strays, block[1:]...)
 				}
@@ -352,7 +356,7 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) (doubted []*O
 			continue
 		}
 		brief, cancel := context.WithTimeout(ctx, c.config.Patience)
-		receipt, err := c.receipt(brief, block[0].ID, "", request{})
+		receipt, err := c.receipt(brief, block[0].ID, "", c.about(block[0].Transfer, request{}))
 		cancel()
 		if failure = err; err != nil {
 			break

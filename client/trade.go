@@ -71,6 +71,7 @@ func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uin
 	if i := slices.IndexFunc(legs[:], ledger.Transfer.IsRefund); i >= 0 {
 		return fmt.Errorf("leg %d pays its own pocket's home, and so gives the other party nothing", i+1)
 	}
+	c.meet(legs[0])
 	most, err := c.tradeBlocks(ctx, blocks)
 	if err != nil {
 		return err

@@ -44,6 +44,8 @@ type Additions struct {
 	StandIns bool
 	// SelfUpgradeSeconds is read with Settings.SelfUpgrade.
 	SelfUpgradeSeconds uint32
+	// Privacy says who may read the ledger.
+	Privacy Privacy
 	// Openers are read with Settings.Openers.
 	Openers OpenerList
 }
@@ -98,6 +100,7 @@ func (a *Additions) fields() []field {
 		{tagCopies, func(c *codec.Codec) { c.U8(&a.Copies) }},
 		{tagStandIns, func(c *codec.Codec) { c.Bool(&a.StandIns) }},
 		{tagSelfUpgrade, func(c *codec.Codec) { c.U32(&a.SelfUpgradeSeconds) }},
+		{tagPrivateReads, a.Privacy.Code},
 		{tagOpeners, a.Openers.Code},
 	}
 }
@@ -256,7 +259,7 @@ func (s *Settings) validateAdditions() error {
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
 	}
-	return cmp.Or(a.Pace.validate(), a.RefWindow.validate(), a.Currencies.validate(), a.Openers.validate(len(a.Currencies)), s.validateJoining(), a.checkVersion(s.RuleVersion), a.validateKeepers(len(keepers)))
+	return cmp.Or(a.Pace.validate(), a.RefWindow.validate(), a.Privacy.validate(), a.Currencies.validate(), a.Openers.validate(len(a.Currencies)), s.validateJoining(), a.checkVersion(s.RuleVersion), a.validateKeepers(len(keepers)))
 }
 
 // checkVersion refuses an addition that only a later rule version has, since programs of that time could not read it.

@@ -40,6 +40,9 @@ func TestEveryAdditionSurvivesItsEncoding(t *testing.T) {
 		if len(a.Openers) == 0 {
 			a.Openers = nil
 		}
+		if len(a.Privacy.Followers) == 0 {
+			a.Privacy.Followers = nil
+		}
 		if len(a.NonKeepers) == 0 {
 			a.NonKeepers = nil
 		}

@@ -135,6 +135,8 @@ func (s *Settings) CheckSuccessor(next *Settings, opening Opening) error {
 		return fmt.Errorf("the rule version is %d and cannot go back; undo a rule with a later version", s.RuleVersion)
 	} else if next.RuleVersion > NewestRuleVersion {
 		return nil // this program follows such a switch, and stops
+	} else if err := s.checkPrivacyOf(next); err != nil {
+		return err
 	}
 	old, list := s.CurrenciesOn(opening), next.CurrenciesOn(opening)
 	if len(list) < len(old) || old.Listed() && !list.Listed() {

@@ -18,6 +18,9 @@ func DevKey(i uint64) ed25519.PrivateKey {
 	return ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:]))
 }
 
+// DevFollower is the number of the key that every private devnet lists as a follower. It has no account.
+const DevFollower = 9_000_000_000
+
 // IdleAccount is the address of a devnet account that only takes up room. Nobody has its private
 // key, which makes tens of millions of them quick to derive.
 func IdleAccount(i uint64) Key {
@@ -32,6 +35,8 @@ type DevOpening struct {
 	Money bool `json:"money,omitempty"`
 	// Gap is how many idle accounts follow each that can be spent from. The chain id covers it as it does Money.
 	Gap uint32 `json:"gap,omitempty"`
+	// Private hashes the accounts as a private network does. The chain id covers it likewise.
+	Private bool `json:"private,omitempty"`
 }
 
 // Code implements codec.Value.

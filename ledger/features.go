@@ -52,6 +52,8 @@ const (
 	ReaderVersions Feature = 4
 	// SelfUpgrade lets signers choose that a new version switches on by itself, once nearly all have run it for a while.
 	SelfUpgrade Feature = 4
+	// PrivateReads lets founders choose that only followers, and the holders of passes, may read the ledger.
+	PrivateReads Feature = 4
 	// KeyChanges lets an account's keys change while its address stays: see rekey.go.
 	KeyChanges Feature = 4
 	// Openers lets a currency name the accounts that alone add records to the state, so that it needs no reserve.
@@ -64,7 +66,6 @@ const (
 const (
 	AddressRecords    Feature = 4 // members announce their own addresses
 	CheckedComplaints Feature = 4 // a gateway's complaint carries its evidence
-	PrivateReads      Feature = 4 // reads need a pass
 )
 
 // Since is the first rule version that has the feature.

@@ -30,6 +30,9 @@ func (t tenure) name() [8]byte {
 // Held returns what is worth keeping of the proof.
 func (p *BalanceProof) Held() *Held {
 	held := &Held{tenure: tenureOf((&BalanceProof{Header: p.Header}).Bytes())}
+	if p.Account.IsHidden() {
+		return held
+	}
 	for i := range held.Keys {
 		held.Keys[i] = Key(p.Account.Leaf[i*AccountBytes:])
 	}

@@ -33,7 +33,7 @@ func (p *BalanceProof) AppendShort(short []byte, offer Offer) []byte {
 	whole := append(make([]byte, 0, packedBytes+256), short[start:]...)
 	flipNextEpoch(whole[:packedBytes])
 	var lacks byte
-	if offer.Keys && p.Account.Position|(AccountsPerLeaf-1) < p.Account.Accounts { // an older state's leaf may not be full yet
+	if offer.Keys && !p.Account.IsHidden() && p.Account.Position|(AccountsPerLeaf-1) < p.Account.Accounts { // an older state's leaf may not be full yet
 		lacks |= lacksKeys
 	}
 	if offer.Tenure != [8]byte{} && offer.Tenure == tenureOf(whole).name() {

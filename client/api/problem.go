@@ -18,6 +18,8 @@ const (
 	CodeKeysChanged  = "keys_changed" // since it was signed: the sender's, or in a rekey the receiver's
 	CodeWrongKeys    = "wrong_keys"   // it is signed under a policy that is not the account's
 	CodeNotFound     = "not_found"
+	CodeNeedsPass    = "needs_pass" // the network is private; this says nothing of what was asked for
+	CodeNotYours     = "not_yours"  // no account of the passes has the transfer, but another may
 
 	CodeFeeTooLow         = "fee_too_low"
 	CodeBelowReserve      = "below_reserve"
@@ -48,7 +50,7 @@ type Problem struct {
 	Title  string `json:"title" doc:"The name of the HTTP status."`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,not_opened,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,not_found,needs_pass,not_yours,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,frozen,not_frozen,not_allowed,fee_too_high,not_open,pocket_due,not_due,not_opened,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low or fee_too_high, the least fee; with below_reserve, the reserve."`
 	Winner string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
@@ -78,6 +80,8 @@ func NewProblem(code, detail string) *Problem {
 		status, retry = http.StatusUnprocessableEntity, false
 	case CodeNonceUsed, CodeRefUsed, CodeLapsed, CodeFenced, CodeKeysChanged, CodeWrongKeys:
 		status, retry = http.StatusConflict, false
+	case CodeNeedsPass, CodeNotYours:
+		status, retry = http.StatusForbidden, false
 	case CodeNotFound:
 		status, retry = http.StatusNotFound, false
 	case CodeInsufficientFunds, CodeNonceTooFar, CodeFrozen, CodeNotFrozen, CodeNotAllowed, CodeNotOpen, CodePocketDue, CodeNotDue, CodeNotOpened:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,16 +20,19 @@ func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed [
 	canSendAt := make([]*ledger.Header, len(rows))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
+	headerAt := sharedHeaders(ctx, c)
 	for i, row := range rows {
 		reads.Go(func() error {
-			account, err := c.Account(ctx, row.To)
+			account, header, err := readReceiver(ctx, c, row.To)
 			switch {
 			case errors.Is(err, client.ErrUnknownAccount):
 				return nil
 			case err == nil && account.Frozen && !account.Unadmitted:
 				return fmt.Errorf("%s has been frozen or seized, so nobody was admitted; leave it out, or release it with `quillway unfreeze`", row.To.Address())
-			case !account.Frozen && (account.Balance > 0 || account.Nonce > 0): // an empty record has yet to be opened
-				canSendAt[i] = new(account.Proof.Header)
+			case !account.Frozen && account.Open && header == nil:
+				canSendAt[i], err = headerAt(account.Height)
+			case !account.Frozen && account.Open:
+				canSendAt[i] = new(*header)
 			}
 			return err
 		})
@@ -44,6 +48,15 @@ func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed [
 		}
 	}
 	return needed, leftOut, nil
+}
+
+// sharedHeaders proves each height's header once.
+func sharedHeaders(ctx context.Context, c *client.Client) func(uint64) (*ledger.Header, error) {
+	var proofs sync.Map
+	return func(height uint64) (*ledger.Header, error) {
+		prove, _ := proofs.LoadOrStore(height, sync.OnceValues(func() (*ledger.Header, error) { return c.Header(ctx, height) }))
+		return prove.(func() (*ledger.Header, error))()
+	}
 }
 
 // A sender is an account, and a block after which it is proven able to send.

@@ -36,6 +36,7 @@ func newAuditCommand() *cobra.Command {
 		balances, last         string
 		finalWait, gatewayWait time.Duration
 		unit                   sheet.Unit
+		private                privateAuditFlags
 		asJSON                 bool
 	)
 	cmd := &cobra.Command{
@@ -78,6 +79,9 @@ QUILLWAY_GATEWAYS and QUILLWAY_GENESIS stand in for those flags.`,
 			if len(votes)+len(liars) > 0 {
 				config.Lab = func(context.Context) (*audit.LabRecord, error) { return labRecord(votes, liars) }
 			}
+			if err := private.apply(&config); err != nil {
+				return err
+			}
 			config.Histories, config.FinalWait, config.GatewayWait, config.Progress = histories, finalWait, gatewayWait, cmd.ErrOrStderr()
 			report, err := audit.Run(cmd.Context(), config)
 			if report == nil {
@@ -100,6 +104,7 @@ QUILLWAY_GATEWAYS and QUILLWAY_GENESIS stand in for those flags.`,
 	flags.StringSliceVar(&histories, "history", nil, "a history to check; repeat it for several")
 	flags.StringVar(&balances, "balances", "", "the CSV `file` of opening balances that the genesis was made from")
 	bindUnit(cmd, &unit)
+	private.bind(cmd)
 	flags.StringVar(&last, "write-balances", "", "write the last balances to this new CSV `file`, if every gateway answers, and the audit passes or finds only a settled fork")
 	flags.StringVar(&baseURL, "base", "", "with --gateways: the URL of the simulated base chain")
 	flags.StringVar(&bitcoinURL, "bitcoin", "", "or that of a Bitcoin node, as http://USER:PASSWORD@HOST:PORT")

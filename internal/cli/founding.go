@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,7 +131,8 @@ type genesisFlags struct {
 	promises                    succession.Promises
 	buckets                     bucketFlags
 	selfUpgrade                 time.Duration
-	anySimulator                bool
+	anySimulator, private       bool
+	followers                   []string
 	balances, out               string
 	blockInterval, baseInterval time.Duration
 	slack                       time.Duration
@@ -167,7 +169,8 @@ that nobody can spend, and is all that history costs. With 0, either is free to
 an attacker. Signers can change both later, with "quillway settings".
 
 It writes genesis.json, which every node and wallet needs, and balances.bin. A
-node that is not given balances.bin fetches the accounts from one that was.`,
+node that is not given balances.bin fetches the accounts from one that was.
+With --private, balances.bin is for members and followers alone: docs/operate/private.md.`,
 		Example: "  quillway genesis --name tallyport --balances balances.csv --min-fee 1 --reserve 10000 --out network descriptors/*",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, descriptors []string) error {
@@ -205,6 +208,8 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	// simulator is then believed too. Turn it on for a test that mines its own base chain. See journal/signing-the-simulator.md.
 	flags.BoolVar(&f.anySimulator, "any-simulator", false, "name no key for the simulated base chain, so that nodes believe any simulator")
 	flags.Uint32Var(&f.genesis.Settings.PromisedRate, "promised-rate", ledger.DefaultPromisedRate, "the transfers a second that are promised to each listed gateway")
+	flags.BoolVar(&f.private, "private", false, "only members and followers may read the ledger, and each customer her own account; this can never be changed")
+	flags.StringArrayVar(&f.followers, "follower", nil, "with --private: a node's descriptor, or a `KEY`, that may read everything too")
 	f.buckets.bind(flags)
 	flags.DurationVar(&f.selfUpgrade, "self-upgrade", 0, selfUpgradeUsage)
 	bindPromises(flags, &f.promises)
@@ -233,6 +238,9 @@ func (f *genesisFlags) settle(ctx context.Context) error {
 	if err := (succession.PaceEdits{Slack: &f.slack}).Apply(&g.Settings, g); err != nil {
 		return err
 	}
+	if err := f.settlePrivacy(); err != nil {
+		return err
+	}
 	if f.bitcoinURL == "" {
 		g.Base = simchain.NewGenesis(f.baseInterval)
 		return nil
@@ -243,6 +251,18 @@ func (f *genesisFlags) settle(ctx context.Context) error {
 	}
 	g.Base.IntervalMillis = uint64(f.baseInterval.Milliseconds())
 	return founding.StartOn(ctx, source, &g.Base)
+}
+
+func (f *genesisFlags) settlePrivacy() error {
+	settings := &f.genesis.Settings
+	if f.private && !settings.Has(ledger.PrivateReads) {
+		return fmt.Errorf("--private needs --rule-version %d or later", ledger.PrivateReads.Since())
+	} else if !f.private && f.followers != nil {
+		return errors.New("anyone may follow an open network; add --private, or leave out --follower")
+	}
+	settings.SetPrivacy(ledger.Privacy{Private: f.private})
+	followers, err := followerKeys(f.followers)
+	return cmp.Or(err, succession.FollowerEdits{Add: followers}.Apply(settings))
 }
 
 func newGenesisCheckCommand() *cobra.Command {

@@ -41,6 +41,7 @@ type networkFlags struct {
 	signers  string
 	dir      string
 	base     baseFlags
+	readers  readerFlags
 	timeout  time.Duration
 	asJSON   bool
 }
@@ -56,6 +57,7 @@ func (f *networkFlags) bind(cmd *cobra.Command, timeout time.Duration) {
 	cmd.Flag("dir").Hidden = !hasLab
 	cmd.MarkFlagsMutuallyExclusive("gateways", "dir")
 	f.base.bind(cmd)
+	f.readers.bind(cmd)
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + networkHelp
 }
 
@@ -81,6 +83,9 @@ func (f *networkFlags) run(do func(context.Context, *cobra.Command, *client.Clie
 		}
 		if errors.Is(err, client.ErrReceiverFrozen) {
 			return fmt.Errorf("%w; add --even-if-frozen to pay a frozen account all the same", err)
+		}
+		if errors.Is(err, client.ErrNeedsPass) {
+			return fmt.Errorf("%w. Name a key of yours with --as, or a pass that you were given with --pass", err)
 		}
 		if errors.Is(err, client.ErrNoBase) {
 			return errors.New("a gateway's word cannot prove anchored or final; " + baseAdvice)
@@ -119,6 +124,9 @@ func (f *networkFlags) config(ctx context.Context, cmd *cobra.Command) (config c
 	config.SignerCache = signerCache(local.dir, config.Genesis)
 	config.TrustedSigners, err = readSigners(f.signers)
 	if err != nil {
+		return config, err
+	}
+	if err := f.readers.apply(cmd, &config); err != nil {
 		return config, err
 	}
 	return rememberingHeights(config)

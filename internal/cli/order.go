@@ -80,13 +80,27 @@ func refuseFrozenReceivers(ctx context.Context, c *client.Client, transfers []le
 		if t.Kind() == ledger.Hold {
 			to = t.Pocket().Payee
 		}
-		if receiver, err := c.Account(ctx, to); receiver.Frozen {
+		if receiver, _, err := readReceiver(ctx, c, to); receiver.Frozen {
 			return fmt.Errorf("%s: %w", to.Address(), client.ErrReceiverFrozen)
 		} else if err != nil && !errors.Is(err, client.ErrUnknownAccount) {
 			return err
 		}
 	}
 	return nil
+}
+
+// readReceiver proves an account, or on a private network takes a gateway's word for as much as a payer may know.
+func readReceiver(ctx context.Context, c *client.Client, to ledger.Key) (_ api.Payable, provenBy *ledger.Header, _ error) {
+	if c.Genesis().Settings.Private() {
+		receiver, err := c.Payable(ctx, to)
+		return receiver, nil, err
+	}
+	account, err := c.Account(ctx, to)
+	if err != nil {
+		return api.Payable{}, nil, err
+	}
+	isOpen := account.Balance > 0 || account.Nonce > 0 // an empty record has yet to be opened
+	return api.Payable{Open: isOpen, Frozen: account.Frozen, Unadmitted: account.Unadmitted, Height: account.Height}, &account.Proof.Header, nil
 }
 
 // maySign returns the keys that may sign a transfer.

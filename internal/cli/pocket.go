@@ -86,6 +86,7 @@ func (f *holdFlags) hold(ctx context.Context, cmd *cobra.Command, c *client.Clie
 func resolvePocket(ctx context.Context, c *client.Client, text string) (*ledger.Pocket, error) {
 	terms := new(ledger.Pocket)
 	if terms.UnmarshalText([]byte(text)) == nil {
+		c.KnowPocket(terms)
 		return terms, nil
 	}
 	address, err := ledger.ParseAddress(text)

@@ -39,7 +39,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 	})
 	addGroup(root, "Use a network:",
 		newKeysCommand(), newSendCommand(), newCancelCommand(), newRefCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
-		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(), newNotifyCommand(),
+		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(), newPassCommand(), newNotifyCommand(),
 	)
 	addGroup(root, "Share an account, or govern a currency:", append(newFreezeCommands(), newSeizeCommand(), newOrderCommand(), newCurrenciesCommand())...)
 	addGroup(root, "Run a network:",

@@ -84,7 +84,10 @@ func spelledOut(s *ledger.Settings, genesis *ledger.Genesis) any {
 		Simulator     ledger.Key           `json:"simulator_key,omitzero"`
 		Rates         []ledger.GatewayRate `json:"own_rates,omitempty"`
 		Currencies    ledger.Currencies    `json:"currencies"`
-	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Copies(), s.StandIns(), s.SelfUpgrade().Milliseconds(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening)}
+		Private       bool                 `json:"private,omitempty"`
+		Followers     []ledger.Key         `json:"followers,omitempty"`
+	}{s, s.BlockInterval(genesis).Milliseconds(), s.Slack().Milliseconds(), append(ledger.Members{}, s.Keepers()...), s.Copies(), s.StandIns(), s.SelfUpgrade().Milliseconds(), s.Additions().Simulator, s.Additions().Rates, s.CurrenciesOn(genesis.Opening),
+		s.Private(), s.Additions().Privacy.Followers}
 }
 
 // checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
@@ -106,6 +109,7 @@ type settingsFlags struct {
 	set                                                      *pflag.FlagSet
 	numbers                                                  ledger.Settings
 	addStanding, removeStanding, addGateways, removeGateways []string
+	addFollowers, removeFollowers                            []string
 	keepers, currencies                                      []string
 	simulator                                                string
 	interval, slack                                          time.Duration
@@ -160,6 +164,8 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
 	set.StringArrayVar(&f.addGateways, "add-gateway", nil, "`[NAME=]DESCRIPTOR` of a gateway to list")
 	set.StringArrayVar(&f.removeGateways, "remove-gateway", nil, "the name or key of a listed `GATEWAY` that leaves")
+	set.StringArrayVar(&f.addFollowers, "add-follower", nil, "on a private network: a node's descriptor, or a `KEY`, that may read everything from then on")
+	set.StringArrayVar(&f.removeFollowers, "remove-follower", nil, "the descriptor or `KEY` of a follower that may read no more")
 	set.StringSliceVar(&f.keepers, "keepers", nil, "the names or keys of all the `GATEWAYS` that are to keep history: at least two with separate buckets, or none")
 	set.StringVar(&f.simulator, "simulator", "", "the `DESCRIPTOR` of the base simulator whose key nodes are to demand, or none")
 }
@@ -183,6 +189,11 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 		if err != nil {
 			return edits, err
 		}
+	}
+	if edits.Followers.Add, err = followerKeys(f.addFollowers); err != nil {
+		return edits, err
+	} else if edits.Followers.Remove, err = followerKeys(f.removeFollowers); err != nil {
+		return edits, err
 	}
 	edits.Standing.Add, err = founding.ReadMembers("producer", f.addStanding)
 	if err != nil {

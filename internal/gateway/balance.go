@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"net/url"
 	"sync"
@@ -77,7 +78,7 @@ func (req *request) replyBalance(q balanceQuery) (front.Result, error) {
 	room := balanceRooms.Get().(*balanceRoom)
 	defer balanceRooms.Put(room)
 	answer, err := req.balance(q, room)
-	if err != nil {
+	if err := cmp.Or(req.stillAdmitted(), err); err != nil {
 		return front.Result{}, err
 	}
 	if offer, short := takesShortProof(req.raw.Get("accept")); short && answer.proof != nil && room.reply.Settings == "" {

@@ -78,6 +78,8 @@ type request struct {
 
 	wantsBytes bool // its client takes a proof as api.AttachedType
 
+	admission *admission // on a private network, unless anyone may make the request
+
 	history history.Reader
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,8 @@ const overview = `Fast confirmations that settle on a base chain. Hashes, keys a
 Every reply has the header Quillway-Seen. A request that sends it back is never answered from an older state, on any gateway: it waits briefly or gets 503 behind. The id of an event may be sent in its place.
 
 A read of the present, such as a balance, the status, a list or not_found, is answered only while signers with 70% of the weight vouch that the gateway has missed no block. Otherwise it gets 503 behind, unless it has allow_stale=true. Blocks, receipts and confirmed transfers are served all the same, and transfers are still taken. But from rule version 4, a status below final then needs a token or allow_stale=true, since it may have risen.
+
+On a private network, a call that shows accounts or transfers needs a pass in the header Quillway-Pass. Without one it gets 403 needs_pass, which says nothing of what was asked for.
 
 A query parameter that a call does not have gets malformed, and so does such a field in a body, or one that is given twice.
 
@@ -92,6 +95,9 @@ func (g *Gateway) routes() *http.ServeMux {
 	config.Formats = map[string]huma.Format{jsonType: format, "json": format}
 	r := router{gateway: g, api: humago.New(mux, config), describer: humago.New(http.NewServeMux(), config)}
 	r.api.UseMiddleware(requireKnownQuery)
+	if g.privacy != nil {
+		r.api.UseMiddleware(requirePass)
+	}
 
 	attaches(own[accountInput, api.Account](r, "GET /v1/accounts/{address}", "getAccount", "A balance and nonce. An unknown account has zeros.", (*request).account), "proof")
 	attaches(own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*request).submit), "receipt")
@@ -99,6 +105,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*request).transfer)
 	own[receiptInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*request).receipt)
 	route(r, "GET /v1/accounts/{address}/opening", "getOpening", "The balance that the genesis gave an account, with a proof.", (*request).opening)
+	route(r, "GET /v1/accounts/{address}/payable", "getPayable", "Whether an account is open, and whether it is frozen: all that a payer needs to know.", (*request).payable)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*request).accountHistory)
 	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)
 	route(r, "GET /v1/accounts/{address}/refs/{ref}", "getRef", "The receipt of the transfer that paid or closed one of an account's refs.", (*request).refReceipt)
@@ -184,7 +191,7 @@ func route[In, Out any, P interface {
 			return nil, req.explain(err)
 		}
 		body, err := handle(req, in)
-		if err != nil {
+		if err := cmp.Or(req.stillAdmitted(), err); err != nil {
 			return nil, req.explain(err)
 		}
 		return &output[Out]{body}, nil
@@ -259,6 +266,7 @@ func register[In, Out any](to huma.API, pattern, id, summary string, handle func
 		response.Headers = map[string]*huma.Param{api.SeenHeader: {Description: "Send it with the next request.", Schema: &huma.Schema{Type: huma.TypeString}}}
 	}
 	describeStale(described)
+	describeAccess(described)
 	return described
 }
 
@@ -302,7 +310,7 @@ func unrouted(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, Prefer, "+api.SeenHeader)
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, Prefer, "+api.PassHeader+", "+api.SeenHeader)
 	w.Header().Set("Access-Control-Max-Age", "86400")
 	w.WriteHeader(http.StatusNoContent)
 }

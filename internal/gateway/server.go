@@ -72,6 +72,9 @@ func (h *handler) Serve(r *front.Request) front.Result {
 		if err != nil {
 			return req.refuse(err)
 		}
+		if req.privacy != nil {
+			return req.serveGuarded(route, parameter, values)
+		}
 		return route.handle(req, parameter, values)
 	}
 	class := front.Reads
@@ -158,7 +161,7 @@ func (req *request) complete(response front.Response) front.Response {
 	if !slices.ContainsFunc(header, func(f front.Field) bool { return f.Name == "cache-control" }) {
 		header = append(header, front.Field{Name: "cache-control", Value: "no-store"})
 	}
-	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
+	// The API takes no cookie, and a page must have a pass to show one. A devnet's controls are for its own pages only.
 	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,
 			front.Field{Name: "access-control-allow-origin", Value: "*"},

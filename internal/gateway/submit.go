@@ -320,6 +320,9 @@ func (s *submission) wait(lookups []*lookup) front.Result {
 }
 
 func (s *submission) answer(lookups []*lookup) (any, error) {
+	if s.privacy != nil {
+		s.concealRefusals(lookups)
+	}
 	if s.batch {
 		results, now := s.results(lookups)
 		answer := proven{reply: &api.BatchReply{Results: results}, member: "bundle", optional: true}

@@ -25,14 +25,14 @@ func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 	switch {
 	case accounts == 0:
 		return nil, errNoAccounts
-	case accounts >= ledger.MaxAccounts:
+	case accounts >= ledger.MaxAccounts, dev.Private && accounts >= maxPrivateAccounts:
 		return nil, ErrFull
 	case dev.Money && accounts < dev.Owned():
 		return nil, fmt.Errorf("a devnet with money and %d keys has at least %d accounts", dev.Keyed, dev.Owned())
 	case dev.Balance > math.MaxInt64/accounts:
 		return nil, fmt.Errorf("%d accounts of %d each: %w", accounts, dev.Balance, ErrSupply)
 	}
-	return assemble(new(State), uint32(accounts), func(page int, records []byte) error {
+	return assemble(&State{salts: newSalts(devSecret(dev))}, uint32(accounts), func(page int, records []byte) error {
 		// A key takes long to derive, and a few pages may hold all of them.
 		const perTask = 1 << 10
 		count := uint32(len(records) / ledger.AccountBytes)
@@ -68,6 +68,9 @@ func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (led
 // network, a nonce, a fence and its keys.
 // Nothing else keeps a balance from overflowing, or an issuer's books true.
 func (s *State) CheckOpening(genesis *ledger.Genesis) error {
+	if genesis.Settings.Private() != (s.salts != nil) {
+		return errors.New("the opening balances have salts just if the network is private, and this genesis mixes the two")
+	}
 	if !genesis.Settings.Has(ledger.Money) {
 		return nil // every address holds currency 0, until a switch sweeps the marked ones
 	}
@@ -107,6 +110,8 @@ func (s *State) CheckOpening(genesis *ledger.Genesis) error {
 type Builder struct {
 	// OneCurrency counts every row as currency 0, as the first rule version does. Set it before the first Add.
 	OneCurrency bool
+	// Secret is set likewise, for a private network.
+	Secret Secret
 
 	state    *State
 	supplies [math.MaxUint8 + 1]uint64
@@ -152,7 +157,7 @@ func (b *Builder) Open(key ledger.Key, account Account) error {
 	if balance > math.MaxInt64-*supply {
 		return ErrSupply
 	}
-	if s.count+1 >= ledger.MaxAccounts {
+	if s.count+1 >= ledger.MaxAccounts || b.Secret != (Secret{}) && s.count+1 >= maxPrivateAccounts {
 		return ErrFull
 	}
 	if err := s.makeRoom(s.count + 1); err != nil {
@@ -176,7 +181,8 @@ func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
 	if s.count == 0 {
 		return ledger.Opening{}, errNoAccounts
 	}
-	spread(pagesFor(s.count), func(number int) { s.pages.all[number].hash(accountsIn(number, s.count)) })
+	s.salts = newSalts(b.Secret)
+	spread(pagesFor(s.count), func(number int) { s.pages.all[number].hash(s.salts, number, accountsIn(number, s.count)) })
 	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supplies[0], Root: s.rebuildTopTree()}
 	if _, err := s.WriteTo(balances); err != nil {
 		return ledger.Opening{}, err

@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"crypto/sha256"
 	"runtime"
 	"slices"
 
@@ -60,7 +59,7 @@ func (l *layer) dealPatches() {
 }
 
 // hash works out every node that the patch changes, on top of a committed page and of some layers, oldest first.
-func (p *patch) hash(old *page, uncommitted []*layer) {
+func (p *patch) hash(salts *salts, old *page, uncommitted []*layer) {
 	l := append(make(lineage, 0, 1+len(uncommitted)), p)
 	for _, below := range slices.Backward(uncommitted) {
 		l = append(l, below.patchOf(p.page))
@@ -68,7 +67,7 @@ func (p *patch) hash(old *page, uncommitted []*layer) {
 	slices.Sort(p.edits)
 	ends := p.number()
 	l.link()
-	p.hashLeaves(old, l)
+	p.hashLeaves(salts.hasher(len(p.slots)), old, l)
 	pairs := make([]ledger.Hash, 2*len(p.slots))
 	for level := range pageDepth {
 		p.hashLevel(old, l, ends[level], ends[level+1], pairs)
@@ -104,7 +103,7 @@ func (p *patch) number() (ends [pageDepth + 1]int) {
 	return ends
 }
 
-func (p *patch) hashLeaves(old *page, l lineage) {
+func (p *patch) hashLeaves(leaves *leafHasher, old *page, l lineage) {
 	warmed := 0
 	for i := range p.slots {
 		number := uint32(p.numbers[i] - pageLeaves)
@@ -122,8 +121,9 @@ func (p *patch) hashLeaves(old *page, l lineage) {
 				r.setAccount(c.Account)
 			}
 		}
-		p.hashes[i] = sha256.Sum256(leaf[:])
+		leaves.add(&p.hashes[i], p.page, number, &leaf)
 	}
+	leaves.flush()
 }
 
 // hashLevel works out the nodes from start to end, whose children are known.

@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 //
 //	piece = accounts:u64 | index:u32 | siblings:15×32 | records
 //
+// On a private network one of the siblings is a secret: see salts.go.
 // The pieces of the window of refs come after those: see windowpiece.go.
 const (
 	pieceHeaderBytes = 8 + 4 + topTreeDepth*32
@@ -51,21 +51,25 @@ func CheckPiece(piece []byte, root ledger.Hash) (PieceHeader, error) {
 	if len(records) != int(accountsIn(int(h.Index), uint32(h.Accounts)))*ledger.AccountBytes {
 		return PieceHeader{}, ErrBadPiece
 	}
-	top, _ := hashRecords(records, 0)
-	if ledger.StateRoot(h.Accounts, ledger.ClimbState(top, uint64(h.Index), h.Siblings[:])) != root {
+	secret, siblings := h.split()
+	top, _ := hashRecords(newSalts(secret), int(h.Index), records, 0)
+	if ledger.StateRoot(h.Accounts, ledger.ClimbState(top, uint64(h.Index), siblings[:])) != root {
 		return PieceHeader{}, ErrBadPiece
 	}
 	return h, nil
 }
 
 // hashRecords returns the root that a page of these records would have, and the path to it from one leaf.
-func hashRecords(records []byte, from int) (_ ledger.Hash, path [pageDepth]ledger.Hash) {
+func hashRecords(salts *salts, page int, records []byte, from int) (_ ledger.Hash, path [pageDepth]ledger.Hash) {
 	nodes := make([]ledger.Hash, 0, len(records)/ledger.LeafBytes+2)
+	leaves := salts.hasher(cap(nodes))
 	for chunk := range slices.Chunk(records, ledger.LeafBytes) {
 		var leaf [ledger.LeafBytes]byte
 		copy(leaf[:], chunk)
-		nodes = append(nodes, sha256.Sum256(leaf[:]))
+		nodes = append(nodes, ledger.Hash{})
+		leaves.add(&nodes[len(nodes)-1], page, uint32(len(nodes)-1), &leaf)
 	}
+	leaves.flush()
 	for level := range pageDepth {
 		if sibling := from>>level ^ 1; sibling < len(nodes) {
 			path[level] = nodes[sibling]
@@ -104,10 +108,13 @@ func ProveSaved(snapshot io.ReaderAt, position uint64, root ledger.Hash) (*ledge
 		return nil, ErrUnknownAccount
 	}
 	records, leaf := piece[pieceHeaderBytes:], int(position%pageAccounts/ledger.AccountsPerLeaf)
-	_, path := hashRecords(records, leaf)
+	secret, siblings := h.split()
+	salts := newSalts(secret)
+	_, path := hashRecords(salts, int(h.Index), records, leaf)
 	proof := &ledger.AccountProof{Accounts: h.Accounts, Position: position}
 	copy(proof.Leaf[:], records[leaf*ledger.LeafBytes:])
-	copy(proof.Path[:], slices.Concat(path[:], h.Siblings[:]))
+	copy(proof.Path[:], slices.Concat(path[:], siblings[:]))
+	salts.hide(proof)
 	return proof, nil
 }
 
@@ -118,7 +125,8 @@ func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash) (*State, error)
 	if err != nil {
 		return nil, err
 	}
-	s := new(State)
+	secret, _ := first.split()
+	s := &State{salts: newSalts(secret)}
 	if first.hasWindow() {
 		if err := s.loadWindow(snapshot, Pieces(first.Accounts), root); err != nil {
 			s.Close()
@@ -156,7 +164,7 @@ func assemble(s *State, count uint32, fill func(page int, records []byte) error,
 	spread(len(errs), func(number int) {
 		page, accounts := s.pages.all[number], accountsIn(number, count)
 		errs[number] = fill(number, page.records[:accounts*ledger.AccountBytes])
-		page.hash(accounts)
+		page.hash(s.salts, number, accounts)
 	})
 	if root := s.rebuildTopTree(); want != nil && root != *want {
 		errs = append(errs, ErrBadPiece)
@@ -230,6 +238,9 @@ func (f *Frozen) NextPiece(buffer []byte) ([]byte, error) {
 		return nil, io.EOF
 	}
 	header := PieceHeader{Accounts: uint64(f.count), Index: uint32(f.next), Siblings: f.topTree.path(f.next)}
+	if s.salts != nil {
+		*header.secretSlot() = ledger.Hash(s.salts.secret)
+	}
 	piece, err := binary.Append(buffer[:0], binary.BigEndian, &header)
 	if err != nil {
 		return nil, err

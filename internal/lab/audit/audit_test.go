@@ -426,12 +426,12 @@ func TestABitcoinNodeCanBeTheBaseChain(t *testing.T) {
 }
 
 func TestTheStateRootIsTheDocumentedOne(t *testing.T) {
-	root := newDevState(10, &ledger.DevOpening{Balance: 1000}).root()
+	root := newDevState(10, &ledger.DevOpening{Balance: 1000}, nil).root()
 	require.Equal(t, "da98a68840a024cc13f2c456f50b2abf98ad60cfc425ca65a9152d7a646e3b26", root.String())
 }
 
 func TestTheStateRootIsTheOneThatBalanceProofsLeadTo(t *testing.T) {
-	s := newDevState(3000, &ledger.DevOpening{Keyed: 5, Balance: 7})
+	s := newDevState(3000, &ledger.DevOpening{Keyed: 5, Balance: 7}, nil)
 	for i := range uint64(pageAccounts) { // past a page, and several times past the index's size
 		s.credit(ledger.IdleAccount(1e6+i), 1+i)
 	}

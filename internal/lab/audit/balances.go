@@ -14,7 +14,7 @@ import (
 func (a *auditor) openAccounts(ctx context.Context) error {
 	switch opening := a.Genesis.Opening; {
 	case a.Balances != nil:
-		s := &state{seed: maphash.MakeSeed(), openedAs: map[uint32]uint64{}}
+		s := &state{seed: maphash.MakeSeed(), salts: a.salts(), openedAs: map[uint32]uint64{}}
 		if err := a.Balances(ctx, s.open); err != nil {
 			return err
 		}
@@ -24,7 +24,7 @@ func (a *auditor) openAccounts(ctx context.Context) error {
 		}
 		a.chain.state = s
 	case opening.Dev != nil && opening.Accounts < uint64(absent):
-		a.chain.state = newDevState(opening.Accounts, opening.Dev)
+		a.chain.state = newDevState(opening.Accounts, opening.Dev, a.salts())
 		root := a.chain.state.root()
 		a.require(CheckReplay, root == opening.Root, "the genesis has the state root %s, but its accounts give %s", opening.Root, root)
 	case a.Genesis.Settings.Additions().Earlier != ledger.EarlierChain{}:

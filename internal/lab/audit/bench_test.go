@@ -49,7 +49,7 @@ func auditorOf(accounts uint64) *auditor {
 	genesis.Opening = ledger.Opening{Accounts: accounts, Dev: &ledger.DevOpening{Balance: 1e9}}
 	a := &auditor{Config: Config{Genesis: genesis}, findings: newFindings()}
 	a.openChain()
-	a.chain.state = newDevState(accounts, genesis.Opening.Dev)
+	a.chain.state = newDevState(accounts, genesis.Opening.Dev, nil)
 	return a
 }
 

@@ -48,7 +48,7 @@ type pastModel struct {
 const modelAccounts, modelBlockTransfers, modelKept = 300, 200, 1000
 
 func growPast(t *testing.T, blocks uint64) (*chain, pastModel) {
-	c := &chain{state: newDevState(modelAccounts, &ledger.DevOpening{})}
+	c := &chain{state: newDevState(modelAccounts, &ledger.DevOpening{}, nil)}
 	model := pastModel{map[shortID]location{}, [][]uint64{make([]uint64, modelAccounts)}}
 	random := rand.New(rand.NewPCG(1, 2))
 	for height := uint64(1); height <= blocks; height++ {

@@ -77,7 +77,7 @@ func (w *world) setOf(height uint64) *ledgertest.Signers {
 }
 
 func opened() *state {
-	return newDevState(accounts, &ledger.DevOpening{Keyed: accounts - 3, Balance: balance})
+	return newDevState(accounts, &ledger.DevOpening{Keyed: accounts - 3, Balance: balance}, nil)
 }
 
 func newWorld(t *testing.T, p plot) *world {
@@ -85,7 +85,7 @@ func newWorld(t *testing.T, p plot) *world {
 	w.sets = [2]*ledgertest.Signers{ledgertest.NewSigners(0, 30, 30, 10, 9, 20, 1), ledgertest.NewSigners(1, 1, 1, 1, 1)}
 	w.genesis = w.sets[0].Genesis()
 	opening := &ledger.DevOpening{Keyed: accounts - 3, Balance: balance}
-	s := newDevState(accounts, opening)
+	s := newDevState(accounts, opening, nil)
 	w.genesis.Settings.MinFee, w.genesis.Settings.Reserve = leastFee, reserve
 	w.genesis.Opening = ledger.Opening{Accounts: accounts, Supply: accounts * balance, Root: s.root(), Dev: opening}
 	if p.genesis != nil {

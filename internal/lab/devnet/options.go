@@ -52,6 +52,8 @@ type Options struct {
 	// Money founds ledger.DevCurrencies. It funds their issuers and freezers, and a ledger.DevPesos and a
 	// ledger.DevShared for each of the Accounts.
 	Money bool
+	// Private founds a private network, whose one follower is ledger.DevFollower.
+	Private bool
 	// AnySimulator leaves the simulator's key out of the settings, so that a test can mine the base chain itself; it saves no
 	// time. It is off because nodes then believe a stranger's simulator too. See journal/signing-the-simulator.md.
 	AnySimulator bool
@@ -115,7 +117,7 @@ func (o Options) keepers() int {
 }
 
 func (o Options) opening() *ledger.DevOpening {
-	dev := &ledger.DevOpening{Keyed: o.Accounts, Balance: o.Balance, Money: o.Money}
+	dev := &ledger.DevOpening{Keyed: o.Accounts, Balance: o.Balance, Money: o.Money, Private: o.Private}
 	if o.Scatter {
 		dev.Gap = uint32(o.IdleAccounts / max(dev.Owned(), 1))
 	}
@@ -146,6 +148,8 @@ func (o Options) check() error {
 		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
 	case o.Money && !ledger.Money.In(o.RuleVersion):
 		return errors.New("rule version 1 has no currencies; leave out --money")
+	case o.Private && !ledger.PrivateReads.In(o.RuleVersion):
+		return fmt.Errorf("--private needs --rule-version %d or later", ledger.PrivateReads.Since())
 	case o.RefWindow != ledger.RefWindow{} && !ledger.RefTransfers.In(o.RuleVersion):
 		return fmt.Errorf("only rule version %d or later has a window of refs; add --rule-version %[1]d", ledger.RefTransfers.Since())
 	case o.RefWindow.Blocks > ledger.MaxWindowBlocks || o.RefWindow.Stubs > ledger.MaxWindowStubs:

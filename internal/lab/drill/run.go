@@ -19,6 +19,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/seaweed"
 	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 )
 
@@ -89,6 +90,7 @@ func (d *Drill) Run(ctx context.Context, config Config) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.ctx = web.AsFollower(ctx, r.Net.Genesis)
 	err = r.perform(d)
 	err = errors.Join(err, r.Net.Stop())
 	if config.Network.Dir == "" && (ctx.Err() != nil || err == nil && r.report.Err() == nil) {

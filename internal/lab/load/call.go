@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -65,6 +66,7 @@ type request struct {
 	home   *gateway // which its wallet tried first, if that matters
 	path   string
 	body   []byte
+	pass   string // on a private network; by default the follower's
 	offer  ledger.Offer
 	extra  time.Duration // that the answer may take, beyond answerTimeout
 }
@@ -116,6 +118,9 @@ func (c *call) send() {
 	}
 	if token := c.client.see(""); token != "" {
 		header = append(header, mux.Field{Name: seenField, Value: token})
+	}
+	if passes := c.run.passes; passes != nil && c.body == nil {
+		header = append(header, mux.Field{Name: passField, Value: cmp.Or(c.pass, passes.follower)})
 	}
 	q := mux.Request{Path: c.path, Header: header, Body: c.body}
 	c.body = nil // so that it is not kept while the request waits

@@ -20,7 +20,7 @@ func (r *run) recall(account uint64, checked bool) (*ledger.Held, ledger.Offer) 
 	}
 	first := account * (uint64(opening.Dev.Gap) + 1) &^ (ledger.AccountsPerLeaf - 1)
 	offer := held.Offer(ledger.Key{})
-	if offer.Keys = account < opening.Dev.Keyed && first+ledger.AccountsPerLeaf <= opening.Accounts; offer.Keys && checked {
+	if offer.Keys = r.passes == nil && account < opening.Dev.Keyed && first+ledger.AccountsPerLeaf <= opening.Accounts; offer.Keys && checked {
 		held = new(*held)
 		for i := range held.Keys {
 			held.Keys[i] = opening.Dev.Account(first + uint64(i))

@@ -43,7 +43,7 @@ func (e *reading) next(p proof) (request, any) {
 		query = "?proof=true"
 		e.reply.held, e.reply.offer = e.recall(e.account, p.drawn)
 	}
-	return request{lane: e.personsLane(laneRead), client: e.caller(e.read.Client), path: "/v1/accounts/" + e.read.Account + query, offer: e.reply.offer}, &e.reply
+	return request{lane: e.personsLane(laneRead), client: e.caller(e.read.Client), path: "/v1/accounts/" + e.read.Account + query, offer: e.reply.offer, pass: e.passOf(e.account)}, &e.reply
 }
 
 func (e *reading) hear(_ context.Context, try *history.Try) bool {

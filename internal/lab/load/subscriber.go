@@ -72,6 +72,9 @@ func (s *subscriber) stay(ctx context.Context, g *gateway) bool {
 	if err != nil {
 		return false
 	}
+	if passes := s.load.passes; passes != nil {
+		request.Header.Set(api.PassHeader, passes.follower)
+	}
 	if s.lastID != "" {
 		request.Header.Set("Last-Event-ID", s.lastID)
 	}

@@ -60,6 +60,7 @@ func Fetch(ctx context.Context, url string, body any, token ...string) ([]byte, 
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header[api.SeenHeader] = token
+	ShowPass(request)
 	response, err := Client().Do(request)
 	if err != nil {
 		return nil, err

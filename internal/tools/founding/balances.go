@@ -58,7 +58,14 @@ func (b Balances) convert(ctx context.Context, genesis *ledger.Genesis, out stri
 	}
 	defer builder.Close()
 	builder.OneCurrency = !settings.Has(ledger.Money)
-	return WriteWhole(out, func(w io.Writer) error {
+	if builder.Secret, err = b.secretFor(genesis, out); err != nil {
+		return err
+	}
+	mode := publicMode
+	if settings.Private() {
+		mode = 0o640
+	}
+	return writeWhole(out, mode, func(w io.Writer) error {
 		t := &table{open: builder.Open, expect: builder.Expect}
 		if err := b.readOpening(ctx, genesis, t); err != nil {
 			return err
@@ -174,12 +181,18 @@ func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
 
 // WriteWhole makes a public file that appears complete, or not at all.
 func WriteWhole(path string, write func(io.Writer) error) error {
+	return writeWhole(path, publicMode, write)
+}
+
+const publicMode os.FileMode = 0o644
+
+func writeWhole(path string, mode os.FileMode, write func(io.Writer) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".unfinished-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

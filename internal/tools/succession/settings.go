@@ -21,6 +21,7 @@ type SettingsEdits struct {
 	Keepers     []string     // all of them, by name or key; or None
 	NoBucket    []ledger.Key // the added gateways that could not be keepers
 	Buckets     BucketEdits
+	Followers   FollowerEdits
 	SelfUpgrade *time.Duration
 	Simulator   *ledger.Key
 	Promises    Promises
@@ -64,7 +65,7 @@ func (e SettingsEdits) apply(settings ledger.Settings, genesis *ledger.Genesis) 
 	}
 	paceErr := e.Pace.Apply(&settings, genesis)
 	interval := settings.BlockInterval(genesis)
-	return &settings, errors.Join(standingErr, gatewaysErr, paceErr, ChooseKeepers(&settings, e.Keepers, usual), e.Buckets.Apply(&settings),
+	return &settings, errors.Join(standingErr, gatewaysErr, paceErr, ChooseKeepers(&settings, e.Keepers, usual), e.Buckets.Apply(&settings), e.Followers.Apply(&settings),
 		e.Promises.Apply(&settings, interval))
 }
 
@@ -218,6 +219,7 @@ func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 		{"copies", copies},
 		{"stand-ins", map[bool]string{false: "off", true: "on"}[s.StandIns()]},
 		{"self-upgrade", selfUpgrade},
+		{"readers", describeReaders(s)},
 	}
 }
 

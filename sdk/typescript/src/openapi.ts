@@ -35,6 +35,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{address}/payable": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Whether an account is open, and whether it is frozen: all that a payer needs to know. */
+        get: operations["getPayable"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{address}/receipts": {
         parameters: {
             query?: never;
@@ -929,6 +946,21 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Payable: {
+            /** @description Its owner could not spend a payment. */
+            frozen: boolean;
+            /**
+             * Format: int64
+             * @description The block after which this was so.
+             */
+            height: number;
+            /** @description It has been paid before, so a payment need not cover the reserve. */
+            open: boolean;
+            /** @description It is frozen only because it was born so. */
+            unadmitted?: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         Present: {
             /**
              * Format: int64
@@ -950,7 +982,7 @@ export interface components {
              * @description What went wrong, for programs.
              * @enum {string}
              */
-            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "keys_changed" | "wrong_keys" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "not_opened" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "ref_used" | "lapsed" | "fenced" | "keys_changed" | "wrong_keys" | "not_found" | "needs_pass" | "not_yours" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "fee_too_high" | "not_open" | "pocket_due" | "not_due" | "not_opened" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description With retry: this gateway cannot reach the chain, so ask another at once. */
             cut_off?: boolean;
             /** @description What happened and what to do next. */
@@ -1497,10 +1529,16 @@ export interface operations {
                 known_settings?: string;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the account's pass, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description Bech32m, or 64 hex digits. */
@@ -1545,10 +1583,16 @@ export interface operations {
             query?: {
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the account's pass, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description Bech32m, or 64 hex digits. */
@@ -1586,6 +1630,56 @@ export interface operations {
             };
         };
     };
+    getPayable: {
+        parameters: {
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the pass of any account that has been paid. Put commas between passes. */
+                "Quillway-Pass"?: string;
+            };
+            path: {
+                /** @description Bech32m, or 64 hex digits. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Payable"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     listReceipts: {
         parameters: {
             query?: {
@@ -1605,10 +1699,16 @@ export interface operations {
                 status?: "confirmed" | "anchored" | "final";
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the account's pass, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description Bech32m, or 64 hex digits. */
@@ -1653,10 +1753,16 @@ export interface operations {
                 known_signers?: string;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the account's pass, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description The sender: bech32m, or 64 hex digits. */
@@ -1717,10 +1823,16 @@ export interface operations {
                 limit?: number;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the account's pass, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description Bech32m, or 64 hex digits. */
@@ -1861,10 +1973,14 @@ export interface operations {
                 transfers?: boolean;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs a follower's pass if it asks for the block's transfers. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description Of the block. */
@@ -2005,10 +2121,14 @@ export interface operations {
                 limit?: number;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs a follower's pass. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description Of the block. */
@@ -2051,10 +2171,14 @@ export interface operations {
             query?: {
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs a follower's pass. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path?: never;
             cookie?: never;
@@ -2102,11 +2226,17 @@ export interface operations {
                 last_event_id?: string;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The id of the last event received, to go on after it. */
                 "Last-Event-ID"?: string;
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs a pass for each account that it names, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path?: never;
             cookie?: never;
@@ -2180,11 +2310,17 @@ export interface operations {
                 last_event_id?: string;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The id of the last event received, to go on after it. */
                 "Last-Event-ID"?: string;
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs a pass for each account that it names, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path?: never;
             cookie?: never;
@@ -2811,10 +2947,18 @@ export interface operations {
                 timeout?: string;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
+                /** @description On a private network: an account that you may read, and that the transfer would be from or to. Without it, not_yours stands for not_found. */
+                account?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the pass of the transfer's sender or receiver, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description In hex. */
@@ -2863,10 +3007,18 @@ export interface operations {
                 known_signers?: string;
                 /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
                 allow_stale?: boolean;
+                /** @description The same, for a browser. */
+                pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
+                /** @description On a private network: an account that you may read, and that the transfer would be from or to. Without it, not_yours stands for not_found. */
+                account?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
+                /** @description On a private network this call needs the pass of the transfer's sender or receiver, or a follower's. Put commas between passes. */
+                "Quillway-Pass"?: string;
             };
             path: {
                 /** @description In hex. */
