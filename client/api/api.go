@@ -51,6 +51,7 @@ type Result struct {
 	TimeMs     uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Winner     string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
+	Skipped    int    `json:"skipped,omitempty" doc:"Of a confirmed bulk transfer: how many of its rows were not paid. Its receipt says which."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
 	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
@@ -80,7 +81,7 @@ type Transfer struct {
 	WaitingFor    string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze, the signers' role, its pocket, an opener, the other leg or a replacement. A transfer with a ref names no nonce, and may also wait for the block that its claim names."`
 	Reason        string `json:"reason,omitempty" enum:"expired,nonce_used,ref_used,lapsed,fenced,keys_changed,wrong_keys,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Winner        string `json:"winner,omitempty" doc:"With ref_used: the id of the transfer that used the ref, if this gateway knows it."`
-	Kind          string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit,hold,take,return,exchange,rekey" doc:"Each moves its amount. A freeze, unfreeze, admit or rekey applies to the receiver."`
+	Kind          string `json:"kind" enum:"pay,freeze,unfreeze,seize,admit,hold,take,return,exchange,rekey,bulk,skipped" doc:"Each moves its amount. A freeze, unfreeze, admit or rekey applies to the receiver."`
 	Currency      uint8  `json:"currency" doc:"The number of the currency of the amount and the fee. The settings give its code and decimals."`
 	From          string `json:"from" doc:"The sender's address, in hex."`
 	To            string `json:"to" doc:"The receiver's address, in hex."`
@@ -105,6 +106,9 @@ type Transfer struct {
 	NewGeneration uint32 `json:"new_generation,omitempty" doc:"In a rekey: how often the receiver's keys have then changed."`
 	NewSpender    string `json:"new_spender,omitempty" doc:"In a rekey: the policy that signs the receiver's transfers from the next block on, in hex."`
 	NewMaster     string `json:"new_master,omitempty" doc:"In a rekey that names one: the policy that approves the receiver's later changes, in hex."`
+	Rows          int    `json:"rows,omitempty" doc:"Of a bulk transfer: how many rows it has. In its block each follows it, as a transfer of its own."`
+	Skipped       int    `json:"skipped,omitempty" doc:"Of a confirmed bulk transfer: how many of its rows were not paid. Its receipt says which."`
+	Row           bool   `json:"row,omitempty" doc:"It is a row of a bulk transfer, and so has no signature of its own."`
 	Raw           string `json:"transfer" doc:"The signed transfer, in hex."`
 }
 

@@ -40,6 +40,7 @@ func bindTraffic(flags *pflag.FlagSet, t *load.Traffic) {
 	flags.Uint64Var(&t.FirstAccount, "first-account", t.FirstAccount, "the first of them; loads that share a network need separate ranges")
 	flags.IntVar(&t.Clients, "clients", t.Clients, "how many clients there are, each with its own token")
 	flags.Float64Var(&t.SingleShare, "singles", t.SingleShare, "share of transfers sent one at a time; the rest are bulk senders' batches")
+	flags.IntVar(&t.Bulk, "bulk", t.Bulk, "bulk senders put `n` payments under one signature; --rate and the figures count payments")
 	flags.Float64Var(&t.NervousShare, "nervous", t.NervousShare, "share of single transfers that are sent twice")
 	flags.Float64Var(&t.RivalShare, "rivals", t.RivalShare, "share of single transfers that race another for one nonce")
 	flags.IntVar(&t.HotSenderRate, "hot-sender", t.HotSenderRate, "transfers a second, of --rate, from one sender, out of order and across gateways")
@@ -231,7 +232,7 @@ gets a tenth, and one gateway at least a quarter. Other flags override any part.
 	cmd.MarkFlagsMutuallyExclusive("shipped-clients", "proofs")
 	cmd.MarkFlagsMutuallyExclusive("near", "regions", "homes")
 	cmd.MarkFlagsOneRequired("rate", "country", "trace")
-	for _, generated := range []string{"rate", "duration", "country", "distinct-senders", "surge"} {
+	for _, generated := range []string{"rate", "duration", "country", "distinct-senders", "surge", "bulk"} {
 		cmd.MarkFlagsMutuallyExclusive(generated, "trace")
 	}
 	cmd.AddCommand(newLoadSummaryCommand())

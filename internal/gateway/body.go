@@ -14,7 +14,7 @@ import (
 // This file finds the transfers in the body of a submission.
 
 var (
-	errTooLarge = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, or %d with a policy, besides any tag, ref and deadline", ledger.MaxPlainBytes, ledger.MaxOtherBytes))
+	errTooLarge = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, or %d with a policy, besides any tag, ref and deadline; a bulk transfer has at most %d rows", ledger.MaxPlainBytes, ledger.MaxOtherBytes, ledger.MaxBulkRows))
 	errTooMany  = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a batch holds at most %d transfers; split it", api.MaxBatch))
 	errNotHex   = malformed("the transfer is not hex")
 )
@@ -53,12 +53,14 @@ func plainTexts(body []byte) (texts [][]byte) {
 	return texts
 }
 
-// loneText returns nil unless a batch is plain, and of one transfer.
-func loneText(body []byte) []byte {
-	if len(body) < 4*ledger.MaxTransferBytes {
-		if texts := plainTexts(body); len(texts) == 1 {
-			return texts[0]
-		}
+// loneText returns nil unless a body is plain, and of one transfer that is quick to parse.
+func loneText(body []byte, isBatch bool) []byte {
+	if len(body) >= 4*ledger.MaxTransferBytes {
+		return nil
+	} else if !isBatch {
+		return plainText(body)
+	} else if texts := plainTexts(body); len(texts) == 1 {
+		return texts[0]
 	}
 	return nil
 }
@@ -77,6 +79,9 @@ func firstTransfer(body []byte) (ledger.Transfer, error) {
 // texts returns the hex of each transfer in the body, however that is written.
 func (s *submission) texts() (texts [][]byte, err error) {
 	if !s.batch {
+		if text := plainText(s.raw.Body); len(text) > 0 && bytes.IndexByte(text, '"') < 0 && bytes.IndexByte(text, '\\') < 0 {
+			return [][]byte{text}, nil
+		}
 		var body api.SubmitRequest
 		err = s.decodeBody(&body)
 		return [][]byte{[]byte(body.Transfer)}, err
@@ -123,7 +128,7 @@ func (req *request) decodeBody(body any) error {
 }
 
 func (req *request) parse(text []byte) *lookup {
-	if len(text) > 2*ledger.MaxTransferBytes {
+	if isTooLong(text) {
 		return &lookup{refusal: errTooLarge}
 	}
 	data, err := hex.AppendDecode(make([]byte, 0, len(text)/2), text)

@@ -38,6 +38,8 @@ type handler Gateway
 
 func (*handler) MaxBodyBytes(r *front.Request) int {
 	switch path, _, _ := strings.Cut(r.Target, "?"); path {
+	case "/v1/transfers":
+		return maxSubmitBytes
 	case "/v1/transfers/batch":
 		return maxBatchBytes
 	case "/v1/signers/switch":

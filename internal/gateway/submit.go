@@ -55,12 +55,12 @@ type submission struct {
 }
 
 func (req *request) submit(_ string, query url.Values) front.Result {
-	return (&submission{request: req}).start(query, plainText(req.raw.Body))
+	return (&submission{request: req}).start(query, loneText(req.raw.Body, false))
 }
 
 // submitBatch gives a batch of one the hot path, since that is how the shipped clients send a single payment.
 func (req *request) submitBatch(_ string, query url.Values) front.Result {
-	return (&submission{request: req, batch: true}).start(query, loneText(req.raw.Body))
+	return (&submission{request: req, batch: true}).start(query, loneText(req.raw.Body, true))
 }
 
 // start chooses the way to the outbox. A plain body with one fresh transfer, whose text is lone, is parsed on the goroutine
@@ -223,8 +223,7 @@ func (req *request) settle(l *lookup, err error) {
 		return
 	}
 	if errors.Is(err, pool.ErrBadSignature) {
-		l.refusal = errBadSignature
-		req.punishForgery()
+		req.refuseSignature(l)
 		return
 	}
 	// A block may have come meanwhile, and it may hold this very transfer.
@@ -253,7 +252,8 @@ var (
 		pool.ErrFrozen: api.CodeFrozen, pool.ErrNotFrozen: api.CodeNotFrozen, pool.ErrNotAllowed: api.CodeNotAllowed,
 		ledger.ErrFirstRules: api.CodeNotAllowed, ledger.ErrNeedsVersion4: api.CodeNotAllowed, ledger.ErrMalformed: api.CodeMalformed,
 		accounts.ErrNotOpen: api.CodeNotOpen, accounts.ErrDue: api.CodePocketDue, accounts.ErrNotDue: api.CodeNotDue, accounts.ErrWornOut: api.CodeNotAllowed,
-		accounts.ErrNotOpened: api.CodeNotOpened, pool.ErrKeysAhead: api.CodeNotAllowed,
+		accounts.ErrBulkTooLarge: api.CodeNotAllowed,
+		accounts.ErrNotOpened:    api.CodeNotOpened, pool.ErrKeysAhead: api.CodeNotAllowed,
 	}
 )
 
@@ -265,8 +265,7 @@ func (req *request) checkDecided(l *lookup) {
 	switch {
 	case l.refusal != nil || l.entry != nil && bytes.Equal(l.entry.Transfer, l.transfer):
 	case !l.transfer.Verify(req.chainID):
-		l.refusal = errBadSignature
-		req.punishForgery()
+		req.refuseSignature(l)
 	case l.rejected != "" && req.held(l.id) == nil:
 		l.refusal = api.NewProblem(l.rejected, ruledOutDetails[l.rejected])
 		l.refusal.Winner = l.winner

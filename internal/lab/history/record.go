@@ -50,6 +50,7 @@ type Record struct {
 
 	ID       string `json:"id,omitempty"`
 	Transfer string `json:"transfer,omitempty"`
+	Rows     int    `json:"rows,omitempty"`    // of a bulk transfer, whose bytes are left out once it is confirmed
 	Group    string `json:"group,omitempty"`   // of traffic whose waits are reported apart
 	Rival    bool   `json:"rival,omitempty"`   // another transfer was sent with the same nonce or ref, on purpose
 	WaitMs   int64  `json:"wait_ms,omitempty"` // how long a lookup asked to wait for a confirmation
@@ -112,6 +113,8 @@ type Answer struct {
 	Hash   string `json:"hash,omitempty"` // of the block at Height
 	Depth  uint64 `json:"depth,omitempty"`
 	Proof  string `json:"proof,omitempty"`
+
+	Skipped int `json:"skipped,omitempty"` // rows of a bulk transfer
 
 	Balance uint64 `json:"balance,omitempty,string"`
 	Nonce   uint64 `json:"nonce,omitempty"`

@@ -41,6 +41,9 @@ type op struct {
 	rival         bool   // another op has the same nonce
 	resendAfterUs int64  // if not 0, a nervous wallet sends it again
 
+	rows     int // of a bulk transfer, which has no receiver or amount of its own
+	drawRows func() (draw func() op)
+
 	name  string // of the junk or the fault
 	fault *fault.Spec
 
@@ -203,5 +206,5 @@ func (r *run) startEach(ctx context.Context, ops []*op) {
 // newRecord begins the record of an operation. Nothing that outlives launch may
 // keep the op itself, which would keep its whole second in memory.
 func (r *run) newRecord(o *op) *history.Record {
-	return &history.Record{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name}
+	return &history.Record{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name, Rows: o.rows}
 }

@@ -17,6 +17,8 @@ import (
 type claims struct {
 	prefix uint64
 	since  atomic.Uint64 // the highest block that a gateway has shown
+
+	onlyBulks bool // a bulk transfer always has a ref, even if no payment does
 }
 
 // usesRefs is settled before the run. A sender's ref transfer would use up the nonce of a plain one that was still waiting.

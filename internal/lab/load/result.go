@@ -25,6 +25,9 @@ type Result struct {
 	Confirmed   int64 `json:"confirmed"`
 	Rejected    int64 `json:"rejected"`
 	Unconfirmed int64 `json:"unconfirmed"`
+	// InBulk of the confirmed were rows of so many BulkTransfers. Every figure counts rows, and a skipped one as rejected.
+	InBulk        int64 `json:"in_bulk,omitempty"`
+	BulkTransfers int64 `json:"bulk_transfers,omitempty"`
 	// PerSecond is Confirmed over the length of the plan, or over the time from
 	// the first confirmation to the last if that is longer.
 	PerSecond float64 `json:"per_second"`
@@ -199,6 +202,9 @@ func (r *Result) Print(w io.Writer) {
 		_, _ = fmt.Fprintf(w, "%-14s%s\n", label, fmt.Sprintf(format, args...))
 	}
 	line("transfers", "%d sent, %d confirmed (%.0f a second), %d rejected, %d unconfirmed", r.Sent, r.Confirmed, r.PerSecond, r.Rejected, r.Unconfirmed)
+	if r.BulkTransfers > 0 {
+		line("in bulk", "%d of the confirmed, %.0f to a signature", r.InBulk, float64(r.InBulk)/float64(r.BulkTransfers))
+	}
 	line("wallets", "%s", r.Wallets)
 	line("wait", "%v; p99 of the worst 30 s %.0f ms", r.Waits, r.WorstP99Ms)
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {

@@ -29,7 +29,7 @@ type signer struct {
 	chainID ledger.Hash
 	fee     atomic.Uint64
 	cheap   bool
-	claims  *claims // nil if payments have no refs
+	claims  *claims // nil if no transfer has a ref
 	shipped bool    // wallets sign their own transfers
 	first   uint64  // the index of derived[0]
 	derived []expandedKey
@@ -94,8 +94,11 @@ func (s *signer) private(index uint64) ed25519.PrivateKey {
 }
 
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
+	if o.rows > 0 {
+		return s.signBulk(o)
+	}
 	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}
-	if s.claims != nil && o.name != junkFutureNonce {
+	if s.claims != nil && !s.claims.onlyBulks && o.name != junkFutureNonce {
 		s.claims.claim(&payment)
 	}
 	if i := o.from - s.first; s.cheap && i < uint64(len(s.derived)) {
@@ -131,6 +134,6 @@ func (s *signer) fill(o *op) {
 		t = s.sign(s.chainID, o)
 	}
 	id := t.ID(s.chainID)
-	both := string(hex.AppendEncode(hex.AppendEncode(make([]byte, 0, 512), t), id[:])) // one allocation, where there would be four
+	both := string(hex.AppendEncode(hex.AppendEncode(make([]byte, 0, 2*(len(t)+len(id))), t), id[:])) // one allocation, where there would be four
 	o.payload, o.id = both[:2*len(t)], both[2*len(t):]
 }

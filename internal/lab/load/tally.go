@@ -35,8 +35,8 @@ func newCoarseHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, longestWait.Milliseconds(), 2)
 }
 
-func count(h *hdrhistogram.Histogram, value int64) {
-	_ = h.RecordValue(min(max(value, 0), h.HighestTrackableValue())) // in range, so it cannot fail
+func count(h *hdrhistogram.Histogram, value, times int64) {
+	_ = h.RecordValues(min(max(value, 0), h.HighestTrackableValue()), times) // in range, so it cannot fail
 }
 
 // A tally turns records, in any order, into the figures for what was due from
@@ -99,11 +99,11 @@ func (t *tally) add(r *history.Record) {
 		t.shownUs[last.Height] = min(r.DoneUs, cmp.Or(t.shownUs[last.Height], forever))
 		t.height = max(t.height, last.Height)
 	case r.Op == history.OpTransfer:
-		t.open.Add(-1)
-		if last.Paid() {
-			t.confirmed++
-			t.told[(r.DoneUs-t.fromUs+secondUs)/secondUs]++
-			count(t.recent, r.DoneUs-r.DueUs)
+		t.open.Add(-paymentsIn(r))
+		if paid := paymentsIn(r) - int64(last.Skipped); last.Paid() {
+			t.confirmed += int(paid)
+			t.told[(r.DoneUs-t.fromUs+secondUs)/secondUs] += int(paid)
+			count(t.recent, r.DoneUs-r.DueUs, paid)
 		}
 	}
 	if r.DueUs < t.fromUs || r.DueUs >= t.untilUs {
@@ -126,7 +126,7 @@ func (t *tally) add(r *history.Record) {
 func (t *tally) addTries(r *history.Record) {
 	for i, try := range r.Tries {
 		if i == 0 {
-			count(t.lateness, try.SentUs-r.DueUs)
+			count(t.lateness, try.SentUs-r.DueUs, 1)
 		}
 		if try.Code != "" && !(r.Rival && try.Never()) {
 			t.counts.Refusals[try.Code]++
@@ -145,35 +145,40 @@ func (t *tally) addTries(r *history.Record) {
 
 func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	t.counts.Retries += int64(max(len(r.Tries)-1, 0))
+	payments := paymentsIn(r) - int64(last.Skipped)
+	t.counts.Rejected += int64(last.Skipped)
 	switch {
 	case last.Paid():
-		if t.counts.Confirmed++; t.counts.Confirmed%sampleEvery == 0 {
+		if t.counts.Confirmed += payments; t.counts.Confirmed%sampleEvery < payments {
 			t.sample(r)
+		}
+		if r.Rows > 0 {
+			t.counts.InBulk, t.counts.BulkTransfers = t.counts.InBulk+payments, t.counts.BulkTransfers+1
 		}
 		t.firstDoneUs, t.lastDoneUs = min(t.firstDoneUs, r.DoneUs), max(t.lastDoneUs, r.DoneUs)
 	case last.Never() && r.Rival:
 		t.counts.RivalsRejected++
 		return
 	case last.Never():
-		t.counts.Rejected++
+		t.counts.Rejected += payments
 		return
 	default:
-		t.counts.Unconfirmed++
+		t.counts.Unconfirmed += payments
 	}
 	waitUs := r.DoneUs - r.DueUs
 	if last.Code == history.CodeShed {
 		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
-	count(t.waits, waitUs)
+	count(t.waits, waitUs, payments)
 	if waitUs > LateAfter.Microseconds() || !last.Paid() {
-		t.counts.Late++
-		t.late[t.secondOf(r)]++
+		t.counts.Late += payments
+		t.late[t.secondOf(r)] += payments
 	}
 	group := entry(t.groups, cmp.Or(r.Group, GroupPlain), func() *groupTally { return &groupTally{waits: newFineHistogram()} })
-	count(group.waits, waitUs)
+	count(group.waits, waitUs, payments)
 	group.requests, group.bytes = group.requests+int64(r.Requests), group.bytes+int64(r.Bytes)
 	group.surveys += int64(r.Surveys)
-	t.addToSecond(r, cmp.Or(r.Group, GroupPlain), waitUs)
+	t.addToSecond(r, cmp.Or(r.Group, GroupPlain), waitUs, payments)
 }
 
 func (t *tally) sample(r *history.Record) {
@@ -183,12 +188,12 @@ func (t *tally) sample(r *history.Record) {
 
 func (t *tally) secondOf(r *history.Record) int { return int((r.DueUs - t.fromUs) / secondUs) }
 
-func (t *tally) addToSecond(r *history.Record, kind string, waitUs int64) {
+func (t *tally) addToSecond(r *history.Record, kind string, waitUs, times int64) {
 	i := t.secondOf(r)
 	if t.seconds[i] == nil {
 		t.seconds[i] = map[string]*hdrhistogram.Histogram{}
 	}
-	count(entry(t.seconds[i], kind, newCoarseHistogram), roundUp(waitUs, 1000)/1000)
+	count(entry(t.seconds[i], kind, newCoarseHistogram), roundUp(waitUs, 1000)/1000, times)
 }
 
 func (t *tally) addRead(r *history.Record, last history.Answer) {
@@ -198,8 +203,8 @@ func (t *tally) addRead(r *history.Record, last history.Answer) {
 		t.counts.ReadsFailed++
 		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
-	count(t.reads, waitUs)
-	t.addToSecond(r, KindRead, waitUs)
+	count(t.reads, waitUs, 1)
+	t.addToSecond(r, KindRead, waitUs, 1)
 }
 
 func entry[K comparable, V any](m map[K]*V, key K, create func() *V) *V {
@@ -227,7 +232,7 @@ func (t *tally) result() *Result {
 	if len(t.groups) > 1 || len(t.groups) == 1 && t.groups[GroupPlain] == nil {
 		r.Groups = map[string]Group{}
 		for name, g := range t.groups {
-			n := g.waits.TotalCount()
+			n := max(g.waits.TotalCount(), 1)
 			each := func(count int64) float64 { return math.Round(100*float64(count)/float64(n)) / 100 }
 			r.Groups[name] = Group{waitsOf(g.waits, time.Microsecond), n, each(g.requests), each(g.surveys), g.bytes / n}
 		}

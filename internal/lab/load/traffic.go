@@ -30,6 +30,7 @@ type Traffic struct {
 	Clients  int // each keeps a token
 
 	SingleShare  float64 // sent one at a time by people; the rest are bulk senders' batches
+	Bulk         int     // if not 0, bulk senders put so many payments under one signature
 	NervousShare float64 // of single transfers: sent again while their wallet waits
 	RivalShare   float64 // of single transfers: race another for the same nonce, or the same ref
 
@@ -224,9 +225,13 @@ func (g *generator) second(fromUs, lengthUs int64) second {
 	// Each second draws afresh, and transfers first, so that leaving out reads
 	// and junk changes no transfer.
 	g.source.Seed(g.Seed, g.FirstAccount<<24+uint64(fromUs/secondUs))
-	g.ops = make([]op, 0, hot+rest+count(g.ReadRate+g.JunkRate)+singles/16)
+	g.ops = make([]op, 0, hot+singles+(rest-singles)/max(g.Bulk, 1)+count(g.ReadRate+g.JunkRate)+singles/16)
 	g.addSingles(singles, lengthUs)
-	g.addPayouts(rest-singles, lengthUs)
+	if g.Bulk > 0 {
+		g.addBulks(rest-singles, lengthUs)
+	} else {
+		g.addPayouts(rest-singles, lengthUs)
+	}
 	g.sortOps()
 	g.numberTransfers()
 	g.addHotSender(hot, lengthUs)
@@ -296,7 +301,7 @@ func (g *generator) addPayouts(n int, lengthUs int64) {
 func (g *generator) numberTransfers() {
 	for i := range len(g.ops) {
 		o := &g.ops[i]
-		if g.Senders == AllDiffer || g.Senders == PeopleDiffer && !o.batched {
+		if o.rows == 0 && (g.Senders == AllDiffer || g.Senders == PeopleDiffer && !o.batched) {
 			o.from = g.personAt(g.payers % g.people)
 			g.payers++
 			if !o.batched {
@@ -304,6 +309,7 @@ func (g *generator) numberTransfers() {
 			}
 		}
 		o.nonce = g.takeNonce(o.from)
+		g.nonces[o.from] += uint64(o.rows)
 		if o.rival {
 			twin := *o
 			twin.amount++
@@ -361,9 +367,15 @@ func (g *generator) addJunk(n int, lengthUs int64) {
 }
 
 func (g *generator) transfer(from uint64, atUs int64) op {
-	// Amounts are small enough that the busiest sender cannot run dry.
-	o := op{kind: history.OpTransfer, atUs: atUs, from: from, amount: 1 + g.random.Uint64N(min(g.balance/1e8+1, 1000))}
+	o := op{kind: history.OpTransfer, atUs: atUs, from: from}
 	o.client, o.via = g.home(from)
+	g.choosePayment(&o)
+	return o
+}
+
+// choosePayment draws a receiver, and an amount that is small enough that the busiest sender cannot run dry.
+func (g *generator) choosePayment(o *op) {
+	o.amount = 1 + g.random.Uint64N(min(g.balance/1e8+1, 1000))
 	switch draw := g.random.Float64(); {
 	case draw < g.HotReceiverShare:
 		o.to, o.group = g.FirstAccount+1, GroupHotReceiver
@@ -372,7 +384,6 @@ func (g *generator) transfer(from uint64, atUs int64) op {
 	default:
 		o.to = g.person()
 	}
-	return o
 }
 
 // home returns the client that an account's owner uses, and its gateway.

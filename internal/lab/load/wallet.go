@@ -10,16 +10,16 @@ import (
 // startTransfers submits one client's transfers together. It never blocks, so
 // the plan ends on time whatever the gateways do.
 func (r *run) startTransfers(ctx context.Context, ops []*op) {
-	open := make([]*history.Record, len(ops))
+	open, count := make([]*history.Record, len(ops)), int64(len(ops))
 	for i, o := range ops {
 		open[i] = r.newRecord(o)
 		open[i].Transfer, open[i].Group, open[i].Rival = o.payload, o.group, o.rival
-		if o.resendAfterUs != 0 {
+		if count += int64(o.rows / rowsPerOpenTransfer); o.resendAfterUs != 0 {
 			r.startResend(ctx, o)
 		}
 	}
-	r.tally.open.Add(int64(len(open)))
-	count, via := int64(len(open)), ops[0].via
+	r.tally.open.Add(int64(len(open) - 1 + max(ops[0].rows, 1))) // a bulk transfer goes alone
+	via := ops[0].via
 	if !r.openTransfers.take(count) {
 		for _, record := range open {
 			r.shed(record)
@@ -113,7 +113,9 @@ func (s *submission) hear(ctx context.Context, try *history.Try) bool {
 		tries.add(record, try)
 		switch {
 		case try.Paid() || try.Never():
-			record.DoneUs, settled = try.AtUs, append(settled, record)
+			if record.DoneUs, settled = try.AtUs, append(settled, record); record.Rows > 0 && try.Paid() {
+				record.Transfer = "" // the chain has it, and it would be nearly all of the history
+			}
 		case !try.Saved():
 			still = append(still, record)
 		case s.openTransfers.take(1):
@@ -163,7 +165,7 @@ func areAbout(results []api.Result, transfers []*history.Record) bool {
 func answerOf(result api.Result) history.Answer {
 	return history.Answer{
 		Code: result.Code, Retry: result.Retryable(), Status: result.Status, CutOff: result.Reason == api.ReasonCutOff,
-		Height: result.Height, Hash: result.BlockHash,
+		Height: result.Height, Hash: result.BlockHash, Skipped: result.Skipped,
 	}
 }
 
