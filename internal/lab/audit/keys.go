@@ -131,7 +131,7 @@ func (e *execution) keysObstacle(t *transfer, sender holding) string {
 	if t.kind == kindSeize && e.holding(seizer).has(rekeyedBit) {
 		return "is a seizure under a policy that its account has replaced"
 	}
-	if t.byOwner() && (t.keyed || sender.has(rekeyedBit)) {
+	if t.byOwner() && !t.isRow && (t.keyed || sender.has(rekeyedBit)) {
 		keys, hasChanged := e.keysBefore[t.from]
 		if !hasChanged {
 			keys = e.keysOf(t.from)

@@ -71,6 +71,7 @@ func (b *bazaar) replayed(more ...ledger.Block) *auditor {
 			require.NoError(b, err)
 			read.transfers = append(read.transfers, t)
 		}
+		matchRows(b.ChainID, read.transfers)
 		a.chain.blocks = append(a.chain.blocks, block{Head: next.Head})
 		if a.replay(&next.Header, read); next.Switch != nil {
 			a.chain.settings = next.Switch.Settings

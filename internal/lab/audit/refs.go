@@ -14,7 +14,7 @@ const (
 	refsFromVersion = 4
 
 	// The flags of a transfer's first byte, and the bits that are left for its kind.
-	tagFlag, refFlag, deadlineFlag, kindBits = 0x80, 0x40, 0x20, 0x1f
+	tagFlag, refFlag, deadlineFlag, kindBits = 0x80, 0x40, 0x20, 0x0f
 
 	refBytes  = 16
 	fencedBit = 1 << 60 // of a record that is no pocket's
@@ -36,7 +36,7 @@ func (t *transfer) readOptions(first byte, take func(int) []byte) {
 	}
 	if first&refFlag != 0 {
 		t.ref, t.since = take(refBytes), binary.BigEndian.Uint64(take(8))
-		stub := sha256.Sum256(slices.Concat(t.from[:], t.ref))
+		stub := sha256.Sum256(append(append(make([]byte, 0, keyBytes+refBytes), t.from[:]...), t.ref...))
 		t.stub = shortID(stub[:])
 	}
 	if t.dated = first&deadlineFlag != 0; t.dated {
@@ -45,11 +45,11 @@ func (t *transfer) readOptions(first byte, take func(int) []byte) {
 }
 
 func (t *transfer) closes() bool {
-	return t.ref != nil && t.kind == kindPay && t.amount == 0 && t.to == t.from
+	return t.ref != nil && t.kind == kindPay && t.amount == 0 && t.to == t.from && !t.isRow
 }
 
 func (t *transfer) byOwner() bool {
-	return t.kind == kindPay || t.kind == kindHold || t.kind == kindRekey || t.byFreezer()
+	return t.kind == kindPay || t.kind == kindHold || t.kind == kindBulk || t.kind == kindRekey || t.byFreezer()
 }
 
 // refFlaw is the part of flaw that concerns refs and deadlines.
@@ -109,16 +109,17 @@ func (w *refWindow) hash() ledger.Hash {
 func (c *chain) noteRefs(height uint64, transfers []transfer) (lastUsed []uint64) {
 	var withRefs []int
 	for i := range transfers {
-		if transfers[i].ref != nil {
+		if cmp.Or(transfers[i].listed, &transfers[i]).ref != nil {
 			withRefs = append(withRefs, i)
 		}
 	}
 	lastUsed = make([]uint64, len(transfers))
-	stub := func(n int) shortID { return transfers[withRefs[n]].stub }
+	stub := func(n int) shortID { return cmp.Or(transfers[withRefs[n]].listed, &transfers[withRefs[n]]).stub }
 	c.refs.recent.update(len(withRefs), stub, func(n int) {
 		earlier, _ := c.refs.get(stub(n))
-		lastUsed[withRefs[n]] = earlier.height
-		c.refs.recent.set(stub(n), location{height: height})
+		if lastUsed[withRefs[n]] = earlier.height; transfers[withRefs[n]].listed == nil { // a skipped row only looks
+			c.refs.recent.set(stub(n), location{height: height})
+		}
 	})
 	return lastUsed
 }
@@ -133,6 +134,7 @@ func (w *refWindow) orderObstacle(t *transfer, sender holding, height, lastUsed 
 	case t.ref == nil:
 	case lastUsed > w.floor:
 		return fmt.Sprintf("has the ref %x, which block %d used, and the window had that", t.ref, lastUsed)
+	case t.isRow: // its bulk's claim has been judged
 	case t.nonce > sender.nonce() || t.since >= height:
 		return fmt.Sprintf("claims nonce %d after block %d, which had yet to come", t.nonce, t.since)
 	case w.hasLapsed(t, sender):

@@ -67,6 +67,8 @@ type Report struct {
 	Kinds  map[ledger.TransferKind]uint64 `json:"kinds,omitempty"` // how many transfers of each were replayed
 
 	Refs Refs `json:"refs"`
+	// InBulk is how many of the payments were rows of bulk transfers.
+	InBulk uint64 `json:"in_bulk,omitempty"`
 
 	Height              uint64 `json:"height"`
 	Transfers           int    `json:"chain_transfers"`
@@ -108,6 +110,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.Kinds[ledger.Hold] > 0 {
 		say("%d holds, %d takes, %d returns and %d exchanges", r.Kinds[ledger.Hold], r.Kinds[ledger.Take], r.Kinds[ledger.Return], r.Kinds[ledger.Exchange]/2)
+	}
+	if r.Kinds[ledger.Bulk] > 0 {
+		say("%d of the payments were rows of %d bulk transfers, which skipped %d more", r.InBulk, r.Kinds[ledger.Bulk], r.Kinds[ledger.Skipped])
 	}
 	if r.Refs != (Refs{}) {
 		say("%d refs paid and %d closed; %d used again, by a false claim of their sender's", r.Refs.Paid, r.Refs.Closed, r.Refs.Repeated)
@@ -155,6 +160,7 @@ type findings struct {
 
 	totals                            []Total
 	kinds                             [kindBits + 1]uint64
+	inBulk                            uint64
 	refs                              Refs
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int
@@ -205,7 +211,7 @@ func (f *findings) skip(format string, args ...any) {
 func (a *auditor) report() *Report {
 	r := &Report{
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
-		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Refs: a.refs, Kinds: map[ledger.TransferKind]uint64{},
+		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Refs: a.refs, InBulk: a.inBulk, Kinds: map[ledger.TransferKind]uint64{},
 		Height: a.chain.height(), Transfers: a.chain.places.size(), LastConfirmedHeight: a.said.lastConfirmed.Load(),
 		Replayed: a.chain.state != nil, books: a.books(), behind: a.mayBeBehind(), isSound: a.isSettled && violations(a.failed) == a.provenLies,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,

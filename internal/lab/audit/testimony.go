@@ -165,6 +165,9 @@ func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try 
 	switch {
 	case try.Saved():
 		a.checkSaved(from, r.ID, try.Answer)
+		if skipped, _ := a.chain.skipped.get(shorten(parseHash(r.ID))); r.Rows > 0 && inChain {
+			a.require(CheckSaved, skipped == try.Skipped, "%v: bulk transfer %s was said to have skipped %d rows, but it skipped %d", from, r.ID, try.Skipped, skipped)
+		}
 		c.sawAtLeast(signedHeight, from, try, try.Height)
 		if try.Status == api.Final {
 			c.sawAtLeast(finalHeight, from, try, try.Height)
@@ -226,6 +229,9 @@ func (a *auditor) checkCannotSucceed(from source, r *history.Record, told histor
 	t, err := readTransfer(a.chainID, raw)
 	if err != nil || a.chain.state == nil || a.chain.halted {
 		return
+	}
+	if t.bulk != nil {
+		_, t.bulk.isFollowed = t.listedRows() // as it would be in a block
 	}
 	if _, flaw := t.flaw(a.chain.settings.RuleVersion); flaw == "" && !a.chain.isRuledOut(&t) && allSigned(a.chainID, []transfer{t}) {
 		a.violate(CheckRejected, "%v: transfer %s was refused for good (%s%s), but it can still be confirmed", from, r.ID, told.Status, told.Code)

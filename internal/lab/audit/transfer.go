@@ -39,6 +39,9 @@ type transfer struct {
 	generation uint64
 	rekey      *rekey // nil for any other kind
 
+	bulk *bulkFields // nil for any other kind
+	rowState
+
 	policy        []byte // nil if from is the key that signs
 	who           byte
 	unsigned      []byte
@@ -69,7 +72,11 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 	if t.keyed = memoLength&keyedFlag != 0; t.keyed {
 		t.generation = uint64(binary.BigEndian.Uint32(take(4)))
 	}
-	if t.kind == kindRekey {
+	if t.isRow = first&rowFlag != 0; t.isRow {
+		take(markBytes)
+	} else if t.kind == kindBulk {
+		t.readBulk(take, func() []byte { return raw[:len(raw)-len(rest)] }, len(memo) > 0)
+	} else if t.kind == kindRekey {
 		t.rekey = readRekey(take)
 	} else if t.ofPocket() {
 		t.pocketFields = &pocketFields{bare: first == t.kind && len(memo) == 0}
@@ -77,7 +84,9 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 	}
 	end, needed := len(raw)-len(rest), 1
 	// Under the first rules a key that began with the mark paid like any other.
-	if t.keyed || t.kind == kindSeize || t.byTakers() || isPolicyAddress(t.from) && t.kind != kindReturn && (t.kind != kindPay || len(rest) != signatureBytes) {
+	if t.isRow {
+		needed = 0
+	} else if t.keyed || t.kind == kindSeize || t.byTakers() || isPolicyAddress(t.from) && t.kind != kindReturn && (t.kind != kindPay || len(rest) != signatureBytes) {
 		sizes := take(2)
 		take(keyBytes * int(sizes[1]))
 		t.policy, end, needed = raw[end:len(raw)-len(rest)], len(raw)-len(rest), int(sizes[0])
@@ -87,19 +96,25 @@ func readTransfer(chainID ledger.Hash, raw []byte) (t transfer, err error) {
 		t.terms = slices.Concat(t.terms, t.policy)
 	}
 	t.unsigned, t.signatures, t.size = raw[:end], take(signatureBytes*needed), len(raw)
-	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindRekey) {
+	if err == nil && (len(rest) > 0 || len(memo) > 64 || t.kind < kindPay || t.kind > kindSkipped || t.isRow && t.kind != kindPay && t.kind != kindSkipped) {
 		err = errors.New("it has an unknown kind, too long a memo, or bytes after its signatures")
 	}
-	t.id = sha256.Sum256(t.message(chainID))
+	t.id = sha256.Sum256(t.appendMessage(make([]byte, 0, 256), chainID))
 	return t, err
 }
 
-func (t *transfer) message(chainID ledger.Hash) []byte {
-	return slices.Concat([]byte("quillway/transfer/v1"), chainID[:], t.unsigned)
+func (t *transfer) message(chainID ledger.Hash) []byte { return t.appendMessage(nil, chainID) }
+
+func (t *transfer) appendMessage(message []byte, chainID ledger.Hash) []byte {
+	message = append(append(message, "quillway/transfer/v1"...), chainID[:]...)
+	if t.bulk != nil {
+		return append(append(message, t.bulk.head...), t.policy...)
+	}
+	return append(message, t.unsigned...)
 }
 
 func (t *transfer) currency() uint8 {
-	if t.policy == nil && t.kind != kindReturn {
+	if t.policy == nil && t.kind != kindReturn && !t.isRow {
 		return 0
 	}
 	return currencyOf(t.from)
@@ -153,12 +168,14 @@ func (t *transfer) flaw(version uint32) (Check, string) {
 		return CheckOrder, t.refFlaw(version)
 	case t.keysFlaw(version) != "":
 		return CheckControl, t.keysFlaw(version)
-	case t.amount == 0 && !t.byFreezer() && t.rekey == nil && !t.closes():
+	case t.bulkFlaw() != "":
+		return CheckControl, t.bulkFlaw()
+	case t.amount == 0 && !t.byFreezer() && t.rekey == nil && t.kind < kindBulk && !t.closes():
 		return CheckReplay, "moves nothing"
 	case version == 1 && (t.kind != kindPay || t.policy != nil):
 		return CheckControl, "is of a kind that the first rules do not have"
 	case version == 1:
-	case t.policy == nil && isPolicyAddress(t.from) && t.kind != kindReturn:
+	case t.policy == nil && isPolicyAddress(t.from) && t.kind != kindReturn && !t.isRow:
 		return CheckControl, "reads a policy's address as a key"
 	case t.currency() != currencyOf(t.to) || t.currency() >= currencies:
 		return CheckSupply, "does not stay within one currency"
@@ -226,7 +243,7 @@ func allSigned(chainID ledger.Hash, transfers []transfer) bool {
 		}
 		for i := range some {
 			t := &some[i]
-			if t.kind != kindReturn {
+			if t.kind != kindReturn && !t.isRow {
 				add(t.signers(), t.message(chainID), t.signatures)
 			}
 			if r := t.rekey; r != nil {
