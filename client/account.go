@@ -22,6 +22,8 @@ type Account struct {
 	Frozen                 bool                 // its owner cannot send, though it can be paid
 	Unadmitted             bool                 // it is Frozen only because it was born so, and an admission would end that
 	Fenced                 bool                 // it has sent a ref transfer, which ended all that its owner had signed with a tag
+	Rekeyed                bool                 // its keys have changed: see Client.Keys
+	Opened                 bool                 // an opener has opened it, and it has never had money
 	Deadline               uint64               // of a pocket: the last height at which its takers can send
 
 	chainID ledger.Hash
@@ -140,6 +142,7 @@ func (c *Client) checkAccount(key ledger.Key, text string) (Account, error) {
 	}
 	account := Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Unadmitted: held.Unadmitted, Deadline: held.Deadline}
 	account.Fenced, account.chainID = held.Fenced, c.config.Genesis.ChainID()
+	account.Rekeyed, account.Opened = held.Rekeyed, held.Opened
 	proof.Switches = c.verifier.Lineage().Below(account.Height)
 	c.held.Store(proof.Held())
 	c.noteExists(key)

@@ -275,13 +275,13 @@ func (c *carrier) dropDecided() {
 		if step.Do == once.Rejected {
 			c.next(o, view)
 		}
-		return step.Do == once.Paid || step.Do == once.Rejected
+		return step.Do == once.Paid || step.Do == once.Rejected || o.isEndedByKeys
 	})
 }
 
 // whenDisputed is told of transfers that a gateway says can never be confirmed, with its codes.
 func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes []string) {
-	var orders, asked []*order
+	var orders, asked, misKeyed []*order
 	c.mu.Lock()
 	for i, outcome := range outcomes {
 		o := c.out[outcome]
@@ -289,11 +289,15 @@ func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes [
 		if orders = append(orders, o); codes[i] == api.CodeRefUsed || o.Naming == once.Minted {
 			asked = append(asked, o)
 		}
+		if isAboutKeys(codes[i]) {
+			c.keys.inDoubt, misKeyed = true, append(misKeyed, o)
+		}
 	}
 	c.mu.Unlock()
 	c.askWinners(ctx, asked)
 	if orders = c.unused(orders); len(orders) > 0 && c.tryRefresh(ctx, time.Now()) == nil {
 		c.collect(ctx) // which the book then need not read
+		c.followKeys(ctx, misKeyed)
 		c.followIfAsked(ctx, orders)
 	}
 	c.revise(outcomes)
@@ -329,6 +333,10 @@ func (c *carrier) revise(outcomes []*Outcome) {
 	view.Followed = true
 	for _, outcome := range pendingOf(outcomes) {
 		o := c.out[outcome]
+		if o.isEndedByKeys {
+			outcome.Status = Rejected // for decideAll, as below
+			continue
+		}
 		switch c.next(o, view).Do {
 		case once.Sign:
 			signing = append(signing, o)

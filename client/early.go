@@ -150,7 +150,8 @@ func (w *Wallet) checkGlimpse(reply *api.Account) *Wallet {
 	}
 	return &Wallet{
 		client: c, key: w.key, policy: w.policy, madeAt: w.madeAt, provenAt: time.Now(), settings: settings, currency: currencyOf(settings, w.key),
-		account: Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Fenced: held.Fenced},
+		account: Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Fenced: held.Fenced, Rekeyed: held.Rekeyed},
+		openers: settings.Openers().Of(w.key.Currency()),
 	}
 }
 
@@ -163,7 +164,7 @@ func (a *admission) draftEarly(glimpse *Wallet, known uint64) bool {
 	draft := once.Draft{Nonce: account.Nonce, Fee: max(p.Fee, glimpse.leastFee(p))}
 	cost, err := glimpse.checkTerms([]Payment{p}, make([]ledger.Transfer, 1))
 	switch {
-	case err != nil, cost > glimpse.spare(), glimpse.mayFreeze(), p.Amount < openingAmount(glimpse.currency):
+	case err != nil, cost > glimpse.spare(), glimpse.mayFreeze(), !glimpse.openingRules().opensAnyone(p):
 		return false
 	case p.Fee == 0 && a.feeLimit == nil && draft.Fee > a.leastFee(p): // nobody has agreed to more than the genesis asks
 		return false

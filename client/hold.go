@@ -17,18 +17,20 @@ import (
 // holdSeconds rounds up, so that takers get all the time that they were promised.
 func (p Payment) holdSeconds() uint32 { return uint32((p.HoldFor + time.Second - 1) / time.Second) }
 
-// addressed fills in the receiver that a pocket's terms imply.
+// addressed fills in the receiver that a pocket's terms imply, or an approval.
 func (p Payment) addressed() Payment {
 	if p.Pocket != nil && p.Kind == ledger.Hold {
 		p.To = cmp.Or(p.To, p.Pocket.Address())
 	} else if p.Pocket != nil {
 		p.To = cmp.Or(p.To, p.Pocket.Payee)
+	} else if p.rekeys() {
+		p.To = cmp.Or(p.To, p.Approval.Change().Account)
 	}
 	return p
 }
 
 func allAddressed(payments []Payment) []Payment {
-	if slices.ContainsFunc(payments, Payment.holds) {
+	if slices.ContainsFunc(payments, func(p Payment) bool { return p.holds() || p.rekeys() }) {
 		payments = slices.Clone(payments)
 		for i, p := range payments {
 			payments[i] = p.addressed()
@@ -74,6 +76,8 @@ func (p Payment) checkPocket(from ledger.Key) error {
 func (w *Wallet) leastFee(p Payment) uint64 {
 	if p.holds() {
 		return w.currency.HoldFee(p.isFirstHold)
+	} else if p.rekeys() {
+		return w.currency.RekeyFee(p.Approval.Change())
 	}
 	return w.currency.MinFee
 }

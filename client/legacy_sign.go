@@ -147,7 +147,7 @@ func signingOrder(payments []Payment, reserve uint64) []int {
 func (w *legacyWallet) signMissing(payments []Payment, transfers []ledger.Transfer, at place, remembered bool) error {
 	var records []Record
 	nonce, signed := at.first, slices.Clone(transfers)
-	for _, i := range signingOrder(payments, openingAmount(w.currency)) {
+	for _, i := range signingOrder(payments, max(w.currency.Reserve, 1)) {
 		p := payments[i]
 		if transfers[i] != nil {
 			continue

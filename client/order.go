@@ -18,6 +18,7 @@ const OrderLifetime = 72 * time.Hour
 // A Draft says what an order is to do.
 type Draft struct {
 	// Policy signs. It is the paying account's own, or in a seizure the seizer's. It is zero for a plain key.
+	// If the account's keys have changed, it is the present spender, and From is needed.
 	// A take needs neither this nor From, since its Pocket gives both.
 	Policy ledger.Policy
 	// From is the account that pays, or that is seized from. Left out, it is Policy's in the currency of To.
@@ -87,7 +88,11 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 	if !w.hasSeenRefs() {
 		return w.legacy.completeOrder(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
 	}
-	return w.completeOrder(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
+	payment := w.completeOrder(payments[0], nonce)
+	if payment.Kind != ledger.Seize {
+		d.Policy = w.policyFor(payment.Generation)
+	}
+	return payment.Order(c.Genesis().ChainID(), w.key, d.Policy)
 }
 
 // completeOrder fills in what a draft leaves out. An order needs its exact nonce, so that it never lapses while it waits for

@@ -36,6 +36,7 @@ type order struct {
 	use           *use
 	reason        string // why it is still pending, for people
 	mayBeAnchored bool   // a gateway says so of the use
+	isEndedByKeys bool   // the wallet cannot sign for it under the account's present keys
 
 	isClear bool   // Clear is proven. For a named ref that takes the book.
 	cost    uint64 // what it adds to Wallet.orders.owed
@@ -130,6 +131,9 @@ func (w *Wallet) applyUse(o *order, u use) {
 		w.orders.owed, o.cost = w.orders.owed-o.cost+cost, cost
 	}
 	w.orders.drop(o, u.Height)
+	if u.Transfer != nil && u.Transfer.Kind() == ledger.Rekey && u.Transfer.To() == w.key && u.Height > w.account.Height {
+		w.doubtKeys()
+	}
 	if !w.account.Fenced && w.client.predatesRefs() && u.Height > w.account.Height {
 		w.readAt = time.Time{} // the next order must see the fence, or it would go alone
 	}
@@ -179,11 +183,14 @@ func (w *Wallet) transferOf(o *order, d once.Draft) ledger.Payment {
 	t := ledger.Payment{To: w.key, Memo: []byte(d.Close)}
 	if p := o.payment; d.Close == "" {
 		t = ledger.Payment{
-			Kind: p.Kind, To: p.To, Amount: p.Amount, Memo: p.Memo, Pocket: p.Pocket, HoldSeconds: p.holdSeconds(),
+			Kind: p.Kind, To: p.To, Amount: p.Amount, Memo: p.Memo, Pocket: p.Pocket, HoldSeconds: p.holdSeconds(), Approval: p.Approval,
 			ValidUntil: o.Expiry.Height, DeadlineMillis: o.Expiry.DateMillis,
 		}
 	}
 	t.Ref, t.Since, t.Nonce, t.Fee = o.ref, d.Since, d.Nonce, d.Fee
+	if cmp.Or(t.Kind, ledger.Pay).MayHaveRef() {
+		t.Generation = w.generationOf(o)
+	}
 	return t
 }
 

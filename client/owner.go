@@ -28,7 +28,13 @@ func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 // holds any currency but the first under the policy "one of one". If the keys are on different machines, use NewOrder.
 // Each account needs a store of its own.
 func (c *Client) NewPolicyWallet(policy ledger.Policy, currency uint8, store Store, signers ...crypto.Signer) *Wallet {
-	w := c.newWallet(policy.Address(currency), policy, store)
+	return c.NewAccountWallet(policy.Address(currency), policy, store, signers...)
+}
+
+// NewAccountWallet is NewPolicyWallet for an account whose keys may have changed, so that they no longer give its address. The
+// policy is the account's spender, such as the ledger.SoleKey of a phone. The store may be the one that the earlier keys used.
+func (c *Client) NewAccountWallet(account ledger.Key, policy ledger.Policy, store Store, signers ...crypto.Signer) *Wallet {
+	w := c.newWallet(account, policy, store)
 	w.badKey = policy.Validate()
 	unused := slices.Clone(policy.Keys)
 	for _, signer := range signers {
@@ -46,10 +52,11 @@ func (c *Client) NewPolicyWallet(policy ledger.Policy, currency uint8, store Sto
 
 func (w *Wallet) signPayment(p ledger.Payment) (ledger.Transfer, error) {
 	chainID := w.client.Genesis().ChainID()
-	if w.policy.IsZero() {
+	if w.policy.IsZero() && p.Generation == 0 {
 		return p.SignWith(chainID, w.signers[0])
 	}
-	return p.SignAs(chainID, w.key, w.policy, w.signers[:w.policy.Needed]...)
+	policy := w.spender()
+	return p.SignAs(chainID, w.key, policy, w.signers[:policy.Needed]...)
 }
 
 // signPayments signs all or none. Keys that are at hand sign on every core, and any others from one goroutine.

@@ -55,6 +55,7 @@ func (w *Wallet) carryOut(ctx context.Context, options Options, newOrders func()
 		c.leave()
 	}
 	outcomes := a.outcomes(err)
+	w.proveEndedByKeys(ctx, a.orders, outcomes)
 	w.conclude(ctx, outcomes, proven, options.Wait)
 	return outcomes, nil
 }

@@ -67,5 +67,5 @@ func samePayment(a, b ledger.Transfer) bool {
 func equalButForFee(a, b ledger.Transfer) bool {
 	return a.Kind() == b.Kind() && a.From() == b.From() && a.SignedNonce() == b.SignedNonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
 		!isLeg(a) && a.HoldSeconds() == b.HoldSeconds() && a.ValidUntil() == b.ValidUntil() && a.DeadlineMillis() == b.DeadlineMillis() && a.Ref() == b.Ref() &&
-		bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
+		bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag()) && isSameChange(a.Approval(), b.Approval())
 }

@@ -72,26 +72,28 @@ func (c *Client) confirmByBlock(ctx context.Context, receipt *Receipt, outcomes 
 // that another transfer with that nonce is confirmed. A used nonce alone proves nothing, since this
 // very transfer may have used it. A transfer with a ref may need others: see proveRefs.
 func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed []*Outcome) error {
-	account, err := c.account(ctx, sender, request{goal: decision.ProveAbsent, tokenless: true}, anyAge)
+	account, err := c.proveSender(ctx, sender, claimed)
 	if errors.Is(err, ErrUnknownAccount) {
 		return nil // which decides nothing
 	} else if err != nil {
 		return err
 	}
 	withRefs := slices.DeleteFunc(slices.Clone(claimed), func(o *Outcome) bool { return !o.Transfer.HasRef() })
-	if err := c.proveRefs(ctx, account.Account, sender, withRefs); err != nil {
+	if err := c.proveRefs(ctx, account, sender, withRefs); err != nil {
 		return err
 	}
 	used := map[uint64][]*Outcome{}
 	for _, o := range pendingOf(claimed) {
 		switch t, nonce := o.Transfer, o.Transfer.SignedNonce(); {
+		case t.Ref().IsNamed() && account.ends(t) == api.CodeKeysChanged:
+			o.Reason = ReasonKeysChanged
 		case !isExact(t) || t.Ref().IsNamed():
 		case nonce < account.Nonce:
 			used[nonce] = append(used[nonce], o)
-		case account.Fenced && isFencedOff(t):
+		case (account.Fenced || account.Rekeyed) && isFencedOff(t):
 			o.reject(api.CodeFenced)
-		case t.ExpiredAfter(&account.Proof.Header):
-			o.reject(api.CodeExpired)
+		case account.ends(t) != "":
+			o.reject(account.ends(t))
 		}
 	}
 	if account.Fenced && len(used) > 0 {

@@ -92,7 +92,8 @@ func (o *Outcome) settleBy(u use, hasTerms func(ledger.Transfer) bool) {
 
 // haveSameTerms compares what a ref stands for. The rest may change each time that its transfer is signed.
 func haveSameTerms(a, b ledger.Transfer) bool {
-	return a.Kind() == b.Kind() && a.To() == b.To() && a.Amount() == b.Amount() && a.HoldSeconds() == b.HoldSeconds() && bytes.Equal(a.Memo(), b.Memo())
+	return a.Kind() == b.Kind() && a.To() == b.To() && a.Amount() == b.Amount() && a.HoldSeconds() == b.HoldSeconds() && bytes.Equal(a.Memo(), b.Memo()) &&
+		isSameChange(a.Approval(), b.Approval())
 }
 
 func (c *Client) yieldToUse(ctx context.Context, o *Outcome, u use) {
@@ -110,8 +111,8 @@ func (c *Client) yieldToUse(ctx context.Context, o *Outcome, u use) {
 
 // proveRefs decides what it can of a sender's ref transfers that have no receipts of their own. A named ref is decided only by
 // the transfer that has used it, since any machine may order it again. An unnamed one is also rejected if it is in no block up
-// to its expiry.
-func (c *Client) proveRefs(ctx context.Context, account Account, sender ledger.Key, claimed []*Outcome) error {
+// to its expiry, or to a change of its keys.
+func (c *Client) proveRefs(ctx context.Context, account senderProof, sender ledger.Key, claimed []*Outcome) error {
 	asking, within := errgroup.WithContext(ctx)
 	asking.SetLimit(maxProofsAtOnce)
 	for _, o := range claimed {
@@ -129,13 +130,13 @@ func (c *Client) proveRefs(ctx context.Context, account Account, sender ledger.K
 		return err
 	}
 	expired := slices.DeleteFunc(pendingOf(claimed), func(o *Outcome) bool {
-		return o.Transfer.Ref().IsNamed() || isExact(o.Transfer) || !o.Transfer.ExpiredAfter(&account.Proof.Header)
+		return o.Transfer.Ref().IsNamed() || isExact(o.Transfer) || account.ends(o.Transfer) == ""
 	})
 	if len(expired) == 0 {
 		return nil
 	}
 	oldest := slices.MinFunc(expired, func(a, b *Outcome) int { return cmp.Compare(a.Transfer.Since(), b.Transfer.Since()) })
-	s := c.newSpan(sender, claimOf(oldest.Transfer), account)
+	s := c.newSpan(sender, claimOf(oldest.Transfer), account.Account)
 	if _, err := s.complete(ctx); err != nil {
 		return unlessUnreadable(err)
 	}
@@ -144,7 +145,7 @@ func (c *Client) proveRefs(ctx context.Context, account Account, sender ledger.K
 		if e, isUsed := found[o.Transfer.Ref()]; isUsed {
 			c.yieldToUse(ctx, o, use{Entry: e})
 		} else {
-			o.reject(api.CodeExpired)
+			o.reject(account.ends(o.Transfer))
 		}
 	}
 	return nil

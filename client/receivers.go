@@ -41,25 +41,22 @@ func (e *FrozenReceiversError) Error() string {
 
 func (e *FrozenReceiversError) Unwrap() error { return ErrReceiverFrozen }
 
-// openingAmount is the least that the first transfer to an account must bring.
-func openingAmount(currency ledger.Currency) uint64 { return max(currency.Reserve, 1) }
-
 // spender returns the account that a freeze must not have stopped, if there is one.
 func (p Payment) spender(from ledger.Key) (account ledger.Key, matters bool) {
 	if account = p.To; p.holds() {
 		account = p.Pocket.Payee
 	}
-	return account, !p.EvenIfFrozen && !p.setsFreeze() && account != from
+	return account, !p.EvenIfFrozen && (p.kind().NeedsAmount() || p.rekeys() && p.Amount > 0) && account != from
 }
 
 // checkReceivers refuses a payment to a frozen account, and one that would open an account below the reserve, since that would
 // hold up every later nonce. It returns the payments, with the amounts that freezes need in order to open their accounts.
 func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed []ledger.Transfer) ([]Payment, error) {
 	w.mu.Lock()
-	currency, mayFreeze := w.currency, w.mayFreeze()
+	currency, mayFreeze, rules := w.currency, w.mayFreeze(), w.openingRules()
 	w.mu.Unlock()
 	var small []int // the first payments to their receivers that would not open them
-	opening, seen, wanted := openingAmount(currency), map[ledger.Key]bool{}, map[ledger.Key]receiverQuestion{}
+	seen, wanted := map[ledger.Key]bool{}, map[ledger.Key]receiverQuestion{}
 	for i, p := range payments {
 		if signed[i] != nil {
 			continue
@@ -67,13 +64,13 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 		if spender, matters := p.spender(w.key); matters && mayFreeze {
 			wanted[spender] = isFrozen
 		}
-		if !seen[p.To] && p.Amount < opening && !p.holds() && !w.knowsOpen(p.To) {
+		if !seen[p.To] && !rules.opensAnyone(p) && !w.knowsOpen(p.To) {
 			small, wanted[p.To] = append(small, i), max(wanted[p.To], isOpen)
 		}
 		seen[p.To] = true
 	}
 	found, err := w.readReceivers(ctx, wanted, currency)
-	if err != nil {
+	if err := cmp.Or(err, w.client.checkApprovals(ctx, payments, signed)); err != nil {
 		return nil, err
 	}
 	var frozen FrozenReceiversError
@@ -92,23 +89,19 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 		payments = slices.Clone(payments)
 	}
 	for _, i := range small {
-		switch p := payments[i]; {
-		case found[p.To].open:
-		case p.To.IsPocket():
-			return nil, fmt.Errorf("payment %d: no gateway that answered knows the pocket %s, and only a hold can open it", i+1, p.To.Address())
-		case p.setsFreeze():
-			payments[i].Amount = opening
-		default:
-			return nil, fmt.Errorf("payment %d: %w: no gateway that answered knows %s, and a first payment must be at least %s", i+1, ErrBelowReserve, p.To.Address(), currency.Format(opening))
+		if found[payments[i].To].open {
+			continue
+		} else if payments[i].Amount, err = rules.open(payments[i]); err != nil {
+			return nil, fmt.Errorf("payment %d: %w", i+1, err)
 		}
 	}
 	return payments, nil
 }
 
-// prepareReceivers learns which receivers are open, if the currency has a reserve, and which are frozen, if it has a freezer.
+// prepareReceivers learns which receivers are open, if the currency has a reserve or openers, and which are frozen, if it has a freezer.
 func (w *Wallet) prepareReceivers(ctx context.Context, receivers []ledger.Key) error {
 	w.mu.Lock()
-	currency, mayFreeze := w.currency, w.mayFreeze()
+	currency, mayFreeze, hasOpeners := w.currency, w.mayFreeze(), len(w.openers) > 0
 	w.mu.Unlock()
 	wanted := map[ledger.Key]receiverQuestion{}
 	for _, to := range receivers {
@@ -117,7 +110,7 @@ func (w *Wallet) prepareReceivers(ctx context.Context, receivers []ledger.Key) e
 		}
 		if mayFreeze {
 			wanted[to] = isFrozen
-		} else if currency.Reserve > 0 && !w.knowsOpen(to) {
+		} else if (currency.Reserve > 0 || hasOpeners) && !w.knowsOpen(to) {
 			wanted[to] = isOpen
 		}
 	}
@@ -194,7 +187,7 @@ func (c *Client) readReceiver(ctx context.Context, to ledger.Key, question recei
 	} else if err != nil {
 		return receiverState{}, fmt.Errorf("cannot tell whether %s is frozen: %w", to.Address(), err)
 	}
-	open := read.Balance != 0 || read.Nonce != 0 // an empty record must be opened like any other
+	open := read.Balance != 0 || read.Nonce != 0 || read.Opened // an empty record must be opened like any other
 	return receiverState{open: open, frozen: read.Frozen || !open && currency.BornFrozen(to)}, nil
 }
 
@@ -205,7 +198,7 @@ func (c *Client) askIfOpen(ctx context.Context, key ledger.Key) error {
 	r := request{path: "/v1/accounts/" + key.String(), goal: decision.ProveAbsent, tokenless: true, skipsSilent: true}.allowingStale()
 	_, err := callChecking(ctx, c, r, func(account *api.Account, s stamp) error {
 		switch {
-		case account.Balance != 0 || account.Nonce != 0:
+		case account.Balance != 0 || account.Nonce != 0 || account.Opened:
 			return nil
 		case account.Height < floor:
 			return errLagging(floor)

@@ -139,10 +139,15 @@ func (w *Wallet) readAccount(ctx context.Context, r request) error {
 			return err
 		}
 	}
+	keys, err := w.readKeys(ctx, account, r)
+	if err != nil {
+		return err
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if settings != w.settings {
+	if w.keys = keys; settings != w.settings {
 		w.settings, w.currency, w.pricesProven = settings, currencyOf(settings, w.key), false
+		w.openers = settings.Openers().Of(w.key.Currency())
 	}
 	isRecent := w.client.ageOf(&account.Proof.Header, began) <= w.client.oldestProof()
 	w.pricesProven = w.pricesProven || isRecent

@@ -239,7 +239,7 @@ func transfersOf(outcomes []*Outcome) []ledger.Transfer {
 }
 
 // finalCodes are those with which a gateway says that a well-formed transfer can never be confirmed.
-var finalCodes = []string{api.CodeExpired, api.CodeNonceUsed, api.CodeRefUsed, api.CodeLapsed, api.CodeFenced}
+var finalCodes = []string{api.CodeExpired, api.CodeNonceUsed, api.CodeRefUsed, api.CodeLapsed, api.CodeFenced, api.CodeKeysChanged, api.CodeWrongKeys}
 
 // decide takes the proofs in an answer. The gateway's results decide nothing: they only say which other proofs to
 // ask for. A large payout keeps no receipts, which would take a kilobyte each.

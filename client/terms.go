@@ -39,7 +39,7 @@ type invalidPaymentError struct{ error }
 func (e invalidPaymentError) Unwrap() []error { return []error{e.error, ErrInvalidPayment} }
 
 // mayPass are the refusals that a newer proof of the account could lift.
-var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, errOnlyOldProofs}
+var mayPass = []error{ErrInsufficientFunds, ErrFeeAboveLimit, ErrBelowReserve, ErrFrozen, ErrNotAllowed, ErrWrongKeys, ErrNotOpened, errOnlyOldProofs}
 
 // A Payment is an order to a Wallet.
 type Payment struct {
@@ -57,8 +57,11 @@ type Payment struct {
 	// the payment lasts for DefaultLifetime if its currency has a freezer, and otherwise for ever.
 	ValidUntil, ValidFor uint64
 	// Kind is ledger.Pay if it is left out. The wallet of a currency's freezer may also Freeze, Unfreeze and Admit, which
-	// need no amount. To an address that has never been paid they pay the reserve, which opens it.
+	// need no amount. To an address that has never been paid they pay the reserve, which opens it. An opener's may Admit, which
+	// also opens a pocket.
 	Kind ledger.TransferKind
+	// Approval goes with the kind Rekey, which needs neither To nor an amount. Its least fee is Currency.RekeyFee. See NewKeyOrder.
+	Approval ledger.Approval
 	// Pocket goes with the kinds Hold, which the wallet of its home sends, and Take, which begins with NewOrder. To may then
 	// be left out: a hold pays the pocket, and a take its payee. To cancel, take to its home.
 	Pocket *ledger.Pocket
@@ -78,13 +81,15 @@ func (p Payment) setsFreeze() bool { return p.Kind.ByFreezer() }
 
 // wasSignedAs leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
 func (p Payment) wasSignedAs(t ledger.Transfer) bool {
-	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && t.HoldSeconds() == p.holdSeconds() &&
-		(t.Amount() == p.Amount || p.setsFreeze() && t.Amount() > p.Amount)
+	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && t.HoldSeconds() == p.holdSeconds() && isSameChange(t.Approval(), p.Approval) &&
+		(t.Amount() == p.Amount || !p.kind().NeedsAmount() && t.Amount() > p.Amount)
 }
 
 // check refuses a payment that no block could hold. A wallet that stored one would never get past its nonce.
 func (p Payment) check(from ledger.Key) error {
 	switch {
+	case p.rekeys() == p.Approval.IsZero() || p.rekeys() && p.To != p.Approval.Change().Account:
+		return errors.New("the kind Rekey needs an Approval, and goes to the account that it changes; no other kind has one")
 	case p.To == ledger.Key{} && p.Pocket == nil && !p.Kind.OfPocket():
 		return errors.New("the payment names no receiver")
 	case p.Amount == 0 && p.kind() == ledger.Pay:
@@ -111,7 +116,7 @@ func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) (co
 			return 0, fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
 		}
 		fee, err := w.feeFor(p)
-		if err := cmp.Or(w.checkControl(p), err); err != nil {
+		if err := cmp.Or(w.checkKeys(p), w.checkControl(p), err); err != nil {
 			return 0, fmt.Errorf("payment %d: %w", i+1, err)
 		}
 		cost += min(p.Amount, math.MaxUint64-cost)
@@ -136,8 +141,8 @@ func (w *Wallet) checkControl(p Payment) error {
 		return fmt.Errorf("%w: nobody can sign under a policy until the network has switched to rule version 2", ErrNotAllowed)
 	case p.holds() && !w.settings.Has(ledger.Money):
 		return fmt.Errorf("%w: nobody can hold until the network has switched to rule version 2", ErrNotAllowed)
-	case p.setsFreeze() && w.key != w.currency.Freezer:
-		return fmt.Errorf("%w: %s is not the freezer of its currency", ErrNotAllowed, w.key.Address())
+	case p.setsFreeze() && w.key != w.currency.Freezer && (p.Kind != ledger.Admit || !w.isOpener()):
+		return fmt.Errorf("%w: %s is not the freezer of its currency; an opener could admit, and do no more", ErrNotAllowed, w.key.Address())
 	case seizes && w.policy.Address(w.key.Currency()) != w.currency.SeizesAs():
 		return fmt.Errorf("%w: only the currency's seizer may seize, or its issuer if it has none", ErrNotAllowed)
 	case seizes && w.key == w.currency.Issuer:

@@ -94,6 +94,21 @@ func (a Approval) Approver() Policy {
 	return policyOf(a.bytes[at.approver:at.who])
 }
 
+// Verify reports whether the approver's signatures are good for this chain.
+func (a Approval) Verify(chainID Hash) bool {
+	at := partsOf(a.bytes, 0)
+	if a.IsZero() {
+		return false
+	}
+	message := appendChangeMessage(nil, chainID, a.account, a.bytes[:at.approver])
+	for i := range int(a.bytes[at.approver]) {
+		if key, signature := signerIn(a.bytes[at.approver:], i); !key.Verify(message, signature) {
+			return false
+		}
+	}
+	return true
+}
+
 // approvalParts says where each part of an approval begins, and where the last ends.
 type approvalParts struct{ start, spender, master, approver, who, end int }
 

@@ -139,6 +139,7 @@ type Account struct {
 	Frozen   bool   `json:"frozen" doc:"Its owner cannot send, and its currency's seizer can. It can still be paid."`
 	Fenced   bool   `json:"fenced,omitempty" doc:"It has made a transfer with a ref, so its owner can send none with a tag."`
 	Rekeyed  bool   `json:"rekeyed,omitempty" doc:"Its keys have changed, so its transfers must name their generation."`
+	Opened   bool   `json:"opened,omitempty" doc:"An opener has opened it, and it has never had money."`
 	Deadline uint64 `json:"deadline,omitempty" doc:"Of a pocket: the last height at which its takers can send."`
 	Height   uint64 `json:"height" doc:"The block after which this was so."`
 	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`

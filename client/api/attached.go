@@ -73,7 +73,7 @@ func ReadShortProof(reply any, short []byte, held *ledger.Held) error {
 		return err
 	}
 	claim := proof.Account.Claim()
-	*account = Account{Balance: claim.Balance, Nonce: claim.Nonce, Frozen: claim.Frozen, Fenced: claim.Fenced, Rekeyed: claim.Rekeyed, Height: proof.Header.Height}
+	*account = Account{Balance: claim.Balance, Nonce: claim.Nonce, Frozen: claim.Frozen, Fenced: claim.Fenced, Rekeyed: claim.Rekeyed, Opened: claim.Opened, Height: proof.Header.Height}
 	return Attach(account, proof.Bytes())
 }
 

@@ -175,7 +175,7 @@ func (n *Network) keepTime() {
 func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 	n.keepTime()
 	a := n.state().get(key)
-	reply := api.Account{Balance: a.Balance, Nonce: a.Nonce, Currency: key.Currency(), Frozen: a.Frozen, Fenced: a.Fenced, Height: n.tip.Height}
+	reply := api.Account{Balance: a.Balance, Nonce: a.Nonce, Currency: key.Currency(), Frozen: a.Frozen, Fenced: a.Fenced, Rekeyed: a.Rekeyed, Opened: a.Opened, Height: n.tip.Height}
 	if position := n.state().find(key); position >= 0 && query.Get("proof") == "true" {
 		proof := ledger.BalanceProof{Header: n.tip.Header, Certificate: n.tip.Certificate}
 		_, proof.Switches = n.attest(n.tip.Height, query)

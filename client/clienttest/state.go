@@ -12,12 +12,15 @@ import (
 func (n *Network) obstacle(s state, t ledger.Transfer) string {
 	sender, currency, seizes := s.get(t.From()), n.tip.Settings.Currencies().Of(t.Currency()), t.Kind() == ledger.Seize
 	ofPocket, ofPlace := n.pocketObstacle(s, t, currency), n.placeObstacle(sender, t)
+	ofKeys, ofOpening := n.keysObstacle(s, t), n.openingObstacle(s, t, currency)
 	switch {
+	case ofKeys != "" && (ofPlace == "" || t.Kind() != ledger.Rekey):
+		return ofKeys
 	case ofPlace != "":
 		return ofPlace
 	case t.ExpiredAt(n.tip.Height+1) || t.ExpiredOn(n.date()):
 		return api.CodeExpired
-	case t.CheckRules(n.tip.Settings.RuleVersion) != nil || !currency.Allows(t):
+	case t.CheckRules(n.tip.Settings.RuleVersion) != nil || !n.allows(t, currency):
 		return api.CodeNotAllowed
 	case sender.Frozen && !seizes:
 		return api.CodeFrozen
@@ -25,14 +28,16 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 		return api.CodeNotFrozen
 	case ofPocket != "":
 		return ofPocket
-	case t.Fee() < currency.MinFee && t.Kind() != ledger.Return:
+	case t.Fee() < currency.MinFee && t.Kind() != ledger.Return, t.Kind() == ledger.Rekey && t.Fee() < currency.RekeyFee(t.Approval().Change()):
 		return api.CodeFeeTooLow
 	case t.IsClose() && t.Fee() > currency.MinFee:
 		return api.CodeFeeTooHigh
 	case t.Cost() > sender.Balance:
 		return api.CodeInsufficientFunds
-	case sender.Balance-t.Cost() < currency.Reserve && !t.From().IsPocket() && !t.IsClose() || s.find(t.To()) < 0 && t.Kind() != ledger.Hold && t.Amount() < max(currency.Reserve, 1):
+	case sender.Balance-t.Cost() < currency.Reserve && !t.From().IsPocket() && !t.IsClose():
 		return api.CodeBelowReserve
+	case ofOpening != "":
+		return ofOpening
 	case t.SignedNonce() > sender.Nonce || t.Since() > n.tip.Height:
 		return api.CodeNonceTooFar
 	}
@@ -63,7 +68,10 @@ func (s state) apply(t ledger.Transfer, currencies ledger.Currencies) state {
 	sender := &s[s.find(t.From())]
 	sender.Balance, sender.Nonce, sender.Unadmitted = sender.Balance-t.Cost(), sender.Nonce+1, false
 	sender.Fenced = sender.Fenced || t.HasRef()
-	return s.credit(t.To(), t.Amount(), currencies)
+	if s = s.credit(t.To(), t.Amount(), currencies); t.Kind() == ledger.Rekey {
+		return s.rekey(t.Approval().Change())
+	}
+	return s
 }
 
 func (s state) credit(key ledger.Key, amount uint64, currencies ledger.Currencies) state {
@@ -73,9 +81,9 @@ func (s state) credit(key ledger.Key, amount uint64, currencies ledger.Currencie
 	a := &s[s.find(key)]
 	if a.Account == (ledger.Account{}) {
 		a.Frozen = currencies.Of(key.Currency()).BornFrozen(key)
-		a.Unadmitted = a.Frozen
+		a.Unadmitted, a.Opened = a.Frozen, true
 	}
-	a.Balance += amount
+	a.Balance, a.Opened = a.Balance+amount, a.Opened && amount == 0
 	return s
 }
 
@@ -84,7 +92,7 @@ func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.K
 	settings, earner := n.tip.Settings, s.find(producer)
 	var share uint64
 	for _, t := range transfers {
-		if t.Currency() == 0 && !t.Kind().OfPocket() {
+		if t.Currency() == 0 && !t.Kind().BurnsFee() {
 			share += t.Fee() - settings.MinFee
 		}
 		if t.Kind().ByFreezer() {

@@ -124,13 +124,13 @@ func (req *request) balance(q balanceQuery, room *balanceRoom) (proven, error) {
 	// This comes before the proof, or an account that has just been opened could have a balance and no proof.
 	account, height := req.chain.Account(q.key)
 	reply, proof := &room.reply, &room.proof
-	*reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen, Fenced: account.Fenced, Rekeyed: account.Rekeyed, Deadline: account.Deadline, Height: height}
+	*reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen, Fenced: account.Fenced, Rekeyed: account.Rekeyed, Opened: account.Opened, Deadline: account.Deadline, Height: height}
 	answer := proven{reply: reply, member: "proof"}
 	if q.proof {
 		if err := req.proveBalance(q, proof); err == nil {
 			account = proof.Account.Claim()
 			reply.Balance, reply.Nonce, reply.Frozen, reply.Fenced, reply.Deadline = account.Balance, account.Nonce, account.Frozen, account.Fenced, account.Deadline
-			reply.Rekeyed = account.Rekeyed
+			reply.Rekeyed, reply.Opened = account.Rekeyed, account.Opened
 			reply.Height, reply.Settings, answer.proof = proof.Header.Height, req.otherSettings(q.knownSettings, &proof.Header), proof
 		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
 			return proven{}, err
