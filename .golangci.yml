@@ -41,6 +41,8 @@ linters:
   exclusions:
     presets: [std-error-handling]
     paths: [node_modules]
+    rules:
+      - { path: ^test/record/, linters: [errcheck] } # it signals dead processes and reads broken replies on purpose
 
 issues:
   max-issues-per-linter: 0

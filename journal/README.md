@@ -201,6 +201,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Suspicions about wallets](suspicions-about-wallets.md)
 - [Tests that got easier](tests-that-got-easier.md)
 - [A signer that thaws among quick blocks](thawing-among-quick-blocks.md)
+- [The outside check joins the repository](the-outside-check.md)
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [The producer's part of a wait](the-producers-part-of-a-wait.md)
 - [A way past a forged anchor](trusted-block.md)

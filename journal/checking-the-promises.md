@@ -99,7 +99,7 @@ A row's checks can pass while it is broken: on 59b8f94 all 81 tests that the row
 
 ## The outside check
 
-It is an outside check, written from the documents by someone who wrote none of the code, and it is not in this repository. It has its own
+It is an outside check, written from the documents by someone who wrote none of the code, and a later version of it is now [test/record](../test/record/README.md). It has its own
 formats, replay, base chain and miner. It runs every node as its own process, with its own network namespace and ext4 disk, and records every
 request and answer while it breaks them under load. Then it holds the record to the promises.
 

@@ -1,0 +1,31 @@
+# The outside check joins the repository
+
+**The problem.** [The check that holds real runs to the promises](checking-the-promises.md#the-outside-check) was kept elsewhere, and knew only rule versions 1 to 3. So nobody but the authors had checked version 4 or quick blocks on real disks and links.
+
+**What we did.** It is now [test/record](../test/record/README.md), a module of its own. Its new parts were written from the manual alone, by someone who had read none of the nodes' code. The first run's replay gave every root, so [the formats](../docs/reference/formats.md) say enough about refs, their window and marks.
+
+| Added | Deleted |
+|---|---|
+| Refs, closes, deadlines, the fence, the window's hash and marks, in the replay | The narrow seeds, and the ranges of seeds that kept old runs' networks. Every seed now has all clients and episodes. |
+| `once`, `ref_found`, `winner`, `same_end`, `definite`, `marks`, `status_kept`, `lost_data`, `whole_bucket` and `stops` | A table of used nonces. One function now says why a transfer cannot go, for the replay and for refusals. |
+| `--quick`, `--earlier` for upgrades, and `--sdk` for the TypeScript wallet and replicas | |
+
+CI builds and lints it, and does not run it: it needs root and loop devices, and its limits on time need idle cores.
+
+## Where the check had to give way
+
+- **`present`.** A balance with `allow_stale=true` may [rest on the last 2.5 s](../docs/protocol/reads.md) with no mark, so it is held to `recent`. Nine of 4,119 reads missed a block, by up to 25 ms. D80's words do not make that exception.
+- **`past_served`.** Under version 4 a stalled gateway gives only what is final to a client with no token, as the guarantees say of D81.
+- **`resume`** now waits for a whole window of new blocks, since that many may have been signed before the fault.
+
+## The runs
+
+All had four cores, which other runs and builds shared, and `--bulk 150`. A run plays three minutes of faults unless it names episodes.
+
+| Commit | Seed and flags | Faults | Blocks | Broke |
+|---|---|---|---|---|
+| ca594a4f | 1 `--quick`, two episodes | 3 | 1,593 | `present`, as above |
+| ca594a4f | 21 `--quick` | 16 | 2,838 | `refilled` and `definite`. The cores were overloaded: blocks came 170 ms apart and waits took seconds, so the doctor failed for the backlog, and two commands timed out. |
+| ca594a4f | 10, with 2 s blocks | 34 | 103 | Nothing |
+| ca594a4f | 22 `--earlier` 792f9efc, with 2 s blocks | 67 | 124 | Nothing |
+| ca594a4f | 7 `--quick --earlier` 792f9efc | 67 | 3,852 | Nothing |
