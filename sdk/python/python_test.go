@@ -85,6 +85,18 @@ func TestThePythonClientPassesTheVectorsAndPays(t *testing.T) {
 	require.Equal(t, []any{to, uint64(250), proven.TimeMs}, []any{receipt.Transfer.To(), receipt.Transfer.Amount(), receipt.Time.UnixMilli()})
 }
 
+func TestThePythonClientPaysARefOnceOnAPrivateNetwork(t *testing.T) {
+	python := python(t)
+	network := devnettest.Start(t, devnet.Options{Private: true, Money: true})
+	pay := func() (proven struct{ ID ledger.Hash }) {
+		output := run(t, python, "quillway.py", "--ref", "rent", devnet.GenesisFile(network.Dir), network.Manifest().Gateways[0],
+			hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
+		require.NoError(t, json.Unmarshal([]byte(output), &proven), output)
+		return proven
+	}
+	require.Equal(t, pay(), pay())
+}
+
 func TestThePythonClientOutwaitsAGatewayThatIsBehind(t *testing.T) {
 	python := python(t)
 	network := devnettest.Start(t, devnet.Options{BaseInterval: time.Second})

@@ -16,6 +16,7 @@ export type History = Replacing<Schemas["History"], "transfers", Transfer[]>;
 export type Lineage = Schemas["Lineage"];
 export type Opening = Schemas["Opening"];
 export type Present = Schemas["Present"];
+export type Payable = Schemas["Payable"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];
 export type Reorg = Schemas["Reorg"];

@@ -76,6 +76,7 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   const from = terms.from ? parseAddress(terms.from) : policy!.account(currencyOf(to));
   checkNewReceiver(kind, from, parseAddress(to), terms.amount === "all" ? 1n : terms.amount);
   const address = toAddress(from);
+  prover.gateways.passes?.knowPocket(terms.pocket);
   await prover.account(address, false, signal); // the amount, the fee and the nonce must rest on a recent proof
   const { account, settings } = await prover.accountAndSettings(address, genesis.settings, "absent", signal);
   const currency = currencyIn(settings, currencyOf(from));

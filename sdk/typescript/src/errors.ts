@@ -25,6 +25,21 @@ export class ProblemError extends Error {
   }
 }
 
+/**
+ * A private network has refused a read. That says nothing of what was asked for: the account may have any balance and
+ * history, and the transfer may be paid. So it is no `ProblemError`, and never an `UnknownAccountError`.
+ */
+export class NeedsPassError extends Error {
+  override name = "NeedsPassError";
+  /** The passes are good, and none of their accounts has a transfer with the id. It may yet come, or be another's. */
+  readonly isNotYours: boolean;
+
+  constructor(detail: string, isNotYours = false) {
+    super(`the read was refused: ${detail}`);
+    this.isNotYours = isNotYours;
+  }
+}
+
 /** A refusal that is no gateway's, and so probably a proxy's. */
 export class StatusError extends Error {
   readonly status: number;

@@ -3,7 +3,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { isBehind, isNotFound, isRefusal, ProblemError, refusedStatus, retryAt } from "./errors.js";
+import { isBehind, isNotFound, isRefusal, NeedsPassError, ProblemError, refusedStatus, retryAt } from "./errors.js";
 import { type Gateways, readText, SEEN_HEADER } from "./gateways.js";
 import { TokenDoubt } from "./tokens.js";
 import { parseAddress } from "./keys.js";
@@ -95,7 +95,8 @@ export async function* resume(
       doubt.note(i, error);
       doubt.recall(i); // another false token may have taken the place of the one that the stream began with
       notBefore[i % notBefore.length] = retryAt(error);
-      if (isRefusal(error) || lostThrough(error) < Infinity) refusers.set(i % notBefore.length, error);
+      if (isRefusal(error) || error instanceof NeedsPassError || lostThrough(error) < Infinity)
+        refusers.set(i % notBefore.length, error);
       else refusers.clear();
       // It names the hole that ends first, or the caller would skip blocks that a gateway has.
       if (refusers.size === gateways.urls.length)
@@ -124,7 +125,7 @@ async function open(
     try {
       return await gateways.open(
         gateway,
-        { path: `/v1/events?${query}`, body: JSON.stringify({ accounts }), token },
+        { path: `/v1/events?${query}`, body: JSON.stringify({ accounts }), token, reads: accounts },
         signal,
       );
     } catch (error) {
@@ -132,7 +133,7 @@ async function open(
     }
   }
   const whole = new URLSearchParams([...accounts.map((key) => ["account", key]), ...query]);
-  return gateways.open(gateway, { path: `/v1/events?${whole}`, token }, signal);
+  return gateways.open(gateway, { path: `/v1/events?${whole}`, token, reads: accounts }, signal);
 }
 
 async function* readEvents(response: Response): AsyncGenerator<Event> {

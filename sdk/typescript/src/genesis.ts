@@ -87,7 +87,7 @@ function checkFields(g: GenesisFile): void {
   only("a member", "name key address", ...settings.standing, ...(settings.gateways ?? []));
   only("base", "header height easiest_bits interval_ms", g.base);
   only("opening", "accounts supply root dev", opening);
-  only("dev", "keyed balance money gap", opening.dev ?? {});
+  only("dev", "keyed balance money gap private", opening.dev ?? {});
   only("a producer", "key address", ...g.ranking);
   only("signer_set", "generation signers", g.signer_set);
   only("a signer", "name key vote_key possession weight address", ...g.signer_set.signers);

@@ -101,6 +101,7 @@ export async function pocketsOf(prover: Prover, home: string, signal: AbortSigna
 
 export async function refund(prover: Prover, terms: Pocket, options: SendOptions, signal: AbortSignal) {
   const endMs = performance.now() + timeoutOf(options);
+  prover.gateways.passes?.knowPocket(terms);
   for (;;) {
     const { pocket, dueInMs } = await readWithDueTime(prover, terms.address, signal);
     if (pocket.balance > 0n && pocket.frozen)
@@ -148,6 +149,7 @@ export async function checkHolds<T extends Terms>(
   if (holds.length === 0) return payments;
   const first = new Set<T>();
   await readEach(holds, async (hold) => {
+    prover.gateways.passes?.knowPocket(hold.pocket);
     const pocket = await prover.accountIfKnown(hold.to, signal, true);
     if (!pocket?.deadline) first.add(hold);
     if (pocket?.frozen) throw new FrozenError(`the pocket ${hold.to} is frozen`);
@@ -163,6 +165,7 @@ export async function firstHolds(prover: Prover, holds: Transfer[], fee: bigint,
   const earliest = new Map([...holds].sort((a, b) => b.nonce - a.nonce).map((t) => [t.to, t]));
   const nonces = new Set<number>();
   await readEach([...earliest.values()], async (t) => {
+    prover.gateways.passes?.knowPocket(t.pocket);
     if (t.fee < fee && !(await prover.accountIfKnown(t.to, signal, true))?.deadline) nonces.add(t.nonce);
   });
   return nonces;

@@ -11,7 +11,7 @@ export type { Currency } from "./currency.js";
 export type { Deadline } from "./deadline.js";
 export type { Leg, OrderTerms, TradeOptions } from "./draft.js";
 export type { Event, Subscription } from "./events.js";
-export { isNotFound, ProblemError, UnknownAccountError, UnreachableError } from "./errors.js";
+export { isNotFound, NeedsPassError, ProblemError, UnknownAccountError, UnreachableError } from "./errors.js";
 export { type GatewayConfig, type Stale } from "./gateways.js";
 export { newerToken } from "./tokens.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
@@ -22,6 +22,7 @@ export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type 
 export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Owner } from "./owner.js";
+export type { Reader } from "./passes.js";
 export { Pocket } from "./pocket.js";
 export { currencyOf, isPocket, Policy } from "./policy.js";
 export { type Claim, namedRef, NO_REF } from "./ref.js";

@@ -22,7 +22,7 @@ export async function confirmByReceipts(prover: Prover, byNonce: Outcome[], sign
     const wave = pendingOf(byNonce.slice(next, (next += MAX_PROOFS_AT_ONCE)));
     if (wave.length === 0) continue;
     await sideBySide(wave, signal, (o, signal) =>
-      prover.receipt(o.id, { tokenless: true, goal: "search" }, signal).then(
+      prover.receipt(o.id, { tokenless: true, goal: "search", ...prover.about(o.transfer) }, signal).then(
         (receipt) => confirm(o, receipt),
         (error) => isRefusal(error) || isUnavailable(error) || Promise.reject(error),
       ),

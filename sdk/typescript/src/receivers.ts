@@ -102,15 +102,21 @@ export class Receivers {
    * frozen account can be seized, so only a recent proof shows it free. A freeze must not wait for one.
    */
   async #read(to: string, mustBeFree: boolean, currency: Currency, signal: AbortSignal): Promise<Receiver> {
-    const prove = () =>
-      mustBeFree ? this.#prover.recentAccountIfKnown(to, signal) : this.#prover.accountIfKnown(to, signal, true);
-    const proven = currency.freezer ? await prove() : undefined;
-    const open = currency.freezer
-      ? proven !== undefined && (proven.balance > 0n || proven.nonce > 0)
-      : await this.#prover.isOpen(to, signal);
+    const { open, frozen } = await this.#ask(to, mustBeFree, currency, signal);
     if (this.#open.size === MAX_OPEN_RECEIVERS) this.#open.clear();
     if (open) this.#open.add(to);
-    return { open, frozen: proven?.frozen === true || (!open && isBornFrozen(parseAddress(to), currency)) };
+    return { open, frozen: frozen || (!open && isBornFrozen(parseAddress(to), currency)) };
+  }
+
+  /** A private network gives a payer no proof, which would show the balance. */
+  async #ask(to: string, mustBeFree: boolean, currency: Currency, signal: AbortSignal): Promise<Receiver> {
+    const prover = this.#prover;
+    if (prover.gateways.passes) return prover.payable(to, this.#payer, !mustBeFree || !currency.freezer, signal);
+    if (!currency.freezer) return { open: await prover.isOpen(to, signal), frozen: false };
+    const proven = await (mustBeFree
+      ? prover.recentAccountIfKnown(to, signal)
+      : prover.accountIfKnown(to, signal, true));
+    return { open: proven !== undefined && (proven.balance > 0n || proven.nonce > 0), frozen: proven?.frozen === true };
   }
 }
 

@@ -37,13 +37,17 @@ export async function check(prover: Prover, t: Transfer, paying: boolean, signal
 export async function checkOnce(prover: Prover, t: Transfer, paying: boolean, signal: AbortSignal): Promise<Outcome> {
   const outcome = prover.newOutcome(t);
   try {
-    confirm(outcome, await prover.receipt(outcome.id, { tokenless: paying, goal: "search" }, signal));
+    confirm(
+      outcome,
+      await prover.receipt(outcome.id, { tokenless: paying, goal: "search", ...prover.about(t) }, signal),
+    );
   } catch (error) {
     if (!isRefusal(error) && !isUnavailable(error)) throw error;
     await proveRejected(prover, t.from, [outcome], signal);
     // If another transfer paid it, that one's receipt was fetched with no token.
     const isAtHand = outcome.transfer.id(prover.genesis.chainId) === outcome.id;
-    if (reached(outcome.status) && isAtHand && !paying) confirm(outcome, await prover.receipt(outcome.id, {}, signal));
+    if (reached(outcome.status) && isAtHand && !paying)
+      confirm(outcome, await prover.receipt(outcome.id, prover.about(t), signal));
   }
   return outcome;
 }

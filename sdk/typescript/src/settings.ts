@@ -18,6 +18,8 @@ function readMember(r: Reader) {
   return { name: text(64), key: r.hash(), address: text(MAX_ADDRESS_BYTES) };
 }
 
+const MAX_FOLLOWERS = 256;
+
 /** The settings that later rule versions add, each with its reader. Its tag is its place in the list, counted from 1. */
 const ADDITIONS = {
   /** The keys of the listed gateways that are not keepers. */
@@ -43,6 +45,8 @@ const ADDITIONS = {
   standIns: (r: Reader) => r.u8() === 1,
   /** From rule version 4: for how long nearly all must have known the next version before it switches on by itself. */
   selfUpgradeSeconds: (r: Reader) => r.u32(),
+  /** From rule version 4: reads need a pass, and these keys may read everything, as the members may. */
+  privacy: (r: Reader) => ({ isPrivate: r.u8() === 1, followers: r.list(MAX_FOLLOWERS, r.hash) }),
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };

@@ -8,7 +8,7 @@ import { pass } from "./pass.js";
 import { FINAL_DEPTH } from "./proofs.js";
 import type { Prover } from "./prover.js";
 import type { Answer } from "./queue.js";
-import { proveRejected } from "./rejection.js";
+import { checkOnce, proveRejected } from "./rejection.js";
 import type { Route, Stop } from "./route.js";
 import type { Transfer } from "./transfer.js";
 import type { Paid, Receipt } from "./verifier.js";
@@ -45,6 +45,8 @@ export async function pursue(
   signal: AbortSignal,
   send = (all: Outcome[]) => {
     for (const outcome of all) mayBeAnchored.add(outcome); // only a wallet can know that a transfer is new
+    if (prover.gateways.passes && all.length === 1 && all[0]!.transfer.kind === "return")
+      return awaitReturn(prover, all[0]!, signal);
     return decideAll(prover, all, options, signal);
   },
 ): Promise<Outcome[]> {
@@ -54,6 +56,20 @@ export async function pursue(
   await send(pendingOf(outcomes).sort((a, b) => (a.transfer.link ? 0 : a.transfer.nonce - b.transfer.nonce)));
   await conclude(outcomes, options.wait, signal);
   return outcomes;
+}
+
+/**
+ * Nobody signs a return, so a stranger could learn a pocket's balance by submitting guesses. The gateways of a private
+ * network take none, and send it themselves.
+ */
+async function awaitReturn(prover: Prover, outcome: Outcome, signal: AbortSignal): Promise<void> {
+  const how = { wait: "confirmed", tokenless: true, goal: "try", ...prover.about(outcome.transfer) } as const;
+  for (let misses = 0; outcome.status === "pending" && !signal.aborted; misses++) {
+    const began = performance.now();
+    await prover.receipt(outcome.id, how, signal).catch(() => {}); // only for its wait
+    Object.assign(outcome, await checkOnce(prover, outcome.transfer, true, signal).catch(() => outcome));
+    if (outcome.status === "pending") await prover.gateways.pauseIfQuick(began, misses, signal);
+  }
 }
 
 /** Returns what ends a call that begins now: it gives the paid their present status, and waits for them to reach a goal. */
@@ -199,7 +215,11 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
     for (let misses = 0; !signal.aborted; misses++) {
       const began = performance.now();
       try {
-        const receipt = await prover.receipt(block[0]!.id, { wait, tokenless: true }, signal);
+        const receipt = await prover.receipt(
+          block[0]!.id,
+          { wait, tokenless: true, ...prover.about(block[0]!.transfer) },
+          signal,
+        );
         // If signers have signed two chains, this block may lack the rest.
         if (receipt.blockHash !== block[0]!.blockHash && block.length > 1) groups.push(block.splice(1));
         for (const outcome of block) confirm(outcome, receipt);
@@ -233,7 +253,9 @@ async function recheck(
   for (const block of blocks.values()) {
     if (read.get(block[0]!.blockHash)?.status === "confirmed") continue;
     const brief = { signal, timeoutMs: prover.gateways.patienceMs };
-    const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch((error) => {
+    const receipt = await within(brief, (signal) =>
+      prover.receipt(block[0]!.id, prover.about(block[0]!.transfer), signal),
+    ).catch((error) => {
       const last: unknown = error instanceof UnreachableError ? error.cause : error;
       hasFailed = last !== undefined && !isTimeout(last);
     });

@@ -47,7 +47,9 @@ export async function behindClose(prover: Prover, use: Use, signal: AbortSignal)
   if (!id) return use;
   const named = { ...use, id, transfer: undefined, receipt: undefined };
   if (use.height === 0) return named;
-  return prover.receipt(id, { tokenless: true, goal: "search" }, signal).then(useOf, () => named);
+  return prover
+    .receipt(id, { tokenless: true, goal: "search", ...prover.about(use.transfer) }, signal)
+    .then(useOf, () => named);
 }
 
 /** Gives a use the form that the rules take, given whether a payment has the order's terms. */

@@ -3,13 +3,22 @@
 import { baseNode, browserSignerCache, BrowserStore, Client, PrivateKey } from "../src/index.js";
 
 async function main(): Promise<object | undefined> {
-  const { gateways, chainId, base, to } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
-    "gateways" | "chainId" | "base" | "to",
+  const { gateways, chainId, base, to, pass } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
+    "gateways" | "chainId" | "base" | "to" | "pass",
     string
   >;
-  const config = { gateways: gateways.split(","), chainId, signerCache: browserSignerCache(chainId) };
+  const config = {
+    gateways: gateways.split(","),
+    chainId,
+    signerCache: browserSignerCache(chainId),
+    passes: pass ? [pass] : [],
+  };
   let keptBook = true;
-  const watching: typeof fetch = (url, init) => ((keptBook &&= !String(url).includes("sent=true")), fetch(url, init));
+  const watching: typeof fetch = (url, init) => {
+    keptBook &&= !String(url).includes("sent=true");
+    if (new Headers(init?.headers).has("Quillway-Pass")) throw new Error("a browser would ask permission to send it");
+    return fetch(url, init);
+  };
   const client = await Client.connect({ ...config, base: baseNode(base), fetch: watching });
   const wallet = client.wallet(PrivateKey.dev(9), await BrowserStore.open(chainId));
   const { id } = await wallet.send({ ref: "order-1", to, amount: 250n });

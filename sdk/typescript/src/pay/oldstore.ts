@@ -57,7 +57,11 @@ export class OldStore {
     const { prover } = this.#payer;
     const rivals = nonce > 0 ? (await this.#payer.storedSince(nonce - 1)).get(nonce - 1) : [];
     for (const t of rivals?.reverse() ?? []) {
-      const asking = prover.receipt(t.id(prover.genesis.chainId), { tokenless: true, goal: "try" }, signal);
+      const asking = prover.receipt(
+        t.id(prover.genesis.chainId),
+        { tokenless: true, goal: "try", ...prover.about(t) },
+        signal,
+      );
       const receipt = await asking.catch(() => undefined);
       if (receipt) return receipt.height;
     }

@@ -77,7 +77,7 @@ async function fetchReceipts({ payer: { prover } }: Engine, outcomes: Outcome[],
   if (outcomes.length === 0) return;
   await within({ signal, timeoutMs: 2 * prover.gateways.patienceMs }, (brief) =>
     inWaves(outcomes, brief, (outcome, signal) =>
-      prover.receipt(outcome.id, { tokenless: true, goal: "search" }, signal).then(
+      prover.receipt(outcome.id, { tokenless: true, goal: "search", ...prover.about(outcome.transfer) }, signal).then(
         (receipt) => confirm(outcome, receipt),
         () => undefined,
       ),
