@@ -25,7 +25,7 @@ func (c canned) RoundTrip(*http.Request) (*http.Response, error) {
 func answering(t *testing.T, reply string) *Source {
 	source, err := New(Config{URL: "http://node", Key: &Key{1}})
 	require.NoError(t, err)
-	source.rpc.http.Transport = canned(reply)
+	source.nodes.current().http.Transport = canned(reply)
 	return source
 }
 
@@ -53,7 +53,7 @@ func FuzzReplies(f *testing.F) {
 		_, _, _ = source.tip(t.Context())
 		_, _ = source.HashAt(t.Context(), 1)
 		_, _ = source.Block(t.Context(), ledger.Hash{})
-		_, _ = source.rpc.Mempool(t.Context(), nil)
+		_, _ = source.nodes.current().Mempool(t.Context(), nil)
 		require.Error(t, source.Post(t.Context(), []byte("QWa"), 0), "no one reply can show it a coin")
 	})
 }

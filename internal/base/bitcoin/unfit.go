@@ -3,14 +3,30 @@ package bitcoin
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 )
 
 // carrierBytes covers the script of the largest operation: an anchor of a thousand signers, or a bid with a long address.
 const carrierBytes = 1000
 
-// Unfit says which of the Bitcoin node's settings will fail this node, and what to do. A new node reads every block
+// Unfit says which of the Bitcoin nodes' settings will fail this node, and what to do. A new node reads every block
 // from the height first. What the Bitcoin node does not say is taken to be well.
-func (s *Source) Unfit(ctx context.Context, first uint64) (faults []string) {
+func (s *Source) Unfit(ctx context.Context, first uint64) []string {
+	faults := make([][]string, len(s.nodes.all))
+	var asking sync.WaitGroup
+	for i, each := range s.nodes.all {
+		name := "The Bitcoin node"
+		if len(faults) > 1 {
+			name = fmt.Sprintf("Bitcoin node %d of base.url", i+1)
+		}
+		asking.Go(func() { faults[i] = s.unfit(ctx, each.RPC, name, first) })
+	}
+	asking.Wait()
+	return slices.Concat(faults...)
+}
+
+func (s *Source) unfit(ctx context.Context, rpc *RPC, name string, first uint64) (faults []string) {
 	var chain struct {
 		Pruned bool   `json:"pruned"`
 		Lowest uint64 `json:"pruneheight"`
@@ -18,18 +34,18 @@ func (s *Source) Unfit(ctx context.Context, first uint64) (faults []string) {
 	if s.wallet != nil {
 		first = min(first, s.wallet.fundedHeight)
 	}
-	if s.rpc.Call(ctx, &chain, "getblockchaininfo") == nil && chain.Pruned {
-		faults = append(faults, fmt.Sprintf("The Bitcoin node prunes, and has blocks from %d. On an empty disk this node needs them from %d. Set prune=0 there.", chain.Lowest, first))
+	if rpc.Call(ctx, &chain, "getblockchaininfo") == nil && chain.Pruned {
+		faults = append(faults, fmt.Sprintf("%s prunes, and has blocks from %d. On an empty disk this node needs them from %d. Set prune=0 there.", name, chain.Lowest, first))
 	}
 	var mempool struct {
 		Carrier *int `json:"maxdatacarriersize"`
 		Loaded  bool `json:"loaded"` // only Bitcoin Core says this, and it gives the other from version 30
 	}
-	if s.wallet == nil || s.rpc.Call(ctx, &mempool, "getmempoolinfo") != nil {
+	if s.wallet == nil || rpc.Call(ctx, &mempool, "getmempoolinfo") != nil {
 		return faults
 	}
 	if mempool.Carrier == nil && mempool.Loaded || mempool.Carrier != nil && *mempool.Carrier < carrierBytes {
-		faults = append(faults, "The Bitcoin node may refuse bids and anchors for their size. Run Bitcoin Core 30 or later, and leave datacarriersize at its default.")
+		faults = append(faults, name+" may refuse bids and anchors for their size. Run Bitcoin Core 30 or later, and leave datacarriersize at its default.")
 	}
 	return faults
 }

@@ -18,7 +18,8 @@ import (
 
 // A slowNode is in front of the rig's. It answers only so many calls of one method, and keeps the rest for later.
 type slowNode struct {
-	url string
+	url   string
+	close func()
 
 	mu      sync.Mutex
 	answers int
@@ -42,7 +43,7 @@ func (r *rig) slowTo(method string) *slowNode {
 		r.chain.Handler().ServeHTTP(w, request)
 	}))
 	r.Cleanup(front.Close)
-	slow.url = front.URL
+	slow.url, slow.close = front.URL, front.Close
 	return slow
 }
 
@@ -78,6 +79,19 @@ func TestACommitmentThatArrivesLateBurnsNoSecondTime(t *testing.T) {
 	for _, call := range slow.allow(0) {
 		r.chain.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(call)))
 	}
+	require.Len(t, r.mine().Commitments, 1)
+}
+
+func TestACommitmentThatADyingNodeTookBurnsOnceThroughASpare(t *testing.T) {
+	r := newRig(t)
+	dying, bid := r.slowTo("sendrawtransaction"), r.bid(0)
+	source := r.sourceAt(dying.url+" "+r.url, 0)
+	require.Error(t, source.Post(t.Context(), bid, burnSatoshis))
+	dying.close()
+	require.Error(t, source.Post(t.Context(), bid, burnSatoshis), "which finds it dead")
+	require.NoError(t, source.Post(t.Context(), bid, burnSatoshis))
+	require.Len(t, dying.allow(0), 1)
+	r.chain.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(dying.allow(0)[0])))
 	require.Len(t, r.mine().Commitments, 1)
 }
 

@@ -76,6 +76,7 @@ func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
 		{`[base]`, "[base]\nsource = 'bitcoin'\nkey = 'coins.key'", "only a producer"},
 		{`http://`, `ftp://`, "set base.url"},
 		{`//127.0.0.1:1`, `path`, "set base.url"},
+		{`http://`, `http://127.0.0.1:2 http://`, "set base.url to one URL"},
 		{`"data"`, `"votes/data"`, "apart from the data folder"},
 		{`"node.key"`, `"data/node.key"`, "apart from the data folder"},
 		{`[base]`, "[[peers]]\naddress = 'nowhere'\n[base]", "set the address of peer"},
