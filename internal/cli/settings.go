@@ -28,7 +28,7 @@ Each signer approves on its own machine, and once 70% of the weight has, anyone
 may submit. docs/operate/change-settings.md is the guide.`,
 		Example: `  quillway settings propose --min-fee 5 --remove-standing acme --out proposal.json
   quillway settings approve proposal.json --config signer.toml --out alice.approval
-  quillway settings submit proposal.json *.approval`,
+  quillway settings submit proposal.json`,
 	}
 	propose := newProposeCommand(`  quillway settings propose --min-fee 5 --reserve 1000
   quillway settings propose --add-standing bolt=producer.json --remove-standing acme --add-gateway gateway.toml
@@ -49,7 +49,7 @@ func newShowSettingsCommand() *cobra.Command {
 		Use:   "show [PROPOSAL [APPROVAL...]]",
 		Short: "Show the settings in force, or how far a proposal has got and who is ready for it",
 		Example: `  quillway settings show
-  quillway settings show proposal.json *.approval`,
+  quillway settings show proposal.json`,
 		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
 			if len(files) > 0 {
 				return showProposal(ctx, cmd, c, network.asJSON, files)

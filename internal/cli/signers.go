@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/founding"
 	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
@@ -33,11 +32,11 @@ func newSignersCommand() *cobra.Command {
 		Long: `Show the signer set, or change it without stopping the network.
 
 Anyone may propose a change. Each signer approves it on its own machine, and once
-70% of the weight has, anyone may submit it. The files that pass between them are
-public. docs/operate/change-signers.md is the guide.`,
+70% of the weight has, anyone may submit it. The proposal is public, and the signers
+hand their approvals to whoever has it. docs/operate/change-signers.md is the guide.`,
 		Example: `  quillway signers propose --add carol.json --remove bob --out proposal.json
-  quillway signers approve proposal.json --config signer.toml --out alice.approval
-  quillway signers submit proposal.json *.approval`,
+  quillway signers approve proposal.json --config signer.toml
+  quillway signers submit proposal.json`,
 	}
 	propose := newProposeCommand(`  quillway signers propose --add carol.json --weight carol=1000 --remove bob
   quillway signers propose --replace alice=alice-2027.json`)
@@ -51,7 +50,7 @@ func newShowSignersCommand() *cobra.Command {
 		Use:   "show [PROPOSAL [APPROVAL...]]",
 		Short: "Show the signers in office, or how far a proposal has got",
 		Example: `  quillway signers show
-  quillway signers show proposal.json *.approval`,
+  quillway signers show proposal.json`,
 		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
 			if len(files) > 0 {
 				return showProposal(ctx, cmd, c, network.asJSON, files)
@@ -144,8 +143,10 @@ func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJ
 		return err
 	}
 	proposal.Sockets = peerSockets()
+	gathered := make(chan error, 1)
+	go func() { gathered <- gatherApprovals(ctx, tally) }()
 	roll, err := callRoll(ctx, c, proposal.CallRoll, rollCallTimeout)
-	if err != nil {
+	if err = errors.Join(err, <-gathered); err != nil {
 		return err
 	}
 	switches, err := c.NewestSwitches(ctx)
@@ -239,78 +240,6 @@ func newProposeCommand(example string) *cobra.Command {
 	command.Flags().StringVarP(&out, "out", "o", "proposal.json", "the `file` to write")
 	network.bind(command, time.Minute)
 	return command
-}
-
-func newApproveCommand() *cobra.Command {
-	var out, hash string
-	command := &cobra.Command{
-		Use:   "approve PROPOSAL",
-		Short: "See what a proposal changes, and sign an approval of it",
-		Long: `See what a proposal changes, and sign an approval of it with this signer's key.
-
-It uses no network, and the signer may be running. It refuses a proposal that does
-not start from the signers and settings that this signer's own chain has in force.
-An approval cannot be withdrawn: it is good until the signers or settings next change.`,
-		Example: "  quillway signers approve proposal.json --config signer.toml",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			keys, proposal, err := readAsSigner(cmd, args[0])
-			if err != nil {
-				return err
-			}
-			if _, err := proposal.Approver(keys.Key()); err != nil {
-				return err
-			}
-			fmt.Fprintln(cmd.OutOrStdout(), proposal.Describe())
-			if err := confirmProposal(cmd, proposal.Hash(), hash); err != nil {
-				return err
-			}
-			approval, err := proposal.Approve(keys.Key(), keys.Vote)
-			if err != nil {
-				return err
-			}
-			out = cmp.Or(out, fmt.Sprintf("%s-%s.approval", approval.Proposal.Short(), approval.Signer.Short()))
-			if err := writeDocument(out, approval.Bytes()); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Approved. Send %s to whoever will submit the proposal.\n", out)
-			return nil
-		},
-	}
-	command.Flags().StringP("config", "c", "config.toml", "this signer's config `file`")
-	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write (default: one named for the proposal and the signer)")
-	command.Flags().StringVar(&hash, "hash", "", "approve without asking, if this is the proposal's hash")
-	return command
-}
-
-func readAsSigner(cmd *cobra.Command, path string) (*service.Keys, *succession.Proposal, error) {
-	config, err := service.LoadConfig(cmd.Flag("config").Value.String())
-	if err != nil {
-		return nil, nil, err
-	}
-	if config.Role != service.Signer {
-		return nil, nil, fmt.Errorf("only a signer can approve, and --config names a %s", config.Role)
-	}
-	genesis, err := service.LoadGenesis(config.Genesis)
-	if err != nil {
-		return nil, nil, err
-	}
-	proposal, _, err := readPaperwork(genesis, path, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := service.CheckEpoch(cmd.Context(), config, proposal.Follows()); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	keys, err := service.LoadKeys(service.Signer, config.Key)
-	return keys, proposal, err
-}
-
-func confirmProposal(cmd *cobra.Command, proposal ledger.Hash, expected string) error {
-	if err := confirm(cmd, "Approve this change?", proposal, "hash", expected); err != nil {
-		return fmt.Errorf("nothing was approved: %w", err)
-	}
-	return nil
 }
 
 // confirm has no plain --yes: a script must say, with the flag of this name, what it means to sign.

@@ -26,12 +26,13 @@ func newSubmitCommand() *cobra.Command {
 	var network networkFlags
 	var force, noticeOnly bool
 	command := &cobra.Command{
-		Use:   "submit PROPOSAL APPROVAL...",
+		Use:   "submit PROPOSAL [APPROVAL...]",
 		Short: "Put an approved proposal into effect",
 		Long: `Put an approved proposal into effect, and wait until its switch block is signed.
 
-It needs no key, and running it again is safe. It first asks the nodes that the
-proposal names, and stops unless 70% of the new weight and a standing producer are
+It needs no key, and running it again is safe. It fetches from the signers any
+approvals that are not given as files. It then asks the nodes that the proposal
+names, and stops unless 70% of the new weight and a standing producer are
 following the chain and know the new rule version. So must a listed gateway, if the
 proposal unlists one or changes the rule version. It also stops if new keepers lack
 separate buckets, or the simulator at --base does not sign with a new key.
@@ -39,14 +40,10 @@ separate buckets, or the simulator at --base does not sign with a new key.
 A proposal that adds a signer or a listed gateway first puts a notice in a block, and
 takes effect once that is final, after about seven base blocks. Payments go on. Unless
 --timeout is given, the command allows for that wait.`,
-		Example: "  quillway signers submit proposal.json *.approval",
-		Args:    cobra.MinimumNArgs(2),
+		Example: "  quillway signers submit proposal.json",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
 			proposal, tally, err := readPaperwork(c.Genesis(), files[0], files[1:])
-			if err != nil {
-				return err
-			}
-			changes, err := tally.Switches()
 			if err != nil {
 				return err
 			}
@@ -61,6 +58,13 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 			if block != nil {
 				return began(block)
 			}
+			if proposal.Sockets = peerSockets(); err == nil {
+				err = gatherApprovals(ctx, tally)
+			}
+			if err != nil {
+				return err
+			}
+			changes, err := tally.Switches()
 			if err == nil && !force {
 				err = checkReady(ctx, c, proposal)
 			}
@@ -131,7 +135,6 @@ func checkReady(ctx context.Context, c *client.Client, proposal *succession.Prop
 	if err := checkSimulator(ctx, c, proposal); err != nil {
 		return fmt.Errorf("nothing was submitted: %w", err)
 	}
-	proposal.Sockets = peerSockets()
 	roll, err := callRoll(ctx, c, proposal.AwaitQuorum, quorumTimeout)
 	if err != nil {
 		return err

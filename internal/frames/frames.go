@@ -73,4 +73,5 @@ const (
 	CallAudit            = 0x71 // catchup
 	Approval             = 0x7a // offers
 	Hush                 = 0x7c // tenure
+	CallApproval         = 0x7b // rollcall
 )

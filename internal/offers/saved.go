@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/rollcall"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -22,7 +24,7 @@ type savedOffers []ledger.Switch
 func (s *savedOffers) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Switch)(s), 2*MaxHeld) }
 
 // Keep keeps the offers through a restart, since a switch may wait for longer than any node runs.
-// Other nodes hold them too, so a disk that fails or is full here stops nothing.
+// Other nodes hold them too, so a disk that fails or is full here stops nothing. It also looks out for an approval that an operator leaves.
 func (b *Book) Keep(ctx context.Context) error {
 	path := b.FS.PathJoin(b.Dir, "changes")
 	var saved []*offer
@@ -41,6 +43,9 @@ func (b *Book) Keep(ctx context.Context) error {
 	}
 	for running := true; running; {
 		running = wait.For(ctx, saveOffersEvery)
+		if b.Role == tenure.Signer {
+			b.Roll.HoldApproval(b.read(b.FS.PathJoin(b.Dir, rollcall.ApprovalFile)))
+		}
 		early := b.offerEarly()
 		if held := append(b.lookAtOffers(), early...); !slices.Equal(held, saved) && b.writeOffers(path, held) == nil {
 			saved = held
@@ -49,13 +54,22 @@ func (b *Book) Keep(ctx context.Context) error {
 	return nil
 }
 
-func (b *Book) readOffers(path string) (changes savedOffers) {
+// read returns nothing for a file that it cannot read.
+func (b *Book) read(path string) []byte {
 	file, err := b.FS.Open(path)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	if data, err := io.ReadAll(file); err != nil || codec.Decode(data, &changes) != nil {
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil
+	}
+	return data
+}
+
+func (b *Book) readOffers(path string) (changes savedOffers) {
+	if codec.Decode(b.read(path), &changes) != nil {
 		return nil
 	}
 	return changes

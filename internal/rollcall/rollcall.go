@@ -11,12 +11,15 @@
 //
 // The phases, from 0, are asking, catching up, sitting out, wary and active. `fetching` is the highest block whose transfers
 // a signer is still fetching, or 0. `awaited` has up to 24 of the members for which its cold start waits.
+//
+// The reply to 0x7b and a proposal's hash is the file of this signer's approval of it, or nothing.
 package rollcall
 
 import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/internal/frames"
@@ -74,6 +77,8 @@ type Roll struct {
 	Network   peer.Network
 	Condition func() standing.Condition
 	Release   func() Release
+
+	approval atomic.Pointer[heldApproval]
 }
 
 // Serve answers a peer's call, if that is one of this package's.
@@ -84,6 +89,8 @@ func (r *Roll) Serve(request []byte) (reply []byte, ok bool) {
 		return codec.Encode(new(r.Release())), true
 	case request[0] == callCondition:
 		return codec.Encode(new(r.Condition())), true
+	case request[0] == frames.CallApproval:
+		return r.approvalOf(request[1:]), true
 	case request[0] == frames.CallReach && r.Condition().NoGateway:
 		return []byte{1}, true
 	case request[0] == frames.CallReach:

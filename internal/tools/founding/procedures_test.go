@@ -36,17 +36,23 @@ func (n *network) turnTo(gateways ...*machine) {
 }
 
 // change takes a proposal through the steps of docs/operate/change-signers.md. The command is "signers" or "settings".
+// For a change of signers, the first approver sends its file, as one that signs offline would. No other file is sent.
 func (n *network) change(t *testing.T, command, flags string, approvers ...*machine) {
 	n.founder.run("rm -f proposal.json *.approval\nquillway " + command + " propose " + flags + " --out proposal.json")
-	for _, m := range approvers {
+	files := "proposal.json"
+	for i, m := range approvers {
 		send(t, n.founder.path("proposal.json"), m.path("proposal.json"))
 		m.run("rm -f *.approval\necho yes | quillway " + command + " approve proposal.json --config signer/config.toml")
 		approvals, err := filepath.Glob(m.path("*.approval"))
 		require.NoError(t, err)
 		require.Len(t, approvals, 1)
-		send(t, approvals[0], n.founder.path(filepath.Base(approvals[0])))
+		if i == 0 && command == "signers" {
+			m.run("rm signer/data/approval")
+			send(t, approvals[0], n.founder.path(filepath.Base(approvals[0])))
+			files += " *.approval"
+		}
 	}
-	n.founder.run("quillway " + command + " show proposal.json *.approval\nquillway " + command + " submit proposal.json *.approval")
+	n.founder.run("quillway " + command + " show " + files + "\nquillway " + command + " submit " + files)
 }
 
 func (m *machine) key(descriptor string) string {

@@ -82,6 +82,10 @@ func (t *Tally) Add(a Approval) error {
 	return nil
 }
 
+func (t *Tally) isQuorum() bool {
+	return t.proposal.Current.IsQuorum(t.proposal.Current.Weight(t.signers))
+}
+
 // Share says how much of the current weight has approved.
 func (t *Tally) Share() string {
 	return percent(t.proposal.Current.Weight(t.signers), t.proposal.Current)
@@ -102,7 +106,7 @@ func (t *Tally) Switches() ([]*ledger.Switch, error) {
 
 func (t *Tally) approved(change ledger.Switch, votes []ledger.VoteSignature) (*ledger.Switch, error) {
 	current := t.proposal.Current
-	if !current.IsQuorum(current.Weight(t.signers)) {
+	if !t.isQuorum() {
 		return nil, fmt.Errorf("%s of the weight has approved, and 70%% must; still missing are %s", t.Share(), absent(current, t.signers))
 	}
 	sum, err := ledger.SumVotes(votes)
