@@ -1,6 +1,10 @@
 package tenure
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
 
 // If nodes need longer than an interval for each block, a producer that kept the interval would fill the window, and every
 // payment would wait behind a whole window of blocks. Fewer, larger blocks carry as much. So blocks are spaced out as soon as
@@ -14,20 +18,33 @@ const (
 	driftParts = 1000
 )
 
+// rememberedProducers bounds the least times that are kept, since anyone can win an election.
+const rememberedProducers = 4 * ledger.MaxStanding
+
 // congestion estimates for how long blocks queue, between their proposal and their signature.
 type congestion struct {
-	least, recent time.Duration
-	at            time.Time // of the last sample; zero before the first
+	queued time.Duration
+	// A node sees its own proposal a trip sooner than another's, and each producer is at another distance from the quorum. So a
+	// block is compared only with those of the same producer.
+	least map[ledger.Key]leastTime
 }
 
-func (c *congestion) sample(now time.Time, took time.Duration) {
-	if c.at.IsZero() {
-		c.least, c.recent, c.at = took, took, now
+type leastTime struct {
+	took time.Duration
+	at   time.Time
+}
+
+func (c *congestion) sample(now time.Time, producer ledger.Key, took time.Duration) {
+	least := took
+	if before, known := c.least[producer]; known {
+		least = min(took, before.took+now.Sub(before.at)/driftParts)
+	} else if c.least == nil || len(c.least) == rememberedProducers {
+		c.least = map[ledger.Key]leastTime{}
 	}
-	c.least, c.recent, c.at = min(took, c.least+now.Sub(c.at)/driftParts), (c.recent+took)/2, now
+	c.least[producer], c.queued = leastTime{least, now}, (c.queued+took-least)/2
 }
 
 // delay is what to add to the interval. Some queueing is usual, and counts for nothing.
 func (c *congestion) delay(usual time.Duration) time.Duration {
-	return max(c.recent-c.least-usual, 0) / queueParts
+	return max(c.queued-usual, 0) / queueParts
 }

@@ -55,7 +55,8 @@ func (m *Machine) continueLeaving() {
 func (m *Machine) isHandedOn(next *ledger.Mandate) bool {
 	pm, patience := &m.pacemaker, m.timing.Slack/4
 	last := m.window.highest(func(b *block) bool { return b.proposal != nil })
-	return (m.handsOn() || pm.hasResigned()) && !next.Turn.Elected() && next.Turn.HandOffsSince(m.mandate.Turn) == 1 &&
+	successor, _ := m.nextHandOff()
+	return (m.handsOn() || pm.hasResigned()) && !next.Turn.Elected() && !next.Turn.After(successor) &&
 		last != nil && m.now.Sub(last.seenAt) < m.tip.BlockInterval()+2*patience && pm.overdue() < patience && pm.complainers() == 0
 }
 

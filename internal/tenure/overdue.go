@@ -6,8 +6,7 @@ import "time"
 // off what the producer does not answer for, and complains of the rest at a shorter limit. For example, with 50 ms blocks and a
 // slack of 1 s, it complains of a transfer that a block leaves out after 550 ms, or that is unconfirmed for any reason after 1.3 s.
 
-// heldOver is the wait that a hand-off found at this gateway. It is never less than a calm network's, since a successor
-// may have to get the last turn's blocks signed before it can serve anyone.
+// heldOver is the wait that a hand-off found at this gateway, beyond what the blocks in flight should serve.
 type heldOver struct {
 	wait time.Duration
 	at   time.Time
@@ -28,23 +27,29 @@ func (pm *pacemaker) producersPart(longest time.Duration) time.Duration {
 	if pm.tip.Window() == 1 {
 		return wait
 	}
-	c.lastWait, wait = wait, wait-pm.timeOnVotes()
-	// A successor's later blocks may have to wait for room in the window, until those that it inherited are signed.
-	provedAt := pm.watch.provedAt
-	if !provedAt.IsZero() && (pm.now.Sub(provedAt) > pm.timing.Slack || pm.mandate.Turn.Elected()) && wait <= pm.complaintLimit() {
+	c.lastWait = wait - min(pm.inFlightFor(), pm.timing.Slack*3/4)
+	votes := pm.timeOnVotes()
+	onRung := pm.now.Sub(pm.watch.climbedAt)
+	if pm.watch.provedAt.IsZero() { // what the last turn's blocks serve is no credit to this one
+		c.heldOver.wait = min(c.heldOver.wait, wait-onRung)
+	} else if wait-votes <= pm.complaintLimit()*3/4 {
 		c.heldOver = heldOver{} // the backlog has gone
 	}
-	return wait - pm.heldOverPart()
+	return min(wait-pm.heldOverPart(), onRung+onRung/drainParts) - votes
+}
+
+// inFlightFor is the age of the acting turn's oldest proposal that is not signed, or 0.
+func (pm *pacemaker) inFlightFor() time.Duration {
+	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
+		return pm.now.Sub(at)
+	}
+	return 0
 }
 
 // timeOnVotes is how long blocks are taking from their proposal to their signature. It is capped, because a producer can
 // slow the votes down by keeping its blocks from some signers. Signers that are slow by themselves allow for the rest.
 func (pm *pacemaker) timeOnVotes() time.Duration {
-	took := pm.watch.signedAt.Sub(pm.parentAt)
-	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
-		took = max(took, pm.now.Sub(at))
-	}
-	return min(took, pm.timing.Slack*3/4)
+	return min(max(pm.watch.signedAt.Sub(pm.parentAt), pm.inFlightFor()), pm.timing.Slack*3/4)
 }
 
 // heldOverPart is how much of a wait is still put down to the turns before this rung. It shrinks, so a successor keeps the job

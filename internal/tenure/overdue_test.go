@@ -89,11 +89,35 @@ func TestWithAWindowASuccessorKeepsTheJobOnlyWhileItWorksABacklogOff(t *testing.
 	o.wait(time.Second)
 	o.signsOwn()
 	require.False(t, o.complainsOf(0))
-	require.False(t, o.complainsOf(2*quickLimit), "its next block may have waited for room")
-	o.wait(tenure.DefaultTiming.Slack + time.Millisecond)
+	o.wait(quickLimit)
 	o.signsOwn()
-	require.False(t, o.complainsOf(0))
 	require.True(t, o.complainsOf(2*quickLimit), "the excuse outlasts the backlog")
+}
+
+func TestWithAWindowASuccessorGetsNoCreditForWhatTheLastTurnsBlocksServe(t *testing.T) {
+	const found = 10 * time.Second
+	o := newQuickGateway(t)
+	inherited := o.proposes(1)[0]
+	require.True(t, o.complainsOf(found))
+	o.handOff()
+	o.advance(inherited)
+	require.False(t, o.complainsOf(0))
+	o.wait(quickLimit + time.Millisecond)
+	require.True(t, o.complainsOf(quickLimit+time.Millisecond))
+}
+
+func TestWithAWindowASuccessorsGraceEndsWithItsFirstBlockOnlyIfSeveralGatewaysComplain(t *testing.T) {
+	o := newQuickObserver(t)
+	o.enter(1)
+	o.complaint(listed[0])
+	o.complaint(listed[1])
+	require.Empty(t, o.cause())
+	o.passes(quickInterval)
+	o.signsOwn()
+	o.complaint(listed[0])
+	require.Empty(t, o.cause())
+	o.complaint(listed[1])
+	require.Equal(t, "backlog", o.cause())
 }
 
 func TestWithAWindowAGatewayThatHasJustStartedComplainsOnceWaitsHaveBeenUsual(t *testing.T) {
@@ -121,7 +145,10 @@ func TestWithAWindowAWinnerThatIsComplainedOfDoesNotSucceedItself(t *testing.T) 
 	o.elect(standing[0])
 	o.signsOwn()
 	o.complaint(listed[0])
-	o.handOff()
+	require.Equal(t, o.turn(2), sent[*tenure.Ready](o.subject)[0].Turn)
+
+	o.enter(1) // which liars can open with readies from before the election
+	o.passes(tenure.DefaultTiming.Heartbeat)
 	require.Equal(t, standing[0], o.acting())
 	require.Equal(t, "passed_over", o.cause())
 }

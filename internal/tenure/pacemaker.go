@@ -118,7 +118,9 @@ func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
 		// It rises by steps, since the blocks that an outage held up say nothing of the next.
 		pm.votesTook = max(min(pm.now.Sub(at), 2*max(pm.votesTook, pm.timing.Slack)), pm.votesTook/16*15)
-		pm.congestion.sample(pm.now, pm.now.Sub(at))
+		if tip.Turn == pm.mandate.Turn { // a block that is proposed again may have had most of its votes already
+			pm.congestion.sample(pm.now, tip.Producer, pm.now.Sub(at))
+		}
 	}
 	if pm.now.Sub(pm.watch.signedAt) >= pm.waitLimit() {
 		pm.complaints.resumed = tip.Height

@@ -86,6 +86,21 @@ func (v *view) hasRoomOn(parent *ledger.Head) bool {
 	return parent.Height < v.tip.Height+v.depth() || parent.Height < v.tip.Height+v.tip.Window() && parent.Turn != v.mandate.Turn
 }
 
+// nextHandOff returns the turn that follows the failure of the present one, and its ranking. With a window, that leaves out a rung
+// that would give a winner the job back: to open it and pass the winner over would cost wallets a round trip.
+func (v *view) nextHandOff() (ledger.Turn, ledger.Ranking) {
+	turn, ring := v.tip.Settings.HandOff(v.mandate)
+	if v.maySkipAfter(v.mandate) && v.isActing(ring.Of(turn).Key) {
+		turn = turn.HandOff()
+	}
+	return turn, ring
+}
+
+// maySkipAfter reports whether the hand-off after a turn may be two rungs up. The mandate may be nil.
+func (v *view) maySkipAfter(mandate *ledger.Mandate) bool {
+	return v.tip.Window() > 1 && v.lap() > 1 && mandate != nil && mandate.Turn.Elected()
+}
+
 func (v *view) lap() int { return len(v.tip.Settings.Standing) }
 
 // failedRungs counts the hand-offs since the last block.

@@ -53,6 +53,8 @@ type block struct {
 	certified *Proof    // a signature certificate
 	backed    bool      // it or a descendant has one of those
 
+	wasInFlight bool // it was a proposal of the last turn
+
 	deadlineMillis uint64 // see Checked
 	askedClocks    bool
 	signing        bool
@@ -222,11 +224,17 @@ func (m *Machine) add(height uint64, hash ledger.Hash, from ledger.Key) *block {
 
 // want returns a candidate, and sends for it if it is new.
 func (m *Machine) want(height uint64, hash ledger.Hash, from ledger.Key, streamed *Proposal) *block {
-	if b := m.window.find(height, hash); b != nil {
+	b := m.window.find(height, hash)
+	switch {
+	case b == nil:
+		b = m.add(height, hash, from)
+	case streamed != nil && b.head == nil && m.lead == nil && m.tip.Window() > 1:
+		m.emit(Abandon{hash}) // a certificate overtook the proposal, whose chunks come sooner than a fetch could end
+	default:
 		return b
 	}
 	m.emit(Obtain{Height: height, Hash: hash, From: from, Streamed: streamed})
-	return m.add(height, hash, from)
+	return b
 }
 
 // arrange brings the window up to date with whatever a step has added to it.
@@ -238,7 +246,9 @@ func (m *Machine) arrange() {
 	m.back()
 	m.window.blocks = slices.DeleteFunc(m.window.blocks, func(b *block) bool {
 		// Work on a past turn's block would hold up the next turn's. If it gets a certificate later, it is sent for again.
-		unwanted := !b.backed && b.proposal == nil && !b.valid && !b.isDead() && (m.lead == nil || b.from != m.self)
+		// But until the next turn proposes, signers may report a lock on any block that was in flight.
+		mayBeLocked := b.wasInFlight && m.pacemaker.awaitsFirstProposal()
+		unwanted := !b.backed && !mayBeLocked && b.proposal == nil && !b.valid && !b.isDead() && (m.lead == nil || b.from != m.self)
 		if unwanted {
 			m.emit(Abandon{b.hash})
 		}

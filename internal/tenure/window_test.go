@@ -591,3 +591,22 @@ func TestAProducerWhoseBranchAnEarlierTurnsBlockHasEndedIsNotCalledInvalid(t *te
 		require.Equal(t, ledger.CauseResigned, s.State().Trouble, name)
 	}
 }
+
+func TestABlockWhoseCertificateOvertookItsProposalIsStillTakenFromItsChunks(t *testing.T) {
+	s := activeSigner(t, withAWindow)
+	head := s.block(0)
+	s.hear(s.signer(1), s.proof(ledger.KindPledge, 0, head))
+	s.propose(0, head)
+	require.Equal(t, []tenure.Abandon{{Hash: head.Hash()}}, asked[tenure.Abandon](s))
+	require.NotNil(t, asked[tenure.Obtain](s)[1].Streamed)
+}
+
+func TestWorkOnBlocksInFlightGoesOnUntilTheNextTurnProposes(t *testing.T) {
+	s := activeSigner(t, withAWindow)
+	head := s.block(0)
+	s.propose(0, head)
+	s.hear(producer, &tenure.Status{Mandate: s.mandate(1)})
+	require.Empty(t, asked[tenure.Abandon](s))
+	s.propose(1, s.block(1))
+	require.Equal(t, []tenure.Abandon{{Hash: head.Hash()}}, asked[tenure.Abandon](s))
+}

@@ -9,22 +9,22 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func TestAWindowsStreamsAreSpreadAtOnceAndOutlastAnElectionButNoHandOff(t *testing.T) {
+func TestAWindowsStreamsAreSpreadAtOnceAndOutlastTheirTurnOnlyBriefly(t *testing.T) {
 	handOff := firstTurn
 	handOff.Attempt++
-	for next, outlasts := range map[ledger.Turn]bool{nextTurns.Turn: true, handOff: false} {
+	for next, outlastsBy := range map[ledger.Turn]time.Duration{nextTurns.Turn: overdueAfter, handOff: overdueAfter / 2} {
 		scene(t, shape{signers: 10, gateways: 1, weight: equal, blockInterval: 50 * time.Millisecond}, func(t *testing.T, w *network) {
 			for height := range uint64(2*ledger.MaxWindow + 1) {
 				w.publish(Stream{firstTurn, height + 1}, 1, 1000)
 			}
 			w.follow(next, 0)
-			time.Sleep(overdueAfter + time.Millisecond)
+			time.Sleep(outlastsBy + time.Millisecond)
 			late := Stream{firstTurn, 1}
 			w.publishNext(late, 1000)
 			time.Sleep(time.Second)
 			for _, n := range w.nodes[:len(w.nodes)-1] {
 				for id, chunks := range w.published {
-					require.Equal(t, outlasts, sameChunks(chunks[:1], n.has(id)))
+					require.True(t, sameChunks(chunks[:1], n.has(id)))
 				}
 				require.True(t, n.stale(CodeOf(w.signers).Stripe(late, 0, []byte{1})[0].Frame()))
 			}
