@@ -19,3 +19,15 @@ func TestNoRunOfFallsTakesTheEstimateBelowWhatFramesTake(t *testing.T) {
 	}
 	require.Greater(t, c.bytesPerSecond(), framesPerBeat/beatInterval.Seconds())
 }
+
+func TestAPresumedUplinkRaisesOnlyAnEstimateThatHasNeverFallen(t *testing.T) {
+	const presumed = 100 * firstBytesPerSecond
+	c := newCapacity()
+	c.presume(presumed)
+	require.EqualValues(t, presumed, c.bytesPerSecond())
+	c.fall(firstBytesPerSecond, time.Second)
+	shown := c.bytesPerSecond()
+	require.Less(t, shown, float64(presumed))
+	c.presume(presumed)
+	require.Equal(t, shown, c.bytesPerSecond())
+}
