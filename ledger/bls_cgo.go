@@ -147,18 +147,55 @@ func verifyVote(key *keyPoint, message, suite []byte, signature VoteSignature) e
 	if !blstcpu.CanRun {
 		return plainVerifyVote(key.plain, message, suite, signature)
 	}
-	point := new(blst.P1Affine).Uncompress(signature[:])
-	if point == nil || !point.SigValidate(true) || key.fast.Equals(new(blst.P2Affine)) {
+	point := decodeVote(key, signature)
+	if point == nil {
 		return errBadVote
 	}
 	pairs, messagePoint := blst.PairingCtx(false, nil), hashToCurve(message, suite)
 	blst.PairingRawAggregate(pairs, minusGenerator(), point)
 	blst.PairingRawAggregate(pairs, key.fast, messagePoint.ToAffine())
+	return checkProduct(pairs)
+}
+
+// decodeVote returns nil for a signature that is not in its group, and if it or the key is the identity.
+func decodeVote(key *keyPoint, signature VoteSignature) *blst.P1Affine {
+	point := new(blst.P1Affine).Uncompress(signature[:])
+	if point == nil || !point.SigValidate(true) || key.fast.Equals(new(blst.P2Affine)) {
+		return nil
+	}
+	return point
+}
+
+func checkProduct(pairs blst.Pairing) error {
 	product, one := blst.PairingAsFp12(pairs), blst.Fp12One()
 	if product.FinalExp(); !product.Equals(&one) {
 		return errBadVote
 	}
 	return nil
+}
+
+// verifyTwoVotes has three pairings and one final exponentiation, where two checks have four and two. The second signature σ′
+// and its message H′ are multiplied by a secret random factor r, so that errors cannot cancel:
+//
+//	e(σ + rσ′, generator) = e(H, key) · e(rH′, key′)
+func verifyTwoVotes(one, other keyedVote) error {
+	if !blstcpu.CanRun {
+		return verifyApart(one, other)
+	}
+	first, second := decodeVote(one.key, one.signature), decodeVote(other.key, other.signature)
+	if first == nil || second == nil {
+		return errBadVote
+	}
+	var factor [factorBits / 8]byte
+	rand.Read(factor[:])
+	var sum blst.P1
+	sum.FromAffine(second)
+	sum.MultAssign(factor[:], factorBits).AddAssign(first)
+	pairs, message, otherMessage := blst.PairingCtx(false, nil), hashToCurve(one.message, voteSuite), hashToCurve(other.message, voteSuite)
+	blst.PairingRawAggregate(pairs, minusGenerator(), sum.ToAffine())
+	blst.PairingRawAggregate(pairs, one.key.fast, message.ToAffine())
+	blst.PairingRawAggregate(pairs, other.key.fast, otherMessage.MultAssign(factor[:], factorBits).ToAffine())
+	return checkProduct(pairs)
 }
 
 // factorBits of randomness leave a false certificate one chance in 2^64 for each try.

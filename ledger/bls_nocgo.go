@@ -26,6 +26,8 @@ type keyPoint = plainKey
 
 var decodeKey, sumKeys, verifyVote = decodePlainKey, sumPlainKeys, plainVerifyVote
 
+func verifyTwoVotes(one, other keyedVote) error { return verifyApart(one, other) }
+
 func isPublicKey(key *keyPoint) bool { return !key.IsIdentity() }
 
 func (s *SignerSet) verifyTogether(chainID Hash, anchors []Anchor) error {

@@ -130,21 +130,30 @@ func (s *SignerSet) checkQuorum(signers Bitmap) error {
 
 // VerifyVotes checks that signature is the sum of these signers' votes, whatever their weight.
 func (s *SignerSet) VerifyVotes(chainID Hash, statement Statement, signers []int, signature VoteSignature) error {
+	key, err := s.keyOf(signers)
+	if err != nil {
+		return err
+	}
+	return verifyVote(key, statement.Message(chainID), voteSuite, signature)
+}
+
+// keyOf adds up some signers' keys, and makes sure that the sum is in its group.
+func (s *SignerSet) keyOf(signers []int) (*keyPoint, error) {
 	keys := make([]*keyPoint, 0, len(signers))
 	for _, i := range signers {
 		if i < 0 || i >= len(s.Signers) || s.point(i) == nil {
-			return fmt.Errorf("there is no signer %d", i)
+			return nil, fmt.Errorf("there is no signer %d", i)
 		}
 		keys = append(keys, s.point(i))
 	}
 	if len(keys) == 0 {
-		return errBadVote
+		return nil, errBadVote
 	}
 	sum := sumKeys(keys)
 	if !s.isInGroup(sum) {
-		return errBadVote
+		return nil, errBadVote
 	}
-	return verifyVote(sum, statement.Message(chainID), voteSuite, signature)
+	return sum, nil
 }
 
 // keyTests is what is known of whether one set's keys are in their group.

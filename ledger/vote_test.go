@@ -47,6 +47,32 @@ func TestNoHintChangesASum(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestTwoSumsPassTogetherOnlyIfEachWouldAlone(t *testing.T) {
+	signers, chainID := ledgertest.NewSigners(0, 1, 1, 1, 1), ledger.Hash{1}
+	votes := func(height uint64, voters ...int) ledger.Votes {
+		statement := ledger.Signing(height, ledger.Hash{2})
+		return ledger.Votes{Statement: statement, Signers: voters, Signature: signers.Certify(chainID, statement, voters...).Signature}
+	}
+	one, other := votes(1, 0, 1, 2), votes(2, 1, 2, 3)
+	require.NoError(t, signers.Set.VerifyBoth(chainID, one, other))
+	require.NoError(t, signers.Set.VerifyBoth(chainID, one, one))
+	for name, spoil := range map[string]func(*ledger.Votes){
+		"another statement": func(v *ledger.Votes) { v.Statement.Height++ },
+		"other signers":     func(v *ledger.Votes) { v.Signers = []int{0, 1, 3} },
+		"no such signer":    func(v *ledger.Votes) { v.Signers = []int{0, 1, 2, 4} },
+		"no signers":        func(v *ledger.Votes) { v.Signers = nil },
+		"the identity":      func(v *ledger.Votes) { v.Signature = ledger.VoteSignature{0xc0} },
+		"no point":          func(v *ledger.Votes) { v.Signature = ledger.VoteSignature{} },
+	} {
+		spoilt := one
+		spoil(&spoilt)
+		require.Error(t, signers.Set.VerifyBoth(chainID, spoilt, other), name)
+		require.Error(t, signers.Set.VerifyBoth(chainID, other, spoilt), name)
+	}
+	one.Signature, other.Signature = other.Signature, one.Signature
+	require.Error(t, signers.Set.VerifyBoth(chainID, one, other), "their sum is still right")
+}
+
 // BenchmarkCertificate sets a sum of BLS votes beside the alternative, a list of ed25519
 // signatures, for 140 of 200 equal signers.
 func BenchmarkCertificate(b *testing.B) {
@@ -89,6 +115,12 @@ func BenchmarkCertificate(b *testing.B) {
 	b.Run("bls/check", func(b *testing.B) {
 		for b.Loop() {
 			require.NoError(b, signers.Set.Verify(chainID, statement, certificate))
+		}
+	})
+	b.Run("bls/check-two", func(b *testing.B) {
+		sum := ledger.Votes{Statement: statement, Signers: voters, Signature: certificate.Signature}
+		for b.Loop() {
+			require.NoError(b, signers.Set.VerifyBoth(chainID, sum, sum))
 		}
 	})
 	b.Run("ed25519/vote", func(b *testing.B) {
