@@ -6,11 +6,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// The last blocks stay in memory for those who follow the tip. That may leap by a window, so two windows of small blocks stay.
-const (
-	leastRecentBlocks = 4
-	mostRecentBytes   = 16 << 20 // of any more than those
-)
+// The last blocks stay in memory for those who follow the tip. That may leap by a window, so two windows of blocks stay, within
+// the bytes that may be in flight. A follower that had to read the disk as soon as it was late would become later still.
+const leastRecentBlocks = 4
 
 type recentBlock struct {
 	block  *ledger.Block
@@ -22,7 +20,7 @@ type recentBlock struct {
 func (v *tipView) recentWith(next recentBlock) []recentBlock {
 	first, bytes := len(v.recent), next.bytes
 	for kept := uint64(1); first > 0; kept, first = kept+1, first-1 {
-		if bytes += v.recent[first-1].bytes; kept >= leastRecentBlocks && (kept >= 2*v.tip.Window() || bytes > mostRecentBytes) {
+		if bytes += v.recent[first-1].bytes; kept >= leastRecentBlocks && (kept >= 2*v.tip.Window() || bytes > MostBytesInFlight(v.tip.Settings)) {
 			break
 		}
 	}

@@ -36,13 +36,15 @@ type Reader struct {
 	lastHead  *ledger.Signed // a page of history names one block many times
 	lastPage  *archive.Page
 	lastBlock *ledger.Block // of which no single page could be read
+
+	lastDigest *digest
 }
 
 // Reader returns a value, so that a request can hold one without allocating.
 func (s *Store) Reader(caller Caller) Reader { return Reader{Store: s, caller: caller} }
 
 // Forget lets go of what was last read, which a caller should not keep while it waits for a block.
-func (r *Reader) Forget() { r.lastHead, r.lastPage, r.lastBlock = nil, nil, nil }
+func (r *Reader) Forget() { r.lastHead, r.lastPage, r.lastBlock, r.lastDigest = nil, nil, nil, nil }
 
 // Renew begins BucketPatience again, for a caller whose questions never end.
 func (r *Reader) Renew() { r.bucketSpent = 0 }

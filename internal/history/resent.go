@@ -37,16 +37,47 @@ func (d *digest) positionOf(id ledger.Hash) (_ int, ok bool) {
 }
 
 // FindResent finds these very bytes, whose id is given, if one of some recent blocks has them. It reads no disk. Nil proves nothing.
-func (s *Store) FindResent(t ledger.Transfer, id ledger.Hash, in chain.Span) *Entry {
-	for _, d := range slices.Backward(s.memory.Load().digests) {
+func (r *Reader) FindResent(t ledger.Transfer, id ledger.Hash, in chain.Span) *Entry {
+	if e := r.FindLikely(t, id, in); e != nil {
+		return e
+	}
+	for _, d := range slices.Backward(r.memory.Load().digests) {
 		if d.height < in.First {
 			break
 		}
-		if position, ok := d.positionOf(id); ok && d.height <= in.Last && d.marks[position] == maphash.Bytes(markSeed, t) {
-			return &Entry{t, chain.At(d.height, position), d.hash, d.timeMillis}
+		if e := r.findIn(d, t, id, in); e != nil {
+			return e
 		}
 	}
 	return nil
+}
+
+// FindLikely is FindResent for two blocks alone: that of the last transfer found, where the rest of a batch nearly always is,
+// and the span's last. There may be a thousand digests, and each costs a wait for memory.
+func (r *Reader) FindLikely(t ledger.Transfer, id ledger.Hash, in chain.Span) *Entry {
+	if r.lastDigest != nil {
+		if e := r.findIn(r.lastDigest, t, id, in); e != nil {
+			return e
+		}
+	}
+	for _, d := range slices.Backward(r.memory.Load().digests) {
+		if d.height <= in.Last {
+			return r.findIn(d, t, id, in)
+		}
+	}
+	return nil
+}
+
+func (r *Reader) findIn(d *digest, t ledger.Transfer, id ledger.Hash, in chain.Span) *Entry {
+	if d.height < in.First || d.height > in.Last {
+		return nil
+	}
+	position, ok := d.positionOf(id)
+	if !ok || d.marks[position] != maphash.Bytes(markSeed, t) {
+		return nil
+	}
+	r.lastDigest = d
+	return &Entry{t, chain.At(d.height, position), d.hash, d.timeMillis}
 }
 
 // withDigests adds those of any blocks that are new, and drops the oldest.

@@ -27,14 +27,16 @@ func TestATransferThatIsSentAgainIsRecognizedAfterItsBlockHasLeftMemory(t *testi
 		s.Advance(height, true)
 	}
 	require.Nil(t, s.FindInMemory(id, all))
-	require.Equal(t, want, s.FindResent(sent, id, all))
+	r := s.Reader(nil)
+	require.Equal(t, want, r.FindResent(sent, id, all))
 
 	forged := slices.Clone(sent)
 	forged[len(forged)-10]++
 	require.Equal(t, id, forged.ID(s.chainID))
-	require.Nil(t, s.FindResent(forged, id, all))
-	require.Nil(t, s.FindResent(sent, id, chain.Span{}), "its block is not shown yet")
+	require.Nil(t, r.FindResent(forged, id, all))
+	require.Nil(t, r.FindResent(sent, id, chain.Span{}), "its block is not shown yet")
 
+	r.Forget()
 	s.Advance(digestBlocks+1, true)
-	require.Nil(t, s.FindResent(sent, id, all))
+	require.Nil(t, r.FindResent(sent, id, all))
 }

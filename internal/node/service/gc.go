@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/tallyport/quillway/internal/chain"
 )
 
 // Bounds on how far the heap may grow between two collections. Go's default,
@@ -21,6 +23,8 @@ const (
 	// grow by the garbage of a few blocks, and the collector's cost for a transfer does not rise with the rate.
 	// A signer has none to walk, and on a virtual machine its votes are late for as long as its heap grows.
 	headroomPerTransfer = 4 << 10
+	// usualInterval is that of the blocks for which these were chosen.
+	usualInterval = 2 * time.Second
 )
 
 // paceCollector keeps the headroom within its bounds, unless the operator has
@@ -34,7 +38,7 @@ func (s *service) paceCollector(ctx context.Context) {
 	defer ticker.Stop()
 	for percent, transfers := 100, uint32(0); ; {
 		if n := s.opened.Load(); n != nil && s.config.Role != Signer {
-			transfers = max(n.Chain().Tip().Count, transfers/8*7) // one short block does not end a busy spell
+			transfers = max(latestTransfers(n.Chain()), transfers/8*7) // one short block does not end a busy spell
 			if outbox := n.Outbox(); outbox != nil {
 				transfers = max(transfers, uint32(outbox.HeldUp())) // an outage's backlog is as dear to walk
 			}
@@ -57,6 +61,19 @@ func (s *service) paceCollector(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
+}
+
+// latestTransfers counts those of the last block, or of as many quick ones as take the place of a usual one.
+func latestTransfers(c *chain.Chain) (transfers uint32) {
+	tip := c.Tip()
+	for height := tip.Height; height > 0 && tip.Height-height < tip.BlocksIn(usualInterval, 1); height-- {
+		signed, err := c.Signed(height)
+		if err != nil {
+			break
+		}
+		transfers += signed.Count
+	}
+	return transfers
 }
 
 func collectorPercent(liveBytes, stackBytes uint64, blockTransfers uint32) int {
