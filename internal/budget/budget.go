@@ -94,14 +94,20 @@ func (b Budget) Pool() int {
 
 // Gateway returns the limits of one gateway.
 func (b Budget) Gateway(key ledger.Key) Gateway {
-	return Gateway{rate: float64(b.settings.RateOf(key)), stretch: max(b.interval.Seconds()/2, 1)}
+	return Gateway{rate: float64(b.settings.RateOf(key)), stretch: max(b.interval.Seconds()/2, 1), queueTime: 2*b.interval + b.settings.Slack()*3/2}
 }
 
 // A Gateway is one gateway's part of a Budget. Its outbox and the producers' pools both go by it.
 type Gateway struct {
 	rate    float64
 	stretch float64
+
+	queueTime time.Duration
 }
+
+// QueueTime is how long a client's backlog should take to drain, where blocks are quick. It is twice the wait of which a
+// gateway complains, and well within a client's patience.
+func (g Gateway) QueueTime() time.Duration { return g.queueTime }
 
 // Stretched lengthens a period that was chosen for blocks of 2 s, so that it spans as many slower ones.
 func (g Gateway) Stretched(period time.Duration) time.Duration {

@@ -133,6 +133,11 @@ func (s *submission) acceptLone(l *lookup) front.Result {
 
 // acceptAll takes any body.
 func (s *submission) acceptAll() front.Result {
+	if s.node.Outbox().Shedding() { // there may have been room when it began to wait for a slot
+		if _, refused := s.screen(s.raw, s.raw.Body); refused {
+			return s.refuse(errOverloaded)
+		}
+	}
 	texts, err := s.texts()
 	if err != nil {
 		return s.refuse(err)
