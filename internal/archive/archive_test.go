@@ -284,3 +284,30 @@ func TestGatewaysThatShareABucketSurviveEachOthersMerging(t *testing.T) {
 		require.Empty(t, slow.config.Alarms.List())
 	})
 }
+
+func TestAScrubWithNoTimeToUnpackStillFindsDamagedPages(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(4, 9), newBucket()
+		x := s.open(t, in, "a").settle().emptied().settle()
+		x.scrubber.unpackAt = time.Now().Add(time.Hour)
+		require.NoError(t, x.scrubber.scrubSegment(t.Context(), segmentItem(1)))
+		in.spoil(t, in.named(span{1, 1}.folder() + "/blocks")[0])
+		require.ErrorIs(t, x.scrubber.scrubSegment(t.Context(), segmentItem(1)), ErrDamaged)
+	})
+}
+
+func TestPagesThatWereKeptAreThoseThatWouldBeMadeAndGoOnceSealed(t *testing.T) {
+	var packed packedBlocks
+	block := tellWith(1, 9, 2*PageTransfers).blocks[1]
+	want, sizes := appendPages(nil, block.Transfers)
+	require.NotEmpty(t, want)
+	packed.keep(&block.Header, want, sizes)
+	got, gotSizes := packed.appendPages([]byte{7}, block)
+	require.Equal(t, append([]byte{7}, want...), got)
+	require.Equal(t, sizes, gotSizes)
+
+	got, _ = packed.appendPages(nil, &ledger.Block{Head: block.Head})
+	require.Empty(t, got, "a block that the disk lacks has no pages")
+	packed.forgetUpTo(block.Height)
+	require.Zero(t, packed.bytes)
+}

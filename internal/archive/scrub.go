@@ -33,6 +33,7 @@ type scrubber struct {
 	readBack  time.Time
 	scrubbed  time.Time
 	scrubNext uint64
+	unpackAt  time.Time // see skim.go
 	begun     bool
 }
 
@@ -152,7 +153,11 @@ func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
 		if s.table.get(it).suspected {
 			continue
 		}
-		if err := s.verify(ctx, it); err != nil {
+		check := s.verify
+		if it.count == 1 {
+			check = s.scrubSegment
+		}
+		if err := check(ctx, it); err != nil {
 			return s.suspect(err, it) // and the scrub goes on at once, since damage seldom comes alone
 		}
 	}

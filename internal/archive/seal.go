@@ -258,7 +258,7 @@ type pageWriter struct {
 
 func (w *pageWriter) add(ctx context.Context, signed *ledger.Signed, block *ledger.Block) error {
 	record := blockRecord{Signed: *signed, offset: uint32(len(w.object))}
-	w.object, record.pageBytes = appendPages(w.object, block.Transfers)
+	w.object, record.pageBytes = w.archive.packed.appendPages(w.object, block)
 	w.manifest.blocks = append(w.manifest.blocks, record)
 	if len(w.object) < objectBytes {
 		return nil

@@ -179,6 +179,7 @@ func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 		w.listed = time.Now()
 	}
 	changed := w.config.Node.Changed()
+	w.packed.forgetUpTo(w.Through())
 	if w.even.IsZero() || !w.backsUp() {
 		w.even = time.Now()
 		w.noteLag(0)
@@ -248,23 +249,26 @@ func (w *tailWriter) onDisk(height uint64) (*ledger.Block, *ledger.Signed) {
 // writeTail puts the first of some blocks into one object, and returns the height to go on from. It passes over a block that is not found.
 func (b *Backup) writeTail(ctx context.Context, w *Archive, heights chain.Span, find func(uint64) (*ledger.Block, *ledger.Signed)) (next uint64, _ error) {
 	var records recordList
-	var pages []byte
-	for next = heights.First; next <= heights.Last && len(records) < maxTailBlocks && len(pages) < objectBytes; next++ {
+	var pages [][]byte
+	var pagesBytes int
+	for next = heights.First; next <= heights.Last && len(records) < maxTailBlocks && pagesBytes < objectBytes; next++ {
 		block, signed := find(next)
 		if block == nil {
 			next++
 			break
 		}
-		record := blockRecord{Signed: *signed, offset: uint32(len(pages))}
-		pages, record.pageBytes = appendPages(pages, block.Transfers)
-		records = append(records, record)
+		record := blockRecord{Signed: *signed, offset: uint32(pagesBytes)}
+		var own []byte
+		own, record.pageBytes = w.packed.appendPages(nil, block)
+		w.packed.keep(&block.Header, own, record.pageBytes)
+		pages, pagesBytes, records = append(pages, own), pagesBytes+len(own), append(records, record)
 	}
 	if len(records) == 0 {
 		return next, nil
 	}
 	last, heads := records[len(records)-1].Anchor(), codec.Encode(&records)
 	o := tailObject{chain.Span{First: heights.First, Last: last.Height}, [16]byte(last.Hash[:16])}
-	data := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(heads))), heads, pages)
+	data := slices.Concat(append([][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(heads))), heads}, pages...)...)
 	if err := w.bucket.Put(ctx, o.name(), data); errors.Is(err, bucket.ErrTooLarge) && len(records) > 1 {
 		return b.writeTail(ctx, w, chain.Span{First: o.First, Last: o.First + o.Len()/2 - 1}, find)
 	} else if err != nil {
