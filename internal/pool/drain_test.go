@@ -1,0 +1,94 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	quickBlock = 20 // transfers, which is far less than is promised
+	// quickQueue is what such blocks take in budget.QueueTime.
+	quickQueue = quickBlock * 32
+)
+
+func withQuickBlocks(t *testing.T, test func(*rig)) {
+	withRig(t, options{}, func(r *rig) {
+		next := *r.settings.Load()
+		next.SetPace(ledger.Pace{IntervalMillis: 50, SlackMillis: 1000})
+		r.settings.Store(&next)
+		r.interval, r.blockSize = ledger.QuickInterval, quickBlock
+		test(r)
+	})
+}
+
+// floodQuickly has client 1 offer twice what each block takes, and returns its next nonce.
+func (r *rig) floodQuickly(next uint64, blocks int) uint64 {
+	for range blocks {
+		if !r.gateways[0].Refuses(pay(0, next), Client{ID: 1}) {
+			next = r.offer(1, 0, next, 2*quickBlock)
+		}
+		require.Len(r, r.block(), quickBlock, "refusals left a block short")
+	}
+	return next
+}
+
+func TestAQueueStaysShortThoughQuickBlocksAreNeverFull(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		r.floodQuickly(0, 160)
+		require.True(r, r.gateways[0].Shedding())
+		require.InDelta(r, quickQueue, r.gateways[0].Len(), 3*quickBlock)
+		require.Greater(r, r.overdue(), 1300*time.Millisecond, "a producer that breaks its promise is still complained of")
+		require.NoError(r, r.submitAs(2, pay(1, 0))[0], "a wallet is not refused")
+
+		for range 80 {
+			r.block()
+		}
+		require.False(r, r.gateways[0].Shedding())
+		require.EqualValues(r, 2*quickQueue, r.offer(1, 2, 0, 2*quickQueue), "the limit outlasted the flood")
+	})
+}
+
+func TestAClientWhoseTransfersGoThroughIsNotRefusedForAStrangers(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		for stranger := range uint64(40) {
+			r.offer(10+stranger, 1, stranger*walletEntries, walletEntries)
+		}
+		for next := uint64(0); next < 80*quickBlock; next += quickBlock { // blocks take the client's alone, five blocks late
+			require.False(r, r.gateways[0].Refuses(pay(0, next), Client{ID: 1}))
+			require.Equal(r, next+quickBlock, r.offer(1, 0, next, quickBlock))
+			if r.pass(r.interval); next >= 5*quickBlock {
+				r.blockOf(payments(0, next-5*quickBlock, quickBlock)...)
+			}
+		}
+		require.True(r, r.gateways[0].Shedding())
+	})
+}
+
+func TestAnOutageAmongQuickBlocksRefusesNobody(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		next := r.floodQuickly(0, 80)
+		r.pass(2 * time.Second)
+		require.Equal(r, next+quickQueue, r.offer(1, 0, next, quickQueue))
+	})
+}
+
+func TestAFewShortQuickBlocksDoNotEndAFullSpell(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		r.promise(50) // so 10 fill a block
+		r.floodQuickly(0, 60)
+		for range 3 {
+			r.pass(r.interval)
+			r.blockOf()
+		}
+		require.Less(r, r.overdue(), 500*time.Millisecond)
+		for range 20 {
+			r.pass(r.interval)
+			r.blockOf()
+		}
+		require.Greater(r, r.overdue(), 2*time.Second)
+	})
+}
