@@ -52,7 +52,7 @@ func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 			return nil, err
 		case t == nil:
 			continue
-		case t.HasRef() && isRefounded && !t.Verify(w.client.Genesis().ChainID()):
+		case t.HasRef() && isRefounded && !t.IsSignedFor(w.client.Genesis().ChainID()):
 			o.earlier = t
 		case t.HasRef():
 			o.noted = t
@@ -284,6 +284,9 @@ func (a *admission) checkNotReused() error {
 // price fills in an order's fee and expiry. A payment that has been signed before keeps what it had. The caller holds w.mu.
 func (a *admission) price(o *order, place int, remembered bool) {
 	p := o.payment
+	if len(a.orders) > transfersPerReceipt && !o.goesAlone {
+		place |= ledger.MaxBulkRows - 1 // so that the rows of a bulk transfer end together
+	}
 	a.setExpiry(o, a.began, place)
 	if o.Fee = max(p.Fee, a.leastFee(*p)); remembered && p.Fee == 0 {
 		o.GuessedAt = a.account.Height
@@ -302,7 +305,7 @@ func (a *admission) price(o *order, place int, remembered bool) {
 		if t.DeadlineMillis() != 0 {
 			a.closeBy(o, time.UnixMilli(int64(t.DeadlineMillis())))
 		}
-		if t.Since() > 0 || o.Clear.Nonce == t.SignedNonce() { // the same bytes go again, unless they have lapsed
+		if !t.IsRow() && (t.Since() > 0 || o.Clear.Nonce == t.SignedNonce()) { // the same bytes go again, unless they have lapsed
 			o.Signed, o.out, o.paying = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}, t, t
 		}
 	}

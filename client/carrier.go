@@ -23,6 +23,7 @@ type carrier struct {
 
 	// These are of the present attempt.
 	out       map[*Outcome]*order
+	bulks     map[*Outcome]*bulk // which are not in out
 	interrupt context.CancelFunc
 	hasExact  bool // one of its transfers needs the account's exact nonce
 	holdsTurn bool // and the wallet's other calls wait for that one
@@ -153,13 +154,14 @@ func (c *carrier) lookAt(ctx context.Context, orders []*order) {
 func (c *carrier) plan() (outcomes []*Outcome, turn <-chan struct{}, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.out, c.hasExact = map[*Outcome]*order{}, false
+	c.out, c.bulks, c.hasExact = map[*Outcome]*order{}, map[*Outcome]*bulk{}, false
 	if c.stopped != nil {
 		return nil, nil, c.stopped
 	}
 	var sending, signing []*order
 	view, open := c.view(), &c.Wallet.orders
 	view.Followed = true
+	c.dropBrokenBulks(view)
 	for _, o := range c.pending {
 		// A close does not wait for another call, whose payment may be stuck.
 		view.NonceTaken = c.hasExact || open.exact != nil && o.Closing == "" && (o.CloseAtMillis == 0 || o.CloseAtMillis > view.NowMillis)
@@ -181,9 +183,15 @@ func (c *carrier) plan() (outcomes []*Outcome, turn <-chan struct{}, _ error) {
 	if err := c.signAgain(signing); err != nil {
 		return nil, nil, err
 	}
+	posted := map[*bulk]bool{}
 	for _, o := range sending {
-		outcome := new(c.client.newOutcome(o.out))
-		outcomes, c.out[outcome] = append(outcomes, outcome), o
+		if b := o.bulk; b == nil {
+			outcome := new(c.client.newOutcome(o.out))
+			outcomes, c.out[outcome] = append(outcomes, outcome), o
+		} else if !posted[b] {
+			outcome := new(c.client.newOutcome(b.transfer))
+			outcomes, c.bulks[outcome], posted[b] = append(outcomes, outcome), b, true
+		}
 	}
 	return outcomes, turn, nil
 }
@@ -231,7 +239,7 @@ func (c *carrier) endTurn() {
 
 // collect takes the transfers that have been proven confirmed.
 func (c *carrier) collect(ctx context.Context) {
-	var entries []Entry
+	entries := c.collectBulks()
 	c.mu.Lock()
 	for outcome, o := range c.out {
 		if outcome.Paid() {
@@ -262,6 +270,11 @@ func (c *carrier) keepReasons() {
 			o.reason = cmp.Or(outcome.Reason, o.reason)
 		}
 	}
+	for outcome, b := range c.bulks {
+		for _, o := range b.orders {
+			o.reason = cmp.Or(outcome.Reason, o.reason)
+		}
+	}
 }
 
 func (c *carrier) dropDecided() {
@@ -284,13 +297,16 @@ func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes [
 	var orders, asked, misKeyed []*order
 	c.mu.Lock()
 	for i, outcome := range outcomes {
-		o := c.out[outcome]
-		o.Heard(codes[i])
-		if orders = append(orders, o); codes[i] == api.CodeRefUsed || o.Naming == once.Minted {
-			asked = append(asked, o)
-		}
-		if isAboutKeys(codes[i]) {
-			c.keys.inDoubt, misKeyed = true, append(misKeyed, o)
+		for _, o := range c.ordersOf(outcome) {
+			o.Heard(codes[i])
+			// The bulk that has used this one's ref had the same rows, so it has skipped any that it did not pay.
+			o.goesAlone = o.goesAlone || o.bulk != nil && codes[i] == api.CodeRefUsed
+			if orders = append(orders, o); codes[i] == api.CodeRefUsed || o.Naming == once.Minted {
+				asked = append(asked, o)
+			}
+			if isAboutKeys(codes[i]) {
+				c.keys.inDoubt, misKeyed = true, append(misKeyed, o)
+			}
 		}
 	}
 	c.mu.Unlock()
@@ -305,9 +321,9 @@ func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes [
 
 // whenStuck is told of a pass that has decided nothing. The prices may have changed, or the orders may have expired.
 func (c *carrier) whenStuck(ctx context.Context, pending []*Outcome) {
-	orders := make([]*order, len(pending))
-	for i, outcome := range pending {
-		orders[i] = c.out[outcome]
+	var orders []*order
+	for _, outcome := range pending {
+		orders = append(orders, c.ordersOf(outcome)...)
 	}
 	if c.tryRefresh(ctx, time.Now()) == nil {
 		c.findFirstHolds(ctx, orders)
@@ -332,6 +348,12 @@ func (c *carrier) revise(outcomes []*Outcome) {
 	view := c.view()
 	view.Followed = true
 	for _, outcome := range pendingOf(outcomes) {
+		if b := c.bulks[outcome]; b != nil {
+			if !c.isWhole(b, view) {
+				outcome.Status = Rejected // the next attempt sends what is left of it
+			}
+			continue
+		}
 		o := c.out[outcome]
 		if o.isEndedByKeys {
 			outcome.Status = Rejected // for decideAll, as below
@@ -351,7 +373,9 @@ func (c *carrier) revise(outcomes []*Outcome) {
 		return
 	}
 	for _, outcome := range pendingOf(outcomes) {
-		if o := c.out[outcome]; o.out != nil && !slices.Equal(o.out, outcome.Transfer) {
+		if o := c.out[outcome]; o != nil && o.bulk != nil {
+			outcome.Status = Rejected // the next attempt sends its bulk
+		} else if o != nil && o.out != nil && !slices.Equal(o.out, outcome.Transfer) {
 			*outcome = c.client.newOutcome(o.out)
 		}
 	}

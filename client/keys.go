@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -238,7 +237,7 @@ func (c *carrier) followKeys(ctx context.Context, orders []*order) {
 		if o.isUsed() || o.out == nil || o.out.Generation() >= c.keys.generation && (c.isSpender() || o.out.Kind() == ledger.Rekey) {
 			continue
 		} else if o.Naming != once.Unnamed && c.isSpender() {
-			o.Signed.Fee = math.MaxUint64 // no draft is like that one, so the next step signs again
+			o.Forget()
 			continue
 		}
 		o.isEndedByKeys = true

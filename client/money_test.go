@@ -119,7 +119,7 @@ func TestNoBatchOfLongTransfersIsHeavierThanAFullOneOfPlainPayments(t *testing.T
 		r.honest.Play(losingPosts)
 		var calls sync.WaitGroup
 		for _, payments := range [][]client.Payment{slices.Concat(half, half), half, half} {
-			calls.Go(func() { must(wallet.SendAll(r.within(time.Second), payments, client.Options{})) })
+			calls.Go(func() { must(wallet.SendAll(r.within(time.Second), payments, client.Options{Singly: true})) })
 		}
 		calls.Wait()
 		var heaviest int
@@ -282,7 +282,7 @@ func TestAPaymentExpiresByDefaultOnlyWhereItCouldBeFrozen(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		require.Zero(r, r.pays(r.wallet(r.honest), client.Payment{To: shop, Amount: 1}).Transfer.ValidUntil())
 		require.Zero(r, r.pays(r.walletOf(ana), client.Payment{To: bo.Address(), Amount: 1, ValidUntil: client.Never}).Transfer.ValidUntil())
-		rows := must(r.walletOf(issuer).SendAll(r.minute(), slices.Repeat([]client.Payment{{To: bo.Address(), Amount: 1}}, 401), client.Options{}))
+		rows := must(r.walletOf(issuer).SendAll(r.minute(), slices.Repeat([]client.Payment{{To: bo.Address(), Amount: 1}}, 401), client.Options{Singly: true}))
 		require.Equal(r, rows[0].Transfer.ValidUntil()+2, rows[400].Transfer.ValidUntil(), "a payout's last rows get longer")
 	})
 }

@@ -115,7 +115,7 @@ func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
 func (w *Wallet) checkOwn(stored ...ledger.Transfer) error {
 	isForNetwork := func(t ledger.Transfer) bool {
 		earlier := w.client.earlierChain().ChainID
-		return t.Verify(w.client.Genesis().ChainID()) || earlier != ledger.Hash{} && (w.ownsBook.Load() || t.Verify(earlier))
+		return t.IsSignedFor(w.client.Genesis().ChainID()) || earlier != ledger.Hash{} && (w.ownsBook.Load() || t.IsSignedFor(earlier))
 	}
 	for i, t := range stored {
 		if isEnd := i == 0 || i == len(stored)-1; t.From() != w.key || isEnd && !isForNetwork(t) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type order struct {
 	payment       *Payment        // nil if the order is only to close its ref
 	out           ledger.Transfer // the last that was signed
 	paying        ledger.Transfer // the last of those that is no close
+	bulk          *bulk           // of which out is a row, or nil
+	goesAlone     bool            // it is signed by itself
 	use           *use
 	reason        string // why it is still pending, for people
 	mayBeAnchored bool   // a gateway says so of the use
@@ -196,15 +199,13 @@ func (w *Wallet) transferOf(o *order, d once.Draft) ledger.Payment {
 
 // signDrafts signs the drafts that orders have just taken for signed. It signs all or none. The caller holds w.mu.
 func (w *Wallet) signDrafts(orders []*order) error {
-	payments := make([]ledger.Payment, len(orders))
-	for i, o := range orders {
-		payments[i] = w.transferOf(o, *o.Signed)
-	}
-	signed, err := w.signPayments(payments)
-	for i, o := range orders {
+	groups := w.inBulks(orders)
+	err := w.signEach(len(groups), max(len(orders)/max(len(groups), 1), 1), func(i int) error { return w.signGroup(groups[i]) })
+	for _, o := range orders {
 		if err != nil {
-			o.Signed.Fee, o.out = math.MaxUint64, nil // no draft is like that one, so the next step signs again
-		} else if o.out = signed[i]; !o.out.IsClose() {
+			o.signAnew()
+			o.out = nil
+		} else if !o.out.IsClose() {
 			o.paying = o.out
 		}
 	}
@@ -241,6 +242,19 @@ func (w *Wallet) expiryOf(p Payment, orderedAt time.Time, usual time.Duration) (
 	now = now.Add(min(max(orderedAt.Sub(now), 0), 24*time.Hour))
 	height, date := ledger.ExpiryAfter(header, w.settings.BlockInterval(w.client.Genesis()), now, span)
 	return once.Expiry{Height: min(cmp.Or(expiry.Height, height), height), DateMillis: date}, span
+}
+
+// onEveryCore calls do with each number below n.
+func onEveryCore(n int, do func(int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error {
+			do(i)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
 }
 
 // eachAtOnce does something that waits for a gateway, for several orders side by side.

@@ -70,7 +70,9 @@ func (o *Outcome) confirm(r *Receipt) {
 	o.Status, o.Reason, o.Height, o.BlockHash, o.Receipt = Status(r.Status()), "", r.Height, r.BlockHash, nil
 	o.Time = r.Time
 	if r.ID == o.ID {
-		o.Receipt = r
+		if o.Receipt = r; r.Transfer.IsBulk() {
+			o.Transfer = r.Transfer // which says what became of its rows
+		}
 	}
 }
 
@@ -83,6 +85,9 @@ type Options struct {
 	Progress func(decided, total int)
 	// Signed, if set, is told by a wallet under rule version 4 once it has checked and signed all the payments, and begins to send.
 	Signed func()
+	// Singly gives each payment a signature of its own. Otherwise a wallet puts a call of over 100 into bulk transfers, in which a
+	// row that another machine pays first still costs its fee. Set it where machines race for refs that only partly overlap.
+	Singly bool
 }
 
 func pendingOf(outcomes []*Outcome) (pending []*Outcome) {

@@ -59,8 +59,18 @@ func (w *Wallet) signPayment(p ledger.Payment) (ledger.Transfer, error) {
 	return p.SignAs(chainID, w.key, policy, w.signers[:policy.Needed]...)
 }
 
-// signPayments signs all or none. Keys that are at hand sign on every core, and any others from one goroutine.
+// signPayments signs all or none.
 func (w *Wallet) signPayments(payments []ledger.Payment) ([]ledger.Transfer, error) {
+	signed := make([]ledger.Transfer, len(payments))
+	return signed, w.signEach(len(payments), 1, func(i int) (err error) {
+		signed[i], err = w.signPayment(payments[i])
+		return err
+	})
+}
+
+// signEach makes so many signatures, each for about so many payments, until one fails. Keys that are at hand sign on every core,
+// and any others from one goroutine.
+func (w *Wallet) signEach(count, paymentsEach int, sign func(i int) error) error {
 	const paymentsPerTask = 256
 	var signing errgroup.Group
 	signing.SetLimit(runtime.GOMAXPROCS(0))
@@ -69,17 +79,17 @@ func (w *Wallet) signPayments(payments []ledger.Payment) ([]ledger.Transfer, err
 			signing.SetLimit(1)
 		}
 	}
-	signed, hasFailed := make([]ledger.Transfer, len(payments)), atomic.Bool{}
-	for first := 0; first < len(payments); first += paymentsPerTask {
-		signing.Go(func() (err error) {
-			for i := first; i < min(first+paymentsPerTask, len(payments)) && !hasFailed.Load(); i++ {
-				if signed[i], err = w.signPayment(payments[i]); err != nil {
+	var hasFailed atomic.Bool
+	for first, each := 0, max(paymentsPerTask/paymentsEach, 1); first < count; first += each {
+		signing.Go(func() error {
+			for i := first; i < min(first+each, count) && !hasFailed.Load(); i++ {
+				if err := sign(i); err != nil {
 					hasFailed.Store(true)
-					return fmt.Errorf("payment %d: %w", i+1, err)
+					return fmt.Errorf("payment %d: %w", i*paymentsEach+1, err)
 				}
 			}
 			return nil
 		})
 	}
-	return signed, signing.Wait()
+	return signing.Wait()
 }

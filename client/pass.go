@@ -47,7 +47,7 @@ func (r *route) newPass(ctx context.Context, p posting, pending []*Outcome) (*pa
 // next returns the oldest batch once it is answered, or nil at the end of the pass. It has only the outcomes that were sent.
 func (s *pass) next(ctx context.Context) *openBatch {
 	for s.unsent = pendingOf(s.unsent); len(s.unsent) > 0 && len(s.open) < s.width; {
-		count := min(len(s.unsent), api.MaxBatch)
+		count := len(leading(transfersOf(s.unsent[:min(len(s.unsent), api.MaxBatch)]), api.MaxBatch))
 		b, p := &openBatch{outcomes: s.unsent[:count], done: make(chan struct{})}, s.posting
 		p.transfers, s.unsent, s.open = transfersOf(b.outcomes), s.unsent[count:], append(s.open, b)
 		send := func() {

@@ -23,6 +23,7 @@ func (w *Wallet) payAll(ctx context.Context, payments []Payment, options Options
 		for i, p := range payments {
 			orders[i] = w.newOrder(p.Ref)
 			orders[i].payment, orders[i].ref = &p, cmp.Or(p.early, orders[i].ref)
+			orders[i].goesAlone = options.Singly
 		}
 		return orders
 	})

@@ -63,8 +63,8 @@ func (c *ceiling) get() int {
 
 // note lowers the ceiling if a request may have been refused for its size, and reports whether that was surely the cause.
 func (c *ceiling) note(transfers []ledger.Transfer, err error) (isSure bool) {
-	weight, status := ledger.TotalWeight(transfers), refusedStatus(err)
-	isSure = status == http.StatusRequestEntityTooLarge && len(inPieces(transfers, weight/2)) > 1
+	weight, status := totalPostWeight(transfers), refusedStatus(err)
+	isSure = status == http.StatusRequestEntityTooLarge && (len(inPieces(transfers, weight/2)) > 1 || transfers[0].IsBulk())
 	if isSure || (status == http.StatusBadRequest || status == http.StatusForbidden) && weight > leastSuspectWeight {
 		lower := min(c.get(), weight/2)
 		c.mu.Lock()
@@ -78,8 +78,8 @@ func (c *ceiling) note(transfers []ledger.Transfer, err error) (isSure bool) {
 func inPieces(transfers []ledger.Transfer, most int) (pieces [][]ledger.Transfer) {
 	start, weight, betweenLegs := 0, 0, false
 	for i, t := range transfers {
-		if weight += t.Weight(); weight > most && i > start && !betweenLegs {
-			pieces, start, weight = append(pieces, transfers[start:i]), i, t.Weight()
+		if weight += postWeight(t); weight > most && i > start && !betweenLegs {
+			pieces, start, weight = append(pieces, transfers[start:i]), i, postWeight(t)
 		}
 		betweenLegs = isLeg(t) && !betweenLegs
 	}

@@ -36,7 +36,7 @@ func (p *portion) of(limit int) int {
 // more than a gateway takes.
 func leading(transfers []ledger.Transfer, weight int) []ledger.Transfer {
 	for i, t := range transfers {
-		if weight -= t.Weight(); weight < 0 {
+		if weight -= postWeight(t); weight < 0 && i > 0 {
 			return transfers[:i]
 		}
 	}

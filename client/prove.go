@@ -32,7 +32,7 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others 
 	}
 	claimed[0].confirm(receipt)
 	header, rest := &receipt.Proof.Header, claimed[1:]
-	if len(rest)*transfersPerReceipt < int(header.Count) || c.passes != nil && len(rest) <= maxReceiptsAtOnce {
+	if len(rest) == 0 || len(rest)*transfersPerReceipt < int(header.Count) || c.passes != nil && len(rest) <= maxReceiptsAtOnce {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxReceiptsAtOnce)
 		for i := range rest {
@@ -60,7 +60,7 @@ func (c *Client) confirmByBlock(ctx context.Context, receipt *Receipt, outcomes 
 		included[t.ID(c.config.Genesis.ChainID())] = true
 	}
 	for _, o := range outcomes {
-		if included[o.ID] {
+		if included[o.ID] && !o.Transfer.IsBulk() {
 			o.confirm(receipt)
 		}
 	}

@@ -217,7 +217,7 @@ func (q *queue) take() *batch {
 		if t.left || full || t.isStuck() && q.stuck == maxStuckPosts || b.callers > 0 && !alike(b.tickets[0], t) {
 			return t.left
 		}
-		weight := b.weight + ledger.TotalWeight(t.transfers)
+		weight := b.weight + totalPostWeight(t.transfers)
 		full = b.callers > 0 && weight > most || !t.isStuck() && q.window.flying+b.callers > 0 && !q.window.fits(weight)
 		if !full {
 			t.batch, t.offset, b.weight = b, len(b.transfers), weight
@@ -267,7 +267,7 @@ func (q *queue) resize(b *batch) {
 // exchangePiece sends transfers as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as
 // soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
 func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, terms terms) (a answer, err error) {
-	c, weight := q.client, ledger.TotalWeight(transfers)
+	c, weight := q.client, totalPostWeight(transfers)
 	r := request{path: "/v1/transfers/batch", body: batchBody(transfers), extra: time.Duration(weight) * timePerTransfer, tokenless: true}
 	if terms.wait {
 		c.survey.begin(ctx, r)

@@ -185,6 +185,9 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 			at, misses = r.now()
 		}
 		p.misses = max(p.misses, misses)
+		if ceiling := c.queueOf(at.gateway).ceiling.get(); slices.ContainsFunc(p.transfers, func(t ledger.Transfer) bool { return t.IsBulk() && postWeight(t) > ceiling }) {
+			return answer{}, nil, errBulkTooLong
+		}
 		a, at, err := r.postAt(ctx, at, p)
 		q := c.queueOf(at.gateway)
 		if errors.Is(err, errSmallerNext) {

@@ -148,7 +148,7 @@ func (s *span) byRef() map[ledger.Ref]Entry {
 }
 
 // isExact reports whether a transfer's nonce is its number among its sender's transfers.
-func isExact(t ledger.Transfer) bool { return t.Since() == 0 }
+func isExact(t ledger.Transfer) bool { return t.Since() == 0 && (!t.IsRow() || !t.HasRef()) }
 
 func claimOf(t ledger.Transfer) once.Checkpoint {
 	return once.Checkpoint{Height: t.Since(), Nonce: t.SignedNonce()}
@@ -160,7 +160,7 @@ func (c *Client) claimBelow(ctx context.Context, sender ledger.Key, nonce uint64
 	_, err := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
 		for _, entry := range entries {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
-			if err != nil || t.From() != sender {
+			if err != nil || t.From() != sender || t.IsRow() && t.HasRef() { // only its bulk's signature shows its claim
 				continue
 			}
 			if !isExact(t) && (lowest == nil || t.SignedNonce() < lowest.Nonce) && c.checkSigned(t) == nil {

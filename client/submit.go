@@ -111,7 +111,7 @@ func (c *Client) checkSigned(t ledger.Transfer) error {
 	if _, err := ledger.ParseTransfer(t); err != nil {
 		return err
 	}
-	if !t.Verify(c.config.Genesis.ChainID()) {
+	if !t.IsSignedFor(c.config.Genesis.ChainID()) {
 		return errors.New("its sender did not sign it for this chain")
 	}
 	return nil
@@ -255,6 +255,8 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 			if !keepReceipts {
 				o.Receipt = nil
 			}
+		case status.Reached(Confirmed) && o.Transfer.IsBulk(): // only its own receipt says which rows were paid
+			explain(batch[i:i+1], c.proveConfirmed(ctx, batch[i:i+1]))
 		case status.Reached(Confirmed):
 			o.Reason, blocks[result.Height] = "", append(blocks[result.Height], o)
 		case status == Rejected || slices.Contains(finalCodes, result.Code):

@@ -235,7 +235,7 @@ func (t Transfer) BlockBytes() int {
 
 // BulkBlockBytes is BlockBytes of a bulk transfer, from the size of its list of rows and that of all the rest.
 func BulkBlockBytes(otherBytes, rows, listedBytes int) int {
-	const growth = minRowBytes + claimBytes + deadlineBytes - listedMemoAt - len(Ref{}) // at most, from a listed row to one in a block
+	const growth = minRowBytes + maxOptionBytes - listedMemoAt - len(Ref{}) // at most, from a listed row to one in a block
 	return otherBytes + 2*listedBytes + rows*growth
 }
 

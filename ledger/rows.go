@@ -16,8 +16,9 @@ import (
 //	mark = network:8 | the first 24 bytes of SHA-256(seed | the row's number:u16)
 //	seed = SHA-256("quillway/rows/v1" | the bulk's body, up to its rows)
 //
-// A paid row's kind is Pay. Any other's is Skipped: it is of 0 to the sender, has no memo or ref, and only pays its fee.
-// The fee, the last height and the deadline are the bulk's. A row with a ref has the bulk's claim, and one with none has its
+// A paid row's kind is Pay. Any other's is Skipped: it is of 0 to the sender, has no memo, ref or generation, and only pays its fee.
+// The fee, the last height and the deadline are the bulk's, and so is a paid row's generation, though no policy follows it.
+// A row with a ref has the bulk's claim, and one with none has its
 // true nonce. The mark makes its id unique. It also keeps its leaf from being guessed, since the seed covers the bulk's salt,
 // so a receipt tells nothing of the other rows.
 //
@@ -53,25 +54,22 @@ func (t Transfer) AppendRows(list []Transfer) []Transfer {
 	seed := sha256.Sum256(append(append(make([]byte, 0, maxMessageBytes), rowsDomain...), t[:at+bulkRowsAt]...))
 	copy(preimage[:], seed[:])
 	since, network := binary.BigEndian.AppendUint64(make([]byte, 0, 8), t.Since()), t[at:at+networkBytes]
-	var deadline []byte
-	if millis := t.DeadlineMillis(); millis != 0 {
-		deadline = binary.BigEndian.AppendUint64(make([]byte, 0, deadlineBytes), millis)
-	}
-	first, outcome := t[0]&datedBit|rowBit|byte(Pay), t.Outcome()
+	options := t[t.memoEnd()+claimBytes : at] // any deadline, and any generation
+	first, keyed, outcome := t[0]&datedBit|rowBit|byte(Pay), t[memoLengthAt]&keyedBit, t.Outcome()
 
 	list = slices.Grow(list, count)
-	room := make([]byte, 0, len(listed)+count*(minRowBytes-listedMemoAt+len(since)+len(deadline)))
+	room := make([]byte, 0, len(listed)+count*(minRowBytes-listedMemoAt+len(since)+len(options)))
 	for i := range count {
 		size, length := listedRowBytes(listed), listed[listedLengthAt]
 		row := Transfer(append(append(room, t[:toAt]...), listed[:listedLengthAt]...))
-		row = append(append(append(row, t[feeAt:memoLengthAt]...), length&^listedRefBit), listed[listedMemoAt:size]...)
+		row = append(append(append(row, t[feeAt:memoLengthAt]...), length&^listedRefBit|keyed), listed[listedMemoAt:size]...)
 		if row[0] = first; length&listedRefBit != 0 {
 			row[0] |= refBit
 			row = append(row, since...)
 		}
 		binary.BigEndian.PutUint16(preimage[len(seed):], uint16(i))
 		mark := sha256.Sum256(preimage[:])
-		row = append(append(append(row, deadline...), network...), mark[:markBytes-networkBytes]...)
+		row = append(append(append(row, options...), network...), mark[:markBytes-networkBytes]...)
 		if outcome.Number > 0 {
 			row = row.Settle(isSet(outcome.paid[:], i), outcome.Number+uint64(i))
 		}
@@ -84,11 +82,11 @@ func (t Transfer) AppendRows(list []Transfer) []Transfer {
 // among its account's transfers.
 func (t Transfer) Settle(isPaid bool, nonce uint64) Transfer {
 	if !isPaid {
-		rest := t[t.extensionAt()-int(t[0]&datedBit/datedBit)*deadlineBytes:]
+		deadline, mark := t[t.generationAt()-int(t[0]&datedBit/datedBit)*deadlineBytes:t.generationAt()], t[t.extensionAt():]
 		t[0], t[memoLengthAt] = t[0]&datedBit|rowBit|byte(Skipped), 0
 		copy(t[toAt:], t[fromAt:toAt])
 		clear(t[amountAt:feeAt])
-		t = t[:memoAt+copy(t[memoAt:], rest)]
+		t = append(append(t[:memoAt], deadline...), mark...)
 	}
 	if !t.HasRef() {
 		binary.BigEndian.PutUint64(t[nonceAt:], nonce)
@@ -133,14 +131,14 @@ func WithRows(signed []Transfer) []Transfer {
 func firstRow(t Transfer) (Transfer, error) {
 	var err error
 	switch {
-	case len(t) < minRowBytes || t[memoLengthAt] <= MaxMemoBytes && len(t) < t.bodyBytes():
+	case len(t) < minRowBytes || len(t) < t.bodyBytes():
 		err = errCutShort
 	case t[0]&taggedBit != 0 || t.Kind() != Pay && t.Kind() != Skipped:
 		err = errors.New("a row of a bulk transfer is a payment or is skipped, and has no tag")
-	case t[memoLengthAt] > MaxMemoBytes:
+	case len(t.Memo()) > MaxMemoBytes:
 		err = fmt.Errorf("a memo has at most %d bytes", MaxMemoBytes)
-	case t.Kind() == Skipped && (t.HasRef() || len(t.Memo()) > 0 || t.Amount() > 0 || t.To() != t.From()):
-		err = errors.New("a skipped row is of 0, to its own sender, and has no memo or ref")
+	case t.Kind() == Skipped && (t.HasRef() || t[memoLengthAt] > 0 || t.Amount() > 0 || t.To() != t.From()):
+		err = errors.New("a skipped row is of 0, to its own sender, and has no memo, ref or generation")
 	case t.Kind() == Pay && t.Amount() == 0:
 		err = errZeroAmount
 	default:

@@ -201,18 +201,16 @@ func (n *Network) state() state { return n.blocks[n.tip.Height].state }
 
 func (n *Network) seal(change *ledger.Switch) {
 	next := block{state: slices.Clone(n.state()), signers: n.signers}
-	currencies := n.tip.Settings.Currencies()
 	slices.SortStableFunc(n.pool, closesFirst)
 	for executed := -1; executed < len(next.transfers); {
 		executed = len(next.transfers)
 		waiting := slices.Clone(n.pool)
 		n.pool = slices.DeleteFunc(n.pool, func(t ledger.Transfer) bool {
 			code := n.obstacle(next.state, t)
-			if code == "" && !n.isLoneLeg(&next, t, waiting) {
-				n.places[t.ID(n.Genesis.ChainID())] = place{n.tip.Height + 1, len(next.transfers)}
-				n.noteRef(t, place{n.tip.Height + 1, len(next.transfers)})
-				next.state, next.transfers = next.state.apply(t, currencies), append(next.transfers, t)
-				n.extend(next.state, t)
+			if code == "" && t.IsBulk() {
+				n.executeBulk(&next, t)
+			} else if code == "" && !n.isLoneLeg(&next, t, waiting) {
+				n.execute(&next, t)
 			}
 			return code != api.CodeNonceTooFar
 		})

@@ -9,8 +9,7 @@ import (
 
 // placeObstacle is the part of obstacle that gives a transfer its place among its sender's. The window is bounded only in blocks.
 func (n *Network) placeObstacle(sender account, t ledger.Transfer) string {
-	floor := n.tip.Height - min(n.tip.Height, uint64(n.tip.Settings.RefWindow().Blocks))
-	uses := n.refs[t.Stub()]
+	floor, uses := n.floor(), n.refs[t.Stub()]
 	switch {
 	case !t.HasRef() && t.SignedNonce() < sender.Nonce:
 		return api.CodeNonceUsed
@@ -23,6 +22,10 @@ func (n *Network) placeObstacle(sender account, t ledger.Transfer) string {
 		return api.CodeLapsed
 	}
 	return ""
+}
+
+func (n *Network) floor() uint64 {
+	return n.tip.Height - min(n.tip.Height, uint64(n.tip.Settings.RefWindow().Blocks))
 }
 
 func (n *Network) noteRef(t ledger.Transfer, at place) {

@@ -105,7 +105,7 @@ func (n *Network) submit(request *http.Request, isBatch bool) any {
 	for _, text := range body.Transfers {
 		data, _ := hex.DecodeString(text) // what is cut short does not parse
 		t, err := ledger.ParseTransfer(data)
-		if err != nil || !t.Verify(n.Genesis.ChainID()) {
+		if err != nil || !t.Verify(n.Genesis.ChainID()) && (!t.IsRow() || n.result(t).Status != api.Confirmed) {
 			return api.NewProblem(api.CodeBadSignature, "a transfer is not signed for this chain")
 		}
 		transfers = append(transfers, t)

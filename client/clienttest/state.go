@@ -28,7 +28,7 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 		return api.CodeNotFrozen
 	case ofPocket != "":
 		return ofPocket
-	case t.Fee() < currency.MinFee && t.Kind() != ledger.Return, t.Kind() == ledger.Rekey && t.Fee() < currency.RekeyFee(t.Approval().Change()):
+	case t.FeeEach() < currency.MinFee && t.Kind() != ledger.Return, t.Kind() == ledger.Rekey && t.Fee() < currency.RekeyFee(t.Approval().Change()):
 		return api.CodeFeeTooLow
 	case t.IsClose() && t.Fee() > currency.MinFee:
 		return api.CodeFeeTooHigh
@@ -92,7 +92,7 @@ func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.K
 	settings, earner := n.tip.Settings, s.find(producer)
 	var share uint64
 	for _, t := range transfers {
-		if t.Currency() == 0 && !t.Kind().BurnsFee() {
+		if t.Currency() == 0 && !t.IsBulk() && !t.Kind().BurnsFee() {
 			share += t.Fee() - settings.MinFee
 		}
 		if t.Kind().ByFreezer() {

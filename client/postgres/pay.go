@@ -206,7 +206,7 @@ func (p *payer) send(payments []client.Payment, judged func()) ([]client.Outcome
 		ctx, cancel := context.WithCancel(p.ctx)
 		defer cancel()
 		defer judged()
-		return p.wallet.SendAll(ctx, payments, client.Options{Signed: func() {
+		return p.wallet.SendAll(ctx, payments, client.Options{Singly: true, Signed: func() {
 			judged()
 			time.AfterFunc(waitTogether, cancel)
 		}})

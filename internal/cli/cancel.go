@@ -184,7 +184,7 @@ func (p *payer) openPayments(ctx context.Context) (open []ledger.Transfer, _ err
 		if text != "" {
 			name = ledger.NamedRef(p.Key(), text).String()
 		}
-		if !seen[name] && t.To() != t.From() && p.isUndecided(book, text, t) && t.Verify(p.client.Genesis().ChainID()) {
+		if !seen[name] && t.To() != t.From() && p.isUndecided(book, text, t) && t.IsSignedFor(p.client.Genesis().ChainID()) {
 			open, seen[name] = append(open, t), true
 		}
 	}

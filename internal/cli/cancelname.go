@@ -74,7 +74,7 @@ func (p *payer) cancelSigned(ctx context.Context, signed map[string]ledger.Trans
 	})
 	transfers := make([]ledger.Transfer, len(refs))
 	for i, ref := range refs {
-		if transfers[i] = signed[ref]; p.earlier != "" && !transfers[i].Verify(p.client.Genesis().ChainID()) {
+		if transfers[i] = signed[ref]; p.earlier != "" && !transfers[i].IsSignedFor(p.client.Genesis().ChainID()) {
 			return p.CloseRefs(ctx, client.ReasonCancelled, refs...)
 		}
 	}

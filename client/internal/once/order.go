@@ -1,6 +1,9 @@
 package once
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // ClaimLifeMillis is how far a claim may lag behind the account when it is signed. The shortest window of a full network
 // is three times as long, and a claim that lapses all the same costs only a signature.
@@ -188,6 +191,9 @@ func (o *Order) Heard(code string) {
 		o.isDoubted, o.isStale = true, true
 	}
 }
+
+// Forget has the next draft signed, even if it is the last one. The transfer that is out may still be confirmed.
+func (o *Order) Forget() { o.Signed.Fee = math.MaxUint64 } // no draft is like that one
 
 // Cancel has the order race its payment with a close. The first reason stands.
 func (o *Order) Cancel(reason string) {

@@ -88,6 +88,10 @@ func (t *transfer) row(kind byte, i int, toAndAmount, memo, ref, mark []byte) []
 		row[0] |= deadlineFlag
 		row = binary.BigEndian.AppendUint64(row, t.deadlineMillis)
 	}
+	if t.keyed && kind == kindPay {
+		row[1+2*keyBytes+4*8] |= keyedFlag
+		row = binary.BigEndian.AppendUint32(row, uint32(t.generation))
+	}
 	return append(append(row, t.bulk.network...), mark...)
 }
 
@@ -156,7 +160,7 @@ func (t *transfer) leastFeePaid() uint64 {
 // bulkObstacle says why a bulk transfer, or a row that it skipped, may not be in a block, although all that holds for any
 // transfer allows it. For a skipped row, lastUsed is of the ref with which it was signed.
 func (a *auditor) bulkObstacle(e *execution, t *transfer, sender holding, head *ledger.Header, lastUsed uint64) string {
-	const growth = 105 // at most, from a listed row to one in a block
+	const growth = 109 // at most, from a listed row to one in a block
 	switch b, listed := t.bulk, t.listed; {
 	case b != nil && uint64(t.size+len(b.listed)+b.count*growth) > a.chain.settings.MaxBlockBytes/4:
 		return "is a bulk transfer that could take over a quarter of a block"

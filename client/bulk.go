@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/once"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A large call's payments go in bulk transfers. Each stays an order with a ref of its own, and only the sending is shared: the
+// order's transfer is its row, and the carrier posts the bulk in its place. The bulk's receipt then proves every row. A row that
+// was skipped is signed again by itself, and takes the path that tells why it waits.
+//
+// A skipped row costs its fee. So a bulk's ref is a hash of its rows' refs: of two runs that send the same rows, the ledger takes one bulk.
+
+const (
+	// leastBulkRows is the fewest that are worth a bulk transfer.
+	leastBulkRows = 16
+	// mostListedBytes lets a bulk transfer pass the slowest link that a portion of single transfers does.
+	mostListedBytes = leastPortion*ledger.WeightBytes - 2*ledger.MaxTransferBytes
+
+	listedRowBytes = len(ledger.Key{}) + 8 + 1 + len(ledger.Ref{}) // besides its memo
+	bulkRefDomain  = "quillway/bulk-ref/v1"
+)
+
+var errBulkTooLong = errors.New("it takes no request as long as this bulk transfer")
+
+// A bulk is a signed bulk transfer, and the order of each row. It never changes.
+type bulk struct {
+	transfer ledger.Transfer
+	orders   []*order
+}
+
+// postWeight is what a transfer counts as in a request. A bulk transfer goes by its bytes, since its rows cost a gateway no
+// signature, result or proof.
+func postWeight(t ledger.Transfer) int {
+	if t.IsBulk() {
+		return len(t)/ledger.WeightBytes + 1
+	}
+	return t.Weight()
+}
+
+func totalPostWeight(transfers []ledger.Transfer) (weight int) {
+	for _, t := range transfers {
+		weight += postWeight(t)
+	}
+	return weight
+}
+
+// lowestCeiling is the most weight that every gateway takes in one request, as far as is known.
+func (c *Client) lowestCeiling() int {
+	lowest := api.MaxBatch
+	for _, q := range c.queues {
+		lowest = min(lowest, q.ceiling.get())
+	}
+	return lowest
+}
+
+// mayBeRow reports whether an order's draft may go in a bulk transfer.
+func (o *order) mayBeRow() bool {
+	return !o.goesAlone && o.Signed.Close == "" && o.Signed.Since > 0 && o.payment.kind() == ledger.Pay
+}
+
+// inBulks cuts orders that are to be signed into those that share a signature. A call that keeps its receipts shares none. The
+// caller holds w.mu.
+func (w *Wallet) inBulks(orders []*order) (groups [][]*order) {
+	mostListed, mostInBlock := min(mostListedBytes, w.client.lowestCeiling()*ledger.WeightBytes-2*ledger.MaxTransferBytes), w.settings.MaxBulkBlockBytes()
+	if len(orders) <= transfersPerReceipt || !w.settings.Has(ledger.BulkTransfers) {
+		mostListed = 0
+	}
+	for len(orders) > 0 {
+		count, listed, first := 0, 0, orders[0]
+		for _, o := range orders[:min(len(orders), ledger.MaxBulkRows)] {
+			if !o.mayBeRow() || *o.Signed != *first.Signed || o.Expiry != first.Expiry || w.generationOf(o) != w.generationOf(first) {
+				break
+			}
+			listed += listedRowBytes + len(o.payment.Memo)
+			if listed > mostListed || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > mostInBlock {
+				break
+			}
+			count++
+		}
+		if count < leastBulkRows {
+			count = 1
+		}
+		groups, orders = append(groups, orders[:count:count]), orders[count:]
+	}
+	return groups
+}
+
+// signGroup signs one order's draft, or a bulk transfer of several. It may run on any goroutine while its caller holds w.mu.
+func (w *Wallet) signGroup(orders []*order) (err error) {
+	first := orders[0]
+	p := w.transferOf(first, *first.Signed)
+	if len(orders) == 1 {
+		first.bulk = nil
+		first.out, err = w.signPayment(p)
+		return err
+	}
+	rows := make([]ledger.Row, len(orders))
+	for i, o := range orders {
+		rows[i] = ledger.Row{To: o.payment.To, Amount: o.payment.Amount, Memo: o.payment.Memo, Ref: o.ref}
+	}
+	p.Memo, p.Ref = nil, w.refOfBulk(rows)
+	if p, err = p.InBulk(w.client.Genesis().ChainID(), w.key, rows); err != nil {
+		return err
+	}
+	b := &bulk{orders: slices.Clone(orders)}
+	if b.transfer, err = w.signPayment(p); err != nil {
+		return err
+	}
+	for i, row := range b.transfer.AppendRows(nil) {
+		orders[i].out, orders[i].bulk = row, b
+	}
+	return nil
+}
+
+// refOfBulk is unnamed, so that no text has it. The rows' claim holds for it too, unless the book has a bulk that skipped them all.
+func (w *Wallet) refOfBulk(rows []ledger.Row) ledger.Ref {
+	refs := append(make([]byte, 0, len(bulkRefDomain)+len(rows)*len(ledger.Ref{})), bulkRefDomain...)
+	for i := range rows {
+		refs = append(refs, rows[i].Ref[:]...)
+	}
+	sum := sha256.Sum256(refs)
+	sum[0] &= 0x7f
+	ctx, cancel := context.WithTimeout(context.Background(), w.client.config.Patience)
+	defer cancel()
+	if _, used, err := w.book.Find(ctx, []ledger.Ref{ledger.Ref(sum[:])}); err != nil || len(used) > 0 {
+		return ledger.NewUnnamedRef()
+	}
+	return ledger.Ref(sum[:])
+}
+
+// signAnew has an order's next step be a signature, whatever its draft then is.
+func (o *order) signAnew() {
+	o.Forget()
+	o.bulk = nil
+}
+
+// dropBrokenBulks signs anew the orders of each bulk transfer that must not be posted again: one of its rows has been paid or
+// closed apart from it, or it is too long for a gateway. The caller holds w.mu.
+func (c *carrier) dropBrokenBulks(view once.View) {
+	ceiling := c.client.lowestCeiling()
+	var last *bulk
+	isBroken := false
+	for _, o := range c.pending {
+		if b := o.bulk; b != nil && b != last {
+			last, isBroken = b, postWeight(b.transfer) > ceiling || !c.isWhole(b, view)
+		}
+		if o.bulk != nil && isBroken {
+			o.signAnew()
+		}
+	}
+}
+
+// isWhole reports whether each of a bulk's rows should be sent as it is. The caller holds w.mu.
+func (c *carrier) isWhole(b *bulk, view once.View) bool {
+	for _, o := range b.orders {
+		if o.payment != nil && c.account.Proof != nil {
+			view.LeastFee = c.leastFee(*o.payment)
+		}
+		if trial := o.Order; o.bulk != b || o.isEndedByKeys || trial.Next(view).Do != once.Send {
+			return false
+		}
+	}
+	return true
+}
+
+// ordersOf returns the orders that an outcome of the present attempt is for.
+func (c *carrier) ordersOf(outcome *Outcome) []*order {
+	if b := c.bulks[outcome]; b != nil {
+		return b.orders
+	}
+	return []*order{c.out[outcome]}
+}
+
+// entriesOfBulk returns a confirmed bulk transfer and its rows, as the book has them. It needs no lock.
+func (c *carrier) entriesOfBulk(outcome *Outcome) []Entry {
+	chainID, placed := c.client.Genesis().ChainID(), ledger.WithRows([]ledger.Transfer{outcome.Transfer})
+	entries := make([]Entry, len(placed))
+	for i, t := range placed {
+		entries[i] = Entry{t.Ref(), t.ID(chainID), t, outcome.Height, outcome.BlockHash, outcome.Time}
+	}
+	return entries
+}
+
+// collectBulks is collect for the bulk transfers.
+func (c *carrier) collectBulks() []Entry {
+	var paid []*Outcome
+	for outcome := range c.bulks {
+		if outcome.Paid() {
+			paid = append(paid, outcome)
+		}
+	}
+	entries := make([][]Entry, len(paid))
+	onEveryCore(len(paid), func(i int) { entries[i] = c.entriesOfBulk(paid[i]) })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, outcome := range paid {
+		b := c.bulks[outcome]
+		for j, e := range entries[i][1:] {
+			if o := b.orders[j]; e.Transfer.Kind() == ledger.Pay {
+				o.mayBeAnchored = outcome.mayBeAnchored
+				c.applyUse(o, use{Entry: e})
+			} else if o.bulk == b {
+				o.Heard(api.CodeRefUsed) // which is the likeliest cause, so the wallet looks before it signs
+				o.signAnew()
+				o.goesAlone = true
+			}
+		}
+		delete(c.bulks, outcome)
+	}
+	return slices.Concat(entries...)
+}
