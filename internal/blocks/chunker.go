@@ -12,11 +12,12 @@ import (
 // that is a trifle: less than one part in trifleParts of a worthwhile chunk. Until then nothing waits for a chunk, so
 // it sends one only every earlyChunkPeriod, or when it has half of the largest. A block that is little longer than
 // lastChunkPeriod is not split for that, since its last chunk would be hardly smaller. A quick block's chunks travel while
-// its head is pledged, so they too wait for half of the largest: signatures are cheaper in large batches.
+// its head is pledged, so it is split only from quickChunkBytes on: signatures too are cheaper in large batches.
 const (
 	earlyChunkPeriod = 200 * time.Millisecond
 	lastChunkPeriod  = 200 * time.Millisecond
 	trifleParts      = 8
+	quickChunkBytes  = 352 << 10 // a little under the least that relay.Code.MaxChunkBytes gives
 )
 
 func (f *filling) stream() relay.Stream { return relay.Stream{Turn: f.mandate.Turn, Height: f.height} }
@@ -25,7 +26,9 @@ func (f *filling) stream() relay.Stream { return relay.Stream{Turn: f.mandate.Tu
 func (f *filling) isWorthSending(code *relay.Code, quick bool, now time.Time) bool {
 	worthwhile := code.WorthwhileBytes()
 	switch ending := f.dueAt.Add(-lastChunkPeriod); {
-	case quick, now.Before(ending) && now.Sub(f.sentAt) < earlyChunkPeriod:
+	case quick:
+		worthwhile = max(worthwhile, quickChunkBytes)
+	case now.Before(ending) && now.Sub(f.sentAt) < earlyChunkPeriod:
 		worthwhile = code.MaxChunkBytes() / 2
 	case !now.Before(ending) && f.sentAt.Before(ending) && (f.chunks > 0 || ending.Sub(f.sentAt) >= lastChunkPeriod/2):
 		worthwhile /= trifleParts

@@ -68,7 +68,7 @@ func TestEarlyInABlockChunksAreFewAndLarge(t *testing.T) {
 
 func TestAQuickBlocksChunksAreFewAndLarge(t *testing.T) {
 	code, now := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
-	f := &filling{dueAt: now.Add(50 * time.Millisecond), sentAt: now, bytes: code.MaxChunkBytes()/2 - 1}
+	f := &filling{dueAt: now.Add(50 * time.Millisecond), sentAt: now, bytes: quickChunkBytes - 1}
 	require.False(t, f.isWorthSending(code, true, now))
 	f.bytes++
 	require.True(t, f.isWorthSending(code, true, now))

@@ -28,6 +28,7 @@ const (
 	RelayParcel    = 0x24
 	RelayWhole     = 0x25
 	RelaySubscribe = 0x26
+	RelayHush      = 0x27
 	LastRelay      = 0x2f
 )
 

@@ -13,6 +13,7 @@ package relay
 //	parcel    = 0x24 | head | owner:u32 | count:u32 | path:32 each (up to 10) | length:u32 | pieces
 //	whole     = 0x25 | head | length:u32 | chunk
 //	subscribe = 0x26
+//	hush      = 0x27 | stream | needed:u8 | milliseconds:u32, which name a narrow code and a time, or are both 0 to wake
 //
 // The turn's producer signs `"quillway/stripe/v1" | chain_id | head`, without the signature. `signers` is the hash of the set
 // that will vote on the block. Its weights fix how many pieces each signer owns, and how many rebuild a chunk: see sharesOf.
@@ -36,6 +37,8 @@ package relay
 //   - `0x22` ask. From: Anyone. Time: 256 look-ups. The node sends: The producer, each owner's own parcel once more. An
 //     owner, its parcel once to each member that asks, but second copies only to heavy signers and one in eight of the rest. A
 //     gateway, 7 copies of a chunk in all.
+//   - `0x27` hush. From: Members. Time: It lasts at most 8 s. One waking a second searches the parcels that are kept. Memory: A
+//     time for each member and narrow code. The node sends: On waking, first copies of the parcels that it withheld.
 //   - `0x26` subscribe. From: Anyone, to a gateway. Time: It lasts 3 s. Memory: 6 keys. The node sends: Each chunk, to those 6.
 //   - `0x25` whole. From: A gateway that is listed or in the config, to a node that the chain does not name. Time: A signature
 //     and one coding for each index. Memory: As for a stream above.

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	payloadBytes, sentBytes, receivedBytes, asked, forged, spoilt prometheus.Counter
+	payloadBytes, sentBytes, receivedBytes, asked, woken, forged, spoilt prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -18,6 +18,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		sentBytes:     counter("quillway_relay_sent_bytes_total", "Bytes sent to spread chunks."),
 		receivedBytes: counter("quillway_relay_received_bytes_total", "Bytes received, spare pieces included."),
 		asked:         counter("quillway_relay_asked_total", "Chunks asked for because they had not come."),
+		woken:         counter("quillway_relay_woken_total", "Times that a quick block was late, so that spare pieces were sent for again."),
 		forged:        counter("quillway_relay_forged_total", "Parcels and chunks that were not what the producer signed."),
 		spoilt:        counter("quillway_relay_spoilt_total", "Chunks that the producer coded wrongly, or that overfilled their stream."),
 	}

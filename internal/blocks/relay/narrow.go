@@ -19,8 +19,8 @@ const (
 	narrowBytesPerSecond = 10e6
 	longestNarrowBurst   = 100 * time.Millisecond
 	// mostNeeded bounds the narrow codes of a set: there is one for each number of pieces that rebuild a chunk.
-	mostNeeded = 16
-	// A narrow code has at most half of the wide one's owners, and spares at least leastSpared.
+	mostNeeded = 32
+	// A narrow code has at most two thirds of the wide one's owners, and spares at least leastSpared.
 	leastSpared = 32
 )
 
@@ -50,10 +50,12 @@ func narrowShares(set *ledger.SignerSet, needed int) (s shares, ok bool) {
 // newNarrowCode returns nil if such a code would spare too few frames.
 func (c *Code) newNarrowCode(needed int) *Code {
 	s, ok := narrowShares(c.set, needed)
-	if !ok || s.owners > min(c.owners/2, c.owners-leastSpared) {
+	if !ok || s.owners > min(c.owners*2/3, c.owners-leastSpared) {
 		return nil
 	}
-	return newCode(c.set, s, sha256.Sum256(append(c.name[:], byte(needed))))
+	narrow := newCode(c.set, s, sha256.Sum256(append(c.name[:], byte(needed))))
+	narrow.rung = uint8(needed)
+	return narrow
 }
 
 // narrowest returns the code with the fewest owners in which no parcel of a chunk has more pieces than mostParcelBytes. That

@@ -87,6 +87,10 @@ type resender interface {
 func (r *Relay) keepSent(at place, sent resender) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.keepSentLocked(at, sent)
+}
+
+func (r *Relay) keepSentLocked(at place, sent resender) {
 	if r.view.passed(at.stream) {
 		return
 	}
@@ -99,6 +103,7 @@ func (r *Relay) keepSent(at place, sent resender) {
 func (r *Relay) answer(to ledger.Key, a *ask) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.hushes.end(to) // it may have restarted, and not know whom it had hushed
 	ofStream := r.sent[a.stream]
 	for _, i := range a.indexes {
 		if sent := ofStream[uint32(i)]; sent != nil {
@@ -138,8 +143,14 @@ type ownParcel struct {
 	signers   *ledger.SignerSet
 	isMember  func(ledger.Key) bool
 	listeners []ledger.Key // to whom it was sent at first
+	members   int          // those, and those that had hushed it
 	askers    map[ledger.Key]bool
 	resends   int
+}
+
+// owes reports whether a member has yet to be sent its first copy.
+func (p *ownParcel) owes(to ledger.Key) bool {
+	return p.isMember(to) && !p.askers[to] && !slices.Contains(p.listeners, to)
 }
 
 func (p *ownParcel) resend(to ledger.Key) []byte {
@@ -151,11 +162,11 @@ func (p *ownParcel) resend(to ledger.Key) []byte {
 	}
 	p.askers[to] = true
 	if !slices.Contains(p.listeners, to) {
-		return p.frame // it had no link at the time, so this is its first copy
+		return p.frame // it had no link at the time, or had hushed this signer, so this is its first copy
 	}
 	i, signer := p.signers.Index(to)
 	heavy := signer && p.signers.Signers[i].Weight/heavyShares > p.signers.Total()/uint64(len(p.signers.Signers))
-	if p.resends++; p.resends > max(len(p.listeners)/listenersPerResend, minResends) && !heavy {
+	if p.resends++; p.resends > max(p.members/listenersPerResend, minResends) && !heavy {
 		return nil
 	}
 	return p.frame
