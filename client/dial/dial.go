@@ -116,6 +116,18 @@ func race(ctx context.Context, ips []string, connect func(ip string) (net.Conn, 
 	return outcome{err: first}
 }
 
+// Wrapping returns a Dialer that gives each connection to wrap while that is still the system's own, as it may not be once
+// DialContext returns it.
+func (d *Dialer) Wrapping(wrap func(net.Conn) net.Conn) *Dialer {
+	return &Dialer{names: d.names, connect: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := d.connect(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return wrap(conn), nil
+	}}
+}
+
 // A trial is a connection that counts against its address if it ends with nothing heard. A frozen server's kernel
 // still accepts connections, and would otherwise win every race.
 type trial struct {

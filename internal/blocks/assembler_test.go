@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -189,6 +190,28 @@ func TestABlockStreamsWhileItsParentIsSigned(t *testing.T) {
 		require.True(t, c.finds(block, 1))
 		require.Zero(t, c.fetches)
 	})
+}
+
+func TestABlockIsNotFetchedWhileEarlierBlocksChunksAreStillComing(t *testing.T) {
+	story := storyOf(t, 4, 1)
+	for from, fetches := range map[uint64]int{1: 0, 3: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			c, block := newChecker(t, story), story.Blocks[2]
+			done := make(chan struct{})
+			go func() {
+				defer close(done)
+				for i := range story.Blocks[1].Transfers {
+					time.Sleep(chunkTimeout / 2)
+					c.Deliver(relay.Stream{Turn: block.Turn, Height: from}, uint32(i), Payload(false, story.Blocks[1].Transfers[i:i+1]))
+				}
+				c.stream(block, Payload(false, block.Transfers))
+			}()
+			story.Tell(c.chain, 1)
+			require.True(t, c.finds(block, 1))
+			require.Equal(t, fetches, c.fetches)
+			<-done
+		})
+	}
 }
 
 // Checks that have not begun are dropped with their turn. They must not pass for ones that succeeded.

@@ -12,12 +12,11 @@ import (
 // TCP is the real network. Its keep-alives are off because links send their own pings.
 type TCP struct{}
 
-var dialer = dial.New(&net.Dialer{KeepAlive: -1, Control: tune})
+var dialer = dial.New(&net.Dialer{KeepAlive: -1, Control: tune}).Wrapping(quiet)
 
 // Dial implements Sockets.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	return quiet(conn), err
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // Listen implements Sockets.
