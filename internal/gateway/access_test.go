@@ -1,12 +1,7 @@
 package gateway
 
 import (
-	"bufio"
-	"bytes"
-	"context"
-	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -19,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/nosy"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -52,96 +48,35 @@ func payroll(t *testing.T) (_ *world, _ *site, toAlice, toBob ledger.Transfer) {
 	return w, s.settle(), toAlice, toBob
 }
 
-// opening returns a reply's status and its body, or as much of a stream as tells of the blocks so far.
-func (s *site) opening(method, target, body string) (int, []byte) {
-	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, s.url+target, strings.NewReader(body))
-	require.NoError(s.t, err)
-	response, err := s.client.Do(request)
-	require.NoError(s.t, err)
-	defer response.Body.Close()
-	var read []byte
-	for lines := bufio.NewReader(response.Body); err == nil && !bytes.Contains(read, []byte("event: anchor")); {
-		var line []byte
-		line, err = lines.ReadBytes('\n')
-		read = append(read, line...)
-	}
-	require.True(s.t, err == nil || err == io.EOF, err) //nolint:errorlint // it is never wrapped
-	return response.StatusCode, read
-}
-
-// The routes and their parameters come from the description, so a new one is walked too, or fails the test until it can be.
 func TestNoRouteOfAPrivateNetworkShowsAnotherCustomer(t *testing.T) {
 	t.Parallel()
 	w, s, toAlice, toBob := payroll(t)
-	amounts := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, bobsWage), openingBalance+bobsWage)
-	secrets := []string{
-		key(bob).String(), key(bob).Address(), w.id(toBob), hex.EncodeToString([]byte(bobsMemo)), toBob.Ref().String(),
-		hex.EncodeToString(amounts[:8]), hex.EncodeToString(amounts[8:]), fmt.Sprintf(`"%d"`, bobsWage), fmt.Sprintf(`"%d"`, openingBalance+bobsWage),
+	w.seal()
+	walk := nosy.Walk{
+		Gateway: s.settle().url, Timeout: time.Minute, Height: 1, Ref: toBob.Ref().String(), IDs: []string{w.id(toBob), w.id(toAlice)},
+		Accounts: []string{key(bob).String(), key(employer).String(), key(alice).String()},
+		Secrets:  []string{key(bob).String(), key(bob).Address(), w.id(toBob), hex.EncodeToString([]byte(bobsMemo)), toBob.Ref().String()},
 	}
-	accounts := []string{key(bob).String(), key(employer).String(), key(alice).String()}
-	values := map[string][]string{
-		"address": accounts, "account": accounts, "accounts": {strings.Join(accounts, ",")}, "id": {w.id(toBob), w.id(toAlice)}, "ref": {toBob.Ref().String()},
-		"height": {"1"}, "from": {"0", "1"}, "to": {"1"}, "nonce": {strings.Repeat("11", 32)}, "memo": {hex.EncodeToString([]byte(bobsMemo))},
+	for _, amount := range []uint64{bobsWage, openingBalance + bobsWage} {
+		walk.Secrets = append(walk.Secrets, fmt.Sprintf("%016x", amount), fmt.Sprintf(`"%d"`, amount))
 	}
-	bodies := map[string]string{"/v1/events": fmt.Sprintf(`{"accounts":[%q]}`, key(bob))}
-
-	var description struct {
-		Paths map[string]map[string]struct {
-			OperationID string
-			Parameters  []struct {
-				Name, In string
-				Required bool
-				Schema   struct{ Type any }
-			}
-		}
+	operations, err := walk.Operations(t.Context())
+	require.NoError(t, err)
+	for _, op := range operations {
+		require.Contains(t, audiences, op.OperationID, "say in access.go who may make this call")
 	}
-	require.NoError(t, json.Unmarshal(s.get("/openapi.json").body, &description))
-	var walked, telling []string
-	for path, methods := range description.Paths {
-		for method, op := range methods {
-			walked = append(walked, op.OperationID)
-			targets, takesPass := []string{path + "?"}, false
-			for _, p := range op.Parameters {
-				choices := values[p.Name]
-				if takesPass = takesPass || p.Name == api.PassParam; p.Schema.Type == "boolean" {
-					choices = []string{"true"}
-				}
-				require.True(t, choices != nil || !p.Required, "give the test a value for %s of %s", p.Name, path)
-				var more []string
-				for _, target := range targets {
-					for _, value := range choices {
-						more = append(more, map[string]string{"path": strings.Replace(target, "{"+p.Name+"}", value, 1), "query": target + p.Name + "=" + value + "&"}[p.In])
-					}
-				}
-				if p.Required {
-					targets = nil
-				}
-				targets = append(targets, more...)
-			}
-			for _, target := range targets {
-				for who, pass := range map[string]string{"nobody": "", "alice": w.pass(alice), "the follower": w.pass(follower)} {
-					if pass != "" && !takesPass {
-						continue
-					}
-					_, body := s.opening(strings.ToUpper(method), target+pass, bodies[path])
-					shown := slices.IndexFunc(secrets, func(secret string) bool { return bytes.Contains(body, []byte(secret)) })
-					if who == "the follower" && shown >= 0 {
-						telling = append(telling, op.OperationID)
-					} else if shown >= 0 {
-						t.Errorf("%s %s shows %s to %s", method, target, secrets[shown], who)
-					}
-					require.False(t, who == "nobody" && bytes.Contains(body, []byte(key(alice).String())), "%s shows Alice to nobody", target)
-				}
-			}
-		}
+	leaks := func(query string) map[string]string {
+		found, err := walk.With(t.Context(), strings.TrimPrefix(query, "pass="))
+		require.NoError(t, err)
+		return found
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys(audiences)), walked, "say in access.go who may make each call")
-	slices.Sort(telling)
-	require.Subset(t, slices.Compact(telling), []string{
+	require.Empty(t, leaks(w.pass(alice)))
+	require.Subset(t, slices.Collect(maps.Keys(leaks(w.pass(follower)))), []string{
 		"getAccount", "getBlock", "getHistory", "getReceipt", "getRef", "getTransfer", "listBlockTransfers", "listReceipts", "streamEvents", "streamEventsOfMany",
 	}, "the walk must be able to see a leak")
+	walk.Secrets = append(walk.Secrets, key(alice).String(), key(employer).String())
+	require.Empty(t, leaks(""))
+	require.Empty(t, leaks(w.pass(nobody)))
 }
 
 func TestAPassReadsItsOwnAccountUntilItExpires(t *testing.T) {
@@ -237,6 +172,35 @@ func TestAFollowerThatIsRemovedReadsNothingOfLaterBlocks(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(rest), "event: transfer")
 	require.Equal(t, api.CodeNeedsPass, s.get("/v1/accounts/"+key(bob).String()+"?"+w.pass(follower)).Code)
+}
+
+func TestAChangeOfKeysEndsTheOldPassesForGood(t *testing.T) {
+	t.Parallel()
+	w, s, _, _ := payroll(t)
+	sole := func(account uint64) ledger.Policy { return ledger.Policy{Needed: 1, Keys: []ledger.Key{key(account)}} }
+	under := func(generation uint32, spender uint64) string {
+		return w.pass(spender, func(p *ledger.Pass) { p.Account, p.Generation, p.Policy = key(alice), generation, sole(spender) })
+	}
+	codes := func(passes ...string) (codes []string) {
+		for _, pass := range passes {
+			codes = append(codes, s.get("/v1/accounts/"+key(alice).String()+"?"+pass).Code)
+		}
+		return codes
+	}
+	first, second, third := w.pass(alice), under(1, nobody), under(2, alice)
+	require.Equal(t, []string{"", api.CodeNeedsPass, api.CodeNeedsPass}, codes(first, second, third))
+	for i, spender := range []uint64{nobody, alice} {
+		order, err := ledger.KeyChange{Account: key(alice), Generation: uint32(i + 1), Spender: sole(spender)}.Order(w.genesis.ChainID(), sole(alice))
+		require.NoError(t, err)
+		require.NoError(t, order.Sign(ledger.DevKey(alice)))
+		approval, err := order.Finish()
+		require.NoError(t, err)
+		w.seal(w.pay(bob, alice, uint64(i), func(p *ledger.Payment) { p.Kind, p.Amount, p.Approval = ledger.Rekey, 0, approval }))
+		want := slices.Repeat([]string{api.CodeNeedsPass}, 3)
+		want[i+1] = ""
+		require.Equal(t, want, codes(first, second, third))
+	}
+	require.Equal(t, api.CodeKeysChanged, s.send(w.pay(alice, bob, 0, func(p *ledger.Payment) { p.Amount = 1 << 40 }), "").Code, "the old key must not learn the balance")
 }
 
 func (w *world) switchSettings(edit func(*ledger.Settings)) {

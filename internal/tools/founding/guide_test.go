@@ -31,7 +31,11 @@ type network struct {
 func (n *network) nodes() []*machine { return slices.Concat(n.signers, n.producers, n.gateways) }
 
 // found stops short of starting anything, and gives nobody the balances.
-func found(t *testing.T) *network {
+func found(t *testing.T) *network { return foundBy(t, usualGenesis) }
+
+const usualGenesis = "On the founder's machine."
+
+func foundBy(t *testing.T, genesisStep string) *network {
 	n := &network{founder: newMachine(t, "", "founder", ""), base: newMachine(t, "base", "base", "")}
 	n.base.follow("On the machine that simulates the base chain.")
 	send(t, n.base.file("base.json"), n.founder.path("descriptors", "base.json"))
@@ -56,14 +60,17 @@ func found(t *testing.T) *network {
 
 	var treasury struct{ Address string }
 	require.NoError(t, json.Unmarshal([]byte(n.founder.run("quillway keys new treasury --json")), &treasury))
-	rows := []byte("address,amount\n" + treasury.Address + ",4000\n")
+	funds := map[bool]string{true: "4000", false: "9000000000"}[genesisStep == usualGenesis]
+	rows := []byte("address,amount\n" + treasury.Address + "," + funds + "\n")
 	for i := range uint64(70_000) { // more than one piece of a snapshot
 		rows = fmt.Appendf(rows, "%s,7\n", ledger.IdleAccount(i))
 	}
 	require.NoError(t, os.WriteFile(n.founder.path("balances.csv"), rows, 0o644))
 	n.founder.vars["BLOCK_INTERVAL"], n.founder.vars["BASE_INTERVAL"] = "250ms", "2s"
 	n.founder.vars["MIN_FEE"], n.founder.vars["RESERVE"] = "1", "100"
-	require.Contains(t, n.founder.follow("On the founder's machine."), "allows at most 74941 accounts")
+	if shown := n.founder.follow(genesisStep); genesisStep == usualGenesis {
+		require.Contains(t, shown, "allows at most 74941 accounts")
+	}
 	for _, m := range append(n.nodes(), n.base) {
 		send(t, n.founder.path("network", "genesis.json"), m.file("genesis.json"))
 	}
