@@ -13,9 +13,9 @@ import (
 // On a private network a payer may read neither whole blocks nor other accounts. This file has what she does instead.
 
 // Payable says whether an account is open, and whether it is frozen. It is one gateway's word, since a proof would show the
-// balance. On a private network it needs a pass or key of any account that has been paid.
-func (c *Client) Payable(ctx context.Context, account ledger.Key) (api.Payable, error) {
-	return c.payable(ctx, ledger.Key{}, account, request{})
+// balance. On a private network it needs a pass or key of any account that has been paid: the payer's, unless that is zero.
+func (c *Client) Payable(ctx context.Context, payer, account ledger.Key) (api.Payable, error) {
+	return c.payable(ctx, payer, account, request{})
 }
 
 // payable takes "not open" only as the word of every gateway that can answer, as Account does.

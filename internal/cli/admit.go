@@ -23,7 +23,7 @@ func toAdmit(ctx context.Context, c *client.Client, rows []payout.Row) (needed [
 	headerAt := sharedHeaders(ctx, c)
 	for i, row := range rows {
 		reads.Go(func() error {
-			account, header, err := readReceiver(ctx, c, row.To)
+			account, header, err := readReceiver(ctx, c, ledger.Key{}, row.To)
 			switch {
 			case errors.Is(err, client.ErrUnknownAccount):
 				return nil

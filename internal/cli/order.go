@@ -71,7 +71,34 @@ func (f *sendFlags) saveOrder(ctx context.Context, cmd *cobra.Command, c *client
 	return showOrder(cmd, f.asJSON, order, currenciesOf(ctx, c), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", f.order))
 }
 
+// readAsCosigner has the client read, on a private network, with any key of the user's that may sign a transfer.
+func readAsCosigner(c *client.Client, t ledger.Transfer) error {
+	find := c.Config().FindReader
+	if find == nil || !t.HasPolicy() {
+		return nil
+	}
+	c.KnowPocket(t.Pocket())
+	for _, key := range t.Policy().Keys {
+		reader, err := find(key)
+		if err != nil {
+			return err
+		} else if reader == nil {
+			continue
+		}
+		if t.Kind() == ledger.Seize {
+			reader.Account, reader.Policy = t.Policy().Address(t.Currency()), t.Policy()
+		} else if !t.From().IsPocket() {
+			reader.Account, reader.Policy, reader.Generation = t.From(), t.Policy(), t.Generation()
+		}
+		return c.ReadAs(*reader)
+	}
+	return nil
+}
+
 func refuseFrozenReceivers(ctx context.Context, c *client.Client, transfers []ledger.Transfer, evenIfFrozen bool) error {
+	if err := readAsCosigner(c, transfers[0]); err != nil {
+		return err
+	}
 	if evenIfFrozen || transfers[0].Kind().ByFreezer() {
 		return nil
 	}
@@ -80,7 +107,7 @@ func refuseFrozenReceivers(ctx context.Context, c *client.Client, transfers []le
 		if t.Kind() == ledger.Hold {
 			to = t.Pocket().Payee
 		}
-		if receiver, _, err := readReceiver(ctx, c, to); receiver.Frozen {
+		if receiver, _, err := readReceiver(ctx, c, t.From(), to); receiver.Frozen {
 			return fmt.Errorf("%s: %w", to.Address(), client.ErrReceiverFrozen)
 		} else if err != nil && !errors.Is(err, client.ErrUnknownAccount) {
 			return err
@@ -90,9 +117,9 @@ func refuseFrozenReceivers(ctx context.Context, c *client.Client, transfers []le
 }
 
 // readReceiver proves an account, or on a private network takes a gateway's word for as much as a payer may know.
-func readReceiver(ctx context.Context, c *client.Client, to ledger.Key) (_ api.Payable, provenBy *ledger.Header, _ error) {
+func readReceiver(ctx context.Context, c *client.Client, from, to ledger.Key) (_ api.Payable, provenBy *ledger.Header, _ error) {
 	if c.Genesis().Settings.Private() {
-		receiver, err := c.Payable(ctx, to)
+		receiver, err := c.Payable(ctx, from, to)
 		return receiver, nil, err
 	}
 	account, err := c.Account(ctx, to)

@@ -119,7 +119,7 @@ func (f *readerFlags) apply(cmd *cobra.Command, config *client.Config) (err erro
 		}
 	}
 	keys.signers, _ = cmd.Flags().GetStringArray("key")
-	keys.names = slices.Concat(keys.names, keys.signers)
+	keys.names, keys.signers = slices.Concat(keys.names, keys.signers), slices.Concat(keys.signers, as)
 	config.FindReader = keys.readerOf
 
 	// These are shown when the command has no key that is made for what it reads, as when it has only a transfer's id.

@@ -64,7 +64,7 @@ func describeAccess(op *huma.Operation) {
 	}
 	add(api.PassHeader, "header", "On a private network this call needs "+passesWanted[who]+". Put commas between passes.")
 	add(api.PassParam, "query", "The same, for a browser.")
-	if who == owners || who == parties || who == listeners {
+	if who != followers && who != headReader {
 		add(api.PocketParam, "query", "On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too.")
 	}
 	if who == parties {

@@ -157,7 +157,7 @@ func TestOnlyACustomerLearnsWhetherAnAddressCanBePaid(t *testing.T) {
 	require.Equal(t, api.CodeNeedsPass, payable(bob, w.pass(nobody)).Code)
 }
 
-// A pass is judged again after a wait, and before each block of a stream.
+// A pass is judged again before each block of a stream.
 func TestAFollowerThatIsRemovedReadsNothingOfLaterBlocks(t *testing.T) {
 	t.Parallel()
 	w, s, _, _ := payroll(t)
@@ -208,4 +208,22 @@ func (w *world) switchSettings(edit func(*ledger.Settings)) {
 	edit(&next)
 	b.SetSwitch(w.signers.Approve(w.genesis.ChainID(), b.Epoch.Number+1, nil, &next))
 	w.commit(b)
+}
+
+// A token from the future holds a read up until that block comes.
+func TestAPassIsJudgedAgainAfterItsReadHasWaited(t *testing.T) {
+	t.Parallel()
+	w, s, _, _ := payroll(t)
+	account, pass := "/v1/accounts/"+key(bob).String(), w.pass(follower)
+	as[api.Account](s.get(account + "?" + pass))
+	ahead := token{height: w.chain.Tip().Height + 1}.String()
+	var reads []func() answer
+	for _, path := range []string{account, account + "/transfers"} {
+		reads = append(reads, later(func() answer { return s.get(path+"?"+pass, ahead) }))
+	}
+	time.Sleep(catchUpTimeout / 4) // a read that begins later is refused too
+	w.switchSettings(func(next *ledger.Settings) { next.SetPrivacy(ledger.Privacy{Private: true}) })
+	for _, read := range reads {
+		require.Contains(t, []string{api.CodeNeedsPass, api.CodeBehind}, read().Code)
+	}
 }

@@ -123,11 +123,14 @@ func (r *reader) isFollower() bool {
 	})
 }
 
-// isCustomer asks for an account that has been paid, since anyone can make a key.
+// isCustomer reports whether the reader could send money. That takes an account which has been paid, since anyone can make a key.
 func (r *reader) isCustomer() bool {
-	return r.isFollower() || r.holds(func(p *ledger.Pass) bool {
-		account, _ := r.chain.Account(p.Account)
-		return !account.Empty() && r.speaksFor(p)
+	read := r.records()
+	if r.isFollower() || r.pocket != nil && !read(r.pocket.Address()).Empty() && r.isPartyTo(r.pocket, r.pocket.Address()) {
+		return true
+	}
+	return r.holds(func(p *ledger.Pass) bool {
+		return r.speaksFor(p) && (!read(p.Account).Empty() || p.Account == r.chain.Tip().Settings.Currencies().Of(p.Account.Currency()).SeizesAs())
 	})
 }
 

@@ -49,17 +49,16 @@ func TestAStrangerToAPrivateNetworkIsSentNothingAndMayOnlyCallTheRoll(t *testing
 		strangers, followers := c.plug(strangerKey, &stranger), c.plug(followerKey, &follower)
 		c.start()
 		c.confirm(0)
+		public := []byte{frames.CallCustody, frames.CallRelease, frames.CallCondition, frames.CallReach, frames.CallApproval}
 		for _, h := range c.hosts() {
 			for first := range 256 {
 				frame := append([]byte{byte(first)}, make([]byte, 64)...)
 				h.network.Send(strangerKey, peer.Bulk, frame)
 				_, err := strangers.Call(t.Context(), h.key(), frame, peer.MaxReplyBytes)
-				require.Equal(t, first != frames.CallCustody, errors.Is(err, errStranger), "the call %#x", first)
+				require.Equal(t, !bytes.Contains(public, frame[:1]), errors.Is(err, errStranger), "the call %#x", first)
 				_, err = followers.Call(t.Context(), h.key(), frame, peer.MaxReplyBytes)
 				require.NotErrorIs(t, err, errStranger)
 			}
-			_, err := strangers.Call(t.Context(), h.key(), []byte{frames.CallCondition}, peer.MaxReplyBytes)
-			require.NoError(t, err)
 		}
 		c.confirm(1)
 		require.NoError(t, errors.Join(strangers.Close(), followers.Close()))

@@ -115,8 +115,8 @@ func TestAWalletWhoseReadsAreRefusedPaysNoRefAgain(t *testing.T) {
 	defer cancel()
 	wallet := r.connect(refusing).NewWallet(ledger.DevKey(1), nil)
 	outcomes, _ := wallet.SendAll(ctx, rows[:3], client.Options{})
-	closed, _ := wallet.Cancel(ctx, rows[4].Ref, client.Options{})
-	for _, outcome := range append(outcomes, closed) {
+	closed, _ := wallet.CloseRefs(ctx, client.ReasonCancelled, rows[4].Ref)
+	for _, outcome := range append(outcomes, closed...) {
 		require.NotEqual(t, client.Rejected, outcome.Status)
 	}
 	require.Zero(t, posts.Load(), "it signed a claim that it had not proven")

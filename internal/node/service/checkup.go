@@ -117,7 +117,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		FailedTurns: n.FailedTurns(), Standing: n.Chain().Tip().Settings.Standing,
 		Complaints: slices.DeleteFunc(n.FailedTurns(), func(f blame.Failure) bool { return len(f.Gateways) == 0 }),
 		Unready:    own.Unready(time.Now()), DropsLog: dropsLog, Shortages: shortages, LacksBalances: lacksBalances,
-		Stranger: s.genesis.Settings.Private() && !n.Chain().Tip().Readers()[key],
+		Stranger:  s.genesis.Settings.Private() && !n.Chain().Tip().Readers()[key],
 		BaseError: textOf(n.Base().Failing()), BaseAge: n.Base().TipAge(),
 		BaseInterval: s.genesis.BaseInterval(), BaseFaults: s.baseFaults(ctx), UnheardGateway: unheardGateway(own.View, n.Chain().Tip().Settings.Gateways),
 		Disk: disk, CheckingBucket: checking, Blocks: n.Soundness(), Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,

@@ -514,6 +514,8 @@ export interface components {
              * @description The next to confirm.
              */
             nonce: number;
+            /** @description An opener has opened it, and it has never had money. */
+            opened?: boolean;
             /** @description With proof=true, for an account that exists: the binary balance proof, in hex. */
             proof?: string;
             /** @description Its keys have changed, so its transfers must name their generation. */
@@ -1078,6 +1080,11 @@ export interface components {
             /** @description With code: whether the same bytes may succeed later. */
             retry?: boolean;
             /**
+             * Format: int64
+             * @description Of a confirmed bulk transfer: how many of its rows were not paid. Its receipt says which.
+             */
+            skipped?: number;
+            /**
              * @description Absent if the transfer was refused.
              * @enum {string}
              */
@@ -1426,7 +1433,7 @@ export interface components {
              * @description Each moves its amount. A freeze, unfreeze, admit or rekey applies to the receiver.
              * @enum {string}
              */
-            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit" | "hold" | "take" | "return" | "exchange" | "rekey";
+            kind: "pay" | "freeze" | "unfreeze" | "seize" | "admit" | "hold" | "take" | "return" | "exchange" | "rekey" | "bulk" | "skipped";
             /** @description In hex. */
             memo: string;
             /**
@@ -1456,11 +1463,23 @@ export interface components {
             ref?: string;
             /** @description A pocket pays its own home, so this is no deposit. */
             refund?: boolean;
+            /** @description It is a row of a bulk transfer, and so has no signature of its own. */
+            row?: boolean;
+            /**
+             * Format: int64
+             * @description Of a bulk transfer: how many rows it has. In its block each follows it, as a transfer of its own.
+             */
+            rows?: number;
             /**
              * Format: int64
              * @description With a ref: the height up to which the sender has proven it unused.
              */
             since?: number;
+            /**
+             * Format: int64
+             * @description Of a confirmed bulk transfer: how many of its rows were not paid. Its receipt says which.
+             */
+            skipped?: number;
             /**
              * @description Only pending is not saved, and only rejected can never be confirmed.
              * @enum {string}
@@ -1637,6 +1656,8 @@ export interface operations {
                 allow_stale?: boolean;
                 /** @description The same, for a browser. */
                 pass?: string;
+                /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
+                pocket?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
