@@ -69,12 +69,23 @@ func (p *Page) subtree(low, high int) (root ledger.Hash, known bool) {
 
 // Only bad options make these fail.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10))
+	// Each packer has a compressor. A shared one takes its tables in turn, so each page would find them out of the
+	// processor's cache, and take twice as long.
+	compressors     = newCompressors()
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<20))
 )
 
-// The compressor makes a channel at its first use. One made in a test's simulated time would be fatal outside it.
-var _ = compressor.EncodeAll([]byte{0}, nil)
+// leastPagesEach keeps a small block to one packer.
+const leastPagesEach = 16
+
+func newCompressors() (all []*zstd.Encoder) {
+	for range packers() {
+		c, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithEncoderConcurrency(1))
+		c.EncodeAll([]byte{0}, nil) // it makes a channel at its first use, and one made in a test's simulated time would be fatal outside it
+		all = append(all, c)
+	}
+	return all
+}
 
 // appendPages appends a block's pages to an object, and returns their sizes.
 func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageBytes []size) {
@@ -82,7 +93,7 @@ func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageByte
 	roots := make([]ledger.Hash, len(pages))
 	packed := make([][]byte, len(pages))
 	var workers sync.WaitGroup
-	for first, step := 0, packers(); first < min(step, len(pages)); first++ {
+	for first, step := 0, min(len(compressors), len(pages)/leastPagesEach+1); first < min(step, len(pages)); first++ {
 		workers.Go(func() {
 			var plain []byte
 			for i := first; i < len(pages); i += step {
@@ -91,7 +102,7 @@ func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageByte
 					plain = append(plain, t...)
 				}
 				const frameBytes = 32 // what zstd adds to a page that does not compress
-				roots[i], packed[i] = ledger.TransferRoot(pages[i]), compressor.EncodeAll(plain, make([]byte, 0, len(plain)+frameBytes))
+				roots[i], packed[i] = ledger.TransferRoot(pages[i]), compressors[first].EncodeAll(plain, make([]byte, 0, len(plain)+frameBytes))
 			}
 		})
 	}

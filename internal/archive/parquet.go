@@ -21,6 +21,9 @@ const fileRows = 1 << 18
 // cachedRows are written at a time, which is few enough to stay in the processor's cache.
 const cachedRows = 1024
 
+// tableCodec is shared, since its encoders have megabytes of tables, and quick blocks make a segment every few seconds.
+var tableCodec zstd.Codec
+
 // A row is a transfer as SQL engines see it. No answer rests on these: they are a copy, without signatures.
 type row struct {
 	Height      uint64   `parquet:"height,delta"`
@@ -51,7 +54,6 @@ type parquetWriter struct {
 	off    bool
 	checks bool // it compares each file with the bucket's, in place of writing it
 	writer *parquet.GenericWriter[row]
-	codec  zstd.Codec
 	file   bytes.Buffer
 	rows   []row
 
@@ -80,7 +82,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 		w.date, w.first = date, b.Height
 	}
 	if w.writer == nil {
-		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&w.codec))
+		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&tableCodec))
 	}
 	for i, t := range b.Transfers {
 		w.rows = append(w.rows, row{

@@ -36,6 +36,16 @@ func (g *Gateway) makeRoomForOutages(ctx context.Context) {
 	}
 }
 
+// pressArchive runs until ctx ends, and tells the archive whenever the gateway is short of time.
+func (g *Gateway) pressArchive(ctx context.Context) {
+	const lookEvery, late = 100 * time.Millisecond, 200 * time.Millisecond
+	for archive := g.node.Archive(); archive != nil && wait.For(ctx, lookEvery); {
+		if g.front.Behind() > late || g.front.Backlogged() > late || g.node.Outbox().Shedding() {
+			archive.GiveWay()
+		}
+	}
+}
+
 // countWallet counts a confirmed transfer's sender as one of the client's wallets. The request must have come before the
 // block was sealed, since anyone can send the transfers of a block that it has seen elsewhere.
 func (s *submission) countWallet(l *lookup) {

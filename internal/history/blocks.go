@@ -74,6 +74,9 @@ func (r *Reader) Block(height uint64) (*ledger.Block, error) {
 // At returns the transfer at a place.
 func (r *Reader) At(place chain.Place) (*Entry, error) { return (&cursor{Reader: r}).at(place) }
 
+// Cursor returns At for places in order, which reads what they share only once.
+func (r *Reader) Cursor() func(chain.Place) (*Entry, error) { return (&cursor{Reader: r}).at }
+
 // A cursor reads a page, or a block's head, once for all the places in a row that share it.
 type cursor struct {
 	*Reader

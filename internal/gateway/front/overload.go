@@ -142,6 +142,11 @@ func (s *Server) Behind() time.Duration {
 	return 0
 }
 
+// Backlogged is for how long payments or their replies have been waiting for a slot without a break, or 0.
+func (s *Server) Backlogged() time.Duration {
+	return max(s.queues[transport].BusyFor(), s.queues[Submissions].BusyFor(), s.queues[Replies].BusyFor())
+}
+
 // rest is how long a slot stays idle after it has worked for a client. Go's scheduler has no priorities, so
 // this is how new work gives way: everyone's to a process that is behind, and a client's to its own replies.
 // Replies hold back only their own client, since a client can choose how many there are.

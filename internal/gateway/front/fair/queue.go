@@ -51,6 +51,7 @@ type Queue struct {
 	flows       map[Client]*flow
 	waiting     ordered[*flow] // the flows that have tasks
 	queued      int            // tasks
+	busyAt      time.Time      // since when there have been some
 	clock       time.Duration  // what a client that had been busy all along would have been charged
 	worked      time.Duration  // in all slots, since the holder of one last yielded
 	sweepAt     int            // the number of flows at which idle ones are next forgotten
@@ -148,6 +149,16 @@ func (q *Queue) Len() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.queued
+}
+
+// BusyFor is for how long any tasks have been waiting without a break.
+func (q *Queue) BusyFor() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.queued == 0 {
+		return 0
+	}
+	return time.Since(q.busyAt)
 }
 
 // Backlogged is for how long a client has had tasks waiting without a break.
@@ -326,6 +337,7 @@ func (q *Queue) add(f *flow, t *Task) {
 	t.queued = true
 	if q.queued++; q.queued == 1 {
 		q.busy.Store(true)
+		q.busyAt = time.Now()
 	}
 	if f.queued() == 1 {
 		f.since = time.Now()
