@@ -15,8 +15,10 @@ import (
 // gateway too, and the first proof wins. Under overload every payment is late, so such hedges are rationed.
 
 const (
-	// maxHedged is the most transfers of a posting that is hedged. Nobody stands at a till for a larger one.
-	maxHedged = 16
+	// A posting of over maxHedged transfers is dear to send twice, and may be late only for its size. So it is hedged only where
+	// blocks are quicker than quickInterval, and only if its gateway does not show within silentAfter that it is well.
+	maxHedged                  = 16
+	quickInterval, silentAfter = 500 * time.Millisecond, 250 * time.Millisecond
 	// A client may hedge so many postings in a row, and after that one for each postsPerHedge that are confirmed, or reads that are on time.
 	hedgeBurst, postsPerHedge = 8, 10
 	// worldwideVotes is how long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions.
@@ -66,9 +68,32 @@ func (h *hedging) spend() bool {
 	return true
 }
 
-// mayHedge is true only of a posting's first wait. After that the sender moves from gateway to gateway, or sits out a stall.
-func (r *route) mayHedge(p posting) bool {
-	return p.wait && p.misses == 0 && len(p.transfers) <= maxHedged && len(r.client.queues) > 1
+// whenLate returns a channel that is closed once a posting may need a hedge, or else nil. Only its first wait may. After that the
+// sender moves from gateway to gateway, or sits out a stall.
+func (r *route) whenLate(ctx context.Context, q *queue, p posting) <-chan struct{} {
+	c, isLarge := r.client, len(p.transfers) > maxHedged
+	isLinkSlow := q.portion.of(api.MaxBatch) < api.MaxBatch
+	if !p.wait || p.misses > 0 || len(c.queues) == 1 || isLarge && (c.interval() >= quickInterval || isLinkSlow) {
+		return nil
+	}
+	late, after := make(chan struct{}), c.hedging.lateAfter(c.interval())
+	if isLarge {
+		after -= silentAfter
+	}
+	timer := time.AfterFunc(after, func() {
+		if !isLarge || !c.showsItIsWell(ctx, q.gateway) {
+			close(late)
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
+	return late
+}
+
+func (c *Client) showsItIsWell(ctx context.Context, gateway string) bool {
+	ctx, cancel := context.WithTimeout(ctx, silentAfter)
+	defer cancel()
+	stale, err := c.staleness(ctx, gateway)
+	return stale == nil && err == nil
 }
 
 // askAboutHedge asks the next gateway whether the chain goes on, since in a stall a hedge would only add to its backlog. The

@@ -43,6 +43,29 @@ func TestALatePaymentGoesToTheNextNearestGatewayToo(t *testing.T) {
 	})
 }
 
+func TestALateBatchGoesToASecondGatewayOnlyIfTheFirstIsSilent(t *testing.T) {
+	withQuickBlocks(t, func(r *rig, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		c := r.connect(gateways...)
+		require.NoError(r, c.NewWallet(ledger.DevKey(0), nil).Prepare(r.minute()))
+		submit := func(from uint64) {
+			var batch []ledger.Transfer
+			for nonce := range uint64(100) {
+				batch = append(batch, r.sign(from, ledger.Payment{To: dev(60), Amount: 1, Nonce: nonce}))
+			}
+			must(c.Submit(r.minute(), batch, client.Options{}))
+		}
+		gateways[2].Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			return request.Method == http.MethodPost && delayed(time.Second)(w, request, honest)
+		})
+		submit(1)
+		require.Equal(r, []int{0, 0, 1, 0, 0}, postsTo(gateways), "a gateway that is only busy keeps its batch")
+
+		gateways[2].Play(always(hanging))
+		require.Less(r, timed(func() { submit(2) }), 2100*time.Millisecond)
+		require.Equal(r, []int{0, 0, 2, 0, 1}, postsTo(gateways))
+	})
+}
+
 func TestALateReadGoesToTheNextNearestGatewayToo(t *testing.T) {
 	withQuickBlocks(t, func(r *rig, wallet *client.Wallet, gateways []*clienttest.Gateway) {
 		time.Sleep(time.Minute)

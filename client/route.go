@@ -239,17 +239,15 @@ func (r *route) postAt(ctx context.Context, at *stop, p posting) (answer, *stop,
 	defer q.leave(t)
 	patience := time.NewTicker(c.config.Patience)
 	defer patience.Stop()
-	var late <-chan time.Time
-	if r.mayHedge(p) {
-		late = time.After(c.hedging.lateAfter(c.interval()))
-	}
+	late := r.whenLate(ctx, q, p)
+	isTimed := late != nil
 	var hedge *ticket
 	var isWell, hedgeAnswered chan struct{}
 	for {
 		select {
 		case <-t.answered:
 			a, err := t.answer()
-			if late != nil && len(a.receipts) > 0 {
+			if isTimed && len(a.receipts) > 0 {
 				c.hedging.noteConfirmed(time.Since(began))
 			}
 			if hedgeAnswered == nil || err == nil && !a.onlyWaits() {
@@ -262,7 +260,7 @@ func (r *route) postAt(ctx context.Context, at *stop, p posting) (answer, *stop,
 			}
 			at, t, hedgeAnswered = next, hedge, nil
 		case <-late:
-			isWell = r.askAboutHedge(ctx, at, t, began)
+			late, isWell = nil, r.askAboutHedge(ctx, at, t, began)
 		case <-isWell:
 			hedge = c.queueOf(c.after(at.gateway)).join(ctx, p)
 			hedgeAnswered = hedge.answered

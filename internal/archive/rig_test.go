@@ -200,9 +200,6 @@ func (d *disk) BodiesBeyond(uint64) (heights []uint64, _ error) {
 // bucketDelay is how long every request to a testBucket takes.
 const bucketDelay = 30 * time.Millisecond
 
-// The compressor makes its channels when it is first used, and those of one simulation are closed to all others.
-var _ = compressor.EncodeAll([]byte{0}, nil)
-
 // far runs a test in simulated time, in which the bucket's delay costs nothing.
 func far(t *testing.T, test func(t *testing.T)) {
 	t.Parallel()

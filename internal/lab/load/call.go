@@ -137,6 +137,7 @@ func (c *call) receive(reply *mux.Reply, err error) {
 		c.client.see(reply.Get(seenField))
 		if problem := decode(reply, c.reply); problem != nil {
 			answer.Code, answer.Retry, answer.CutOff = problem.Code, problem.Retry, problem.CutOff
+			c.outcome.MustRest = problem.Code == api.CodeOverloaded && reply.Get("retry-after") != ""
 		}
 	}
 	c.afterTravel((*call).end)

@@ -2,13 +2,14 @@ package load
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/history"
 )
 
-// A hedge is a lone payment's first try, and the second that the shipped clients add when that one is late. The first answer
+// A hedge is a submission's first try, and the second that the shipped clients add when that one is late. The first answer
 // that is no failure is heard, or else the last.
 type hedge struct {
 	mu    sync.Mutex
@@ -21,19 +22,34 @@ func (r *run) hedgeAfter() time.Duration {
 	return time.Duration(r.interval.Load())*time.Microsecond*5/4 + 650*time.Millisecond
 }
 
+// As in those clients, a larger batch is hedged only among quick blocks, and only if its gateway is silent.
+const (
+	maxHedged       = 16
+	quickIntervalUs = secondUs / 2
+	silentAfter     = 250 * time.Millisecond
+)
+
 func (r *run) hedge(ctx context.Context, s *submission, way route, hear func(errand, *history.Try)) {
-	h, first, record, sentUs := &hedge{open: 1}, way.pick(), s.open[0], r.nowUs()
+	h, first, records, sentUs := &hedge{open: 1}, way.pick(), slices.Clone(s.open), r.nowUs()
 	second := way.after(first).pick()
 	// A client first asks the second gateway for its status, which is played only as a round trip.
-	timer := time.AfterFunc(r.hedgeAfter()+2*r.distance(r.caller(record.Client), way.home(), second), func() {
-		if second == first || !h.add() {
+	after, isLarge := r.hedgeAfter()+2*r.distance(r.caller(records[0].Client), way.home(), second), len(records) > maxHedged
+	if isLarge {
+		after -= silentAfter
+	}
+	timer := time.AfterFunc(after, func() {
+		if second == first || isLarge && r.showsItIsWell(ctx, first) || !h.add() {
 			return
 		}
-		r.attempt(ctx, &submission{run: r, open: []*history.Record{record}, waits: s.waits}, way.home(), second, func(e errand, try *history.Try) {
-			if h.takes(try) {
-				addTry(record, history.Try{Via: first.index, SentUs: sentUs, AtUs: try.AtUs, Answer: history.Answer{Code: history.CodeTimeout, Retry: true}})
-				hear(e, try)
+		r.attempt(ctx, &submission{run: r, open: records, waits: s.waits}, way.home(), second, func(e errand, try *history.Try) {
+			if !h.takes(try) {
+				return
 			}
+			var tries sharedTries
+			for _, record := range records {
+				tries.add(record, &history.Try{Via: first.index, SentUs: sentUs, AtUs: try.AtUs, Answer: history.Answer{Code: history.CodeTimeout, Retry: true}})
+			}
+			hear(e, try)
 		})
 	})
 	r.attempt(ctx, s, way.home(), first, func(e errand, try *history.Try) {
@@ -41,6 +57,17 @@ func (r *run) hedge(ctx context.Context, s *submission, way route, hear func(err
 			hear(e, try)
 		}
 	})
+}
+
+func (r *run) showsItIsWell(ctx context.Context, g *gateway) bool {
+	answered := make(chan history.Try, 1)
+	go func() { answered <- r.askStatus(ctx, g, nil) }()
+	select {
+	case try := <-answered:
+		return try.Code == "" && !try.CutOff
+	case <-time.After(silentAfter):
+		return false
+	}
 }
 
 func (h *hedge) add() bool {

@@ -50,7 +50,7 @@ func (r *run) pursue(ctx context.Context, e errand, way route, tries int, ended 
 			}
 		}()
 	}
-	if s, ok := e.(*submission); ok && r.ShippedRetries && tries == 0 && len(s.open) == 1 && len(r.gateways) > 1 {
+	if s, ok := e.(*submission); ok && r.ShippedRetries && tries == 0 && (len(s.open) <= maxHedged || r.interval.Load() < quickIntervalUs) && len(r.gateways) > 1 {
 		r.hedge(ctx, s, way, goOn)
 		return
 	}
@@ -77,7 +77,13 @@ func (r *run) pause(ctx context.Context, last history.Try, tries int) bool {
 		return ctx.Err() == nil
 	}
 	const pauseBlocks = 4
-	return r.sleepUntil(ctx, last.SentUs+min(retryGapUs, pauseBlocks*cmp.Or(r.interval.Load(), retryGapUs)))
+	gapUs := min(retryGapUs, pauseBlocks*cmp.Or(r.interval.Load(), retryGapUs))
+	if last.MustRest && r.ShippedRetries { // no gateway is asked again before its Retry-After, which is a second
+		gapUs = retryGapUs
+	} else if last.MustRest {
+		gapUs = max(gapUs, retryGapUs/int64(len(r.gateways)))
+	}
+	return r.sleepUntil(ctx, last.SentUs+gapUs)
 }
 
 // noteCutOff makes every wallet avoid a gateway that has said it is cut off, until its status says

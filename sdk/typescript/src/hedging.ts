@@ -1,8 +1,11 @@
 // A gateway can die, or lose its producer, while a payment waits there. So a payment that is late goes to the next nearest
 // gateway too, and the first proof wins. Under overload every payment is late, so such hedges are rationed.
 
-/** The most transfers of a posting that is hedged. Nobody stands at a till for a larger one. */
-export const MAX_HEDGED = 16;
+/**
+ * A posting of more transfers than the first is dear to send twice, and may be late only for its size. So it is hedged only where
+ * blocks are quicker than the second, and only if its gateway does not show within the third that it is well.
+ */
+export const [MAX_HEDGED, QUICK_INTERVAL_MS, SILENT_AFTER_MS] = [16, 500, 250];
 /** A client may hedge so many postings in a row, and after that one for each so many that are confirmed, or reads that are on time. */
 const [BURST, POSTS_PER_HEDGE] = [8, 10];
 /** How long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions. */

@@ -5,7 +5,7 @@ import { sleep, within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
 import { asksToWait, overloaded, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
-import { MAX_HEDGED } from "./hedging.js";
+import { MAX_HEDGED, QUICK_INTERVAL_MS, SILENT_AFTER_MS } from "./hedging.js";
 import { SMALLER_NEXT } from "./pieces.js";
 import { leading } from "./portion.js";
 import { type Answer, holdMs, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
@@ -236,15 +236,22 @@ export class Route {
    */
   async #postHedged(at: Stop, posting: Posting, onMove: (to: Stop) => void, whole: AbortSignal): Promise<Answer> {
     const [{ hedging, intervalMs }, { wait, misses, transfers }] = [this.#gateways, posting];
-    if (!wait || misses > 0 || transfers.length > MAX_HEDGED || this.#queues.length === 1)
-      return this.#postAt(at, posting, whole);
+    const isLarge = transfers.length > MAX_HEDGED;
+    const isTooDear = isLarge && (intervalMs >= QUICK_INTERVAL_MS || this.#queueOf(at.gateway).isLinkSlow);
+    if (!wait || misses > 0 || isTooDear || this.#queues.length === 1) return this.#postAt(at, posting, whole);
     return within({ signal: whole }, async (signal) => {
       const [began, next] = [performance.now(), stopAt(this.#gateways.after(at.gateway))];
       let [ticket, hedge] = [] as [Ticket?, Promise<Answer>?];
       const first = this.#postAt(at, posting, signal, (t) => (ticket = t));
       const hedgeIfLate = async (): Promise<Answer> => {
-        await sleep(hedging.lateAfterMs(intervalMs), signal);
-        if (!signal.aborted && ticket!.batch && (await this.#isWorthHedging(at, next.gateway, began, signal))) {
+        await sleep(hedging.lateAfterMs(intervalMs) - (isLarge ? SILENT_AFTER_MS : 0), signal);
+        const isLate = !isLarge || (!signal.aborted && !(await this.#showsItIsWell(at.gateway, signal)));
+        if (
+          isLate &&
+          !signal.aborted &&
+          ticket!.batch &&
+          (await this.#isWorthHedging(at, next.gateway, began, signal))
+        ) {
           const answer = await (hedge = this.#postAt(next, posting, signal)).catch(() => undefined);
           const proven = [...(answer?.receipts.values() ?? [])];
           if (transfers.every((t) => proven.some(({ transfer }) => equal(transfer.bytes, t.bytes)))) return answer!;
@@ -274,6 +281,12 @@ export class Route {
       onMove(this.#stop);
       return hedge;
     });
+  }
+
+  async #showsItIsWell(gateway: number, whole: AbortSignal): Promise<boolean> {
+    const brief = { signal: whole, timeoutMs: SILENT_AFTER_MS };
+    const reply = await within(brief, (signal) => this.#askStatus(gateway % this.#queues.length, signal));
+    return !!reply && !reply.stale;
   }
 
   /**

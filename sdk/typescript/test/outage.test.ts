@@ -169,3 +169,15 @@ test("calls that waited out an outage sign in the order in which they were made,
   assert.deepEqual(await signingOrder(60_000, 20_000), [1, 0]);
   assert.deepEqual(await signingOrder(3000, 100), [1, 0], "a call that was not held up waits for no other");
 });
+
+for (const isSilent of [false, true]) {
+  test(`a late batch goes to a second gateway only if the first is silent (${isSilent})`, async (t) => {
+    const busy: Gateway = ({ path }) => (path === "/v1/status" ? Response.json({}) : undefined);
+    const { submit, pass, heard } = simulate(t, { first: isSilent ? () => undefined : busy, second: busy });
+    t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
+    submit(...Array.from({ length: 20 }, (_, nonce) => signed(0, nonce)));
+    await pass(800);
+    const posts = heard.filter(({ transfers }) => transfers.length > 0).map(({ host }) => host);
+    assert.deepEqual(posts, isSilent ? ["first", "second"] : ["first"]);
+  });
+}
