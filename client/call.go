@@ -302,9 +302,16 @@ func IsNotFound(err error) bool {
 // half of Config.Patience, so that the clients of a gateway that comes back do not all arrive together.
 func (c *Client) pause(ctx context.Context, failures int) {
 	longest := min(min(c.config.Patience/32, c.interval()/2)<<min(failures, manyFailures), c.config.Patience/2)
+	sleep(ctx, longest/2+rand.N(longest/2+1))
+}
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-ctx.Done():
-	case <-time.After(longest/2 + rand.N(longest/2+1)):
+		return false
+	case <-time.After(d):
+		return true
 	}
 }
 

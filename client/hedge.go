@@ -21,6 +21,8 @@ const (
 	quickInterval, silentAfter = 500 * time.Millisecond, 250 * time.Millisecond
 	// A client may hedge so many postings in a row, and after that one for each postsPerHedge that are confirmed, or reads that are on time.
 	hedgeBurst, postsPerHedge = 8, 10
+	// askAgainAfter follows the word of a second gateway that its own payments are late.
+	askAgainAfter = 500 * time.Millisecond
 	// worldwideVotes is how long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions.
 	worldwideVotes = 650 * time.Millisecond
 )
@@ -32,11 +34,15 @@ type hedging struct {
 	debt  int           // in confirmed postings
 }
 
+func expectedWait(interval time.Duration) time.Duration {
+	return interval + interval/4 + worldwideVotes
+}
+
 // lateAfter is half as much again as the usual wait. A gateway can stretch that, so it stays near what the interval implies.
 func (h *hedging) lateAfter(interval time.Duration) time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	expected := interval + interval/4 + worldwideVotes
+	expected := expectedWait(interval)
 	if h.usual == 0 {
 		return expected
 	}
@@ -96,8 +102,9 @@ func (c *Client) showsItIsWell(ctx context.Context, gateway string) bool {
 	return stale == nil && err == nil
 }
 
-// askAboutHedge asks the next gateway whether the chain goes on, since in a stall a hedge would only add to its backlog. The
-// channel gets a value if so. It does not ask if the sender has been served since the posting was sent, or has hedged another
+// askAboutHedge asks the next gateway whether the chain goes on, since in a stall a hedge would only add to its backlog. So it would
+// while that gateway's own payments are late, and in a surge that would double the load. The channel gets a value once neither is so.
+// It does not ask if the sender has been served since the posting was sent, or has hedged another
 // since: a hedge that wins moves the sender whole.
 func (r *route) askAboutHedge(ctx context.Context, at *stop, late *ticket, sentAt time.Time) (isWell chan struct{}) {
 	c := r.client
@@ -112,7 +119,11 @@ func (r *route) askAboutHedge(ctx context.Context, at *stop, late *ticket, sentA
 	}
 	at.hedgedAt, isWell = time.Now(), make(chan struct{}, 1)
 	go func() {
-		if stale, err := c.staleness(ctx, next.gateway); err == nil && stale == nil {
+		stale, backlog, err := c.condition(ctx, next.gateway)
+		for stale == nil && backlog > expectedWait(c.interval()) && sleep(ctx, askAgainAfter) {
+			stale, backlog, err = c.condition(ctx, next.gateway)
+		}
+		if err == nil && stale == nil {
 			isWell <- struct{}{}
 		} else if err == nil {
 			r.noteStall(at, 1, stale.Height)

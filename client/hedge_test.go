@@ -66,6 +66,16 @@ func TestALateBatchGoesToASecondGatewayOnlyIfTheFirstIsSilent(t *testing.T) {
 	})
 }
 
+func TestNoPaymentIsHedgedToAGatewayWhileItsOwnAreLate(t *testing.T) {
+	withQuickBlocks(t, func(r *rig, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		gateways[2].Play(always(hanging))
+		gateways[4].Play(clienttest.Saying(map[string]any{"status": api.Status{BacklogMs: 2000}}))
+		time.AfterFunc(2*time.Second, func() { gateways[4].Play(nil) })
+		require.InDelta(r, 2750, timed(func() { r.pays(wallet, five) }).Milliseconds(), 350)
+		require.Equal(r, []int{0, 0, 1, 0, 1}, postsTo(gateways))
+	})
+}
+
 func TestALateReadGoesToTheNextNearestGatewayToo(t *testing.T) {
 	withQuickBlocks(t, func(r *rig, wallet *client.Wallet, gateways []*clienttest.Gateway) {
 		time.Sleep(time.Minute)

@@ -60,10 +60,19 @@ func (r *route) noteStall(at *stop, asked, height uint64) {
 
 // staleness returns nil for a gateway that is current. It is brief, since its caller has no wait open meanwhile.
 func (c *Client) staleness(ctx context.Context, gateway string) (*api.Stale, error) {
+	stale, _, err := c.condition(ctx, gateway)
+	return stale, err
+}
+
+// condition is staleness, and also says how long the gateway's oldest transfer has waited.
+func (c *Client) condition(ctx context.Context, gateway string) (_ *api.Stale, backlog time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)
 	defer cancel()
-	s, err := c.exchange(ctx, gateway, request{path: "/v1/status", tokenless: true}.allowingStale(), new(struct{}))
-	return s.stale, err
+	var status struct {
+		BacklogMs uint32 `json:"backlog_ms"`
+	}
+	s, err := c.exchange(ctx, gateway, request{path: "/v1/status", tokenless: true}.allowingStale(), &status)
+	return s.stale, time.Duration(status.BacklogMs) * time.Millisecond, err
 }
 
 func (a attempt[T]) isUnvouched() bool {

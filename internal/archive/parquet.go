@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress/zstd"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -20,9 +19,6 @@ const fileRows = 1 << 18
 
 // cachedRows are written at a time, which is few enough to stay in the processor's cache.
 const cachedRows = 1024
-
-// tableCodec is shared, since its encoders have megabytes of tables, and quick blocks make a segment every few seconds.
-var tableCodec zstd.Codec
 
 // A row is a transfer as SQL engines see it. No answer rests on these: they are a copy, without signatures.
 type row struct {
@@ -82,7 +78,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 		w.date, w.first = date, b.Height
 	}
 	if w.writer == nil {
-		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&tableCodec))
+		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&w.archive.tableCodec))
 	}
 	for i, t := range b.Transfers {
 		w.rows = append(w.rows, row{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // A hedge is a submission's first try, and the second that the shipped clients add when that one is late. The first answer
@@ -27,6 +28,7 @@ const (
 	maxHedged       = 16
 	quickIntervalUs = secondUs / 2
 	silentAfter     = 250 * time.Millisecond
+	askAgainAfter   = 500 * time.Millisecond
 )
 
 func (r *run) hedge(ctx context.Context, s *submission, way route, hear func(errand, *history.Try)) {
@@ -38,7 +40,15 @@ func (r *run) hedge(ctx context.Context, s *submission, way route, hear func(err
 		after -= silentAfter
 	}
 	timer := time.AfterFunc(after, func() {
-		if second == first || isLarge && r.showsItIsWell(ctx, first) || !h.add() {
+		if second == first || isLarge && r.showsItIsWell(ctx, first) {
+			return
+		}
+		for time.Duration(second.backlog.Load()) > r.hedgeAfter() { // its own payments are late too
+			if !wait.For(ctx, askAgainAfter) || h.isHeard() {
+				return
+			}
+		}
+		if !h.add() {
 			return
 		}
 		r.attempt(ctx, &submission{run: r, open: records, waits: s.waits}, way.home(), second, func(e errand, try *history.Try) {
@@ -68,6 +78,12 @@ func (r *run) showsItIsWell(ctx context.Context, g *gateway) bool {
 	case <-time.After(silentAfter):
 		return false
 	}
+}
+
+func (h *hedge) isHeard() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.heard
 }
 
 func (h *hedge) add() bool {

@@ -16,6 +16,11 @@ const WORLDWIDE_VOTES_MS = 650;
  */
 export const [LATE_OLD_READ_MS, LATE_READ_MS] = [350, WORLDWIDE_VOTES_MS];
 
+/** Follows the word of a second gateway that its own payments are late. */
+export const ASK_AGAIN_AFTER_MS = 500;
+
+export const expectedWaitMs = (intervalMs: number): number => 1.25 * intervalMs + WORLDWIDE_VOTES_MS;
+
 /** What a client has measured of its waits, and how many hedges it may send. */
 export class Hedging {
   /** A moving average of the waits that ended in a confirmation. */
@@ -25,7 +30,7 @@ export class Hedging {
 
   /** Half as much again as the usual wait. A gateway can stretch that, so it stays near what the interval implies. */
   lateAfterMs(intervalMs: number): number {
-    const expectedMs = 1.25 * intervalMs + WORLDWIDE_VOTES_MS;
+    const expectedMs = expectedWaitMs(intervalMs);
     if (this.#usualMs === undefined) return expectedMs;
     return Math.min(Math.max(1.5 * this.#usualMs, expectedMs - WORLDWIDE_VOTES_MS / 2), 2 * expectedMs);
   }

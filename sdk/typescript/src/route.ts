@@ -5,7 +5,7 @@ import { sleep, within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
 import { asksToWait, overloaded, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
-import { MAX_HEDGED, QUICK_INTERVAL_MS, SILENT_AFTER_MS } from "./hedging.js";
+import { ASK_AGAIN_AFTER_MS, expectedWaitMs, MAX_HEDGED, QUICK_INTERVAL_MS, SILENT_AFTER_MS } from "./hedging.js";
 import { SMALLER_NEXT } from "./pieces.js";
 import { leading } from "./portion.js";
 import { type Answer, holdMs, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
@@ -297,7 +297,13 @@ export class Route {
     if (this.#queueOf(at.gateway).isCongested || this.#queueOf(next).isCongested || this.#misses > 0) return false;
     if (Math.max(at.servedAt, at.hedgedAt) > sentAt || !this.#gateways.hedging.spend()) return false;
     at.hedgedAt = performance.now();
-    const reply = await this.#askStatus(next % this.#queues.length, signal);
+    let reply = await this.#askStatus(next % this.#queues.length, signal);
+    // A hedge to a gateway whose own payments are late would gain nothing, and in a surge would double the load.
+    const backlogMs = () => Number((reply?.body as { backlog_ms?: unknown } | null | undefined)?.backlog_ms);
+    while (!reply?.stale && backlogMs() > expectedWaitMs(this.#gateways.intervalMs) && !signal.aborted) {
+      await sleep(ASK_AGAIN_AFTER_MS, signal);
+      reply = await this.#askStatus(next % this.#queues.length, signal);
+    }
     if (reply?.stale) {
       const now = performance.now();
       Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height: reply.stale.height });

@@ -170,6 +170,17 @@ test("calls that waited out an outage sign in the order in which they were made,
   assert.deepEqual(await signingOrder(3000, 100), [1, 0], "a call that was not held up waits for no other");
 });
 
+test("no payment is hedged to a gateway while its own are late", async (t) => {
+  const second: Gateway = ({ path, atMs }) =>
+    path === "/v1/status" ? Response.json({ backlog_ms: atMs < 2000 ? 2000 : 300 }) : undefined;
+  const { submit, pass, heard } = simulate(t, { first: () => undefined, second });
+  t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
+  submit(signed(0, 0));
+  await pass(2600);
+  const hedge = heard.find(({ host, transfers }) => host === "second" && transfers.length > 0);
+  assert.ok(hedge && hedge.atMs >= 2000);
+});
+
 for (const isSilent of [false, true]) {
   test(`a late batch goes to a second gateway only if the first is silent (${isSilent})`, async (t) => {
     const busy: Gateway = ({ path }) => (path === "/v1/status" ? Response.json({}) : undefined);
