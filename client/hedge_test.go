@@ -71,7 +71,7 @@ func TestNoPaymentIsHedgedToAGatewayWhileItsOwnAreLate(t *testing.T) {
 		gateways[2].Play(always(hanging))
 		gateways[4].Play(clienttest.Saying(map[string]any{"status": api.Status{BacklogMs: 2000}}))
 		time.AfterFunc(2*time.Second, func() { gateways[4].Play(nil) })
-		require.InDelta(r, 2750, timed(func() { r.pays(wallet, five) }).Milliseconds(), 350)
+		require.InDelta(r, 2250, timed(func() { r.pays(wallet, five) }).Milliseconds(), 250, "at its first question after 2 s")
 		require.Equal(r, []int{0, 0, 1, 0, 1}, postsTo(gateways))
 	})
 }
