@@ -25,6 +25,7 @@ import (
 var (
 	sealSegments  = flag.Int("segments", 3, "that BenchmarkSeal seals; the merging of each four is timed too")
 	sealTransfers = flag.Int("transfers", 60_000, "in each of its blocks; 600,000 is 300,000 a second, and takes 10 GB of disk for each segment")
+	sealInBulk    = flag.Bool("bulk", false, "its transfers are rows with refs, 999 to a bulk transfer; -transfers must then be a multiple of 1,000")
 )
 
 // A busyDisk makes each large block when it is asked for, and hashes it as a chain that has read it would.
@@ -50,12 +51,35 @@ func newBusyDisk(segments, count int) *busyDisk {
 
 func (d *busyDisk) transfers(height uint64) []ledger.Transfer {
 	first := rand.New(rand.NewPCG(height, 0)).IntN(3 * d.count)
+	if *sealInBulk {
+		return d.bulks(height, d.pattern[first*ledger.MinTransferBytes:])
+	}
 	data := slices.Clone(d.pattern[first*ledger.MinTransferBytes:][:d.count*ledger.MinTransferBytes])
 	transfers, _ := ledger.SplitTransfers(make([]ledger.Transfer, 0, d.count), data)
 	for _, t := range transfers {
 		binary.BigEndian.PutUint64(t[81:], height+uint64(t[3]))
 	}
 	return transfers
+}
+
+// bulks are from 32 senders.
+func (d *busyDisk) bulks(height uint64, noise []byte) (bulks []ledger.Transfer) {
+	rows, outcome := make([]ledger.Row, 999), ledger.Outcome{Number: height}
+	for range d.count / (1 + len(rows)) {
+		for i := range rows {
+			rows[i], noise = ledger.Row{To: ledger.Key(noise[1:]), Amount: 1 + uint64(noise[40]), Ref: ledger.Ref(noise[100:])}, noise[ledger.MinTransferBytes:]
+			rows[i].Ref[0] = byte(height)
+			outcome.SetPaid(i)
+		}
+		from := ledger.IdleAccount(uint64(noise[1] % 32))
+		p, _ := ledger.Payment{Ref: ledger.Ref(noise[100:]), Since: height}.InBulk(ledger.Hash{}, from, rows)
+		order, _ := p.Order(ledger.Hash{}, from, ledger.Policy{})
+		bulk := order.Preview()
+		clear(bulk[130:146]) // the salt
+		bulk.SetOutcome(&outcome)
+		bulks = append(bulks, bulk)
+	}
+	return ledger.WithRows(bulks)
 }
 
 func (d *busyDisk) Block(height uint64) (*ledger.Block, error) {

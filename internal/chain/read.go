@@ -147,7 +147,7 @@ func withCause(err, missing error) error {
 	return err
 }
 
-// TransferBytes returns part of a committed block's transfers, laid end to end, from a
+// TransferBytes returns part of a committed block's transfers but for rows, laid end to end, from a
 // distance before their end. It is unchecked: a caller whose own checksum fails asks Block.
 func (c *Chain) TransferBytes(height uint64, fromEnd, length uint32) ([]byte, error) {
 	hash, err := c.HashAt(height)

@@ -200,7 +200,8 @@ func killedPayout(s *shell) {
 	s.write("pay.csv", fmt.Sprintf("%s,6\n", ledger.Key{7}))
 	require.Contains(s, s.quillway(1, send+"pay.csv"), "--ref")
 	s.quillway(0, send+"pay.csv --ref bonus")
-	s.spent("dev:10", 2*rows+5+6, rows+2+s.head())
+	bulks := (1 - s.head()) * (rows/ledger.MaxBulkRows + 1) // each raises the nonce too, and one that was sent twice would skip its rows
+	s.spent("dev:10", 2*rows+5+6, rows+2+s.head()+bulks)
 }
 
 func reusedPayoutFile(s *shell) {

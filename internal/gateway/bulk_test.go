@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -57,4 +59,30 @@ func TestEachRowOfABulkTransferHasASmallReceiptThatShowsNoOtherRow(t *testing.T)
 	require.Equal(t, block[3], proven.Transfer)
 	require.Less(t, len(data), 1500)
 	require.False(t, slices.ContainsFunc(slices.Delete(rows, 2, 3), func(other ledger.Row) bool { return bytes.Contains(data, other.To[:]) }))
+}
+
+func TestRowsAreReadFromTheDiskWhereverTheyFallOnItsPages(t *testing.T) {
+	w := newWorld(t)
+	s := w.open()
+	w.seal()
+	_, _, draft := w.chain.Next()
+	var sent []ledger.Transfer
+	for i, count := range []int{1, 60, 0, 200, 63, 64, 0, 0, 130} {
+		next := w.ordered(0, fmt.Sprint(i))
+		if count > 0 {
+			next = w.bulk(0, slices.Repeat([]ledger.Row{{To: key(1), Amount: uint64(i % 4)}}, count))
+		}
+		require.NoError(t, draft.Apply(next))
+		sent = append(sent, next)
+	}
+	block := draft.Placed(sent)
+	w.seal(block...)
+	for s.settle(); s.history.IsRecent(2); s.settle() {
+		w.seal()
+	}
+	for i, want := range block {
+		got := as[api.Transfer](s.about(want, ""))
+		require.Equal(t, []any{uint32(i), hex.EncodeToString(want)}, []any{got.Index, got.Raw})
+	}
+	require.Len(t, as[api.History](s.get("/v1/accounts/"+key(0).String()+"/transfers?limit=1000")).Transfers, len(block))
 }

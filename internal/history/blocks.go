@@ -125,18 +125,8 @@ func (r *Reader) pageAt(place chain.Place) ([]ledger.Transfer, error) {
 		}
 		return nil, &chain.Missing{Span: chain.Span{First: place.Height(), Last: r.index.Floor()}, Cause: chain.NotRead}
 	}
-	var page index.Page
-	err = r.fromIndex(func() (err error) {
-		page, err = r.index.Page(place)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if data, err := r.chain.TransferBytes(place.Height(), page.FromEnd, page.Bytes); err == nil && page.Matches(data) {
-		if transfers, err := ledger.SplitTransfers(nil, data); err == nil && place.Position()%index.PageTransfers < len(transfers) {
-			return transfers, nil
-		}
+	if transfers, err := r.pageOnDisk(place); err != nil || place.Position()%index.PageTransfers < len(transfers) {
+		return transfers, err
 	}
 	// Reading the whole block finds a good copy, or has the chain fetch one.
 	if r.lastBlock == nil || r.lastBlock.Height != place.Height() {
@@ -146,6 +136,51 @@ func (r *Reader) pageAt(place chain.Place) ([]ledger.Transfer, error) {
 		return nil, err
 	}
 	return pageOf(r.lastBlock, place)
+}
+
+// pageOnDisk returns nothing, and no error, if the block's record does not give the page that the index describes.
+func (r *Reader) pageOnDisk(place chain.Place) ([]ledger.Transfer, error) {
+	signed, isSound, err := r.signedOnPage(place)
+	if !isSound || len(signed) == index.PageTransfers && !signed[len(signed)-1].IsBulk() {
+		return signed, err
+	}
+	var bulk chain.Place
+	if err := r.fromIndex(func() (err error) {
+		bulk, err = r.index.BulkBefore(place)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if bulk != 0 && bulk != r.lastBulk {
+		home, _, err := r.signedOnPage(bulk)
+		if len(home) == 0 || !home[len(home)-1].IsBulk() {
+			return nil, err
+		}
+		r.lastBulk, r.lastRows = bulk, home[len(home)-1].AppendRows(nil)
+	}
+	var transfers []ledger.Transfer
+	if bulk != 0 {
+		rest := r.lastRows[min(int(place-place%index.PageTransfers-bulk-1), len(r.lastRows)):]
+		transfers = slices.Clip(rest[:min(len(rest), index.PageTransfers)])
+	}
+	transfers = append(transfers, ledger.WithRows(signed)...)
+	return transfers[:min(len(transfers), index.PageTransfers)], nil
+}
+
+// signedOnPage returns the transfers of a place's page, but for rows.
+func (r *Reader) signedOnPage(place chain.Place) (signed []ledger.Transfer, isSound bool, err error) {
+	var page index.Page
+	if err := r.fromIndex(func() (err error) {
+		page, err = r.index.Page(place)
+		return err
+	}); err != nil || page.Bytes == 0 {
+		return nil, err == nil, err
+	}
+	if data, err := r.chain.TransferBytes(place.Height(), page.FromEnd, page.Bytes); err == nil && page.Matches(data) {
+		signed, err = ledger.SplitTransfers(nil, data)
+		return signed, err == nil, nil
+	}
+	return nil, false, nil
 }
 
 func pageOf(block *ledger.Block, place chain.Place) ([]ledger.Transfer, error) {

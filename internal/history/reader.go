@@ -36,6 +36,8 @@ type Reader struct {
 	lastHead  *ledger.Signed // a page of history names one block many times
 	lastPage  *archive.Page
 	lastBlock *ledger.Block // of which no single page could be read
+	lastBulk  chain.Place   // whose rows span many pages
+	lastRows  []ledger.Transfer
 
 	lastDigest *digest
 }
@@ -44,7 +46,9 @@ type Reader struct {
 func (s *Store) Reader(caller Caller) Reader { return Reader{Store: s, caller: caller} }
 
 // Forget lets go of what was last read, which a caller should not keep while it waits for a block.
-func (r *Reader) Forget() { r.lastHead, r.lastPage, r.lastBlock, r.lastDigest = nil, nil, nil, nil }
+func (r *Reader) Forget() {
+	r.lastHead, r.lastPage, r.lastBlock, r.lastDigest, r.lastBulk, r.lastRows = nil, nil, nil, nil, 0, nil
+}
 
 // Renew begins BucketPatience again, for a caller whose questions never end.
 func (r *Reader) Renew() { r.bucketSpent = 0 }

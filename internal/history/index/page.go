@@ -14,7 +14,7 @@ import (
 const PageTransfers = 64
 
 // Page locates a run of transfers within their block, so that one of them can be read and checked
-// without the megabytes around it.
+// without the megabytes around it. A block's record has no rows of bulk transfers, so those take none of a page's bytes.
 type Page struct {
 	FromEnd  uint32 // bytes from the start of the page to the end of the block's transfers
 	Bytes    uint32
@@ -30,17 +30,28 @@ func (p Page) Matches(data []byte) bool { return crc32.Checksum(data, castagnoli
 // block, plus FromEnd and Checksum as one number. Bytes follows from the next page's entry.
 func pageKey(place chain.Place) uint64 { return 1<<63 | uint64(place/PageTransfers) }
 
+// A page that begins with a row has a second entry, whose place is that of the row's bulk transfer.
+func bulkKey(place chain.Place) uint64 { return 1<<62 | pageKey(place) }
+
 func appendPageEntries(entries []runs.Entry, b *ledger.Block) []runs.Entry {
-	place, left := chain.At(b.Height, 0), ledger.TransferBytes(b.Transfers)
+	var bulks []runs.Entry
+	var lastSigned chain.Place
+	place, left := chain.At(b.Height, 0), ledger.TransferBytes(ledger.WithoutRows(b.Transfers))
 	for transfers := range slices.Chunk(b.Transfers, PageTransfers) {
+		if transfers[0].IsRow() {
+			bulks = append(bulks, runs.Entry{Key: bulkKey(place), Place: lastSigned})
+		}
 		var checksum uint32
-		for _, t := range transfers {
-			checksum = crc32.Update(checksum, castagnoli, t)
+		var size int
+		for i, t := range transfers {
+			if !t.IsRow() {
+				checksum, size, lastSigned = crc32.Update(checksum, castagnoli, t), size+len(t), place+chain.Place(i)
+			}
 		}
 		entries = append(entries, runs.Entry{Key: pageKey(place), Place: chain.At(b.Height, 0) + chain.Place(left)<<32 + chain.Place(checksum)})
-		place, left = place+PageTransfers, left-ledger.TransferBytes(transfers)
+		place, left = place+PageTransfers, left-size
 	}
-	return entries
+	return append(entries, bulks...)
 }
 
 // Page returns the page that holds a place.
@@ -57,5 +68,17 @@ func (x *Index) Page(place chain.Place) (Page, error) {
 		values[i] = e.Place - chain.At(place.Height(), 0)
 	}
 	fromEnd := uint32(values[0] >> 32)
-	return Page{FromEnd: fromEnd, Bytes: fromEnd - uint32(values[1]>>32), Checksum: uint32(values[0])}, nil
+	page := Page{FromEnd: fromEnd, Bytes: fromEnd - uint32(values[1]>>32), Checksum: uint32(values[0])}
+	return page, nil
+}
+
+// BulkBefore returns the place of the bulk transfer with whose rows a place's page begins, or 0. That is the last on its own page to
+// have bytes.
+func (x *Index) BulkBefore(place chain.Place) (chain.Place, error) {
+	key, block := bulkKey(place), chain.Span{First: place.Height(), Last: place.Height()}
+	entries, err := x.collect(block, runs.Entry{Key: key}, runs.Entry{Key: key + 1}, 1, false)
+	if len(entries) == 0 {
+		return 0, err
+	}
+	return entries[0].Place, nil
 }

@@ -269,7 +269,7 @@ func recordsOf(blocks []*ledger.Block, heads []*ledger.Signed, end uint64) (reco
 	const usualHeadBytes = 1 << 10
 	for _, block := range blocks {
 		records = append(records, store.LogRecord{Height: block.Height, Hash: block.Hash(), Pieces: block.Pieces})
-		end, bytes = max(end, block.Height), bytes+usualHeadBytes+uint64(ledger.TransferBytes(block.Transfers))
+		end, bytes = max(end, block.Height), bytes+usualHeadBytes+uint64(ledger.TransferBytes(ledger.WithoutRows(block.Transfers)))
 	}
 	for _, head := range heads {
 		at := min(max(end, head.Height), head.Height+reach)
