@@ -11,6 +11,9 @@ import (
 // the first of them fit.
 const mostPackedBytes = 128 << 20
 
+// The pages of the last soonMillis may take mostSoonBytes, since they are soon sealed. That is two segments at a million a second.
+const mostSoonBytes, soonMillis = 768 << 20, 8000
+
 // packedBlocks keeps the pages that were made for the tail, so that a segment need not compress and hash them again. It is
 // safe for concurrent use.
 type packedBlocks struct {
@@ -20,9 +23,9 @@ type packedBlocks struct {
 }
 
 type packedBlock struct {
-	height    uint64
-	pages     []byte
-	pageBytes []size
+	height, timeMillis uint64
+	pages              []byte
+	pageBytes          []size
 }
 
 // keep takes pages that must not change afterwards, if there is room.
@@ -32,9 +35,21 @@ func (p *packedBlocks) keep(header *ledger.Header, pages []byte, pageBytes []siz
 	if p.byRoot == nil {
 		p.byRoot = map[ledger.Hash]packedBlock{}
 	}
-	if _, known := p.byRoot[header.TransferRoot]; !known && len(pages) > 0 && p.bytes+len(pages) <= mostPackedBytes {
-		p.byRoot[header.TransferRoot], p.bytes = packedBlock{header.Height, pages, pageBytes}, p.bytes+len(pages)
+	if _, known := p.byRoot[header.TransferRoot]; !known && len(pages) > 0 && p.hasRoom(len(pages), header.TimeMillis) {
+		p.byRoot[header.TransferRoot], p.bytes = packedBlock{header.Height, header.TimeMillis, pages, pageBytes}, p.bytes+len(pages)
 	}
+}
+
+func (p *packedBlocks) hasRoom(bytes int, timeMillis uint64) bool {
+	if p.bytes+bytes <= mostPackedBytes {
+		return true
+	}
+	for _, b := range p.byRoot {
+		if b.timeMillis+soonMillis < timeMillis {
+			return false
+		}
+	}
+	return p.bytes+bytes <= mostSoonBytes
 }
 
 // forgetUpTo drops the blocks that segments have.

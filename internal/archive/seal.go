@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ const (
 	// Pages are compressed on one core in coresPerPacker. The other stages of sealing then take about as much again, which
 	// leaves half of the cores to wallets.
 	coresPerPacker = 4
+	// leastShare is the fewest transfers that are worth a core of their own.
+	leastShare = 4096
 	// objectsAtOnce is how many objects of pages may be on their way to the bucket.
 	objectsAtOnce = 4
 	// So many blocks are read or fetched at once, if they have no more transfers than that.
@@ -242,9 +245,15 @@ func (a *Archive) sealBlocks(ctx context.Context, heads []ledger.Signed, source 
 
 func (a *Archive) idsOf(block *ledger.Block) []ledger.Hash {
 	ids := make([]ledger.Hash, len(block.Transfers))
-	for position, t := range block.Transfers {
-		ids[position] = t.ID(a.chainID)
+	var hashers sync.WaitGroup
+	for first, share := 0, max(len(ids)/packers()+1, leastShare); first < len(ids); first += share {
+		hashers.Go(func() {
+			for position := first; position < min(first+share, len(ids)); position++ {
+				ids[position] = block.Transfers[position].ID(a.chainID)
+			}
+		})
 	}
+	hashers.Wait()
 	return ids
 }
 

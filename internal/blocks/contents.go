@@ -3,6 +3,7 @@ package blocks
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -47,6 +48,8 @@ func (k *chunk) Code(c *codec.Codec) {
 	rest := c.Take(len(c.Rest()))
 	if k.transfers, err = ledger.SplitTransfers(make([]ledger.Transfer, 0, len(rest)/ledger.MinTransferBytes), rest); err != nil {
 		c.Fail("%v", err)
+	} else if slices.ContainsFunc(k.transfers, ledger.Transfer.IsRow) {
+		c.Fail("%v", ledger.ErrLoneRow)
 	}
 	k.transfers = ledger.WithRows(k.transfers)
 }

@@ -77,7 +77,7 @@ func TestRowsAreReadFromTheDiskWhereverTheyFallOnItsPages(t *testing.T) {
 	}
 	block := draft.Placed(sent)
 	w.seal(block...)
-	for s.settle(); s.history.IsRecent(2); s.settle() {
+	for s.settle(); s.store.IsRecent(2); s.settle() {
 		w.seal()
 	}
 	for i, want := range block {

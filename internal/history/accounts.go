@@ -115,8 +115,8 @@ func (r *Reader) Candidates(accounts []ledger.Key, low, end chain.Place) (places
 	}
 	for _, account := range accounts {
 		if recent != nil {
-			for _, m := range recent.mentioning(account, low.Position(), high.Position()) {
-				places = append(places, chain.At(height, int(m.position)))
+			for position := range recent.mentioning(account, low.Position(), high.Position()) {
+				places = append(places, chain.At(height, position))
 			}
 			continue
 		}

@@ -2,8 +2,9 @@ package history
 
 import (
 	"cmp"
-	"encoding/binary"
 	"hash/maphash"
+	"iter"
+	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -40,7 +41,7 @@ type recentBlock struct {
 	*ledger.Block
 	*digest
 	// What all questions about the block share is made when the first needs it.
-	mentions func() []mention
+	mentions func() *mentions
 	signed   func() (*ledger.Signed, error)
 	tree     func() merkleTree
 	stubs    func() stubTable
@@ -152,7 +153,7 @@ func (s *Store) extend(old *memory, height uint64) []*recentBlock {
 			continue
 		}
 		b := &recentBlock{Block: block, digest: s.digestOf(block), stubs: stubTableOf(block)}
-		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
+		b.mentions = sync.OnceValue(func() *mentions { return mentionsIn(block) })
 		b.signed = sync.OnceValues(func() (*ledger.Signed, error) { return s.chain.Signed(block.Height) })
 		b.tree = sync.OnceValue(func() merkleTree { return newMerkleTree(ledger.TransferLeaves(block.Transfers)) })
 		recent = append(recent, b)
@@ -191,33 +192,51 @@ func (s *Store) digestOf(block *ledger.Block) *digest {
 	return &digest{block.Height, block.TimeMillis, block.Hash(), ids, marks, places.New(len(ids), func(i int) []byte { return ids[i][:] })}
 }
 
-// A mention says that a transfer is from or to an account whose key begins in a certain way.
+// A mention says that a transfer is from or to an account whose key has a certain hash.
 type mention struct {
-	account  uint64
-	position uint32
+	account, position uint32
 }
 
-func mentionOf(account ledger.Key, position int) mention {
-	return mention{binary.BigEndian.Uint64(account[:]), uint32(position)}
+// mentions are dealt into piles by their accounts, and each pile is in the order of the block. That takes no sorting.
+type mentions struct {
+	all    []mention
+	starts []uint32 // of each pile, and then the end; there is a power of two of piles
 }
 
-func (m mention) compare(other mention) int {
-	return cmp.Or(cmp.Compare(m.account, other.account), cmp.Compare(m.position, other.position))
-}
+func hashOfAccount(key ledger.Key) uint32 { return uint32(maphash.Comparable(markSeed, key)) }
 
-func mentionsIn(block *ledger.Block) []mention {
-	mentions := make([]mention, 0, 2*len(block.Transfers))
+func (m *mentions) pileOf(account uint32) uint32 { return account & uint32(len(m.starts)-2) }
+
+func mentionsIn(block *ledger.Block) *mentions {
+	found := make([]mention, 0, 2*len(block.Transfers))
 	for position, t := range block.Transfers {
-		mentions = append(mentions, mentionOf(t.From(), position), mentionOf(t.To(), position))
+		found = append(found, mention{hashOfAccount(t.From()), uint32(position)}, mention{hashOfAccount(t.To()), uint32(position)})
 	}
-	slices.SortFunc(mentions, mention.compare)
-	return mentions
+	m := &mentions{make([]mention, len(found)), make([]uint32, 1<<bits.Len(uint(len(found)/8))+1)}
+	for _, one := range found {
+		m.starts[m.pileOf(one.account)]++
+	}
+	for pile := 1; pile < len(m.starts); pile++ {
+		m.starts[pile] += m.starts[pile-1]
+	}
+	for _, one := range slices.Backward(found) {
+		start := &m.starts[m.pileOf(one.account)]
+		*start--
+		m.all[*start] = one
+	}
+	return m
 }
 
-// mentioning returns an account's mentions from one position up to but excluding another.
-func (b *recentBlock) mentioning(account ledger.Key, from, to int) []mention {
-	mentions := b.mentions()
-	first, _ := slices.BinarySearchFunc(mentions, mentionOf(account, from), mention.compare)
-	end, _ := slices.BinarySearchFunc(mentions, mentionOf(account, to), mention.compare)
-	return mentions[first:end]
+// mentioning yields the positions, from one up to but excluding another, that may name an account.
+func (b *recentBlock) mentioning(key ledger.Key, from, to int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		m, account := b.mentions(), hashOfAccount(key)
+		pile := m.all[m.starts[m.pileOf(account)]:m.starts[m.pileOf(account)+1]]
+		first, _ := slices.BinarySearchFunc(pile, from, func(one mention, from int) int { return cmp.Compare(int(one.position), from) })
+		for _, one := range pile[first:] {
+			if int(one.position) >= to || one.account == account && !yield(int(one.position)) {
+				return
+			}
+		}
+	}
 }

@@ -112,14 +112,18 @@ func EntriesOf(b *ledger.Block, ids []ledger.Hash) []Entry {
 	if b.Mandate != nil {
 		entries = append(entries, Entry{AnyTenure, chain.At(b.Height, 0)}, Entry{TenureKey(b.Producer), chain.At(b.Height, 0)})
 	}
+	var from uint64 // the fingerprint of the last sender, which is also that of any rows after it
 	for i, t := range b.Transfers {
 		place := chain.At(b.Height, i)
-		entries = append(entries, Entry{IDKey(ids[i]), place}, Entry{AccountKey(t.From(), nil), place}, Entry{AccountKey(t.To(), nil), place})
+		if !t.IsRow() {
+			from = AccountKey(t.From(), nil) - kindAccount
+		}
+		entries = append(entries, Entry{IDKey(ids[i]), place}, Entry{kindAccount | from, place}, Entry{AccountKey(t.To(), nil), place})
 		if memo := t.Memo(); len(memo) > 0 {
 			entries = append(entries, Entry{AccountKey(t.From(), memo), place}, Entry{AccountKey(t.To(), memo), place})
 		}
 		if hasRefs {
-			entries = append(entries, Entry{senderKey(t.From()), place})
+			entries = append(entries, Entry{kindSender | from, place})
 		}
 		if t.HasRef() {
 			entries = append(entries, Entry{stubKey(t.Stub()), place})
@@ -146,12 +150,26 @@ func sorted(entries []Entry) []Entry {
 	}
 	var start int32
 	for _, end := range starts { // each has moved up to the end of its pile
-		if end-start > 1 {
-			slices.SortFunc(dealt[start:end], Compare)
-		}
+		sortPile(dealt[start:end])
 		start = end
 	}
 	return dealt
+}
+
+// sortPile sorts by insertion for as long as that is cheap. It is for a short pile, and for a busy account's, which is in order.
+func sortPile(pile []Entry) {
+	moves := 8*len(pile) + 64
+	for i := 1; i < len(pile); i++ {
+		e, at := pile[i], i
+		for ; at > 0 && e.less(pile[at-1]); at-- {
+			pile[at] = pile[at-1]
+		}
+		pile[at] = e
+		if moves -= i - at; moves < 0 {
+			slices.SortFunc(pile, Compare)
+			return
+		}
+	}
 }
 
 // MergeSorted returns the entries of sorted lists, of which there is at least one, in order.

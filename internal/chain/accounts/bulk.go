@@ -24,40 +24,71 @@ var (
 	ErrWrongRows    = errors.New("a bulk transfer is not followed by just its rows")
 )
 
-// mostReadAhead bounds the bulk transfers whose rows are looked up while an earlier one is applied.
-const mostReadAhead = 4
+const (
+	// mostReadAhead bounds the bulk transfers whose rows are looked up while an earlier one is applied.
+	mostReadAhead = 6
+	// rowsPerCore are enough to be worth waking a core for, when nothing else can be done meanwhile.
+	rowsPerCore = 8 * stubBatch
+)
+
+// A form says what a list has of its bulk transfers.
+type form uint8
+
+const (
+	asSigned form = iota // no outcome, and no rows
+	asPlaced             // each has its outcome, and is followed by what a block says are its rows
+	asMade               // likewise, and this node has made those rows from it
+)
 
 // A bulkReading is all the work on a bulk's rows that does not depend on the order of transfers.
 type bulkReading struct {
 	done      sync.WaitGroup
 	rows      []ledger.Transfer
+	isShared  bool // the rows are the block's own, and must not change
 	receivers [ledger.MaxBulkRows]change
 	stubs     [ledger.MaxBulkRows]soughtStub
 }
 
 var spareReadings = sync.Pool{New: func() any { return new(bulkReading) }}
 
-// read needs nothing that Apply writes, so it may run on any goroutine.
-func (r *bulkReading) read(d *Draft, bulk ledger.Transfer) {
-	if len(bulk.SkippedRows()) > 0 { // those must be judged as they were signed
+// read needs nothing that Apply writes, so it may run on any goroutine. The list begins with the bulk.
+func (r *bulkReading) read(d *Draft, list []ledger.Transfer, f form, isAwaited bool) {
+	bulk, count := list[0], list[0].RowCount()
+	skips := len(bulk.SkippedRows()) > 0
+	if r.isShared = f == asMade && !skips && count < len(list); r.isShared {
+		r.rows = list[1:][:count]
+	} else if r.rows = nil; skips { // those must be judged as they were signed
 		bulk = slices.Clone(bulk)
 		bulk.SetOutcome(new(ledger.Outcome))
 	}
-	r.rows = bulk.AppendRows(nil)
-	for i, row := range r.rows {
-		r.receivers[i].seek(row.To())
+	if !r.isShared {
+		r.rows = bulk.AppendRows(nil)
 	}
-	for sought := range slices.Chunk(r.receivers[:len(r.rows)], lookupBatch) {
+	var helpers sync.WaitGroup
+	for ; isAwaited && count > rowsPerCore; count -= rowsPerCore {
+		first, end := count-rowsPerCore, count
+		helpers.Go(func() { r.lookUp(d, first, end) })
+	}
+	r.lookUp(d, 0, count)
+	helpers.Wait()
+}
+
+func (r *bulkReading) lookUp(d *Draft, first, end int) {
+	for i := first; i < end; i++ {
+		r.receivers[i].seek(r.rows[i].To())
+	}
+	for sought := range slices.Chunk(r.receivers[first:end], lookupBatch) {
 		d.findBefore(sought)
 	}
-	for first := 0; first < len(r.rows); first += stubBatch {
-		d.seekInWindow(r.rows[first:min(first+stubBatch, len(r.rows))], r.stubs[first:])
+	for ; first < end; first += stubBatch {
+		d.seekInWindow(r.rows[first:min(first+stubBatch, end)], r.stubs[first:])
 	}
 }
 
 // A readAhead reads a list's bulk transfers, on other cores, a few ahead of the one that is being applied.
 type readAhead struct {
 	draft   *Draft
+	form    form
 	rest    []ledger.Transfer
 	started []*bulkReading // oldest first
 }
@@ -70,9 +101,11 @@ func (a *readAhead) next() *bulkReading {
 			a.rest = nil
 			break
 		}
-		bulk, r := a.rest[at], spareReadings.Get().(*bulkReading)
-		a.rest, a.started = a.rest[at+1:], append(a.started, r)
-		r.done.Go(func() { r.read(a.draft, bulk) })
+		list, r, isAwaited := a.rest[at:], spareReadings.Get().(*bulkReading), len(a.started) == 0
+		if a.rest, a.started = list[1:], append(a.started, r); a.form == asMade {
+			a.rest = a.rest[min(list[0].RowCount(), len(a.rest)):]
+		}
+		r.done.Go(func() { r.read(a.draft, list, a.form, isAwaited) })
 	}
 	r := a.started[0]
 	a.started = a.started[1:]
@@ -86,10 +119,9 @@ func (a *readAhead) stop() {
 	}
 }
 
-// applyWithBulks is Refusals for a list that may have bulk transfers. If it is part of a block, each has its outcome, and
-// its rows after it.
-func (d *Draft) applyWithBulks(transfers []ledger.Transfer, isBlock bool, refused func(int, error) bool) {
-	ahead := readAhead{draft: d, rest: transfers}
+// applyWithBulks is Refusals for a list that may have bulk transfers.
+func (d *Draft) applyWithBulks(transfers []ledger.Transfer, f form, refused func(int, error) bool) {
+	ahead := readAhead{draft: d, form: f, rest: transfers}
 	defer ahead.stop()
 	for place := 0; place < len(transfers); {
 		var err error
@@ -102,7 +134,7 @@ func (d *Draft) applyWithBulks(transfers []ledger.Transfer, isBlock bool, refuse
 			d.dueRows = d.dueRows[1:]
 		case t.IsBulk():
 			reading := ahead.next()
-			err = d.applyBulk(t, reading, isBlock)
+			err = d.applyBulk(t, reading, f)
 			reading.rows = nil
 			spareReadings.Put(reading)
 		default:
@@ -126,7 +158,7 @@ func (d *Draft) applyWithBulks(transfers []ledger.Transfer, isBlock bool, refuse
 }
 
 // applyBulk leaves the draft unchanged on any error but ErrWrongOutcome, after which it cannot be finished.
-func (d *Draft) applyBulk(t ledger.Transfer, r *bulkReading, isBlock bool) error {
+func (d *Draft) applyBulk(t ledger.Transfer, r *bulkReading, f form) error {
 	sender, stub := d.before(t.From()), &d.seekStubs([]ledger.Transfer{t})[0]
 	if d.finished || d.firstLeg != nil {
 		return d.apply(t, &sender, &sender, stub) // which refuses it
@@ -158,14 +190,16 @@ func (d *Draft) applyBulk(t ledger.Transfer, r *bulkReading, isBlock bool) error
 		isPaid := d.checkRow(row, d.latest(&sender).Balance-fees, receiver, &r.stubs[i]) == nil
 		if isPaid {
 			outcome.SetPaid(i)
-		} else {
-			receiver = &sender
+		} else if receiver = &sender; r.isShared {
+			break // the outcomes differ
 		}
-		r.rows[i] = row.Settle(isPaid, outcome.Number+uint64(i))
+		if !r.isShared {
+			r.rows[i] = row.Settle(isPaid, outcome.Number+uint64(i))
+		}
 		d.execute(r.rows[i], &sender, receiver, &r.stubs[i])
 	}
 
-	if !isBlock {
+	if f == asSigned {
 		placed := slices.Clone(t)
 		placed.SetOutcome(&outcome)
 		d.placed = append(d.placed, placedBulk{placed, r.rows})

@@ -90,7 +90,7 @@ func TestEachRowIsPaidJustIfItCouldBePaidByItself(t *testing.T) {
 
 			other := checking.Draft(genesis, withBulks)
 			for piece := range slices.Chunk(block, 1+random.IntN(100)) {
-				_, err := other.ApplyAll(piece)
+				_, err := []func([]ledger.Transfer) (int, error){other.ApplyAll, other.ApplyStreamed}[height%2](piece)
 				require.NoError(t, err)
 			}
 			require.Equal(t, commit(t, producing, d), commit(t, checking, other))
@@ -133,6 +133,10 @@ func TestABlockHasJustTheRowsThatTheRulesGive(t *testing.T) {
 		"a good row is skipped": paying(1, 0), "a bad row is paid": paying(1, 0, 1, 2), "another number": paying(2, 0, 2), "no outcome": {signed},
 	} {
 		require.ErrorIs(t, verdict(transfers), ErrWrongOutcome, why)
+		before := slices.Concat(transfers...)
+		_, err := s.Draft(genesis, withBulks).ApplyStreamed(transfers)
+		require.ErrorIs(t, err, ErrWrongOutcome, why)
+		require.Equal(t, before, slices.Concat(transfers...))
 	}
 	for why, transfers := range map[string][]ledger.Transfer{
 		"the last row is missing": block[:3], "no bulk": block[1:2], "a row twice": append(block[:4:4], block[3]),
