@@ -195,6 +195,9 @@ func found(w *world) *cluster {
 
 	fatal(ip("link set lo up", "addr add "+hubIP+"/32 dev lo", "addr add "+baseIP+"/32 dev lo", "addr add "+floodIP+"/32 dev lo"))
 	fatal(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	if o.Distance > 0 {
+		startDetour(o.Distance)
+	}
 	for _, l := range layout.Nodes {
 		n := &node{name: l.Name, role: l.Role, key: l.Key, weight: l.Weight, dir: filepath.Join(dir, l.Name)}
 		n.ip, _, _ = strings.Cut(strings.TrimPrefix(l.URL, "http://"), ":")
@@ -234,6 +237,9 @@ func (c *cluster) install(n *node) {
 	})
 	fatal(ip(fmt.Sprintf("link add %s type veth peer name eth0 netns /proc/%d/fd/%d", n.link(), os.Getpid(), n.netns.Fd()),
 		"link set "+n.link()+" up", "route add "+n.ip+"/32 dev "+n.link()+" src "+hubIP))
+	if c.options.Distance > 0 {
+		fatal(ip(detourRule + n.link()))
+	}
 	n.inside(func() {
 		fatal(ip("link set lo up", "link set eth0 up", "addr add "+n.ip+"/32 dev eth0", "route add default via "+hubIP+" dev eth0 onlink"))
 	})

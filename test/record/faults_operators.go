@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-var operatorsDeck = []string{"pace", "pace", "prices", "prices", "stall", "cold_start", "lost_votes", "dead_keeper", "lost_bucket", "rolling", "relist", "sponsors", "signers_only", "partner", "standing", "no_buckets", "hole", "quiet", "lost_data", "lost_data", "stops", "stops"}
+var operatorsDeck = []string{"pace", "pace", "prices", "prices", "stall", "cold_start", "lost_votes", "dead_keeper", "lost_bucket", "rolling", "relist", "sponsors", "signers_only", "partner", "standing", "no_buckets", "hole", "quiet", "lost_data", "lost_data", "stops", "stops", "torn_switches"}
 
 // addPartner makes a gateway that the settings do not list, as docs/operate/partners.md says.
 func (c *cluster) addPartner() {

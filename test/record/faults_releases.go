@@ -88,6 +88,25 @@ var releaseEpisodes = map[string]func(*episode){
 		e.healed(e.others()...)
 		e.add(Note{Kind: "lost_data", Detail: "ms until blocks came, after every node lost its data", Value: e.untilBlocks(2 * rejoinLimit), Limit: rejoinLimit})
 	},
+	// Switches come one after another, and each meets a producer that fails with blocks in flight, and signers that lose power or data.
+	"torn_switches": func(e *episode) {
+		for range 3 {
+			at, acting := e.ms(300, 600), e.acting()
+			e.change(at, func() {})
+			if how := one(e, "power", "pause", "term", "from_most"); how == "from_most" {
+				e.cut([]*node{acting}, e.blocking(), e.someCut(), at+e.ms(100, 900), e.ms(500, 2000))
+			} else {
+				e.hit(acting, how, at+e.ms(100, 900), e.ms(300, 2000))
+			}
+			for _, n := range e.shuffled(e.signers)[:1+e.IntN(len(e.signers))] {
+				e.hit(n, one(e, "power", "pause", "pause", "term", "wipe_data"), at+e.ms(100, 1500), e.ms(100, 1500))
+			}
+			if e.wg.Wait(); !e.recover("a torn switch") {
+				return
+			}
+			e.switching.Wait()
+		}
+	},
 	// Producers, a minority of the signers and a gateway are told to stop at once, among elections and perhaps a switch.
 	"stops": func(e *episode) {
 		began := now()

@@ -23,7 +23,7 @@ import (
 
 type options struct {
 	Seed                                                   uint64
-	For, Block, BaseInterval                               time.Duration
+	For, Block, BaseInterval, Distance                     time.Duration
 	Weights, Window, Episodes, Uplink, Earlier, SDK        string
 	Gateways, Idle, TraceBlocks, Bulk, RefBlocks, RefStubs int
 	TheirBase, BucketsInData, Folders, SmallBlocks         bool
@@ -154,6 +154,7 @@ func main() {
 	o := options{Seed: seed}
 	flag.DurationVar(&o.For, "for", 3*time.Minute, "how long to play faults")
 	flag.DurationVar(&o.Block, "block-interval", []time.Duration{2000, 200, 2000, 500, 2000}[seed%5]*time.Millisecond, "")
+	flag.DurationVar(&o.Distance, "distance", 0, "how long a packet takes between the two farthest of three regions")
 	flag.BoolVar(&o.Quick, "quick", false, "found the network with --quick, in place of an interval")
 	flag.DurationVar(&o.BaseInterval, "base-interval", []time.Duration{4, 3, 5, 2, 5}[seed%5]*time.Second, "")
 	flag.StringVar(&o.Weights, "weights", []string{"22,18,15,14,12,10,9", "29,29,21,21", "10,10,10,10,10,10,10"}[seed%3], "")

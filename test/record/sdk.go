@@ -190,7 +190,7 @@ func (v *verdict) orderedOnce(check, kind string, account hash) {
 			continue
 		}
 		id, isPaid := paid[told.Name]
-		ok := told.Status != "stopped" && !strings.Contains(told.Reason, "TypeError")
+		ok := told.Status != "stopped" && !strings.HasPrefix(told.Reason, "TypeError")
 		if rank[told.Status] > 0 {
 			ok = isPaid && id == told.ID
 		} else if slices.Contains([]string{"rejected", "unsent"}, told.Status) {
