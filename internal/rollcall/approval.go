@@ -8,7 +8,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// ApprovalFile, in a signer's data folder, is the last approval that its operator has left for it to hand out.
+// ApprovalFile is the last approval that a signer's operator has left in its data folder, for it to hand out.
 const ApprovalFile = "approval"
 
 // A heldApproval is the text of an approval's file, which whoever asks for it checks.
