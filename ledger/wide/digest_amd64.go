@@ -12,6 +12,9 @@ import (
 //go:noescape
 func compress(state *[8][lanes]uint64, block *[16][lanes]uint64, constants *[80]uint64)
 
+//go:noescape
+func compressAVX2(state *[8][lanes]uint64, block *[16][lanes]uint64, constants *[80]uint64)
+
 // sha512Constants are the first 64 bits of the fractions of roots of the first primes: square roots for the initial
 // state, and cube roots for the rounds.
 var sha512Constants = sync.OnceValues(func() (initial *[8][lanes]uint64, rounds *[80]uint64) {
@@ -42,7 +45,7 @@ func rootFraction(n, degree int64) uint64 {
 
 // digest gives each of up to eight signatures the SHA-512 of its text. It pads the texts in place.
 func digest(signatures []Signature, texts [][]byte) {
-	if !withIFMA {
+	if !withIFMA && (!Available() || len(texts) < lanes/2) {
 		digestEach(signatures, texts)
 		return
 	}
@@ -66,7 +69,11 @@ func digest(signatures []Signature, texts [][]byte) {
 				}
 			}
 		}
-		compress(&state, &block, rounds)
+		if withIFMA {
+			compress(&state, &block, rounds)
+		} else {
+			compressAVX2(&state, &block, rounds)
+		}
 		for lane, text := range texts {
 			if at+sha512.BlockSize == len(text) {
 				for word := range state {

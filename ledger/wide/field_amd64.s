@@ -976,3 +976,1025 @@ half:
 	JNZ          half
 	VZEROUPPER
 	RET
+
+// func compressAVX2(state *byte, block *byte, constants *byte)
+// Requires: AVX, AVX2
+TEXT ·compressAVX2(SB), $0-24
+	MOVQ state+0(FP), AX
+	MOVQ block+8(FP), CX
+	MOVQ $0x00000002, DX
+
+half:
+	MOVQ    constants+16(FP), BX
+	VMOVDQU (AX), Y0
+	VMOVDQU 64(AX), Y1
+	VMOVDQU 128(AX), Y2
+	VMOVDQU 192(AX), Y3
+	VMOVDQU 256(AX), Y4
+	VMOVDQU 320(AX), Y5
+	VMOVDQU 384(AX), Y6
+	VMOVDQU 448(AX), Y7
+	MOVQ    $0x00000005, SI
+
+rounds:
+	VPBROADCASTQ (BX), Y8
+	VPADDQ       (CX), Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPAND        Y4, Y5, Y8
+	VPANDN       Y6, Y4, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPAND        Y0, Y1, Y8
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      64(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       (CX), Y9, Y8
+	VMOVDQU      896(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       576(CX), Y8, Y8
+	VMOVDQU      Y8, (CX)
+	VPBROADCASTQ 8(BX), Y8
+	VPADDQ       64(CX), Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPAND        Y3, Y4, Y8
+	VPANDN       Y5, Y3, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPAND        Y7, Y0, Y8
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      128(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       64(CX), Y9, Y8
+	VMOVDQU      960(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       640(CX), Y8, Y8
+	VMOVDQU      Y8, 64(CX)
+	VPBROADCASTQ 16(BX), Y8
+	VPADDQ       128(CX), Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPAND        Y2, Y3, Y8
+	VPANDN       Y4, Y2, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPAND        Y6, Y7, Y8
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      192(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       128(CX), Y9, Y8
+	VMOVDQU      (CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       704(CX), Y8, Y8
+	VMOVDQU      Y8, 128(CX)
+	VPBROADCASTQ 24(BX), Y8
+	VPADDQ       192(CX), Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPAND        Y1, Y2, Y8
+	VPANDN       Y3, Y1, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPAND        Y5, Y6, Y8
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      256(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       192(CX), Y9, Y8
+	VMOVDQU      64(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       768(CX), Y8, Y8
+	VMOVDQU      Y8, 192(CX)
+	VPBROADCASTQ 32(BX), Y8
+	VPADDQ       256(CX), Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPAND        Y0, Y1, Y8
+	VPANDN       Y2, Y0, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPAND        Y4, Y5, Y8
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQU      320(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       256(CX), Y9, Y8
+	VMOVDQU      128(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       832(CX), Y8, Y8
+	VMOVDQU      Y8, 256(CX)
+	VPBROADCASTQ 40(BX), Y8
+	VPADDQ       320(CX), Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPAND        Y7, Y0, Y8
+	VPANDN       Y1, Y7, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPAND        Y3, Y4, Y8
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      384(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       320(CX), Y9, Y8
+	VMOVDQU      192(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       896(CX), Y8, Y8
+	VMOVDQU      Y8, 320(CX)
+	VPBROADCASTQ 48(BX), Y8
+	VPADDQ       384(CX), Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPAND        Y6, Y7, Y8
+	VPANDN       Y0, Y6, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPAND        Y2, Y3, Y8
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      448(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       384(CX), Y9, Y8
+	VMOVDQU      256(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       960(CX), Y8, Y8
+	VMOVDQU      Y8, 384(CX)
+	VPBROADCASTQ 56(BX), Y8
+	VPADDQ       448(CX), Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPAND        Y5, Y6, Y8
+	VPANDN       Y7, Y5, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPAND        Y1, Y2, Y8
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      512(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       448(CX), Y9, Y8
+	VMOVDQU      320(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       (CX), Y8, Y8
+	VMOVDQU      Y8, 448(CX)
+	VPBROADCASTQ 64(BX), Y8
+	VPADDQ       512(CX), Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPAND        Y4, Y5, Y8
+	VPANDN       Y6, Y4, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPAND        Y0, Y1, Y8
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQU      576(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       512(CX), Y9, Y8
+	VMOVDQU      384(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       64(CX), Y8, Y8
+	VMOVDQU      Y8, 512(CX)
+	VPBROADCASTQ 72(BX), Y8
+	VPADDQ       576(CX), Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPAND        Y3, Y4, Y8
+	VPANDN       Y5, Y3, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPAND        Y7, Y0, Y8
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQU      640(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       576(CX), Y9, Y8
+	VMOVDQU      448(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       128(CX), Y8, Y8
+	VMOVDQU      Y8, 576(CX)
+	VPBROADCASTQ 80(BX), Y8
+	VPADDQ       640(CX), Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPAND        Y2, Y3, Y8
+	VPANDN       Y4, Y2, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPAND        Y6, Y7, Y8
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQU      704(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       640(CX), Y9, Y8
+	VMOVDQU      512(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       192(CX), Y8, Y8
+	VMOVDQU      Y8, 640(CX)
+	VPBROADCASTQ 88(BX), Y8
+	VPADDQ       704(CX), Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPAND        Y1, Y2, Y8
+	VPANDN       Y3, Y1, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPAND        Y5, Y6, Y8
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQU      768(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       704(CX), Y9, Y8
+	VMOVDQU      576(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       256(CX), Y8, Y8
+	VMOVDQU      Y8, 704(CX)
+	VPBROADCASTQ 96(BX), Y8
+	VPADDQ       768(CX), Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPAND        Y0, Y1, Y8
+	VPANDN       Y2, Y0, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPAND        Y4, Y5, Y8
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQU      832(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       768(CX), Y9, Y8
+	VMOVDQU      640(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       320(CX), Y8, Y8
+	VMOVDQU      Y8, 768(CX)
+	VPBROADCASTQ 104(BX), Y8
+	VPADDQ       832(CX), Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPAND        Y7, Y0, Y8
+	VPANDN       Y1, Y7, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPAND        Y3, Y4, Y8
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQU      896(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       832(CX), Y9, Y8
+	VMOVDQU      704(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       384(CX), Y8, Y8
+	VMOVDQU      Y8, 832(CX)
+	VPBROADCASTQ 112(BX), Y8
+	VPADDQ       896(CX), Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPAND        Y6, Y7, Y8
+	VPANDN       Y0, Y6, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPAND        Y2, Y3, Y8
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQU      960(CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       896(CX), Y9, Y8
+	VMOVDQU      768(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       448(CX), Y8, Y8
+	VMOVDQU      Y8, 896(CX)
+	VPBROADCASTQ 120(BX), Y8
+	VPADDQ       960(CX), Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPAND        Y5, Y6, Y8
+	VPANDN       Y7, Y5, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPAND        Y1, Y2, Y8
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQU      (CX), Y8
+	VPSRLQ       $0x01, Y8, Y9
+	VPSLLQ       $0x3f, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x08, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSLLQ       $0x38, Y8, Y10
+	VPXOR        Y10, Y9, Y9
+	VPSRLQ       $0x07, Y8, Y8
+	VPXOR        Y8, Y9, Y9
+	VPADDQ       960(CX), Y9, Y8
+	VMOVDQU      832(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSLLQ       $0x03, Y9, Y11
+	VPXOR        Y11, Y10, Y10
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y9, Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPADDQ       512(CX), Y8, Y8
+	VMOVDQU      Y8, 960(CX)
+	ADDQ         $0x00000080, BX
+	DECQ         SI
+	JNZ          rounds
+	VPADDQ       (AX), Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VPADDQ       64(AX), Y1, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       128(AX), Y2, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPADDQ       192(AX), Y3, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPADDQ       256(AX), Y4, Y0
+	VMOVDQU      Y0, 256(AX)
+	VPADDQ       320(AX), Y5, Y0
+	VMOVDQU      Y0, 320(AX)
+	VPADDQ       384(AX), Y6, Y0
+	VMOVDQU      Y0, 384(AX)
+	VPADDQ       448(AX), Y7, Y0
+	VMOVDQU      Y0, 448(AX)
+	ADDQ         $0x20, AX
+	ADDQ         $0x20, CX
+	DECQ         DX
+	JNZ          half
+	VZEROUPPER
+	RET

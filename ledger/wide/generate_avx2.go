@@ -53,6 +53,7 @@ func main() {
 	transposePoint("gather", "dst", false)
 	transposePoint("scatter", "src", true)
 	spread()
+	compress()
 	Generate()
 }
 
@@ -162,5 +163,64 @@ func spread() {
 			}
 		}
 	}, dst, shifts)
+	end()
+}
+
+// compress is SHA-512's compression function (FIPS 180-4, section 6.4.2), on a block of each of eight messages. The working
+// variables take half of the registers, so the message schedule overwrites the block.
+func compress() {
+	begin("compress", "state, block, constants *byte")
+	state, block := pointer("state"), pointer("block")
+	w := func(t int) Mem { return limb(block, t%16) }
+	logic := func(instruction func(x, y, result Op)) func(x, y Op) reg.VecVirtual {
+		return func(x, y Op) reg.VecVirtual { return of(func(o ...Op) { instruction(o[0], o[1], o[2]) }, x, y) }
+	}
+	xor, and, andNot := logic(VPXOR), logic(VPAND), logic(VPANDN)
+	load := func(m Mem) reg.VecVirtual { return of(func(o ...Op) { VMOVDQU(o[0], o[1]) }, m) }
+	sigma := func(x reg.VecVirtual, rotations []int, shift ...int) (sum reg.VecVirtual) {
+		include := func(instruction func(...Op), by int) {
+			if part := of(instruction, U8(by), x); sum == nil {
+				sum = part
+			} else {
+				VPXOR(part, sum, sum)
+			}
+		}
+		for _, by := range rotations {
+			include(VPSRLQ, by)
+			include(VPSLLQ, 64-by)
+		}
+		for _, by := range shift {
+			include(VPSRLQ, by)
+		}
+		return sum
+	}
+	eachHalf(func() {
+		constants, left := pointer("constants"), GP64()
+		var v [8]reg.VecVirtual
+		for i := range v {
+			v[i] = load(limb(state, i))
+		}
+		MOVQ(U32(80/16), left)
+		countDown("rounds", left, func() {
+			for t := range 16 {
+				a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
+				VPADDQ(of(VPADDQ, w(t), of(VPBROADCASTQ, constants.Offset(8*t))), h, h)
+				VPADDQ(xor(and(e, f), andNot(g, e)), h, h)
+				VPADDQ(sigma(e, []int{14, 18, 41}), h, h)
+				VPADDQ(h, d, d)
+				VPADDQ(xor(and(a, b), and(c, xor(a, b))), h, h)
+				VPADDQ(sigma(a, []int{28, 34, 39}), h, h)
+				v = [8]reg.VecVirtual{h, a, b, c, d, e, f, g}
+
+				next := of(VPADDQ, w(t), sigma(load(w(t+1)), []int{1, 8}, 7))
+				VPADDQ(sigma(load(w(t+14)), []int{19, 61}, 6), next, next)
+				VMOVDQU(of(VPADDQ, w(t+9), next), w(t))
+			}
+			ADDQ(U32(8*16), constants.Base)
+		})
+		for i := range v {
+			VMOVDQU(of(VPADDQ, limb(state, i), v[i]), limb(state, i))
+		}
+	}, state, block)
 	end()
 }
