@@ -19,10 +19,13 @@ package tenure
 //   - answer with a bucket. From, to: gateway, the asker. Layout: `0x70`, an answer's fields, and `reading:u8`. That is 1 if the
 //     gateway has yet to read its bucket, 2 if the status covers the bucket's tail, and 3 if that bucket is also outside.
 //   - accusation. From, to: any. Layout: `0x08 | evidence`.
-//   - proof. From, to: producer, all; teller, signers. Layout: `0x09 | proof`: a new pledge, lock or signature certificate.
+//   - proof. From, to: producer, all; teller, signers. Layout: `0x09 | proof`: a new pledge, lock or signature certificate. Under a
+//     window, listed gateways get no lock certificate.
 //   - complaint. From, to: listed gateway, signers and standing producers. Layout: `0x0a | its height:u64 | waited_ms:u32`.
 //   - abstention. From, to: signer that lost its votes, the asker. Layout: `0x0b | nonce:32 | status | switch:anchor?`, in
 //     place of an answer.
+//   - hush. From, to: signer, teller. Layout: `0x7c | turn`. For 2 s of that turn, the teller sends it no pledge or lock
+//     certificate, unless the turn is failing.
 //   - clock. From, to: signer, signers and producers. Layout: `0x5c | time_ms:u64 | reply:flag`.
 //
 //	status = tip:anchor | mandate? | pledged:proof? | decided:proof? | offer? | refusing:flag | reply:flag
@@ -61,5 +64,6 @@ package tenure
 //     4,096 kept, half of them for signers and standing producers; 1,024 waiting. The node sends: Passed on once; then one
 //     piece to 2 peers in each beat.
 //   - `0x0a` complaint. From: Counts from listed gateways. Time: No check. Memory: One for each listed gateway.
+//   - `0x7c` hush. From: Counts from signers. Time: No check. Memory: A time for each signer.
 //   - `0x5c` clock. From: Counts from signers. Time: No check. Memory: One for each signer. The node sends: One clock; a reply
 //     gets no reply.
