@@ -750,6 +750,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [An honest producer's dead branch was called invalid](a-dead-branch-called-invalid.md)
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
+- [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [Buckets that passed for whole](breaking-buckets.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)

@@ -360,3 +360,19 @@ func TestTheWindowDropsAWholeBlockOrNoneOfIt(t *testing.T) {
 	fill(t, s, settings, 2)
 	require.EqualValues(t, []uint64{1, 2}, []uint64{s.Floor(), s.Stubs()})
 }
+
+func TestNoRefIsForgottenWhileASnapshotReadsTheWindow(t *testing.T) {
+	const start = releasedLinks - 100 // so that the first block's stubs are in memory which could be given back
+	s, settings := newState(t, 10), withWindow(100, 0)
+	s.window.first, s.window.end, s.ring.end = start, start, start
+	for range 3 {
+		fill(t, s, settings, runStubs)
+	}
+	frozen := s.Freeze()
+	for frozen.nextPart < len(frozen.parts) {
+		_, err := frozen.NextPiece(nil)
+		require.NoError(t, err)
+		fill(t, s, settings, 1)
+		require.Equal(t, 200, remembered(s, 0, 200), "after %d parts", frozen.nextPart)
+	}
+}

@@ -146,7 +146,7 @@ func (f *Frozen) nextWindowPiece(buffer []byte) ([]byte, error) {
 // needs treeMu.
 func (s *State) firstNeeded() uint64 {
 	if f := s.frozen; f != nil && f.nextPart < len(f.parts) {
-		return f.parts[f.nextPart].first
+		return min(f.parts[f.nextPart].first, s.window.first)
 	}
 	return s.window.first
 }
