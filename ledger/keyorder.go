@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -36,6 +37,9 @@ func (c KeyChange) Order(chainID Hash, approver Policy) (*KeyOrder, error) {
 
 // ChainID names the network that the order is for. Check it before signing.
 func (o *KeyOrder) ChainID() Hash { return o.chainID }
+
+// ID is the hash of what the master signs.
+func (o *KeyOrder) ID() Hash { return sha256.Sum256(o.message) }
 
 // Change is what the master is asked to approve. Show it to whoever signs.
 func (o *KeyOrder) Change() KeyChange { return o.change }

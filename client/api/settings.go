@@ -27,20 +27,21 @@ type Settings struct {
 
 // Currency is what the settings say of one. Its amounts count its smallest unit.
 type Currency struct {
-	Number         uint8  `json:"number" doc:"By which accounts and transfers name it."`
-	Code           string `json:"code" doc:"Such as USD. Currency 0 may have none yet."`
-	Decimals       uint8  `json:"decimals" doc:"With 2, an amount of 1250 is shown as 12.50."`
-	MinFee         uint64 `json:"min_fee,string" doc:"The least fee of a transfer."`
-	Reserve        uint64 `json:"reserve,string" doc:"What a new account must receive, and a sender keep."`
-	Supply         uint64 `json:"supply,string" doc:"The sum of all balances, issued or not. It never falls."`
-	Issuer         string `json:"issuer,omitempty" doc:"The account that holds what is not issued, in hex."`
-	Freezer        string `json:"freezer,omitempty" doc:"The account that may freeze and unfreeze others, in hex."`
-	Seizer         string `json:"seizer,omitempty" doc:"The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's."`
-	IssuerAddress  string `json:"issuer_address,omitempty" doc:"The issuer in bech32m."`
-	FreezerAddress string `json:"freezer_address,omitempty" doc:"The freezer in bech32m."`
-	SeizerAddress  string `json:"seizer_address,omitempty" doc:"The seizer in bech32m."`
-	Closed         bool   `json:"closed" doc:"A new account is born frozen, and cannot send until it is admitted."`
-	NetworkAccount string `json:"network_account" doc:"It receives the fees, and nobody can spend from it. In hex."`
+	Number         uint8    `json:"number" doc:"By which accounts and transfers name it."`
+	Code           string   `json:"code" doc:"Such as USD. Currency 0 may have none yet."`
+	Decimals       uint8    `json:"decimals" doc:"With 2, an amount of 1250 is shown as 12.50."`
+	MinFee         uint64   `json:"min_fee,string" doc:"The least fee of a transfer."`
+	Reserve        uint64   `json:"reserve,string" doc:"What a new account must receive, and a sender keep."`
+	Supply         uint64   `json:"supply,string" doc:"The sum of all balances, issued or not. It never falls."`
+	Issuer         string   `json:"issuer,omitempty" doc:"The account that holds what is not issued, in hex."`
+	Freezer        string   `json:"freezer,omitempty" doc:"The account that may freeze and unfreeze others, in hex."`
+	Seizer         string   `json:"seizer,omitempty" doc:"The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's."`
+	IssuerAddress  string   `json:"issuer_address,omitempty" doc:"The issuer in bech32m."`
+	FreezerAddress string   `json:"freezer_address,omitempty" doc:"The freezer in bech32m."`
+	SeizerAddress  string   `json:"seizer_address,omitempty" doc:"The seizer in bech32m."`
+	Closed         bool     `json:"closed" doc:"A new account is born frozen, and cannot send until it is admitted."`
+	Openers        []string `json:"openers,omitempty" nullable:"false" doc:"If there are any, these accounts alone can open an account or a pocket, or send a change of keys. In hex."`
+	NetworkAccount string   `json:"network_account" doc:"It receives the fees, and nobody can spend from it. In hex."`
 }
 
 // Currencies answers GET /v1/currencies. Nothing in it is proven.

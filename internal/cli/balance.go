@@ -71,7 +71,7 @@ func showBalance(cmd *cobra.Command, asJSON bool, address string, account client
 		Decimals uint8        `json:"decimals"`
 		Stale    *staleReport `json:"stale,omitempty"`
 	}{address, api.Account{
-		Balance: account.Balance, Nonce: account.Nonce, Currency: currency.Number, Frozen: account.Frozen, Deadline: account.Deadline,
+		Balance: account.Balance, Nonce: account.Nonce, Currency: currency.Number, Frozen: account.Frozen, Rekeyed: account.Rekeyed, Deadline: account.Deadline,
 		Height: account.Height, Proof: hex.EncodeToString(account.Proof.Bytes()),
 	}, currency.Code, currency.Decimals, reportStale(stale)}
 	var frozen string

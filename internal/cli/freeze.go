@@ -18,8 +18,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const freezerHelp = `Only the currency's freezer may do this. An address that has never been paid is
-opened with the reserve, at the freezer's cost.
+const freezerHelp = `Only the currency's freezer may do this, but an opener may admit. An address that has
+never been paid is opened with the reserve, at the sender's cost. If the currency has
+openers, only they can open one.
 
 A CSV file has the columns address and perhaps memo, with or without a header, and
 may mix currencies. To run it again is safe, and costs only the fees.`
@@ -30,8 +31,8 @@ func newFreezeCommands() []*cobra.Command {
 			"Stop an account's owner from sending, from the next block on. It can still be paid.\nThat does not stop the takers of its pockets, so it then lists those, on standard error."),
 		newFreezeCommand("unfreeze", ledger.Unfreeze, "As a currency's freezer, let an account send again",
 			"Let a frozen account's owner send again, from the next block on. Any payment that the\nowner, or a thief, signed earlier can then go through, unless it has expired."),
-		newFreezeCommand("admit", ledger.Admit, "As a closed currency's freezer, let a new account send",
-			"Let an account of a closed currency send. An admission undoes no freeze or\nseizure, so a list of customers releases no thief."),
+		newFreezeCommand("admit", ledger.Admit, "As an opener, or a closed currency's freezer, let a new account in",
+			"Open an account or a pocket, or let an account of a closed currency send. An admission\nundoes no freeze or seizure, so a list of customers releases no thief."),
 	}
 }
 
@@ -78,6 +79,29 @@ func (f *payerFlags) holderOf(role string, holder ledger.Key, number uint8, know
 		err = fmt.Errorf("%.40s is not the %s, which is %s", name, role, holder.Address())
 	}
 	return from, cmp.Or(err, from.unproven)
+}
+
+// freezerOrOpener returns the account that sends a kind of the freezer's. An opener is preferred for an admission, since the
+// freezer could add no account.
+func (f *payerFlags) freezerOrOpener(ctx context.Context, c *client.Client, kind ledger.TransferKind, freezer ledger.Key, number uint8, known currencies) (source, error) {
+	if kind != ledger.Admit {
+		return f.holderOf("freezer", freezer, number, known)
+	}
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return source{}, err
+	}
+	openers := settings.Openers().Of(number)
+	for _, opener := range openers {
+		if from, err := f.holderOf("opener", opener, number, known); err == nil {
+			return from, nil
+		}
+	}
+	from, err := f.holderOf("freezer", freezer, number, known)
+	if err != nil && len(openers) > 0 {
+		err = fmt.Errorf("you have named no opener, and hold none; `quillway settings show` lists them. Besides, %w", err)
+	}
+	return from, err
 }
 
 // A freezeList is the accounts of one currency, and the wallet of its freezer.
@@ -137,7 +161,7 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 	f.maxFee = cmp.Or(f.maxFee, f.fee)
 	for _, number := range slices.Sorted(maps.Keys(byCurrency)) {
 		list := freezeList{rows: byCurrency[number], sharesKey: f.sharedKey}
-		from, err := f.holderOf("freezer", listed.Of(number).Freezer, number, known)
+		from, err := f.freezerOrOpener(ctx, c, kind, listed.Of(number).Freezer, number, known)
 		if err != nil {
 			return err
 		}

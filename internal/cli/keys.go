@@ -66,7 +66,7 @@ each currency: alice is the one in the first, and alice@MXN or alice@1 another.
 	encryption.bind(add("new [NAME]", "Make a key", cobra.MaximumNArgs(1), encryption.makeKey))
 	encryption.bind(add("import [NAME]", "Save a private seed or a policy, read in hex from standard input", cobra.MaximumNArgs(1), encryption.importKey))
 	add("list", "List your keys and policies", cobra.NoArgs, listKeys)
-	command.AddCommand(newShowKeyCommand(), newPolicyCommand(asJSON), newEncryptCommand())
+	command.AddCommand(newShowKeyCommand(), newPolicyCommand(asJSON), newLinkCommand(asJSON), newEncryptCommand())
 	return command
 }
 
@@ -129,6 +129,18 @@ func listKeys(cmd *cobra.Command, ring keyring.Keyring, _ string, asJSON bool) e
 		}
 		reports = append(reports, keyReport{name, policy.Address(0).Address(), policy.Address(0), policy})
 		fmt.Fprintf(text, "%s  %s (a policy: %d of %d)\n", policy.Address(0).Address(), name, policy.Needed, len(policy.Keys))
+	}
+	if names, err = ring.LinkNames(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		link, err := ring.Link(name)
+		if err != nil {
+			return err
+		}
+		more, lines := reportLink(name, *link)
+		reports = append(reports, more...)
+		text.WriteString(lines)
 	}
 	if len(reports) == 0 {
 		text.WriteString("You have no keys yet; make one with `quillway keys new`.\n")

@@ -126,7 +126,7 @@ func readReceiver(ctx context.Context, c *client.Client, from, to ledger.Key) (_
 	if err != nil {
 		return api.Payable{}, nil, err
 	}
-	isOpen := account.Balance > 0 || account.Nonce > 0 // an empty record has yet to be opened
+	isOpen := account.Balance > 0 || account.Nonce > 0 || account.Opened // an empty record has yet to be opened
 	return api.Payable{Open: isOpen, Frozen: account.Frozen, Unadmitted: account.Unadmitted, Height: account.Height}, &account.Proof.Header, nil
 }
 
@@ -136,6 +136,19 @@ func maySign(t ledger.Transfer) []ledger.Key {
 		return t.Policy().Keys
 	}
 	return []ledger.Key{t.From()}
+}
+
+// describeSigning says which of the keys that may sign have done so.
+func describeSigning(order cosigned, keys []ledger.Key) string {
+	text := fmt.Sprintf("It needs %d more of these keys:\n", order.Missing())
+	for _, key := range keys {
+		text += "  " + key.Address()
+		if slices.Contains(order.Signers(), key) {
+			text += "  has signed"
+		}
+		text += "\n"
+	}
+	return text
 }
 
 // showOrder shows all that a signature would cover, from the order's own bytes.
@@ -163,14 +176,7 @@ func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencie
 	if t.Since() > 0 || t.Ref().IsNamed() { // no order of this program's has either
 		expiry += fmt.Sprintf("\n  ref     %s, claimed unused up to block %d. It may be paid beside another order with its nonce.", t.Ref(), t.Since())
 	}
-	text += fmt.Sprintf("\n  expires %s\n  id      %s\n\nIt needs %d more of these keys:\n", expiry, order.ID(), order.Missing())
-	for _, key := range maySign(t) {
-		text += "  " + key.Address()
-		if slices.Contains(signed, key) {
-			text += "  has signed"
-		}
-		text += "\n"
-	}
+	text += fmt.Sprintf("\n  expires %s\n  id      %s\n\n%s", expiry, order.ID(), describeSigning(order, maySign(t)))
 	if unnamed {
 		text += "\nWARNING: the amounts count the smallest unit, since this machine knows no name for the currency. If it has one, give --settings.\n"
 	}
@@ -249,7 +255,7 @@ soon. Otherwise whoever signs last could wait for the rate to move. Offline, giv
 			if err := confirm(cmd, "Sign this order?", order.ID(), "id", id); err != nil {
 				return fmt.Errorf("nothing was signed: %w", err)
 			}
-			if err := signOrder(order, keys); err != nil {
+			if err := signOrder(order, maySign(order.preview()[0]), keys); err != nil {
 				return err
 			}
 			out = cmp.Or(out, fmt.Sprintf("%s-%s.order", order.ID().Short(), ledger.LeafHash(encodeOrder(order)).Short()))
@@ -267,15 +273,15 @@ soon. Otherwise whoever signs last could wait for the rate to move. Offline, giv
 	return command
 }
 
-func signOrder(order orderFile, names []string) error {
+func signOrder(order cosigned, maySign []ledger.Key, names []string) error {
 	if order.Missing() == 0 {
-		return errors.New("it has all the signatures that it needs; send it with `quillway order submit`")
+		return errors.New("it has all the signatures that it needs, and can be submitted")
 	}
 	ring, err := keyring.Default()
 	if err != nil {
 		return err
 	}
-	wanted := slices.DeleteFunc(maySign(order.preview()[0]), func(key ledger.Key) bool { return slices.Contains(order.Signers(), key) })
+	wanted := slices.DeleteFunc(slices.Clone(maySign), func(key ledger.Key) bool { return slices.Contains(order.Signers(), key) })
 	signers, err := ring.Signers(names, wanted, order.Missing())
 	if err != nil {
 		return err
@@ -344,6 +350,9 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			// A replacement is a new order with a tag of its own, so no proof shows that it is for the same debt.
 			if o := outcomes[0]; o.Status == client.Rejected && o.Reason == api.CodeFenced {
 				return exitError{fmt.Errorf("the account has paid by ref since this order was written, so it can never be confirmed. If another order replaced it, its receiver has been paid; "+
+					"read `quillway statement %s` before you write a new order", t.From().Address()), exitRejected}
+			} else if o.Status == client.Rejected && o.Reason == api.CodeKeysChanged {
+				return exitError{fmt.Errorf("the account's keys have changed since this order was written, so it can never be confirmed. If another order replaced it, its receiver has been paid; "+
 					"read `quillway statement %s` before you write a new order", t.From().Address()), exitRejected}
 			} else if o.Status == client.Rejected && o.Reason == api.CodeNonceUsed {
 				return exitError{fmt.Errorf("another transfer has used nonce %d, so this order can never be confirmed. If that one replaced it, its receiver has been paid; "+

@@ -9,15 +9,20 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// An orderFile collects signatures for one transfer, or for both legs of an exchange.
-type orderFile interface {
+// A cosigned is a file that collects signatures.
+type cosigned interface {
 	json.Marshaler
-	json.Unmarshaler
-	ChainID() ledger.Hash
-	ID() ledger.Hash
 	Signers() []ledger.Key
 	Missing() int
 	Sign(signer crypto.Signer) error
+}
+
+// An orderFile collects signatures for one transfer, or for both legs of an exchange.
+type orderFile interface {
+	cosigned
+	json.Unmarshaler
+	ChainID() ledger.Hash
+	ID() ledger.Hash
 	preview() []ledger.Transfer
 	finish() ([]ledger.Transfer, error)
 	merge(other orderFile) error
@@ -57,7 +62,7 @@ func (o tradeOrder) merge(other orderFile) error {
 	return errMixedOrders
 }
 
-func encodeOrder(order orderFile) []byte {
+func encodeOrder(order cosigned) []byte {
 	data, _ := json.MarshalIndent(order, "", "  ") // it holds only text
 	return append(data, '\n')
 }
@@ -74,6 +79,13 @@ func parseOrder(data []byte) (orderFile, error) {
 	return order, order.UnmarshalJSON(data)
 }
 
+func checkChain(chainID ledger.Hash, genesis *ledger.Genesis) error {
+	if chainID != genesis.ChainID() {
+		return fmt.Errorf("it is for chain %s, and this is chain %s", chainID.Short(), genesis.ChainID().Short())
+	}
+	return nil
+}
+
 // readOrder merges copies of one order, which must be for this chain.
 func readOrder(genesis *ledger.Genesis, paths []string) (merged orderFile, err error) {
 	for _, path := range paths {
@@ -82,8 +94,8 @@ func readOrder(genesis *ledger.Genesis, paths []string) (merged orderFile, err e
 			if err != nil {
 				return nil, err
 			}
-			if order.ChainID() != genesis.ChainID() {
-				return nil, fmt.Errorf("it is for chain %s, and this is chain %s", order.ChainID().Short(), genesis.ChainID().Short())
+			if err := checkChain(order.ChainID(), genesis); err != nil {
+				return nil, err
 			}
 			if merged != nil {
 				err = order.merge(merged)

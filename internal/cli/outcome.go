@@ -61,6 +61,9 @@ type transferReport struct {
 	Pocket      *ledger.Pocket `json:"pocket,omitempty"`
 	HoldSeconds uint32         `json:"hold_seconds,omitempty"`
 	Refund      bool           `json:"refund,omitempty"`
+
+	Generation uint32 `json:"generation,omitempty"`
+	changeReport
 }
 
 func reportTransfer(t ledger.Transfer, currency currencyReport) transferReport {
@@ -68,6 +71,7 @@ func reportTransfer(t ledger.Transfer, currency currencyReport) transferReport {
 		t.Kind(), t.From().Address(), t.To().Address(), t.Amount(), t.Fee(), currency,
 		t.SignedNonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t.Tag()),
 		t.Ref(), t.Since(), t.DeadlineMillis(), t.Pocket(), t.HoldSeconds(), t.IsRefund(),
+		t.Generation(), reportChange(t.Approval().Change()),
 	}
 }
 
@@ -112,6 +116,7 @@ var kindsInWords = map[ledger.TransferKind]string{
 	ledger.Hold:     "hold: the takers can pay it to the payee until the deadline, and then it goes home",
 	ledger.Take:     "take: a pocket pays its payee",
 	ledger.Exchange: "exchange: a pocket pays its payee, if the other leg is paid too",
+	ledger.Rekey:    "rekey: the receiver has these keys from the next block on",
 }
 
 // describeTransfer begins each field with a new line. Unless it is to give all, it leaves out what is usual.
@@ -135,6 +140,8 @@ func describeTransfer(t ledger.Transfer, currency currencyReport, all bool) (tex
 	}
 	if terms := t.Pocket(); terms != nil {
 		text += describeTerms(terms)
+	} else if t.Kind() == ledger.Rekey {
+		text += describeChange(t.Approval().Change())
 	}
 	return text
 }
@@ -158,6 +165,8 @@ func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
 		case o.Status == client.Rejected && err != nil:
 		case o.Status == client.Rejected:
 			err = exitError{errors.New("what is rejected can never be confirmed, so it is safe to pay it anew"), exitRejected}
+		case o.Reason == client.ReasonKeysChanged:
+			return exitError{errors.New("these keys can no longer pay it, but the account's present ones can; run the same command with those, which pays nothing twice"), exitUndecided}
 		case waitsForReconciling(o):
 			return errMayBePaid
 		case strings.Contains(o.Reason, "on the earlier network"):

@@ -159,14 +159,15 @@ func walletOf(c *client.Client, from account, store client.Store, signers []cryp
 	if from.policy.IsZero() {
 		return c.NewWallet(signers[0], store)
 	}
-	return c.NewPolicyWallet(from.policy, from.address.Currency(), store, signers...)
+	return c.NewAccountWallet(from.address, from.policy, store, signers...)
 }
 
 func (f *payerFlags) signers(ring keyring.Keyring, from account) ([]crypto.Signer, error) {
 	if _, err := ledger.ParseAddress(from.name); err == nil {
 		return nil, errors.New("--from is an address, which cannot sign; name its key or its policy")
 	}
-	if policy, err := ring.Policy(from.name); err == nil && policy.IsZero() {
+	link, _ := ring.Link(from.name) // one that is damaged has given no account
+	if policy, err := ring.Policy(from.name); err == nil && policy.IsZero() && link == nil {
 		key, err := ring.Load(from.name)
 		return []crypto.Signer{key}, err
 	}

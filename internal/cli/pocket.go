@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -23,7 +24,7 @@ give it back to its home, and can pay nobody else. Then the rest goes home by it
 A POCKET is the address that "hold" prints. If no gateway has its history, give the hex of
 its terms instead, which --json prints. docs/remittance.md is the guide.`,
 	}
-	command.AddCommand(newHoldCommand(), newTakeCommand(), newCancelHoldCommand(), newExchangeCommand(), newRefundCommand(), newShowPocketCommand(), newListPocketsCommand())
+	command.AddCommand(newPocketAddressCommand(), newHoldCommand(), newTakeCommand(), newCancelHoldCommand(), newExchangeCommand(), newRefundCommand(), newShowPocketCommand(), newListPocketsCommand())
 	return command
 }
 
@@ -59,24 +60,64 @@ After a crash or a timeout, run the same command again, as with "quillway send".
 	bindEvenIfFrozen(command, &f.evenIfFrozen)
 	f.bindRef(command, "your own `name` for this hold")
 	flags := command.Flags()
-	flags.StringVar(&f.takers, "takers", "", "the `policy` of up to three keys that can take, or one key; see \"quillway keys policy\"")
+	f.bindPocket(command)
 	flags.DurationVar(&f.span, "for", 0, "how long the takers have, from 1s to 720h")
-	flags.Uint8Var(&f.number, "number", 0, "tells apart pockets that are otherwise alike")
 	command.Flag("valid-for").Usage = "let the hold expire unless it is confirmed within this many `blocks` (default: ten minutes; three days for an order)"
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("takers"), command.MarkFlagRequired("for")))
+	cobra.CheckErr(command.MarkFlagRequired("for"))
+	return command
+}
+
+func (f *holdFlags) bindPocket(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.takers, "takers", "", "the `policy` of up to three keys that can take, or one key; see \"quillway keys policy\"")
+	cmd.Flags().Uint8Var(&f.number, "number", 0, "tells apart pockets that are otherwise alike")
+	cobra.CheckErr(cmd.MarkFlagRequired("takers"))
+}
+
+func (f *holdFlags) takersPolicy() (ledger.Policy, error) {
+	ring, err := keyring.Default()
+	if err != nil {
+		return ledger.Policy{}, err
+	}
+	takers, err := ring.PolicyOf(withoutCurrency(f.takers))
+	if err != nil {
+		return takers, fmt.Errorf("--takers: %w", err)
+	}
+	return takers, nil
+}
+
+func newPocketAddressCommand() *cobra.Command {
+	f := new(holdFlags)
+	command := &cobra.Command{
+		Use:   "address HOME PAYEE --takers POLICY",
+		Short: "Print the address of the pocket with these terms",
+		Long: `Print the address of the pocket that has this home, payee, takers and number. In a currency
+with openers, one of them must "quillway admit" that address before the first hold.`,
+		Example: "  quillway admit $(quillway pocket address maria@MXN qw1... --takers counter)",
+		Args:    cobra.ExactArgs(2),
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			known := currenciesOf(ctx, c)
+			home, homeErr := resolveAccount(args[0], 0, known.named)
+			payee, payeeErr := resolveAccount(args[1], home.address.Currency(), known.named)
+			takers, err := f.takersPolicy()
+			terms := ledger.Pocket{Home: home.address, Payee: payee.address, Number: f.number, Takers: takers}
+			if err := cmp.Or(homeErr, payeeErr, err, terms.Validate()); err != nil {
+				return err
+			}
+			return show(cmd, f.asJSON, map[string]any{"address": terms.Address().Address(), "pocket": terms}, "%s\n", terms.Address().Address())
+		}),
+	}
+	f.bind(command, 30*time.Second)
+	f.bindPocket(command)
 	return command
 }
 
 func (f *holdFlags) hold(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-	takers, err := resolveAccount(f.takers, 0, currenciesOf(ctx, c).named)
-	if err == nil && takers.policy.IsZero() {
-		takers.policy, err = ledger.NewPolicy(1, takers.address)
-	}
+	takers, err := f.takersPolicy()
 	if err != nil {
-		return fmt.Errorf("--takers: %w", err)
+		return err
 	}
 	return f.send(ctx, cmd, c, args, func(home ledger.Key, p client.Payment) client.Payment {
-		p.Kind, p.HoldFor, p.Pocket = ledger.Hold, f.span, &ledger.Pocket{Home: home, Payee: p.To, Number: f.number, Takers: takers.policy}
+		p.Kind, p.HoldFor, p.Pocket = ledger.Hold, f.span, &ledger.Pocket{Home: home, Payee: p.To, Number: f.number, Takers: takers}
 		p.To = p.Pocket.Address()
 		return p
 	})

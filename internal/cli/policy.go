@@ -20,9 +20,9 @@ func newPolicyCommand(asJSON *bool) *cobra.Command {
 		Long: `Make a policy: any --needed of these keys, from one to three of at most five. A KEY is
 one of yours, or the address that "quillway keys show" prints on its holder's machine.
 
-A policy can never change, and its address does not reveal it. So without the policy
-the keys cannot spend: back it up beside each of them. It holds no secret, and
-"quillway keys import" restores it.`,
+An address does not reveal its policy. So without the policy the keys cannot spend:
+back it up beside each of them. It holds no secret, and "quillway keys import"
+restores it. To give an account another policy, see "quillway rekey".`,
 		Example: `  quillway keys policy mine --needed 1 phone spare
   quillway keys policy treasury --needed 3 ana qw1... qw1... qw1... qw1...`,
 		Args: cobra.MinimumNArgs(2),

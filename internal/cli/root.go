@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/wait"
@@ -38,7 +39,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	addGroup(root, "Use a network:",
-		newKeysCommand(), newSendCommand(), newCancelCommand(), newRefCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
+		newKeysCommand(), newRekeyCommand(), newSendCommand(), newCancelCommand(), newRefCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
 		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(), newPassCommand(), newNotifyCommand(),
 	)
 	addGroup(root, "Share an account, or govern a currency:", append(newFreezeCommands(), newSeizeCommand(), newOrderCommand(), newCurrenciesCommand())...)
@@ -82,7 +83,11 @@ func Run(ctx context.Context, words []string, stdout, stderr io.Writer) error {
 func execute(ctx context.Context, root *cobra.Command, words []string) (*cobra.Command, error) {
 	root.SetArgs(words)
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return refuseMissingValues(cmd.Flags(), words) }
-	return root.ExecuteContextC(ctx)
+	command, err := root.ExecuteContextC(ctx)
+	if errors.Is(err, client.ErrWrongKeys) {
+		err = fmt.Errorf("%w; see `quillway rekey show` and `quillway keys link`", err)
+	}
+	return command, err
 }
 
 // Main runs the command that the process was given, and exits if it fails. The release may be empty.

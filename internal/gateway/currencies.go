@@ -22,10 +22,13 @@ func describeCurrency(number uint8, c ledger.Currency) api.Currency {
 	return described
 }
 
-func describeCurrencies(currencies ledger.Currencies) []api.Currency {
+func describeCurrencies(currencies ledger.Currencies, openers ledger.OpenerList) []api.Currency {
 	described := make([]api.Currency, len(currencies))
 	for number := range described {
 		described[number] = describeCurrency(uint8(number), currencies[number])
+		for _, opener := range openers.Of(uint8(number)) {
+			described[number].Openers = append(described[number].Openers, opener.String())
+		}
 	}
 	return described
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -105,9 +106,16 @@ func (r *reader) holds(wanted func(*ledger.Pass) bool) bool {
 	return slices.ContainsFunc(r.passes, func(p shownPass) bool { return p.isSigned && now.Before(p.Expires()) && wanted(p.Pass) })
 }
 
-// speaksFor reports whether a pass is signed under its account's present keys.
+// speaksFor reports whether a pass is signed under its account's present keys. Those of its master count, since it
+// could make itself the spender, and must read the account to pay for a change.
 func (g *Gateway) speaksFor(pass *ledger.Pass) bool {
-	return g.records().CheckSpender(pass.Account, pass.Generation, pass.Policy) == nil
+	records := g.records()
+	err := records.CheckSpender(pass.Account, pass.Generation, pass.Policy)
+	if errors.Is(err, ledger.ErrWrongKeys) {
+		keys := records.KeysOf(pass.Account)
+		return keys.Generation == pass.Generation && records.CheckMaster(pass.Account, keys, pass.Policy) == nil
+	}
+	return err == nil
 }
 
 func (g *Gateway) records() ledger.State {

@@ -28,7 +28,7 @@ func (req *request) settings(in *settingsInput) (reply api.Settings, err error) 
 		Hash: settings.Hash().String(), Raw: raw(settings), Height: height, SinceHeight: since,
 		RuleVersion: settings.RuleVersion, MaxBlockBytes: settings.MaxBlockBytes, MinFee: settings.MinFee, Reserve: settings.Reserve,
 		BlockIntervalMs: uint64(settings.BlockInterval(req.chain.Tip().Genesis).Milliseconds()), SlackMs: uint64(settings.Slack().Milliseconds()),
-		Currencies:   describeCurrencies(settings.CurrenciesOn(req.config.Genesis.Opening)),
+		Currencies:   describeCurrencies(settings.CurrenciesOn(req.config.Genesis.Opening), settings.Openers()),
 		PromisedRate: settings.PromisedRate, GatewayRates: settings.Rates(), NetworkAccount: ledger.NetworkAccount.String(),
 		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways), Keepers: describeMembers(settings.Keepers()),
 		Copies: settings.Copies(), StandIns: settings.StandIns(),

@@ -36,10 +36,8 @@ func (k Keyring) CreatePolicy(name string, policy ledger.Policy) error {
 	if k.PolicyPath(name) == "" {
 		return fmt.Errorf("%.80q is neither a plain name nor a path that ends in %s", name, policySuffix)
 	}
-	for _, path := range []string{k.Path(name), k.PolicyPath(name)} {
-		if _, err := os.Lstat(path); err == nil {
-			return fmt.Errorf("%s exists already; choose another name: %w", path, fs.ErrExist)
-		}
+	if err := refuseTaken(k.Path(name), k.PolicyPath(name), k.linkPath(name)); err != nil {
+		return err
 	}
 	return durable.CreateSecret(k.PolicyPath(name), fmt.Appendf(nil, "%s\n", policy))
 }
@@ -61,13 +59,22 @@ func (k Keyring) Policy(name string) (policy ledger.Policy, err error) {
 	return policy, nil
 }
 
-// Resolve returns the account that a person means by an address, a policy or a key, and the account's policy if it has
+// Resolve returns the account that a person means by an address, a link, a policy or a key, and the account's policy if it has
 // one that is known. A policy or a key has an account in each currency. An address is only ever itself, since
 // nothing says that its owner would look for money anywhere else.
 func (k Keyring) Resolve(text string, currency uint8) (account ledger.Key, policy ledger.Policy, err error) {
 	account, notAddress := ledger.ParseAddress(text)
 	if notAddress == nil {
 		return account, policy, nil
+	}
+	if link, err := k.Link(text); err != nil {
+		return account, policy, err
+	} else if link != nil {
+		account, isLinked := link.In(currency)
+		if !isLinked {
+			return account, policy, fmt.Errorf("%s has no account in currency %d; name its currency as in %[1]s@%[3]d, or add the address with `quillway keys link`", text, currency, link.Accounts[0].Currency())
+		}
+		return account, link.Spender, nil
 	}
 	if policy, err = k.Policy(text); err != nil || !policy.IsZero() {
 		return policy.Address(currency), policy, err
@@ -83,11 +90,32 @@ func (k Keyring) Resolve(text string, currency uint8) (account ledger.Key, polic
 	return policy.Address(currency), policy, err
 }
 
-// NameOf finds the policy, or else the key, that has this account. It is empty if none has.
-func (k Keyring) NameOf(account ledger.Key) (string, error) {
+// PolicyOf returns a policy, a link's spender, or the policy under which one key signs alone. That key may be given by its address.
+func (k Keyring) PolicyOf(text string) (ledger.Policy, error) {
+	if link, err := k.Link(text); link != nil {
+		return link.Spender, nil
+	} else if err != nil {
+		return ledger.Policy{}, err
+	}
+	key, policy, err := k.Resolve(text, 0)
+	if err != nil || !policy.IsZero() {
+		return policy, err
+	}
+	return ledger.NewPolicy(1, key)
+}
+
+// OwnNames lists the policies, and then the keys.
+func (k Keyring) OwnNames() ([]string, error) {
 	policies, err := k.PolicyNames()
 	keys, keysErr := k.Names()
-	for _, name := range slices.Concat(policies, keys) {
+	return slices.Concat(policies, keys), errors.Join(err, keysErr)
+}
+
+// NameOf finds the link, or else the policy or the key, that has this account. It is empty if none has.
+func (k Keyring) NameOf(account ledger.Key) (string, error) {
+	links, err := k.LinkNames()
+	others, keysErr := k.OwnNames()
+	for _, name := range slices.Concat(links, others) {
 		if address, _, err := k.Resolve(name, account.Currency()); err == nil && address == account {
 			return name, nil
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // CurrencyTerms lists what CurrencyEdits can set.
-const CurrencyTerms = "decimals, min-fee, reserve, supply, issuer, freezer, seizer and closed"
+const CurrencyTerms = "decimals, min-fee, reserve, supply, issuer, freezer, seizer, closed and openers, as in openers=A+B"
 
 // CurrencyEdits add or change currencies.
 type CurrencyEdits struct {
@@ -54,7 +54,7 @@ func (e CurrencyEdits) Apply(settings *ledger.Settings, opening ledger.Opening, 
 		}
 		list[number].Code = cmp.Or(list[number].Code, fields[0])
 		for _, name := range slices.Sorted(maps.Keys(terms)) { // decimals comes before the amounts that need it
-			if err := e.setTerm(&list[number], number, name, terms[name]); err != nil {
+			if err := e.setTerm(settings, &list[number], number, name, terms[name]); err != nil {
 				return fmt.Errorf("--currency %s: %s: %w", fields[0], name, err)
 			}
 		}
@@ -63,7 +63,7 @@ func (e CurrencyEdits) Apply(settings *ledger.Settings, opening ledger.Opening, 
 	return nil
 }
 
-func (e CurrencyEdits) setTerm(c *ledger.Currency, number uint8, name, value string) (err error) {
+func (e CurrencyEdits) setTerm(settings *ledger.Settings, c *ledger.Currency, number uint8, name, value string) (err error) {
 	amount := map[string]*uint64{"min-fee": &c.MinFee, "reserve": &c.Reserve, "supply": &c.Supply}[name]
 	role := map[string]*ledger.Key{"issuer": &c.Issuer, "freezer": &c.Freezer, "seizer": &c.Seizer}[name]
 	switch {
@@ -73,6 +73,8 @@ func (e CurrencyEdits) setTerm(c *ledger.Currency, number uint8, name, value str
 		*role = ledger.Key{}
 	case role != nil:
 		*role, err = e.Account(value, number)
+	case name == "openers":
+		err = e.setOpeners(settings, number, value)
 	case name == "closed" && (value == "yes" || value == "no"):
 		c.Closed = value == "yes"
 	case name == "closed":
@@ -87,10 +89,13 @@ func (e CurrencyEdits) setTerm(c *ledger.Currency, number uint8, name, value str
 	return err
 }
 
-func listCurrencies(list ledger.Currencies) (text string) {
+func listCurrencies(list ledger.Currencies, openers ledger.OpenerList) (text string) {
 	for number, c := range list {
 		if list.Listed() {
 			text += fmt.Sprintf("  currency %d, %s\n%s", number, Printable(c.Code), details(termsOf(c), nil))
+		}
+		for _, opener := range openers.Of(uint8(number)) {
+			text += details([]field{{"opener", opener.Address()}}, nil)
 		}
 	}
 	return text

@@ -151,7 +151,7 @@ func (p *Proposal) describeSettings() string {
 		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways) +
 		describeMembers("keeper", old.Keepers(), next.Keepers()) + describePace(old, next, p.genesis)
 	before, after := old.CurrenciesOn(p.opening), next.CurrenciesOn(p.opening)
-	text += describeCurrencies(before, after)
+	text += describeCurrencies(before, after) + describeOpeners(old.Openers(), next.Openers(), after)
 	if !old.Has(ledger.NamedKeepers) && next.RuleVersion > old.RuleVersion {
 		text += "\nAny money at an address that is marked for another currency, which nobody can spend, would go to the network's account.\n"
 	}
@@ -258,7 +258,7 @@ func ListSettings(s *ledger.Settings, genesis *ledger.Genesis) string {
 	for _, f := range numbersOf(s, genesis) {
 		fmt.Fprintf(&text, "  %-14s %s\n", f.name, f.value)
 	}
-	return text.String() + listCurrencies(s.CurrenciesOn(genesis.Opening)) + "\n" + listMembers(s, nil)
+	return text.String() + listCurrencies(s.CurrenciesOn(genesis.Opening), s.Openers()) + "\n" + listMembers(s, nil)
 }
 
 // listMembers has a last column for each member that has a note.

@@ -1,0 +1,294 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
+	"github.com/tallyport/quillway/ledger"
+)
+
+type rekeyFlags struct {
+	sendFlags
+	spender, master, newMaster string
+	keepMaster, again          bool
+}
+
+func newRekeyCommand() *cobra.Command {
+	f := new(rekeyFlags)
+	command := &cobra.Command{
+		Use:   "rekey ACCOUNT --spender KEY [--new-master KEY | --keep-master]",
+		Short: "Change an account's keys, and keep its address",
+		Long: `Change an account's keys. Its spender signs its payments, and its master approves such
+changes. At first both are the key or policy behind its address, so the first change must
+say who is to be master: name a key that you keep offline. From the next block on the
+earlier spender can send nothing, and all that it signed before is ended for good.
+
+A KEY is a key or policy of yours, or the address of a key that is on another machine.
+The account's balance, refs, history and any freeze stay as they are. Each currency's
+account is changed by itself. Afterwards, "quillway keys link" gives it a name.
+
+The master's keys sign here, unless you give --order. The account pays the fee, which
+includes a reserve for each record that the change adds. If a thief may empty it, or the
+currency has openers, have another account pay with --from. Running this again is safe.
+docs/wallets/keys.md is the guide.
+
+` + exitHelp,
+		Example: `  quillway rekey maria --spender phone --new-master cold
+  quillway rekey qw1... --spender qw1... --master qw1... --order change.json
+  quillway rekey sign change.json --out approved.json
+  quillway rekey submit approved.json --from signups`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeKeys,
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			return f.rekey(ctx, cmd, c, args[0])
+		}),
+	}
+	f.bindRekeyPayer(command)
+	flags := command.Flags()
+	flags.StringVar(&f.spender, "spender", "", "the `key` or policy that is to sign the account's payments")
+	flags.StringVar(&f.newMaster, "new-master", "", "the `key` or policy that is to approve later changes")
+	flags.BoolVar(&f.keepMaster, "keep-master", false, "in a first change: leave the key behind the address as the master")
+	flags.StringVar(&f.master, "master", "", "the `key` or policy that approves this change (default: whichever of yours it is)")
+	flags.BoolVar(&f.again, "again", false, "make the change even if those are the present keys, to end all that they have signed")
+	flags.StringVar(&f.order, "order", "", "sign nothing, but write this `file` for the master's keys to sign")
+	_ = command.MarkFlagRequired("spender") // it exists
+	command.MarkFlagsMutuallyExclusive("new-master", "keep-master")
+	for _, flag := range []string{"from", "key", "wait", "max-fee", "memo"} {
+		command.MarkFlagsMutuallyExclusive("order", flag)
+	}
+	command.AddCommand(newSignRekeyCommand(), newSubmitRekeyCommand(), newShowKeysCommand())
+	return command
+}
+
+func (f *sendFlags) bindRekeyPayer(cmd *cobra.Command) {
+	f.bind(cmd, 5*time.Minute)
+	f.bindPayer(cmd, "", "the `account` that pays the fee (default: the one that changes, with its master's keys)")
+	f.wait = client.Confirmed
+	cmd.Flags().StringVar(&f.memo, "memo", "", "a public note of up to 64 bytes")
+	cmd.Flags().StringVar(&f.maxFee, "max-fee", "", "the largest `amount` to pay for the change")
+	cmd.Flags().Var(statusFlag{&f.wait}, "wait", "the status to wait for: confirmed, anchored or final")
+}
+
+func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Client, name string) error {
+	ring, err := keyring.Default()
+	if err != nil {
+		return err
+	}
+	named, err := resolveAccount(name, 0, currenciesOf(ctx, c).named)
+	if err != nil {
+		return err
+	}
+	change := ledger.KeyChange{Account: named.address}
+	if change.Spender, err = ring.PolicyOf(f.spender); err != nil {
+		return fmt.Errorf("--spender: %w", err)
+	} else if f.newMaster != "" {
+		if change.Master, err = ring.PolicyOf(f.newMaster); err != nil {
+			return fmt.Errorf("--new-master: %w", err)
+		}
+	}
+	keys, err := c.Keys(ctx, change.Account)
+	if err != nil {
+		return err
+	} else if keys.Generation == 0 && f.newMaster == "" && !f.keepMaster {
+		return errors.New("the key behind the address would stay the master, and could undo this change; name another with --new-master, or if that key is safe add --keep-master")
+	}
+	if change.Generation = keys.Generation; keys.Generation > 0 && !f.again {
+		if done, err := f.showIfInEffect(ctx, cmd, c, change); done || err != nil {
+			return err
+		}
+	}
+	master, err := f.findMaster(ctx, c, ring, named, keys)
+	if err != nil {
+		return err
+	}
+	order, err := c.NewKeyOrder(ctx, change, master.policy)
+	if err != nil {
+		return err
+	}
+	if f.order != "" {
+		if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s exists; choose another --order", f.order)
+		} else if err != nil {
+			return err
+		}
+		return showKeyOrder(cmd, f.asJSON, order, fmt.Sprintf("\nNothing has been sent. Give %s to the master's keys, for `quillway rekey sign`.\n", f.order))
+	}
+	if _, err := ledger.ParseAddress(master.name); err == nil {
+		return errors.New("the master's key is not here; add --order FILE, and have its holder sign that")
+	}
+	signers, err := f.payerFlags.signers(ring, master)
+	if err != nil {
+		return err
+	}
+	for _, signer := range signers {
+		if err := order.Sign(signer); err != nil {
+			return err
+		}
+	}
+	return f.sendRekey(ctx, cmd, c, order, master.name)
+}
+
+// findMaster returns the account with the name and policy of its master.
+func (f *rekeyFlags) findMaster(ctx context.Context, c *client.Client, ring keyring.Keyring, named account, keys client.Keys) (account, error) {
+	if f.master != "" {
+		policy, err := ring.PolicyOf(f.master)
+		if err != nil {
+			return account{}, fmt.Errorf("--master: %w", err)
+		}
+		return account{f.master, named.address, policy}, nil
+	}
+	held, err := ring.OwnNames()
+	if err != nil {
+		return account{}, err
+	}
+	for _, name := range slices.Concat(f.keys, held, []string{named.name}) {
+		if policy, err := ring.PolicyOf(name); err != nil {
+			continue
+		} else if isMaster, err := c.IsMaster(ctx, named.address, keys, policy); isMaster || err != nil {
+			return account{name, named.address, policy}, err
+		}
+	}
+	return account{}, fmt.Errorf("none of your keys or policies is the master of %s; name it with --master, and add --order if its keys are elsewhere", named.address.Address())
+}
+
+// showIfInEffect says so if an account has a change's generation and keys.
+func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *client.Client, change ledger.KeyChange) (bool, error) {
+	keys, err := c.Keys(ctx, change.Account)
+	if err != nil || keys.Generation != change.Generation {
+		return false, err
+	}
+	isSo, err := c.IsSpender(ctx, change.Account, keys, change.Spender)
+	if isSo && !change.Master.IsZero() {
+		isSo, err = c.IsMaster(ctx, change.Account, keys, change.Master)
+	}
+	if err != nil || !isSo {
+		return false, err
+	}
+	if f.wait != client.Confirmed {
+		header, err := c.Header(ctx, keys.Height)
+		if err == nil {
+			err = c.AwaitBlock(ctx, header, f.wait)
+		}
+		if err != nil {
+			return true, exitError{fmt.Errorf("the change is in effect, but block %d, which shows that, is not %s yet: %w", keys.Height, f.wait, err), exitUndecided}
+		}
+	}
+	report := map[string]any{"status": f.wait, "to": change.Account.Address(), "new_generation": keys.Generation, "height": keys.Height}
+	return true, show(cmd, f.asJSON, report, "%s: those are the account's keys already, since its change %d, as proven at block %d\n", f.wait, keys.Generation, keys.Height)
+}
+
+// sendRekey needs no ref, since only one change can begin a generation. The account itself pays by default, with the keys of
+// its master, which has this name.
+func (f *sendFlags) sendRekey(ctx context.Context, cmd *cobra.Command, c *client.Client, order *ledger.KeyOrder, master string) error {
+	change := order.Change()
+	approval, err := order.Finish()
+	if err != nil {
+		return fmt.Errorf("%w; have the master's other keys run `quillway rekey sign`", err)
+	}
+	from, err := f.source(cmp.Or(f.from, change.Account.Address()), change.Account.Currency(), currenciesOf(ctx, c))
+	if err := cmp.Or(err, from.unproven); err != nil {
+		return err
+	} else if f.from == "" {
+		from.name, from.policy = master, order.Approver()
+	}
+	p, err := f.openPayer(ctx, c, from)
+	if err != nil {
+		return err
+	}
+	defer p.store.Close()
+	p.ShareKey()
+	payment := client.Payment{Kind: ledger.Rekey, Approval: approval, Memo: []byte(f.memo)}
+	outcomes, err := p.confirm(ctx, []client.Payment{payment}, nil, client.Options{Wait: f.wait})
+	_ = p.store.Close() // each save was synced
+	if err != nil || outcomes[0].Status == client.Rejected {
+		if done, waitErr := f.showIfInEffect(ctx, cmd, c, change); done { // an earlier run sent it
+			return waitErr
+		} else if err != nil {
+			return err
+		}
+	}
+	await(ctx, c, outcomes, f.wait)
+	if err := showOutcome(cmd, f.asJSON, outcomes[0], p.shown()); err != nil {
+		return exitError{err, exitUndecided}
+	} else if outcomes[0].Status == client.Rejected {
+		return exitError{fmt.Errorf("this change was not made; see whose the keys are with `quillway rekey show %s`", change.Account.Address()), exitRejected}
+	} else if outcomes[0].Paid() {
+		cmd.PrintErrf("On the machine that is to spend, run: quillway keys link NAME %s --spender KEY\n", change.Account.Address())
+	}
+	return verdict(f.wait, outcomes...)
+}
+
+func newShowKeysCommand() *cobra.Command {
+	var f networkFlags
+	command := &cobra.Command{
+		Use:   "show ACCOUNT [KEY...]",
+		Short: "Show how often an account's keys have changed, and which keys or policies are its present ones",
+		Long: `Show how often an account's keys have changed, and which of these keys or policies, by
+default all of yours, is its spender or its master. The ledger keeps only their hashes;
+each rekey in "quillway statement" has the keys that it named.`,
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeKeys,
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			named, err := resolveAccount(args[0], 0, currenciesOf(ctx, c).named)
+			if err != nil {
+				return err
+			}
+			return showKeys(ctx, cmd, c, f.asJSON, named, args[1:])
+		}),
+	}
+	f.bind(command, 30*time.Second)
+	return command
+}
+
+func showKeys(ctx context.Context, cmd *cobra.Command, c *client.Client, asJSON bool, named account, names []string) error {
+	ring, err := keyring.Default()
+	if err == nil && len(names) == 0 {
+		names, err = ring.OwnNames()
+	}
+	if err != nil {
+		return err
+	}
+	keys, err := c.Keys(ctx, named.address)
+	if err != nil {
+		return err
+	}
+	report := struct {
+		Address    string `json:"address"`
+		Generation uint32 `json:"generation"`
+		Height     uint64 `json:"height,omitempty"`
+		Spender    string `json:"spender,omitempty"`
+		Master     string `json:"master,omitempty"`
+	}{Address: named.address.Address(), Generation: keys.Generation, Height: keys.Height}
+	for _, name := range names {
+		policy, err := ring.PolicyOf(name)
+		if err != nil {
+			return err
+		}
+		isSpender, spenderErr := c.IsSpender(ctx, named.address, keys, policy)
+		isMaster, masterErr := c.IsMaster(ctx, named.address, keys, policy)
+		if err := cmp.Or(spenderErr, masterErr); err != nil {
+			return err
+		}
+		if isSpender {
+			report.Spender = name
+		}
+		if isMaster {
+			report.Master = name
+		}
+	}
+	text := "no gateway knows of a change of its keys"
+	if keys.Generation > 0 {
+		text = fmt.Sprintf("generation %d of its keys, proven at block %d", keys.Generation, keys.Height)
+	}
+	const neither = "none of those that were tried"
+	return show(cmd, asJSON, report, "%s: %s\n  spender %s\n  master  %s\n", report.Address, text, cmp.Or(report.Spender, neither), cmp.Or(report.Master, neither))
+}
