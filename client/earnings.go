@@ -115,12 +115,13 @@ func (c *Client) appendFees(ctx context.Context, fees []Movement, account ledger
 	transfers, err := c.blockTransfers(ctx, block)
 	var share uint64
 	for _, t := range transfers {
-		if t.Currency() == 0 && !t.Kind().OfPocket() {
+		if t.Currency() == 0 && !t.Kind().BurnsFee() {
 			share += t.Fee() - settings.MinFee
 		}
 	}
 	if err != nil || share == 0 {
 		return fees, err
 	}
-	return append(fees, Movement{Kind: FeesEarned, Time: block.Time(), Height: height, In: share, belowReserve: share < settings.Reserve, next: Cursor{Height: height + 1}}), nil
+	cannotOpen := share < settings.Reserve || len(settings.Openers().Of(0)) > 0
+	return append(fees, Movement{Kind: FeesEarned, Time: block.Time(), Height: height, In: share, belowReserve: cannotOpen, next: Cursor{Height: height + 1}}), nil
 }

@@ -86,6 +86,9 @@ func (d *DevOpening) Account(i uint64) Key {
 	}
 }
 
+// DevOpener is the number of a key whose accounts are openers, on a devnet that has any.
+const DevOpener = 9
+
 // The numbers of the DevCurrencies.
 const DevUSD, DevMXN = 0, 1
 

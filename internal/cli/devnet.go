@@ -44,6 +44,7 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.Uint64Var(&o.Reserve, "reserve", d.Reserve, "what a new account must receive, and a sender keep")
 	flags.BoolVar(&o.Private, "private", d.Private, fmt.Sprintf("only followers and the holders of passes may read; the key dev:%d is a follower", ledger.DevFollower))
 	flags.BoolVar(&o.Money, "money", d.Money, "have dollars and pesos, with fees, reserves, and roles whose keys everyone knows")
+	flags.BoolVar(&o.Openers, "openers", d.Openers, fmt.Sprintf("as --money, but with no reserves; only dev:%d and the faucet can open accounts", ledger.DevOpener))
 	flags.Uint32Var(&o.RuleVersion, "rule-version", d.RuleVersion, "the version of the rules on which the network is founded")
 	flags.Uint32Var(&o.RefWindow.Blocks, "ref-window-blocks", 0, "shrink the window of refs to so many blocks, so that claims lapse sooner (default 4096)")
 	flags.Uint32Var(&o.RefWindow.Stubs, "ref-window-stubs", 0, "shrink the window of refs to so many refs (default 16777216)")

@@ -194,7 +194,10 @@ func (k *heldKeys) readerOf(account ledger.Key) (*client.Reader, error) {
 		if err != nil || address != account {
 			continue
 		}
-		wanted := append(slices.Clone(policy.Keys), account)
+		wanted := policy.Keys
+		if policy.IsZero() {
+			wanted = []ledger.Key{account}
+		}
 		held, _ := k.ring.Names()
 		for _, holder := range slices.Concat([]string{name}, k.signers, held) {
 			if key, err := k.ring.Address(holder); err == nil && slices.Contains(wanted, key) {

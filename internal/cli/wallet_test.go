@@ -521,7 +521,9 @@ func (s *shell) inPage(page, pattern string) (found []string) {
 // walletPages lists the pages for wallet developers in the index's order, in which their examples build on each other.
 func (s *shell) walletPages() []string {
 	pages := s.inPage("README.md", `\]\(((?:start|wallets/[\w-]+)\.md)\)`)
-	return slices.DeleteFunc(pages, func(page string) bool { return page == moneyPage })
+	return slices.DeleteFunc(pages, func(page string) bool {
+		return page == moneyPage || page == "wallets/keys.md" && !s.network.Genesis.Settings.Has(ledger.KeyChanges)
+	})
 }
 
 // examples returns the pages' blocks in one language, joined.

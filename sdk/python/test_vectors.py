@@ -75,6 +75,17 @@ class Vectors(unittest.TestCase):
             ends = expiry_after(SimpleNamespace(**v), v["interval_ms"], v["now_ms"], v["span_ms"])
             self.assertEqual(ends, {"valid_until": v["valid_until"], "deadline_ms": v["deadline_ms"]}, v["why"])
 
+    def test_changes_of_keys(self) -> None:
+        keys = json.loads((folder / "../../ledger/testdata/keys.json").read_text(encoding="utf-8"))
+        chain = Network(money["genesis"])
+        chain.chain_id = unhex(keys["chain_id"])
+        for v in keys["transfers"]:
+            self.assertEqual((chain.id(unhex(v["transfer"])).hex(), fields(unhex(v["transfer"])).generation), (v["id"], v["generation"]))
+        for v in keys["malformed"]:
+            with self.subTest(v["why"]):
+                self.assertRaises(Invalid, read_transfer, unhex(v["transfer"]))
+        self.assertRaises(Invalid, chain.id, unhex(keys["forged_approval"]))
+
     def test_new_refs(self):
         chain = Network(money["genesis"])
         for case in json.loads((folder / "../internal/once/testdata/cases.json").read_text(encoding="utf-8"))["mint"]:

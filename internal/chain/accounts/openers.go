@@ -17,6 +17,10 @@ func AwaitsReceiver(err error) bool {
 	return errors.Is(err, ErrOpensBelowReserve) || errors.Is(err, ErrNotOpened)
 }
 
+// isUnpaid reports whether an account has never had money or sent anything. A statement cannot tell such an account from one
+// that does not exist, so the two earn the same fees.
+func isUnpaid(a Account) bool { return a.Empty() || a.Opened && a.Nonce == 0 }
+
 func (r *Rules) hasOpeners(currency uint8) bool { return r.withOpeners&(1<<currency) != 0 }
 
 func (r *Rules) isOpenersAdmit(t ledger.Transfer) bool {

@@ -114,6 +114,9 @@ func (r *Report) Print(w io.Writer) {
 	if r.Kinds[ledger.Bulk] > 0 {
 		say("%d of the payments were rows of %d bulk transfers, which skipped %d more", r.InBulk, r.Kinds[ledger.Bulk], r.Kinds[ledger.Skipped])
 	}
+	if r.Kinds[ledger.Rekey] > 0 {
+		say("%d rekeys", r.Kinds[ledger.Rekey])
+	}
 	if r.Refs != (Refs{}) {
 		say("%d refs paid and %d closed; %d used again, by a false claim of their sender's", r.Refs.Paid, r.Refs.Closed, r.Refs.Repeated)
 	}

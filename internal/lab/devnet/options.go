@@ -52,6 +52,9 @@ type Options struct {
 	// Money founds ledger.DevCurrencies. It funds their issuers and freezers, and a ledger.DevPesos and a
 	// ledger.DevShared for each of the Accounts.
 	Money bool
+	// Openers implies Money. It gives each currency two openers in place of a reserve: the accounts of the key ledger.DevOpener, and
+	// of the last key, which is the faucet's.
+	Openers bool
 	// Private founds a private network, whose one follower is ledger.DevFollower.
 	Private bool
 	// AnySimulator leaves the simulator's key out of the settings, so that a test can mine the base chain itself; it saves no
@@ -99,7 +102,10 @@ func (o Options) WithDefaults() Options {
 	o.Slack = cmp.Or(o.Slack, ledger.DefaultSlack)
 	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
 	o.PromisedRate = cmp.Or(o.PromisedRate, ledger.DefaultPromisedRate)
-	if dollars := ledger.DevCurrencies()[ledger.DevUSD]; o.Money {
+	o.Money = o.Money || o.Openers
+	if dollars := ledger.DevCurrencies()[ledger.DevUSD]; o.Openers {
+		o.MinFee = cmp.Or(o.MinFee, dollars.MinFee)
+	} else if o.Money {
 		o.MinFee, o.Reserve = cmp.Or(o.MinFee, dollars.MinFee), cmp.Or(o.Reserve, dollars.Reserve)
 	}
 	o.RuleVersion = cmp.Or(o.RuleVersion, ledger.DefaultRuleVersion)
@@ -124,14 +130,19 @@ func (o Options) opening() *ledger.DevOpening {
 	return dev
 }
 
-// currencies are those of a devnet with Money.
-func (o Options) currencies(opening ledger.Opening) ledger.Currencies {
+// setCurrencies lists those of a devnet with Money.
+func (o Options) setCurrencies(settings *ledger.Settings, opening ledger.Opening) {
 	list := ledger.DevCurrencies()
 	list[0].MinFee, list[0].Reserve = o.MinFee, o.Reserve
 	for number := range list {
 		list[number].Supply = opening.Dev.Supply(opening.Accounts, uint8(number))
 	}
-	return list
+	if o.Openers {
+		list[ledger.DevMXN].Reserve = 0
+		settings.SetOpeners(ledger.DevUSD, []ledger.Key{ledger.KeyOf(ledger.DevKey(ledger.DevOpener)), ledger.KeyOf(ledger.DevKey(o.Accounts - 1))})
+		settings.SetOpeners(ledger.DevMXN, []ledger.Key{ledger.DevPesos(ledger.DevOpener).Address(), ledger.DevPesos(o.Accounts - 1).Address()})
+	}
+	settings.SetCurrencies(list)
 }
 
 const maxOtherNodes = 64 // of each role
@@ -148,6 +159,8 @@ func (o Options) check() error {
 		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
 	case o.Money && !ledger.Money.In(o.RuleVersion):
 		return errors.New("rule version 1 has no currencies; leave out --money")
+	case o.Openers && !ledger.Openers.In(o.RuleVersion):
+		return fmt.Errorf("--openers needs --rule-version %d or later", ledger.Openers.Since())
 	case o.Private && !ledger.PrivateReads.In(o.RuleVersion):
 		return fmt.Errorf("--private needs --rule-version %d or later", ledger.PrivateReads.Since())
 	case o.RefWindow != ledger.RefWindow{} && !ledger.RefTransfers.In(o.RuleVersion):

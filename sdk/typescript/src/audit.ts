@@ -30,7 +30,7 @@ import { type Account, checkAccount, type Paid, type Receipt } from "./verifier.
 export interface Movement {
   /**
    * `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. `seized` was
-   * taken from this account, and `seizure` from another for this one. A `freeze`, `unfreeze` or `admit` is of this
+   * taken from this account, and `seizure` from another for this one. A `freeze`, `unfreeze`, `admit` or `rekey` is of this
    * account, or by it. `supply` is a rise of the currency's supply, which goes to the issuer. A `hold` goes from a
    * pocket's home to the pocket, a `take` or an `exchange` from there to its payee, and a `refund` back home.
    */
@@ -44,6 +44,7 @@ export interface Movement {
     | "freeze"
     | "unfreeze"
     | "admit"
+    | "rekey"
     | "supply"
     | "hold"
     | "take"

@@ -1,6 +1,6 @@
 import { demand, InvalidError, type Reader } from "./codec.js";
 import { toAddress } from "./keys.js";
-import { MAX_CURRENCIES } from "./policy.js";
+import { currencyOf, MAX_CURRENCIES } from "./policy.js";
 
 const MAX_CODE_BYTES = 12;
 
@@ -27,6 +27,8 @@ export class Currency {
   readonly seizer?: string;
   /** A new account is born frozen, until it is admitted. */
   readonly closed: boolean = false;
+  /** If there are any, these accounts alone can open an account or a pocket, or send a change of keys. */
+  readonly openers: readonly string[] = [];
 
   constructor(number: number, fields: Partial<Currency> = {}) {
     Object.assign(this, fields);
@@ -86,5 +88,12 @@ export function readCurrencies(r: Reader): Partial<Currency>[] {
 }
 
 /** There is always a currency 0, which has the settings' own prices. */
-export const currenciesOf = ([first, ...others]: Partial<Currency>[], { minFee, reserve }: Prices): Currency[] =>
-  [{ ...first, minFee, reserve }, ...others].map((fields, number) => new Currency(number, fields));
+export const currenciesOf = (
+  [first, ...others]: Partial<Currency>[],
+  { minFee, reserve }: Prices,
+  allOpeners: Uint8Array[] = [],
+) =>
+  [{ ...first, minFee, reserve }, ...others].map((fields, number) => {
+    const openers = allOpeners.filter((key) => currencyOf(key) === number).map((key) => toAddress(key));
+    return new Currency(number, { ...fields, openers });
+  });

@@ -8,7 +8,9 @@ import { checkHolds } from "./holds.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { Order } from "./order.js";
 import type { Pocket } from "./pocket.js";
-import { currencyOf, isPocket, type Policy } from "./policy.js";
+import { spenderOf } from "./owner.js";
+import { currencyOf, isMarked, isPocket, type Policy } from "./policy.js";
+import { FIRST_KEYS, readOwnKeys } from "./presentkeys.js";
 import type { Prover } from "./prover.js";
 import { Receivers } from "./receivers.js";
 import { hasRefs, newUnnamedRef } from "./ref.js";
@@ -33,7 +35,7 @@ const ORDER_LIFE_MS = 3 * 86_400_000;
 export interface OrderTerms extends Omit<Terms, "amount" | "to"> {
   /** With a `pocket` it may be left out: a hold pays the pocket, and a take its payee. To cancel, take to its home. */
   to?: string;
-  /** Who must sign: the sender's policy, or in a seizure the seizer's. A plain key that is kept offline has none. */
+  /** Who must sign: the sender's policy, or in a seizure the seizer's. A plain key that is kept offline has none. If the sender's keys have changed it is the spender, and `from` is needed. */
   policy?: Policy;
   /** The account that pays, or that is seized from. By default it is the policy's own, or the one that `pocket` implies. */
   from?: string;
@@ -47,7 +49,12 @@ export interface OrderTerms extends Omit<Terms, "amount" | "to"> {
 
 /** Fills in what a pocket's terms imply. */
 function withPocket(terms: OrderTerms): OrderTerms & { to: string } {
-  const { kind, pocket, to = kind === "hold" ? pocket?.address : pocket?.payee } = terms;
+  const {
+    kind,
+    pocket,
+    approval,
+    to = kind === "hold" ? pocket?.address : (pocket?.payee ?? approval?.change.account),
+  } = terms;
   demand(kind !== "return" && kind !== "exchange", "a return is sent by refund, and an exchange begins with trade");
   demand(
     !pocket !== (kind === "hold" || kind === "take"),
@@ -80,7 +87,10 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   await prover.account(address, false, signal); // the amount, the fee and the nonce must rest on a recent proof
   const { account, settings } = await prover.accountAndSettings(address, genesis.settings, "absent", signal);
   const currency = currencyIn(settings, currencyOf(from));
-  checkControl(kind, { address, policy, frozen: account.frozen, settings, currency });
+  const isKeyed = account.rekeyed && mayHaveRef(kind);
+  const spender = isKeyed ? spenderOf({ policy, account: from }) : undefined;
+  const keys = spender ? await readOwnKeys(prover, address, spender, FIRST_KEYS, signal) : FIRST_KEYS;
+  checkControl(terms, { address, policy, frozen: account.frozen, rekeyed: account.rekeyed, keys, settings, currency });
   if (kind === "take" && account.deadline <= account.height)
     throw new PocketStateError(`the pocket is not open: its deadline was block ${account.deadline}`);
 
@@ -113,7 +123,9 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   // since an account that has used one can send nothing with a tag.
   const mark =
     hasRefs(settings) && mayHaveRef(kind) ? { claim: { ref: newUnnamedRef(), since: 0 } } : { tag: newTag() };
-  return Order.create(genesis.chainId, from, policy, { ...signed, fee, nonce, validUntil, deadlineMs, ...mark });
+  const body = { ...signed, fee, nonce, validUntil, deadlineMs, generation: keys.generation, ...mark };
+  const isPlain = mayHaveRef(kind) && !isMarked(from);
+  return Order.create(genesis.chainId, from, spender ?? (isPlain ? undefined : policy), body);
 }
 
 /**

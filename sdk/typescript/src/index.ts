@@ -17,14 +17,18 @@ export { newerToken } from "./tokens.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
 export type { PocketAccount } from "./holds.js";
 export { type Cursor, HoleError, NoChainIdError, NoOpeningError, OmissionError, OtherChainError } from "./incoming.js";
+export { KeyOrder, type KeyOrderFile } from "./keyorder.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Owner } from "./owner.js";
 export type { Reader } from "./passes.js";
+export { createPasskey, openPasskey, type PasskeyOptions } from "./passkey.js";
 export { Pocket } from "./pocket.js";
 export { currencyOf, isPocket, Policy } from "./policy.js";
+export { type KeyOrderTerms, KEYS_CHANGED, type ProvenKeys, type Role } from "./presentkeys.js";
+export { Approval, type KeyChange } from "./rekey.js";
 export { type Claim, namedRef, NO_REF } from "./ref.js";
 export type { Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
@@ -37,8 +41,10 @@ export {
   FundsInUseError,
   InsufficientFundsError,
   NotAllowedError,
+  NotOpenedError,
   PocketStateError,
   ReceiverFrozenError,
+  WrongKeysError,
 } from "./terms.js";
 export { Trade, type TradeFile } from "./trade.js";
 export { type Body, newTag, type Terms, Transfer, type TransferKind } from "./transfer.js";
@@ -61,6 +67,7 @@ export {
   NoRefsError,
   type Payment,
   RefReusedError,
+  type Rekey,
   StoreBehindError,
 } from "./payment.js";
 export { Wallet } from "./wallet.js";

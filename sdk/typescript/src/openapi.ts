@@ -783,6 +783,8 @@ export interface components {
              * @description By which accounts and transfers name it.
              */
             number: number;
+            /** @description If there are any, these accounts alone can open an account or a pocket, or send a change of keys. In hex. */
+            openers?: string[];
             /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
             reserve: string;
             /** @description The address, in hex, of the policy that may seize from frozen accounts. By default the issuer's. */

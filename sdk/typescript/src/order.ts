@@ -1,10 +1,12 @@
 // A transfer on its way round its co-signers.
 
-import { concat, demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
+import { concat, demand, fromHex, InvalidError, Reader, toHex } from "./codec.js";
+import { Cosigning } from "./cosigning.js";
 import { onlyFields, parseJson } from "./fields.js";
 import type { Genesis } from "./genesis.js";
-import { parseAddress, type Signer, toAddress, verifySignature } from "./keys.js";
+import { parseAddress, type Signer, toAddress } from "./keys.js";
 import type { Policy } from "./policy.js";
+import { describeChange } from "./rekey.js";
 import type { Settings } from "./settings.js";
 import {
   type Body,
@@ -13,7 +15,6 @@ import {
   checkSecondVersion,
   exactNonce,
   messageOf,
-  signatureOf,
   Transfer,
   Unsigned,
 } from "./transfer.js";
@@ -35,17 +36,16 @@ export const AS_LEG = Symbol("as a leg");
  */
 export class Order extends Unsigned {
   readonly chainId: string;
-  /** Those that may sign. */
-  readonly #keys: readonly Uint8Array[];
-  readonly #needed: number;
-  /** By the place of the key. */
-  readonly #signatures: (Uint8Array | undefined)[] = [];
+  readonly #cosigning: Cosigning;
 
   private constructor(chainId: string, bytes: Uint8Array, r: Reader) {
     super(bytes, r);
     checkSecondVersion(this);
     demand(/^[0-9a-f]{64}$/.test(chainId), "a chain id has 64 hex digits");
-    [this.#keys, this.#needed] = [this.policy?.keys ?? [this.fromKey], this.policy?.needed ?? 1];
+    this.#cosigning = new Cosigning(
+      this.policy ?? { keys: [this.fromKey], needed: 1 },
+      messageOf(chainId, this.unsigned),
+    );
     this.chainId = chainId;
   }
 
@@ -76,7 +76,7 @@ export class Order extends Unsigned {
       onlyFields(fields, "an order's file", ["chain_id", "unsigned", "signatures"]);
       const { chain_id, unsigned, signatures } = fields;
       const order = Order.ofUnsigned(chain_id, fromHex(unsigned), role);
-      for (const [key, signature] of Object.entries(signatures ?? {})) order.#add(fromHex(key), fromHex(signature));
+      order.#cosigning.adopt(signatures);
       return order;
     } catch (cause) {
       throw new InvalidError(`this is not a valid order: ${cause}`, { cause });
@@ -84,58 +84,33 @@ export class Order extends Unsigned {
   }
 
   toJSON(): OrderFile {
-    const signatures = this.signedBy.map((key) => [toHex(key), toHex(this.#signatures[this.#placeOf(key)]!)]);
-    return { chain_id: this.chainId, unsigned: toHex(this.unsigned), signatures: Object.fromEntries(signatures) };
-  }
-
-  #placeOf(key: Uint8Array): number {
-    const place = this.#keys.findIndex((own) => equal(own, key));
-    demand(place >= 0, `${toAddress(key)} is not one of the keys that may sign this order`);
-    return place;
-  }
-
-  #add(key: Uint8Array, signature: Uint8Array): void {
-    const place = this.#placeOf(key);
-    demand(
-      verifySignature(key, messageOf(this.chainId, this.unsigned), signature),
-      `${toAddress(key)} did not sign this order`,
-    );
-    this.#signatures[place] = signature;
+    return { chain_id: this.chainId, unsigned: toHex(this.unsigned), signatures: this.#cosigning.toJSON() };
   }
 
   get signedBy(): Uint8Array[] {
-    return this.#keys.filter((_, i) => this.#signatures[i]);
+    return this.#cosigning.signedBy;
   }
 
   /** How many more keys must sign. */
   get missing(): number {
-    return Math.max(this.#needed - this.signedBy.length, 0);
+    return this.#cosigning.missing;
   }
 
   /** Adds a signature. It needs no network. Show `describe` to the key's holder first. */
   async sign(signer: Signer): Promise<this> {
-    const place = this.#placeOf(signer.publicKey);
-    this.#signatures[place] = await signatureOf(signer, messageOf(this.chainId, this.unsigned));
+    await this.#cosigning.sign(signer);
     return this;
   }
 
   /** Adds the signatures of copies that were signed side by side. */
   merge(...copies: Order[]): this {
-    for (const copy of copies) {
-      demand(copy.chainId === this.chainId && equal(copy.unsigned, this.unsigned), "these are two different orders");
-      copy.#signatures.forEach((signature, place) => (this.#signatures[place] ??= signature));
-    }
+    for (const copy of copies) this.#cosigning.merge(copy.#cosigning);
     return this;
   }
 
   /** The transfer to submit, once enough keys have signed. */
   transfer(): Transfer {
-    demand(this.missing === 0, `the order needs ${this.missing} more of its keys to sign`);
-    const places = this.signedBy.slice(0, this.#needed).map((key) => this.#placeOf(key));
-    const who = this.policy ? [places.reduce((bits, place) => bits | (1 << place), 0)] : [];
-    return Transfer.parse(
-      concat(this.unsigned, Uint8Array.from(who), ...places.map((place) => this.#signatures[place]!)),
-    );
+    return Transfer.parse(concat(this.unsigned, this.#cosigning.finish().subarray(this.policy ? 0 : 1)));
   }
 
   /**
@@ -165,6 +140,7 @@ export class Order extends Unsigned {
       take: taken,
       return: taken,
       exchange: taken,
+      rekey: this.approval && `${describeChange(this.approval.change)} Pay it ${amount} from ${from}.`,
     };
     // A memo is a stranger's text, which must not pass for another line.
     const memo = String.fromCharCode(...this.memo);
@@ -182,7 +158,7 @@ export class Order extends Unsigned {
       this.since > 0 &&
         `It can be confirmed even after that nonce is used, since it claims its ref from block ${this.claim!.since}.`,
       ends.length > 0 ? `It expires after ${ends.join(", or after ")}.` : "It never expires.",
-      `${this.signedBy.length} of the ${this.#needed} keys that it needs have signed.`,
+      this.#cosigning.describe(),
     ]
       .filter(Boolean)
       .join("\n");

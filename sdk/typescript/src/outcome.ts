@@ -61,7 +61,7 @@ export function confirm(outcome: Outcome, receipt: Receipt): void {
   });
 }
 
-export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fenced"): void {
+export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fenced" | "keys_changed"): void {
   Object.assign(outcome, { status: "rejected", reason });
 }
 

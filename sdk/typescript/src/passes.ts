@@ -1,12 +1,13 @@
 // What a client shows to a private network, so that it may read an account.
 
 import type * as api from "./api.js";
-import { concat, demand, equal, fromHex, hashOf, Reader as Bytes, tagged, toHex, u32, u64 } from "./codec.js";
+import { concat, demand, equal, fromHex, Reader as Bytes, tagged, toHex, u32, u64 } from "./codec.js";
 import { NeedsPassError } from "./errors.js";
 import { onlyFields } from "./fields.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifySignature } from "./keys.js";
 import type { Pocket } from "./pocket.js";
-import { classOf, currencyOf, isMarked, markedAddress, MAX_CURRENCIES, MAX_POLICY_KEYS, Policy } from "./policy.js";
+import { classOf, currencyOf, isMarked, MAX_POLICY_KEYS, Policy } from "./policy.js";
+import { KEY_RECORD_CLASS, keyRecordOf, keysIn } from "./rekey.js";
 
 /** The most that one request shows. */
 const MAX_PASSES = 32;
@@ -14,7 +15,6 @@ const MAX_PASSES = 32;
 const LIFE_MS = 24 * 3_600_000;
 /** How often it signs another. */
 const RENEWAL_MS = 3_600_000;
-const KEY_RECORD_CLASS = 3 * MAX_CURRENCIES;
 
 /** One key of an account, with which a client signs its own passes. */
 export interface Reader {
@@ -33,12 +33,6 @@ export interface PassConfig {
 }
 
 const accountOf = ({ account, signer }: Reader) => (account ? parseAddress(account) : signer.publicKey);
-
-/** Anyone may read this record, whose nonce ends in the account's generation of keys. */
-export const generationRecordOf = (account: Uint8Array) =>
-  markedAddress(KEY_RECORD_CLASS + currencyOf(account), hashOf("keys", Uint8Array.of(0), account, u32(0)));
-
-export const generationIn = (nonce: number) => nonce % 2 ** 24;
 
 /** Returns a pass, in hex. */
 export async function signPass(chainId: string, reader: Reader, expiresMs: number, wide: boolean): Promise<string> {
@@ -196,7 +190,7 @@ export class Passes {
     // This takes the gateway's word, since a lie can only have the pass refused.
     const generation =
       wasRefused || (source.generation === 0 && !isFirst)
-        ? generationIn((await ask(generationRecordOf(account))).nonce)
+        ? keysIn((await ask(keyRecordOf("keys", account))).nonce).generation
         : source.generation;
     while (source.signing) await source.signing.catch(() => {});
     const nowMs = Date.now();

@@ -10,9 +10,10 @@ import type { Request } from "./gateways.js";
 import { toAddress } from "./keys.js";
 import type * as once from "./once/book.js";
 import { addTo, type Outcome } from "./outcome.js";
-import type { Sender } from "./owner.js";
+import { type Sender, spenderOf } from "./owner.js";
 import { ForeignStoreError, type Payment, RefReusedError, wasSignedAs } from "./payment.js";
 import { currencyOf } from "./policy.js";
+import { FIRST_KEYS, type OwnKeys, readOwnKeys } from "./presentkeys.js";
 import type { Prover } from "./prover.js";
 import { Receivers } from "./receivers.js";
 import { hasRefs } from "./ref.js";
@@ -28,8 +29,11 @@ import {
   InsufficientFundsError,
   leastFee,
   NotAllowedError,
+  NotOpenedError,
   intervalOf,
   type Priced,
+  type Standing,
+  WrongKeysError,
 } from "./terms.js";
 import type { Terms, Transfer } from "./transfer.js";
 import type { Account } from "./verifier.js";
@@ -50,6 +54,8 @@ export const mayPass = (error: unknown) =>
     BelowReserveError,
     FrozenError,
     NotAllowedError,
+    NotOpenedError,
+    WrongKeysError,
     BlockedError,
     OutdatedError,
   ].some((kind) => error instanceof kind);
@@ -69,6 +75,7 @@ export class Payer {
   sharesKey = false;
 
   account: LastProven = { balance: 0n, nonce: 0, height: 0 };
+  keys: OwnKeys = FIRST_KEYS;
   /** When that came, by `performance.now()`. */
   provenAt = 0;
   /** Proven, and no older than the account. */
@@ -134,6 +141,11 @@ export class Payer {
 
   distrust(): void {
     this.#readAt = -Infinity;
+  }
+
+  /** Has the next read of the account read its keys too. */
+  doubtKeys(): void {
+    this.keys = { ...this.keys, inDoubt: true };
   }
 
   #wasReadWithin(ms: number): boolean {
@@ -231,10 +243,13 @@ export class Payer {
     const [began, number] = [Date.now(), ++this.#reads.begun];
     const reading = this.prover
       .accountAndSettings(this.address, this.settings, goal, signal, oldProofWillDo, onNearest)
-      .then(({ account, settings, isVouched }) => {
-        const cameAt = performance.now();
+      .then(async ({ account, settings, isVouched }) => {
+        const [cameAt, known] = [performance.now(), this.keys];
+        const keys =
+          account.rekeyed && (await readOwnKeys(this.prover, this.address, spenderOf(this.sender), known, signal));
         return this.inTurn(async () => {
           if (isVouched) this.#reads.good = Math.max(this.#reads.good, number);
+          if (keys && keys !== known && keys.generation >= this.keys.generation) this.keys = keys;
           if (account.height < this.account.height) return;
           await this.beforeNextRead?.();
           [this.beforeNextRead, this.#isRough] = [undefined, oldProofWillDo];
@@ -301,7 +316,11 @@ export class Payer {
   /** A fee that only an old proof asks for may have been lowered. A caller who names a fee or a limit has agreed to that much. */
   checkPricesProven(payments: Payment[]): void {
     if (this.maxFee !== undefined || this.pricesProven) return;
-    if (payments.some(({ kind, fee }) => !fee && leastFee({ kind, isFirstHold: true }, this.currency) > 0n))
+    if (
+      payments.some(
+        ({ kind, approval, fee }) => !fee && leastFee({ kind, approval, isFirstHold: true }, this.currency) > 0n,
+      )
+    )
       throw new OutdatedError(
         "the chain has stopped, the gateway lies, or this machine's clock is ahead; the least fee may have been lowered, so name a fee or set maxFee",
       );
@@ -318,9 +337,21 @@ export class Payer {
     return fee;
   }
 
-  checkControl({ kind }: Pick<Terms, "kind">): void {
-    const { address, sender, account, settings, currency } = this;
-    checkControl(kind, { address, policy: sender.policy, frozen: account.frozen, settings, currency });
+  get standing(): Standing {
+    const { address, sender, account, keys, settings, currency } = this;
+    return {
+      address,
+      policy: sender.policy,
+      frozen: account.frozen,
+      rekeyed: account.rekeyed,
+      keys,
+      settings,
+      currency,
+    };
+  }
+
+  checkControl(payment: Priced): void {
+    checkControl(payment, this.standing);
   }
 
   /** Refuses new payments that could not be confirmed now, but for the funds, and returns what they cost. */

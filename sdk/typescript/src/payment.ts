@@ -4,8 +4,18 @@ import { demand, equal, InvalidError, utf8 } from "./codec.js";
 import { onlyFields } from "./fields.js";
 import { parseAddress } from "./keys.js";
 import type { Pocket } from "./pocket.js";
-import { checkEnding, setsFreeze } from "./terms.js";
-import { checkNewReceiver, copyMemo, memoBytes, TERMS_FIELDS, type Terms, type Transfer } from "./transfer.js";
+import { type Approval, isSameChange } from "./rekey.js";
+import { checkEnding } from "./terms.js";
+import {
+  checkNewReceiver,
+  checkRekey,
+  copyMemo,
+  memoBytes,
+  needsAmount,
+  TERMS_FIELDS,
+  type Terms,
+  type Transfer,
+} from "./transfer.js";
 
 const MAX_REF_BYTES = 256;
 /**
@@ -25,7 +35,7 @@ export const usualLifeMs = ({ kind }: Payment, { freezer }: { freezer?: string }
  * `expiresMs` or `validUntil` it lasts ten minutes if its currency has a freezer, and otherwise for ever.
  *
  * The freezer's wallet may also send the kinds `freeze`, `unfreeze` and `admit`, with an amount of 0. To an address that
- * has never been paid they pay the reserve, which opens it.
+ * has never been paid they pay the reserve, which opens it. An opener's wallet may admit, which also opens a pocket.
  */
 export interface Payment extends Terms {
   /**
@@ -50,18 +60,26 @@ export interface Hold extends Omit<Payment, "to"> {
   holdSeconds: number;
 }
 
+/** A change of some account's keys, which this wallet pays for. Its least fee includes a reserve for each record that it adds. */
+export interface Rekey extends Omit<Payment, "to" | "amount"> {
+  kind: "rekey";
+  approval: Approval;
+  amount?: bigint;
+}
+
 const PAYMENT_FIELDS = ["ref", "expiresMs", ...TERMS_FIELDS];
 
 /** Returns a copy, since a caller may fill its object anew while the call is under way. */
-export function addressed(payment: Payment | Hold): Payment {
+export function addressed(payment: Payment | Hold | Rekey): Payment {
   onlyFields(payment, "a payment", PAYMENT_FIELDS, InvalidPaymentError);
   checkEnding(payment, InvalidPaymentError);
   const {
     ref,
     kind,
     pocket,
-    to = pocket?.address,
-    amount,
+    approval,
+    to = pocket?.address ?? approval?.change?.account,
+    amount = kind === "rekey" ? 0n : undefined,
     fee,
     memo,
     validUntil,
@@ -70,17 +88,18 @@ export function addressed(payment: Payment | Hold): Payment {
     evenIfFrozen,
   } = payment as Payment;
   demand(
-    !kind || kind === "pay" || kind === "hold" || setsFreeze({ kind }),
-    "a wallet can pay, hold, freeze, unfreeze and admit; a take or a seizure begins with Client.order",
+    !kind || kind === "pay" || kind === "hold" || !needsAmount(kind),
+    "a wallet can pay, hold, freeze, unfreeze, admit and rekey; a take or a seizure begins with Client.order",
   );
   // With a ref, a payment of 0 to oneself would be a close.
-  if (!setsFreeze({ kind }) && !(amount > 0)) throw new InvalidPaymentError("the amount must be above 0");
+  if (needsAmount(kind) && !(amount! > 0)) throw new InvalidPaymentError("the amount must be above 0");
   return {
     ref,
     kind,
     pocket,
+    approval,
     to: to!,
-    amount,
+    amount: amount!,
     fee,
     memo: copyMemo(memo),
     validUntil,
@@ -148,7 +167,8 @@ export const wasSignedAs = (p: Payment, t: Transfer) =>
   equal(t.toKey, parseAddress(p.to)) &&
   equal(t.memo, memoBytes(p)) &&
   t.holdSeconds === (p.holdSeconds ?? 0) &&
-  (t.amount === BigInt(p.amount) || (setsFreeze(p) && t.amount > p.amount));
+  (t.amount === BigInt(p.amount) || (!needsAmount(p.kind) && t.amount > p.amount)) &&
+  isSameChange(t.approval, p.approval);
 
 export function checkRefs(payments: Pick<Payment, "ref">[]): void {
   const seen = new Set<string>();
@@ -164,10 +184,11 @@ export function checkRefs(payments: Pick<Payment, "ref">[]): void {
 }
 
 /** Refuses a new payment that no block could hold. A stored one is exempt, since its rules may have allowed it. */
-export function checkNew(from: Uint8Array, { kind = "pay", to, amount }: Payment): void {
+export function checkNew(from: Uint8Array, { kind = "pay", to, amount, approval }: Payment): void {
   const receiver = parseAddress(to);
   try {
     checkNewReceiver(kind, from, receiver, amount);
+    checkRekey({ kind, to, approval });
   } catch (error) {
     throw new InvalidPaymentError((error as Error).message);
   }

@@ -6,7 +6,6 @@ import { parseAddress, toAddress } from "./keys.js";
 import { classOf, markedAddress, MAX_CURRENCIES, POCKET_CLASS, Policy } from "./policy.js";
 
 const MAX_TAKERS = 3;
-export const MAX_TERMS_BYTES = 32 + 32 + 1 + 2 + 32 * MAX_TAKERS;
 export const MAX_HOLD_SECONDS = 30 * 86_400;
 
 /**

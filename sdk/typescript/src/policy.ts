@@ -108,6 +108,17 @@ export class Policy {
     return policy;
   }
 
+  /** Reads the byte that says which of the keys have signed, and returns those. */
+  readSigners(r: Reader): Uint8Array[] {
+    const who = r.u8();
+    const signers = this.keys.filter((_, i) => who & (1 << i));
+    demand(
+      who < 1 << this.keys.length && signers.length === this.needed,
+      `exactly ${this.needed} of the keys must sign`,
+    );
+    return signers;
+  }
+
   /** The form to back up, and the one that the command line takes. */
   get hex(): string {
     return toHex(this.bytes);

@@ -1,12 +1,13 @@
 // What a payer must know of the accounts that it pays: whether they are open, and whether they are frozen.
 
-import { demand } from "./codec.js";
+import { InvalidError } from "./codec.js";
 import type { Currency } from "./currency.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { currencyOf, isNetworkAccount, isPocket } from "./policy.js";
+import { checkApprovals } from "./presentkeys.js";
 import type { Prover } from "./prover.js";
-import { BelowReserveError, openingAmount, ReceiverFrozenError, setsFreeze } from "./terms.js";
-import type { Terms, Transfer } from "./transfer.js";
+import { BelowReserveError, NotOpenedError, openingAmount, ReceiverFrozenError, setsFreeze } from "./terms.js";
+import { mayHaveRef, needsAmount, type Terms, type Transfer } from "./transfer.js";
 
 /** Bounds the accounts that are remembered to be open. */
 const MAX_OPEN_RECEIVERS = 1024;
@@ -35,18 +36,15 @@ export class Receivers {
    * every later nonce. It returns the payments, with the amounts that freezes need in order to open their accounts.
    */
   async check<T extends Terms>(payments: T[], isNew: (i: number) => boolean, currency: Currency, signal: AbortSignal) {
-    const [seen, opening, checked] = [new Set<string>(), openingAmount(currency), [...payments]];
+    const [seen, checked] = [new Set<string>(), [...payments]];
     const small = [...payments.entries()].filter(
       ([i, p]) =>
-        isNew(i) &&
-        p.kind !== "hold" &&
-        !seen.has(p.to) &&
-        seen.add(p.to) &&
-        p.amount < (setsFreeze(p) ? opening : currency.reserve) &&
-        !this.#open.has(p.to),
+        isNew(i) && !seen.has(p.to) && seen.add(p.to) && !this.opensAnyone(p, currency) && !this.#open.has(p.to),
     );
     const spenders = payments
-      .filter((p, i) => currency.freezer && isNew(i) && !p.evenIfFrozen && !setsFreeze(p))
+      .filter(
+        (p, i) => currency.freezer && isNew(i) && !p.evenIfFrozen && !setsFreeze(p) && (!p.approval || p.amount > 0n),
+      )
       .map((p) => (p.kind === "hold" && p.pocket ? p.pocket.payee : p.to))
       .filter((spender) => spender !== this.#payer);
     const [wanted, found] = [[...new Set([...spenders, ...small.map(([, p]) => p.to)])], new Map<string, Receiver>()];
@@ -61,16 +59,47 @@ export class Receivers {
       );
     const frozen = spenders.find((spender) => found.get(spender)!.frozen);
     if (frozen) throw new ReceiverFrozenError(`${frozen} is frozen or not admitted, and could not spend the money`);
+    await checkApprovals(
+      this.#prover,
+      payments.filter((_, i) => isNew(i)),
+      signal,
+    );
     for (const [i, p] of small) {
       if (found.get(p.to)!.open) continue;
-      demand(!isPocket(p.to), `no gateway that answered knows the pocket ${p.to}, and only a hold can open it`);
-      if (!setsFreeze(p))
-        throw new BelowReserveError(
-          `no gateway that answered knows ${p.to}, and a first payment must be at least ${currency.format(opening)}`,
-        );
-      checked[i] = { ...p, amount: opening };
+      const amount = this.#openingAmount(p, currency);
+      if (amount instanceof Error) throw amount;
+      checked[i] = { ...p, amount };
     }
     return checked;
+  }
+
+  /** Whether a payment goes as it is, whether or not its receiver exists. */
+  opensAnyone(p: Terms, currency: Currency): boolean {
+    const isUsual = currency.openers.length === 0 && p.amount >= openingAmount(currency);
+    return isUsual || this.#openingAmount(p, currency) === p.amount;
+  }
+
+  /** The amount with which a payment would open its receiver, if that did not exist, or why it could not. */
+  #openingAmount({ kind, to, amount }: Terms, currency: Currency): bigint | Error {
+    const { openers, issuer, freezer, reserve, code } = currency;
+    const [hasOpeners, address] = [openers.length > 0, toAddress(parseAddress(to))];
+    const least = hasOpeners ? reserve : openingAmount(currency);
+    if (
+      hasOpeners &&
+      !(openers.includes(this.#payer) && mayHaveRef(kind)) &&
+      ![...openers, issuer, freezer].includes(address)
+    )
+      return new NotOpenedError(
+        `no gateway that answered knows ${to}, and in ${code} only an opener can open an account or a pocket`,
+      );
+    if (kind === "hold" || (hasOpeners && isPocket(to))) return amount;
+    if (isPocket(to))
+      return new InvalidError(`no gateway that answered knows the pocket ${to}, and only a hold can open it`);
+    if (amount >= least) return amount;
+    if (!needsAmount(kind)) return least;
+    return new BelowReserveError(
+      `no gateway that answered knows ${to}, and a first payment must be at least ${currency.format(least)}`,
+    );
   }
 
   /** The nonces of those of a sender's transfers, given in order, that their receivers cannot take. */
@@ -93,7 +122,8 @@ export class Receivers {
 
   /** Learns whether an account is open, if the currency has a reserve. Returns whether it could not spend a payment. */
   async prepare(to: string, currency: Currency, signal: AbortSignal): Promise<boolean> {
-    if (!currency.freezer && (currency.reserve === 0n || this.#open.has(to))) return false;
+    if (!currency.freezer && ((currency.reserve === 0n && currency.openers.length === 0) || this.#open.has(to)))
+      return false;
     return (await this.#read(to, true, currency, signal)).frozen;
   }
 
@@ -116,9 +146,12 @@ export class Receivers {
     const proven = await (mustBeFree
       ? prover.recentAccountIfKnown(to, signal)
       : prover.accountIfKnown(to, signal, true));
-    return { open: proven !== undefined && (proven.balance > 0n || proven.nonce > 0), frozen: proven?.frozen === true };
+    return {
+      open: proven !== undefined && (proven.balance > 0n || proven.nonce > 0 || proven.opened),
+      frozen: proven?.frozen === true,
+    };
   }
 }
 
 const isBornFrozen = (key: Uint8Array, { closed, issuer, freezer }: Currency) =>
-  closed && ![issuer, freezer].includes(toAddress(key)) && !isNetworkAccount(key);
+  closed && ![issuer, freezer].includes(toAddress(key)) && !isNetworkAccount(key) && !isPocket(key);

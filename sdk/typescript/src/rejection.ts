@@ -4,11 +4,11 @@ import type { BookEntry } from "./book.js";
 import { demand, equal } from "./codec.js";
 import { inWaves } from "./deadline.js";
 import { isRefusal, isUnavailable, unanswered } from "./errors.js";
-import { endsBy } from "./expiry.js";
 import { HoleError, OmissionError } from "./incoming.js";
 import { parseAddress } from "./keys.js";
 import type { Checkpoint } from "./once/book.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, reject } from "./outcome.js";
+import { endOf, KEYS_CHANGED, proveSender, type SenderProof } from "./presentkeys.js";
 import { accountPath, type Prover } from "./prover.js";
 import { isNamed } from "./ref.js";
 import { searchHistory } from "./search.js";
@@ -67,17 +67,23 @@ export function withholdIfFenced(prover: Prover, outcome: Outcome): void {
  * may have used it. A transfer with a ref may need others: see `proveRefs`.
  */
 export async function proveRejected(prover: Prover, sender: string, claimed: Outcome[], signal: AbortSignal) {
-  const account = await prover.accountIfKnown(sender, signal);
+  const account = await proveSender(
+    prover,
+    sender,
+    claimed.map(({ transfer }) => transfer),
+    signal,
+  );
   if (!account) return; // which decides nothing
   const withRefs = claimed.filter(({ transfer }) => transfer.ref);
   await proveRefs(prover, sender, account, withRefs, signal);
   const used = new Map<number, Outcome[]>();
   for (const outcome of pendingOf(claimed)) {
-    const t = outcome.transfer;
+    const [t, end] = [outcome.transfer, endOf(outcome.transfer, account)];
+    if (isNamed(t.ref) && end === "keys_changed") outcome.reason = KEYS_CHANGED;
     if (t.since > 0 || isNamed(t.ref)) continue;
     if (t.nonce < account.nonce) addTo(used, t.nonce, outcome);
-    else if (account.fenced && isFencedOff(t)) reject(outcome, "fenced");
-    else if (endsBy(t, account.header)) reject(outcome, "expired");
+    else if ((account.fenced || account.rekeyed) && isFencedOff(t)) reject(outcome, "fenced");
+    else if (end) reject(outcome, end);
   }
   if (account.fenced && used.size > 0)
     await proveByCount(prover, sender, account, used, signal).catch(unlessUnreadable);
@@ -122,16 +128,22 @@ function unlessUnreadable(error: unknown): void {
 
 /**
  * A named ref is decided only by the transfer that has used it, since any machine may order it again. An unnamed one is
- * also rejected if it is in no block up to its expiry.
+ * also rejected if it is in no block up to its expiry, or to a change of its keys.
  */
-async function proveRefs(prover: Prover, sender: string, account: Account, claimed: Outcome[], signal: AbortSignal) {
+async function proveRefs(
+  prover: Prover,
+  sender: string,
+  account: SenderProof,
+  claimed: Outcome[],
+  signal: AbortSignal,
+) {
   const mayBeUsed = claimed.filter(({ transfer: t }) => t.nonce < account.nonce || isNamed(t.ref));
   await inWaves(mayBeUsed, signal, async (outcome, signal) => {
     const receipt = await winnerOf(prover, sender, outcome.transfer.ref!, "search", signal);
     if (receipt) await yieldToUse(prover, outcome, useOf(receipt), signal);
   });
   const expired = pendingOf(claimed).filter(
-    ({ transfer: t }) => !isNamed(t.ref) && t.since > 0 && t.since <= account.height && endsBy(t, account.header),
+    ({ transfer: t }) => !isNamed(t.ref) && t.since > 0 && t.since <= account.height && endOf(t, account),
   );
   if (expired.length === 0) return;
   const oldest = expired.reduce((a, b) => (b.transfer.since < a.transfer.since ? b : a));
@@ -141,7 +153,7 @@ async function proveRefs(prover: Prover, sender: string, account: Account, claim
   for (const outcome of expired) {
     const use = found.get(outcome.transfer.ref);
     if (use) await yieldToUse(prover, outcome, use, signal);
-    else reject(outcome, "expired");
+    else reject(outcome, endOf(outcome.transfer, account)!);
   }
 }
 

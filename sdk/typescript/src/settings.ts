@@ -19,6 +19,7 @@ function readMember(r: Reader) {
 }
 
 const MAX_FOLLOWERS = 256;
+const MAX_OPENERS = 64 * 16;
 
 /** The settings that later rule versions add, each with its reader. Its tag is its place in the list, counted from 1. */
 const ADDITIONS = {
@@ -47,6 +48,8 @@ const ADDITIONS = {
   selfUpgradeSeconds: (r: Reader) => r.u32(),
   /** From rule version 4: reads need a pass, and these keys may read everything, as the members may. */
   privacy: (r: Reader) => ({ isPrivate: r.u8() === 1, followers: r.list(MAX_FOLLOWERS, r.hash) }),
+  /** From rule version 4: those of all currencies. Each currency has its own among its fields. */
+  openers: (r: Reader) => r.list(MAX_OPENERS, r.hash),
 };
 
 type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
@@ -95,7 +98,7 @@ export function readSettings(r: Reader) {
   /** The listed gateways that must all have archived a block before signers drop it. Rule version 1 names none. */
   const keepers = known ? fields.gateways.filter((gateway) => !others.has(toHex(gateway.key))) : [];
   /** By their numbers. */
-  const currencies = currenciesOf(additions.currencies ?? [], fields);
+  const currencies = currenciesOf(additions.currencies ?? [], fields, additions.openers);
   return { ...fields, ...additions, keepers, currencies, hash: hashOf("settings", bytes) };
 }
 

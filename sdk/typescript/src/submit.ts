@@ -21,7 +21,7 @@ export const MAX_KEPT_RECEIPTS = 100;
  */
 const MAX_RECHECKS = 3;
 /** With these a gateway says that a well-formed transfer can never be confirmed. */
-const FINAL_CODES = ["expired", "nonce_used", "ref_used", "lapsed", "fenced"];
+const FINAL_CODES = ["expired", "nonce_used", "ref_used", "lapsed", "fenced", "keys_changed", "wrong_keys"];
 
 /** What a wallet does about transfers that are not confirmed. Either function may turn outcomes to replacements. */
 export interface Watch {

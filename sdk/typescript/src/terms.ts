@@ -4,9 +4,12 @@
 import type { Currency } from "./currency.js";
 import { type Expiry, expiryAfter, NEVER } from "./expiry.js";
 import type { Genesis } from "./genesis.js";
+import { parseAddress } from "./keys.js";
 import type { Policy } from "./policy.js";
+import { hasRefs } from "./ref.js";
+import { type Approval, isBehind, recordsOf } from "./rekey.js";
 import type { Settings } from "./settings.js";
-import { isByFreezer, type TransferKind } from "./transfer.js";
+import { isByFreezer, mayHaveRef, type TransferKind } from "./transfer.js";
 import type { Account } from "./verifier.js";
 
 const DAY_MS = 86_400_000;
@@ -47,6 +50,16 @@ export class NotAllowedError extends Error {
   override name = "NotAllowedError";
 }
 
+/** Some keys are not an account's, or are no longer. */
+export class WrongKeysError extends Error {
+  override name = "WrongKeysError";
+}
+
+/** A receiver or a pocket does not exist, in a currency where only openers can add one. */
+export class NotOpenedError extends Error {
+  override name = "NotOpenedError";
+}
+
 /** The pocket is not open to its takers, is not yet due to go home, or has nothing to refund. */
 export class PocketStateError extends Error {
   override name = "PocketStateError";
@@ -62,23 +75,53 @@ export interface Priced {
   kind?: TransferKind;
   /** Its pocket is not known to have had a hold. */
   isFirstHold?: boolean;
+  approval?: Approval;
 }
 
-/** A hold also pays for its return, and a pocket's first for the pocket's two records. */
-export const leastFee = ({ kind, isFirstHold }: Priced, { minFee, reserve }: Currency): bigint =>
-  kind === "hold" ? 2n * (minFee + (isFirstHold ? reserve : 0n)) : minFee;
+/** A hold also pays for its return, and a pocket's first for the pocket's two records. A rekey pays for its records too. */
+export function leastFee({ kind, isFirstHold, approval }: Priced, { minFee, reserve }: Currency): bigint {
+  if (kind === "hold") return 2n * (minFee + (isFirstHold ? reserve : 0n));
+  return approval ? minFee + BigInt(recordsOf(approval.change)) * reserve : minFee;
+}
 
 /** An account as it was last proven, and the policy that would sign for it. */
 export interface Standing {
   address: string;
   policy?: Policy;
   frozen?: boolean;
+  rekeyed?: boolean;
+  keys: { generation: number; areOurs: boolean };
   settings: Settings;
   currency: Currency;
 }
 
+/** Whether the policy, or else the plain key, signs for the account. */
+export function isSpender({ address, policy, rekeyed, keys }: Standing): boolean {
+  if (keys.generation > 0) return keys.areOurs;
+  return !rekeyed && (!policy || isBehind(policy, parseAddress(address)));
+}
+
+/** A master may sign one thing: a rekey of its own account that it has approved. */
+function checkKeys(approval: Approval | undefined, standing: Standing): void {
+  const [{ address, policy, keys, settings, currency }, changed] = [standing, approval?.change.account];
+  const isOwnApproval = () =>
+    policy ? policy.hex === approval!.approver.hex : isBehind(approval!.approver, parseAddress(address));
+  if (approval && !hasRefs(settings))
+    throw new NotAllowedError("keys cannot change until the network has switched to rule version 4");
+  if (!isSpender(standing) && !(changed === address && keys.generation > 0 && isOwnApproval()))
+    throw new WrongKeysError(`those are not the present keys of ${address}`);
+  if (approval && changed === currency.seizer)
+    throw new NotAllowedError(
+      `the policy of ${changed} signs seizures, so its keys can change only once the signers have named another seizer`,
+    );
+  if (approval && currency.openers.length > 0 && !currency.openers.includes(address))
+    throw new NotAllowedError(`in ${currency.code} only an opener can send a change of keys, since that adds records`);
+}
+
 /** Checks that the signers may send a transfer of this kind from the account. */
-export function checkControl(kind: TransferKind = "pay", { address, policy, frozen, settings, currency }: Standing) {
+export function checkControl({ kind = "pay", approval }: Priced, standing: Standing) {
+  const { address, policy, frozen, settings, currency } = standing;
+  if (mayHaveRef(kind)) checkKeys(approval, standing);
   if (policy && settings.ruleVersion === 1)
     throw new NotAllowedError("nobody can sign under a policy until the network has switched to rule version 2");
   if (kind === "hold" && settings.ruleVersion === 1)
@@ -88,8 +131,12 @@ export function checkControl(kind: TransferKind = "pay", { address, policy, froz
       throw new NotAllowedError("only the currency's seizer may seize, or its issuer if it has none");
     if (address === currency.issuer) throw new NotAllowedError("the issuer's account cannot be seized");
     if (!frozen) throw new NotAllowedError(`${address} is not frozen; have the freezer freeze it first`);
-  } else if (isByFreezer(kind) && address !== currency.freezer) {
-    throw new NotAllowedError(`${address} is not the freezer of its currency`);
+  } else if (
+    isByFreezer(kind) &&
+    address !== currency.freezer &&
+    !(kind === "admit" && currency.openers.includes(address))
+  ) {
+    throw new NotAllowedError(`${address} is not the freezer of its currency; an opener could admit, and do no more`);
   } else if (frozen) {
     throw new FrozenError(`${address} cannot send until the freezer of ${currency.code} admits or releases it`);
   }

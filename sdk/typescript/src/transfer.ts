@@ -15,7 +15,7 @@ import {
 import { MAX_DEADLINE_MS } from "./expiry.js";
 import { onlyFields } from "./fields.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
-import { MAX_HOLD_SECONDS, MAX_TERMS_BYTES, Pocket } from "./pocket.js";
+import { MAX_HOLD_SECONDS, Pocket } from "./pocket.js";
 import {
   currencyOf,
   isMarked,
@@ -28,10 +28,13 @@ import {
   Policy,
 } from "./policy.js";
 import { type Claim, NO_REF, REF_BYTES } from "./ref.js";
+import { Approval, checkGeneration, checkLast, isSameChange, type SignatureCheck } from "./rekey.js";
 
 /** The first byte is the kind, counted from 1, plus a bit for each of a tag, a claim and a deadline that follows the memo. */
-const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange"] as const;
+const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange", "rekey"] as const;
 const [TAGGED, CLAIMING, DATED] = [0x80, 0x40, 0x20];
+/** The top bit of the memo's length says that a generation follows those fields, and a policy the body. */
+const [MEMO_LENGTH_AT, KEYED] = [97, 0x80];
 const FEE_AT = 73;
 const NONCE_AT = 81;
 const VALID_UNTIL_AT = 89;
@@ -41,14 +44,11 @@ const SIGNATURE_BYTES = 64;
 const LINK_BYTES = 1 + 32;
 const MAX_MEMO_BYTES = 64;
 const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
+const MAX_POLICY_BYTES = 2 + 32 * MAX_POLICY_KEYS;
+const MAX_SIGNED_BYTES = MAX_POLICY_BYTES + 1 + MAX_NEEDED * SIGNATURE_BYTES;
+/** That of a rekey, whose approval has two policies and is signed under a third. */
 export const MAX_TRANSFER_BYTES =
-  98 +
-  MAX_MEMO_BYTES +
-  (REF_BYTES + 8 + 8) +
-  (4 + MAX_TERMS_BYTES) +
-  (2 + 32 * MAX_POLICY_KEYS) +
-  1 +
-  MAX_NEEDED * SIGNATURE_BYTES;
+  98 + MAX_MEMO_BYTES + (REF_BYTES + 8 + 8 + 4) + (4 + 2 * MAX_POLICY_BYTES + MAX_SIGNED_BYTES) + MAX_SIGNED_BYTES;
 
 const chainBytes = recallingLast(fromHex);
 
@@ -59,6 +59,8 @@ const chainBytes = recallingLast(fromHex);
  *
  * A hold brings money from a pocket's home to the pocket. In a take the pocket's takers pay its payee or its home, and
  * an exchange is a take that happens only together with another. A return sends all home after the deadline.
+ *
+ * A rekey gives `to` the keys that its master has approved, from the next block on.
  */
 export type TransferKind = (typeof KINDS)[number];
 
@@ -78,6 +80,8 @@ export interface Terms {
   pocket?: Pocket;
   /** How long a hold keeps its pocket open to the takers: from a second to 30 days. */
   holdSeconds?: number;
+  /** In a rekey: see `Client.keyOrder`. */
+  approval?: Approval;
   /** Pays a receiver, or holds for a payee, that is frozen or not admitted. It is not signed. */
   evenIfFrozen?: boolean;
 }
@@ -91,6 +95,7 @@ export const TERMS_FIELDS = Object.keys({
   validUntil: true,
   pocket: true,
   holdSeconds: true,
+  approval: true,
   evenIfFrozen: true,
 } satisfies Record<keyof Terms, true>);
 
@@ -101,7 +106,16 @@ export function checkBody(body: Body): void {
     "unsigned" in body
       ? ["fromKey", "toKey", "currency", "policy", "link", "unsigned", "bytes", "signedBy", "chainId"]
       : [];
-  onlyFields(body, "a transfer", [...TERMS_FIELDS, "nonce", "tag", "claim", "deadlineMs", "ref", ...derived]);
+  onlyFields(body, "a transfer", [
+    ...TERMS_FIELDS,
+    "nonce",
+    "tag",
+    "claim",
+    "deadlineMs",
+    "generation",
+    "ref",
+    ...derived,
+  ]);
 }
 
 /** All that is signed, but for the sender. */
@@ -113,6 +127,8 @@ export interface Body extends Terms {
   claim?: Claim;
   /** The latest date of a block that may include the transfer, in Unix milliseconds, or 0 for none. From rule version 4. */
   deadlineMs?: number;
+  /** How often the sender's keys have changed. Above 0, it is signed under the policy that was named last. */
+  generation?: number;
 }
 
 /**
@@ -139,7 +155,7 @@ export function bodyOf(from: Uint8Array, terms: Body, link?: Uint8Array): Uint8A
   const memo = memoBytes(terms);
   demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
   const numbers = [terms.amount, terms.fee ?? 0n, terms.nonce, terms.validUntil ?? 0].map(u64);
-  const { tag = new Uint8Array(), kind = "pay", claim, deadlineMs } = terms;
+  const { tag = new Uint8Array(), kind = "pay", claim, deadlineMs, generation } = terms;
   demand(!claim || claim.ref.length === 2 * REF_BYTES, `a ref has ${2 * REF_BYTES} hex digits`);
   demand(tag.length === 0 || tag.length === TAG_BYTES, `a tag has ${TAG_BYTES} bytes`);
   demand(KINDS.includes(kind), `a transfer's kind is one of ${KINDS.join(", ")}`);
@@ -149,25 +165,39 @@ export function bodyOf(from: Uint8Array, terms: Body, link?: Uint8Array): Uint8A
     from,
     parseAddress(terms.to),
     ...numbers,
-    Uint8Array.of(memo.length),
+    Uint8Array.of(memo.length | (generation ? KEYED : 0)),
     memo,
     tag,
     ...(claim ? [fromHex(claim.ref), u64(claim.since)] : []),
     ...(deadlineMs ? [u64(deadlineMs)] : []),
+    ...(generation ? [u32(checkGeneration(generation))] : []),
     ...extensionOf(terms, link),
   );
 }
 
+/** Whether a body names a generation of its sender's keys, so that a policy must follow it. */
+export const isKeyed = (body: Uint8Array) => (body[MEMO_LENGTH_AT]! & KEYED) !== 0;
+
 /** In a take or an exchange the takers' policy is left to follow the body, as any policy does. */
-function extensionOf({ kind, pocket, holdSeconds = 0 }: Terms, link?: Uint8Array): Uint8Array[] {
+function extensionOf({ kind, to, pocket, holdSeconds = 0, approval }: Terms, link?: Uint8Array): Uint8Array[] {
+  checkRekey({ kind, to, approval });
   demand(
     !pocket !== (kind === "hold" || kind === "take" || kind === "exchange") && (kind === "hold" || !holdSeconds),
     "a hold, a take or an exchange needs a pocket, no other transfer has one, and only a hold lasts for a time",
   );
-  if (!pocket) return [];
+  if (!pocket) return approval ? [approval.bytes] : [];
   if (kind !== "hold") return [link ?? new Uint8Array(), pocket.bytes.subarray(0, -pocket.takers.bytes.length)];
   checkHoldSeconds(holdSeconds);
   return [u32(holdSeconds), pocket.bytes];
+}
+
+export function checkRekey({ kind, to, approval }: Pick<Terms, "kind" | "to" | "approval">): void {
+  demand(
+    kind === "rekey"
+      ? approval instanceof Approval && equal(parseAddress(to), parseAddress(approval.change.account))
+      : !approval,
+    "a rekey needs an approval, and goes to the account that it changes; no other transfer has one",
+  );
 }
 
 const checkHoldSeconds = (seconds: number) =>
@@ -214,6 +244,10 @@ export class Unsigned {
   readonly claim?: Claim;
   /** The latest date of a block that may include it, or 0 for none. */
   readonly deadlineMs: number;
+  /** How often the sender's keys had changed. Above 0, only the state shows whether `policy` is the sender's. */
+  readonly generation: number;
+  /** What a rekey carries. */
+  readonly approval?: Approval;
   /** Who must sign: the sender's policy, the seizer's or the takers'. It is absent for a plain key, and in a return. */
   readonly policy?: Policy;
   /** The terms that a hold, a take or a leg of an exchange carries. */
@@ -232,7 +266,8 @@ export class Unsigned {
     demand(kind, "unknown kind of transfer");
     [this.kind, this.fromKey, this.toKey] = [kind, r.hash(), r.hash()];
     [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.exact()];
-    this.memo = r.take(r.u8());
+    const memoLength = r.u8();
+    this.memo = r.take(memoLength & ~KEYED);
     demand(!(first & TAGGED && first & CLAIMING), "a ref takes the place of a tag, so a transfer cannot have both");
     this.tag = r.take(first & TAGGED ? TAG_BYTES : 0);
     this.claim = first & CLAIMING ? { ref: toHex(r.take(REF_BYTES)), since: r.exact() } : undefined;
@@ -243,6 +278,12 @@ export class Unsigned {
       !(first & DATED) || (this.deadlineMs > 0 && this.deadlineMs <= MAX_DEADLINE_MS),
       `a deadline is in Unix milliseconds, from 1 to ${MAX_DEADLINE_MS}`,
     );
+    this.generation = memoLength & KEYED ? checkGeneration(r.u32()) : 0;
+    demand(
+      !this.generation || mayHaveRef(kind),
+      `only an account's owner signs with its keys, so a ${kind} has no generation`,
+    );
+    this.approval = kind === "rekey" ? Approval.read(r, this.toKey) : undefined;
     this.holdSeconds = kind === "hold" ? r.u32() : 0;
     this.link = kind === "exchange" ? r.take(LINK_BYTES) : undefined;
     const isTaken = kind === "take" || kind === "exchange";
@@ -250,10 +291,14 @@ export class Unsigned {
     // Rule version 1 knew no mark, so a payment from a marked address has a policy only if that address's own follows.
     const rest = bytes.subarray(r.offset);
     const ownsSender = isMarked(this.fromKey) && namesPolicy(this.fromKey, rest.subarray(0, 2 + 32 * (rest[1] ?? 0)));
-    this.policy = isTaken ? this.pocket!.takers : kind === "seize" || ownsSender ? Policy.read(r) : undefined;
+    this.policy = isTaken
+      ? this.pocket!.takers
+      : kind === "seize" || ownsSender || this.generation
+        ? Policy.read(r)
+        : undefined;
     this.unsigned = bytes.subarray(0, r.offset);
     this.currency = this.policy || kind === "return" ? currencyOf(this.fromKey) : 0;
-    demand(this.amount > 0n || isByFreezer(kind) || this.isClose, "the amount must be above 0");
+    demand(this.amount > 0n || !needsAmount(kind) || this.isClose, "the amount must be above 0");
     demand(this.memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
     demand(!(kind === "seize" && ownsSender), "a policy cannot seize from its own account");
     if (this.policy || kind !== "pay") checkSecondVersion(this);
@@ -303,9 +348,9 @@ export class Unsigned {
   }
 
   /** Compares what a ref stands for. The rest may change each time that its transfer is signed. */
-  hasTermsOf({ kind, toKey, amount, holdSeconds, memo }: Unsigned): boolean {
+  hasTermsOf({ kind, toKey, amount, holdSeconds, memo, approval }: Unsigned): boolean {
     const isAlike = this.kind === kind && this.amount === amount && this.holdSeconds === holdSeconds;
-    return isAlike && equal(this.toKey, toKey) && equal(this.memo, memo);
+    return isAlike && equal(this.toKey, toKey) && equal(this.memo, memo) && isSameChange(this.approval, approval);
   }
 
   /** Whether the two bodies differ in nothing but the fee. No leg of an exchange stands for another, since its partner differs. */
@@ -320,7 +365,9 @@ export class Unsigned {
 }
 
 export const isByFreezer = (kind?: TransferKind) => kind === "freeze" || kind === "unfreeze" || kind === "admit";
-export const mayHaveRef = (kind: TransferKind = "pay") => kind === "pay" || kind === "hold" || isByFreezer(kind);
+/** Whether a transfer of this kind would do nothing if it paid nothing. */
+export const needsAmount = (kind?: TransferKind) => !isByFreezer(kind) && kind !== "rekey";
+export const mayHaveRef = (kind: TransferKind = "pay") => kind === "pay" || kind === "hold" || !needsAmount(kind);
 /** Whether an account refuses a transfer once it has sent a ref. */
 export const isFencedOff = ({ tag, kind }: Unsigned) => tag.length > 0 && mayHaveRef(kind);
 
@@ -333,7 +380,7 @@ export function checkSecondVersion(t: Unsigned): void {
   );
   demand(currency < MAX_CURRENCIES, `there is no currency ${currency}`);
   checkReceiver(kind, fromKey, toKey, t.amount);
-  demand(!isPocket(fromKey) || !(kind === "pay" || isByFreezer(kind)), "the sender is a pocket, which has no owner");
+  demand(!isPocket(fromKey) || !(kind === "pay" || !needsAmount(kind)), "the sender is a pocket, which has no owner");
   if (kind === "return")
     demand(
       isPocket(fromKey) && ![t.fee, t.validUntil, t.deadlineMs, t.memo.length, t.tag.length].some(Boolean),
@@ -421,11 +468,7 @@ export class Transfer extends Unsigned {
     this.bytes = bytes;
     this.signedBy = this.kind === "return" ? [] : [this.fromKey];
     if (this.kind === "return") demand(!r.take(SIGNATURE_BYTES).some(Boolean), NOT_A_RETURN);
-    if (this.policy) {
-      const [{ keys, needed }, who] = [this.policy, r.u8()];
-      this.signedBy = keys.filter((_, i) => who & (1 << i));
-      demand(who < 1 << keys.length && this.signedBy.length === needed, `exactly ${needed} of the keys must sign`);
-    }
+    if (this.policy) this.signedBy = this.policy.readSigners(r);
     r.take(this.signedBy.length * SIGNATURE_BYTES);
   }
 
@@ -456,14 +499,17 @@ export class Transfer extends Unsigned {
 
   /** How many plain payments it counts as, wherever transfers are rationed by number. */
   get weight(): number {
-    return Math.max(this.signedBy.length, Math.ceil(this.bytes.length / MAX_PLAIN_BYTES));
+    return Math.max(
+      this.signedBy.length + (this.approval?.signedBy.length ?? 0),
+      Math.ceil(this.bytes.length / MAX_PLAIN_BYTES),
+    );
   }
 
   get hex(): string {
     return toHex(this.bytes);
   }
 
-  /** Whether it was signed for this chain. In a seizure, only the settings say whether the signers are the seizer. */
+  /** Whether it was signed for this chain. In a seizure, only the settings say whether the signers are the seizer. With a generation, only the state says whether they are the sender's. */
   verify(chainId: string): boolean {
     return this.#checkEach(chainId, verifySignature).every(Boolean);
   }
@@ -473,11 +519,8 @@ export class Transfer extends Unsigned {
     return (await Promise.all(this.#checkEach(chainId, verifyQuickly))).every(Boolean);
   }
 
-  #checkEach<T>(chainId: string, check: (key: Uint8Array, message: Uint8Array, signature: Uint8Array) => T): T[] {
-    const message = messageOf(chainId, this.unsigned);
-    const signatures = this.bytes.subarray(-this.signedBy.length * SIGNATURE_BYTES);
-    return this.signedBy.map((key, i) =>
-      check(key, message, signatures.subarray(i * SIGNATURE_BYTES, (i + 1) * SIGNATURE_BYTES)),
-    );
+  #checkEach<T>(chainId: string, check: SignatureCheck<T>): T[] {
+    const own = checkLast(this.bytes, this.signedBy, messageOf(chainId, this.unsigned), check);
+    return this.approval ? [...own, ...this.approval.checkEach(chainId, check)] : own;
   }
 }

@@ -10,10 +10,10 @@ const page = (name: string) => readFileSync(here(`../../docs/${name}`), "utf8");
 
 export const examplesIn = (name: string) => [...page(name).matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]!);
 
-/** All but those that need several currencies. */
-export function walletExamples(): string[] {
+/** All but those that need several currencies, and those of these pages. */
+export function walletExamples(...except: string[]): string[] {
   const links = [...page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g)].map((link) => link[1]!);
-  return links.filter((name) => name !== "wallets/money.md").flatMap(examplesIn);
+  return links.filter((name) => !["wallets/money.md", ...except].includes(name)).flatMap(examplesIn);
 }
 
 /** Compiles them as one program, which must print what its comments say. */

@@ -132,7 +132,7 @@ describe("a wallet below rule version 4", () => {
   });
 
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, () =>
-    runExamples("legacy", walletExamples(), devnet),
+    runExamples("legacy", walletExamples("wallets/keys.md"), devnet),
   );
 
   promise("proves expiry and fills the gap", async (me, to) => {

@@ -66,6 +66,11 @@ await change(devnet, "settings", "--rule-version", "4");
 while ((await honest.present(patiently)).epoch.ruleVersion < 4);
 const [newcomer, food] = [PrivateKey.dev(25), { ref: "food", to: PrivateKey.dev(26).address, amount: 3n }];
 assert.ok(reached((await honest.wallet(newcomer).send(food, patiently)).status));
+const [cold, phone] = [PrivateKey.dev(27), PrivateKey.dev(28)];
+const [approver, spender] = [Policy.of(1, [cold.publicKey]), Policy.of(1, [phone.publicKey])];
+const rekeying = { account: cold.address, approver, spender };
+const approval = (await (await honest.keyOrder(rekeying, patiently)).sign(cold)).approval();
+assert.ok(reached((await honest.wallet(PrivateKey.dev(29)).send({ kind: "rekey", approval }, patiently)).status));
 
 const UNDECIDED = new Error("the call decided nothing");
 
@@ -88,6 +93,9 @@ const questions: Record<string, Question> = {
   pocketTerms: async (c, until) => (await c.pocketTerms(there.address, until)).address,
   pockets: async (c, until) => (await c.pockets(left.address, until)).length,
   refund: async (c, until) => fates(await c.refund(emptied, until)),
+  keys: async (c, until) => (await c.keys(cold.address, until)).generation,
+  hasRole: async (c, until) => [await c.hasRole(cold.address, "spender", spender, until)],
+  keyOrder: async (c, until) => (await c.keyOrder(rekeying, until)).toJSON(),
   currency: (c, until) => c.currency(code, until),
   status: async (c, until) => (await c.status(until)).height >= paid.height!,
   account: async (c, until) => (await c.account(payee, until)).balance,

@@ -14,6 +14,8 @@ const REJECTIONS = {
   ref_used: 'Another transfer paid or closed its ref.',
   lapsed: 'It was signed too long ago for the ledger to know that its ref is unused.',
   fenced: 'It has a tag, and its sender now uses refs.',
+  keys_changed: "The account's keys have changed since it was signed.",
+  wrong_keys: "It is signed with keys that are not the account's.",
 };
 
 // A payment needs no label. For each other kind: its badge's colour, its name, and what it does.
@@ -21,6 +23,7 @@ const KINDS = {
   freeze: ['handoff', 'Freeze', "From the next block on, the receiver's owner cannot send."],
   unfreeze: ['final', 'Unfreeze', "From the next block on, the receiver's owner can send again."],
   admit: ['final', 'Admission', "From the next block on, the receiver's owner can send, unless it has been frozen or seized."],
+  rekey: ['anchored', 'New keys', "From the next block on, the receiver has the keys that its master approved here."],
   seize: ['orphaned', 'Seizure', "The seizer sends it from a frozen account, in the owner's place."],
   hold: ['anchored', 'Hold', 'The money waits in a pocket for its takers. What is left at the deadline goes back to the sender.'],
   take: ['final', 'Take', "The pocket's takers pay its payee."],

@@ -7,6 +7,7 @@ import { mustStop } from "../lineage.js";
 import type { Obstacle } from "../once/order.js";
 import { type Outcome, pendingOf, reached, type SendOptions } from "../outcome.js";
 import { StoreBehindError } from "../payment.js";
+import { proveKeys } from "../presentkeys.js";
 import { FalseCheckpointError } from "../span.js";
 import { decideAll, mayBeAnchored } from "../submit.js";
 import type { Engine } from "./engine.js";
@@ -214,7 +215,9 @@ export class Carrier {
     const { orders } = this.#engine;
     const view = orders.view(true);
     this.#pending = unused(this.#pending).filter(
-      (order) => order.state.peek(view).do !== "rejected" || orders.next(order, view).do !== "rejected",
+      (order) =>
+        !order.isEndedByKeys &&
+        (order.state.peek(view).do !== "rejected" || orders.next(order, view).do !== "rejected"),
     );
     if (this.#orders.length - this.#pending.length > this.#told) this.#tell(this.#pending.length);
     return this.#pending.length;
@@ -223,20 +226,34 @@ export class Carrier {
   /** Is told of transfers that a gateway says can never be confirmed, with its codes. */
   async #whenDisputed(codes: Map<Outcome, string>, signal: AbortSignal): Promise<void> {
     const { payer, keeper } = this.#engine;
-    const [doubted, asked] = [[] as OpenOrder[], [] as OpenOrder[]];
+    const [doubted, asked, misKeyed] = [[] as OpenOrder[], [] as OpenOrder[], [] as OpenOrder[]];
     for (const [outcome, code] of codes) {
       const order = this.#out.get(outcome);
       if (!order || order.use) continue;
       order.state.heard(code);
       doubted.push(order);
       if (code === "ref_used" || order.state.naming === "minted") asked.push(order);
+      if (code === "keys_changed" || code === "wrong_keys") misKeyed.push(order);
     }
+    if (misKeyed.length > 0) payer.doubtKeys();
     await keeper.askWinners(asked, signal);
     if (unused(doubted).length > 0 && (await payer.tryRefreshAnew(signal))) {
       this.#collect();
+      await this.#followKeys(misKeyed, signal);
       await this.#followIfAsked(unused(doubted), signal);
     }
     await this.#revise([...codes.keys()]);
+  }
+
+  /** Follows a read of the account, for orders that a gateway has refused for their keys. An overtaken rekey is closed. */
+  async #followKeys(some: OpenOrder[], signal: AbortSignal): Promise<void> {
+    const { payer, orders } = this.#engine;
+    const rekeys = some.filter(({ payment }) => payment?.approval);
+    await inWaves(rekeys, signal, async ({ payment, state }, signal) => {
+      const { account, generation } = payment!.approval!.change;
+      if ((await proveKeys(payer.prover, account, signal)).generation >= generation) state.cancel("refused");
+    }).catch(() => undefined); // they are refused again, and then read again
+    for (const order of some) orders.followKeys(order);
   }
 
   /** Is told of a pass that has decided nothing. The prices may have changed, or the orders may have expired. */
@@ -260,7 +277,7 @@ export class Carrier {
       const [view, signing] = [orders.view(true), [] as OpenOrder[]];
       for (const outcome of pendingOf(outcomes)) {
         const order = this.#out.get(outcome)!;
-        const step = orders.next(order, view);
+        const step = order.isEndedByKeys ? { do: "rejected" } : orders.next(order, view);
         if (step.do === "sign") signing.push(order);
         else if (step.do === "wait") this.#attempt.close();
         else if (step.do !== "send") outcome.status = "rejected"; // for `decideAll`, which need not know more

@@ -16,7 +16,7 @@ import { hasRefs, windowBlocksOf } from "../ref.js";
 import { readSettings } from "../settings.js";
 import { checkpointOf } from "../span.js";
 import { MemoryStore } from "../store.js";
-import { leastFee, openingAmount } from "../terms.js";
+import { leastFee } from "../terms.js";
 import { Admission, price } from "./admit.js";
 import type { Engine } from "./engine.js";
 import type { OpenOrder } from "./orders.js";
@@ -81,7 +81,7 @@ export class EarlyPayment {
       account.balance - currency.reserve,
     );
     demand(!currency.freezer && !payer.currency.freezer, "a freeze needs a new proof");
-    demand(payment.amount >= openingAmount(currency), "the receiver must be read");
+    demand(payer.receivers.opensAnyone(payment, currency), "the receiver must be read");
     const isAgreed = payment.fee || payer.maxFee !== undefined;
     demand(isAgreed || leastFee(payment, currency) <= leastFee(payment, payer.currency), "the genesis asks less");
     if ((known ?? account.nonce) === account.nonce) return { glimpse, claim: { since: 0, nonce: account.nonce } };

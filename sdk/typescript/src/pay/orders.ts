@@ -10,7 +10,7 @@ import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
 import { namedRef, newUnnamedRef } from "../ref.js";
 import { checkpointOf, predatesRefs } from "../span.js";
-import { FundsInUseError, leastFee, type Priced } from "../terms.js";
+import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
 import { judge, type Use } from "../use.js";
 
@@ -40,6 +40,8 @@ export class OpenOrder {
   reason?: string;
   /** The use is not known to be new. */
   mayBeAnchored = true;
+  /** The wallet cannot sign for it under the account's present keys. */
+  isEndedByKeys = false;
   /** `state.clear` is proven. For a named ref that takes the book. */
   isClear = false;
   /** What it adds to the amount owed. */
@@ -139,6 +141,19 @@ export class Orders {
     const { account, prover } = this.#payer;
     // The next order must see the fence, or it would go alone.
     if (!account.fenced && predatesRefs(prover) && use.height > account.height) this.#payer.distrust();
+    if (use.transfer?.approval && use.transfer.to === this.#payer.address && use.height > account.height) {
+      this.#payer.doubtKeys();
+      this.#payer.distrust();
+    }
+  }
+
+  /** Follows a read of the account, for an order that a gateway has refused for its keys. It is signed again, or else ended. */
+  followKeys(order: OpenOrder): void {
+    const [{ out, use, state }, { keys, standing }] = [order, this.#payer];
+    if (use || !out || (out.generation >= keys.generation && (isSpender(standing) || out.approval))) return;
+    if (state.naming !== "unnamed" && isSpender(standing)) return void (state.signed = { ...state.signed!, fee: -1n });
+    order.isEndedByKeys = true;
+    this.#drop(order);
   }
 
   /** The order's own part is left to `next`. */
@@ -164,12 +179,14 @@ export class Orders {
     return step;
   }
 
-  bodyOf({ ref, payment, state }: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
-    const { address, sender } = this.#payer;
+  bodyOf({ ref, payment, state, paying }: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
+    const { address, sender, keys } = this.#payer;
+    // All of an unnamed ref's transfers name one generation. So a proof that the keys have changed ends the payment itself.
+    const { generation } = (state.naming === "unnamed" && paying) || keys;
     const terms = close
       ? { to: address, amount: 0n, memo: Uint8Array.from(close, (byte) => byte.charCodeAt(0)) }
       : { ...payment!, ...state.expiry };
-    return bodyOf(sender.account, { ...terms, fee, nonce, claim: { ref, since } });
+    return bodyOf(sender.account, { ...terms, fee, nonce, generation, claim: { ref, since } });
   }
 
   /** Signs the drafts that orders have just taken for signed. It signs all or none. The caller has the turn. */

@@ -1,9 +1,12 @@
 // From a call's orders to its outcomes.
 
 import { inWaves, within, yieldIfDue } from "../deadline.js";
+import { HOLE_PATIENCES } from "../incoming.js";
 import { REUSED } from "../once/order.js";
 import { confirm, type Outcome, reached, type SendOptions } from "../outcome.js";
 import { type Payment, RefReusedError, wasSignedAs } from "../payment.js";
+import { KEYS_CHANGED } from "../presentkeys.js";
+import { proveRejected } from "../rejection.js";
 import { beginCall, MAX_KEPT_RECEIPTS, mayBeAnchored } from "../submit.js";
 import { settleBy } from "../use.js";
 import { Admission, AGAIN } from "./admit.js";
@@ -53,7 +56,11 @@ export function carryOut(
     }
     onSigned?.();
     await new Carrier(engine, admission.orders, began, onProgress).deliver(signal);
-    return outcomesOf(engine, admission);
+    const outcomes = await outcomesOf(engine, admission);
+    const isEnded = (o: RefOutcome, i: number) =>
+      admission.orders[i]!.isEndedByKeys && o.status === "pending" && o.transfer;
+    await proveEndedByKeys(engine, outcomes.filter(isEnded) as Outcome[], signal);
+    return outcomes;
   };
   return engine.keeper.keepCurrentDuring(decide).then(async (outcomes) => {
     const paid = outcomes.filter(({ status }) => reached(status));
@@ -70,6 +77,14 @@ export function carryOut(
     engine.payer.doubtPricesAfter(outcomes);
     return outcomes;
   });
+}
+
+/** Looks for the proofs that decide orders which a change of keys has ended. Without one they stay pending. */
+async function proveEndedByKeys({ payer: { prover, address } }: Engine, ended: Outcome[], signal: AbortSignal) {
+  if (ended.length === 0) return;
+  for (const outcome of ended) outcome.reason = KEYS_CHANGED;
+  const timeoutMs = HOLE_PATIENCES * prover.gateways.patienceMs;
+  await within({ signal, timeoutMs }, (brief) => proveRejected(prover, address, ended, brief)).catch(() => undefined);
 }
 
 /** A book keeps no receipts. An outcome stands without one. */
