@@ -28,7 +28,7 @@ type release struct {
 type Holdup struct {
 	NoKeeper bool     // it keeps them all
 	Fault    string   // how the keepers' buckets fall short of what the settings promise; it then keeps them all too
-	Slowest  []string // the keepers that have archived least
+	Slowest  []string // the keepers that have archived least, or count as no copy
 	Failing  []string // those that count as no copy, since they have failed an audit
 	Copied   uint64   // enough keepers have the blocks below this height, so those will go before the disk fills
 }
@@ -88,7 +88,7 @@ func decideWithSpares(keepers []keeper, copies int, dueBelow uint64) release {
 		r.Fault = fmt.Sprintf("the keepers have %d separate buckets, and the settings ask for %d copies", len(reaches), copies)
 	}
 	for _, k := range keepers {
-		if k.failing || k.reach <= r.Copied {
+		if k.failing || k.bucket == (ledger.Hash{}) || k.reach <= r.Copied {
 			r.Slowest = append(r.Slowest, k.name)
 		}
 	}

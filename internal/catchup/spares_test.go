@@ -41,6 +41,8 @@ func TestWithSparesASignerReleasesWhatEnoughSeparateBucketsHaveOnceThatIsDue(t *
 	require.Equal(t, uint64(60), decideWithSpares([]keeper{in(1, 91), in(2, 71), away}, 2, 60).below)
 	stuck := []keeper{in(1, 91), {name: "stuck", bucket: ledger.Hash{2}, reach: 71}, {name: "dead"}}
 	require.Equal(t, []string{"stuck", "dead"}, decideWithSpares(stuck, 2, 0).Slowest)
+	died := []keeper{in(1, 91), {name: "dead", reach: 40}}
+	require.Equal(t, []string{"dead"}, decideWithSpares(died, 2, 0).Slowest, "it had archived some blocks, and there is no spare")
 	require.Contains(t, decideWithSpares([]keeper{in(1, 91), in(1, 91), in(2, 91)}, 3, 0).Fault, "2 separate buckets")
 	require.Empty(t, decideWithSpares([]keeper{in(1, 91), away, in(2, 91)}, 3, 0).Fault, "one that is away is not known to share a bucket")
 }

@@ -763,6 +763,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
+- [A dead keeper was not named](dead-keeper-not-named.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
 - [A forged `NewRef` text could have its ref paid twice](forged-new-ref.md)
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
