@@ -17,3 +17,78 @@ A rehearsal on a dozen small machines comes first, since no script has yet run o
 - **A line for each block,** at the level `debug`, has its stages at that node and whose vote made each quorum. One payment in 100 is kept with its block's height, so a wait can be cut at that block's stages.
 - **Each machine measures itself** (`bench/meter`): processor time by program, time queued for a core, stolen time, packets, disk, and its clock's error. `bench/where` turns all that into the tables below. They deleted `bench/gather`, and a watcher's process for each node.
 - **`--shipped`** runs signers and gateways without the lab's disk and sockets around them.
+
+## The first run: ceba18cf
+
+`bench/country lay --quick --shipped --signers 200 --producers 5 --gateways 15 --accounts 1000000 --idle-accounts 39000000 --scatter --connections 0`, with the country's mix, refs, and four proven reads for each payment.
+Each node had a virtual machine with IFMA: 3 cores for a signer, and 6 for the ten heaviest; 6 or 8 for a producer or a load; 8 for the busiest gateway, and 4 for the others. [All its tables](../bench/results/where-ceba18cf.md) are kept.
+
+**What was less than the target, or unlike it:** 40 million accounts, of which a million paid, and not 200 million. Bare requests on a few shared connections. Packets of 60 kB, and no cap on links. The traffic went through tunnels, which took 0.9 to 1.6 cores of each machine and added 1.6 ms to a median round trip, and 17 ms to one in 100.
+Hosts withheld 3% of the median signer's cores, and up to 41%; one producer lost 44%. Each scene is one run.
+
+### Calm, at 30,000 a second
+
+**The typical payment took 543 ms against a limit of 428, and the slowest 1% took 1,386 against 482.** The p99 of the worst 30 s was 1.30 s; the target is 0.7.
+The limit is distance alone. It takes the lab's round trips, the real weights, and the gateway and producer of each sampled payment. It adds the way to the producer, the wait for a seal every 50 ms, one trip for the head and three votes of 70%, and no work.
+
+| A payment, in ms | Typical | Its limit | Slowest 1% | Their limit |
+|---|---|---|---|---|
+| From due until its block's seal begins | 133 | 86 | **717** | 157 |
+| Sealing | 7 | 0 | 35 | 0 |
+| Until its gateway has the certificate | 383 | 343 | 546 | 325 |
+| Until that has committed | 6 | 0 | 10 | 0 |
+| Until the wallet knows | 12 | 0 | 78 | 0 |
+| **In all** | **543** | 428 | **1,386** | 482 |
+
+| From the seal, in the median block | Half | 90% | Last | 70% of the weight | Its limit |
+|---|---|---|---|---|---|
+| Signers have the head | 67 | 116 | 279 | 100 | 95 |
+| have the body | 122 | 142 | 256 | 129 | 95 |
+| have checked it, and have it on disk | 139 | 160 | 821 | 146 | 95 |
+| have locked | 168 | 222 | 365 | 206 | 190 |
+| have signed | 278 | 327 | 438 | 310 | 280 |
+| Gateways have committed it | 385 | 435 | 456 | 385 (half) | 330 |
+
+A signer that is too late for a vote casts none, so the last of one row can be later than the last of the next.
+
+| A signer, from the seal until it has signed | The 90% nearest their limit | The rest |
+|---|---|---|
+| Waiting for the body | 122 | 142 |
+| Computing | 11 | 22 |
+| On disk, or waiting for the parent to be | 8 | 41 |
+| Waiting for others' pledges and locks | 148 | 116 |
+
+| Cores, in the median machine | Has | The node computes | Its kernel time, mostly sending | The tunnel | Idle | Stolen | Disk busy | MB/s out |
+|---|---|---|---|---|---|---|---|---|
+| A signer | 3 | 0.48 | 0.15 | 0.90 | 1.44 | 0.10 | 4% | 10 |
+| A teller | 6 | 0.73 | 0.28 | 1.49 | 3.39 | 0.23 | 5% | 37 |
+| The producer | 6 | 0.98 | 0.28 | 1.36 | 3.37 | 0.16 | 1% | 9 |
+| The busiest gateway | 8 | 2.03 | 0.63 | 1.57 | 3.14 | 0.87 | 6% | 56 |
+| Another gateway | 4 | 1.27 | 0.37 | 1.21 | 1.13 | 0.13 | 4% | 15 |
+
+**Machines mostly wait, and for distance.** The votes are within 15% of their limit, and the pledges hide the body's spreading and checking. Of a signer's 0.6 of a core, links and the relay take 32%, the state root 14%, ed25519 11% and BLS 9%.
+
+**The last signers were last because their hosts starved them.** The last tenth had 18% of their cores stolen, against 4% for the quicker half, and no more work. In calm no block waits for them.
+
+**The slowest payments were slow before the seal,** and for four reasons:
+
+1. **Hand-offs that nothing called for.** One gateway, 215 ms from the producer, saw a wait of 0.98 s and complained alone. The hand-off cost 0.7 s, went to a starved producer, and led to another. Those 4 s held 98% of the slowest 1%; without them the p99 was 0.78 s. The second calm act had such a hand-off too, and so did the calm part of both scenes of a failed producer.
+2. **The link to the producer paused,** which we take to be where that 0.98 s came from. [BBR does that every 10 s](bbrs-pause.md).
+3. **An election** left 390 ms between two seals.
+4. **Blocks came every 96 ms,** and not 50. The least time of a block was taken over all producers, so a producer's own blocks seemed to queue. That is 23 ms of the typical wait.
+
+### At the limit, and through faults
+
+| Scene | p50 | p99 of the worst 30 s | Target | What gave way |
+|---|---|---|---|---|
+| Calm, 6,000 a second | 0.51 s | 0.74 s | | |
+| Calm | 0.54 s | **1.30 s** | 0.7 s | See above |
+| Calm, while a snapshot went to the buckets | 0.56 s | **1.38 s** | 0.7 s | That, and gateways with 0.7 of a core idle |
+| The surge | 8.0 s | **82 s** | 2 s | Gateways |
+| A killed producer | 0.57 s | **2.80 s** | 2 s | Seals paused for 0.97 s. The rest was batches at gateways that were behind. |
+| A silent producer | 0.58 s | 1.43 s | 2 s | Seals paused for 0.73 s |
+| The heaviest 30% frozen | 6.0 s | **31 s** | 2 s | Hand-offs |
+
+- **The surge filled the gateways of 4 cores,** of which the tunnel took 1.2. That size was our mistake, but the collapse was the product's. Such a gateway spends a fifth of its time on its own clients, and 25 to 40% on the archive of everybody's payments. It fell 1 to 4 s behind the chain, and wallets then sent everything twice. Gateways complained of the producer, 16 times in 70 s, while signers still signed in 320 ms. When the load gave up, 674,000 wallets had no answer.
+- **Frozen, all 193 others are needed,** and five starved machines were last in 70% of the blocks. A block took a steady 1.1 to 1.3 s, which alone would meet the target. But gateways complain at 0.8 s, each hand-off left a gap of 1.2 to 1.9 s, and blocks carried two thirds of the load.
+- **Then [a ref was paid twice, and the chain stopped for good](bugs/a-snapshot-made-the-ledger-forget-refs.md).** So the lost region, the partition and the power cut were not measured, and **no audit was run.**
