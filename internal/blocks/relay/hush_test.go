@@ -97,7 +97,9 @@ func (f *flow) castSleepers(name string) {
 
 func (f *flow) wakings() (total int) {
 	for _, n := range f.nodes {
-		total += valueOf(n.metrics.woken)
+		if n.conduct == honest { // nobody hears the others
+			total += valueOf(n.metrics.woken)
+		}
 	}
 	return total
 }
