@@ -74,15 +74,14 @@ func (o *Outbox) limitClients() {
 		h.drain.endBeat(beat)
 		// What waits for a nonce is late only if blocks are serving its sender. Otherwise it may be parked on purpose.
 		stranded := h.queued.front()
-		late := allLate || h.wasRefused || isLate(stranded) && stranded.sender.servedAt > stranded.since.height
-		if late && h.count >= walletEntries && h.client != 0 && limits.interval < leastBeat {
+		late := allLate || now < h.limitedUntil || isLate(stranded) && stranded.sender.servedAt > stranded.since.height
+		if late && (h.count >= walletEntries || h.limit > 0) && h.client != 0 && limits.interval < leastBeat {
 			perSecond := max(h.drain.perSecond, d.perSecond*float64(h.weight)/float64(max(rivals, h.weight)))
 			h.setLimit(max(int(perSecond*limits.QueueTime().Seconds()), walletEntries))
 			d.limiting = true
 		} else if h.limit > 0 {
 			h.limit, h.reach = 0, 0
 		}
-		h.wasRefused = false
 		o.pending.yield()
 	}
 	if d.limiting {
@@ -94,6 +93,13 @@ func (o *Outbox) limitClients() {
 func (h *holder) setLimit(limit int) {
 	h.limit, h.roomSeen = limit, max(limit, leastReach)
 	h.reach = min(max(uint64(limit/max(len(h.tails), 1)), leastReach), MaxNonceAhead-1)
+}
+
+// keepLimit follows a refusal. The client's queue may have drained before it tries again, and its whole backlog would then get in.
+func (o *Outbox) keepLimit(h *holder) {
+	if h != nil && h.limit > 0 {
+		h.limitedUntil = o.pending.now().time + 2*o.limits().QueueTime()
+	}
 }
 
 // queuesTooLong reports whether a transfer's client is at its limit. One that fills a hole has twice the room. An outage lifts the limit.
@@ -112,6 +118,6 @@ func (g *gate) queuesTooLong(t ledger.Transfer, client Client) bool {
 	if s := g.pending.senders.get(t.From()); s != nil && !WaitsByRef(t) && s.holdsAfter(t.SignedNonce()) {
 		limit *= 2
 	}
-	h.wasRefused = true
+	g.keepLimit(h)
 	return h.count >= limit
 }

@@ -167,6 +167,7 @@ func (g *gate) lacksRoom(t ledger.Transfer, accountNonce uint64, client Client) 
 		g.last = t
 		return false
 	}
+	g.keepLimit(g.holders[client.ID])
 	if set.height >= short.until {
 		short.refused = 0
 	}
