@@ -34,10 +34,15 @@ var (
 	surge   = phase{200, 12_000, 50 * time.Millisecond}
 	ceiling = phase{200, 50_000, 50 * time.Millisecond}
 	backlog = phase{3, 50_000, 10 * time.Millisecond} // of a hand-off at peak
+
+	// With quick blocks: what the busiest gateway sends the producer, and a signer's votes.
+	forwarded = phase{8000, 7_000, 5 * time.Millisecond}
+	votes     = phase{2400, 200, 16 * time.Millisecond}
 )
 
 var patterns = [][]phase{
 	{empty, peak, peak}, {peak, surge, surge}, {surge, ceiling, ceiling}, {peak, empty, backlog, peak, empty, backlog}, {surge, empty, empty, surge},
+	{surge, forwarded}, {votes},
 }
 
 // acknowledger answers each parcel on the lane of votes, and notes when answers come.
@@ -64,7 +69,7 @@ func (a acknowledger) Receive(from ledger.Key, frame []byte) {
 }
 
 func open(key uint64, listen string) (*peer.Mesh, <-chan time.Time, error) {
-	a := acknowledger{make(chan *peer.Mesh, 1), make(chan time.Time, ceiling.parcels)}
+	a := acknowledger{make(chan *peer.Mesh, 1), make(chan time.Time, forwarded.parcels)}
 	mesh, err := peer.Listen(peer.Config{Key: ledger.DevKey(key), Listen: listen}, a)
 	a.mesh <- mesh
 	return mesh, a.answers, err
@@ -72,6 +77,7 @@ func open(key uint64, listen string) (*peer.Mesh, <-chan time.Time, error) {
 
 func main() {
 	listen, to := flag.String("listen", "", "receive parcels at this address"), flag.String("to", "", "send parcels to this address")
+	first := flag.Int("first", 1, "leave out the patterns before this one")
 	flag.Parse()
 	if *to == "" {
 		if _, _, err := open(0, *listen); err != nil {
@@ -81,7 +87,9 @@ func main() {
 	}
 	var group errgroup.Group
 	for i, pattern := range patterns {
-		group.Go(func() error { return play(uint64(1+i), *to, pattern) })
+		if 1+i >= *first {
+			group.Go(func() error { return play(uint64(1+i), *to, pattern) })
+		}
 	}
 	if err := group.Wait(); err != nil {
 		log.Fatal(err)
@@ -113,8 +121,8 @@ func play(link uint64, address string, pattern []phase) error {
 			}
 		}
 		slices.Sort(late)
-		fmt.Printf("link %d of %v: %d bytes every %v were late by %v, at worst %v\n",
-			link, mesh.RoundTrip(far).Round(time.Millisecond), p.bytes, p.gap, late[len(late)/2], late[len(late)-1])
+		fmt.Printf("link %d of %v: %d bytes every %v were late by %v; one in 100 by %v; at worst %v\n",
+			link, mesh.RoundTrip(far).Round(time.Millisecond), p.bytes, p.gap, late[len(late)/2], late[len(late)*99/100], late[len(late)-1])
 	}
 	return mesh.Close()
 }

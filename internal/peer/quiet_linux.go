@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,13 +17,15 @@ import (
 type quietConn struct {
 	net.Conn
 	raw syscall.RawConn
+
+	renewedAt time.Time // see renewBBR; raw.Write guards it
 }
 
 // quiet returns any connection but a bare TCP one unchanged.
 func quiet(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &quietConn{conn, raw}
+			return &quietConn{Conn: conn, raw: raw, renewedAt: time.Now()}
 		}
 	}
 	return conn
@@ -46,6 +49,10 @@ func (c *quietConn) Read(p []byte) (n int, err error) {
 func (c *quietConn) Write(p []byte) (n int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(fd uintptr) bool {
+		if time.Since(c.renewedAt) > renewBBREvery {
+			c.renewedAt = time.Now()
+			renewBBR(int(fd))
+		}
 		for errno = 0; n < len(p) && errno == 0; {
 			var more int
 			more, errno = transfer(unix.SYS_WRITE, fd, p[n:])
