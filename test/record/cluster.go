@@ -258,8 +258,8 @@ func (c *cluster) install(n *node) {
 		config = fmt.Sprintf("trace_blocks = %d\n", c.options.TraceBlocks) + config
 	}
 	if n.role == "gateway" {
-		// Where the bucket goes is the check's choice, whatever the layout says.
-		config = "admin = '0.0.0.0:7002'\n" + regexp.MustCompile(`(?m)^\s*bucket = .*$`).ReplaceAllString(config, "")
+		// Where the bucket and the admin port go is the check's choice, whatever the layout says.
+		config = "admin = '0.0.0.0:7002'\n" + regexp.MustCompile(`(?m)^\s*(bucket|admin) = .*$`).ReplaceAllString(config, "")
 		if n.borrows {
 			config = "retention = 'recent'\n" + regexp.MustCompile(`(?m)^(\[archive\]|(create|window|retention) = .*)$`).ReplaceAllString(config, "")
 		} else if !c.options.BucketsInData {
