@@ -411,7 +411,7 @@ func (v *verdict) result(c *Call, a *answer, id hash, placed bool) {
 	}
 }
 
-var problems = map[string]int{"not_found": 404, "nonce_used": 409, "ref_used": 409, "lapsed": 409, "fenced": 409, "expired": 422, "insufficient_funds": -409, "nonce_too_far": -409, "fee_too_low": -422,
+var problems = map[string]int{"not_found": 404, "nonce_used": 409, "ref_used": 409, "lapsed": 409, "fenced": 409, "keys_changed": 409, "wrong_keys": 409, "expired": 422, "insufficient_funds": -409, "nonce_too_far": -409, "fee_too_low": -422,
 	"below_reserve": -422, "overloaded": -429, "behind": -503, "catching_up": -503, "halted": -503, "unavailable": -503} // negative if retry is true
 
 func entries(a *answer) (list []answer) { json.Unmarshal(a.Transfers, &list); return list }

@@ -62,12 +62,12 @@ func init() {
 }
 
 // forGood are the codes of a transfer that can never be confirmed.
-var forGood = []string{"nonce_used", "expired", "ref_used", "lapsed", "fenced"}
+var forGood = []string{"nonce_used", "expired", "ref_used", "lapsed", "fenced", "keys_changed", "wrong_keys"}
 
 // refusals depend on the state.
-var refusals = []string{"insufficient_funds", "nonce_too_far", "frozen", "not_frozen", "not_allowed", "not_open", "pocket_due", "not_due", "fee_too_low", "fee_too_high", "below_reserve"}
+var refusals = []string{"insufficient_funds", "nonce_too_far", "frozen", "not_frozen", "not_allowed", "not_open", "pocket_due", "not_due", "not_opened", "fee_too_low", "fee_too_high", "below_reserve"}
 
-var moneyProblems = map[string]int{"frozen": -409, "not_frozen": -409, "not_allowed": -409, "not_open": -409, "pocket_due": -409, "not_due": -409, "fee_too_high": -422}
+var moneyProblems = map[string]int{"frozen": -409, "not_frozen": -409, "not_allowed": -409, "not_open": -409, "pocket_due": -409, "not_due": -409, "not_opened": -409, "fee_too_high": -422}
 
 func (v *verdict) interval(rules *settings) uint64 {
 	return cmp.Or(rules.interval, v.genesis.BlockInterval)
@@ -85,7 +85,7 @@ func (v *verdict) supply(rules *settings, number int) uint64 {
 // execute does to the state what "The state" in formats.md says. It panics at a transfer that is not valid.
 func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash) *account) {
 	height, network, tips := b.Height, make([]uint64, len(rules.money)), uint64(0)
-	at := moment{s.get, s.window.has, rules, height, b.TimeMS, s.window.floor}
+	at := moment{s.get, func(key hash) account { return v.accountAt(key, height-1) }, s.window.has, rules, height, b.TimeMS, s.window.floor}
 	for i, t := range b.transfers {
 		id, p := t.id(v.chain), t.parts()
 		wrong, number, check := at.objections(t), 0, ""
@@ -94,10 +94,14 @@ func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash)
 		}
 		signed := bytes.Equal(v.Transfers[id], t) || shipped(t.from()) && p.policy == nil && verifyPlain(t, p.message(v.chain))
 		if p.policy != nil {
-			signed = v.Transfers[id] != nil && p.signedByPolicy(v.chain)
+			signed = (v.Transfers[id] != nil || shipped(t.from())) && signedBy(p.policy, p.who, p.sigs, p.message(v.chain))
 			v.hold("policies", signed && (p.kind != kindPay || wrong == nil), nil, "transfer %d of block %d: signed %v, %v", i, height, signed, wrong)
 		}
-		switch {
+		switch a := p.approval; {
+		case p.kind == kindRekey:
+			signed, check = signed && signedBy(a.approver, a.who, a.sigs, rekeyMessage(v.chain, t.to(), a.change)), "keys"
+		case at.before(t.from()).rekeyed() || s.get(t.to()).empty() && rules.hasOpeners(number):
+			check = "keys"
 		case p.kind == kindExchange:
 			j := i + 1 - 2*int(p.second)
 			ok := p.second < 2 && j >= 0 && j < len(b.transfers) && b.transfers[j].kind() == kindExchange
@@ -132,16 +136,23 @@ func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash)
 			s.window.add(t.stub())
 		}
 		receiver := change(t.to())
-		born := receiver.empty()
-		receiver.balance += t.amount()
+		born := receiver.empty() || p.kind == kindHold && !receiver.held()
+		if receiver.balance += t.amount(); born && t.amount() == 0 {
+			receiver.nonce |= openedBit
+		} else if t.amount() > 0 && !receiver.held() {
+			receiver.nonce &^= openedBit
+		}
 		if p.kind == kindHold {
 			receiver.setDeadline(max(receiver.deadline(), height+ceilDiv((p.seconds+15)*1_000_000, 999*v.interval(rules))))
 			if record := t.to(); born {
 				record[6] += 64
 				change(record).nonce = uint64(1 + s.index[t.from()])
 			}
-		} else if born && m.closed && t.to() != m.issuer && t.to() != m.freezer && t.to() != networkOf(number) {
+		} else if born && m.closed && !isPocket(t.to()) && t.to() != m.issuer && t.to() != m.freezer && t.to() != networkOf(number) {
 			receiver.nonce |= frozenBit | unadmittedBit
+		}
+		if p.kind == kindRekey {
+			p.approval.apply(t.to(), change)
 		}
 		if number == 0 && p.kind < kindHold {
 			network[0], tips = network[0]+m.minFee, tips+t.fee()-m.minFee
@@ -208,7 +219,7 @@ func (v *verdict) objectionsAfter(t transfer, height uint64) []string {
 	b := v.blocks[height]
 	get := func(key hash) account { return v.accountAt(key, height) }
 	used := func(s stub) bool { at, ok := v.stubs[s]; return ok && b.floor < at.height && at.height <= height }
-	return moment{get, used, b.rules, height + 1, b.TimeMS + 1, b.floor}.objections(t)
+	return moment{get, get, used, b.rules, height + 1, b.TimeMS + 1, b.floor}.objections(t)
 }
 
 func (v *verdict) partnerOf(t transfer) transfer {
@@ -454,7 +465,7 @@ func (v *verdict) results(c *Call, a *answer) {
 					codes = append(codes, v.objectionsAfter(other, h)...)
 				}
 				// Out of its turn, a transfer is judged with others that the record cannot see.
-				ok = slices.Contains(codes, r.Code) || slices.Contains(codes, "nonce_too_far") || slices.Contains(codes, "nonce_used")
+				ok = slices.Contains(codes, r.Code) || slices.Contains(codes, "nonce_too_far") || slices.Contains(codes, "nonce_used") || slices.Contains(codes, "keys_ahead")
 				// So is one with a ref, which has no turn.
 				ok = ok || t[0]&hasRef != 0 && (r.Code == "insufficient_funds" || r.Code == "below_reserve") && strings.Contains(r.Detail, "pending")
 			}

@@ -614,6 +614,7 @@ func (c *cluster) startClients() *sync.WaitGroup {
 	}
 	c.startMoneyClients(loop)
 	c.startRefClients(loop)
+	c.startKeyClients(loop)
 	c.startMachines()
 	loop("wallet", wallets, 0, (*client).wallet)
 	loop("bulk", 4, 0, func(cl *client, i int) { cl.bulk(firstBulk + i) })

@@ -56,7 +56,7 @@ func (cl *client) modernise(d *draft, sender answer) {
 	if cl.rand.IntN(6) == 0 {
 		d.deadline = cl.someDeadline()
 	}
-	if d.from[31]%2 == 1 || d.kind == kindSeize || d.kind > kindHold {
+	if d.from[31]%2 == 1 || !signedByOwner(d.kind) {
 		return
 	}
 	if cl.rand.IntN(2) == 0 {

@@ -157,7 +157,7 @@ var operatorsEpisodes = map[string]func(*episode){
 		yes := func() string { return one(e, "yes", "no") }
 		e.changeAmidFaults("--min-fee", fmt.Sprint(e.IntN(3)), "--reserve", fmt.Sprint(one(e, 0, 3, 100, 900)),
 			"--currency", fmt.Sprintf("TAL,supply=%d,freezer=%s", m[0].supply+1000*e.Uint64N(1000), one(e, freezers...).in(0)),
-			"--currency", fmt.Sprintf("MXN,supply=%d.00,min-fee=0.%d,reserve=%d.00,freezer=%s,closed=%s", m[1].supply/100+1+e.Uint64N(1000), 18+e.IntN(6), 10+e.IntN(20), one(e, freezers...).in(1), yes()),
+			"--currency", fmt.Sprintf("MXN,supply=%d.00,min-fee=0.%d,reserve=%d.00,freezer=%s,closed=%s", m[1].supply/100+1+e.Uint64N(1000), 18+e.IntN(6), e.IntN(2)*(10+e.IntN(20)), one(e, freezers...).in(1), yes())+someOpeners(e),
 			"--currency", fmt.Sprintf("PHP,min-fee=%d,reserve=%d,freezer=%s,closed=%s", 3+e.IntN(5), 100+e.IntN(900), one(e, freezers...).in(2), yes()))
 	},
 	// Over 30% of the weight is away, and nothing else is wrong.

@@ -92,7 +92,7 @@ func (t transfer) amount() uint64     { return be.Uint64(t[65:]) }
 func (t transfer) fee() uint64        { return be.Uint64(t[73:]) }
 func (t transfer) nonce() uint64      { return be.Uint64(t[81:]) }
 func (t transfer) validUntil() uint64 { return be.Uint64(t[89:]) }
-func (t transfer) memo() []byte       { return t[98 : 98+int(t[97])] }
+func (t transfer) memo() []byte       { return t[98 : 98+int(t[97]&^keyedBit)] }
 func (t transfer) id(chain hash) hash {
 	return sum(t.parts().message(chain))
 }
@@ -192,6 +192,7 @@ type settings struct {
 	money               []currency
 	listed, joining     []hash // gateways, and the nodes that a notice has announced
 	notice              hash
+	openers             []hash
 	refBlocks, refStubs uint64 // the bounds of the window of refs
 }
 

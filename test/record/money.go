@@ -23,9 +23,10 @@ const (
 	kindTake
 	kindReturn
 	kindExchange
+	kindRekey
 )
 
-var kindNames = []string{"", "pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange"}
+var kindNames = []string{"", "pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange", "rekey"}
 
 const frozenBit, unadmittedBit, pocketBit, fencedBit = uint64(1) << 63, uint64(1) << 62, uint64(1) << 61, uint64(1) << 60
 
@@ -56,15 +57,16 @@ func networkOf(currency int) hash {
 }
 
 // An account's field nonce is the whole word, with its flags and any deadline.
-func (a account) held() bool   { return a.nonce>>61&3 == 1 }
-func (a account) frozen() bool { return a.nonce&frozenBit != 0 }
-func (a account) fenced() bool { return !a.held() && a.nonce&fencedBit != 0 }
-func (a account) empty() bool  { return a.balance == 0 && a.nonce == 0 }
+func (a account) held() bool    { return a.nonce>>61&3 == 1 }
+func (a account) frozen() bool  { return a.nonce&frozenBit != 0 }
+func (a account) fenced() bool  { return !a.held() && a.nonce&fencedBit != 0 }
+func (a account) rekeyed() bool { return !a.held() && a.nonce&rekeyedBit != 0 }
+func (a account) empty() bool   { return a.balance == 0 && a.nonce == 0 }
 func (a account) next() uint64 {
 	if a.held() {
 		return a.nonce & (1<<26 - 1)
 	}
-	return a.nonce & (fencedBit - 1)
+	return a.nonce & (openedBit - 1)
 }
 func (a account) deadline() uint64 {
 	if a.held() {
@@ -84,6 +86,8 @@ type currency struct {
 	issuer, freezer, seizer hash
 	closed                  bool
 }
+
+func (m currency) seizesAs() hash { return cmp.Or(m.seizer, m.issuer) }
 
 func (s *settings) readMore(r *reader) {
 	s.money, s.refBlocks, s.refStubs = []currency{{}}, 4096, 1<<24
@@ -118,6 +122,8 @@ func (s *settings) readMore(r *reader) {
 			r.take(1)
 		case 12:
 			r.u32()
+		case 14:
+			s.openers = r.hashes()
 		default:
 			must(false, "the settings have the tag %d", tag)
 		}
@@ -130,6 +136,8 @@ type parts struct {
 	body, tag, ref, policy, sigs, terms []byte
 	seconds, since, deadline            uint64
 	partner                             hash
+	generation                          uint32
+	approval                            approval
 	partnerAt                           int
 }
 
@@ -142,7 +150,7 @@ func (r *reader) policy() []byte {
 func (t transfer) kind() byte { return t[0] & 0x1f }
 
 func (t transfer) parts() (p parts) {
-	r := reader{t[98+int(t[97]):]}
+	r := reader{t[98+len(t.memo()):]}
 	if p.kind = t.kind(); t[0]&hasTag != 0 {
 		p.tag = r.take(8)
 	}
@@ -152,7 +160,12 @@ func (t transfer) parts() (p parts) {
 	if t[0]&hasDeadline != 0 {
 		p.deadline = r.u64()
 	}
+	if t[97]&keyedBit != 0 {
+		p.generation = uint32(r.u32())
+	}
 	switch p.kind {
+	case kindRekey:
+		p.approval = r.approval()
 	case kindHold:
 		p.seconds = uint64(r.u32())
 		p.terms = slices.Concat(r.take(65), r.policy())
@@ -182,15 +195,14 @@ func (p parts) leg() hash {
 	return sum([]byte("quillway/leg/v1"), p.body[:p.partnerAt], p.body[p.partnerAt+32:], p.policy)
 }
 
-// signedByPolicy reports whether just as many of the policy's keys as it needs have signed.
-func (p parts) signedByPolicy(chain hash) bool {
-	if p.policy == nil || bits.OnesCount8(p.who) != int(p.policy[0]) || p.who>>p.policy[1] != 0 || len(p.sigs) != 64*int(p.policy[0]) {
+// signedBy reports whether just as many of a policy's keys as it needs have signed.
+func signedBy(policy []byte, who byte, sigs, message []byte) bool {
+	if policy == nil || bits.OnesCount8(who) != int(policy[0]) || who>>policy[1] != 0 || len(sigs) != 64*int(policy[0]) {
 		return false
 	}
-	sigs := p.sigs
-	for i := range int(p.policy[1]) {
-		if p.who>>i&1 == 1 {
-			if !ed25519.Verify(p.policy[2+32*i:][:32], p.message(chain), sigs[:64]) {
+	for i := range int(policy[1]) {
+		if who>>i&1 == 1 {
+			if !ed25519.Verify(policy[2+32*i:][:32], message, sigs[:64]) {
 				return false
 			}
 			sigs = sigs[64:]
@@ -201,8 +213,8 @@ func (p parts) signedByPolicy(chain hash) bool {
 
 // A moment is all that the rules need to judge a transfer for one block.
 type moment struct {
-	get                   func(hash) account
-	used                  func(stub) bool // whether it is in the window
+	get, before           func(hash) account // now, and before the block
+	used                  func(stub) bool    // whether it is in the window
 	rules                 *settings
 	height, timeMS, floor uint64
 }
@@ -230,7 +242,7 @@ func (at moment) objections(t transfer) (codes []string) {
 	if p.ref == nil {
 		object(t.nonce() < from.next(), "nonce_used")
 	} else {
-		object(p.tag != nil || p.kind == kindSeize || p.kind > kindHold, "malformed")
+		object(p.tag != nil || !signedByOwner(p.kind), "malformed")
 		object(at.used(t.stub()), "ref_used")
 		object(t.nonce() < from.next() && (p.since == 0 || p.since < at.floor), "lapsed")
 	}
@@ -238,11 +250,13 @@ func (at moment) objections(t transfer) (codes []string) {
 	object(p.tag != nil && from.fenced() && p.kind != kindSeize, "fenced")
 	object(p.deadline != 0 && p.deadline < at.timeMS, "expired")
 	object(t.validUntil() != 0 && t.validUntil() < height, "expired")
-	object(t.amount() == 0 && !flags && !t.closes(), "malformed")
+	object(t.amount() == 0 && !flags && !t.closes() && p.kind != kindRekey, "malformed")
 	object(from.frozen() && p.kind != kindSeize, "frozen")
 	object(toPocket && p.kind != kindHold && t.amount() > 0, "malformed")
-	object(p.policy != nil && !fromPocket && p.kind != kindSeize && policyAccount(number, p.policy) != t.from(), "bad_signature")
+	object(p.policy != nil && p.generation == 0 && !fromPocket && p.kind != kindSeize && policyAccount(number, p.policy) != t.from(), "bad_signature")
+	codes = append(codes, at.keyObjections(t, p, m)...)
 	fee, keeps := m.minFee, m.reserve
+	byOpener := slices.Contains(rules.openers, t.from()) && signedByOwner(p.kind)
 	if fromPocket {
 		keeps = 0
 		object(p.kind != kindSeize && p.kind < kindTake, "malformed")
@@ -253,16 +267,13 @@ func (at moment) objections(t transfer) (codes []string) {
 	}
 	switch p.kind {
 	case kindFreeze, kindUnfreeze, kindAdmit:
-		object(t.from() != m.freezer || p.kind == kindFreeze && (t.to() == m.freezer || t.to() == networkOf(number)), "not_allowed")
+		object(t.from() != m.freezer && (!byOpener || p.kind != kindAdmit) || p.kind == kindFreeze && (t.to() == m.freezer || t.to() == networkOf(number)), "not_allowed")
 	case kindSeize:
-		by, seizer := policyAccount(number, p.policy), m.seizer
-		if seizer == (hash{}) {
-			seizer = m.issuer
-		}
-		object(by != seizer || t.from() == m.issuer || t.from() == by, "not_allowed")
+		by := policyAccount(number, p.policy)
+		object(by != m.seizesAs() || t.from() == m.issuer || t.from() == by, "not_allowed")
 		object(!from.frozen(), "not_frozen")
 	case kindHold:
-		if fee *= 2; to.empty() {
+		if fee *= 2; !to.held() {
 			fee += 2 * m.reserve
 		}
 		object(hash(p.terms) != t.from() || pocketOf(p.terms) != t.to() || t.validUntil() == 0 || p.seconds < 1 || p.seconds > 30*86400, "malformed")
@@ -271,6 +282,8 @@ func (at moment) objections(t transfer) (codes []string) {
 		object(pocketOf(p.terms) != t.from() || t.to() != hash(p.terms) && t.to() != hash(p.terms[32:]) || t.validUntil() == 0, "malformed")
 		object(height > from.deadline(), "not_open")
 		object(t.fee() > fee, "fee_too_high")
+	case kindRekey:
+		fee += m.reserve * p.approval.records()
 	case kindReturn:
 		fee = 0
 		object(!fromPocket || t.fee() != 0 || t.validUntil() != 0, "malformed")
@@ -279,7 +292,12 @@ func (at moment) objections(t transfer) (codes []string) {
 	object(t.fee() < fee, "fee_too_low")
 	object(from.balance < t.amount()+t.fee(), "insufficient_funds")
 	object(from.balance >= t.amount()+t.fee() && from.balance < t.amount()+t.fee()+keeps, "below_reserve")
-	object(to.empty() && p.kind != kindHold && t.amount() < max(m.reserve, 1), "below_reserve")
+	if to.empty() && rules.hasOpeners(number) {
+		object(!byOpener && !slices.Contains(append([]hash{m.issuer, m.freezer}, rules.openers...), t.to()), "not_opened")
+		object(!toPocket && t.amount() < m.reserve || t.to() == t.from() && t.amount() == 0, "below_reserve")
+	} else {
+		object(to.empty() && p.kind != kindHold && t.amount() < max(m.reserve, 1), "below_reserve")
+	}
 	return codes
 }
 
@@ -315,6 +333,7 @@ type draft struct {
 	from, to                  hash
 	amount, fee, nonce, until uint64
 	since, deadline           uint64
+	generation                uint32
 	tag, ref, more            []byte
 }
 
@@ -323,13 +342,17 @@ func (d draft) sign(chain hash) transfer {
 	if d.tag != nil {
 		d.kind |= hasTag
 	}
+	memoLength := byte(0)
+	if d.generation > 0 {
+		memoLength, d.more = keyedBit, append(be.AppendUint32(nil, d.generation), d.more...)
+	}
 	if d.deadline != 0 {
 		d.kind, d.more = d.kind|hasDeadline, slices.Concat(u64(d.deadline), d.more)
 	}
 	if d.ref != nil {
 		d.kind, d.more = d.kind|hasRef, slices.Concat(d.ref, u64(d.since), d.more)
 	}
-	t := slices.Concat([]byte{d.kind}, d.from[:], d.to[:], u64(d.amount), u64(d.fee), u64(d.nonce), u64(d.until), []byte{0}, d.tag, d.more, d.by.policy)
+	t := slices.Concat([]byte{d.kind}, d.from[:], d.to[:], u64(d.amount), u64(d.fee), u64(d.nonce), u64(d.until), []byte{memoLength}, d.tag, d.more, d.by.policy)
 	message := slices.Concat([]byte("quillway/transfer/v1"), chain[:], t)
 	if d.by.keys == nil {
 		return append(t, make([]byte, 64)...)

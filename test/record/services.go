@@ -32,6 +32,7 @@ func (c *cluster) startNotifier() {
 			list += fmt.Sprintln(holder(currency, i).in(currency))
 		}
 	}
+	list += fmt.Sprintf("%s\n%s\n", devAccount(firstRekeyed), devAccount(sponsor))
 	add := c.command(home, "notify", "add", "-", "--state", "state", "--create")
 	add.Stdin = strings.NewReader(list)
 	if out, err := add.CombinedOutput(); err != nil {
@@ -146,7 +147,7 @@ func (v *verdict) deposits(key hash) (list []place) {
 	for _, at := range v.mentions[key] {
 		b := v.blocks[at.height]
 		t := b.transfers[at.index]
-		if p := t.parts(); t.from() != key && (b.RuleVersion >= 2 || currencyOf(key) == 0) && (p.kind == kindPay || (p.kind == kindTake || p.kind == kindExchange) && hash(p.terms) != key) {
+		if p := t.parts(); t.from() != key && (b.RuleVersion >= 2 || currencyOf(key) == 0) && (p.kind == kindPay || p.kind == kindRekey && t.amount() > 0 || (p.kind == kindTake || p.kind == kindExchange) && hash(p.terms) != key) {
 			list = append(list, at)
 		}
 	}
@@ -156,7 +157,7 @@ func (v *verdict) deposits(key hash) (list []place) {
 func (v *verdict) services() {
 	rows, due, ids := map[string]int{}, map[hash][]place{}, map[string]string{}
 	for _, at := range v.mentions[devAccount(employer)] {
-		if t := v.blocks[at.height].transfers[at.index]; t.to() != t.from() {
+		if t := v.at(at); t.to() != devAccount(employer) {
 			rows[string(t.memo())]++
 			v.hold("payout", rows[string(t.memo())] == 1, nil, "the row %s is paid again in block %d", t.memo(), at.height)
 		}
@@ -191,7 +192,7 @@ func (v *verdict) services() {
 			ok := v.places[id] == at
 			if ok && hook.Type == "fee.paid" { // a payment to oneself, which moves only its fee
 				t := v.blocks[at.height].transfers[at.index]
-				ok = t.kind() == kindPay && t.from() == key && t.to() == key && e.Amount == 0 && e.Fee == t.fee()
+				ok = (t.kind() == kindPay || t.kind() == kindRekey) && t.from() == key && t.to() == key && e.Amount == 0 && e.Fee == t.fee()
 			} else if ok {
 				ok = v.blocks[at.height].transfers[at.index].amount() == e.Amount
 			}
