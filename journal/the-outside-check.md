@@ -20,7 +20,7 @@ CI builds and lints it, and does not run it: it needs root and loop devices, and
 
 ## The runs
 
-All had four cores, which other runs and builds shared, and `--bulk 150`. A run plays three minutes of faults unless it names episodes.
+All had four cores, which other runs and builds shared, and a `--bulk` of 150 or less. A run plays three minutes of faults unless it names episodes.
 
 | Commit | Seed and flags | Faults | Blocks | Broke |
 |---|---|---|---|---|
@@ -29,3 +29,16 @@ All had four cores, which other runs and builds shared, and `--bulk 150`. A run 
 | ca594a4f | 10, with 2 s blocks | 34 | 103 | Nothing |
 | ca594a4f | 22 `--earlier` 792f9efc, with 2 s blocks | 67 | 124 | Nothing |
 | ca594a4f | 7 `--quick --earlier` 792f9efc | 67 | 3,852 | Nothing |
+| ca594a4f | 25 `--quick` | 30 | 2,518 | `resume`, once, by 14.5 s against 10, beside a compiler that had the cores |
+| ca594a4f | 46 `--quick --distance 100ms --sdk`, eight episodes | 72 | 1,803 | `resume` for a switch that never came, and `lost_data` at 113 s: both [the product's](#what-it-found). `rejoin`, since `trace_blocks = 40` sent empty nodes for a snapshot before the chain had any. `refused` and `typescript`, by mistakes of the check's. |
+| ca594a4f | 46 `--quick --rule-version 4`, five episodes | 20 | 1,612 | `resume`, for a switch that never came |
+| ca594a4f | 1 `--distance 100ms --trace-blocks 200`, 200 ms blocks, `lost_data` after 130 anchors | 12 | 736 | `lost_data`, at 69 s |
+| b5ea61c3 | 38 `--distance 100ms --sdk`, 200 ms blocks, switching to version 4 | 71 | 1,798 | Nothing. A first try did not start, since `devnet layout` had begun to write a setting that the check adds. |
+| b1cf20d0 | 1 `--sdk`, 300 ms blocks, eight episodes, with changes of keys and openers | 19 | 532 | `payout` and `webhooks`, by the check's mistakes: it took a rekey for a row, and did not know that one with an amount is a deposit. |
+
+## What it found
+
+Both needed `--distance`. With none, a block is signed before the next is made, and the window is never in use. The check holds packets back in its own process, since not every kernel has `netem`.
+
+- **Among quick blocks in flight, a change of signers was never included.** A producer drained its window only for a switch that needs no vouching. Signers then ended three turns for censoring in each half minute. No fault was needed, only `devnet --quick --regions`.
+- **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is.
