@@ -12,12 +12,14 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+var executionPrivate = flag.Bool("execution-private", false, "salt the state in BenchmarkExecution, as a private network does")
+
 var executionAccounts = flag.Uint64("execution-accounts", 2_000_000, "the size of the state in BenchmarkExecution")
 
 // BenchmarkExecution times each step of a block of 500,000 whose senders all differ, in nanoseconds for a transfer.
 func BenchmarkExecution(b *testing.B) {
 	const count, scatter = 500_000, 2654435761
-	s, err := Derive(*executionAccounts, ledger.DevOpening{Balance: 1 << 30})
+	s, err := Derive(*executionAccounts, ledger.DevOpening{Balance: 1 << 30, Private: *executionPrivate})
 	require.NoError(b, err)
 	defer s.Close()
 	took := map[string]time.Duration{}
