@@ -21,6 +21,8 @@ type Settings struct {
 	Keepers         []Member   `json:"keepers" nullable:"false" doc:"From rule version 2: the listed gateways that must have archived a block before signers drop it."`
 	Copies          int        `json:"copies,omitempty" doc:"From rule version 4: how many keepers are enough. Without it, all are needed."`
 	StandIns        bool       `json:"stand_ins,omitempty" doc:"From rule version 4: most keepers' buckets stand in for dead members at a cold start."`
+	Private         bool       `json:"private,omitempty" doc:"From rule version 4: accounts and transfers can be read only with a pass."`
+	Followers       []string   `json:"followers,omitempty" nullable:"false" doc:"On a private network: the keys that may read everything, besides the members'. In hex."`
 	SimulatorKey    string     `json:"simulator_key,omitempty" doc:"From rule version 2: the key with which the simulated base chain must sign."`
 	Proof           string     `json:"proof,omitempty" doc:"With proof=true: a proof of the header before height."`
 }

@@ -27,6 +27,9 @@ const (
 	MaxFailures = 256
 	// openFailures is how many of the newest still take reports.
 	openFailures = 8
+	// absence is how long a producer's silent turns count as one failure. While it is down it goes on winning the elections
+	// that it has bid for.
+	absence = 30 * time.Second
 )
 
 // A Report is why a hand-off came.
@@ -53,15 +56,18 @@ type Failure struct {
 	Unconfirmed bool `json:"-"`
 	// Missing names the signers without whom this node had just lacked a quorum. The producer may then be blameless.
 	Missing []string `json:"missing,omitempty"`
+	// Again says that the producer was silent, as it had been for a turn just before.
+	Again bool `json:"again,omitempty"`
 }
 
 // Record is safe for concurrent use, and its zero value is empty.
 type Record struct {
-	mu       sync.Mutex
-	failures []*tally              // oldest first
-	early    map[ledger.Key]Report // each signer's last, if this node has yet to see that hand-off
-	outage   outage                // the last
-	awakeAt  time.Time
+	mu            sync.Mutex
+	failures      []*tally              // oldest first
+	early         map[ledger.Key]Report // each signer's last, if this node has yet to see that hand-off
+	outage        outage                // the last
+	interruptions []Interruption        // before it, oldest first
+	awakeAt       time.Time
 }
 
 // tally is a failure, and the weight of the signers that have reported each thing about it.
@@ -83,7 +89,7 @@ func (r *Record) Saw(now time.Time, tip *ledger.Tip, own Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own.Gateways = slices.Clone(own.Gateways)
-	t := &tally{Failure{now, own, true, r.outage.explaining(now)}, map[ledger.Key]bool{}, map[ledger.Key]uint64{}, map[finding]uint64{}, map[ledger.Key]uint64{}}
+	t := &tally{Failure{At: now, Report: own, Unconfirmed: true, Missing: r.outage.explaining(now)}, map[ledger.Key]bool{}, map[ledger.Key]uint64{}, map[finding]uint64{}, map[ledger.Key]uint64{}}
 	if closing := len(r.failures) - openFailures; closing >= 0 {
 		r.failures[closing] = &tally{Failure: r.failures[closing].Failure}
 	}
@@ -148,10 +154,18 @@ func (t *tally) count(tip *ledger.Tip, from ledger.Key, report Report) {
 func (r *Record) Failures(now time.Time) (failures []Failure) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	silentSince := map[ledger.Key]time.Time{}
 	for _, t := range r.failures {
-		if now.Sub(t.At) <= ShownFor {
-			failures = append(failures, t.Failure)
+		if now.Sub(t.At) > ShownFor {
+			continue
 		}
+		f := t.Failure
+		if f.Cause == ledger.CauseSilent && len(f.Missing) == 0 {
+			if f.Again = f.At.Sub(silentSince[f.Producer]) < absence; !f.Again {
+				silentSince[f.Producer] = f.At
+			}
+		}
+		failures = append(failures, f)
 	}
 	return failures
 }

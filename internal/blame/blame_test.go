@@ -134,3 +134,34 @@ func TestANodeThatWasPausedChargesNobodyWithTheNextHandOff(t *testing.T) {
 		require.Len(t, r.Failures(start)[0].Missing, missing)
 	}
 }
+
+func TestTheTurnsThatAProducerWinsWhileItIsDownAreOneFailure(t *testing.T) {
+	for apart, suspect := range map[time.Duration]bool{2 * time.Second: false, 20 * time.Second: true} {
+		var r blame.Record
+		for i := range 5 {
+			r.Saw(start.Add(time.Duration(i)*apart), tip, blame.Report{Next: rung(uint32(1 + i)), Producer: producer, Cause: ledger.CauseSilent})
+		}
+		summed := blame.Summarize(r.Failures(start)).Producers[0]
+		require.Equal(t, 5, summed.Turns)
+		require.Equal(t, suspect, summed.Suspect)
+	}
+}
+
+func TestAGatewayRemembersItsOutagesAndPausesForAnHour(t *testing.T) {
+	var r blame.Record
+	at := func(seconds time.Duration) time.Time { return start.Add(seconds * time.Second) }
+	for _, outage := range [][2]time.Duration{{0, 1}, {20, 28}} {
+		r.Miss(at(outage[0]), tip.Signers, []int{2})
+		r.Miss(at(outage[1]), tip.Signers, nil)
+	}
+	for _, second := range []time.Duration{39, 40, 54, 55} {
+		r.Running(at(second))
+	}
+	r.Saw(at(55), tip, blame.Report{Next: rung(1), Producer: producer})
+	require.Empty(t, r.Failures(at(55))[0].Missing, "the signers were there")
+	r.Miss(at(70), tip.Signers, []int{2})
+	absent := []string{rest.Short()}
+	all := []blame.Interruption{{Began: at(20), Ended: at(28), Missing: absent}, {Began: at(40), Ended: at(54)}, {Began: at(70), Missing: absent}}
+	require.Equal(t, all, r.Interruptions(at(75)))
+	require.Equal(t, all[2:], r.Interruptions(at(75).Add(2*blame.ShownFor)))
+}

@@ -23,6 +23,7 @@ type Producer struct {
 	Causes map[string]int `json:"causes"`
 	// Suspect says that it has failed again and again, and more often than all the others together. Turns that a
 	// suspect gateway ended alone do not count, nor those for which no cause was seen, nor those that an outage of signers explains.
+	// Silent turns in quick succession count as one.
 	Suspect bool `json:"suspect"`
 
 	own int // the turns that count
@@ -74,7 +75,7 @@ func Summarize(failures []Failure) (s Summary) {
 	var all int
 	for _, f := range failures {
 		slandered := f.Cause == ledger.CauseBacklog && len(f.Gateways) == 1 && gateways[f.Gateways[0]].Suspect
-		if !slandered && f.Cause != ledger.CauseNone && len(f.Missing) == 0 {
+		if !slandered && !f.Again && f.Cause != ledger.CauseNone && len(f.Missing) == 0 {
 			producers[f.Producer].own++
 			all++
 		}

@@ -36,6 +36,10 @@ func (req *request) settings(in *settingsInput) (reply api.Settings, err error) 
 	if key := settings.Additions().Simulator; key != (ledger.Key{}) {
 		reply.SimulatorKey = key.String()
 	}
+	reply.Private = settings.Private()
+	for _, key := range settings.Additions().Privacy.Followers {
+		reply.Followers = append(reply.Followers, key.String())
+	}
 	if in.Proof {
 		reply.Proof, err = req.proveHeader(req.now(), height-1, in.KnownSigners)
 	}

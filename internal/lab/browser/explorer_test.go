@@ -206,6 +206,7 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 
 	outage := v.inject(fault.Spec{Kind: "kill", Role: "signer", Count: 2})
 	v.see("#alarms", `Outage: no payment is being confirmed here\. The last block, \d+, came [\d.]+ s ago`)
+	missing := v.see("#alarms", `Missing: (signer-\d, signer-\d)\. See the signers`)[1]
 	v.seeExactly("#network .orphaned", "Outage")
 	v.seeExactly("title", "Outage · Live · Quillway")
 	// One who comes later is told with the first thing that the page draws.
@@ -218,13 +219,19 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 	v.open("account/" + ledger.Key{7}.Address())
 	v.see("h1", "^Account")
 	v.see("#alarms", `What you see may be old\. Too few signers vouch that block \d+ is the newest`)
+	v.open("turns")
+	v.see(".interruptions td", "hears no quorum")
 	v.inject(fault.Spec{Kind: "heal", ID: outage.ID})
 	v.see("#network .final", "")
+	v.see(".interruptions td", "heard no quorum for over .*"+missing[:len("signer-0")])
+	v.open("")
+	v.see(".activity .stopped", "^Outage.*heard no quorum.*"+missing[:len("signer-0")])
 
 	frozen := v.inject(fault.Spec{Kind: "pause", Role: "gateway", Count: 1})
 	v.see("#alarms", "Not live. The gateway does not answer")
 	v.inject(fault.Spec{Kind: "heal", ID: frozen.ID})
 	v.see("#network .final", "")
+	v.see(".activity .pending", "^Pause.*did not run for")
 
 	edit(v, "/v1/status", func(status *api.Status) { status.BacklogMs = 12_000 })
 	v.open("")

@@ -6,13 +6,15 @@ import {
   ago, badge, blockLink, card, copyable, counted, date, duration, empty, facts, heading, link, number, pager, percent,
   producerLink, raw, short, sum, table,
 } from './parts.js';
+import {passForm} from './pass.js';
 import {signerSet, weightBar} from './signers.js';
 import {handOff} from './story.js';
 import {progress, transferTable} from './transfers.js';
 
 const PAGE = 25;
+const SLOW_MS = 2000; // between blocks, in which a finger can find its row
 
-export function blockTable(blocks, ...more) {
+function blockTable(blocks, ...more) {
   return table(blocks, block => block.height,
     ['Height', block => blockLink(block.height)],
     ['Status', block => badge(statusOf(block.height))],
@@ -22,15 +24,31 @@ export function blockTable(blocks, ...more) {
     ['Age', block => ago(block.time_ms), 'right.muted']);
 }
 
-export async function blocksPage(_, query) {
+// newestBlocks keeps its rows still while a reader may be aiming at one: under the pointer, or with the focus. A finger gives
+// no warning, so on a touch screen they move only when asked, unless blocks are slow. kept is its memory, for one visit.
+export function newestBlocks(kept, blocks, ...more) {
+  const byTouch = matchMedia('(hover: none)').matches && chain.status.block_interval_ms < SLOW_MS;
+  const isAimedAt = !matchMedia('(hover: none)').matches && document.querySelector('.newest .table:hover');
+  const isHeld = kept.blocks?.length >= blocks.length && (byTouch || isAimedAt || document.querySelector('.newest .table :focus-visible'));
+  if (!isHeld) kept.blocks = blocks;
+  const newer = blocks[0]?.height - kept.blocks[0]?.height;
+  const onclick = () => { kept.blocks = undefined; };
+  return html('div.newest', blockTable(kept.blocks, ...more),
+    html('p.held.muted', byTouch ? html('button', {onclick}, `Show the newest${newer > 0 ? `, ${counted(newer, 'block')} on` : ''}`)
+      : newer > 0 && `Held still while you point at it. The newest is ${counted(newer, 'block')} on.`));
+}
+
+export async function blocksPage(_, query, once) {
+  const kept = await once('rows', () => ({}));
   const {blocks} = await get(`v1/blocks?${new URLSearchParams({limit: PAGE, before: query.get('before') ?? chain.status.height + 1})}`);
-  const oldest = blocks.at(-1).height;
+  const rows = newestBlocks(kept, blocks,
+    ['Hash', block => html('code', short(block.hash)), 'wide'],
+    ['Signers', block => block.certificate.signers.length, 'right.wide']);
+  const oldest = kept.blocks.at(-1).height;
   return [
     heading('Blocks', `One every ${duration(chain.status.block_interval_ms)}. No height is ever signed twice.`,
       pager(['Newest', query.has('before') && 'blocks'], ['Older', oldest > 0 && `blocks?before=${oldest}`])),
-    html('section.card', blockTable(blocks,
-      ['Hash', block => html('code', short(block.hash)), 'wide'],
-      ['Signers', block => block.certificate.signers.length, 'right.wide'])),
+    html('section.card', rows),
   ];
 }
 
@@ -50,7 +68,7 @@ export async function blockPage(height, query, once) {
   const [set, {tenures: [tenure]}, transfers] = await Promise.all([
     once('signers', () => signerSet(block.height)),
     get(`v1/tenures?limit=1&before=${block.height + 1}`).catch(() => ({tenures: []})),
-    blockTransfers(block, query, once).catch(problem => card('Transfers', undefined, empty('Not available here', problem.message))),
+    blockTransfers(block, query, once).catch(problem => card('Transfers', undefined, problem.wantsPass ? passForm(problem) : empty('Not available here', problem.message))),
   ]);
   return [
     heading([`Block ${number(block.height)} `, badge(block.status)], undefined, neighbours),
@@ -87,8 +105,11 @@ function certificate(block, set) {
 async function blockTransfers(block, query, once) {
   if (block.transfer_count === 0) return card('Transfers', undefined, empty('None', 'A producer seals a block on time, with or without transfers.'));
   const from = Math.max(0, parseInt(query.get('from')) || 0);
-  const {transfers} = await once('transfers', () => get(`v1/blocks/${block.height}/transfers?from=${from}&limit=${PAGE}`));
   const at = position => `block/${block.height}?from=${position}`;
+  if (from >= block.transfer_count) {
+    return card('Transfers', undefined, empty('There are not that many', `This block has ${counted(block.transfer_count, 'transfer')}. `, link(at(0), 'See them from the first.')));
+  }
+  const {transfers} = await once('transfers', () => get(`v1/blocks/${block.height}/transfers?from=${from}&limit=${PAGE}`));
   return card('Transfers',
     html('div.actions',
       html('span.muted', `${number(from + 1)} to ${number(from + transfers.length)} of ${number(block.transfer_count)}`),

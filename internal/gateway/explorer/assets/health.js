@@ -2,10 +2,11 @@
 
 import {html} from './dom.js';
 import {chain} from './network.js';
-import {duration, icon, number, sentence, untrusted} from './parts.js';
+import {duration, icon, link, number, sentence, untrusted} from './parts.js';
 
 const LATE_MS = 3000; // beyond the block interval; about what a hand-off takes
 const SILENT_MS = 3000; // that the gateway may take to answer
+const NAMED = 5; // of the signers that are missing
 const PATIENT_BASE_INTERVALS = 6; // by chance, so many pass with no base block once in 400 blocks
 
 // troubles returns what is wrong, the worst first. Each has a word for the badge and the page's title.
@@ -21,7 +22,7 @@ export function troubles() {
     ...(status?.alarms ?? []).map(alarm => trouble('orphaned', 'Alarm', `Alarm: ${alarm.kind.replaceAll('_', ' ')}.`, sentence(alarm.detail))),
     unheard && trouble('handoff', 'Not live', 'Not live.', `${sentence(unheard)} What you see may be old. This page keeps trying.`),
     stopped && trouble('orphaned', 'Outage', 'Outage: no payment is being confirmed here.',
-      `The last block, ${number(status.height)}, came ${duration(heard.tipAgeMs)} ago. What was confirmed stays confirmed.`),
+      [`The last block, ${number(status.height)}, came ${duration(heard.tipAgeMs)} ago. What was confirmed stays confirmed. `, absentees(status)]),
     status?.cut_off && trouble('orphaned', 'Cut off', 'This gateway is cut off.', 'It cannot reach the chain, which may have gone on without it. Try another gateway.'),
     heard?.stale && !status.halted && trouble('handoff', 'Stale', 'What you see may be old.',
       `Too few signers vouch that block ${number(status.height)} is the newest, so balances may have changed, and transfers may be missing.`),
@@ -31,6 +32,13 @@ export function troubles() {
     status && isLate(status.backlog_ms) && trouble('handoff', 'Backlog', 'Backlog: wallets are waiting.',
       `${stopped ? 'The' : 'Blocks are flowing, but the'} oldest payment at this gateway has waited ${duration(status.backlog_ms)}.`),
   ].filter(Boolean);
+}
+
+function absentees({missing_signers: missing, signer_epoch: epoch}) {
+  const absent = chain.signers?.epoch === epoch ? chain.signers.signers.filter(signer => missing?.includes(signer.index)) : [];
+  const names = absent.sort((a, b) => b.weight - a.weight).slice(0, NAMED).map(signer => signer.name || signer.key.slice(0, 8));
+  const more = absent.length > NAMED ? ` and ${absent.length - NAMED} more` : '';
+  return [names.length > 0 && ['Missing: ', untrusted(names.join(', ')), `${more}. `], link('signers', 'See the signers.')];
 }
 
 const isLate = ms => !chain.heard.status.halted && ms > chain.heard.status.block_interval_ms + LATE_MS;

@@ -1,24 +1,25 @@
 // The first page: how things stand, the picture, and the same story in words.
 
-import {blockTable} from './blocks.js';
+import {newestBlocks} from './blocks.js';
 import {controls} from './devnet.js';
 import {html} from './dom.js';
 import {isStopped} from './health.js';
-import {chain, recentBlocks} from './network.js';
+import {chain, factsOf, recentBlocks} from './network.js';
 import {FINAL_DEPTH, ago, blockLink, card, counted, duration, empty, icon, link, number, producerLink, stat, sum} from './parts.js';
 import {picture} from './picture.js';
-import {forks, handOff, inRing} from './story.js';
+import {describeInterruption, forks, handOff, inRing} from './story.js';
 
 const ENTRIES = 6;
 
-export function livePage() {
+export async function livePage(_, query, once) {
+  const kept = await once('rows', () => ({}));
   return [
     html('h1.unseen', 'Live'),
     stats(),
     card('The chain, live', chain.status.devnet && controls(), picture(), legend()),
     html('div.columns',
       card('What happened', undefined, activity()),
-      card('Latest blocks', link('blocks', 'All blocks'), blockTable(recentBlocks(8).reverse()))),
+      card('Latest blocks', link('blocks', 'All blocks'), newestBlocks(kept, recentBlocks(8).reverse()))),
   ];
 }
 
@@ -47,28 +48,33 @@ function legend() {
 
 // activity gives reorgs and hand-offs the room first, since elections soon push them out.
 function activity() {
-  const entries = [...chain.tenures.map(tenureEntry), ...forks().filter(hasAllItsTenures).map(reorgEntry)].sort((a, b) => b.height - a.height);
+  const entries = [...chain.tenures.map(tenureEntry), ...forks().filter(hasAllItsTenures).map(reorgEntry), ...chain.interruptions.map(interruptionEntry)]
+    .sort((a, b) => b.height - a.height);
   const notable = entries.filter(entry => entry.kind !== 'election').slice(0, ENTRIES - 1);
   const routine = entries.filter(entry => entry.kind === 'election').slice(0, ENTRIES - notable.length);
   const shown = entries.filter(entry => notable.includes(entry) || routine.includes(entry));
   if (shown.length === 0) return empty('Nothing yet', 'The first tenure has not begun.');
-  return html('ol.activity', shown.map(({key, kind, symbol, title, text, height}) => {
-    const block = chain.blocks.get(Math.round(height));
-    return html(`li.${kind}`, {'data-key': key},
-      html('span.symbol', icon(symbol)), html('p', html('b', title), ' ', text), html('time.muted', block && ago(block.time_ms)));
-  }));
+  return html('ol.activity', shown.map(({key, kind, symbol, title, text, timeMs}) => html(`li.${kind}`, {'data-key': key},
+    html('span.symbol', icon(symbol)), html('p', html('b', title), ' ', text), html('time.muted', timeMs && ago(timeMs)))));
+}
+
+function interruptionEntry(gap) {
+  const before = chain.tenures.findLast(tenure => factsOf(tenure).timeMs <= gap.began_ms);
+  const entry = {key: `gap ${gap.began_ms}`, symbol: 'warning', timeMs: gap.began_ms, height: (before?.first_height ?? 0) + 0.5, text: describeInterruption(gap)};
+  return gap.missing_signers ? {...entry, kind: 'stopped', title: 'Outage.'} : {...entry, kind: 'pending', title: 'Pause.'};
 }
 
 // Only the newest tenures are read.
 const hasAllItsTenures = ({blocks}) => chain.tenures.some(tenure => tenure.first_height === 1 || tenure.base_height < blocks[0].height);
 
 function tenureEntry(tenure) {
-  const entry = {key: tenure.first_height, height: tenure.first_height};
+  const entry = {key: tenure.first_height, height: tenure.first_height, timeMs: factsOf(tenure).timeMs};
   const producer = producerLink(tenure.producer);
   const began = handOff(tenure);
   if (began) {
     const text = [began.from ? producerLink(began.from) : 'A producer', ` ${began.failure}. `, producer, began.from === tenure.producer ? ' went on at block ' : ' took over at block ',
-      blockLink(tenure.first_height), began.gapMs ? `, ${duration(began.gapMs)} after the last.` : '.'];
+      blockLink(tenure.first_height), began.gapMs ? `, ${duration(began.gapMs)} after the last.` : '.',
+      !began.from && began.before && [' The signers have not told this gateway who failed; ', producerLink(began.before), ' made the block before.']];
     return {...entry, kind: 'handoff', symbol: 'handoff', title: 'Hand-off.', text};
   }
   const base = tenure.base_height === undefined ? 'a base block' : ['base block ', link(`base/${tenure.turn.base}`, number(tenure.base_height))];
@@ -85,6 +91,7 @@ function reorgEntry({blocks, tenures, adopter, fastBlocks, transfers}) {
   const before = tenures.at(-1) ?? chain.tenures.findLast(tenure => tenure.base_height <= blocks.at(-1).height);
   return {
     key: blocks[0].hash, kind: 'orphaned', symbol: 'fork', title: 'Reorg.', height: (before?.last_height ?? 0) + 0.25,
+    timeMs: (adopter && factsOf(adopter).timeMs) ?? blocks.at(-1).time_ms,
     text: [`A fork of ${counted(blocks.length, 'base block')} lost. `, outcome],
   };
 }

@@ -6,7 +6,8 @@ import {html, show} from './dom.js';
 import {networkBadge, notice, troubles} from './health.js';
 import {livePage} from './live.js';
 import {Problem, chain, follow, get} from './network.js';
-import {empty, fitTables, link, sentence, short, untrusted} from './parts.js';
+import {empty, fitTables, link, linked, sentence, short, untrusted} from './parts.js';
+import {passForm, passNote} from './pass.js';
 import {referencePage} from './reference.js';
 import {settingsPage} from './settings.js';
 import {evidencePage, signersPage} from './signers.js';
@@ -20,6 +21,7 @@ const PAGES = new Map([
   ['evidence', evidencePage], ['turns', turnsPage], ['api', referencePage], ['search', searchPage],
 ]);
 const HEALTH_MS = 500;
+const SHORTEST_ID = 8;
 const REFINE_MS = 500; // for which a page stays up while another filter or part of it is fetched
 const WRAPPING = /^[\s"'`<(\p{Pi}\p{Pf}\p{Cf}]+|[\s"'`>).,;\p{Pi}\p{Pf}\p{Cf}]+$/gu; // what comes with text that is copied from JSON or a message
 
@@ -63,7 +65,7 @@ async function drawPage() {
   } catch (problem) {
     if (!(problem instanceof Problem)) throw problem;
     if (stay.drawn && problem.code === 'unreachable') return; // the notice above says that it is old
-    content = html('section.card', empty(problem.retry ? 'Not available right now' : 'Not found', sentence(problem.message)));
+    content = html('section.card', problem.wantsPass ? passForm(problem) : empty(problem.retry ? 'Not available right now' : 'Not found', sentence(problem.message)));
   } finally {
     stay.drawing = false;
   }
@@ -84,7 +86,8 @@ async function searchPage(_, query) {
   const path = await find(text.toLowerCase().replace(WRAPPING, ''));
   if (!path) {
     return html('section.card', empty('Nothing matches', untrusted(text),
-      " is not a block's height, an address, a signer's name, or the id of a transfer that this gateway knows."));
+      " is not a block's height, an address, a signer's or producer's name, or the id of a transfer that this gateway knows. ",
+      'A shortened id finds only what this tab has shown.'));
   }
   if (stay === current) location.replace(`#/${path}`);
   return [];
@@ -94,11 +97,27 @@ async function find(name) {
   const text = name.replace(/^(#|0x)/, '').replace(/[\s,\p{Cf}]/gu, ''); // numbers are grouped, and long ids are broken across lines
   if (text === '') return undefined;
   if (/^\d{1,15}$/.test(text)) return `block/${text}`;
+  if (/…|\.\.\./.test(text)) return findShortened(...text.split(/…|\.\.\./));
   if (text.startsWith('qw1')) return `account/${encodeURIComponent(text)}`;
   const {signers} = await get('v1/signers');
+  const [producer] = [...chain.names].find(([, called]) => called.toLowerCase() === name) ?? [];
+  if (producer) return `account/${producer}`;
   if (signers.some(signer => signer.name.toLowerCase().includes(name))) return `signers?${new URLSearchParams({q: name})}`;
   if (signers.some(signer => signer.key === text)) return `signers?q=${text}`;
-  return /^[0-9a-f]{64}$/.test(text) ? findHash(text) : undefined;
+  return /^[0-9a-f]{64}$/.test(text) ? findHash(text) : findShortened(text, '', signers);
+}
+
+// findShortened takes the start and the end of an id, as tables print them. It finds nothing if two things fit.
+async function findShortened(start, end, signers) {
+  if (start.length + end.length < SHORTEST_ID) return undefined;
+  const known = [
+    ...[...linked].map(path => [path.split('/')[1], path]),
+    ...[...chain.blocks.values()].flatMap(block => [[block.hash, `block/${block.height}`], [block.producer, `account/${block.producer}`]]),
+    ...chain.base.map(({hash}) => [hash, `base/${hash}`]),
+    ...(signers ?? (await get('v1/signers')).signers).map(({key}) => [key, `signers?q=${key}`]),
+  ];
+  const found = new Map(known.filter(([id]) => id.startsWith(start) && id.endsWith(end)));
+  return found.size === 1 ? found.values().next().value : undefined;
 }
 
 // Ids, hashes and keys all look alike, and any key is an account, so an unused one is no match.
@@ -106,8 +125,10 @@ async function findHash(hash) {
   const block = [...chain.blocks.values()].find(block => block.hash === hash);
   if (block) return `block/${block.height}`;
   if (chain.base.some(block => block.hash === hash)) return `base/${hash}`;
-  const account = await get(`v1/accounts/${hash}`);
-  if (account.balance !== '0' || account.nonce > 0) return `account/${hash}`;
+  const account = await get(`v1/accounts/${hash}`).catch(problem => {
+    if (!problem.wantsPass) throw problem; // a customer's pass may yet read a transfer with this id
+  });
+  if (account && (account.balance !== '0' || account.nonce > 0)) return `account/${hash}`;
   try {
     return `transfer/${(await get(`v1/transfers/${hash}`)).id}`;
   } catch (problem) {
@@ -128,7 +149,7 @@ function drawAll() {
   const {status} = chain;
   drawHealth();
   show(document.querySelector('footer'), status && html('p.muted',
-    'Chain ', html('code', {title: status.chain_id}, short(status.chain_id)), ", as this gateway tells it. A receipt needs nobody's word: see the ", link('api', 'API'), '.'));
+    'Chain ', html('code', {title: status.chain_id}, short(status.chain_id)), ", as this gateway tells it. A receipt needs nobody's word: see the ", link('api', 'API'), '. ', passNote()));
   drawPage();
 }
 

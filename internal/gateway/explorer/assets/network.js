@@ -3,6 +3,8 @@
 const BASE_HEIGHTS = 20;
 const TENURES = 60;
 const BLOCKS = 240;
+const MAX_PAGE = 1000; // of blocks
+const RECORD_MS = 1000; // between readings of the hand-offs
 const TIMEOUT_MS = 15_000;
 const QUIET_MS = 1000; // a base block with no anchor brings no event, and nor does an alarm
 const GAP_MS = 10_000; // between readings, as when a browser has slowed a hidden tab
@@ -13,7 +15,7 @@ const REST_MS = 200; // between readings, however fast events come
 export class Problem extends Error {
   constructor({code, detail, retry}) {
     super(detail);
-    Object.assign(this, {code, retry});
+    Object.assign(this, {code, retry, wantsPass: code === 'needs_pass' || code === 'not_yours'});
   }
 }
 
@@ -35,14 +37,21 @@ function remember(token) {
 // In an outage a gateway refuses reads of the present. The explorer has to show the outage, so it takes old answers, and says so.
 const evenIfOld = path => (path.startsWith('v1/') && !/^v1\/(genesis|devnet)/.test(path) ? `${path}${path.includes('?') ? '&' : '?'}allow_stale=true` : path);
 
+// A private network shows accounts and transfers only to a pass. It stays in this tab, and is put in no address.
+export const heldPass = () => sessionStorage.getItem('pass');
+export const holdPass = pass => (pass ? sessionStorage.setItem('pass', pass) : sessionStorage.removeItem('pass'));
+
 export const get = (path, token = seen) => request(evenIfOld(path), {}, token);
 export const post = (path, body = {}) => request(path, {method: 'POST', body: JSON.stringify(body)});
 
-async function request(path, options, token = seen) {
+export const getFile = path => request(path, {}, seen, reply => reply.blob());
+
+async function request(path, options, token = seen, read = reply => reply.json()) {
+  const headers = {'Quillway-Seen': token, ...heldPass() && {'Quillway-Pass': heldPass()}};
   let reply, body;
   try {
-    reply = await fetch(path, {...options, headers: {'Quillway-Seen': token}, signal: AbortSignal.timeout(TIMEOUT_MS)});
-    body = await reply.json();
+    reply = await fetch(path, {...options, headers, signal: AbortSignal.timeout(TIMEOUT_MS)});
+    body = await (reply.ok ? read(reply) : reply.json());
   } catch {
     throw new Problem({code: 'unreachable', detail: 'the gateway does not answer', retry: true});
   }
@@ -65,6 +74,8 @@ export const chain = {
   baseAgeMs: 0, // of the newest base block, at the last reading
   tenures: [], // oldest first
   failed: new Map(), // the hand-off that opened each rung, as far as the gateway remembers
+  interruptions: [], // outages, and the gateway's own pauses, newest first
+  signers: undefined, // the set in force, once one of them has been missing
   blocks: new Map(), // by height, lowest first. A block never changes, but its status does: see statusOf.
   problem: undefined, // why the last reading failed
 };
@@ -123,8 +134,16 @@ async function readSettings(epoch, height) {
   for (const {key, name} of [...chain.genesis.settings.standing, ...chain.settings.standing]) chain.names.set(key, name);
 }
 
+async function readSigners({signer_epoch: epoch, missing_signers: missing}) {
+  if (missing && chain.signers?.epoch !== epoch) chain.signers = {...await get('v1/signers').then(answered), epoch};
+}
+
+let recordReadAt = -Infinity;
+
 async function readHandOffs() {
-  const {hand_offs: handOffs} = await get('v1/hand-offs').then(answered);
+  if (performance.now() - recordReadAt < RECORD_MS) return;
+  const {hand_offs: handOffs, interruptions = []} = await get('v1/hand-offs').then(answered);
+  [chain.interruptions, recordReadAt] = [interruptions, performance.now()];
   chain.failed = new Map(handOffs.filter(handOff => !handOff.unconfirmed || handOff.missing_signers).map(handOff => [handOff.turn.rung, handOff]));
 }
 
@@ -144,13 +163,55 @@ async function readRecent(status) {
     get(`v1/tenures?limit=${TENURES}&before=${before}`).then(answered),
     missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`).then(answered) : {blocks: []},
     readSettings(status.signer_epoch, before),
+    readSigners(status).catch(() => {}), // the notice of an outage must not wait for the names
+    readHandOffs(),
   ]);
-  if (tenures[0]?.turn.rung > 0 && !chain.failed.has(tenures[0].turn.rung)) await readHandOffs(); // the signers' word may come late
   chain.base = wholeForks(base.blocks);
   chain.baseAgeMs = gatewayNowMs - (base.blocks.findLast(block => !block.orphaned)?.time_ms ?? gatewayNowMs);
   chain.tenures = tenures.reverse();
   for (const block of blocks.reverse()) chain.blocks.set(block.height, block);
   chain.blocks = new Map([...chain.blocks].slice(-BLOCKS));
+  keepFacts();
+}
+
+// With quick blocks, chain.blocks spans only seconds. So what the story says of older ones is kept by tenure.
+let facts = new Map();
+let learning;
+
+// factsOf returns what is known of a tenure: when it began, how long after the block before, and an orphaned one's transfers.
+export const factsOf = tenure => facts.get(tenure.first_height) ?? {};
+
+// keepFacts asks for one thing at a time, so that no reading waits for it.
+function keepFacts() {
+  facts = new Map(chain.tenures.map(tenure => [tenure.first_height, factsOf(tenure)]));
+  learning ??= learnAll().catch(() => sleep(QUIET_MS)).finally(() => { learning = undefined; });
+}
+
+async function learnAll() {
+  for (const tenure of chain.tenures.toReversed()) await learn(tenure, factsOf(tenure));
+}
+
+async function learn({first_height: first, last_height: last, orphaned}, known) {
+  if (known.timeMs === undefined) {
+    const [before, opening] = await blocksBetween(first - 1, first);
+    Object.assign(known, {timeMs: opening.time_ms, gapMs: first > 1 && opening.time_ms - before.time_ms, before: first > 1 && before.producer});
+  }
+  while (orphaned && (known.counted ?? 0) < last) {
+    const low = (known.counted ?? first - 1) + 1;
+    const blocks = await blocksBetween(low, Math.min(last, low + MAX_PAGE - 1));
+    known.transfers = blocks.reduce((total, block) => total + block.transfer_count, known.transfers ?? 0);
+    known.counted = blocks.at(-1).height;
+  }
+}
+
+async function blocksBetween(low, high) {
+  if (chain.blocks.has(low) && chain.blocks.has(high)) {
+    const held = [...chain.blocks.values()].filter(({height}) => low <= height && height <= high);
+    if (held.length === high - low + 1) return held;
+  }
+  const {blocks} = await get(`v1/blocks?limit=${high - low + 1}&before=${high + 1}`);
+  if (blocks.length !== high - low + 1) throw new Problem({code: 'not_found', detail: 'this gateway lacks some of those blocks'});
+  return blocks.reverse();
 }
 
 // follow reads the chain for ever, and calls changed after each reading. Events only say when to

@@ -5,6 +5,7 @@ import {chain} from './network.js';
 
 export const FINAL_DEPTH = 6;
 export const QUORUM = 0.7;
+const MAX_LINKED = 10_000;
 
 // Amounts come as decimal strings, and may be too large for a Number.
 export const number = value => BigInt(value).toLocaleString('en-US');
@@ -92,7 +93,17 @@ export function producerColour(key) {
   return `hue-${(founder >= 0 ? founder : parseInt(key.slice(0, 4), 16)) % 6}`;
 }
 
-export const link = (path, ...text) => html('a', {href: `#/${path}`}, text);
+// linked has the transfers and accounts that this tab has shown, latest last, so that search can find one by its short form.
+export const linked = new Set();
+
+export function link(path, ...text) {
+  if (/^(transfer|account)\/\w+$/.test(path)) {
+    linked.delete(path);
+    if (linked.add(path).size > MAX_LINKED) linked.delete(linked.values().next().value);
+  }
+  return html('a', {href: `#/${path}`}, text);
+}
+
 export const blockLink = height => link(`block/${height}`, number(height));
 // An address is known by its end, since all the policies of a currency begin alike.
 export const accountLink = address => link(`account/${address}`, html('code', `qw1…${address.slice(-11)}`));

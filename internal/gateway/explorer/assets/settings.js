@@ -2,7 +2,7 @@
 
 import {html} from './dom.js';
 import {chain} from './network.js';
-import {blockLink, card, duration, empty, facts, heading, link, money, number, short, stat, table, untrusted} from './parts.js';
+import {blockLink, card, copyable, duration, empty, facts, heading, link, money, number, short, stat, table, untrusted} from './parts.js';
 
 export function settingsPage() {
   const {settings} = chain;
@@ -21,7 +21,10 @@ export function settingsPage() {
         ['Promised a second', member => number(settings.gateway_rates[settings.gateways.indexOf(member)]), 'right'])),
     ...settings.rule_version < 2 ? [] : [card('Keepers', html('span.muted', 'Signers drop a block once all of these have archived it'),
       settings.keepers.length === 0 ? empty('None', 'Signers keep every block.') : members(settings.keepers))],
+    settings.private && card('Followers', html('span.muted', 'They read everything, as the members do'),
+      settings.followers ? table(settings.followers, key => key, ['Key', key => copyable(key), 'sentence']) : empty('None', 'Only members read everything.')),
     html('section.card', facts(
+      ['Who can read', settings.private ? 'Private: each customer reads only her own account' : 'Open: anyone reads everything'],
       ['In force since', settings.since_height > 1 ? ['the switch in block ', blockLink(settings.since_height - 1)] : 'the genesis'],
       ['This gateway runs', untrusted(chain.status.version)])),
   ];

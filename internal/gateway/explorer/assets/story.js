@@ -1,8 +1,8 @@
 // Works out what happened from the recent chain alone, so that a page opened after a reorg tells
 // the same story as one that watched it.
 
-import {chain} from './network.js';
-import {harmless, sum} from './parts.js';
+import {chain, factsOf} from './network.js';
+import {duration, harmless, sum} from './parts.js';
 
 // Why the producer before lost its turn, as its successor claims. Nobody signs a mandate's cause, so it is shown as hearsay.
 export const FAILURES = {
@@ -20,6 +20,12 @@ export const FAILURES = {
 // excuse says why a turn failed, if the signers were the cause.
 export const excuse = handOff => handOff?.missing_signers && `had no quorum, as this gateway saw it (missing: ${harmless(handOff.missing_signers.join(', '))})`;
 
+// describeInterruption says what a gateway went through. It misses a signer only after some seconds, so an outage was longer than it knows.
+export function describeInterruption({began_ms: began, ended_ms: ended, missing_signers: missing}) {
+  if (!missing) return `This gateway did not run for ${duration(ended - began)}, so it saw that time's hand-offs late, or not at all.`;
+  return `This gateway ${ended ? `heard no quorum for over ${duration(ended - began)}` : 'hears no quorum'}. Missing: ${harmless(missing.join(', '))}.`;
+}
+
 // inRing reports whether a tenure is a hand-off that names no base block.
 export const inRing = ({turn}) => turn.rung > 0 && turn.attempt > 0;
 
@@ -29,10 +35,11 @@ export const inRing = ({turn}) => turn.rung > 0 && turn.attempt > 0;
 export function handOff(tenure) {
   const {ranking, turn: {rung, attempt}} = tenure;
   if (attempt === 0 || !Object.hasOwn(FAILURES, tenure.cause)) return undefined;
-  const [last, first] = [chain.blocks.get(tenure.first_height - 1), chain.blocks.get(tenure.first_height)];
-  const recorded = chain.failed.get(rung);
+  if (tenure.first_height === 1 && tenure.cause === 'resigned') return undefined; // the founders were still starting
+  const recorded = inRing(tenure) ? chain.failed.get(rung) : undefined;
   const from = inRing(tenure) ? recorded?.producer : ranking[(attempt - 1) % ranking.length];
-  return {failure: (inRing(tenure) && excuse(recorded)) || `reportedly ${FAILURES[tenure.cause]}`, from, gapMs: last?.height > 0 && first && first.time_ms - last.time_ms};
+  const {gapMs, before} = factsOf(tenure);
+  return {failure: excuse(recorded) || `reportedly ${FAILURES[recorded?.cause] ?? FAILURES[tenure.cause]}`, from, gapMs, before};
 }
 
 // forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.
@@ -62,14 +69,10 @@ export function adoptions() {
 
 function adoption(tenures) {
   const last = tenures.at(-1);
-  const fastBlocks = sum(tenures, tenure => tenure.blocks);
-  const known = [...chain.blocks.values()].filter(block => tenures.some(tenure => holds(tenure, block.height)));
   return {
     tenures,
-    fastBlocks,
-    transfers: known.length === fastBlocks ? sum(known, block => block.transfer_count) : undefined,
+    fastBlocks: sum(tenures, tenure => tenure.blocks),
+    transfers: tenures.every(tenure => factsOf(tenure).counted >= tenure.last_height) ? sum(tenures, tenure => factsOf(tenure).transfers) : undefined,
     adopter: last?.adopted ? chain.tenures.find(tenure => !tenure.orphaned && tenure.first_height > last.last_height) : undefined,
   };
 }
-
-const holds = (tenure, height) => tenure.first_height <= height && height <= tenure.last_height;

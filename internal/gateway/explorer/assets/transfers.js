@@ -1,10 +1,10 @@
 // The pages of a transfer and of an account.
 
 import {html} from './dom.js';
-import {chain, get} from './network.js';
+import {chain, get, getFile, heldPass} from './network.js';
 import {
-  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, currencyOf, date, empty, facts, heading, icon, link, memo, money,
-  number, pager, producerName, raw, stamp, stat, table, toHex, untrusted,
+  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, counted, currencyOf, date, duration, empty, facts, fromHex, heading, icon, link, memo, money,
+  number, pager, producerName, raw, sentence, stamp, stat, table, toHex, toast, untrusted,
 } from './parts.js';
 
 const PAGE = 25;
@@ -63,10 +63,23 @@ export function progress({status, height, depth, waiting_for: waitingFor}) {
 // validUntil reads the signed bytes, since a number in JSON is rounded above 2^53.
 const validUntil = hex => `0x${hex.slice(2 * 89, 2 * 97)}`;
 
+// receiptButton keeps a pass out of its address, which a reader may copy and send on.
+function receiptButton({id}) {
+  const target = {href: `v1/transfers/${id}/receipt`, download: 'receipt.json'};
+  const save = file => {
+    const href = URL.createObjectURL(file);
+    html('a', {...target, href}).click();
+    URL.revokeObjectURL(href);
+  };
+  const onclick = () => getFile(target.href).then(save, problem => toast(sentence(problem.message)));
+  return heldPass() ? html('button', {onclick, id: 'receipt'}, 'Download receipt') : html('a.button', target, 'Download receipt');
+}
+
+const party = address => copyable(address, link(`account/${address}`, html('code', address)));
+
 export async function transferPage(id) {
   const transfer = await get(`v1/transfers/${encodeURIComponent(id)}`);
-  const party = address => copyable(address, link(`account/${address}`, html('code', address)));
-  const receipt = transfer.height && html('a.button', {href: `v1/transfers/${transfer.id}/receipt`, download: 'receipt.json'}, 'Download receipt');
+  const receipt = transfer.height && receiptButton(transfer);
   return [
     heading(['Transfer ', badge(transfer.status)], copyable(transfer.id), receipt),
     transfer.status === 'rejected'
@@ -91,7 +104,7 @@ export async function transferPage(id) {
   ];
 }
 
-export async function accountPage(given, query) {
+export async function accountPage(given, query, once) {
   const address = encodeURIComponent(given.toLowerCase());
   const filter = query.get('memo') ?? '';
   const search = new URLSearchParams({limit: PAGE, cursor: query.get('cursor') ?? ''});
@@ -101,6 +114,7 @@ export async function accountPage(given, query) {
     get(`v1/accounts/${address}/transfers?${search}`).catch(problem => ({transfers: [], problem})),
   ]);
   const currency = currencyOf(account.currency);
+  const terms = account.deadline && await once('terms', () => termsOf(address)).catch(() => undefined);
   const at = parameters => `account/${address}?${new URLSearchParams(parameters)}`;
   const onsubmit = event => {
     event.preventDefault();
@@ -114,6 +128,11 @@ export async function accountPage(given, query) {
       stat('Balance', money(account.balance, currency), ['after block ', blockLink(account.height)], 'balance'),
       account.deadline && stat('Deadline', `Block ${number(account.deadline)}`, pocketState(account)),
       stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
+    account.deadline && card('Terms', undefined, facts(
+      ['Deadline', deadlineOf(account)],
+      terms && ['Home', party(terms.home), html('p.muted', 'It funds the pocket, and gets back what is left.')],
+      terms && ['Payee', party(terms.payee)],
+      terms && ['Takers', describeTakers(terms.pocket)])),
     card('History',
       html('div.actions',
         html('form', {onsubmit}, html('input', {name: 'memo', type: 'search', value: filter, placeholder: 'Exact memo', 'aria-label': 'Filter by memo'})),
@@ -122,6 +141,23 @@ export async function accountPage(given, query) {
       html('p.note.muted', 'The rows are transfers only. A balance also holds what the genesis gave the account, any supply that it got as an issuer, ',
         "and any fees that it got as a producer or as the network's account.")),
   ];
+}
+
+// termsOf returns a transfer that carries a pocket's terms. Every hold and take does.
+async function termsOf(address) {
+  return (await get(`v1/accounts/${address}/transfers?limit=${PAGE}`)).transfers.find(transfer => transfer.pocket);
+}
+
+// describeTakers reads the policy that follows the home, the payee and the pocket's number.
+function describeTakers(terms) {
+  const [needed, keys] = [fromHex(terms)[65], terms.slice(2 * 67).match(/.{64}/g)];
+  return [`${needed} of ${counted(keys.length, 'key')}`, keys.map(key => html('p', copyable(key)))];
+}
+
+function deadlineOf({deadline, height}) {
+  if (deadline <= height) return ['Block ', blockLink(deadline), ', which has passed'];
+  const leftMs = (deadline - height) * chain.status.block_interval_ms;
+  return `Block ${number(deadline)}: in about ${duration(leftMs)}, or later if blocks come late`;
 }
 
 function pocketState({frozen, height, deadline, balance}) {

@@ -1,12 +1,13 @@
 // The page that shows whose turns fail, and whose complaints end them.
 
 import {html} from './dom.js';
-import {chain, get} from './network.js';
+import {chain, factsOf, get} from './network.js';
 import {ago, badge, card, date, empty, heading, number, producerLink, short, table, untrusted} from './parts.js';
-import {FAILURES, excuse} from './story.js';
+import {FAILURES, describeInterruption, excuse} from './story.js';
 
 const LATEST = 30;
 const HABIT = 3;
+const WAKING_MS = 3000; // in which a gateway that was paused catches up
 
 const describe = cause => FAILURES[cause] ?? 'lost its turn, for no cause that was seen';
 const listed = items => html('span.actions', items);
@@ -21,19 +22,34 @@ function causesOf(handOffs) {
   return counts.map(([cause, all]) => `${cause} (${all.length})`).join(', ');
 }
 
+// when goes by the chain for a hand-off that the gateway saw only as it woke.
+function when({turn, time_ms: seenMs}, interruptions) {
+  if (!interruptions.some(gap => !gap.missing_signers && gap.began_ms <= seenMs && seenMs <= gap.ended_ms + WAKING_MS)) return ago(seenMs);
+  const opened = chain.tenures.find(tenure => tenure.turn.rung === turn.rung && tenure.turn.attempt === turn.attempt);
+  return opened && factsOf(opened).timeMs ? ago(factsOf(opened).timeMs) : 'during a pause';
+}
+
+const interruptionsCard = interruptions => interruptions.length > 0 && card('Outages and pauses', undefined, html('div.interruptions', table(interruptions, gap => gap.began_ms,
+  ['When', gap => ago(gap.began_ms)],
+  ['What happened', describeInterruption, 'sentence'])));
+
 export async function turnsPage() {
-  const {hand_offs: handOffs, producers, gateways, since_ms: sinceMs} = await get('v1/hand-offs');
+  const {hand_offs: handOffs, producers, gateways, interruptions = [], since_ms: sinceMs} = await get('v1/hand-offs');
   const lostBy = ({key}) => handOffs.filter(handOff => handOff.producer === key && !handOff.unconfirmed && !excuse(handOff));
+  const failuresOf = producer => lostBy(producer).filter(handOff => !handOff.again).length;
   const alone = ({key}) => handOffs.filter(handOff => handOff.gateways.length === 1 && handOff.gateways[0] === key);
   const suspect = member => member.suspect && [' ', badge('orphaned', 'suspect')];
   const about = `Since ${date(sinceMs)}, as this gateway saw it and as signers with over 30% of the weight told it. Nothing proves it, so compare with other gateways.`;
-  if (handOffs.length === 0) return [heading('Failed turns', about), html('section.card', empty('None on record', 'A gateway keeps this record for an hour, and loses it when it restarts.'))];
+  if (handOffs.length === 0) return [heading('Failed turns', about), interruptionsCard(interruptions), html('section.card', empty('None on record', 'A gateway keeps this record for an hour, and loses it when it restarts.'))];
   return [
     heading('Failed turns', about),
+    interruptionsCard(interruptions),
     card('Producers', undefined,
-      html('p.note.muted', 'A suspect has failed at least three turns, and more than all the others together. The signers can replace it if it is a standing producer.'),
+      html('p.note.muted', 'A suspect has failed at least three times, and more than all the others together. Silent turns within 30 s are one failure. ',
+        'The signers can replace it if it is a standing producer.'),
       html('div.failing', table(producers.filter(producer => lostBy(producer).length > 0), producer => producer.key,
-        ['Producer', producer => [producerLink(producer.key), lostBy(producer).length >= HABIT && suspect(producer)]],
+        ['Producer', producer => [producerLink(producer.key), failuresOf(producer) >= HABIT && suspect(producer)]],
+        ['Failures', producer => number(failuresOf(producer)), 'right'],
         ['Turns lost', producer => number(lostBy(producer).length), 'right'],
         ['Why', producer => causesOf(lostBy(producer)), 'wide']))),
     gateways.length > 0 && card('Gateways that complained', undefined,
@@ -44,7 +60,7 @@ export async function turnsPage() {
         ['Alone', gateway => number(alone(gateway).length), 'right'],
         ['Alone, of', gateway => listed([...new Set(alone(gateway).map(handOff => handOff.producer))].map(producerLink)), 'wide']))),
     card('Latest hand-offs', undefined, table(handOffs.slice(0, LATEST), ({turn}) => `${turn.rung} ${turn.base} ${turn.attempt}`,
-      ['When', handOff => ago(handOff.time_ms)],
+      ['When', handOff => when(handOff, interruptions)],
       ['Producer', handOff => (handOff.unconfirmed ? html('span.muted', 'Not known') : producerLink(handOff.producer))],
       ['What happened', handOff => excuse(handOff) ?? (handOff.unconfirmed ? 'too few signers told this gateway' : describe(handOff.cause))],
       ['Complaints from', handOff => listed(handOff.gateways.map(gatewayName)), 'wide'])),
