@@ -202,3 +202,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The node drops lines of its log. Check the log's collector.
+
+      - alert: QuillwayWebhooksLate
+        expr: quillway_notify_ready == 0 or up{job="quillway-notify"} == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Webhooks are late, or the notifier is down. Its /readyz says why.

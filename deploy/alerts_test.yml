@@ -388,3 +388,20 @@ tests:
           - exp_labels: { severity: ticket, instance: "n" }
             exp_annotations:
               summary: Damaged blocks have not been replaced. Check the disk, and that some peer keeps all blocks.
+
+  - name: WebhooksLate is quiet through a restart
+    interval: 1m
+    input_series:
+      - { series: 'quillway_notify_ready{instance="n"}', values: 1 0 0 1 0x10 }
+      - { series: 'up{instance="m",job="quillway-notify"}', values: 1 0 1 1 0x10 }
+    alert_rule_test:
+      - { alertname: QuillwayWebhooksLate, eval_time: 4m }
+      - alertname: QuillwayWebhooksLate
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n" }
+            exp_annotations:
+              summary: Webhooks are late, or the notifier is down. Its /readyz says why.
+          - exp_labels: { severity: page, instance: m, job: quillway-notify }
+            exp_annotations:
+              summary: Webhooks are late, or the notifier is down. Its /readyz says why.

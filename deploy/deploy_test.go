@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -39,6 +40,23 @@ func TestEveryAlertHasATest(t *testing.T) {
 	for _, alert := range alerts {
 		require.Contains(t, read(t, "alerts_test.yml"), "- alertname: "+alert[1]+"\n")
 	}
+}
+
+func TestPrometheusTakesEveryQueryOfTheDashboard(t *testing.T) {
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	require.NoError(t, json.Unmarshal([]byte(read(t, "dashboard.json")), &dashboard))
+	var rules []string
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			rules = append(rules, fmt.Sprintf("{record: q%d, expr: %q}", len(rules), strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")))
+		}
+	}
+	require.NotEmpty(t, rules)
+	file := filepath.Join(t.TempDir(), "rules.yml")
+	require.NoError(t, os.WriteFile(file, []byte("groups: [{name: dashboard, rules: ["+strings.Join(rules, ", ")+"]}]"), 0o644))
+	run(t, "the dashboard was", "promtool", "check", "rules", file)
 }
 
 func TestSystemdTakesTheUnitWithoutComplaint(t *testing.T) {

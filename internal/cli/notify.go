@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -20,7 +22,7 @@ import (
 func newNotifyCommand() *cobra.Command {
 	var f networkFlags
 	var config notify.Config
-	var secretFile, status string
+	var secretFile, status, admin string
 	var types []string
 	command := &cobra.Command{
 		Use:   "notify",
@@ -61,6 +63,17 @@ exchange in its entry. The fees that a producer earns are only in its statement.
 			if config.Client, err = client.New(forService(c.Config(), config.Log)); err != nil {
 				return err
 			}
+			if admin != "" {
+				listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", admin)
+				if err != nil {
+					return fmt.Errorf("--admin: %w", err)
+				}
+				config.Monitor = notify.NewMonitor()
+				server := &http.Server{Handler: config.Monitor, ReadHeaderTimeout: 10 * time.Second}
+				defer server.Close()
+				go server.Serve(listener) //nolint:errcheck // it ends only when it is closed
+				config.Log.Info("serving metrics and health", "address", listener.Addr())
+			}
 			if err := notify.Run(cmd.Context(), config); cmd.Context().Err() == nil {
 				return err
 			}
@@ -78,6 +91,7 @@ exchange in its entry. The fees that a producer earns are only in its statement.
 	flags.StringVar(&status, "wait", string(client.Confirmed), "the `status` to wait for: confirmed, anchored or final")
 	flags.StringSliceVar(&types, "types", nil, "send only these `types` (default: all)")
 	flags.IntVar(&config.Concurrency, "concurrency", notify.DefaultConcurrency, "the most new webhooks under way to one endpoint, besides any that have taken over 2 s")
+	flags.StringVar(&admin, "admin", "", "serve /metrics, /healthz and /readyz at this `address`, such as 127.0.0.1:7401")
 	command.Flag("timeout").Usage, command.Flag("json").Hidden = "how long to try for the genesis", true
 	_ = cmp.Or(command.MarkFlagRequired("url"), command.MarkFlagRequired("secret"), command.MarkFlagRequired("state")) // all exist
 	command.AddCommand(

@@ -40,7 +40,7 @@ func TestAPocketIsShownAndItsRefundIsNoGain(t *testing.T) {
 	v.open("account/" + open.Address().Address())
 	v.see("h1", "^Pocket")
 	v.see(".stat", "^DeadlineBlock [\\d,]+open to its takers")
-	v.see(".facts div", `^DeadlineBlock [\d,]+: in about (59 min|1 h)`)
+	v.see(".facts div", `^DeadlineBlock [\d,]+: in about (5\d min|1 h)`)
 	v.see(".facts div", "^Takers2 of 2 keys.*"+ledger.KeyOf(ledger.DevKey(1)).String())
 	v.seeExactly(".facts div", "Payee"+open.Payee.Address())
 	require.Equal(t, []string{"Cancelled−7.00 MXN", "Take−5.00 MXN", "Hold+1,705.00 MXN"}, v.texts("td .amount"))

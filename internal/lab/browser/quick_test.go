@@ -77,6 +77,7 @@ func TestTheStoryKeepsItsFactsOnceTheirBlocksAreOld(t *testing.T) {
 	v.open("")
 	v.awaitBlocks(1)
 	require.Empty(t, v.texts(".activity .handoff"), "founders that were still starting have not failed")
+	v.see(".activity .election", "won base block [2-9]")
 	v.inject(fault.Spec{Kind: "halt_base"})
 	v.awaitSettledTenure()
 	v.press("#pay")

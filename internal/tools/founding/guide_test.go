@@ -122,7 +122,7 @@ func TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms(t *testing.T) {
 	require.Regexp(t, `\b257\b`, n.pay(gateway))
 
 	requireQuiet(t, ana)
-	requireMetricsNamedIn(t, n, guide, "../../../deploy/alerts.yml")
+	requireMetricsNamedIn(t, n, guide, "../../../deploy/alerts.yml", "../../../deploy/dashboard.json")
 
 	t.Log("A folder serves one process and one chain.")
 	refused, err := ana.try(step(t, "Start the node."))
@@ -161,7 +161,10 @@ func requireMetricsNamedIn(t *testing.T, n *network, files ...string) {
 	}
 	for _, file := range files {
 		for _, name := range regexp.MustCompile(`quillway_\w+`).FindAllString(contents(t, file), -1) {
-			isCount := strings.Contains(served, "# TYPE "+strings.TrimSuffix(name, "_count")+" histogram")
+			if strings.HasPrefix(name, "quillway_notify_") { // no node's; the notifier's tests look for these
+				continue
+			}
+			isCount := strings.Contains(served, "# TYPE "+strings.TrimSuffix(strings.TrimSuffix(name, "_count"), "_bucket")+" histogram")
 			require.True(t, isCount || strings.Contains(served, "# TYPE "+name+" "), "%s names %s, which no node serves", file, name)
 		}
 	}

@@ -43,6 +43,7 @@ type Config struct {
 	Log         *slog.Logger
 	// CarryOver is the short id of an earlier network. A folder of that one goes on from this one's first block.
 	CarryOver string
+	Monitor   *Monitor // may be nil
 
 	tuning
 }
@@ -60,6 +61,9 @@ type notifier struct {
 
 // Run delivers webhooks until the context ends, or something fails that no waiting could mend.
 func Run(ctx context.Context, config Config) (err error) {
+	if config.Monitor == nil {
+		config.Monitor = NewMonitor()
+	}
 	n := &notifier{Config: config, accounts: newAccounts(config.URL)}
 	if n.queue, err = openQueue(n.Dir, n.Client.Genesis().ChainID(), n.CarryOver, n.disk); err != nil {
 		return err
@@ -87,6 +91,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := n.queue.scan(n.courier.restore); err != nil {
 		return err
 	}
+	n.Monitor.running.Store(n)
 	n.Log.Info("watching", "accounts", len(n.accounts.rows), "from_block", n.queue.state.Next.Height, "waiting", n.courier.waiting.Load())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.courier.run(ctx, n.takeChanges) })
@@ -138,6 +143,7 @@ func (n *notifier) take(block *client.Block) error {
 		return err
 	}
 	n.courier.release(webhooks)
+	n.Monitor.queued(block)
 	return nil
 }
 
@@ -147,6 +153,7 @@ func (n *notifier) takeChanges() error {
 	n.listing.Lock()
 	defer n.listing.Unlock()
 	changes, err := n.inbox().empty(func(change []byte, putAt time.Time) error { return n.queue.apply(change, putAt, n.accounts) })
+	n.Monitor.accounts.Store(int64(len(n.accounts.rows)))
 	if changes > 0 {
 		n.Log.Info("the accounts have changed", "accounts", len(n.accounts.rows))
 	}

@@ -28,11 +28,12 @@ type sender struct {
 	usualURL string
 	secrets  []Secret // of the usual url
 	log      *slog.Logger
+	monitor  *Monitor
 	warnings rate.Sometimes
 }
 
 func newSender(config Config, concurrency int) *sender {
-	return &sender{usualURL: config.URL, secrets: config.Secrets, log: config.Log, warnings: rate.Sometimes{Interval: warnEvery}, http: &http.Client{
+	return &sender{usualURL: config.URL, secrets: config.Secrets, log: config.Log, monitor: config.Monitor, warnings: rate.Sometimes{Interval: warnEvery}, http: &http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: dial.Default.DialContext, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxIdleConnsPerHost: 2 * concurrency, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout, MaxResponseHeaderBytes: maxReplyBytes,
@@ -63,6 +64,7 @@ func (r reply) isTaken() bool { return r.status/100 == 2 }
 
 func (s *sender) send(ctx context.Context, url string, account ledger.Key, message []byte) reply {
 	r, err := s.post(ctx, url, string(message[:idBytes]), message[idBytes:])
+	s.monitor.sent(r, url == s.usualURL)
 	if err != nil && ctx.Err() == nil {
 		s.warnings.Do(func() {
 			s.log.Warn("a webhook was not taken, and will be sent again", "account", account.Address(), "error", err)

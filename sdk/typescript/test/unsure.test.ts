@@ -96,6 +96,8 @@ const questions: Record<string, Question> = {
   keys: async (c, until) => (await c.keys(cold.address, until)).generation,
   hasRole: async (c, until) => [await c.hasRole(cold.address, "spender", spender, until)],
   keyOrder: async (c, until) => (await c.keyOrder(rekeying, until)).toJSON(),
+  pass: (c, until) => c.pass({ signer: payer }, { expires: new Date(2e12), ...until }),
+  payable: async (c, until) => [(await c.payable(payee, until)).open],
   currency: (c, until) => c.currency(code, until),
   status: async (c, until) => (await c.status(until)).height >= paid.height!,
   account: async (c, until) => (await c.account(payee, until)).balance,
@@ -144,7 +146,7 @@ const questions: Record<string, Question> = {
       .then(() => "reconciled"),
 };
 
-const ASK_NO_GATEWAY = ["constructor", "wallet"];
+const ASK_NO_GATEWAY = ["constructor", "wallet", "readAs"];
 
 /** Whether an error says something about the chain, and not only that the gateways could not. */
 const isVerdict = (error: unknown): boolean =>

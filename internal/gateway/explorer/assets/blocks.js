@@ -27,8 +27,9 @@ function blockTable(blocks, ...more) {
 // newestBlocks keeps its rows still while a reader may be aiming at one: under the pointer, or with the focus. A finger gives
 // no warning, so on a touch screen they move only when asked, unless blocks are slow. kept is its memory, for one visit.
 export function newestBlocks(kept, blocks, ...more) {
-  const byTouch = matchMedia('(hover: none)').matches && chain.status.block_interval_ms < SLOW_MS;
-  const isAimedAt = !matchMedia('(hover: none)').matches && document.querySelector('.newest .table:hover');
+  const isTouched = matchMedia('(pointer: coarse)').matches; // where a tap leaves :hover behind
+  const byTouch = isTouched && chain.status.block_interval_ms < SLOW_MS;
+  const isAimedAt = !isTouched && document.querySelector('.newest .table:hover');
   const isHeld = kept.blocks?.length >= blocks.length && (byTouch || isAimedAt || document.querySelector('.newest .table :focus-visible'));
   if (!isHeld) kept.blocks = blocks;
   const newer = blocks[0]?.height - kept.blocks[0]?.height;

@@ -1,5 +1,6 @@
 // What only a devnet offers: paying from its well-known accounts, and setting off faults.
 
+import {keyOf} from './address.js';
 import {html} from './dom.js';
 import {chain, get, heldPass, holdPass, post} from './network.js';
 import {fromHex, icon, sentence, toHex, toast} from './parts.js';
@@ -10,7 +11,6 @@ const TAG_BYTES = 8;
 const ED25519_PKCS8_PREFIX = '302e020100300506032b657004220420'; // WebCrypto takes no bare seed
 const FOLLOWER = 9_000_000_000; // the number of the key that every private devnet lists
 const PASS_LIFE_MS = 86_400_000;
-const BECH32_ALPHABET = 'qpzry9x8gf2tvdw0s3jn54khce6mua7l';
 
 const BEGUN = {
   silence: 'The producer has gone silent. Watch the signers pass its turn on.',
@@ -93,7 +93,5 @@ async function devAccount(index) {
 async function receiver(text) {
   if (/^\d{1,12}$/.test(text)) return (await devAccount(text)).key;
   await get(`v1/accounts/${encodeURIComponent(text)}`); // the gateway checks the checksum
-  if (!text.startsWith('qw1')) return text;
-  const bits = [...text.slice('qw1'.length)].map(letter => BECH32_ALPHABET.indexOf(letter).toString(2).padStart(5, '0')).join('');
-  return BigInt(`0b${bits.slice(0, 256)}`).toString(16).padStart(64, '0');
+  return text.startsWith('qw1') ? keyOf(text) : text;
 }

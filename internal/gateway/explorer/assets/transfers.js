@@ -1,5 +1,6 @@
 // The pages of a transfer and of an account.
 
+import {addressOf} from './address.js';
 import {html} from './dom.js';
 import {chain, get, getFile, heldPass} from './network.js';
 import {
@@ -130,8 +131,8 @@ export async function accountPage(given, query, once) {
       stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
     account.deadline && card('Terms', undefined, facts(
       ['Deadline', deadlineOf(account)],
-      terms && ['Home', party(terms.home), html('p.muted', 'It funds the pocket, and gets back what is left.')],
-      terms && ['Payee', party(terms.payee)],
+      terms && ['Home', party(addressOf(terms.home)), html('p.muted', 'It funds the pocket, and gets back what is left.')],
+      terms && ['Payee', party(addressOf(terms.payee))],
       terms && ['Takers', describeTakers(terms.pocket)])),
     card('History',
       html('div.actions',
