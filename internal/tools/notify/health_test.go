@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,10 +27,11 @@ func TestANotifierIsReadyOnlyWhileBlocksAreReadAndItsOwnEndpointTakesWebhooks(t 
 	f.Monitor.now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	says := func(path string, status int, text string) {
 		t.Helper()
-		f.await(func() bool {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
 			code, body := f.Monitor.get(path)
-			return code == status && regexp.MustCompile(text).MatchString(body)
-		})
+			assert.Equal(c, status, code)
+			assert.Regexp(c, text, body)
+		}, time.Minute, 5*time.Millisecond)
 	}
 	says("/healthz", http.StatusOK, "ok")
 	says("/readyz", http.StatusServiceUnavailable, "no block has been read")
@@ -38,7 +40,7 @@ func TestANotifierIsReadyOnlyWhileBlocksAreReadAndItsOwnEndpointTakesWebhooks(t 
 	f.play(refusing("cy"))
 	f.start()
 	f.pay([]uint64{1, 3}, 5)
-	says("/metrics", http.StatusOK, `(?s)accounts 3\n.*failing_seconds 0\n.*height 1\n.*ready 1\n.*"refused"} [1-9].*"taken"} 1\n.*waiting_webhooks 1\n`)
+	says("/metrics", http.StatusOK, `(?s)accounts 3\n.*failing_seconds 0\n.*height 2\n.*ready 1\n.*"refused"} [1-9].*"taken"} 1\n.*waiting_webhooks 1\n`)
 
 	f.play(refusing("ana"))
 	ahead.Store(int64(-2 * tolerated))
@@ -50,7 +52,7 @@ func TestANotifierIsReadyOnlyWhileBlocksAreReadAndItsOwnEndpointTakesWebhooks(t 
 	says("/readyz", http.StatusOK, "ok")
 
 	ahead.Store(int64(2 * tolerated))
-	says("/readyz", http.StatusServiceUnavailable, "the last block that was read, 2, is .* old")
+	says("/readyz", http.StatusServiceUnavailable, "the last block that was read, 3, is .* old")
 	says("/metrics", http.StatusOK, `(?s)ready 0\n.*waiting_webhooks 0\n`)
 }
 

@@ -847,6 +847,8 @@ export interface components {
             [key: string]: unknown;
         };
         HandOff: {
+            /** @description The producer had gone silent in the last 30 s already, so this counts as the same failure. */
+            again?: boolean;
             /** @description How it failed, or unseen. */
             cause: string;
             /** @description The keys of the gateways that complained. */
@@ -872,6 +874,8 @@ export interface components {
             gateways: components["schemas"]["FailingMember"][];
             /** @description Newest first, and at most 256. */
             hand_offs: components["schemas"]["HandOff"][];
+            /** @description When this gateway heard no quorum, or did not run. Newest first. */
+            interruptions: components["schemas"]["Interruption"][];
             /** @description Those whose turns failed, the worst first. */
             producers: components["schemas"]["FailingMember"][];
             /**
@@ -923,6 +927,22 @@ export interface components {
             last_height: number;
             /** @description Its operator has given them up. Otherwise the gateway may have them soon. */
             lost: boolean;
+        } & {
+            [key: string]: unknown;
+        };
+        Interruption: {
+            /**
+             * Format: int64
+             * @description A signer is missed only after 4 s, so an outage began that much earlier.
+             */
+            began_ms: number;
+            /**
+             * Format: int64
+             * @description Absent while it lasts.
+             */
+            ended_ms?: number;
+            /** @description The names of those that it did not hear. Absent for a pause, whose hand-offs it saw late or not at all. */
+            missing_signers?: string[];
         } & {
             [key: string]: unknown;
         };
@@ -1116,6 +1136,8 @@ export interface components {
             copies?: number;
             /** @description In the order of their numbers. There is always a currency 0. */
             currencies: components["schemas"]["Currency"][];
+            /** @description On a private network: the keys that may read everything, besides the members'. In hex. */
+            followers?: string[];
             /** @description What they must take from each of gateways, in that order. */
             gateway_rates: number[];
             /** @description The gateways that producers must serve first. */
@@ -1138,6 +1160,8 @@ export interface components {
             min_fee: string;
             /** @description It receives the least fee of each transfer in currency 0, and nobody can spend from it. */
             network_account: string;
+            /** @description From rule version 4: accounts and transfers can be read only with a pass. */
+            private?: boolean;
             /**
              * Format: int32
              * @description Transfers a second that producers must take from a listed gateway that has no rate of its own.
