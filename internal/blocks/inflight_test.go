@@ -196,3 +196,12 @@ func TestTheHeadOfALaterBlockIsShownBeforeItsParentIsHeld(t *testing.T) {
 		require.True(t, (<-answer).(tenure.Checked).Valid)
 	})
 }
+
+func TestWithRoomInTheWindowAFirstBlockDoesNotWaitForItsBacklog(t *testing.T) {
+	story := quickStory(t, 0)
+	tip := story.Genesis.Tip().After(*story.Signed[1])
+	for above, lingers := range map[uint64]bool{1: false, 11: false, 12: true, ledger.MaxWindow: true} {
+		b := Builder{open: &filling{height: tip.Height + above, begunAt: time.Now().Add(time.Hour)}}
+		require.Equal(t, lingers, b.lingers(new(tenure.Seal), tip), above)
+	}
+}

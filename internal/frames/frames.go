@@ -74,5 +74,6 @@ const (
 	CallAudit            = 0x71 // catchup
 	Approval             = 0x7a // offers
 	Hush                 = 0x7c // tenure
+	Probe                = 0x6f // tenure
 	CallApproval         = 0x7b // rollcall
 )

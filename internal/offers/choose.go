@@ -54,9 +54,13 @@ func (b *Book) Choose() {
 	}
 	if chosen != b.included {
 		b.included = chosen
+		b.includes.Store(chosen != nil)
 		b.Include(change)
 	}
 }
+
+// Includes reports whether this producer's builder has a switch. It never waits.
+func (b *Book) Includes() bool { return b.includes.Load() }
 
 // Doubt has a producer whose turn has failed make one block without a switch that needs vouching. Signers that
 // vouch and then do not pledge could otherwise fail every turn. If the same switch fails again it stays out until that failure

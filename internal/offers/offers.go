@@ -102,6 +102,7 @@ type Book struct {
 	Config
 
 	approvals approvals
+	includes  atomic.Bool // see Includes
 
 	mu       sync.Mutex
 	list     []*offer

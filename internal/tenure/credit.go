@@ -134,8 +134,14 @@ func (pm *pacemaker) heeds(from ledger.Key) bool {
 	return !overloaded || !working || pm.rungHasHad(pm.maxSlack())
 }
 
-// tipIsBusy reports whether the last block was far from empty, as an overloaded producer's are.
-func (pm *pacemaker) tipIsBusy() bool { return 8*pm.tip.Count >= pm.complaints.largest }
+// tipIsBusy reports whether the last block was far from empty, as an overloaded producer's are. A window's blocks are too
+// uneven to be judged alone, so together they must be carrying half of what one gateway is promised.
+func (pm *pacemaker) tipIsBusy() bool {
+	if pm.tip.Window() > 1 {
+		return pm.carried() >= float64(pm.tip.Settings.PromisedRate)*pm.timing.Slack.Seconds()/2
+	}
+	return 8*pm.tip.Count >= pm.complaints.largest
+}
 
 // everyStanding reports whether something holds for each standing producer that could take a turn.
 func (pm *pacemaker) everyStanding(holds func(ledger.Key) bool) bool {

@@ -26,6 +26,7 @@ package tenure
 //     place of an answer.
 //   - hush. From, to: signer, teller. Layout: `0x7c | turn`. For 2 s of that turn, the teller sends it no pledge or lock
 //     certificate, unless the turn is failing.
+//   - probe. From, to: signer or listed gateway, signers; signer, a winner. Layout: `0x6f | serial:u32 | reply:flag`. Only with a window.
 //   - clock. From, to: signer, signers and producers. Layout: `0x5c | time_ms:u64 | reply:flag`.
 //
 //	status = tip:anchor | mandate? | pledged:proof? | decided:proof? | offer? | refusing:flag | reply:flag
@@ -65,5 +66,7 @@ package tenure
 //     piece to 2 peers in each beat.
 //   - `0x0a` complaint. From: Counts from listed gateways. Time: No check. Memory: One for each listed gateway.
 //   - `0x7c` hush. From: Counts from signers. Time: No check. Memory: A time for each signer.
+//   - `0x6f` probe. From: Counts from signers and listed gateways. Time: No check. Memory: Who has answered the node's last 8. The
+//     node sends: One reply of the same size; a reply gets no reply.
 //   - `0x5c` clock. From: Counts from signers. Time: No check. Memory: One for each signer. The node sends: One clock; a reply
 //     gets no reply.

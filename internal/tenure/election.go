@@ -12,7 +12,8 @@ type elections struct {
 	lostAt  time.Time   // when its winner lost the turn on one gateway's word, which nobody can check, or zero
 	returns int         // how often it has opened again
 
-	wonAt time.Time // when the base tip came
+	wonAt      time.Time // when the base tip came
+	answeredAt time.Time // when its winner last said that it could lead
 
 	due  *BaseMoved // the base tip, as it was when this rung last allowed an election
 	rung uint32     // of due
@@ -62,9 +63,28 @@ func (m *Machine) noteBase() {
 
 func (m *Machine) moveBase(base *BaseMoved) {
 	if m.base == nil || m.base.Turn != base.Turn {
-		m.elections.wonAt = m.now
+		m.elections.wonAt, m.elections.answeredAt = m.now, time.Time{}
 	}
 	m.base = base
+	m.probeWinner()
+}
+
+// probeWinner asks whether a winner could lead. With a window, signers wait until it says so: to elect one that is dead, mute or
+// restarting would stop a producer that works, and leave a gap that is many blocks long.
+func (m *Machine) probeWinner() {
+	if m.votes() && m.tip.Window() > 1 && m.elects(m.base) {
+		m.sendTo(m.rankingOf(m.base).At(0).Key, &Probe{})
+	}
+}
+
+// couldLead reports whether this producer would make blocks at once in a new turn.
+func (m *Machine) couldLead() bool {
+	return m.isActive() && m.departure == nil && (m.lead != nil || !m.isSettling())
+}
+
+// awaitsWinner reports whether an election is put off for its winner, which can thus delay no turn but its own.
+func (m *Machine) awaitsWinner() bool {
+	return m.tip.Window() > 1 && m.inForce() && !m.pacemaker.ringIsLost() && m.now.Sub(m.elections.answeredAt) > m.timing.Slack/2
 }
 
 // winnerIsFed reports whether gateways have had time to send the winner what is waiting. One that is neither standing nor
@@ -89,7 +109,7 @@ func (m *Machine) askForElection() {
 	if !m.inForce() || m.pacemaker.ringIsLost() {
 		e.due, e.rung = m.base, m.rung()
 	}
-	if e.rung == m.rung() && m.elects(e.due) && !m.isRestarting(m.rankingOf(e.due).At(0).Key) {
+	if e.rung == m.rung() && m.elects(e.due) && !m.awaitsWinner() {
 		m.sayReady(&m.election, e.due.Turn.OnRung(e.rung), m.rankingOf(e.due), ledger.CauseNone)
 	}
 }

@@ -143,6 +143,7 @@ func TestEveryBaseBlockOpensATurnAndSignersPledgeToItsWinnerToo(t *testing.T) {
 		s.step(tenure.Connected{Peer: winner})
 		s.advance(s.block(0))
 		s.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(2)}, Height: 1, Ranking: ledger.Ranking{{Key: c.winner}}})
+		s.hear(c.winner, &tenure.Probe{Reply: true})
 		s.advance(s.block(0))
 		require.NotEmpty(t, sent[*tenure.Ready](s), name)
 

@@ -6,7 +6,8 @@ import "time"
 // blocks in flight have been signed. But one lost packet looks the same. So unlike a cause, a missing head ends a turn only if a
 // quorum misses it at the same time: a signer says ready only while it lasts, and producers forget such a ready soon.
 
-// missesHead reports whether the producer has had room in the window for too long, and has proposed nothing.
+// missesHead reports whether the producer has had room in the window for too long, and has proposed nothing. No head can
+// come over a link that has closed, as those of a process that has died do.
 func (pm *pacemaker) missesHead() bool {
 	w := &pm.watch
 	if pm.tip.Window() == 1 || !pm.inForce() || w.awaitsFirst || pm.switchIsDue() || !pm.rules.hasRoomForProposal() {
@@ -14,7 +15,7 @@ func (pm *pacemaker) missesHead() bool {
 		return false
 	}
 	limit := max(pm.tip.BlockInterval(), pm.spacing()) + pm.stretched(pm.timing.Slack)/4 + pm.diskAllowance() + pm.sealAllowance()
-	return pm.awakeSince(w.headDueFrom) > limit && pm.hasStandby()
+	return (pm.awakeSince(w.headDueFrom) > limit || !pm.reaches(pm.mandate.Producer().Key)) && pm.hasStandby()
 }
 
 // spacing is the least time between two proposals, or 0 while the window has room for one in every interval. If the votes take

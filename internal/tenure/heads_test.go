@@ -19,6 +19,7 @@ func TestAMissingHeadIsLateThoughBlocksAreInFlight(t *testing.T) {
 		"a switch is due":    func(o *observer) { o.proposes(1); o.step(tenure.Approved{Epoch: 1}) },
 		"an election is being handed over": func(o *observer) {
 			o.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(2)}, Ranking: ledger.Ranking{{Key: standing[0]}}})
+			o.hear(standing[0], &tenure.Probe{Reply: true})
 			o.signsOwn()
 			o.proposes(1)
 		},

@@ -88,20 +88,3 @@ func (m *Machine) isSettling() bool {
 	return m.role != Gateway && m.isActive() && m.tip.Height < m.recovery.height+m.tip.Window() &&
 		m.now.Sub(m.pacemaker.signedAt()) < m.timing.WaitLimit(m.tip.BlockInterval())
 }
-
-// restartSlacks is how long a producer takes to catch up and settle, once it has its links again.
-const restartSlacks = 3
-
-// noteRelink follows the loss of a link, and its return.
-func (m *Machine) noteRelink(peer ledger.Key, lost bool) {
-	if _, wasLost := m.relinkedAt[peer]; lost && m.tip.Settings.Standing.Has(peer) || wasLost {
-		m.relinkedAt[peer] = m.now
-	}
-}
-
-// isRestarting reports whether an election should wait for its winner, which would be silent or resign. That leaves a gap that
-// is many quick blocks long. A winner can put off only its own turn in this way, and only while another makes blocks.
-func (m *Machine) isRestarting(winner ledger.Key) bool {
-	return m.tip.Window() > 1 && m.inForce() && m.pacemaker.cause() == ledger.CauseNone &&
-		m.now.Sub(m.relinkedAt[winner]) < restartSlacks*m.timing.Slack
-}

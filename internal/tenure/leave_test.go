@@ -88,25 +88,6 @@ func TestAProducerToWhichATurnIsBeingHandedStaysToTakeIt(t *testing.T) {
 	require.False(t, s.State().Leading || s.State().HasLeft)
 }
 
-func TestAnElectionWaitsAWhileForAWinnerThatHasJustRestarted(t *testing.T) {
-	s := activeSigner(t, withAWindow, func(s *subject) {
-		genesis := s.signers.Genesis()
-		genesis.BlockIntervalMillis = uint64(quickInterval.Milliseconds())
-		genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Key: winner})
-		s.found(genesis)
-	})
-	s.step(tenure.Disconnected{Peer: winner})
-	s.step(tenure.Connected{Peer: winner})
-	s.advance(s.block(0))
-	s.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(2)}, Height: 1, Ranking: ledger.Ranking{{Key: winner}}})
-	for began := s.now; s.now.Sub(began) < 3*tenure.DefaultTiming.Slack; s.wait(quickInterval) {
-		require.Empty(t, sent[*tenure.Ready](s))
-		s.hear(producer, &tenure.Heartbeat{Turn: turn(0)})
-		s.advance(s.block(0))
-	}
-	require.True(t, sent[*tenure.Ready](s)[0].Turn.Elected())
-}
-
 func TestNobodyStaysForBlocksThatNoQuorumCouldSign(t *testing.T) {
 	s := activeSigner(t, withAWindow)
 	s.propose(0, s.branch(0, 2)...)

@@ -5,6 +5,9 @@ import "time"
 // With a window of heights, most of a wallet's wait is the quorum's votes, and not the wait for a block. So a gateway first takes
 // off what the producer does not answer for, and complains of the rest at a shorter limit. For example, with 50 ms blocks and a
 // slack of 1 s, it complains of a transfer that a block leaves out after 550 ms, or that is unconfirmed for any reason after 1.3 s.
+//
+// The first kind needs a second gateway's complaint, since one stalled link looks the same. The second kind is enough alone, so
+// it is what bounds a censor. A complaint's wait says which it is: the producer's part if that is below the longer limit, or else all.
 
 // heldOver is the wait that a hand-off found at this gateway, beyond what the blocks in flight should serve.
 type heldOver struct {
@@ -20,14 +23,34 @@ func (pm *pacemaker) complaintLimit() time.Duration {
 	return pm.tip.BlockInterval() + pm.timing.Slack/2
 }
 
-// producersPart returns what the acting producer answers for, of the longest wait at this gateway.
+// votesAllowed is the most that is taken off a wait for the votes. It is capped, because a producer can slow the votes down by
+// keeping its blocks from some signers. Signers that are slow by themselves allow for the rest.
+func (pm *pacemaker) votesAllowed() time.Duration { return pm.timing.Slack * 3 / 4 }
+
+// countedWait returns the producer's part of the wait in a complaint that has just been noted, or 0 if that needs a second.
+// A gateway that is more than a trip behind the chain has caused that much of the wait itself.
+func (pm *pacemaker) countedWait(c *Complaint) time.Duration {
+	if pm.tip.Window() == 1 {
+		return c.Waited()
+	}
+	behind := max(time.Duration(min(pm.tip.Height-c.Height, pm.tip.Window()))*pm.tip.BlockInterval()-pm.timing.Slack/4, 0)
+	switch part := c.Waited() - pm.votesAllowed(); {
+	case part >= pm.complaintLimit():
+		return part - behind
+	case len(pm.tip.Settings.Gateways) > 1 && pm.complainersSince(pm.now.Add(-2*pm.timing.Heartbeat)) < 2:
+		return 0
+	}
+	return c.Waited() - behind
+}
+
+// producersPart returns the wait for a complaint, given the longest at this gateway.
 func (pm *pacemaker) producersPart(longest time.Duration) time.Duration {
 	c := &pm.complaints
 	wait := longest - pm.pausedSince(pm.now.Add(-longest)) - pm.excessDistance()
 	if pm.tip.Window() == 1 {
 		return wait
 	}
-	c.lastWait = wait - min(pm.inFlightFor(), pm.timing.Slack*3/4)
+	c.lastWait = wait - min(pm.inFlightFor(), pm.votesAllowed())
 	votes := pm.timeOnVotes()
 	onRung := pm.now.Sub(pm.watch.climbedAt)
 	if pm.watch.provedAt.IsZero() { // what the last turn's blocks serve is no credit to this one
@@ -35,7 +58,13 @@ func (pm *pacemaker) producersPart(longest time.Duration) time.Duration {
 	} else if wait-votes <= pm.complaintLimit()*3/4 {
 		c.heldOver = heldOver{} // the backlog has gone
 	}
-	return min(wait-pm.heldOverPart(), onRung+onRung/drainParts) - votes
+	if longest > pm.complaintLimit() && pm.tip.Settings.Gateways.Has(pm.self) {
+		pm.probe()
+	}
+	if wait = min(wait-pm.heldOverPart(), onRung+onRung/drainParts) - pm.quorumsPart(); wait > pm.complaintLimit()+pm.bulkAllowance()+pm.votesAllowed() {
+		return wait
+	}
+	return wait - votes
 }
 
 // inFlightFor is the age of the acting turn's oldest proposal that is not signed, or 0.
@@ -46,10 +75,13 @@ func (pm *pacemaker) inFlightFor() time.Duration {
 	return 0
 }
 
-// timeOnVotes is how long blocks are taking from their proposal to their signature. It is capped, because a producer can
-// slow the votes down by keeping its blocks from some signers. Signers that are slow by themselves allow for the rest.
+// timeOnVotes is how long blocks are taking from their proposal to their signature. No transfer waits for the votes of empty
+// blocks, such as those of a producer that hears nothing.
 func (pm *pacemaker) timeOnVotes() time.Duration {
-	return min(max(pm.watch.signedAt.Sub(pm.parentAt), pm.inFlightFor()), pm.timing.Slack*3/4)
+	if at := pm.rules.newestProposalAt(); !at.IsZero() && pm.tip.Count == 0 && pm.rules.proposedCount() == 0 {
+		return min(pm.now.Sub(at), pm.votesAllowed())
+	}
+	return min(max(pm.watch.signedAt.Sub(pm.parentAt), pm.inFlightFor()), pm.votesAllowed())
 }
 
 // heldOverPart is how much of a wait is still put down to the turns before this rung. It shrinks, so a successor keeps the job

@@ -10,7 +10,14 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-var quickLimit = quickInterval + tenure.DefaultTiming.Slack/2
+var (
+	quickLimit = quickInterval + tenure.DefaultTiming.Slack/2
+	loneLimit  = quickLimit + tenure.DefaultTiming.Slack*3/4
+)
+
+func (o *observer) complaintOf(from ledger.Key, wait time.Duration) {
+	o.hear(from, &tenure.Complaint{Height: o.config.Tip.Height, WaitedMillis: uint32(wait.Milliseconds())})
+}
 
 func asAGateway(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] }
 
@@ -32,11 +39,13 @@ func newQuickGateway(t *testing.T) *observer {
 }
 
 // proposes has the winner send the heads of so many blocks after the tip, and returns them.
-func (o *observer) proposes(count int) (heads []ledger.Head) {
+func (o *observer) proposes(count int) []ledger.Head { return o.proposesBlocksOf(1, count) }
+
+func (o *observer) proposesBlocksOf(transfers uint32, count int) (heads []ledger.Head) {
 	for tip := o.config.Tip; len(heads) < count; tip = tip.After(ledger.Signed{Head: heads[len(heads)-1]}) {
 		head := o.signers.Next(tip).Head
 		head.Turn, head.Producer, head.Mandate, head.TimeMillis = o.turn(0), bidder, nil, tip.TimeMillis+1
-		head.Extras = head.HashExtras()
+		head.Count, head.Extras = transfers, head.HashExtras()
 		o.hear(bidder, o.signedBy(bidderKey, &tenure.Proposal{Mandate: *o.mandate(0), Head: head}))
 		heads = append(heads, head)
 	}
@@ -106,14 +115,18 @@ func TestWithAWindowASuccessorGetsNoCreditForWhatTheLastTurnsBlocksServe(t *test
 	require.True(t, o.complainsOf(quickLimit+time.Millisecond))
 }
 
-func TestWithAWindowASuccessorsGraceEndsWithItsFirstBlockOnlyIfSeveralGatewaysComplain(t *testing.T) {
+func TestWithAWindowASuccessorsGraceEndsWithItsFirstLockOnlyIfSeveralGatewaysComplain(t *testing.T) {
 	o := newQuickObserver(t)
 	o.enter(1)
 	o.complaint(listed[0])
 	o.complaint(listed[1])
 	require.Empty(t, o.cause())
 	o.passes(quickInterval)
-	o.signsOwn()
+	head := o.signers.Next(o.config.Tip).Head
+	head.Turn, head.Producer, head.Mandate = o.turn(1), o.acting(), o.State().Mandate
+	head.Extras = head.HashExtras()
+	pledge := ledger.Statement{Kind: ledger.KindPledge, Turn: head.Turn, Height: head.Height, Hash: head.Hash()}
+	o.show(&tenure.Proof{Statement: pledge, Certificate: o.certify(pledge)}, head)
 	o.complaint(listed[0])
 	require.Empty(t, o.cause())
 	o.complaint(listed[1])
@@ -128,6 +141,40 @@ func TestWithAWindowAGatewayThatHasJustStartedComplainsOnceWaitsHaveBeenUsual(t 
 	require.True(t, o.complainsOf(2*quickLimit))
 }
 
+func TestWithAWindowOneGatewaysComplaintCountsOnlyAtTheLongerLimit(t *testing.T) {
+	o := newQuickObserver(t)
+	o.complaintOf(listed[0], loneLimit-time.Millisecond)
+	require.Empty(t, o.cause())
+	o.complaintOf(listed[0], loneLimit)
+	require.Equal(t, "backlog", o.cause())
+
+	o = newQuickObserver(t)
+	o.complaintOf(listed[0], quickLimit)
+	o.complaintOf(listed[1], quickLimit)
+	require.Equal(t, "backlog", o.cause())
+}
+
+func TestWithAWindowAComplaintHasTheWholeWaitOnceThatIsOverTheLongerLimit(t *testing.T) {
+	const votes = time.Second
+	for longest, said := range map[time.Duration]time.Duration{loneLimit: loneLimit - votes, loneLimit + time.Millisecond: loneLimit + time.Millisecond} {
+		o := newQuickGateway(t)
+		o.proposes(1)
+		o.wait(votes)
+		require.True(t, o.complainsOf(longest))
+		require.Equal(t, said, sent[*tenure.Complaint](o.subject)[0].Waited())
+	}
+}
+
+func TestNoTransferWaitsForTheVotesOfEmptyBlocks(t *testing.T) {
+	for transfers := range uint32(2) {
+		o := newQuickGateway(t)
+		o.proposesBlocksOf(transfers, 1)
+		o.wait(quickInterval)
+		o.proposesBlocksOf(transfers, 2)
+		require.Equal(t, transfers == 0, o.complainsOf(quickLimit+time.Millisecond))
+	}
+}
+
 func TestAComplaintCountsFromAnywhereInTheWindow(t *testing.T) {
 	for offset, counts := range map[int]bool{-quickWindow - 1: false, -quickWindow: true, 0: true, 3: true, 2 * quickWindow: true} {
 		o := newQuickObserver(t)
@@ -135,8 +182,18 @@ func TestAComplaintCountsFromAnywhereInTheWindow(t *testing.T) {
 			o.signsOwn()
 		}
 		height := uint64(int(o.config.Tip.Height) + offset)
-		o.hear(listed[0], &tenure.Complaint{Height: height, WaitedMillis: uint32(quickLimit.Milliseconds())})
+		o.hear(listed[0], &tenure.Complaint{Height: height, WaitedMillis: uint32(time.Minute.Milliseconds())})
 		require.Equal(t, counts, o.cause() == "backlog", offset)
+	}
+}
+
+func TestAGatewayThatIsBehindAnswersForThatPartOfAWait(t *testing.T) {
+	const blocks = 6
+	limit := loneLimit + blocks*quickInterval - tenure.DefaultTiming.Slack/4
+	for wait, counts := range map[time.Duration]bool{limit - time.Millisecond: false, limit: true} {
+		o := newQuickObserver(t)
+		o.hear(listed[0], &tenure.Complaint{Height: o.config.Tip.Height - blocks, WaitedMillis: uint32(wait.Milliseconds())})
+		require.Equal(t, counts, o.cause() == "backlog", wait)
 	}
 }
 

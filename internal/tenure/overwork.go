@@ -1,14 +1,21 @@
 package tenure
 
-import "github.com/tallyport/quillway/ledger"
+import (
+	"math"
+
+	"github.com/tallyport/quillway/ledger"
+)
 
 // Where signers cannot check all that wallets send, gateways complain of every producer, and each hand-off wastes some of
 // the signers' time. credit.go does not see that overload, since late blocks accuse nobody. But a signer can see it for
 // itself. A hostile producer could overwork it with transfers of its own, so it first tries the whole ring. The signers that hold
 // blocks up are then enough to hold hand-offs back. They also give each block twice the slack.
+//
+// With a window, the slow part may be any stage, and gateways excuse a successor's backlog themselves. So it is enough that each
+// producer has been complained of while its blocks carried a heavy load.
 
 // noteOverwork follows a complaint that the acting producer must answer for. It notes that producer if several gateways
-// complain, though this node needs over half of an interval to check its block.
+// complain, though this node needs over half of an interval to check its block, or a window's blocks are heavy.
 func (pm *pacemaker) noteOverwork() {
 	c := &pm.complaints
 	var count uint32
@@ -24,9 +31,23 @@ func (pm *pacemaker) noteOverwork() {
 		}
 	}
 	producer := pm.mandate.Producer().Key
-	if c.speed > 0 && float64(count) > float64(c.speed)*pm.tip.BlockInterval().Seconds()/2 && gateways > 1 && pm.tip.Settings.Standing.Has(producer) {
+	strains := c.speed > 0 && float64(count) > float64(c.speed)*pm.tip.BlockInterval().Seconds()/2
+	if pm.tip.Window() > 1 {
+		strains = pm.watch.firstBlock > 0 && pm.tipIsBusy()
+	}
+	if strains && gateways > 1 && pm.tip.Settings.Standing.Has(producer) {
 		c.overworkedBy[producer] = true
 	}
+}
+
+// noteCarried is told of a tip that is about to replace the view's. Each block counts for less as it ages.
+func (pm *pacemaker) noteCarried(tip *ledger.Tip) {
+	pm.complaints.carried = pm.carried() + float64(tip.Count)*float64(min(tip.Height-pm.tip.Height, tip.Window()))
+}
+
+// carried is about how many transfers blocks have carried in the last slack.
+func (pm *pacemaker) carried() float64 {
+	return pm.complaints.carried * math.Exp(-float64(pm.now.Sub(pm.watch.signedAt))/float64(pm.timing.Slack))
 }
 
 // isOverworked reports whether that has happened under every standing producer, in one spell of complaints.

@@ -84,3 +84,30 @@ func TestAnOverworkedSignerGivesABlockTwiceTheSlack(t *testing.T) {
 	o.passes(time.Millisecond)
 	require.Equal(t, "stuck", o.cause())
 }
+
+// carries has the acting producer's blocks carry so many transfers a second for a time, and then both gateways complain.
+func (o *observer) carries(rate uint32, span time.Duration) {
+	for began := o.now; o.now.Sub(began) < span; o.signsOf(rate / uint32(time.Second/quickInterval)) {
+		o.passes(quickInterval)
+	}
+	o.complainOf(waitLimit, listed...)
+}
+
+func TestWithAWindowAnOverloadCostsOneLapAndThenFewHandOffs(t *testing.T) {
+	const heavy, light = ledger.DefaultPromisedRate, ledger.DefaultPromisedRate / 4
+	type story struct{ second, last uint32 }
+	eachCase(t, map[string]story{
+		sound: {heavy, heavy}, "one producer carried little": {light, heavy}, "this one carries little": {heavy, light},
+	}, func(t *testing.T, c story, isSound bool) {
+		o := newQuickObserver(t)
+		for rung, rate := range []uint32{heavy, c.second, heavy, c.last} {
+			o.enter(uint32(rung + 1))
+			o.carries(rate, 3*tenure.DefaultTiming.Slack)
+		}
+		require.Equal(t, isSound, o.cause() == "")
+		for range 2 {
+			o.carries(heavy, 3*tenure.DefaultTiming.Slack)
+		}
+		require.Equal(t, "backlog", o.cause(), "it keeps the job for good")
+	})
+}

@@ -12,7 +12,7 @@ import (
 // blocks flow. Whatever it decides, the voting rules sign one chain.
 //
 // It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
-// in this file, and never touch its fields. Its timeouts are in watch.go, heads.go and owndelay.go; its gateways' complaints
+// in this file, and never touch its fields. Its timeouts are in watch.go, heads.go, owndelay.go and probe.go; its gateways' complaints
 // in backlog.go, overdue.go, credit.go, inherit.go and overwork.go; and whom it passes over in passover.go and behind.go.
 type pacemaker struct {
 	*view
@@ -25,6 +25,7 @@ type pacemaker struct {
 	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
 	congestion congestion
 	own        ownDelays
+	probes     probes
 	behindAt   map[ledger.Key]time.Time // when each connected peer last showed a tip that is far behind
 	approvedAt time.Time                // when it heard of an approved switch that no block has carried yet
 	leftOut    omission                 // the first of a lap: see lapLeftOut
@@ -44,6 +45,7 @@ type pacedRules interface {
 	knowsPledged() bool
 	// oldestProposalAt is when the acting turn's lowest unsigned block was first heard of, or zero if it has none.
 	oldestProposalAt() time.Time
+	newestProposalAt() time.Time
 	proposedTwice(producer ledger.Key) bool
 	holdsDatesBack() bool
 
@@ -87,6 +89,13 @@ func (pm *pacemaker) proposed(inheritsFullWindow bool) {
 	w.awaitsFirst, w.headDueFrom = false, pm.now
 }
 
+// lockedOn notes this signer's lock on a block that was sealed in some turn.
+func (pm *pacemaker) lockedOn(turn ledger.Turn) {
+	if w := &pm.watch; turn == pm.mandate.Turn && w.lockedAt.IsZero() {
+		w.lockedAt = pm.now
+	}
+}
+
 // resigned takes the acting producer's word that it leads no longer.
 func (pm *pacemaker) resigned() {
 	pm.watch.resigned = true
@@ -125,6 +134,7 @@ func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 	if pm.now.Sub(pm.watch.signedAt) >= pm.waitLimit() {
 		pm.complaints.resumed = tip.Height
 	}
+	pm.noteCarried(tip)
 	pm.watch.signedAt = pm.now
 	return overdue
 }
@@ -142,6 +152,10 @@ func (pm *pacemaker) afterTip(overdue time.Duration) {
 
 // judge looks for a cause to end the rung, unless it has one.
 func (pm *pacemaker) judge() {
+	if overdue := pm.overdue(); pm.votes() && pm.rules.isActive() && pm.inForce() &&
+		(overdue > pm.timing.Slack/3 && !pm.rules.awaitsProposal() || overdue > pm.timing.Slack/8 && pm.watch.awaitsFirst) {
+		pm.probe()
+	}
 	if pm.watch.missesHead = pm.missesHead(); pm.watch.missesHead {
 		pm.watch.missedHeadAt = pm.now
 	}
@@ -171,6 +185,9 @@ func (pm *pacemaker) leaving(next *ledger.Mandate) {
 		pm.noteCause()
 	}
 }
+
+// lacksHead is missesHead, as last judged.
+func (pm *pacemaker) lacksHead() bool { return pm.watch.missesHead }
 
 func (pm *pacemaker) hasFault() bool { return pm.watch.fault != ledger.CauseNone }
 

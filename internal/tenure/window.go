@@ -169,6 +169,13 @@ func (m *Machine) oldestProposalAt() time.Time {
 	return time.Time{}
 }
 
+func (m *Machine) newestProposalAt() time.Time {
+	if b := m.window.highest(func(b *block) bool { return b.proposal != nil }); b != nil {
+		return b.seenAt
+	}
+	return time.Time{}
+}
+
 func (m *Machine) proposedCount() (count uint32) {
 	for _, b := range m.window.blocks {
 		if b.proposal != nil {

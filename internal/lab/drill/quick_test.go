@@ -64,3 +64,14 @@ func TestInSimulatedTimeASuccessorThatForksTheWindowCostsOneHandOff(t *testing.T
 		})
 	}})
 }
+
+// Across regions the window is never empty by chance, and a change of signers is the kind that waits for their vouches.
+func TestInSimulatedTimeTheWindowDrainsForAChangeOfSigners(t *testing.T) {
+	playQuickly(t, &Drill{Name: "quick-switch", Script: func(r *Run) {
+		halt := r.Steady()
+		before := r.Status().Turn
+		r.submit(r.approved("--weight", fmt.Sprint("signer-0=", r.signers().Signers[0].Weight+1)))
+		r.Require(r.Status().Turn == before, "the change cost the producer its turn")
+		r.Heal(halt)
+	}})
+}

@@ -196,10 +196,10 @@ func (n *node) extend(tip *ledger.Tip) {
 	w.spring(n, committing)
 }
 
-// hearOfSwitch lets the window drain for a switch that has been offered. A window of one needs no such word.
+// hearOfSwitch has signers wait while the window drains for a switch that has been offered. A window of one needs no such word.
 func (n *node) hearOfSwitch() {
 	tip := n.disk.tip()
-	if epoch := tip.NextEpochNumber() + 1; epoch <= n.world.epoch && tip.Window() > 1 && n.up() {
+	if epoch := tip.NextEpochNumber() + 1; epoch <= n.world.epoch && tip.Window() > 1 && n.up() && n.role == tenure.Signer {
 		n.post(0, tenure.Approved{Epoch: epoch})
 	}
 }

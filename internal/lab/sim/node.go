@@ -141,7 +141,8 @@ func (n *node) start() {
 	n.machine = tenure.New(n.clock(), tenure.Config{
 		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
 		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence, SwitchBlock: n.disk.switchBlock, Bucket: n.describeBucket(),
-		Founding: w.adversary != nil && w.now == 0, // an attack is measured on a network that is running
+		HasSwitch: func() bool { return n.disk.tip().NextEpochNumber() < w.epoch },
+		Founding:  w.adversary != nil && w.now == 0, // an attack is measured on a network that is running
 	})
 	n.post(0, tenure.Tick{})
 	n.hearOfSwitch()
@@ -239,7 +240,7 @@ func (n *node) step(event tenure.Event) {
 	w := n.world
 	if n.seized() {
 		n.wakeAt = math.MaxInt64
-		w.adversary.receive(event)
+		w.adversary.receive(n, event)
 		return
 	}
 	out := n.apply(event)

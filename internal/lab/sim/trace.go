@@ -107,6 +107,8 @@ func describeMessage(message tenure.Message) string {
 		return "answer " + describeStatus(&m.Status)
 	case *tenure.Abstention:
 		return "abstention"
+	case *tenure.Probe:
+		return fmt.Sprintf("probe(%d, reply %t)", m.Serial, m.Reply)
 	case *tenure.Clock:
 		return "clock"
 	case *tenure.Accusation:
