@@ -8,7 +8,7 @@ One machine of 32 cores is full with 30 signers at 30,000 a second, and with 200
 2. What gives way first in the surge, and in each of the third target's faults?
 3. After the changes that those answers lead to, what have they gained?
 
-A rehearsal on a dozen small machines comes first, since no script has yet run on more than one.
+A rehearsal on 19 small machines comes first, since no script has yet run on more than one. A later question is for one machine: our quiet one has no IFMA, so does one of 32 cores that has it meet `bench/quick`'s rows `calm` and `200-signers`?
 
 ## What makes a run cheap and telling
 
