@@ -59,6 +59,34 @@ func TestALargeCallSharesSignaturesAndEachRowIsAPaymentLikeAnyOther(t *testing.T
 	})
 }
 
+func TestAStatementHasALineForEachRowAndTheProducerEarnsByTheRow(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		r.SetPrices(2, 0)
+		producer, payments := r.Genesis.Settings.Standing[0].Key, wages(0, 120)
+		for i := range payments {
+			payments[i].To, payments[i].Fee = producer, 3
+		}
+		w := r.wallet(r.honest)
+		r.paysAll(w, payments)
+		lines := func(account ledger.Key) (counts map[string]int, earned uint64) {
+			s := must(r.connect(r.honest).Statement(r.minute(), account, client.Period{}))
+			require.True(r, s.Complete)
+			counts = map[string]int{}
+			for _, m := range s.Movements {
+				if counts[m.Kind]++; m.Kind == client.FeesEarned {
+					earned += m.In
+				}
+			}
+			return counts, earned
+		}
+		counts, _ := lines(w.Key())
+		require.Equal(r, map[string]int{client.Bulk: 1, client.Sent: 120}, counts)
+		counts, earned := lines(producer)
+		require.Equal(r, map[string]int{client.Received: 120, client.FeesEarned: 1}, counts)
+		require.EqualValues(r, 120, earned)
+	})
+}
+
 // beforeFirstPost does something just before a gateway takes its first transfers.
 func beforeFirstPost(do func()) clienttest.Trick {
 	var once sync.Once

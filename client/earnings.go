@@ -115,7 +115,7 @@ func (c *Client) appendFees(ctx context.Context, fees []Movement, account ledger
 	transfers, err := c.blockTransfers(ctx, block)
 	var share uint64
 	for _, t := range transfers {
-		if t.Currency() == 0 && !t.Kind().BurnsFee() {
+		if t.Currency() == 0 && !t.IsBulk() && !t.Kind().BurnsFee() {
 			share += t.Fee() - settings.MinFee
 		}
 	}

@@ -109,6 +109,8 @@ func describeOutcome(o client.Outcome, currency currencyReport) string {
 
 var kindsInWords = map[ledger.TransferKind]string{
 	ledger.Pay:      "pay",
+	ledger.Bulk:     "bulk: it pays nothing itself, and each of its rows follows it as a transfer",
+	ledger.Skipped:  "skipped: a row of a bulk transfer that was not paid, and cost only its fee",
 	ledger.Freeze:   "freeze: the receiver's owner can no longer send",
 	ledger.Unfreeze: "unfreeze: the receiver's owner can send again",
 	ledger.Admit:    "admit: the receiver's owner can send, unless it has been frozen or seized",

@@ -63,7 +63,7 @@ func lookUpTransfer(ctx context.Context, c *client.Client, text string) (client.
 	switch data, err := hex.DecodeString(text); {
 	case err == nil && len(data) == len(ledger.Hash{}):
 		return c.Lookup(ctx, ledger.Hash(data))
-	case err == nil && len(data) >= ledger.MinTransferBytes:
+	case err == nil && (len(data) >= ledger.MinTransferBytes || len(data) > len(ledger.Hash{}) && ledger.Transfer(data).IsRow()):
 		return c.Check(ctx, data)
 	}
 	return client.Outcome{}, fmt.Errorf("%.80q is neither a transfer's id, of 64 hex digits, nor a transfer in hex", text)
