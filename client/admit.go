@@ -243,6 +243,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 	if err := a.noteRefs(); err != nil {
 		return err
 	}
+	open.byRef = withRoom(open.byRef, len(opened))
 	for _, o := range opened {
 		cost := a.currency.MinFee
 		if o.paying != nil {
@@ -323,7 +324,7 @@ func (a *admission) noteRefs() error {
 	if !isJournal {
 		return nil
 	}
-	var records []Record
+	records := make([]Record, 0, len(a.orders))
 	for _, o := range a.orders {
 		t := o.paying
 		if o.isUsed() && o.use.Transfer != nil && !o.use.Transfer.IsClose() {
@@ -340,7 +341,7 @@ func (a *admission) noteRefs() error {
 			records = append(records, Record{Transfer: t})
 		}
 	}
-	if records == nil {
+	if len(records) == 0 {
 		return nil
 	}
 	return journal.Note(records)

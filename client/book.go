@@ -161,6 +161,7 @@ func (b *memoryBook) Add(_ context.Context, entries []Entry) error {
 
 // add returns the slots of those entries that are new. The caller holds b.mu.
 func (b *memoryBook) add(entries []Entry) (added []*slot) {
+	b.byRef = withRoom(b.byRef, len(entries))
 	for _, e := range entries {
 		if s := (&slot{ref: e.Ref, id: e.ID, height: e.Height, entry: &e}); b.insert(s) {
 			added = append(added, s)

@@ -240,14 +240,27 @@ func checkpointWords(c Checkpoint) string {
 
 // write appends the lines of some entries, and then one of these words unless they are empty. The caller holds b.mu.
 func (b *fileBook) write(slots []*slot, last string, sync bool) (err error) {
-	var lines []byte
+	const otherBytes = len("entry       \n") + 2*(len(ledger.Ref{})+2*len(ledger.Hash{})+crc32.Size) + 2*len("18446744073709551615")
+	size := 0
+	for _, s := range slots {
+		size += hex.EncodedLen(len(s.entry.Transfer)) + otherBytes
+	}
+	lines := make([]byte, 0, size)
+	addHex := func(value []byte) { lines = append(hex.AppendEncode(lines, value), ' ') }
+	addNumber := func(n uint64) { lines = append(strconv.AppendUint(lines, n, 10), ' ') }
 	endLine := func(start int) {
 		b.sum = crc32.Update(b.sum, crc32.IEEETable, lines[start:])
 		lines = appendSum(lines, b.sum)
 	}
 	for _, s := range slots {
 		e, start, sum := s.entry, len(lines), b.sum
-		lines = fmt.Appendf(lines, "entry %x %x %d %x %d %x ", e.Ref[:], e.ID[:], e.Height, e.BlockHash[:], max(e.Time.UnixMilli(), 0), []byte(e.Transfer))
+		lines = append(lines, "entry "...)
+		addHex(e.Ref[:])
+		addHex(e.ID[:])
+		addNumber(e.Height)
+		addHex(e.BlockHash[:])
+		addNumber(uint64(max(e.Time.UnixMilli(), 0)))
+		addHex(e.Transfer)
 		endLine(start)
 		s.entry, s.line = nil, linePlace{b.size + int64(start), uint32(len(lines) - start), sum}
 	}

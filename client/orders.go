@@ -244,6 +244,16 @@ func (w *Wallet) expiryOf(p Payment, orderedAt time.Time, usual time.Duration) (
 	return once.Expiry{Height: min(cmp.Or(expiry.Height, height), height), DateMillis: date}, span
 }
 
+// withRoom returns a map that takes many more keys without growing step by step. It may be the same one.
+func withRoom[M ~map[K]V, K comparable, V any](m M, more int) M {
+	if more <= max(len(m), ledger.MaxBulkRows) {
+		return m
+	}
+	larger := make(M, len(m)+more)
+	maps.Copy(larger, m)
+	return larger
+}
+
 // onEveryCore calls do with each number below n.
 func onEveryCore(n int, do func(int)) {
 	var group errgroup.Group

@@ -65,6 +65,9 @@ func (p *payer) readBook(ctx context.Context) (*sentBook, error) {
 
 // learnRows adds to a payout's past the rows that another machine has paid.
 func (p *payer) learnRows(book *sentBook, read *payoutFile) {
+	if len(book.byRef) == 0 {
+		return
+	}
 	for _, row := range read.Rows {
 		if e, isUsed := book.byRef[ledger.NamedRef(p.Key(), row.Ref)]; isUsed && read.Signed[row.Ref] == nil && !e.Transfer.IsClose() {
 			read.Signed[row.Ref] = e.Transfer
@@ -90,6 +93,9 @@ func (p *payer) refuseUnknown(book *sentBook, read *payoutFile, isDryRun bool) e
 		if t := e.Transfer; ref.IsNamed() && !known[ref] && t.Kind() == ledger.Pay && (!isChecked || e.Height > checked) {
 			unknown[terms{t.To(), t.Amount()}] = e
 		}
+	}
+	if len(unknown) == 0 {
+		return nil
 	}
 	const maxShown = 10
 	var doubts []payout.Row

@@ -19,6 +19,10 @@ import (
 // is still paid. Otherwise it returns what those accounts have signed for the new rows' receivers.
 // The error names every such row, since the flag that passes one passes all.
 func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer, error) {
+	others, err := p.othersThatCount()
+	if len(others) == 0 && err == nil {
+		return nil, nil
+	}
 	lines, receivers, signed := map[string]int{}, map[ledger.Key][]payout.Row{}, map[string]ledger.Transfer{}
 	for _, row := range rows {
 		if earlier, _ := p.store.Find(row.Ref); earlier == nil {
@@ -28,7 +32,6 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 	if len(lines) == 0 {
 		return signed, nil
 	}
-	others, err := p.othersThatCount()
 	refusals := []error{err}
 	for _, other := range others {
 		where, flag := "from its account "+other.Address(), "--separate-refs"

@@ -52,7 +52,6 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	name, rows := read.Name, read.Rows
 	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun, Notes: read.SetAside, currencyReport: p.shown()}, make([]client.Payment, len(rows))
 	report.SignedNotes = p.tellOfUnpaid(ctx, cmd, read)
-	var unsigned []payout.Row
 	for i, row := range rows {
 		payments[i] = row.Payment
 		payments[i].Fee, payments[i].ValidUntil, payments[i].EvenIfFrozen = terms.Fee, terms.ValidUntil, terms.EvenIfFrozen
@@ -60,22 +59,24 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		if read.Signed[row.Ref] != nil {
 			report.SignedEarlier++
 		} else {
-			report.TotalToSign, unsigned = report.TotalToSign+row.Amount, append(unsigned, row)
+			report.TotalToSign += row.Amount
 		}
 	}
-	if f.dryRun && len(unsigned) > 0 {
+	hasUnsigned := report.SignedEarlier < len(rows)
+	if f.dryRun && hasUnsigned {
 		if err := p.refuseUnchecked(); err != nil {
 			return err
 		}
 	}
-	if len(unsigned) > 0 && p.unproven != nil {
+	if hasUnsigned && p.unproven != nil {
 		if !f.dryRun {
 			return p.unproven
 		}
 		report.unproven = true
 		return cmp.Or(cmd.Context().Err(), report.showFileAlone(cmd, f.asJSON, p.unproven))
 	}
-	if f.dryRun && len(unsigned) > 0 {
+	if f.dryRun && hasUnsigned {
+		unsigned := slices.DeleteFunc(slices.Clone(rows), func(row payout.Row) bool { return read.Signed[row.Ref] != nil })
 		err := p.proveAccount(ctx)
 		if unknown, ok := errors.AsType[*client.UnknownAccountError](err); ok && len(unknown.Unanswered) == 0 {
 			cmd.PrintErrf("No gateway knows %s, so it needs its funds first.\n", p.Key().Address())
@@ -101,6 +102,12 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	}
 	_ = p.store.Close() // each save was synced
 	await(ctx, p.client, outcomes, f.wait)
+	if f.asJSON {
+		report.Rows = make([]rowReport, len(rows))
+		for i, o := range outcomes {
+			report.Rows[i] = rowReport{rows[i].Line, reportOutcome(o, report.currencyReport)}
+		}
+	}
 	if err := show(cmd, f.asJSON, &report, "%s", report.tally(rows, outcomes)); err != nil {
 		return exitError{err, exitUndecided}
 	}
@@ -258,13 +265,12 @@ func (r *payoutReport) showFileAlone(cmd *cobra.Command, asJSON bool, why error)
 
 const nothingSent = "This was a dry run: nothing was signed or sent.\n"
 
-// tally fills in the report, and returns it in words.
+// tally fills in the report's counts, and returns it in words.
 func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) string {
 	const maxPendingShown = 10
 	const ownRefs = "A row that has a ref of its own needs a new one instead, since --ref does not apply to it.\n"
 	var text strings.Builder
 	for i, o := range outcomes {
-		r.Rows = append(r.Rows, rowReport{rows[i].Line, reportOutcome(o, r.currencyReport)})
 		switch {
 		case o.Paid():
 			r.Paid++

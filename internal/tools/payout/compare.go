@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"regexp"
@@ -53,7 +52,10 @@ func absenteeOf(ref string, t ledger.Transfer) absentee {
 // Compare fails, and names the line, unless each row is either just as it was signed, or surely a payment that never was.
 // It never takes two refs for one, since 004471 and 4471 may be two invoices. The user must say which is meant.
 func (p Past) Compare(rows []Row, currency ledger.Currency) error {
-	inFile, unsigned := map[string]bool{}, map[ledger.Key][]Row{}
+	if len(p.Elsewhere) == 0 && p.isAllIn(rows) {
+		return p.checkRows(rows, currency)
+	}
+	inFile, unsigned := make(map[string]bool, len(rows)), map[ledger.Key][]Row{}
 	for _, row := range rows {
 		if inFile[row.Ref] = true; p.Signed[row.Ref] == nil {
 			unsigned[row.To] = append(unsigned[row.To], row)
@@ -80,12 +82,27 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 	if err := p.refuseGuess(rows, inFile, currency); err != nil {
 		return err
 	}
+	return cmp.Or(p.checkRows(rows, currency), p.refuseJoined(unsigned, absent))
+}
+
+// isAllIn reports whether each ref that the account has signed is some row's.
+func (p Past) isAllIn(rows []Row) bool {
+	left := len(p.Signed)
+	for i := 0; left > 0 && left <= len(rows)-i; i++ {
+		if p.Signed[rows[i].Ref] != nil {
+			left--
+		}
+	}
+	return left == 0
+}
+
+func (p Past) checkRows(rows []Row, currency ledger.Currency) error {
 	for _, row := range rows {
 		if err := p.checkRow(row, currency); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
-	return p.refuseJoined(unsigned, absent)
+	return nil
 }
 
 // refuseGuess fails if the payout's name is a guess, and the file lacks a row that the payout has signed. It may then be a new
@@ -110,10 +127,10 @@ func (p Past) isOwn(a absentee) bool {
 
 func (p Past) checkRow(row Row, currency ledger.Currency) error {
 	switch t := p.Signed[row.Ref]; {
-	case t == nil && ruined.MatchString(row.Ref):
+	case t == nil && !row.numbered && ruined.MatchString(row.Ref):
 		return fmt.Errorf("the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Ref, restoreRefs)
 	case t == nil:
-	case t.To() != row.To || t.Amount() != row.Amount || !bytes.Equal(t.Memo(), row.Memo):
+	case !row.wasSignedAs(t):
 		which := "it"
 		if row.numbered { // its ref says only whom it pays
 			which = "a row for its receiver, on this line or another,"

@@ -44,6 +44,9 @@ type Dropped struct {
 
 // absentees returns the signed payments that are no row of the file, and that pass a test, by nonce.
 func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []absentee) {
+	if p.isAllIn(f.Rows) {
+		return nil
+	}
 	present := make(map[string]bool, len(f.Rows))
 	for _, row := range f.Rows {
 		present[row.Ref] = true
@@ -61,6 +64,9 @@ func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []ab
 // file may be a mended copy under another name: it has another payout's ref, or a note or a new row for an open payment's receiver.
 func (p Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dropped) {
 	open, awaited, mayBeCopy := p.absentees(f, isOpen), map[ledger.Key]bool{}, false
+	if len(open) == 0 {
+		return nil
+	}
 	for _, a := range open {
 		awaited[a.To()], mayBeCopy = true, mayBeCopy || f.notes[a.To()] != nil
 	}
@@ -81,6 +87,9 @@ func (p Past) isKins(a absentee) bool {
 
 // SignedNotes returns, by line, the payments that a note may have been signed as: this payout's to its receiver, and any whose ref it holds.
 func (p Past) SignedNotes(f *File) map[int][]ledger.Transfer {
+	if f.notes == nil {
+		return nil
+	}
 	signed := map[int][]ledger.Transfer{}
 	for _, a := range p.absentees(f, func(t ledger.Transfer) bool { return f.notes[t.To()] != nil }) {
 		notes := f.notes[a.To()]

@@ -12,6 +12,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/sheet"
@@ -23,6 +25,7 @@ type Row struct {
 	Line int
 	client.Payment
 	numbered bool   // the file gives it no ref
+	address  string // its receiver, as the file has it and then as Key.Address does
 	written  string // its amount
 	// followsMemo says that only a separator parts its ref from its memo, and mayEndMemo that the file gives a reason to think them one.
 	followsMemo, mayEndMemo bool
@@ -42,8 +45,8 @@ type File struct {
 
 // OwnRefs returns the refs of the file's ref column.
 func (f *File) OwnRefs() (refs []string) {
-	for _, row := range f.Rows {
-		if !row.numbered {
+	for i := range f.Rows {
+		if row := &f.Rows[i]; !row.numbered {
 			refs = append(refs, row.Ref)
 		}
 	}
@@ -96,17 +99,19 @@ func Parse(data []byte, name string, amounts Amounts) (*File, error) {
 	if err := f.read(data); err != nil {
 		return nil, err
 	}
-	earlier, lines := map[ledger.Key]int{}, map[string]int{}
+	own := len(f.OwnRefs())
+	earlier, lines := make(map[ledger.Key]int, len(f.Rows)-own), make(map[string]int, own)
 	for i := range f.Rows {
 		row := &f.Rows[i]
-		if row.Ref == "" {
+		if row.numbered {
 			earlier[row.To]++
-			row.Ref, row.numbered = NumberedRef(name, row.To, earlier[row.To]), true
+			row.Ref = numberedRef(name, row.address, earlier[row.To])
 		}
 		if line, ok := lines[row.Ref]; ok {
 			return nil, fmt.Errorf("line %d: line %d has the same ref, %.80q", row.Line, line, row.Ref)
+		} else if own > 0 { // numbered refs differ among themselves
+			lines[row.Ref] = row.Line
 		}
-		lines[row.Ref] = row.Line
 		if f.total += row.Amount; f.total > math.MaxInt64 {
 			return nil, fmt.Errorf("line %d: the amounts add up to more than any account can hold", row.Line)
 		}
@@ -157,11 +162,31 @@ func (f *File) read(data []byte) error {
 		f.noteDoubt(doubt)
 		return nil
 	}
+	f.Rows = make([]Row, 0, min(bytes.Count(data, []byte("\n"))+1, len(data)/shortestRow))
+	err = f.readRows(reader, data)
+	if err := cmp.Or(f.readReceivers(), err); err != nil {
+		return err
+	}
+	if line := reader.Unended(); line != 0 {
+		f.noteDoubt(&sheet.RowError{Line: line, Err: errUnended})
+	}
+	f.SetAside, f.point = reader.SetAside(), doubtOfPoint(f.Rows, reader.Separator(), f.amounts)
+	f.notes = notesByAddress(data, f.SetAside)
+	return checkRefsAfterMemos(f.Rows, reader.HasHeader(), reader.Separator())
+}
+
+const (
+	shortestRow = 64
+	rowsPerTask = 4096
+)
+
+// readRows leaves the receivers unread. It keeps the row that it fails on, since a wrong receiver is the first fault of a row.
+func (f *File) readRows(reader *sheet.Reader, data []byte) error {
 	for {
 		start := reader.Offset()
 		row, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			break
+			return nil
 		} else if err != nil {
 			return err
 		}
@@ -173,18 +198,48 @@ func (f *File) read(data []byte) error {
 			return &sheet.RowError{Line: row.Line, Err: err}
 		}
 	}
-	if line := reader.Unended(); line != 0 {
-		f.noteDoubt(&sheet.RowError{Line: line, Err: errUnended})
-	}
-	f.SetAside, f.point = reader.SetAside(), doubtOfPoint(f.Rows, reader.Separator(), f.amounts)
-	f.notes = notesByAddress(data, f.SetAside)
-	return checkRefsAfterMemos(f.Rows, reader.HasHeader(), reader.Separator())
 }
 
-func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) error {
-	payment, err := parseRow(row.Cells, f.amounts)
-	if err != nil {
+// readReceivers uses every core, since the checksums of addresses are most of the work of reading a file.
+func (f *File) readReceivers() error {
+	faults := make([]error, len(f.Rows)/rowsPerTask+1)
+	var tasks sync.WaitGroup
+	for first := 0; first < len(f.Rows); first += rowsPerTask {
+		tasks.Go(func() {
+			for i := first; i < min(first+rowsPerTask, len(f.Rows)); i++ {
+				if err := f.Rows[i].readReceiver(f.amounts.Number); err != nil {
+					faults[first/rowsPerTask] = &sheet.RowError{Line: f.Rows[i].Line, Err: err}
+					return
+				}
+			}
+		})
+	}
+	tasks.Wait()
+	return cmp.Or(faults...)
+}
+
+func (r *Row) readReceiver(currency uint8) (err error) {
+	switch r.To, err = sheet.Address(r.address); {
+	case err != nil:
 		return err
+	case r.To.IsPocket():
+		return errors.New("this address is a pocket, which takes no payment; ask the receiver for an ordinary account")
+	case r.To.Currency() != currency:
+		return fmt.Errorf("this address holds currency %d, and the payout is in currency %d; pay each currency from a file of its own", r.To.Currency(), currency)
+	case !strings.HasPrefix(r.address, "qw1"): // it is in hex, or in capitals
+		r.address = r.To.Address()
+	}
+	return nil
+}
+
+func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) (err error) {
+	f.Rows = append(f.Rows, Row{Line: row.Line, numbered: row.Cells[refColumn] == "", address: row.Cells[toColumn], written: row.Cells[amountColumn], isShort: reader.IsShort()})
+	added := &f.Rows[len(f.Rows)-1]
+	if added.Amount, err = f.amounts.Parse(added.written); err != nil {
+		return err
+	}
+	if added.Ref, added.Memo = row.Cells[refColumn], []byte(row.Cells[memoColumn]); len(added.Memo) > ledger.MaxMemoBytes {
+		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
 	}
 	if err := checkComma(row.Cells, reader.After(amountColumn), text, int(f.amounts.Currency.Decimals)); err != nil {
 		f.noteDoubt(&sheet.RowError{Line: row.Line, Err: err})
@@ -194,14 +249,12 @@ func (f *File) add(row sheet.Row, reader *sheet.Reader, text []byte) error {
 			return err
 		}
 	}
-	added := Row{Line: row.Line, Payment: payment, written: row.Cells[amountColumn], isShort: reader.IsShort()}
 	separator := reader.Separator()
-	if memo := row.Cells[memoColumn]; memo != "" && payment.Ref != "" && areBarelyParted(text, memo, separator, payment.Ref) {
+	if memo := row.Cells[memoColumn]; memo != "" && added.Ref != "" && areBarelyParted(text, memo, separator, added.Ref) {
 		// Prose has a space after its comma, where the row's other commas have none.
 		spaced := string(separator) + " "
 		added.followsMemo, added.mayEndMemo = true, bytes.Contains(text, []byte(memo+spaced)) && !bytes.Contains(text, []byte(spaced+added.written))
 	}
-	f.Rows = append(f.Rows, added)
 	return nil
 }
 
@@ -216,26 +269,4 @@ func (f *File) checkUnnamedCells(row sheet.Row, separator rune) error {
 		}
 	}
 	return nil
-}
-
-func parseRow(cells []string, amounts Amounts) (p client.Payment, err error) {
-	p.To, err = sheet.Address(cells[toColumn])
-	if err != nil {
-		return p, err
-	}
-	if p.To.IsPocket() {
-		return p, errors.New("this address is a pocket, which takes no payment; ask the receiver for an ordinary account")
-	}
-	if p.To.Currency() != amounts.Number {
-		return p, fmt.Errorf("this address holds currency %d, and the payout is in currency %d; pay each currency from a file of its own", p.To.Currency(), amounts.Number)
-	}
-	p.Amount, err = amounts.Parse(cells[amountColumn])
-	if err != nil {
-		return p, err
-	}
-	p.Ref, p.Memo = cells[refColumn], []byte(cells[memoColumn])
-	if len(p.Memo) > ledger.MaxMemoBytes {
-		return p, fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
-	}
-	return p, nil
 }

@@ -1,9 +1,10 @@
 package payout
 
 import (
+	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallyport/quillway/ledger"
@@ -11,13 +12,24 @@ import (
 
 // NumberedRef is the ref of a payout's row that has none of its own. The number counts such rows for one receiver, from 1.
 func NumberedRef(name string, to ledger.Key, number int) string {
-	return fmt.Sprintf("%s/%s/%d", name, to.Address(), number)
+	return numberedRef(name, to.Address(), number)
+}
+
+func numberedRef(name, address string, number int) string {
+	return name + "/" + address + "/" + strconv.Itoa(number)
+}
+
+func (r *Row) wasSignedAs(t ledger.Transfer) bool {
+	return t != nil && t.To() == r.To && t.Amount() == r.Amount && bytes.Equal(t.Memo(), r.Memo)
 }
 
 // Recognise numbers the rows again by what an earlier run signed, since sorting changes the order of one receiver's rows.
 // A row gets the ref under which an equal payment was signed. The others get the lowest numbers that are left, so a
 // row that has changed still meets the payment that it was, and the wallet refuses it.
 func (p Past) Recognise(rows []Row) {
+	if !slices.ContainsFunc(rows, func(row Row) bool { return row.numbered && !row.wasSignedAs(p.Signed[row.Ref]) }) {
+		return
+	}
 	type terms struct {
 		to     ledger.Key
 		amount uint64
@@ -30,6 +42,9 @@ func (p Past) Recognise(rows []Row) {
 				refs = append(refs, ref)
 			}
 		}
+	}
+	if len(refs) == 0 {
+		return
 	}
 	slices.SortFunc(refs, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
 	signed := map[terms][]string{}
@@ -54,7 +69,7 @@ func (p Past) Recognise(rows []Row) {
 			return len(refs) > 0
 		})
 		for number := 1; len(unmatched) > 0; number++ {
-			if ref := NumberedRef(p.Name, to, number); !taken[ref] {
+			if ref := numberedRef(p.Name, unmatched[0].address, number); !taken[ref] {
 				unmatched[0].Ref, unmatched = ref, unmatched[1:]
 			}
 		}
