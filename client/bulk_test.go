@@ -113,6 +113,20 @@ func TestARowThatAnotherMachinePaysOrCancelsFirstSinksNoOther(t *testing.T) {
 	})
 }
 
+func TestNoCancelBelievesTheClaimInARow(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		w := r.wallet(r.honest)
+		paid := r.paysAll(w, wages(0, 120))[5]
+		r.turnWindow()
+		account := must(r.connect(r.honest).Account(r.minute(), w.Key()))
+		claim := ledger.Payment{Ref: ledger.NewUnnamedRef(), Since: account.Height, Nonce: account.Nonce}
+		bulk := must(claim.InBulk(r.Genesis.ChainID(), w.Key(), []ledger.Row{{To: shop, Amount: 5, Memo: []byte("5"), Ref: paid.Transfer.Ref()}}))
+		madeUp := r.sign(0, bulk).AppendRows(nil)[0]
+		require.Equal(r, paid.ID, must(r.empty().Cancel(r.minute(), madeUp)).ID)
+		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 120, ledger.Bulk: 1}, r.kinds())
+	})
+}
+
 func TestARowThatLacksFundsIsPaidByItselfOnceTheyCome(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		w := r.wallet(r.Gateway(beforeFirstPost(func() {

@@ -154,9 +154,13 @@ func (w *Wallet) orderToClose(t ledger.Transfer, text string, account Account) *
 	switch {
 	case text != "":
 		o = w.newOrder(text)
+	case t.IsRow() && t.Ref().IsNamed(): // no signature vouches for the claim in a row
+		o.Naming, o.Clear, o.isClear = once.Named, once.Checkpoint{}, false
 	case !t.Ref().IsNamed():
 		if o.Naming, o.Expiry = once.Unnamed, (once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}); isExact(t) {
 			o.Clear = account.checkpoint()
+		} else if t.IsRow() {
+			o.Clear = once.Checkpoint{}
 		}
 		o.Signed = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}
 	case isExact(t): // an earlier release may have signed for its ref too, and that transfer had these terms

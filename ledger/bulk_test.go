@@ -61,6 +61,17 @@ func TestABulkTransferIsVoidIfAnythingButItsOutcomeIsCutOrChanged(t *testing.T) 
 	}
 }
 
+func TestNoOrderFileHidesRowsFromACoSigner(t *testing.T) {
+	from := ledger.KeyOf(ledger.DevKey(1))
+	p, err := ledger.Payment{Ref: ledger.NewUnnamedRef()}.InBulk(ledger.Hash{1}, from, []ledger.Row{{To: ledger.Key{2}, Amount: 5}})
+	require.NoError(t, err)
+	order, err := p.Order(ledger.Hash{1}, from, ledger.Policy{})
+	require.NoError(t, err)
+	file, err := order.MarshalJSON()
+	require.NoError(t, err)
+	require.ErrorContains(t, new(ledger.Order).UnmarshalJSON(file), "never from a file")
+}
+
 func TestARowIsAPaymentThatNobodyCanSendAlone(t *testing.T) {
 	block := placed(bulkPayment(t, payroll, dated), 9, 0, 1)
 	split, err := ledger.SplitTransfers(nil, slices.Concat(block...))

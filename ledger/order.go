@@ -188,6 +188,8 @@ func (o *Order) read(data []byte) error {
 	read, err := newOrder(file.ChainID, unsigned)
 	if err != nil {
 		return fmt.Errorf("not an order: %w", err)
+	} else if read.preview.IsBulk() { // a co-signer would be shown a payment of 0, and not its rows
+		return errors.New("a bulk transfer is signed only by a wallet with all its keys, and never from a file")
 	}
 	if err := read.adopt(file.Signatures); err != nil {
 		return err

@@ -86,6 +86,17 @@ class Vectors(unittest.TestCase):
                 self.assertRaises(Invalid, read_transfer, unhex(v["transfer"]))
         self.assertRaises(Invalid, chain.id, unhex(keys["forged_approval"]))
 
+    def test_bulk_transfers(self) -> None:
+        bulk = json.loads((folder / "../../ledger/testdata/bulk.json").read_text(encoding="utf-8"))
+        chain = Network(money["genesis"])
+        chain.chain_id = unhex(bulk["chain_id"])
+        for v in (v for signed in bulk["bulks"] for v in signed["block"]):
+            t = fields(unhex(v["transfer"]))
+            self.assertEqual((chain.id(unhex(v["transfer"])).hex(), t.to.hex(), t.amount, t.memo.hex()), (v["id"], v["to"], v["amount"], v["memo"]))
+        for v in bulk["malformed"]:
+            with self.subTest(v["why"]):
+                self.assertRaises(Invalid, read_transfer, unhex(v["transfer"]))
+
     def test_new_refs(self):
         chain = Network(money["genesis"])
         for case in json.loads((folder / "../internal/once/testdata/cases.json").read_text(encoding="utf-8"))["mint"]:

@@ -122,7 +122,7 @@ export async function payFromQueue(
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
     try {
-      return await wallet.sendAll(orders, { signal: call.signal, onSigned });
+      return await wallet.sendAll(orders, { signal: call.signal, onSigned, singly: true });
     } finally {
       clearTimeout(timer);
       signal.removeEventListener("abort", end);

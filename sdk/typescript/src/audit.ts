@@ -32,7 +32,8 @@ export interface Movement {
    * `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. `seized` was
    * taken from this account, and `seizure` from another for this one. A `freeze`, `unfreeze`, `admit` or `rekey` is of this
    * account, or by it. `supply` is a rise of the currency's supply, which goes to the issuer. A `hold` goes from a
-   * pocket's home to the pocket, a `take` or an `exchange` from there to its payee, and a `refund` back home.
+   * pocket's home to the pocket, a `take` or an `exchange` from there to its payee, and a `refund` back home. A `bulk`
+   * transfer moves nothing itself, and each of its rows has a line after it. Of one that was `skipped`, only the fee moves.
    */
   kind:
     | "received"
@@ -49,7 +50,9 @@ export interface Movement {
     | "hold"
     | "take"
     | "exchange"
-    | "refund";
+    | "refund"
+    | "bulk"
+    | "skipped";
   timeMs: number;
   height: number;
   in: bigint;
@@ -408,7 +411,7 @@ export class Audit {
           counterparty: this.#isForCredits ? undefined : toAddress(pays ? t.toKey : t.fromKey),
           memo: t.memo.slice(),
         };
-        const more = pays ? { nonce: t.nonce, isExact: t.since === 0 } : this.#keepsReceipts && { receipt };
+        const more = pays ? { nonce: t.nonce, isExact: t.isExact } : this.#keepsReceipts && { receipt };
         return { movement, next: after(receipt), ...more };
       });
   }

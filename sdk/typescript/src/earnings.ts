@@ -73,7 +73,7 @@ export async function feesEarned(prover: Prover, key: Uint8Array, first: number,
       settings = await prover.settingsAt(height, header.epoch.settings, signal);
     const { minFee, reserve } = settings;
     const share = (await prover.blockTransfers(header, signal))
-      .filter((t) => t.currency === 0 && !t.pocket && !t.approval && t.kind !== "return") // the network gets all of any other's fee
+      .filter((t) => t.currency === 0 && !t.listing && !t.pocket && !t.approval && t.kind !== "return") // the network gets all of any other's fee
       .reduce((sum, t) => sum + t.fee - minFee, 0n);
     if (share > 0n)
       fees.push({ header, amount: share, belowReserve: share < reserve || settings.currencies[0]!.openers.length > 0 });

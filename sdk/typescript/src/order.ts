@@ -29,6 +29,8 @@ export interface OrderFile {
 
 /** Lets a `Trade` make the orders for its legs. Nobody else may, or one leg could be signed with the other unseen. */
 export const AS_LEG = Symbol("as a leg");
+/** Lets a wallet sign its own bulk transfer. No file may hold one, since `describe` would not show its rows. */
+export const AS_OWN = Symbol("as the wallet's own");
 
 /**
  * A transfer with the signatures that it has so far. Each of those has been checked. Its fields are read
@@ -55,6 +57,10 @@ export class Order extends Unsigned {
     demand(
       !order.link || role === AS_LEG,
       "this is one leg of an exchange, which is signed only together with the other",
+    );
+    demand(
+      !order.isRow && (!order.listing || role === AS_OWN),
+      "a bulk transfer is signed only by a wallet with all its keys",
     );
     return order;
   }
@@ -140,6 +146,8 @@ export class Order extends Unsigned {
       take: taken,
       return: taken,
       exchange: taken,
+      bulk: undefined, // no file has one
+      skipped: undefined,
       rekey: this.approval && `${describeChange(this.approval.change)} Pay it ${amount} from ${from}.`,
     };
     // A memo is a stranger's text, which must not pass for another line.

@@ -44,6 +44,11 @@ export interface SendOptions extends Deadline {
   onProgress?: (decided: number, total: number) => void;
   /** Told by a wallet under rule version 4 once it has checked and signed all the payments, and begins to send. */
   onSigned?: () => void;
+  /**
+   * Has a wallet sign each payment by itself. Otherwise it puts a call of over 100 into bulk transfers, in which a row that
+   * another machine pays first still costs its fee. Set it where machines race for refs that only partly overlap.
+   */
+  singly?: boolean;
 }
 
 export const SEND_OPTIONS = ["wait", "onProgress", "onSigned"] satisfies (keyof SendOptions)[];
@@ -59,6 +64,7 @@ export function confirm(outcome: Outcome, receipt: Receipt): void {
     reason: undefined,
     receipt: receipt.id === outcome.id ? receipt : undefined,
   });
+  if (outcome.receipt?.transfer.listing) outcome.transfer = receipt.transfer; // which says what became of its rows
 }
 
 export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fenced" | "keys_changed"): void {

@@ -3,6 +3,7 @@
 import { MAX_BATCH } from "./api.js";
 import { Watchdog } from "./deadline.js";
 import { type Outcome, pendingOf, reached } from "./outcome.js";
+import { leading } from "./portion.js";
 import { isOverloaded, type Posting } from "./queue.js";
 import type { Route } from "./route.js";
 
@@ -32,7 +33,17 @@ export async function* pass(
   try {
     for (let width = 1; ;) {
       for (unsent = pendingOf(unsent); unsent.length > 0 && open.length < width;) {
-        open.push(post(unsent.splice(0, MAX_BATCH)));
+        open.push(
+          post(
+            unsent.splice(
+              0,
+              leading(
+                unsent.slice(0, MAX_BATCH).map((o) => o.transfer),
+                MAX_BATCH,
+              ).length,
+            ),
+          ),
+        );
         open.at(-1)!.catch(() => undefined); // it is awaited in its turn, unless the pass has ended
       }
       if (open.length === 0) return;

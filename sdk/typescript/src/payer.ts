@@ -383,7 +383,9 @@ export class Payer {
     const { chainId, settings } = this.prover.genesis;
     if (!equal(t.fromKey, this.sender.account)) return false;
     const earlier = settings.earlierChain?.chainId;
-    return this.signedHere.has(t) || t.verify(chainId) || (!!earlier && (this.#ownsBook || t.verify(earlier)));
+    return (
+      this.signedHere.has(t) || t.isSignedFor(chainId) || (!!earlier && (this.#ownsBook || t.isSignedFor(earlier)))
+    );
   }
 
   /** Only a signature shows the network, and a long list has too many to check, so it checks the first and the last. */

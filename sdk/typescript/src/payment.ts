@@ -11,6 +11,7 @@ import {
   checkRekey,
   copyMemo,
   memoBytes,
+  mayHaveRef,
   needsAmount,
   TERMS_FIELDS,
   type Terms,
@@ -88,7 +89,7 @@ export function addressed(payment: Payment | Hold | Rekey): Payment {
     evenIfFrozen,
   } = payment as Payment;
   demand(
-    !kind || kind === "pay" || kind === "hold" || !needsAmount(kind),
+    mayHaveRef(kind) && kind !== "bulk",
     "a wallet can pay, hold, freeze, unfreeze, admit and rekey; a take or a seizure begins with Client.order",
   );
   // With a ref, a payment of 0 to oneself would be a close.

@@ -28,7 +28,7 @@ export class Ceiling {
   note(transfers: Transfer[], error: unknown): boolean {
     const [weight, status] = [totalWeight(transfers), refusedStatus(error)];
     const half = Math.floor(weight / 2);
-    const isSure = status === 413 && inPieces(transfers, half).length > 1;
+    const isSure = status === 413 && (inPieces(transfers, half).length > 1 || !!transfers[0]!.listing);
     if (isSure || ((status === 400 || status === 403) && weight > LEAST_SUSPECT_WEIGHT))
       [this.#weight, this.#until] = [Math.min(this.weight, half), performance.now() + CEILING_LIFE_MS];
     return isSure;

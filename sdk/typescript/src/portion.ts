@@ -48,6 +48,6 @@ export const totalWeight = (transfers: { weight: number }[]) => transfers.reduce
 
 /** The first transfers, up to a total weight. A full batch of long ones would be more than a gateway takes. */
 export function leading<T extends { weight: number }>(transfers: T[], weight: number): T[] {
-  const end = transfers.findIndex((t) => (weight -= t.weight) < 0);
+  const end = transfers.findIndex((t, i) => (weight -= t.weight) < 0 && i > 0);
   return end < 0 ? transfers : transfers.slice(0, end);
 }

@@ -19,7 +19,7 @@ import type { Account } from "./verifier.js";
 
 /** Goes without the read token if a payment depends on it. It may then say confirmed of what was shown as anchored. */
 export async function check(prover: Prover, t: Transfer, paying: boolean, signal: AbortSignal): Promise<Outcome> {
-  demand(t.verify(prover.genesis.chainId), "the transfer's sender did not sign it for this chain");
+  demand(t.isSignedFor(prover.genesis.chainId), "the transfer's sender did not sign it for this chain");
   for (let misses = 0; ; misses++) {
     try {
       const outcome = await checkOnce(prover, t, paying, signal);
@@ -80,7 +80,7 @@ export async function proveRejected(prover: Prover, sender: string, claimed: Out
   for (const outcome of pendingOf(claimed)) {
     const [t, end] = [outcome.transfer, endOf(outcome.transfer, account)];
     if (isNamed(t.ref) && end === "keys_changed") outcome.reason = KEYS_CHANGED;
-    if (t.since > 0 || isNamed(t.ref)) continue;
+    if (!t.isExact || isNamed(t.ref)) continue;
     if (t.nonce < account.nonce) addTo(used, t.nonce, outcome);
     else if ((account.fenced || account.rekeyed) && isFencedOff(t)) reject(outcome, "fenced");
     else if (end) reject(outcome, end);
@@ -173,7 +173,7 @@ async function proveByCount(
   if (!from || from.height > account.height) return;
   const span = new Span(prover, sender, from, checkpointOf(account));
   await span.complete(signal);
-  const exact = [...span.entries.values()].filter(({ transfer }) => transfer.since === 0);
+  const exact = [...span.entries.values()].filter(({ transfer }) => transfer.isExact);
   const [users, byRef] = [new Map(exact.map((e) => [e.transfer.nonce, e])), span.byRef()];
   for (const [nonce, outcomes] of used) {
     if (nonce < from.nonce) continue;
@@ -195,7 +195,7 @@ async function claimBelow(prover: Prover, sender: string, nonce: number, signal:
   const key = parseAddress(sender);
   let lowest = undefined as Checkpoint | undefined;
   await searchHistory(prover.gateways, { path: accountPath(sender), tokenless: true }, signal, (entries) => {
-    const sent = entries.map(([, t]) => t).filter((t) => equal(t.fromKey, key));
+    const sent = entries.map(([, t]) => t).filter((t) => equal(t.fromKey, key) && !(t.isRow && t.ref)); // only its bulk's signature shows its claim
     const end = sent.findIndex((t) => t.nonce <= nonce) + 1;
     const lower = sent.slice(0, end || undefined).filter((t) => t.since > 0 && t.nonce < (lowest?.nonce ?? Infinity));
     const signed = lower.sort((a, b) => a.nonce - b.nonce).find((t) => t.verify(prover.genesis.chainId));

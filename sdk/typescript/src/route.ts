@@ -52,6 +52,10 @@ export class Routes {
     this.#queues = prover.gateways.urls.map((_, i) => new Queue(prover, i));
   }
 
+  get lowestCeiling(): number {
+    return Math.min(...this.#queues.map(({ ceiling }) => ceiling));
+  }
+
   /** Lends out the route of some transfers' sender. Calls with many senders share one. */
   async using<T>(transfers: Transfer[], work: (route: Route) => Promise<T>): Promise<T> {
     const { fromKey } = transfers[0]!;
@@ -195,6 +199,9 @@ export class Route {
     for (let laps = 0; !signal.aborted;) {
       if (this.#hasOutstayed(posting)) this.#move(this.#stop);
       let at = this.#stop;
+      const { ceiling } = this.#queueOf(at.gateway);
+      if (posting.transfers.some((t) => t.listing && t.weight > ceiling))
+        throw new Error("the gateway takes no request as long as this bulk transfer");
       try {
         const mine = { ...posting, misses: Math.max(posting.misses, this.#misses) };
         const answer = await this.#postHedged(at, mine, (next) => (at = next), signal);

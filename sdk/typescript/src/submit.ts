@@ -184,6 +184,8 @@ async function decide(
     if (receipt) {
       confirm(outcome, receipt);
       if (!keepReceipts) outcome.receipt = undefined;
+    } else if (reached(status) && outcome.transfer.listing) {
+      await prover.proveConfirmed([outcome], signal); // only its own receipt says which rows were paid
     } else if (reached(status)) {
       outcome.reason = undefined;
       addTo(blocks, height, outcome);

@@ -1,9 +1,11 @@
+import { HEAD_BYTES, Listing, MAX_LISTING_BYTES, MAX_MEMO_BYTES, NETWORK_BYTES, u16, withoutRows } from "./bulk.js";
 import {
   concat,
   demand,
   equal,
   fromHex,
   hashOf,
+  hashParts,
   Reader,
   recallingLast,
   tagged,
@@ -31,8 +33,23 @@ import { type Claim, NO_REF, REF_BYTES } from "./ref.js";
 import { Approval, checkGeneration, checkLast, isSameChange, type SignatureCheck } from "./rekey.js";
 
 /** The first byte is the kind, counted from 1, plus a bit for each of a tag, a claim and a deadline that follows the memo. */
-const KINDS = ["pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange", "rekey"] as const;
+const KINDS = [
+  "pay",
+  "freeze",
+  "unfreeze",
+  "seize",
+  "admit",
+  "hold",
+  "take",
+  "return",
+  "exchange",
+  "rekey",
+  "bulk",
+  "skipped",
+] as const;
 const [TAGGED, CLAIMING, DATED] = [0x80, 0x40, 0x20];
+/** One more bit says that it is a row of a bulk transfer, which has a mark in place of any policy and signature. */
+const [ROW, KIND_BITS, MARK_BYTES] = [0x10, 0x0f, 32];
 /** The top bit of the memo's length says that a generation follows those fields, and a policy the body. */
 const [MEMO_LENGTH_AT, KEYED] = [97, 0x80];
 const FEE_AT = 73;
@@ -42,13 +59,13 @@ const TAG_BYTES = 8;
 const SIGNATURE_BYTES = 64;
 /** In a leg of an exchange: 0 for the first or 1 for the second, and then the other's `legHash`. */
 const LINK_BYTES = 1 + 32;
-const MAX_MEMO_BYTES = 64;
-const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
+export const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
 const MAX_POLICY_BYTES = 2 + 32 * MAX_POLICY_KEYS;
 const MAX_SIGNED_BYTES = MAX_POLICY_BYTES + 1 + MAX_NEEDED * SIGNATURE_BYTES;
 /** That of a rekey, whose approval has two policies and is signed under a third. */
-export const MAX_TRANSFER_BYTES =
+export const MAX_SINGLE_BYTES =
   98 + MAX_MEMO_BYTES + (REF_BYTES + 8 + 8 + 4) + (4 + 2 * MAX_POLICY_BYTES + MAX_SIGNED_BYTES) + MAX_SIGNED_BYTES;
+export const MAX_TRANSFER_BYTES = MAX_SINGLE_BYTES + MAX_LISTING_BYTES;
 
 const chainBytes = recallingLast(fromHex);
 
@@ -61,6 +78,8 @@ const chainBytes = recallingLast(fromHex);
  * an exchange is a take that happens only together with another. A return sends all home after the deadline.
  *
  * A rekey gives `to` the keys that its master has approved, from the next block on.
+ *
+ * A bulk transfer pays nothing itself. Its rows follow it in its block, each as a payment or else as `skipped`, which costs only its fee.
  */
 export type TransferKind = (typeof KINDS)[number];
 
@@ -104,7 +123,19 @@ export function checkBody(body: Body): void {
   // A transfer that was spread, to be signed again, also has what followed from its bytes.
   const derived =
     "unsigned" in body
-      ? ["fromKey", "toKey", "currency", "policy", "link", "unsigned", "bytes", "signedBy", "chainId"]
+      ? [
+          "fromKey",
+          "toKey",
+          "currency",
+          "policy",
+          "link",
+          "listing",
+          "isRow",
+          "unsigned",
+          "bytes",
+          "signedBy",
+          "chainId",
+        ]
       : [];
   onlyFields(body, "a transfer", [
     ...TERMS_FIELDS,
@@ -233,8 +264,9 @@ export class Unsigned {
   /** The number of its currency. Under rule version 1 that was 0, whatever the addresses say. */
   readonly currency: number;
   readonly amount: bigint;
+  /** That of a bulk transfer is for all its rows until a block has it. It is then 0, and each row has its own. */
   readonly fee: bigint;
-  /** Its number among its sender's transfers, unless `since` is above 0. It is then only the least that it can be. */
+  /** Its number among its sender's transfers if `isExact`, and otherwise only the least that it can be. */
   readonly nonce: number;
   /** The last height that may include it, or 0 for none. It is a bigint only above 2^53, which no chain reaches. */
   readonly validUntil: number | bigint;
@@ -256,13 +288,17 @@ export class Unsigned {
   readonly holdSeconds: number;
   /** What ties a leg of an exchange to the other. */
   readonly link?: Uint8Array;
+  /** The rows of a bulk transfer, and what a block made of them. */
+  readonly listing?: Listing;
+  /** Whether it is one row of a bulk transfer. It then has no signature of its own, and cannot be sent. */
+  readonly isRow: boolean;
   /** The body, and then any policy. */
   readonly unsigned: Uint8Array;
 
   /** Reads from the start of `bytes`. */
   protected constructor(bytes: Uint8Array, r: Reader) {
     const first = r.u8();
-    const kind = KINDS[(first & ~(TAGGED | CLAIMING | DATED)) - 1];
+    const kind = KINDS[(first & KIND_BITS) - 1];
     demand(kind, "unknown kind of transfer");
     [this.kind, this.fromKey, this.toKey] = [kind, r.hash(), r.hash()];
     [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.exact()];
@@ -283,6 +319,25 @@ export class Unsigned {
       !this.generation || mayHaveRef(kind),
       `only an account's owner signs with its keys, so a ${kind} has no generation`,
     );
+    this.isRow = (first & ROW) !== 0;
+    demand(
+      this.isRow ? (kind === "pay" || kind === "skipped") && !(first & TAGGED) : kind !== "skipped",
+      "only a row of a bulk transfer can be skipped, and any other row is a payment with no tag",
+    );
+    if (this.isRow) r.take(MARK_BYTES);
+    this.listing = kind === "bulk" ? new Listing(r) : undefined;
+    if (this.listing) {
+      const fees = this.fee * BigInt(this.listing.rows.length);
+      demand(
+        this.claim && fees < 2n ** 63n,
+        "a bulk transfer needs a ref, and the fees of its rows must fit in 63 bits",
+      );
+      this.fee = this.listing.number ? 0n : fees;
+    }
+    demand(
+      (kind !== "bulk" && kind !== "skipped") || (!this.amount && !this.memo.length && equal(this.toKey, this.fromKey)),
+      "a bulk transfer, or a skipped row, is of 0 to its own sender, and has no memo",
+    );
     this.approval = kind === "rekey" ? Approval.read(r, this.toKey) : undefined;
     this.holdSeconds = kind === "hold" ? r.u32() : 0;
     this.link = kind === "exchange" ? r.take(LINK_BYTES) : undefined;
@@ -293,15 +348,15 @@ export class Unsigned {
     const ownsSender = isMarked(this.fromKey) && namesPolicy(this.fromKey, rest.subarray(0, 2 + 32 * (rest[1] ?? 0)));
     this.policy = isTaken
       ? this.pocket!.takers
-      : kind === "seize" || ownsSender || this.generation
+      : !this.isRow && (kind === "seize" || ownsSender || this.generation)
         ? Policy.read(r)
         : undefined;
     this.unsigned = bytes.subarray(0, r.offset);
-    this.currency = this.policy || kind === "return" ? currencyOf(this.fromKey) : 0;
-    demand(this.amount > 0n || !needsAmount(kind) || this.isClose, "the amount must be above 0");
+    this.currency = this.policy || this.isRow || kind === "return" ? currencyOf(this.fromKey) : 0;
+    demand(this.amount > 0n || !needsAmount(kind) || (this.isClose && !this.isRow), "the amount must be above 0");
     demand(this.memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
     demand(!(kind === "seize" && ownsSender), "a policy cannot seize from its own account");
-    if (this.policy || kind !== "pay") checkSecondVersion(this);
+    if (!this.isRow && (this.policy || kind !== "pay")) checkSecondVersion(this);
   }
 
   get from(): string {
@@ -320,6 +375,11 @@ export class Unsigned {
   /** The height up to which the sender has proven its ref unused. With 0 the transfer needs its exact nonce. */
   get since(): number {
     return Number(this.claim?.since ?? 0);
+  }
+
+  /** Whether `nonce` is its number among its sender's transfers. */
+  get isExact(): boolean {
+    return this.since === 0 && !(this.isRow && this.claim);
   }
 
   /** Whether it only uses its ref up. Its receipt proves that the ref will never be paid. */
@@ -360,14 +420,22 @@ export class Unsigned {
 
   /** The hash of the signed message. It leaves out the signatures, so it is the same whoever signed, and in a forged copy. */
   id(chainId: string): string {
-    return toHex(hashOf("transfer", chainBytes(chainId), this.unsigned));
+    return toHex(hashOf("transfer", chainBytes(chainId), signedPart(this.unsigned)));
   }
+}
+
+function signedPart(unsigned: Uint8Array): Uint8Array {
+  const [first, memoLength] = [unsigned[0]!, unsigned[MEMO_LENGTH_AT]];
+  if (KINDS[(first & (ROW | KIND_BITS)) - 1] !== "bulk") return unsigned;
+  return withoutRows(unsigned, MEMO_LENGTH_AT + 1 + REF_BYTES + 8 + (first & DATED ? 8 : 0) + (memoLength ? 4 : 0));
 }
 
 export const isByFreezer = (kind?: TransferKind) => kind === "freeze" || kind === "unfreeze" || kind === "admit";
 /** Whether a transfer of this kind would do nothing if it paid nothing. */
-export const needsAmount = (kind?: TransferKind) => !isByFreezer(kind) && kind !== "rekey";
-export const mayHaveRef = (kind: TransferKind = "pay") => kind === "pay" || kind === "hold" || !needsAmount(kind);
+export const needsAmount = (kind?: TransferKind) =>
+  !isByFreezer(kind) && kind !== "rekey" && kind !== "bulk" && kind !== "skipped";
+export const mayHaveRef = (kind: TransferKind = "pay") =>
+  kind === "pay" || kind === "hold" || (!needsAmount(kind) && kind !== "skipped");
 /** Whether an account refuses a transfer once it has sent a ref. */
 export const isFencedOff = ({ tag, kind }: Unsigned) => tag.length > 0 && mayHaveRef(kind);
 
@@ -441,7 +509,8 @@ export function checkNewReceiver(kind: TransferKind | undefined, from: Uint8Arra
 }
 
 /** The bytes that each key signs. */
-export const messageOf = (chainId: string, unsigned: Uint8Array) => tagged("transfer", chainBytes(chainId), unsigned);
+export const messageOf = (chainId: string, unsigned: Uint8Array) =>
+  tagged("transfer", chainBytes(chainId), signedPart(unsigned));
 
 /** Has a signer sign. It checks the signature, since a wallet that stored a wrong one would never get past that nonce. */
 export async function signatureOf(signer: Signer, message: Uint8Array): Promise<Uint8Array> {
@@ -466,7 +535,7 @@ export class Transfer extends Unsigned {
   private constructor(bytes: Uint8Array, r: Reader) {
     super(bytes, r);
     this.bytes = bytes;
-    this.signedBy = this.kind === "return" ? [] : [this.fromKey];
+    this.signedBy = this.kind === "return" || this.isRow ? [] : [this.fromKey];
     if (this.kind === "return") demand(!r.take(SIGNATURE_BYTES).some(Boolean), NOT_A_RETURN);
     if (this.policy) this.signedBy = this.policy.readSigners(r);
     r.take(this.signedBy.length * SIGNATURE_BYTES);
@@ -497,7 +566,52 @@ export class Transfer extends Unsigned {
     return Transfer.parse(concat(body, new Uint8Array(SIGNATURE_BYTES)));
   }
 
-  /** How many plain payments it counts as, wherever transfers are rationed by number. */
+  /** The rows that follow a bulk transfer in its block. For one that no block has, each is as it would be if it were paid, but for the nonce of one with no ref. */
+  rows(): Transfer[] {
+    const { bytes, listing, fromKey, validUntil, deadlineMs } = this;
+    if (!listing) return [];
+    const seed = hashOf("rows", bytes.subarray(0, listing.start + HEAD_BYTES));
+    const [network, fee] = [
+      bytes.subarray(listing.start, listing.start + NETWORK_BYTES),
+      bytes.subarray(FEE_AT, NONCE_AT),
+    ];
+    const options = bytes.subarray(MEMO_LENGTH_AT + 1 + REF_BYTES + 8, listing.start);
+    const [since, nonce, until] = [u64(this.claim!.since), bytes.subarray(NONCE_AT, VALID_UNTIL_AT), u64(validUntil)];
+    const first = (kind: TransferKind) => (KINDS.indexOf(kind) + 1) | ROW | (bytes[0]! & DATED);
+    return listing.rows.map(({ toKey, amount, memo, ref }, i) => {
+      const number = listing.number ? u64(listing.number + i) : nonce;
+      const mark = [network, hashParts(seed, u16(i)).subarray(0, MARK_BYTES - NETWORK_BYTES)];
+      const parts =
+        listing.number && !listing.isPaid(i)
+          ? [
+              Uint8Array.of(first("skipped")),
+              fromKey,
+              fromKey,
+              u64(0),
+              fee,
+              number,
+              until,
+              Uint8Array.of(0),
+              options.subarray(0, deadlineMs ? 8 : 0),
+            ]
+          : [
+              Uint8Array.of(first("pay") | (ref ? CLAIMING : 0)),
+              fromKey,
+              toKey,
+              u64(amount),
+              fee,
+              ref ? nonce : number,
+              until,
+              Uint8Array.of(memo.length | bytes[MEMO_LENGTH_AT]!),
+              memo,
+              ...(ref ? [fromHex(ref), since] : []),
+              options,
+            ];
+      return Transfer.parse(concat(...parts, ...mark));
+    });
+  }
+
+  /** How many plain payments it counts as in a request. A bulk transfer goes by its bytes. */
   get weight(): number {
     return Math.max(
       this.signedBy.length + (this.approval?.signedBy.length ?? 0),
@@ -509,14 +623,21 @@ export class Transfer extends Unsigned {
     return toHex(this.bytes);
   }
 
-  /** Whether it was signed for this chain. In a seizure, only the settings say whether the signers are the seizer. With a generation, only the state says whether they are the sender's. */
+  /** Whether it was signed for this chain. In a seizure, only the settings say whether the signers are the seizer. With a generation, only the state says whether they are the sender's. A row never was: only its receipt shows that. */
   verify(chainId: string): boolean {
-    return this.#checkEach(chainId, verifySignature).every(Boolean);
+    return !this.isRow && this.#checkEach(chainId, verifySignature).every(Boolean);
+  }
+
+  /** `verify` for a transfer that its own wallet has kept. Of a row it shows only that its bulk transfer named this chain. */
+  isSignedFor(chainId: string): boolean {
+    return this.isRow
+      ? chainId.startsWith(toHex(this.bytes.subarray(-MARK_BYTES, NETWORK_BYTES - MARK_BYTES)))
+      : this.verify(chainId);
   }
 
   /** `verify`, for many at once. */
   async verifyQuickly(chainId: string): Promise<boolean> {
-    return (await Promise.all(this.#checkEach(chainId, verifyQuickly))).every(Boolean);
+    return !this.isRow && (await Promise.all(this.#checkEach(chainId, verifyQuickly))).every(Boolean);
   }
 
   #checkEach<T>(chainId: string, check: SignatureCheck<T>): T[] {

@@ -73,7 +73,7 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
         ];
         const outcomes = await (i === 3
           ? Promise.all(mine.map((p) => wallet.send(p, patient)))
-          : wallet.sendAll(mine, patient));
+          : wallet.sendAll(mine, { ...patient, singly: true }));
         return (i < 2 ? outcomes : outcomes.reverse()).map((o) => [fate(o), o.id, o.transfer.ref]);
       }),
     );

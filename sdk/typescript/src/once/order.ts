@@ -87,7 +87,7 @@ export function verdictOf({ sameTerms, isClose, memo }: Use): Verdict {
   return sameTerms ? { do: "paid" } : { do: "rejected", reason: REUSED };
 }
 
-const isSame = (a: Draft, b: Draft) =>
+export const isSameDraft = (a: Draft, b: Draft) =>
   a.since === b.since && a.nonce === b.nonce && a.fee === b.fee && a.close === b.close;
 
 export class OrderState {
@@ -135,6 +135,11 @@ export class OrderState {
     if (["ref_used", "lapsed", "expired", "nonce_used"].includes(code)) this.isDoubted = this.isStale = true;
   }
 
+  /** Has the next draft signed, even if it is the last one. The transfer that is out may still be confirmed. */
+  forget(): void {
+    this.signed = { ...this.signed!, fee: -1n }; // no draft is like that one
+  }
+
   /** Has the order race its payment with a close. The first reason stands. */
   cancel(reason: string): void {
     this.closing ||= reason;
@@ -159,7 +164,7 @@ export class OrderState {
     const draft = this.draft(view);
     if (draft.close && view.feeLimit !== undefined && draft.fee > view.feeLimit) return { do: "wait", reason: "fee" };
     if (draft.since === 0 && view.nonceTaken) return { do: "wait", reason: "nonce" };
-    if (this.signed && isSame(this.signed, draft)) return { do: "send", draft };
+    if (this.signed && isSameDraft(this.signed, draft)) return { do: "send", draft };
     [this.signed, this.isStale] = [draft, false];
     return { do: "sign", draft };
   }

@@ -1,10 +1,12 @@
 // One call's orders, from when it is given them until they have been signed.
 
+import { MAX_BULK_ROWS } from "../bulk.js";
 import { checkHolds } from "../holds.js";
 import { OmissionError } from "../incoming.js";
 import { mustStop } from "../lineage.js";
 import { type LastProven, mayPass, type Payer } from "../payer.js";
 import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
+import { MAX_KEPT_RECEIPTS } from "../submit.js";
 import { expiryOf, intervalOf, leastFee, ReceiverFrozenError, spanOf } from "../terms.js";
 import type { Engine } from "./engine.js";
 import { type OpenOrder } from "./orders.js";
@@ -128,7 +130,9 @@ export class Admission {
     );
     open.checkFreeFunds(cost, account.balance);
     const view = open.view(true);
-    for (const [place, order] of fresh.entries()) {
+    for (const [i, order] of fresh.entries()) {
+      // The rows of a bulk transfer end together.
+      const place = fresh.length > MAX_KEPT_RECEIPTS && !order.goesAlone ? i | (MAX_BULK_ROWS - 1) : i;
       if (order.payment)
         price(payer, order, checked!.get(order) ?? { ...order.payment }, this.began, place, remembered);
       if (!order.isClear) [order.state.clear, order.isClear] = [view.account, true];

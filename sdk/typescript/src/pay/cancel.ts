@@ -2,6 +2,7 @@
 
 import { demand } from "../codec.js";
 import { lookUp } from "../lookup.js";
+import { ORIGIN } from "../once/book.js";
 import { addTo, type Outcome, pendingOf, reached } from "../outcome.js";
 import type { LastProven } from "../payer.js";
 import { isNamed, namedRef } from "../ref.js";
@@ -41,7 +42,7 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
   const [{ payer, old }, { prover }] = [engine, engine.payer];
   const [outcomes, texts] = [transfers.map((t) => prover.newOutcome(t)), await old.textsOf(transfers)];
   // A transfer for an exact nonce says nothing of the blocks since that nonce was used, unless its text is known.
-  const isExact = (i: number) => !texts[i] && transfers[i]!.since === 0 && !isNamed(transfers[i]!.ref);
+  const isExact = (i: number) => !texts[i] && transfers[i]!.isExact && !isNamed(transfers[i]!.ref);
   const exact = outcomes.filter((_, i) => isExact(i));
   await payer.proveOrRemember(signal);
   // One that is still ahead then cannot be closed yet.
@@ -85,10 +86,12 @@ async function withholdStrangers({ payer }: Engine, outcomes: Outcome[]): Promis
 
 /** An order that begins from what a transfer's own claim says. The nonce of an unnamed one with no height is still free. */
 function orderOf(t: Transfer, account: LastProven): OpenOrder {
+  // No signature vouches for the claim in a row.
+  if (isNamed(t.ref) && t.isRow) return new OpenOrder(t.ref!, "named");
   if (isNamed(t.ref) && t.since > 0) return new OpenOrder(t.ref!, "minted", claimOf(t));
   // An earlier release may have signed for its ref too, and that transfer had these terms.
   if (isNamed(t.ref)) return Object.assign(new OpenOrder(t.ref!, "named"), { likeOld: t });
-  const order = new OpenOrder(t.ref!, "unnamed", t.since > 0 ? claimOf(t) : checkpointOf(account));
+  const order = new OpenOrder(t.ref!, "unnamed", t.isRow ? ORIGIN : t.since > 0 ? claimOf(t) : checkpointOf(account));
   order.state.expiry = { validUntil: t.validUntil, deadlineMs: t.deadlineMs };
   order.state.signed = { since: t.since, nonce: t.nonce, fee: t.fee, close: "" };
   return order;

@@ -4,18 +4,21 @@ import type { BookEntry } from "../book.js";
 import { inWaves, unlessAborted, Watchdog, within } from "../deadline.js";
 import { HOLE_PATIENCES } from "../incoming.js";
 import { mustStop } from "../lineage.js";
-import type { Obstacle } from "../once/order.js";
+import type { Obstacle, View } from "../once/order.js";
 import { type Outcome, pendingOf, reached, type SendOptions } from "../outcome.js";
 import { StoreBehindError } from "../payment.js";
 import { proveKeys } from "../presentkeys.js";
+import { NO_REF } from "../ref.js";
 import { FalseCheckpointError } from "../span.js";
 import { decideAll, mayBeAnchored } from "../submit.js";
 import type { Engine } from "./engine.js";
 import { entryFor } from "./oldstore.js";
-import { type OpenOrder, unused } from "./orders.js";
+import { type Bulk, type OpenOrder, unused } from "./orders.js";
 
 /** For the longest of the pauses between two tries. */
 const MANY_MISSES = 16;
+
+const bulksOf = (orders: OpenOrder[]) => new Set(orders.flatMap(({ bulk }) => bulk ?? []));
 
 /** It makes attempts, each of which ends when it has nothing left to send, or when the transfers to send are no longer the same. */
 export class Carrier {
@@ -32,6 +35,7 @@ export class Carrier {
   #attempt!: Watchdog;
   /** The attempt's transfers that are not known to be confirmed. */
   readonly #out = new Map<Outcome, OpenOrder>();
+  readonly #bulks = new Map<Outcome, Bulk>();
   /** One of them needs the account's exact nonce. */
   #hasExact = false;
   /** Is there if the wallet's other calls wait for that one. */
@@ -73,7 +77,7 @@ export class Carrier {
     try {
       if (times.every((at) => at > now)) await this.#followIfAsked(this.#pending, signal);
       const turn = await payer.inTurn(() => this.#plan());
-      if (this.#out.size > 0) await this.#send(signal);
+      if (this.#out.size + this.#bulks.size > 0) await this.#send(signal);
       else if (turn) await unlessAborted(turn.ended, signal);
       else if (this.#dropDecided() > 0) {
         // Nothing can be sent, but another machine may yet decide them.
@@ -101,7 +105,7 @@ export class Carrier {
     };
     await decideAll(
       this.#engine.payer.prover,
-      [...this.#out.keys()],
+      [...this.#bulks.keys(), ...this.#out.keys()],
       { onProgress: onReply },
       signal,
       watch,
@@ -150,6 +154,9 @@ export class Carrier {
     const [view, sending, signing] = [orders.view(true), [] as OpenOrder[], [] as OpenOrder[]];
     let ended: Promise<void> | undefined;
     this.#out.clear();
+    this.#bulks.clear();
+    for (const bulk of bulksOf(this.#pending))
+      if (!this.#isWhole(bulk, view)) for (const o of bulk.orders) if (o.bulk === bulk) o.signAnew();
     this.#hasExact = false;
     for (const order of this.#stopped ? [] : this.#pending) {
       // A close does not wait for another call, whose payment may be stuck.
@@ -171,8 +178,21 @@ export class Carrier {
         this.#endTurn = () => end((orders.exactTurn = this.#endTurn = undefined));
       });
     await orders.sign(signing);
-    for (const order of sending) this.#out.set(payer.prover.newOutcome(order.out!), order);
+    for (const order of sending) if (!order.bulk) this.#out.set(payer.prover.newOutcome(order.out!), order);
+    for (const bulk of bulksOf(sending)) this.#bulks.set(payer.prover.newOutcome(bulk.transfer), bulk);
     return ended && { ended };
+  }
+
+  /** Whether a bulk transfer may be posted again. It may not if a row has been paid or closed apart from it, or needs a new draft. */
+  #isWhole(bulk: Bulk, view: View): boolean {
+    const { payer, orders } = this.#engine;
+    const isDue = (o: OpenOrder) => o.bulk === bulk && !o.isEndedByKeys && orders.peek(o, view).do === "send";
+    return bulk.transfer.weight <= payer.prover.routes.lowestCeiling && bulk.orders.every(isDue);
+  }
+
+  /** The orders that one of the attempt's outcomes is for. */
+  #ordersOf(outcome: Outcome): OpenOrder[] {
+    return this.#bulks.get(outcome)?.orders ?? [this.#out.get(outcome) ?? []].flat();
   }
 
   #explain(obstacle: Obstacle): string {
@@ -194,6 +214,23 @@ export class Carrier {
       orders.noteUse(order, { ...entry, receipt: outcome.receipt });
       this.#out.delete(outcome);
     }
+    for (const [outcome, bulk] of this.#bulks) {
+      if (!reached(outcome.status)) continue;
+      entries.push(entryFor(outcome.transfer.ref!, outcome));
+      for (const [i, transfer] of outcome.transfer.rows().entries()) {
+        const [order, id] = [bulk.orders[i]!, transfer.id(payer.prover.genesis.chainId)];
+        entries.push(entryFor(transfer.ref ?? NO_REF, { ...outcome, id, transfer }));
+        if (transfer.kind === "pay") {
+          order.mayBeAnchored = mayBeAnchored.has(outcome);
+          orders.noteUse(order, entries.at(-1)!);
+        } else if (order.bulk === bulk) {
+          order.state.heard("ref_used"); // which is the likeliest cause, so the wallet looks before it signs
+          order.signAnew();
+          order.goesAlone = true;
+        }
+      }
+      this.#bulks.delete(outcome);
+    }
     if (entries.length > 0) this.#booking = Promise.all([this.#booking, payer.addToBook(entries)]);
   }
 
@@ -208,6 +245,8 @@ export class Carrier {
     for (const [{ status, reason, transfer }, order] of this.#out)
       if (status === "pending" && reason)
         order.reason = transfer.isClose ? `the close of its ref is pending: ${reason}` : reason;
+    for (const [{ reason }, { orders }] of this.#bulks)
+      for (const order of orders) order.reason = reason ?? order.reason;
   }
 
   /** Returns how many are left. */
@@ -227,14 +266,15 @@ export class Carrier {
   async #whenDisputed(codes: Map<Outcome, string>, signal: AbortSignal): Promise<void> {
     const { payer, keeper } = this.#engine;
     const [doubted, asked, misKeyed] = [[] as OpenOrder[], [] as OpenOrder[], [] as OpenOrder[]];
-    for (const [outcome, code] of codes) {
-      const order = this.#out.get(outcome);
-      if (!order || order.use) continue;
-      order.state.heard(code);
-      doubted.push(order);
-      if (code === "ref_used" || order.state.naming === "minted") asked.push(order);
-      if (code === "keys_changed" || code === "wrong_keys") misKeyed.push(order);
-    }
+    for (const [outcome, code] of codes)
+      for (const order of unused(this.#ordersOf(outcome))) {
+        order.state.heard(code);
+        // The bulk that has used this one's ref had the same rows, so it has skipped any that it did not pay.
+        order.goesAlone ||= !!order.bulk && code === "ref_used";
+        doubted.push(order);
+        if (code === "ref_used" || order.state.naming === "minted") asked.push(order);
+        if (code === "keys_changed" || code === "wrong_keys") misKeyed.push(order);
+      }
     if (misKeyed.length > 0) payer.doubtKeys();
     await keeper.askWinners(asked, signal);
     if (unused(doubted).length > 0 && (await payer.tryRefreshAnew(signal))) {
@@ -259,7 +299,7 @@ export class Carrier {
   /** Is told of a pass that has decided nothing. The prices may have changed, or the orders may have expired. */
   async #whenStuck(pending: Outcome[], signal: AbortSignal): Promise<void> {
     const { payer, keeper } = this.#engine;
-    const stuck = pending.flatMap((outcome) => this.#out.get(outcome) ?? []);
+    const stuck = pending.flatMap((outcome) => this.#ordersOf(outcome));
     if (await payer.tryRefreshAnew(signal)) {
       await this.#findFirstHolds(stuck, signal);
       await this.#followIfAsked(stuck, signal);
@@ -276,6 +316,9 @@ export class Carrier {
     const revising = payer.inTurn(async () => {
       const [view, signing] = [orders.view(true), [] as OpenOrder[]];
       for (const outcome of pendingOf(outcomes)) {
+        const bulk = this.#bulks.get(outcome);
+        if (bulk && !this.#isWhole(bulk, view)) outcome.status = "rejected"; // the next attempt sends what is left of it
+        if (bulk) continue;
         const order = this.#out.get(outcome)!;
         const step = order.isEndedByKeys ? { do: "rejected" } : orders.next(order, view);
         if (step.do === "sign") signing.push(order);
@@ -284,8 +327,10 @@ export class Carrier {
       }
       await orders.sign(signing);
       for (const outcome of pendingOf(outcomes)) {
-        const { out } = this.#out.get(outcome)!;
-        if (out && out !== outcome.transfer)
+        const { out, bulk } = this.#out.get(outcome) ?? {};
+        if (bulk)
+          outcome.status = "rejected"; // the next attempt sends its bulk
+        else if (out && out !== outcome.transfer)
           Object.assign(outcome, payer.prover.newOutcome(out), { reason: undefined });
       }
     });

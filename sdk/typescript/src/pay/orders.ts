@@ -2,7 +2,7 @@
 //
 // This file has a wallet's undecided orders.
 
-import { sleep } from "../deadline.js";
+import { sleep, yieldIfDue } from "../deadline.js";
 import type { Checkpoint } from "../once/book.js";
 import { type Draft, type Naming, OrderState, type Step, type View } from "../once/order.js";
 import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
@@ -13,9 +13,16 @@ import { checkpointOf, predatesRefs } from "../span.js";
 import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
 import { judge, type Use } from "../use.js";
+import { bodyOfBulk, inBulks } from "./bulks.js";
 
 /** How long a wallet goes on counting an order that no call waits for against its funds. */
 const ABANDONED_FOR_MS = 600_000;
+
+/** A signed bulk transfer, and the order of each row. */
+export interface Bulk {
+  readonly transfer: Transfer;
+  readonly orders: OpenOrder[];
+}
 
 /** A payment with a ref, from when a call is given it until it is decided. Calls for one ref share it. */
 export class OpenOrder {
@@ -35,6 +42,12 @@ export class OpenOrder {
   /** The last that was signed, and the last of those that is no close. */
   out?: Transfer;
   paying?: Transfer;
+  /** The bulk transfer of which `out` is a row. */
+  bulk?: Bulk;
+  /** It is signed by itself. */
+  goesAlone = false;
+  /** Of the keys under which its draft is signed. */
+  generation = 0;
   use?: Use;
   /** Why it is still pending, for people. */
   reason?: string;
@@ -54,6 +67,12 @@ export class OpenOrder {
   constructor(ref: string, naming: Naming, clear?: Checkpoint) {
     [this.ref, this.state] = [ref, new OrderState(naming)];
     if (clear) [this.state.clear, this.isClear] = [clear, true];
+  }
+
+  /** Has its next step be a signature, whatever its draft then is. */
+  signAnew(): void {
+    this.state.forget();
+    this.bulk = undefined;
   }
 
   /** Takes the checkpoint in the order's own text. */
@@ -151,7 +170,7 @@ export class Orders {
   followKeys(order: OpenOrder): void {
     const [{ out, use, state }, { keys, standing }] = [order, this.#payer];
     if (use || !out || (out.generation >= keys.generation && (isSpender(standing) || out.approval))) return;
-    if (state.naming !== "unnamed" && isSpender(standing)) return void (state.signed = { ...state.signed!, fee: -1n });
+    if (state.naming !== "unnamed" && isSpender(standing)) return state.forget();
     order.isEndedByKeys = true;
     this.#drop(order);
   }
@@ -172,17 +191,29 @@ export class Orders {
 
   /** After the step `sign`, the caller must give the order to `sign` within the same turn. */
   next(order: OpenOrder, view: View): Step {
-    // An order that was signed early knows better than the genesis.
-    if (order.payment && this.#payer.account.proof) view.leastFee = leastFee(order.payment, this.#payer.currency);
-    const step = order.state.next(view);
+    const step = order.state.next(this.#priced(order, view));
     if (step.do === "rejected") this.#drop(order);
     return step;
   }
 
-  bodyOf({ ref, payment, state, paying }: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
-    const { address, sender, keys } = this.#payer;
-    // All of an unnamed ref's transfers name one generation. So a proof that the keys have changed ends the payment itself.
-    const { generation } = (state.naming === "unnamed" && paying) || keys;
+  /** The step that `next` would give. */
+  peek(order: OpenOrder, view: View): Step {
+    return order.state.peek(this.#priced(order, view));
+  }
+
+  #priced({ payment }: OpenOrder, view: View): View {
+    // An order that was signed early knows better than the genesis.
+    if (payment && this.#payer.account.proof) view.leastFee = leastFee(payment, this.#payer.currency);
+    return view;
+  }
+
+  /** All of an unnamed ref's transfers name one generation. So a proof that the keys have changed ends the payment itself. */
+  #generationOf({ state, paying }: OpenOrder): number {
+    return ((state.naming === "unnamed" && paying) || this.#payer.keys).generation;
+  }
+
+  bodyOf(order: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
+    const [{ ref, payment, state }, { address, sender }, generation] = [order, this.#payer, this.#generationOf(order)];
     const terms = close
       ? { to: address, amount: 0n, memo: Uint8Array.from(close, (byte) => byte.charCodeAt(0)) }
       : { ...payment!, ...state.expiry };
@@ -191,23 +222,36 @@ export class Orders {
 
   /** Signs the drafts that orders have just taken for signed. It signs all or none. The caller has the turn. */
   async sign(orders: OpenOrder[]): Promise<void> {
-    const signed: Transfer[] = [];
+    for (const o of orders) o.generation = this.#generationOf(o);
+    const [groups, signed] = [inBulks(this.#payer, orders), [] as Transfer[]];
     try {
-      while (signed.length < orders.length) {
+      while (signed.length < groups.length) {
         if (signed.length > 0) await sleep(0);
-        const some = orders.slice(signed.length, signed.length + SIGNATURES_PER_TASK);
-        signed.push(
-          ...(await signAll(
-            this.#payer.sender,
-            some.map((o) => this.bodyOf(o, o.state.signed!)),
-          )),
-        );
+        const bodies: Uint8Array[] = [];
+        for (let count = 0; count < SIGNATURES_PER_TASK && signed.length + bodies.length < groups.length;) {
+          const group = groups[signed.length + bodies.length]!;
+          bodies.push(
+            group.length > 1 ? await bodyOfBulk(this.#payer, group) : this.bodyOf(group[0]!, group[0]!.state.signed!),
+          );
+          count += group.length;
+        }
+        signed.push(...(await signAll(this.#payer.sender, bodies)));
       }
     } catch (error) {
-      // No draft is like this one, so the next step signs again.
-      for (const o of orders) [o.state.signed, o.out] = [{ ...o.state.signed!, fee: -1n }, undefined];
+      for (const o of orders) {
+        o.signAnew();
+        o.out = undefined;
+      }
       throw error;
     }
-    for (const [i, o] of orders.entries()) if (!(o.out = signed[i]!).isClose) o.paying = o.out;
+    for (const [i, transfer] of signed.entries()) {
+      const bulk = transfer.listing && { transfer, orders: groups[i]! };
+      const outs = bulk ? transfer.rows() : [transfer];
+      for (const [j, o] of groups[i]!.entries()) {
+        [o.out, o.bulk] = [outs[j]!, bulk];
+        if (!o.out.isClose) o.paying = o.out;
+      }
+      if (bulk) await yieldIfDue();
+    }
   }
 }

@@ -81,7 +81,7 @@ export async function reconcile(
 async function proveNamed({ payer }: Engine, paid: Signed[], signal: AbortSignal): Promise<BookEntry[]> {
   const [{ prover }, { chainId, settings }] = [payer, payer.prover.genesis];
   const outcomes = paid.map(({ transfer }) => prover.newOutcome(transfer));
-  const ours = new Set(outcomes.filter(({ transfer }) => !settings.earlierChain || transfer.verify(chainId)));
+  const ours = new Set(outcomes.filter(({ transfer }) => !settings.earlierChain || transfer.isSignedFor(chainId)));
   await confirmByReceipts(prover, [...ours], signal);
   await lookUp(prover, [...ours], signal);
   return outcomes.map((outcome, i) => {

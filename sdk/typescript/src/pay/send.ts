@@ -28,7 +28,13 @@ export async function payAll(
   early?: string,
 ) {
   const newOrders = () =>
-    payments.map((payment) => Object.assign(engine.orders.create(payment.ref), { payment }, early && { ref: early }));
+    payments.map((payment) =>
+      Object.assign(
+        engine.orders.create(payment.ref),
+        { payment, goesAlone: !!options.singly },
+        early && { ref: early },
+      ),
+    );
   const outcomes = (await carryOut(engine, newOrders, signal, options, began)) as Outcome[];
   if (outcomes.length > 0 && outcomes.every(({ reason }) => reason === REUSED))
     throw new RefReusedError(`the ref "${payments[0]!.ref}" was paid by ${outcomes[0]!.rival}, with other terms`);
