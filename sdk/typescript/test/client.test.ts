@@ -354,8 +354,8 @@ describe("a client", () => {
     const [loser] = await honest.submit([devnet.sign(me, { to, amount: 2n, nonce: 3 })]);
     assert.deepEqual([loser?.status, loser?.reason], ["rejected", "nonce_used"]);
     assert.ok(reached((await wallet.cancel(outcomes[0]!.transfer)).status));
-    assert.equal((await wallet.cancel(devnet.sign(me, { to, amount: 5n, nonce: 1100 }))).status, "rejected");
-    await holds(me.address, OPENING - 1100n, 1101);
+    assert.equal((await wallet.cancel(devnet.sign(me, { to, amount: 5n, nonce: 1102 }))).status, "rejected");
+    await holds(me.address, OPENING - 1100n, 1103); // with its two bulk transfers, and the close
   });
 
   promise("believes no false confirmation, block or rejection", async (me, to) => {
