@@ -1,14 +1,24 @@
 package cli
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // The guides name devnet keys, which are in no keyring. So a command that names none of its own is told whose machine it is on.
@@ -44,4 +54,34 @@ func TestAFileOfPassesIsReadHoweverItWasSavedOrTheCauseIsNamed(t *testing.T) {
 	}
 	require.NotContains(t, s.quillway(1, balance+" --pass "+pass), pass[:100], "a pass is a secret")
 	require.Contains(t, s.quillway(1, "pass "+s.address("dev:1")), "you hold no key")
+}
+
+func TestNotifyFollowsAPrivateNetworkWithAFollowersKeyAndPassesNoBlockWithout(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, devnettest.Start(t, devnet.Options{Private: true, Signers: 1, Gateways: 1}))
+	var heard atomic.Bool
+	endpoint := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { heard.Store(true) }))
+	defer endpoint.Close()
+	s.write("accounts.csv", s.address("dev:9")+"\n")
+	s.write("secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n")
+	s.quillway(0, "notify add accounts.csv --state state --create")
+	s.quillway(0, "send dev:9 5 --from dev:1")
+	line := "notify --secret secret --state state --from 1 --admin 127.0.0.1:0 --url " + endpoint.URL
+	require.Contains(t, s.quillway(1, line+" --as dev:9"), "follower's pass")
+
+	command := s.command(t.Context(), devnettest.Program(t), strings.Fields(fmt.Sprint(line, " --as dev:", ledger.DevFollower))...)
+	log, err := os.Create(filepath.Join(s.dir, "log"))
+	require.NoError(t, err)
+	defer log.Close()
+	command.Stderr = log
+	require.NoError(t, child.Start(command))
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	require.Eventually(t, heard.Load, devnettest.Timeout, 25*time.Millisecond)
+	logged, err := os.ReadFile(log.Name())
+	require.NoError(t, err)
+	admin := "http://" + string(regexp.MustCompile(`address=(\S+)`).FindSubmatch(logged)[1])
+	require.Eventually(t, func() bool {
+		_, err := web.Fetch(t.Context(), admin+"/readyz", nil)
+		return err == nil
+	}, devnettest.Timeout, 25*time.Millisecond)
 }

@@ -24,6 +24,8 @@ const KINDS = {
   freeze: ['handoff', 'Freeze', "From the next block on, the receiver's owner cannot send."],
   unfreeze: ['final', 'Unfreeze', "From the next block on, the receiver's owner can send again."],
   admit: ['final', 'Admission', "From the next block on, the receiver's owner can send, unless it has been frozen or seized."],
+  bulk: ['anchored', 'Bulk', 'It signs for many payments, and moves nothing itself. Each row follows it in its block, as a transfer of its own.'],
+  skipped: ['orphaned', 'Skipped', 'A row of a bulk transfer that was not paid. Its sender paid only the fee.'],
   rekey: ['anchored', 'New keys', "From the next block on, the receiver has the keys that its master approved here."],
   seize: ['orphaned', 'Seizure', "The seizer sends it from a frozen account, in the owner's place."],
   hold: ['anchored', 'Hold', 'The money waits in a pocket for its takers. What is left at the deadline goes back to the sender.'],
