@@ -244,6 +244,7 @@ func (n *node) step(event tenure.Event) {
 		return
 	}
 	out := n.apply(event)
+	w.oracle.leftEarly(n, out)
 	for out.Save != nil && n.disk.tip().Window() > 1 && len(n.inbox) > 0 && n.inbox[0].event != nil {
 		event, n.inbox = n.inbox[0].event, n.inbox[1:]
 		more := n.apply(event)
