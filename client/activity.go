@@ -25,12 +25,17 @@ const (
 	RefundReceived  ActivityType = "refund.received" // the account's own money is back from a pocket
 	FreezerActed    ActivityType = "freezer.acted"   // the account froze, unfroze or admitted another, and paid it the amount
 	FeePaid         ActivityType = "fee.paid"        // the account paid itself, as wallets do to use up a nonce; only the fee left it
+	HoldOffered     ActivityType = "hold.offered"    // the account is the pocket's payee, and has nothing until a take
+	HoldTaken       ActivityType = "hold.taken"      // the account is the home of a pocket that has paid its payee
+	HoldCancelled   ActivityType = "hold.cancelled"  // the account is the payee of a pocket whose takers have paid its home
+	KeysChanged     ActivityType = "keys.changed"    // its amount, if any, came with the change
+	RekeySent       ActivityType = "rekey.sent"      // the account paid for the change of another's keys
 )
 
 // ActivityTypes lists them all.
 var ActivityTypes = []ActivityType{
 	PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, AccountAdmitted, SupplyRaised,
-	HoldSent, HoldReceived, RefundSent, RefundReceived, FreezerActed, FeePaid,
+	HoldSent, HoldReceived, RefundSent, RefundReceived, FreezerActed, FeePaid, HoldOffered, HoldTaken, HoldCancelled, KeysChanged, RekeySent,
 }
 
 // An Activity is one thing that a block did to one account.
@@ -50,13 +55,16 @@ func (b *Block) Activity(watched func(ledger.Key) bool) iter.Seq[Activity] {
 		for i, t := range b.Transfers {
 			ofSender, ofReceiver := typesOf(t)
 			a := Activity{Type: ofSender, Account: t.From(), Currency: t.Currency(), Amount: t.Amount(), Index: uint32(i), Transfer: t}
-			if ofSender == FeePaid {
+			if ofSender == FeePaid || ofSender == KeysChanged {
 				a.Amount = 0
 			}
 			if a.Type != "" && watched(a.Account) && !yield(a) {
 				return
 			}
 			if a.Type, a.Account = ofReceiver, t.To(); a.Type != "" && watched(a.Account) && !yield(a) {
+				return
+			}
+			if a.Type, a.Account = otherParty(t); a.Type != "" && watched(a.Account) && !yield(a) {
 				return
 			}
 		}
@@ -81,6 +89,10 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return AccountSeized, ""
 	case kind == ledger.Seize:
 		return AccountSeized, SeizureReceived
+	case kind == ledger.Rekey && t.From() == t.To():
+		return KeysChanged, ""
+	case kind == ledger.Rekey:
+		return RekeySent, KeysChanged
 	case kind == ledger.Hold:
 		return HoldSent, HoldReceived
 	case t.IsRefund():
@@ -93,4 +105,19 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return PaymentSent, ""
 	}
 	return PaymentSent, PaymentReceived
+}
+
+// otherParty is the one of a pocket's home and payee that a transfer leaves out. A return does not name the payee.
+func otherParty(t ledger.Transfer) (ActivityType, ledger.Key) {
+	if !t.Kind().OfPocket() || t.Kind() == ledger.Return {
+		return "", ledger.Key{}
+	}
+	switch terms := t.Pocket(); {
+	case t.Kind() == ledger.Hold:
+		return HoldOffered, terms.Payee
+	case t.IsRefund():
+		return HoldCancelled, terms.Payee
+	default:
+		return HoldTaken, terms.Home
+	}
 }

@@ -73,8 +73,8 @@ func TestNoRefundIsADeposit(t *testing.T) {
 		}
 		require.Equal(r, []uint64{1000, 7}, deposits)
 		for account, want := range map[ledger.Key][2]string{
-			ana.Address():   {"received hold refund refund received ", "hold.sent refund.received refund.received payment.received "},
-			bo.Address():    {"received take sent ", "payment.received payment.sent "},
+			ana.Address():   {"received hold refund refund received ", "hold.sent hold.taken refund.received refund.received payment.received "},
+			bo.Address():    {"received take sent ", "hold.offered payment.received hold.cancelled payment.sent "},
 			forBo.Address(): {"hold take refund refund ", "hold.received payment.sent refund.sent refund.sent "},
 		} {
 			var got [2]string

@@ -85,6 +85,12 @@ func (p Payment) wasSignedAs(t ledger.Transfer) bool {
 		(t.Amount() == p.Amount || !p.kind().NeedsAmount() && t.Amount() > p.Amount)
 }
 
+// Checked returns the payment with the receiver that its pocket or approval implies, or says why that account could never send it.
+func (p Payment) Checked(from ledger.Key) (Payment, error) {
+	p = p.addressed()
+	return p, p.check(from)
+}
+
 // check refuses a payment that no block could hold. A wallet that stored one would never get past its nonce.
 func (p Payment) check(from ledger.Key) error {
 	switch {

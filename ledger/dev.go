@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -94,12 +95,14 @@ const DevUSD, DevMXN = 0, 1
 
 // DevCurrencies are those of a devnet with money. Only pesos have a seizer apart from their issuer. The supplies are left for
 // DevOpening.Supply.
-func DevCurrencies() Currencies {
+func DevCurrencies() Currencies { return slices.Clone(devCurrencies()) }
+
+var devCurrencies = sync.OnceValue(func() Currencies {
 	return Currencies{
 		DevUSD: {Code: "USD", Decimals: 2, MinFee: 1, Reserve: 100, Issuer: DevIssuer(DevUSD).Address(), Freezer: DevFreezer(DevUSD).Address()},
 		DevMXN: {Code: "MXN", Decimals: 2, MinFee: 20, Reserve: 2000, Issuer: DevIssuer(DevMXN).Address(), Freezer: DevFreezer(DevMXN).Address(), Seizer: DevSeizer(DevMXN).Address()},
 	}
-}
+})
 
 // A DevOwner is an account under a policy of devnet keys.
 type DevOwner struct {

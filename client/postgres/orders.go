@@ -1,18 +1,14 @@
 package postgres
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -20,23 +16,10 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const (
-	maxRefBytes     = 256
-	placeAgainAfter = 5 * time.Second
-)
+const placeAgainAfter = 5 * time.Second
 
 // mayBeOneOrders has the codes of bad data, a broken constraint, a limit on size, a statement's time limit, and a trigger's error.
 var mayBeOneOrders = regexp.MustCompile(`^(22|23|54|57014|P0)`)
-
-// An Order is a payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones.
-type Order struct {
-	Ref    string // your own name for it, such as an order number
-	To     ledger.Key
-	Amount uint64
-	Memo   []byte
-	// EvenIfFrozen pays a receiver that is frozen or not admitted. Without it the order is rejected. A ref keeps its first choice.
-	EvenIfFrozen bool
-}
 
 // A Result is what the replica that paid an order has proven.
 type Result struct {
@@ -48,28 +31,6 @@ type Result struct {
 	Height uint64
 	// Err is client.ErrRefReused if the ref names another order. This one is then Rejected.
 	Err error
-}
-
-func (o Order) payment() client.Payment {
-	return client.Payment{Ref: o.Ref, To: o.To, Amount: o.Amount, Memo: o.Memo, EvenIfFrozen: o.EvenIfFrozen}
-}
-
-func (o Order) check(from ledger.Key) error {
-	switch {
-	case o.Ref == "" || len(o.Ref) > maxRefBytes || !utf8.ValidString(o.Ref) || strings.Contains(o.Ref, "\x00"):
-		return fmt.Errorf("an order needs a ref, which is text of at most %d bytes", maxRefBytes)
-	case o.Amount == 0 || o.Amount > math.MaxInt64:
-		return errors.New("the amount must be above 0 and below 2^63")
-	case o.To == ledger.Key{}:
-		return errors.New("the order names no receiver")
-	case len(o.Memo) > ledger.MaxMemoBytes:
-		return fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
-	case o.To.Currency() != from.Currency():
-		return fmt.Errorf("%s holds another currency than the sender", o.To.Address())
-	case o.To.IsPocket():
-		return fmt.Errorf("%s is a pocket, which takes no payment", o.To.Address())
-	}
-	return nil
 }
 
 // Send places an order, and waits until some replica's Pay has decided it or the context ends. It waits out a database that is
@@ -86,10 +47,13 @@ func (a *Account) Send(ctx context.Context, order Order) (Result, error) {
 func (a *Account) SendAll(ctx context.Context, orders []Order) ([]Result, error) {
 	waiters, results := make([]*waiter, len(orders)), make([]Result, len(orders))
 	for i, o := range orders {
-		if err := o.check(a.address); err != nil {
+		o, err := o.checked(a.address)
+		if err == nil && !o.isPlain() && !a.lookForRefs(ctx) {
+			err = fmt.Errorf("it has a kind or an expiry: %w, or no gateway answers", client.ErrNoRefs)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("order %d: %w", i+1, err)
 		}
-		o.Memo = append([]byte{}, o.Memo...)
 		waiters[i] = &waiter{Order: o, result: make(chan Result, 1)}
 	}
 	defer a.enter(waiters)()
@@ -171,7 +135,7 @@ func (a *Account) watch() {
 func (a *Account) place(ctx context.Context, waiters []*waiter) error {
 	refs, receivers, memos, amounts, evenIfFrozen := [][]byte{}, [][]byte{}, [][]byte{}, []uint64{}, []bool{}
 	for _, w := range waiters {
-		refs, receivers, amounts, memos = append(refs, []byte(w.Ref)), append(receivers, w.To[:]), append(amounts, w.Amount), append(memos, w.Memo)
+		refs, receivers, amounts, memos = append(refs, []byte(w.Ref)), append(receivers, w.receiver()), append(amounts, w.Amount), append(memos, w.Memo)
 		evenIfFrozen = append(evenIfFrozen, w.EvenIfFrozen)
 	}
 	err := a.exec(ctx, "SELECT quillway_place($1, $2, $3, $4, $5, $6)", refs, receivers, amounts, memos, evenIfFrozen)
@@ -217,8 +181,8 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 			continue
 		}
 		w.placed = o.position > 0 // or else it is in doubt, and waits to be placed again
-		if o.To != w.To || o.Amount != w.Amount || !bytes.Equal(o.Memo, w.Memo) {
-			err := fmt.Errorf("%w: %q was to %s, with the amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Amount, o.Memo)
+		if !o.isFor(w.Order) {
+			err := fmt.Errorf("%w: %q was to %s, with the kind %s, amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Kind, o.Amount, o.Memo)
 			o.Result = Result{Status: client.Rejected, Reason: err.Error(), Err: err}
 		}
 		if o.Status != client.Pending {
@@ -245,7 +209,9 @@ func (a *Account) readOrders(ctx context.Context, from string, args []any, each 
 			err = o.ID.UnmarshalText([]byte(id))
 		}
 		o.Ref, o.Reason = string(ref), string(reason)
-		copy(o.To[:], receiver)
+		if err := o.readReceiver(receiver); err != nil {
+			return fmt.Errorf("the order %q cannot be read: %w", o.Ref, err)
+		}
 		each(o)
 		return err
 	})

@@ -29,11 +29,12 @@ const (
 
 var (
 	errOtherWallet = errors.New("the wallet is of another account")
+	errExpired     = errors.New("the order's time has passed")
 	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
 	stopEveryOrder = append([]error{client.ErrBlocked, client.ErrUnknownAccount, client.ErrForeignStore}, needAPerson...)
 	refusals       = []error{
 		client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrReceiverFrozen,
-		client.ErrNotAllowed, client.ErrRefReused, client.ErrInvalidPayment,
+		client.ErrNotAllowed, client.ErrRefReused, client.ErrInvalidPayment, client.ErrNotOpened, errExpired,
 	}
 )
 
@@ -92,15 +93,15 @@ func (p *payer) run() error {
 		if !more && time.Since(scannedAt) > rescanEvery {
 			last, scannedAt = placedOrder{}, time.Now()
 		}
-		var payments []client.Payment
+		var orders []Order
 		args := p.inTerm(last.position, []byte(last.Ref), p.room())
 		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {
-			payments, last = append(payments, o.payment()), o
+			orders, last = append(orders, o.Order), o
 		})
-		more = len(payments) == maxBatch
-		for payments = p.markOpen(payments); p.fail(err) == nil && len(payments) > 0 && p.ctx.Err() == nil; {
-			count, began := min(size, len(payments)), time.Now()
-			err, payments = p.start(payments[:count]), payments[count:]
+		more = len(orders) == maxBatch
+		for orders = p.markOpen(orders); p.fail(err) == nil && len(orders) > 0 && p.ctx.Err() == nil; {
+			count, began := min(size, len(orders)), time.Now()
+			err, orders = p.start(orders[:count]), orders[count:]
 			size = nextSize(size, count, time.Since(began))
 		}
 	}
@@ -121,64 +122,66 @@ func (p *payer) room() int {
 	return min(maxBatch, maxOpenOrders-len(p.open))
 }
 
-// markOpen returns the payments that were not open already.
-func (p *payer) markOpen(payments []client.Payment) []client.Payment {
+// markOpen returns the orders that were not open already.
+func (p *payer) markOpen(orders []Order) []Order {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.DeleteFunc(payments, func(payment client.Payment) bool {
-		wasOpen := p.open[payment.Ref]
-		p.open[payment.Ref] = true
+	return slices.DeleteFunc(orders, func(order Order) bool {
+		wasOpen := p.open[order.Ref]
+		p.open[order.Ref] = true
 		return wasOpen
 	})
 }
 
 // start returns once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds.
-func (p *payer) start(payments []client.Payment) error {
+func (p *payer) start(orders []Order) error {
 	if usesRefs, err := p.wallet.UsesRefs(p.ctx); !usesRefs {
 		return cmp.Or(err, client.ErrNoRefs)
 	}
-	_, _, forget, err := p.remember(payments)
+	_, _, forget, err := p.remember(paymentsOf(orders))
 	if err != nil {
 		return err
 	}
 	judged, tell := context.WithCancel(p.ctx)
 	p.paying.Go(func() {
 		defer forget()
-		p.pay(payments, tell)
+		p.pay(orders, tell)
 	})
 	<-judged.Done()
 	return nil
 }
 
 // pay sees orders through. It halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault.
-func (p *payer) pay(payments []client.Payment, judged func()) {
+func (p *payer) pay(orders []Order, judged func()) {
 	var wasAside bool
 	for began := time.Now(); p.ctx.Err() == nil; {
-		outcomes, err := p.send(payments, judged)
+		outcomes, err := p.send(orders, judged)
 		// A rejection is for good, so it must not rest on what other orders may or may not take.
 		awaitsOthers := errors.Is(err, client.ErrFundsInUse)
-		if len(payments) == 1 && isAny(err, refusals) && !awaitsOthers {
-			outcomes, err = p.reject(payments[0], err)
+		// Wrong keys are otherwise this replica's own, and another may have the right ones.
+		isOvertaken := orders[0].Kind == ledger.Rekey && errors.Is(err, client.ErrWrongKeys)
+		if len(orders) == 1 && (isAny(err, refusals) && !awaitsOthers || isOvertaken) {
+			outcomes, err = p.reject(orders[0], err)
 		}
 		switch {
 		case err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
 			p.end(err)
-		case err != nil && len(payments) > 1:
+		case err != nil && len(orders) > 1:
 			var halves sync.WaitGroup
-			halves.Go(func() { p.pay(payments[:len(payments)/2], func() {}) })
-			p.pay(payments[len(payments)/2:], func() {})
+			halves.Go(func() { p.pay(orders[:len(orders)/2], func() {}) })
+			p.pay(orders[len(orders)/2:], func() {})
 			halves.Wait()
 			return
 		case awaitsOthers:
 			p.awaitTurn()
-			p.endIfOverdue(payments[0], began) // or later orders could keep its funds in use for ever
+			p.endIfOverdue(orders[0], began) // or later orders could keep its funds in use for ever
 			wasAside = true
 		case err != nil:
-			p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", payments[0].Ref, err))
+			p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", orders[0].Ref, err))
 			p.awaitTurn()
 			wasAside, began = true, time.Now()
 		default:
-			if payments = p.settle(payments, outcomes); payments == nil {
+			if orders = p.settle(orders, outcomes); orders == nil {
 				if wasAside {
 					p.relieve()
 				}
@@ -187,33 +190,36 @@ func (p *payer) pay(payments []client.Payment, judged func()) {
 			if err := p.wallet.CheckStore(p.ctx); isBehind(err) || isAny(err, needAPerson) {
 				p.end(err)
 			}
-			p.endIfOverdue(payments[0], began)
+			p.endIfOverdue(orders[0], began)
 			sleep(p.ctx, retryEvery)
 		}
 	}
 }
 
 // endIfOverdue has a new wallet judge all pending orders, in the queue's order.
-func (p *payer) endIfOverdue(payment client.Payment, began time.Time) {
+func (p *payer) endIfOverdue(order Order, began time.Time) {
 	if time.Since(began) > judgeAgainAfter {
-		p.end(fmt.Errorf("the order %q has been pending for a minute", payment.Ref))
+		p.end(fmt.Errorf("the order %q has been pending for a minute", order.Ref))
 	}
 }
 
 // send gives the wallet some orders, and waits a while for their outcomes.
-func (p *payer) send(payments []client.Payment, judged func()) ([]client.Outcome, error) {
+func (p *payer) send(orders []Order, judged func()) ([]client.Outcome, error) {
 	call := func() ([]client.Outcome, error) {
 		ctx, cancel := context.WithCancel(p.ctx)
 		defer cancel()
 		defer judged()
-		return p.wallet.SendAll(ctx, payments, client.Options{Singly: true, Signed: func() {
+		if slices.ContainsFunc(orders, Order.hasExpired) {
+			return nil, errExpired
+		}
+		return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Signed: func() {
 			judged()
 			time.AfterFunc(waitTogether, cancel)
 		}})
 	}
 	outcomes, err := call()
-	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
-		if err = p.awaitOpeners(payments[0].Ref); err == nil {
+	if len(orders) == 1 && errors.Is(err, client.ErrBelowReserve) {
+		if err = p.awaitOpeners(orders[0].Ref); err == nil {
 			return call()
 		}
 	}
@@ -231,12 +237,14 @@ func (s *store) awaitOpeners(ref string) error {
 }
 
 // reject closes the ref of an order that the wallet has refused. Another replica's payment may win all the same.
-func (p *payer) reject(payment client.Payment, refusal error) ([]client.Outcome, error) {
+func (p *payer) reject(order Order, refusal error) ([]client.Outcome, error) {
 	reason := client.ReasonRefused
 	if errors.Is(refusal, client.ErrInsufficientFunds) {
 		reason = client.ReasonNoFunds
+	} else if errors.Is(refusal, errExpired) {
+		reason = client.ReasonExpired
 	}
-	outcomes, err := p.wallet.CloseRefs(p.ctx, reason, payment.Ref)
+	outcomes, err := p.wallet.CloseRefs(p.ctx, reason, order.Ref)
 	if err == nil && outcomes[0].Reason == reason {
 		outcomes[0].Reason += ": " + refusal.Error()
 	}
@@ -263,25 +271,25 @@ func (p *payer) relieve() {
 }
 
 // settle writes down the orders that are decided, and returns the others.
-func (p *payer) settle(payments []client.Payment, outcomes []client.Outcome) (pending []client.Payment) {
+func (p *payer) settle(orders []Order, outcomes []client.Outcome) (pending []Order) {
 	var refs, statuses, reasons, ids []string
 	var receivers, memos [][]byte
 	var heights, amounts []uint64
 	for i, o := range outcomes {
-		terms, status, reason, id := payments[i], client.Rejected, o.Reason, ""
+		terms, status, reason, id := orders[i], client.Rejected, o.Reason, ""
 		switch t := o.Transfer; {
 		case o.Status == client.Pending, o.Reason == client.ReasonRefReused: // given that one again, the wallet shows what was paid
 			pending = append(pending, terms)
 			continue
-		case o.Paid() && t != nil && t.Kind() != ledger.Pay:
+		case o.Paid() && t != nil && t.Kind() != terms.Kind:
 			reason = client.ReasonRefReused
 		case o.Paid():
 			if status, reason, id = client.Confirmed, "", o.ID.String(); t != nil {
-				terms.To, terms.Amount, terms.Memo = t.To(), t.Amount(), t.Memo()
+				terms = orderOf(terms.Ref, t)
 			}
 		}
 		refs, statuses, reasons, ids, heights = append(refs, terms.Ref), append(statuses, string(status)), append(reasons, reason), append(ids, id), append(heights, o.Height)
-		receivers, amounts, memos = append(receivers, terms.To[:]), append(amounts, terms.Amount), append(memos, append([]byte{}, terms.Memo...))
+		receivers, amounts, memos = append(receivers, terms.receiver()), append(amounts, terms.Amount), append(memos, append([]byte{}, terms.Memo...))
 	}
 	if refs != nil {
 		const sql = "CALL quillway_settle($1, $2, $3, $4, $5, $6, $7, $8, $9)"

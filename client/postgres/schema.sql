@@ -29,6 +29,8 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   account integer,
   ref bytea,
   position bigint GENERATED ALWAYS AS IDENTITY, -- an account's rise in the order of their commits
+  -- The address. An order that is no plain payment goes on with kind:u8 and expires_ms:u64, and then has a hold's seconds:u32 and
+  -- pocket, or a rekey's approval. So whatever compares, copies or restores an order's receiver does the same for those terms.
   receiver bytea NOT NULL,
   amount bigint NOT NULL,
   memo bytea NOT NULL,
@@ -449,7 +451,7 @@ BEGIN
   RETURN QUERY SELECT * FROM quillway_orders WHERE account = the_account AND status = 'pending';
 END $$;
 
--- Says whether an order that is too small to open its receiver comes after a larger one that is still pending.
+-- Says whether an order that is too small to open its receiver comes after a pending one that is larger, or of another kind.
 CREATE OR REPLACE FUNCTION quillway_awaits_opener(the_key bytea, the_ref bytea) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
@@ -458,8 +460,8 @@ DECLARE
 BEGIN
   SELECT * INTO small FROM quillway_order(the_account, the_ref);
   RETURN EXISTS (SELECT FROM quillway_orders AS o
-    WHERE account = the_account AND status = 'pending' AND position < small.position AND receiver = small.receiver AND amount > small.amount
-      AND NOT quillway_is_in_doubt(o, the_origin));
+    WHERE account = the_account AND status = 'pending' AND position < small.position AND substr(receiver, 1, 32) = substr(small.receiver, 1, 32)
+      AND (amount > small.amount OR substr(receiver, 33, 1) > '\x01') AND NOT quillway_is_in_doubt(o, the_origin));
 END $$;
 
 -- It comes last, since the packages take it to mean that all the rest is there. A dump of version 1 replaces the tables, and not this.

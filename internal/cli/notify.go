@@ -35,9 +35,11 @@ First name the accounts, with quillway notify add.
 
 Only payment.received is a deposit. The other types are payment.sent, seizure.received,
 account.seized, account.frozen, account.unfrozen, account.admitted, supply.raised,
-hold.sent, hold.received, refund.sent, refund.received, freezer.acted, and fee.paid for a
-payment to the account itself. A payment from a pocket to its payee has the kind take or
-exchange in its entry. The fees that a producer earns are only in its statement.`,
+hold.sent, hold.received, refund.sent, refund.received, freezer.acted, keys.changed,
+rekey.sent, and fee.paid for a payment to the account itself. A pocket's payee also gets
+hold.offered and hold.cancelled, and its home hold.taken. A payment from a pocket to its
+payee has the kind take or exchange in its entry.
+The fees that a producer earns are only in its statement.`,
 		Example: `  echo "whsec_$(openssl rand -base64 32)" > secret
   quillway notify add customers.csv --state notify --create
   quillway notify --url https://shop.example/hooks --secret secret --state notify`,

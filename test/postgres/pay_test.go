@@ -202,7 +202,7 @@ func TestTypeScriptDropsNoFieldOfAnOrder(t *testing.T) {
 	p := onPaper(t)
 	w := p.startTwin("TypeScript")
 	for _, more := range []string{
-		`{"kind":"freeze"}`, `{"validUntil":9}`, `{"fee":1}`, `{"currency":"MXN"}`, `{"evenifFrozen":true}`, `{"evenIfFrozen":"true"}`,
+		`{"kind":"freeze"}`, `{"kind":"seize"}`, `{"holdSeconds":9}`, `{"validUntil":9}`, `{"fee":1}`, `{"currency":"MXN"}`, `{"evenifFrozen":true}`, `{"evenIfFrozen":"true"}`,
 		`{"memo":77}`, `{"memo":[300]}`, `{} {"wait":"final"}`,
 	} {
 		w.orders <- "a 1 " + more + "\n"

@@ -56,6 +56,7 @@ func (k keyService) Sign(random io.Reader, message []byte, options crypto.Signer
 // "REF STATUS ID". It credits the shop's deposits by the plan $PLAN, if there is one. With $KEYLESS it leaves paying to
 // others. Each signature takes $SIGN_MS, and fails if its message has the text $REFUSES.
 // The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, for the ref $NAMES or none.
+// It also pays from the accounts in $ALSO_PAYS, each of which is a devnet key's number, a colon and a currency's.
 // sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
@@ -91,6 +92,16 @@ func runGoReplica() {
 			log.Fatal(paying.Pay(ctx, func(store client.Store) *client.Wallet { return c.NewWallet(key, store) }))
 		}
 	}()
+	for account := range strings.FieldsSeq(os.Getenv("ALSO_PAYS")) {
+		var number uint64
+		var currency uint8
+		must(fmt.Sscanf(account, "%d:%d", &number, &currency))
+		address := []ledger.Key{dev(number), pesos(number)}[currency]
+		newWallet := func(store client.Store) *client.Wallet {
+			return c.NewAccountWallet(address, ledger.SoleKey(dev(number)), store, ledger.DevKey(number))
+		}
+		go func() { log.Fatal(open(address).Pay(ctx, newWallet)) }()
+	}
 	go func() {
 		for ; os.Getenv("PLAN") != ""; time.Sleep(100 * time.Millisecond) {
 			log.Print(receiving.Receive(ctx, os.Getenv("PLAN"), client.Confirmed, creditMemo))

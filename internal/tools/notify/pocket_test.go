@@ -24,8 +24,8 @@ func TestAPickUpIsAPaymentAndARefundIsNot(t *testing.T) {
 	}
 	f.Seal(ledger.NewReturn(pocket.Address(), pocket.Home, ledger.Account{Balance: 70, Nonce: 2}))
 	stop := f.start()
-	f.gets("ana", 100, 20, 70)
-	f.gets("bo", 10)
+	f.gets("ana", 100, 10, 20, 70)
+	f.gets("bo", 100, 10, 20)
 	stop()
 
 	f.mu.Lock()
@@ -34,7 +34,14 @@ func TestAPickUpIsAPaymentAndARefundIsNot(t *testing.T) {
 	for _, body := range f.bodies {
 		var p payload
 		require.NoError(t, json.Unmarshal([]byte(body), &p))
-		told = append(told, string(p.Type)+" "+p.Data.Entries[0].Kind)
+		e := p.Data.Entries[0]
+		if told = append(told, p.Data.Ref+" "+string(p.Type)+" "+e.Kind); e.Kind != "return" {
+			require.Equal(t, []string{pocket.Home.Address(), pocket.Payee.Address(), pocket.String()}, []string{e.Home, e.Payee, e.Pocket})
+			require.Contains(t, []string{e.From, e.To}, pocket.Address().Address())
+		}
 	}
-	require.ElementsMatch(t, []string{"hold.sent hold", "payment.received take", "refund.received take", "refund.received return"}, told)
+	require.ElementsMatch(t, []string{
+		"ana hold.sent hold", "ana hold.taken take", "ana refund.received take", "ana refund.received return",
+		"bo hold.offered hold", "bo payment.received take", "bo hold.cancelled take",
+	}, told)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/segmentio/encoding/json"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 func upTo(last uint64) (amounts []uint64) {
@@ -35,8 +37,16 @@ func TestTheLargestWebhookIsUnder20kB(t *testing.T) {
 	address := dev(1).Address()
 	p.Type, p.Timestamp, p.Data.Account, p.Data.Currency, p.Data.Status = "account.unfrozen", "2027-01-31T09:00:02.000Z", address, "LONGESTCODES", "confirmed"
 	p.Data.Ref, p.Data.Height = strings.Repeat("\x01", maxRefBytes), math.MaxUint64
-	longest := entry{dev(1).String(), math.MaxUint32, address, address, math.MaxInt64, math.MaxInt64, strings.Repeat("f", 128), "exchange"}
+	longest := entry{
+		ID: dev(1).String(), Index: math.MaxUint32, From: address, To: address, Amount: math.MaxInt64, Fee: math.MaxInt64,
+		Memo: strings.Repeat("f", 128), Generation: ledger.MaxGeneration,
+	}
 	p.Data.Entries = slices.Repeat([]entry{longest}, maxEntries)
+	require.Less(t, len(must(json.Marshal(p))), 20_000)
+
+	longest.Pocket = ledger.Pocket{Takers: must(ledger.NewPolicy(2, dev(1), dev(2), dev(3)))}.String()
+	longest.Kind, longest.Home, longest.Payee, longest.HoldSeconds = "exchange", address, address, ledger.MaxHoldSeconds
+	p.Data.Entries = slices.Repeat([]entry{longest}, maxPocketEntries)
 	require.Less(t, len(must(json.Marshal(p))), 20_000)
 }
 

@@ -21,6 +21,8 @@ import (
 const (
 	// maxEntries keeps a body under the 20 kB that Standard Webhooks advises, with the longest ref and memos.
 	maxEntries = 40
+	// maxPocketEntries does so if one of them has a pocket's terms.
+	maxPocketEntries = 18
 	idBytes    = len("msg_") + 32
 )
 
@@ -96,6 +98,14 @@ type entry struct {
 	Fee    uint64 `json:"fee,string"`
 	Memo   string `json:"memo,omitempty"` // in hex
 	Kind   string `json:"kind,omitempty"` // only for a pocket's kinds and a freezer's, which share their types
+
+	// A hold, a take and an exchange have these, so that either party can act without having known the pocket.
+	Home        string `json:"home,omitempty"`
+	Payee       string `json:"payee,omitempty"`
+	Pocket      string `json:"pocket,omitempty"` // its terms, in hex
+	HoldSeconds uint32 `json:"hold_seconds,omitempty"`
+
+	Generation uint32 `json:"generation,omitempty"` // that a change of keys begins
 }
 
 // refIn reads a message's ref. No string can hold the field's name, since its quotes would be escaped.
@@ -134,7 +144,7 @@ func (n *notifier) compose(block *client.Block) ([]webhook, error) {
 		if n.Types != nil && !slices.Contains(n.Types, a.Type) {
 			continue
 		}
-		if i, ok := last[a.Account]; ok && runs[i][0].Type == a.Type && len(runs[i]) < maxEntries {
+		if i, ok := last[a.Account]; ok && runs[i][0].Type == a.Type && hasRoom(runs[i], a) {
 			runs[i] = append(runs[i], a)
 		} else {
 			last[a.Account], runs = len(runs), append(runs, []client.Activity{a})
@@ -168,6 +178,11 @@ func (n *notifier) compose(block *client.Block) ([]webhook, error) {
 	return webhooks, nil
 }
 
+func hasRoom(run []client.Activity, next client.Activity) bool {
+	ofPocket := func(a client.Activity) bool { return a.Transfer != nil && a.Transfer.Kind().OfPocket() }
+	return len(run) < maxPocketEntries || len(run) < maxEntries && !ofPocket(next) && !slices.ContainsFunc(run, ofPocket)
+}
+
 func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {
 	e := entry{Index: a.Index, To: address, Amount: a.Amount}
 	if t := a.Transfer; t != nil {
@@ -175,10 +190,16 @@ func entryOf(a client.Activity, address string, chainID ledger.Hash) entry {
 		if t.Kind().OfPocket() || a.Type == client.FreezerActed {
 			e.Kind = t.Kind().String()
 		}
-		if t.From() == a.Account {
-			e.From, e.To = address, t.To().Address()
-		} else {
+		if e.From = address; t.From() != a.Account {
 			e.From = t.From().Address()
+		}
+		if t.To() != a.Account {
+			e.To = t.To().Address()
+		}
+		if terms := t.Pocket(); terms != nil {
+			e.Home, e.Payee, e.Pocket, e.HoldSeconds = terms.Home.Address(), terms.Payee.Address(), terms.String(), t.HoldSeconds()
+		} else if t.Kind() == ledger.Rekey {
+			e.Generation = t.Approval().Change().Generation
 		}
 	}
 	return e

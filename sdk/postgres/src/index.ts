@@ -23,12 +23,14 @@ import type { Pool } from "pg";
 import { CALL_TIMEOUT_MS, Database, RETRY_MS, sleep } from "./database.js";
 import { Lease, SwitchedError } from "./legacy/lease.js";
 import { payOrders } from "./legacy/pay.js";
-import { type Order, Orders, type Result } from "./orders.js";
+import { Orders, type Result } from "./orders.js";
 import { payFromQueue } from "./pay.js";
 import { type Credit, Receiver } from "./receive.js";
 import { OtherSchemaError, SharedStore } from "./store.js";
+import type { Order } from "./terms.js";
 
-export type { Order, Result } from "./orders.js";
+export type { Result } from "./orders.js";
+export type { Order } from "./terms.js";
 export type { Credit, Deposit } from "./receive.js";
 
 class OtherWalletError extends InvalidError {}
@@ -55,7 +57,7 @@ export class Account {
   private constructor(database: Database, client: Client, address: string) {
     [this.#database, this.#client, this.address] = [database, client, address];
     this.#hasRefs = hasRefs(client.genesis.settings);
-    this.#orders = new Orders(database, address);
+    this.#orders = new Orders(database, address, (signal) => this.#lookForRefs(signal));
     database.report = (error) => this.onError?.(error);
   }
 

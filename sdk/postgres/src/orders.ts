@@ -1,34 +1,15 @@
 // Placing orders, and waiting for their results.
 
-import {
-  currencyOf,
-  type Deadline,
-  InvalidError,
-  isPocket,
-  onlyFields,
-  parseAddress,
-  RefReusedError,
-  toAddress,
-} from "@tallyport/quillway";
+import { type Deadline, NoRefsError, onlyFields, RefReusedError } from "@tallyport/quillway";
 
 import { CALL_TIMEOUT_MS, type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
+import { checked, isFor, isPlain, type Order, receiverOf, type Terms, termsIn } from "./terms.js";
 
 const DEFAULT_TIMEOUT_MS = 60_000;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const PLACE_AGAIN_MS = 5000;
 /** The codes of bad data, a broken constraint, a limit on size, a statement's time limit, and a trigger's error. */
 const MAY_BE_ONE_ORDERS = /^(22|23|54|57014|P0)/;
-
-/** A payment that any replica may be given, any number of times. Its fee and expiry are the wallet's usual ones. */
-export interface Order {
-  /** Your own name for it, such as an order number. */
-  ref: string;
-  to: string;
-  amount: bigint;
-  memo?: Uint8Array | string;
-  /** Pays a receiver that is frozen or not admitted. Without it the order is rejected. A ref keeps its first choice. */
-  evenIfFrozen?: boolean;
-}
 
 /** What the replica that paid an order has proven. */
 export interface Result {
@@ -59,17 +40,17 @@ export interface OrderRow {
   even_if_frozen: "t" | "f";
 }
 
-export const paymentOf = (row: OrderRow) => ({
+export const termsOf = (row: OrderRow): Terms => ({
   ref: row.ref.toString(),
-  to: toAddress(row.receiver),
+  ...termsIn(row.receiver),
   amount: BigInt(row.amount),
   memo: row.memo,
   evenIfFrozen: row.even_if_frozen === "t",
 });
 
 /** One order of one call. */
-interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> {
-  evenIfFrozen: boolean;
+interface Waiter {
+  terms: Terms;
   /** It has been seen in the database. */
   placed?: boolean;
   /** When the database last refused this order alone, as a constraint or trigger of the service's may. */
@@ -77,27 +58,11 @@ interface Waiter extends Pick<OrderRow, "ref" | "receiver" | "amount" | "memo"> 
   answer(result: Result): void;
 }
 
-function checked(order: Order, currency: number) {
-  onlyFields(order, "an order to replicas", ["ref", "to", "amount", "memo", "evenIfFrozen"]);
-  const { ref, to, amount, memo, evenIfFrozen } = order;
-  if (typeof (memo ?? "") !== "string" && !((memo as unknown) instanceof Uint8Array))
-    throw new InvalidError("a memo is text or a Uint8Array");
-  if (typeof (evenIfFrozen ?? false) !== "boolean") throw new InvalidError("evenIfFrozen is true or false");
-  const row = { receiver: Buffer.from(parseAddress(to)), amount: String(amount), memo: Buffer.from(memo ?? "") };
-  if (typeof ref !== "string" || !ref || Buffer.byteLength(ref) > 256 || /[\0\p{Surrogate}]/u.test(ref))
-    throw new InvalidError("an order needs a ref, which is text of at most 256 bytes");
-  if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n)
-    throw new InvalidError("the amount must be a bigint above 0 and below 2^63");
-  if (!row.receiver.some(Boolean)) throw new InvalidError("the address of zeros is nobody's");
-  if (row.memo.length > 64) throw new InvalidError("a memo has at most 64 bytes");
-  if (currencyOf(row.receiver) !== currency) throw new InvalidError(`${to} holds another currency than the sender`);
-  if (isPocket(row.receiver)) throw new InvalidError(`${to} is a pocket, which takes no payment`);
-  return { ...row, ref: Buffer.from(ref), evenIfFrozen: evenIfFrozen === true };
-}
-
-function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
-  if (!row.receiver.equals(receiver) || row.amount !== amount || !row.memo.equals(memo)) {
-    const reason = `the ref "${row.ref}" already names a payment of ${row.amount} to ${toAddress(row.receiver)}`;
+function resultOf(row: OrderRow, { terms }: Waiter): Result {
+  const placed = termsOf(row);
+  if (!isFor(placed, terms)) {
+    const what = placed.kind === "pay" ? "a payment" : `an order to ${placed.kind},`;
+    const reason = `the ref "${placed.ref}" already names ${what} of ${placed.amount} to ${placed.to}`;
     return { status: "rejected", reason, error: new RefReusedError(reason) };
   }
   if (row.status === "confirmed" && !row.transfer_id) return { status: row.status }; // a person has decided it
@@ -107,12 +72,13 @@ function resultOf(row: OrderRow, { receiver, amount, memo }: Waiter): Result {
 
 export class Orders {
   readonly #database: Database;
-  readonly #currency: number;
+  readonly #address: string;
+  readonly #lookForRefs: (signal?: AbortSignal) => Promise<boolean>;
   readonly #waiters = new Set<Waiter>();
   #watching = false;
 
-  constructor(database: Database, address: string) {
-    [this.#database, this.#currency] = [database, currencyOf(address)];
+  constructor(database: Database, address: string, lookForRefs: (signal?: AbortSignal) => Promise<boolean>) {
+    [this.#database, this.#address, this.#lookForRefs] = [database, address, lookForRefs];
   }
 
   async sendAll(orders: Order[], deadline: Deadline): Promise<Result[]> {
@@ -121,12 +87,13 @@ export class Orders {
     const results = orders.map((): Result => ({ status: "pending" }));
     let [open, end] = [orders.length, () => {}];
     const waiters = orders.map((order, i): Waiter => ({
-      ...checked(order, this.#currency),
+      terms: checked(order, this.#address),
       answer(result) {
         results[i] = result;
         if (--open === 0) end();
       },
     }));
+    if (!waiters.every(({ terms }) => isPlain(terms)) && !(await this.#lookForRefs(signal))) throw new NoRefsError();
     if (open === 0 || signal?.aborted) return results;
     const ended = new Promise<void>((resolve) => (end = resolve));
     const timer = setTimeout(end, Math.min(timeoutMs ?? (signal ? Infinity : DEFAULT_TIMEOUT_MS), LONGEST_TIMER_MS));
@@ -164,9 +131,8 @@ export class Orders {
 
   /** Halves a batch that the database refuses, if it takes an empty one. An order that is at fault is left for later. */
   async #place(waiters: Waiter[]): Promise<void> {
-    const columns = (["ref", "receiver", "amount", "memo", "evenIfFrozen"] as const).map((name) =>
-      waiters.map((w) => w[name]),
-    );
+    const rows = waiters.map(({ terms: t }) => [Buffer.from(t.ref), receiverOf(t), t.amount, t.memo, t.evenIfFrozen]);
+    const columns = [0, 1, 2, 3, 4].map((column) => rows.map((row) => row[column]));
     try {
       await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5, $6)", columns);
     } catch (cause) {
@@ -174,7 +140,7 @@ export class Orders {
       await this.#place([]);
       if (waiters.length === 1) {
         waiters[0]!.refusedAt = performance.now();
-        const message = `the order "${waiters[0]!.ref}" could not be placed, and will be tried again: ${cause}`;
+        const message = `the order "${waiters[0]!.terms.ref}" could not be placed, and will be tried again: ${cause}`;
         return this.#database.report(new Error(message, { cause }));
       }
       await this.#place(waiters.slice(0, waiters.length >> 1));
@@ -188,11 +154,11 @@ export class Orders {
       ({ placed, refusedAt = -Infinity }) => !placed && performance.now() - refusedAt > PLACE_AGAIN_MS,
     );
     if (fresh.length > 0) await this.#place(fresh);
-    const refs = waiters.map(({ ref }) => ref);
+    const refs = waiters.map(({ terms }) => Buffer.from(terms.ref));
     const rows = await this.#database.query<OrderRow>("SELECT * FROM quillway_find_orders($1, $2)", [refs]);
     const found = new Map(rows.map((row) => [row.ref.toString(), row]));
     for (const waiter of waiters) {
-      const row = found.get(waiter.ref.toString());
+      const row = found.get(waiter.terms.ref);
       const result = row && resultOf(row, waiter);
       waiter.placed = Number(row?.position) > 0; // or else it is lost or in doubt, and waits to be placed again
       if (result && result.status !== "pending" && this.#waiters.delete(waiter)) waiter.answer(result);

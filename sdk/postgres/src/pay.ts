@@ -13,7 +13,7 @@ import {
   InvalidPaymentError,
   NoRefsError,
   NotAllowedError,
-  parseAddress,
+  NotOpenedError,
   reached,
   ReceiverFrozenError,
   type RefOutcome,
@@ -22,11 +22,13 @@ import {
   UnknownAccountError,
   UnknownRulesError,
   type Wallet,
+  WrongKeysError,
 } from "@tallyport/quillway";
 
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
-import { type OrderRow, paymentOf } from "./orders.js";
+import { type OrderRow, termsOf } from "./orders.js";
 import type { SharedStore } from "./store.js";
+import { hasExpired, paymentOf, receiverOf, type Terms as Order } from "./terms.js";
 
 /** Bounds a payer's memory. The rest wait in the database. */
 export const MAX_OPEN_ORDERS = 1 << 14;
@@ -40,6 +42,7 @@ const WAIT_TOGETHER_MS = 6000;
 const JUDGE_AGAIN_MS = 60_000;
 export const RETRY_ASIDE_MS = 1000;
 const REF_REUSED = "ref_reused";
+class ExpiredError extends Error {}
 export const STOP_EVERY_ORDER = [
   StoreBehindError,
   ConflictError,
@@ -57,9 +60,9 @@ export const REFUSALS = [
   NotAllowedError,
   RefReusedError,
   InvalidPaymentError,
+  NotOpenedError,
+  ExpiredError,
 ];
-
-type Order = ReturnType<typeof paymentOf>;
 
 const stopsEveryOrder = (error: unknown) => STOP_EVERY_ORDER.some((kind) => error instanceof kind);
 
@@ -83,17 +86,17 @@ function endIfOverdue({ ref }: Order, began: number): void {
 
 /** A paid ref takes the terms of its transfer. */
 function rowOf(order: Order, { status, reason, id, height, transfer }: RefOutcome) {
-  const isPaid = reached(status) && (transfer?.kind ?? "pay") === "pay";
-  const { to, amount, memo } = (isPaid && transfer) || order;
+  const isPaid = reached(status) && (transfer?.kind ?? order.kind) === order.kind;
+  const terms = (isPaid && transfer) || order;
   return [
     Buffer.from(order.ref),
     isPaid ? "confirmed" : "rejected",
     Buffer.from(isPaid ? "" : reached(status) ? REF_REUSED : (reason ?? "")),
     (isPaid && id) || "",
     (isPaid && height) || 0,
-    Buffer.from(parseAddress(to)),
-    amount,
-    Buffer.from(memo),
+    receiverOf(terms),
+    terms.amount,
+    Buffer.from(terms.memo),
   ];
 }
 
@@ -122,7 +125,8 @@ export async function payFromQueue(
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
     try {
-      return await wallet.sendAll(orders, { signal: call.signal, onSigned, singly: true });
+      if (orders.some(hasExpired)) throw new ExpiredError("the order's time has passed");
+      return await wallet.sendAll(orders.map(paymentOf), { signal: call.signal, onSigned, singly: true });
     } finally {
       clearTimeout(timer);
       signal.removeEventListener("abort", end);
@@ -132,7 +136,8 @@ export async function payFromQueue(
 
   /** Closes the ref of an order that the wallet has refused. Another replica's payment may win all the same. */
   async function reject({ ref }: Order, refusal: Error): Promise<RefOutcome[]> {
-    const reason = refusal instanceof InsufficientFundsError ? "insufficient_funds" : "refused";
+    const otherwise = refusal instanceof ExpiredError ? "expired" : "refused";
+    const reason = refusal instanceof InsufficientFundsError ? "insufficient_funds" : otherwise;
     const outcomes = await wallet.closeRefs(reason, [ref], { signal });
     return outcomes.map((o) => (o.reason === reason ? { ...o, reason: `${reason}: ${refusal.message}` } : o));
   }
@@ -144,7 +149,9 @@ export async function payFromQueue(
         return awaitOpeners(database, orders[0]!.ref, signal).then(() => sendOnce(orders));
       })
       .catch((error) => {
-        if (orders.length > 1 || !REFUSALS.some((kind) => error instanceof kind)) throw error;
+        // Wrong keys are otherwise this replica's own, and another may have the right ones.
+        const isOvertaken = orders[0]!.kind === "rekey" && error instanceof WrongKeysError;
+        if (orders.length > 1 || !(isOvertaken || REFUSALS.some((kind) => error instanceof kind))) throw error;
         // A rejection is for good, so it must not rest on what other orders may or may not take.
         if (error instanceof FundsInUseError) throw error;
         return reject(orders[0]!, error);
@@ -215,7 +222,7 @@ export async function payFromQueue(
     const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
     const rows: OrderRow[] = await store.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
     [last, more] = [rows.at(-1) ?? last, rows.length === MAX_BATCH];
-    const orders = rows.map(paymentOf).filter(({ ref }) => !open.has(ref) && open.add(ref));
+    const orders = rows.map(termsOf).filter(({ ref }) => !open.has(ref) && open.add(ref));
     while (orders.length > 0 && !signal.aborted) {
       const [batch, began] = [orders.splice(0, size), performance.now()];
       await start(batch);

@@ -4,7 +4,8 @@ import { type Payment, type Store, Transfer } from "@tallyport/quillway";
 
 import { TableBook } from "./book.js";
 import { type Database, SCHEMA_VERSION } from "./database.js";
-import { type OrderRow, paymentOf } from "./orders.js";
+import { type OrderRow, termsOf } from "./orders.js";
+import { paymentOf } from "./terms.js";
 
 const UNDEFINED_FUNCTION = "42883";
 
@@ -97,7 +98,9 @@ export abstract class TermStore {
   }
 
   async unsigned(): Promise<Payment[]> {
-    return (await this.read<OrderRow>("SELECT * FROM quillway_unsigned($1, $2, $3, $4)", [])).map(paymentOf);
+    return (await this.read<OrderRow>("SELECT * FROM quillway_unsigned($1, $2, $3, $4)", []))
+      .map(termsOf)
+      .map(paymentOf);
   }
 
   async checkpoint(): Promise<number | undefined> {

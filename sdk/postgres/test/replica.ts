@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, Genesis, PrivateKey, StoreBehindError } from "@tallyport/quillway";
+import { Approval, Client, Genesis, Pocket, PrivateKey, type Store, StoreBehindError } from "@tallyport/quillway";
 import pg from "pg";
 
 import { Account, type Credit } from "../src/index.js";
@@ -45,6 +45,17 @@ if (process.env.RECONCILES)
     .catch(log);
 if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS || REFUSES ? keyService : key, store)); // if it throws, the process ends
 
+for (const account of process.env.ALSO_PAYS?.split(" ") ?? []) {
+  const [number, currency] = account.split(":").map(Number) as [number, number];
+  const newWallet = (store?: Store) => client.wallet({ currency, signers: [PrivateKey.dev(number)] }, store);
+  void open(newWallet().address).then((account) => account.pay(newWallet));
+}
+
+function revive(this: { to: string }, name: string, value: string): unknown {
+  if (name === "approval") return Approval.parse(this.to, value);
+  return name === "pocket" ? Pocket.parse(value) : name === "expiresAt" ? new Date(value) : value;
+}
+
 const credit: Credit = (tx, { transfer }) =>
   tx.query("INSERT INTO credits (ref) VALUES ($1)", [new TextDecoder().decode(transfer.memo)]);
 void (async () => {
@@ -55,7 +66,14 @@ for await (const line of createInterface({ input: process.stdin })) {
   const [ref, amount, order = "{}", deadline = "{}"] = line.split(" ") as [string, string, string?, string?];
   payer
     .send(
-      { ref, to: shop, amount: BigInt(amount), memo: ref, evenIfFrozen: ref === EVEN_IF_FROZEN, ...JSON.parse(order) },
+      {
+        ref,
+        to: shop,
+        amount: BigInt(amount),
+        memo: ref,
+        evenIfFrozen: ref === EVEN_IF_FROZEN,
+        ...JSON.parse(order, revive),
+      },
       { timeoutMs: Infinity, ...JSON.parse(deadline) },
     )
     .then(

@@ -3,7 +3,8 @@
 import { BelowReserveError, type Outcome, type Payment, reached, type Wallet } from "@tallyport/quillway";
 
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "../database.js";
-import { type OrderRow, paymentOf } from "../orders.js";
+import { type OrderRow, termsOf } from "../orders.js";
+import { paymentOf } from "../terms.js";
 import { awaitOpeners, MAX_OPEN_ORDERS, REFUSALS, RETRY_ASIDE_MS, STOP_EVERY_ORDER } from "../pay.js";
 import { type Lease, SwitchedError } from "./lease.js";
 import { Window } from "./window.js";
@@ -153,7 +154,7 @@ export async function payOrders(
     if (rows.length === 0) continue;
     // Tables that were restored from before the switch still give a lease, and with it orders that may have been rejected since.
     if (await (hadSwitched ??= wallet.usesRefs({ signal }))) throw new SwitchedError();
-    const payments = rows.map(paymentOf);
+    const payments = rows.map(termsOf).map(paymentOf);
     for (const payment of payments) if (failedAt.has(payment.ref)) aside.add(payment);
     await start(payments.filter(({ ref }) => !failedAt.has(ref)));
   }
