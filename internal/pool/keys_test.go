@@ -102,15 +102,19 @@ func TestAProducerThatIsABlockBehindKeepsWhatTheNewKeysSigned(t *testing.T) {
 }
 
 func TestAChangeInABlockThatWasNeverShownEndsTheOldKeysTransfers(t *testing.T) {
-	withRefs(t, options{}, func(r *rig) {
-		paid := r.order(0, "paid")
-		r.submit(0, paid, r.order(0, "late"), pay(0, 5), r.rekey(2, 1, newPhone))
-		r.settle()
-		r.commit(r, paid, r.rekey(firm, 1, phone))
-		r.blockOf()
-		require.False(r, r.isRejected(paid), "only an index can tell")
-		r.requireNothingWaits()
-	})
+	for _, hasRival := range []bool{false, true} {
+		withRefs(t, options{}, func(r *rig) {
+			paid := r.order(0, "paid")
+			if r.submit(0, paid, r.order(0, "late"), pay(0, 5)); hasRival {
+				r.submit(0, r.rekey(2, 1, newPhone))
+			}
+			r.settle()
+			r.commit(r, paid, r.rekey(firm, 1, phone))
+			r.blockOf()
+			require.False(r, r.isRejected(paid), "only an index can tell")
+			r.requireNothingWaits()
+		})
+	}
 }
 
 // changesMidway commits a block between the reading of a sender and that of its keys.

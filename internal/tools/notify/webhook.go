@@ -23,7 +23,7 @@ const (
 	maxEntries = 40
 	// maxPocketEntries does so if one of them has a pocket's terms.
 	maxPocketEntries = 18
-	idBytes    = len("msg_") + 32
+	idBytes          = len("msg_") + 32
 )
 
 // A Secret signs webhooks, as the Standard Webhooks specification says.
