@@ -199,6 +199,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Every whole run of the checks](runs-of-the-checks.md)
 - [Checks in one runner, longest first](short-checks.md)
 - [Status as part of the signed chain](signed-status.md)
+- [An hour's soak](soak.md)
 - [Spare Bitcoin nodes](spare-bitcoin-nodes.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
 - [Suspected wrong answers about gateways](suspicions-about-gateways.md)
