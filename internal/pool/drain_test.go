@@ -71,8 +71,10 @@ func TestAClientWhoseTransfersGoThroughIsNotRefusedForAStrangers(t *testing.T) {
 func TestAnOutageAmongQuickBlocksRefusesNobody(t *testing.T) {
 	withQuickBlocks(t, func(r *rig) {
 		next := r.floodQuickly(0, 80)
+		next = r.offer(1, 0, next, quickQueue/2)
+		require.True(r, r.gateways[0].Refuses(pay(0, next), Client{ID: 1}))
 		r.pass(2 * time.Second)
-		require.Equal(r, next+quickQueue, r.offer(1, 0, next, quickQueue))
+		require.False(r, r.gateways[0].Refuses(pay(0, next), Client{ID: 1}))
 	})
 }
 
