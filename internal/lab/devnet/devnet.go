@@ -331,8 +331,8 @@ func (d *Devnet) start(m *member) (*process, error) {
 	}
 	command := exec.Command(d.program, "devnet", "node", "--config", filepath.Join(m.Dir, configFile), "--supervised")
 	command.Env = os.Environ()
-	if m.Role == "signer" && os.Getenv("GOMAXPROCS") == "" {
-		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(d.threadsPerSigner()))
+	if os.Getenv("GOMAXPROCS") == "" {
+		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(d.threadsOf(m)))
 	}
 	return startProcess(command, LogFile(d.Dir, m.Name))
 }
@@ -362,10 +362,14 @@ func (d *Devnet) launch(m *member) error {
 	return nil
 }
 
-// threadsPerSigner gives each signer twice its share of the cores. If each of 200 signers ran a thread for
-// every core, their idle threads and garbage collectors would use up the machine.
-func (d *Devnet) threadsPerSigner() int {
+// threadsOf gives each node twice its share of the cores. If each of 200 signers ran a thread for every core, their idle threads
+// and garbage collectors would use up the machine. A gateway that did would take in payments with the time that blocks need.
+func (d *Devnet) threadsOf(m *member) int {
+	const leastOfOthers = 8 // cores, which is what a country's gateways and producers have
 	cores := runtime.GOMAXPROCS(0)
+	if m.Role != "signer" {
+		return min(max(2*cores/len(d.members()), leastOfOthers), cores)
+	}
 	return min(max(2*cores/len(d.Genesis.Signers.Signers), 2), cores)
 }
 
