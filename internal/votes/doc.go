@@ -11,7 +11,7 @@ package votes
 //	crc     = CRC-32C of "quillway/register/v1" | the sector's offset in the file:u32 | the rest of the sector
 //	content = inode:u64 | birth_time_ns:u64 | value        (0 where the platform does not tell)
 //	value   = node key:32 | record (up to 16 KiB)          in journal
-//	        = height:u64 | hash:32                         in guard: the last block signed
+//	        = (height:u64 | hash:32)...                    in guard: the last blocks signed, highest first
 //
 // A side's last save is its highest serial. It is damaged if a sector that it needs is unsound in both slots, and otherwise
 // torn if one has only an older serial. Damage on either side means lost votes. Otherwise the value is that of the highest

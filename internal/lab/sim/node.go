@@ -27,7 +27,8 @@ type disk struct {
 // guard is the last signature, and those of the window below it, each at its height modulo their number.
 type guard struct {
 	ledger.Statement
-	recent [ledger.MaxWindow]ledger.Statement
+	recent    [ledger.MaxWindow]ledger.Statement
+	knowsFrom uint64 // it has forgotten no signature from this height up
 }
 
 func (g *guard) hasSigned(s ledger.Statement) bool { return g.recent[s.Height%ledger.MaxWindow] == s }
@@ -38,12 +39,12 @@ func (g *guard) hasPassed(height, window uint64) bool {
 
 // add forgets what lies more than a window below.
 func (g *guard) add(s ledger.Statement, window uint64) {
-	g.Statement, g.recent[s.Height%ledger.MaxWindow] = s, s
 	for i, old := range g.recent {
 		if old.Height+window <= s.Height {
-			g.recent[i] = ledger.Statement{}
+			g.recent[i], g.knowsFrom = ledger.Statement{}, max(g.knowsFrom, old.Height+1)
 		}
 	}
+	g.Statement, g.recent[s.Height%ledger.MaxWindow] = s, s
 }
 
 func (d disk) clone() disk {
@@ -339,7 +340,7 @@ func (n *node) carryOut(effect tenure.Effect) {
 	}
 }
 
-// sign models package guard: one hash for a height, never a new one below the last, and on disk first. One write covers all
+// sign models package guard: one hash for a height, none that it may have forgotten, and on disk first. One write covers all
 // the signatures that are waiting.
 func (n *node) sign(s ledger.Statement) {
 	signed := func() {
@@ -356,6 +357,10 @@ func (n *node) sign(s ledger.Statement) {
 		n.write(func() { n.disk.guard = next }, signed)
 	case next.hasSigned(s):
 		signed()
+	case next.hasPassed(s.Height, window) && s.Height >= next.knowsFrom:
+		n.world.counts["signature made late"]++
+		next.recent[s.Height%ledger.MaxWindow] = s
+		n.write(func() { n.disk.guard = next }, signed)
 	case next.hasPassed(s.Height, window) && s.Height <= n.world.oracle.height():
 		n.world.counts["signature passed over"]++
 	case n.honest():

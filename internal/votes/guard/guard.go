@@ -1,5 +1,5 @@
 // Package guard makes the signatures that confirm blocks: one hash for a
-// height, ever, and never a new one below the last. It keeps a file of its
+// height, ever. It keeps a file of its
 // own and trusts nothing else, so a bug elsewhere can stall the chain but not
 // fork it. Nothing else in a node may sign a ledger.Signing statement.
 package guard
@@ -21,7 +21,10 @@ const (
 	fileName  = "guard"
 	markBytes = 8 + len(ledger.Hash{}) // a height that was signed, and its hash
 	// The file has a mark for each block that was signed in the last window of heights, the highest first. A signer signs several
-	// before any has a certificate. If the votes are lost in a crash, it must be able to give them all again.
+	// before any has a certificate. If the votes are lost in a crash, it must be able to give them all again. Where that
+	// window has a gap, the file also has the mark before it.
+	//
+	// Invariant: the file has every signature from its lowest mark up. So a height above that with no mark has never been signed.
 	fileBytes = ledger.MaxWindow * markBytes
 )
 
@@ -29,8 +32,7 @@ const (
 // Any other error from Sign is a failed disk, and must stop the node.
 var ErrRefused = errors.New("the guard refuses to sign")
 
-// ErrPassed is the ErrRefused for a height that the guard has passed over within its last window. A signer passes over the
-// blocks that it gets by catching up, and may be asked for those after it has lost its chain's data.
+// ErrPassed is the ErrRefused for a height in the last window but below the lowest mark, as just after the window has widened.
 var ErrPassed = fmt.Errorf("%w below its last height", ErrRefused)
 
 // A Guard is safe for concurrent use.
@@ -121,15 +123,18 @@ func (g *Guard) Prepare(window uint64, rising ...Block) {
 func (g *Guard) moveUpTo(rising ...Block) error {
 	marks := g.marks
 	for _, b := range rising {
-		if b.Height > marks[0].Height {
-			marks = append([]Block{b}, marks...)
+		// A signer passes over the blocks that it gets by catching up. If every node loses its data, a quorum may need it for those.
+		i := slices.IndexFunc(marks, func(mark Block) bool { return mark.Height <= b.Height })
+		if i >= 0 && marks[i].Height < b.Height && (i == 0 || marks[0].Height-b.Height < g.window) {
+			marks = slices.Concat(marks[:i], []Block{b}, marks[i:])
 		}
 	}
 	if len(marks) == len(g.marks) {
 		return nil
 	}
-	highest := marks[0].Height
-	marks = slices.DeleteFunc(marks, func(b Block) bool { return highest-b.Height >= g.window })
+	if i := slices.IndexFunc(marks, func(b Block) bool { return marks[0].Height-b.Height >= g.window }); i >= 0 {
+		marks = marks[:min(uint64(i)+1, g.window)]
+	}
 	var value []byte
 	for _, b := range marks {
 		value = append(binary.BigEndian.AppendUint64(value, b.Height), b.Hash[:]...)

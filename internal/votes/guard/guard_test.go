@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,23 +101,35 @@ func TestAWindowOfSignaturesCanBeGivenAgainAfterACrashAndNoOthers(t *testing.T) 
 		require.NoError(t, err)
 		for height := range uint64(last + 1) {
 			_, err = g.Sign(height, ledger.Hash{byte(height)})
-			require.Equal(t, height+window > last && height != skipped, err == nil, "height %d in a window of %d", height, window)
+			isKept := height+window > last || window > 2 && height+window == last // the mark before a window with a gap
+			require.Equal(t, isKept && height != skipped, err == nil, "height %d in a window of %d", height, window)
 			_, err = g.Sign(height, ledger.Hash{byte(height), 1})
 			require.ErrorIs(t, err, ErrRefused)
 		}
 	}
 }
 
-func TestTheGuardTellsAHeightThatItPassedOverFromASecondSignature(t *testing.T) {
+func TestTheGuardSignsAHeightThatItPassedOverOnlyOnceAndOnlyIfItIsSureOfThat(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	require.NoError(t, Create(disk, "/"))
-	g, err := Open(disk, "/", chainID, secret)
-	require.NoError(t, err)
-
-	g.Prepare(4, Block{1, ledger.Hash{1}}, Block{5, ledger.Hash{5}}, Block{7, ledger.Hash{7}})
-	for height, isPassed := range map[uint64]bool{1: false, 3: false, 4: true, 5: false, 6: true, 7: false} {
-		_, err = g.Sign(height, ledger.Hash{})
-		require.ErrorIs(t, err, ErrRefused)
-		require.Equal(t, isPassed, errors.Is(err, ErrPassed), "height %d", height)
+	reopen := func() *Guard {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		g, err := Open(disk, "/", chainID, secret)
+		require.NoError(t, err)
+		g.Prepare(4)
+		return g
 	}
+	reopen().Prepare(4, Block{1, ledger.Hash{1}}, Block{2, ledger.Hash{2}}, Block{5, ledger.Hash{5}}, Block{7, ledger.Hash{7}})
+	for height, signs := range map[uint64]bool{1: false, 2: false, 3: false, 4: true, 5: false, 6: true, 7: false} {
+		_, err := reopen().Sign(height, ledger.Hash{0, 1})
+		require.Equal(t, signs, err == nil, "height %d", height)
+		_, err = reopen().Sign(height, ledger.Hash{0, 2})
+		require.ErrorIs(t, err, ErrRefused)
+	}
+
+	reopen().Prepare(1, Block{8, ledger.Hash{8}}, Block{9, ledger.Hash{9}})
+	_, err := reopen().Sign(8, ledger.Hash{0, 1})
+	require.ErrorIs(t, err, ErrPassed, "a narrower window has made it forget that height")
+	_, err = reopen().Sign(9, ledger.Hash{0, 1})
+	require.NotErrorIs(t, err, ErrPassed)
 }
