@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 const shards = 64
@@ -70,18 +71,24 @@ const usualShare = 256
 // inParallel calls do with each number below n, on every core if there are many.
 func inParallel(n int, do func(i int)) { inShares(n, usualShare, do) }
 
-// inShares deals the numbers below n round the cores, so many at a time.
+// inShares has the cores take the numbers below n, so many at a time. The caller takes them too, and waits for no core that has
+// taken none: a quick block needs dozens of calls, and a busy virtual machine can take milliseconds to wake a core.
 func inShares(n, share int, do func(i int)) {
-	workers := min(runtime.GOMAXPROCS(0), (n+share-1)/share)
-	var group sync.WaitGroup
-	for worker := range workers {
-		group.Go(func() {
-			for first := worker * share; first < n; first += workers * share {
-				for i := first; i < min(first+share, n); i++ {
-					do(i)
-				}
+	var taken atomic.Int64
+	var undone sync.WaitGroup
+	shares := (n + share - 1) / share
+	undone.Add(shares)
+	work := func() {
+		for next := int(taken.Add(1)) - 1; next < shares; next = int(taken.Add(1)) - 1 {
+			for i := next * share; i < min((next+1)*share, n); i++ {
+				do(i)
 			}
-		})
+			undone.Done()
+		}
 	}
-	group.Wait()
+	for range min(runtime.GOMAXPROCS(0), shares) - 1 {
+		go work()
+	}
+	work()
+	undone.Wait()
 }
