@@ -182,6 +182,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A gateway at twenty blocks a second](gateway-at-quick-blocks.md)
 - [Gathering approvals](gathering-approvals.md)
 - [Measuring the wait through half-working faults](half-working.md)
+- [Measurements up to ca594a4f](later-measurements.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [No maintenance window](no-maintenance-window.md)
 - [Do the old bugs stay fixed under version 4?](old-bugs-on-version-4.md)

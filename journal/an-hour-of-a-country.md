@@ -19,7 +19,7 @@ The scenes were those of `bench/recovery`, played through `bench/machine`. The h
 
 ## Results
 
-[The performance page](../docs/performance.md#two-hundred-million-accounts) has the table, and [the record](../bench/results/country-hour.json) each run. All 109.8 million transfers of the hour were confirmed, with a p99 of 2.14 s.
+[The performance page](later-measurements.md#two-hundred-million-accounts) has the table, and [the record](../bench/results/country-hour.json) each run. All 109.8 million transfers of the hour were confirmed, with a p99 of 2.14 s.
 
 | Mean memory in each ten minutes, MiB | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|

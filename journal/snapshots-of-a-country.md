@@ -47,7 +47,7 @@ A node in a fetch of over 20 s now says that it is far behind, and is sent none.
 
 ## Measured
 
-[The run at full size](../docs/performance.md#two-hundred-million-accounts) was single and not audited, and the old code was not run at that size. Its four nodes shared one virtual disk, whose host may cache it.
+[The run at full size](later-measurements.md#two-hundred-million-accounts) was single and not audited, and the old code was not run at that size. Its four nodes shared one virtual disk, whose host may cache it.
 Only the victim's downlink was capped. All traffic fell on 46 of the 3,052 pieces, which flatters the state root and replay. The crash came at a later snapshot; one during a network's first replays about 80 s more.
 
 **A slow link** was played in proportion: 32 million accounts, 12,000 a second, 40 Mbit/s, and blocks of 40 ms, so that a snapshot came every 50 s. The signer had its snapshot after 406 s, in which peers made six newer ones.

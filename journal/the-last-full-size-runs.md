@@ -1,6 +1,6 @@
 # The last full-size runs before 72e50e95
 
-Their raw results and their account were on a branch that was lost. [The performance page](../docs/performance.md#at-full-size) has the figures of the summary that was written on the day. That summary also says:
+Their raw results and their account were on a branch that was lost. [The performance page](later-measurements.md#at-full-size) has the figures of the summary that was written on the day. That summary also says:
 
 - The machines were slower than those of [the run before](a-country-again.md), and had no IFMA.
 - The first run began before every signer was up, since `bench/country start` does not wait for them all. It gave the worse figures for calm, restarts and the stalling producer.
