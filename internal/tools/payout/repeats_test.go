@@ -18,7 +18,19 @@ var fiveToAnn = ledger.Payment{To: ledger.Key{1}, Amount: 5}.Sign(ledger.Hash{1}
 func afterPaying(t *testing.T, ref, text string) error {
 	rows, err := parse("to;amount;ref;memo\n"+text, "pay")
 	require.NoError(t, err)
-	return newPayout(true, map[string]ledger.Transfer{ref: fiveToAnn}).Compare(rows, ledger.Currency{})
+	err = newPayout(true, map[string]ledger.Transfer{ref: fiveToAnn}).Compare(rows, ledger.Currency{})
+	stranger := ledger.Payment{To: ledger.Key{99}, Amount: 5}.Sign(ledger.Hash{1}, ledger.DevKey(1))
+	withMore := newPayout(true, map[string]ledger.Transfer{ref: fiveToAnn, "a stranger's": stranger})
+	require.Equal(t, err, withMore.Compare(rows, ledger.Currency{}), "a payment to someone else changes nothing")
+	return err
+}
+
+func TestARowOfASortedFileGetsTheRefThatItWasSignedUnder(t *testing.T) {
+	rows, err := parse("ANN,6\nANN,5\nANN,7\n", "pay")
+	require.NoError(t, err)
+	ref := func(number int) string { return NumberedRef("pay", ledger.Key{1}, number) }
+	newPayout(true, map[string]ledger.Transfer{ref(1): fiveToAnn}).Recognise(rows)
+	require.Equal(t, []string{ref(2), ref(1), ref(3)}, []string{rows[0].Ref, rows[1].Ref, rows[2].Ref})
 }
 
 func newPayout(isGiven bool, signed map[string]ledger.Transfer) Past {
