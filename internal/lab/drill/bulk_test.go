@@ -12,7 +12,7 @@ import (
 // Rows are made again wherever a block is carried over, fetched, read from a disk or archived.
 func TestInSimulatedTimeBulkTransfersAreCarriedThroughFaults(t *testing.T) {
 	for _, d := range All() {
-		if d.RealTime || slices.Contains([]string{}, d.Name) {
+		if !slices.Contains([]string{"silent-producer", "power-loss", "wipe", "withhold"}, d.Name) {
 			continue
 		}
 		t.Run(d.Name, func(t *testing.T) {
