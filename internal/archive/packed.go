@@ -2,6 +2,7 @@ package archive
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tallyport/quillway/ledger"
@@ -71,6 +72,9 @@ func (p *packedBlocks) appendPages(object []byte, block *ledger.Block) (_ []byte
 	p.mu.Unlock()
 	if !known || len(block.Transfers) == 0 { // as in a block that the disk lacks
 		return appendPages(object, block.Transfers)
+	}
+	if cap(object)-len(object) < len(kept.pages) { // append would add only a quarter, and so copy an object five times over
+		object = slices.Grow(object, max(len(kept.pages), min(len(object), objectBytes-len(object))))
 	}
 	return append(object, kept.pages...), kept.pageBytes
 }

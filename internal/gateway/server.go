@@ -184,6 +184,10 @@ func encode(body any) []byte {
 }
 
 func appendJSON(buffer []byte, value any) []byte {
+	if batch, ok := value.(*api.BatchReply); ok { // to grow by steps would copy a large one five times over
+		const resultBytes = 224
+		buffer = slices.Grow(buffer, resultBytes*len(batch.Results))
+	}
 	buffer, _ = json.Append(buffer, value, json.SortMapKeys) // replies have only numbers, strings and lists
 	return buffer
 }
