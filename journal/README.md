@@ -183,6 +183,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Gathering approvals](gathering-approvals.md)
 - [Measuring the wait through half-working faults](half-working.md)
 - [Measurements up to ca594a4f](later-measurements.md)
+- [Links, refunds and bank files](links-refunds-and-bank-files.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [No maintenance window](no-maintenance-window.md)
 - [Do the old bugs stay fixed under version 4?](old-bugs-on-version-4.md)
@@ -214,6 +215,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [The producer's part of a wait](the-producers-part-of-a-wait.md)
 - [A way past a forged anchor](trusted-block.md)
+- [Watching a network](watching-a-network.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 - [Where the time goes, with 200 signers and quick blocks](where-the-time-goes.md)
 

@@ -134,7 +134,9 @@ func describeTransfer(t ledger.Transfer, currency currencyReport, all bool) (tex
 	if all || t.Fee() > 0 {
 		text += "\n  fee     " + currency.format(t.Fee())
 	}
-	if len(t.Memo()) > 0 {
+	if id, says := client.RefundedID(t.Memo()); says {
+		text += fmt.Sprintf("\n  memo    refund of %s", id)
+	} else if len(t.Memo()) > 0 {
 		text += fmt.Sprintf("\n  memo    %q", t.Memo())
 	}
 	if t.Kind() == ledger.Hold {

@@ -39,7 +39,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	addGroup(root, "Use a network:",
-		newKeysCommand(), newRekeyCommand(), newSendCommand(), newCancelCommand(), newRefCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
+		newKeysCommand(), newRekeyCommand(), newSendCommand(), newRequestCommand(), newRepayCommand(), newCancelCommand(), newRefCommand(), newPocketCommand(), newReconcileCommand(), newFaucetCommand(),
 		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(), newPassCommand(), newNotifyCommand(),
 	)
 	addGroup(root, "Share an account, or govern a currency:", append(newFreezeCommands(), newSeizeCommand(), newOrderCommand(), newCurrenciesCommand())...)

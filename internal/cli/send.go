@@ -32,7 +32,8 @@ type sendFlags struct {
 	dryRun, sharedKey, evenIfFrozen bool
 	separateRefs, recordChecked     bool
 	trials                          trials
-	onlyMatches                     bool // the file is compared with confirmed payments, which settle how it reads
+	pain                            string // an ISO 20022 file, which stands in for csv
+	onlyMatches                     bool   // the file is compared with confirmed payments, which settle how it reads
 	wait                            client.Status
 }
 
@@ -85,7 +86,7 @@ func bindEvenIfFrozen(cmd *cobra.Command, value *bool) {
 func newSendCommand() *cobra.Command {
 	f := new(sendFlags)
 	command := &cobra.Command{
-		Use:   "send (TO AMOUNT | --csv FILE)",
+		Use:   "send (TO AMOUNT | LINK | --csv FILE | --pain001 FILE)",
 		Short: "Pay someone, or everyone in a CSV file",
 		Long: `Pay, and wait for proof that it is confirmed. Each transfer is written to disk
 before it is sent. After a crash or a timeout, run the same command again: it
@@ -115,6 +116,9 @@ and total are shown before anything is paid. --dry-run stops there, and
 --expect-total pays nothing unless the total is the one that you give. A file that
 could be read in two ways, or whose last line has no end, is paid only with that flag.
 
+A link from "quillway request" is paid once, however often it is given. Quote it.
+--dry-run shows what it asks for, and --expect-total holds it to an amount.
+
 If the network's least fee rises while a payment is pending, it stays pending. Run
 the same command with --max-fee to sign it again with that fee.
 
@@ -128,14 +132,19 @@ the same command with --max-fee to sign it again with that fee.
 		ValidArgsFunction: completeKeys,
 		Args: func(cmd *cobra.Command, args []string) error {
 			switch expects := cmd.Flags().Changed("expect-total"); {
-			case f.csv == "" && len(args) != 2 || f.csv != "" && len(args) != 0:
-				return errors.New("give a receiver and an amount, or else --csv; see `quillway send --help`")
+			case isLink(args) && f.csv+f.pain == "", f.pain != "" && len(args) == 0:
+			case f.pain != "" || f.csv == "" && len(args) != 2 || f.csv != "" && len(args) != 0:
+				return errors.New("give a receiver and an amount, or else a link or a file; see `quillway send --help`")
 			case f.csv == "" && (f.dryRun || expects):
 				return errors.New("--dry-run and --expect-total check a file, so they need --csv")
 			}
 			return nil
 		},
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			if isLink(args) {
+				return f.sendLink(ctx, cmd, c, args[0])
+			}
+			f.csv = cmp.Or(f.csv, f.pain)
 			return f.send(ctx, cmd, c, args, nil)
 		}),
 	}
@@ -146,6 +155,10 @@ the same command with --max-fee to sign it again with that fee.
 	flags.StringVar(&f.expectTotal, "expect-total", "", "pay nothing unless all the file's rows add up to this `amount`, without fees")
 	f.bindRef(command, "your own `name` for this payment or payout")
 	command.MarkFlagsMutuallyExclusive("csv", "memo")
+	flags.StringVar(&f.pain, "pain001", "", "pay every credit transfer of this ISO 20022 `file`, each by its EndToEndId")
+	for _, flag := range []string{"csv", "memo", "amounts", "order"} {
+		command.MarkFlagsMutuallyExclusive("pain001", flag)
+	}
 	return command
 }
 
@@ -232,7 +245,9 @@ func (f *sendFlags) narrowChecks(p *payer) {
 // means its account in the currency of --from.
 func (f *sendFlags) receiver(known currencies, args []string) (to ledger.Key, file []byte, err error) {
 	if f.csv != "" {
-		file, err = os.ReadFile(f.csv)
+		if file, err = os.ReadFile(f.csv); err == nil && f.pain != "" {
+			file, err = f.readPain(known, file)
+		}
 		return ledger.NetworkAccountOf(payout.CurrencyOf(file)), file, err
 	}
 	from, _ := resolveAccount(f.from, 0, known.named) // the caller reports its faults

@@ -25,7 +25,7 @@ import (
 func newStatementCommand() *cobra.Command {
 	var f networkFlags
 	var period client.Period
-	var asCSV bool
+	var asCSV, asCamt bool
 	var known client.Cursor
 	command := &cobra.Command{
 		Use:   "statement [ACCOUNT]",
@@ -62,6 +62,8 @@ standard error.`,
 					formatTime(s.Since), formatTime(s.Latest.Proof.Header.Time()))
 			case f.asJSON:
 				return show(cmd, true, reportStatement(s), "")
+			case asCamt:
+				return printCamt(cmd, c, s)
 			case asCSV:
 				cmd.PrintErr(describeProof(s))
 				return csv.NewWriter(cmd.OutOrStdout()).WriteAll(statementRows(s))
@@ -74,7 +76,8 @@ standard error.`,
 	command.Flags().Var(timeFlag{&period.Until}, "until", "the moment after its end (default: now)")
 	command.Flags().Var(cursorFlag{&known}, "from", "a known balance before the period, as HEIGHT,INDEX,BALANCE,NONCE")
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
-	command.MarkFlagsMutuallyExclusive("csv", "json")
+	command.Flags().BoolVar(&asCamt, "camt053", false, "print an ISO 20022 statement")
+	command.MarkFlagsMutuallyExclusive("csv", "json", "camt053")
 	return command
 }
 
@@ -162,6 +165,9 @@ func statementRows(s *client.Statement) [][]string {
 // harmlessMemo gives a memo as text only if neither a terminal nor a spreadsheet would act on it,
 // since any stranger can write one. All others are 0x and their hex.
 func harmlessMemo(memo []byte) string {
+	if id, says := client.RefundedID(memo); says {
+		return "refund of " + id.String() // longer than any memo of text
+	}
 	text := string(memo)
 	first, _ := utf8.DecodeRuneInString(text)
 	plain := utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) || r == ';' })

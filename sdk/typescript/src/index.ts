@@ -20,6 +20,7 @@ export { type Cursor, HoleError, NoChainIdError, NoOpeningError, OmissionError, 
 export { KeyOrder, type KeyOrderFile } from "./keyorder.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
+export { Link, LinkExpiredError, type LinkTerms } from "./link.js";
 export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Owner } from "./owner.js";
@@ -30,6 +31,7 @@ export { currencyOf, isPocket, Policy } from "./policy.js";
 export { type KeyOrderTerms, KEYS_CHANGED, type ProvenKeys, type Role } from "./presentkeys.js";
 export { Approval, type KeyChange } from "./rekey.js";
 export { type Claim, namedRef, NO_REF } from "./ref.js";
+export { refundedId, type RefundTerms, RefundTooLargeError } from "./refund.js";
 export type { Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";

@@ -1,12 +1,11 @@
 // A web wallet that pays, reloads, orders the same payment again, and sees it credited.
 
-import { baseNode, browserSignerCache, BrowserStore, Client, PrivateKey } from "../src/index.js";
+import { baseNode, browserSignerCache, BrowserStore, Client, Link, PrivateKey } from "../src/index.js";
 
 async function main(): Promise<object | undefined> {
-  const { gateways, chainId, base, to, pass } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
-    "gateways" | "chainId" | "base" | "to" | "pass",
-    string
-  >;
+  const { gateways, chainId, base, to, pass, link } = Object.fromEntries(
+    new URLSearchParams(location.search),
+  ) as Record<"gateways" | "chainId" | "base" | "to" | "pass" | "link", string>;
   const config = {
     gateways: gateways.split(","),
     chainId,
@@ -21,7 +20,7 @@ async function main(): Promise<object | undefined> {
   };
   const client = await Client.connect({ ...config, base: baseNode(base), fetch: watching });
   const wallet = client.wallet(PrivateKey.dev(9), await BrowserStore.open(chainId));
-  const { id } = await wallet.send({ ref: "order-1", to, amount: 250n });
+  const { id } = await wallet.send(link ? Link.parse(link, chainId).payment() : { ref: "order-1", to, amount: 250n });
   const first = sessionStorage.getItem("id");
   if (!first) {
     sessionStorage.setItem("id", id);

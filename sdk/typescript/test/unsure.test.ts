@@ -65,7 +65,8 @@ async function stored(client: Client): Promise<Wallet> {
 await change(devnet, "settings", "--rule-version", "4");
 while ((await honest.present(patiently)).epoch.ruleVersion < 4);
 const [newcomer, food] = [PrivateKey.dev(25), { ref: "food", to: PrivateKey.dev(26).address, amount: 3n }];
-assert.ok(reached((await honest.wallet(newcomer).send(food, patiently)).status));
+const fed = await honest.wallet(newcomer).send(food, patiently);
+assert.ok(reached(fed.status));
 const [cold, phone] = [PrivateKey.dev(27), PrivateKey.dev(28)];
 const [approver, spender] = [Policy.of(1, [cold.publicKey]), Policy.of(1, [phone.publicKey])];
 const rekeying = { account: cold.address, approver, spender };
@@ -122,6 +123,7 @@ const questions: Record<string, Question> = {
   send: async (c, until) => fates(await c.wallet(newcomer).send(food, until)),
   closeRefs: async (c, until) => fates(...(await c.wallet(newcomer).closeRefs("refused", [food.ref], until))),
   newRef: async (c, until) => (await c.wallet(newcomer).newRef(until)).split("-")[2],
+  newRefund: (c, until) => c.wallet(PrivateKey.dev(26)).newRefund(fed.id, until),
   usesRefs: async (c, until) => [await c.wallet(newcomer).usesRefs(until)],
   publish: (c, until) =>
     c

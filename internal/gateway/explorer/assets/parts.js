@@ -5,6 +5,7 @@ import {chain} from './network.js';
 
 export const FINAL_DEPTH = 6;
 export const QUORUM = 0.7;
+const REFUND_MEMO = /^726566756e643a(.{64}).{32}$/; // "refund:", an id and a name's hash
 const MAX_LINKED = 10_000;
 
 // Amounts come as decimal strings, and may be too large for a Number.
@@ -55,6 +56,8 @@ export const harmless = text => text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\uff
 
 export function memo(hex) {
   if (!hex) return html('span.muted', '–');
+  const [, refunded] = hex.match(REFUND_MEMO) ?? [];
+  if (refunded) return html('span.memo', 'refund of ', link(`transfer/${refunded}`, html('code', short(refunded))));
   try {
     const text = new TextDecoder('utf-8', {fatal: true}).decode(fromHex(hex));
     if (!/\p{Cc}/u.test(text)) return html('span.memo', untrusted(text));
