@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -20,6 +21,8 @@ type carrier struct {
 	pending  []*order
 	progress func(decided, total int)
 	told     int // what progress was last given
+	toldAt   time.Time
+	booking  sync.WaitGroup // the rows of bulk transfers go into the book while more are sent
 
 	// These are of the present attempt.
 	out       map[*Outcome]*order
@@ -36,6 +39,7 @@ type carrier struct {
 func (c *carrier) deliver(ctx context.Context) {
 	_, release := c.client.routeOf(c.key, 0) // so that the sender keeps its gateway from one attempt to the next
 	defer release()
+	defer c.booking.Wait()
 	for misses := 0; len(c.pending) > 0 && ctx.Err() == nil && c.stopped == nil; {
 		left := len(c.pending)
 		isQuick := c.attempt(ctx)
@@ -142,6 +146,7 @@ func (c *carrier) lookAt(ctx context.Context, orders []*order) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, holePatiences*c.client.config.Patience)
 	defer cancel()
+	c.booking.Wait() // the book then need not read those
 	err := c.follow(ctx, orders, c.provenAccount())
 	if isStoreBehind(err) || errors.Is(err, errFalseCheckpoint) {
 		c.stopped = err
@@ -239,7 +244,11 @@ func (c *carrier) endTurn() {
 
 // collect takes the transfers that have been proven confirmed.
 func (c *carrier) collect(ctx context.Context) {
-	entries := c.collectBulks()
+	if rows := c.collectBulks(); len(rows) > 0 {
+		c.bulksAt.Store(new(time.Now()))
+		c.booking.Go(func() { c.addToBook(ctx, rows) })
+	}
+	var entries []Entry
 	c.mu.Lock()
 	for outcome, o := range c.out {
 		if outcome.Paid() {
@@ -251,11 +260,11 @@ func (c *carrier) collect(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	c.addToBook(ctx, entries)
-	if c.progress == nil {
+	if c.progress == nil || len(c.bulks) > 0 && time.Since(c.toldAt) < time.Second { // a count reads every order
 		return
 	}
 	if decided := len(c.orders) - len(c.unused(c.pending)); decided > c.told {
-		c.told = decided
+		c.told, c.toldAt = decided, time.Now()
 		c.progress(decided, len(c.orders))
 	}
 }

@@ -178,6 +178,9 @@ func (w *Wallet) followInBackground(ctx context.Context) {
 			return
 		case <-ticks.C:
 		}
+		if at := w.bulksAt.Load(); at != nil && time.Since(*at) < followEvery {
+			continue // a payout is getting through, and reading its rows back would halve its speed
+		}
 		if w.hasBook.Load() && before.Proof != nil && w.client.prove(0) > before.Height {
 			_ = w.advanceBook(ctx, before)
 			_ = w.tryRefresh(ctx, time.Now().Add(-followEvery/2))

@@ -59,15 +59,6 @@ func (w *Wallet) signPayment(p ledger.Payment) (ledger.Transfer, error) {
 	return p.SignAs(chainID, w.key, policy, w.signers[:policy.Needed]...)
 }
 
-// signPayments signs all or none.
-func (w *Wallet) signPayments(payments []ledger.Payment) ([]ledger.Transfer, error) {
-	signed := make([]ledger.Transfer, len(payments))
-	return signed, w.signEach(len(payments), 1, func(i int) (err error) {
-		signed[i], err = w.signPayment(payments[i])
-		return err
-	})
-}
-
 // signEach makes so many signatures, each for about so many payments, until one fails. Keys that are at hand sign on every core,
 // and any others from one goroutine.
 func (w *Wallet) signEach(count, paymentsEach int, sign func(i int) error) error {

@@ -57,6 +57,7 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 	w.mu.Unlock()
 	var small []int // the first payments to their receivers that would not open them
 	seen, wanted := map[ledger.Key]bool{}, map[ledger.Key]receiverQuestion{}
+	hasSmall := slices.ContainsFunc(payments, func(p Payment) bool { return !rules.opensAnyone(p) })
 	for i, p := range payments {
 		if signed[i] != nil {
 			continue
@@ -64,7 +65,9 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 		if spender, matters := p.spender(w.key); matters && mayFreeze {
 			wanted[spender] = isFrozen
 		}
-		if !seen[p.To] && !rules.opensAnyone(p) && !w.knowsOpen(p.To) {
+		if !hasSmall {
+			continue
+		} else if !seen[p.To] && !rules.opensAnyone(p) && !w.knowsOpen(p.To) {
 			small, wanted[p.To] = append(small, i), max(wanted[p.To], isOpen)
 		}
 		seen[p.To] = true
