@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -50,8 +51,8 @@ func (w *Wallet) IsNewRef(text string) bool {
 func (w *Wallet) deriveMintKey() (once.MintKey, error) {
 	if w.mintKey != nil {
 		return *w.mintKey, nil
-	} else if w.badKey != nil {
-		return once.MintKey{}, w.badKey
+	} else if w.badKey != nil || w.signers == nil {
+		return once.MintKey{}, cmp.Or(w.badKey, errKeyless)
 	}
 	message := once.MintKeyMessage(w.client.Genesis().ChainID(), w.key)
 	var signatures [][]byte
@@ -69,7 +70,7 @@ func (w *Wallet) deriveMintKey() (once.MintKey, error) {
 
 // readMinted gives an order the checkpoint in its text, if the wallet's keys put it there. The caller holds w.mu.
 func (w *Wallet) readMinted(o *order) error {
-	if !w.IsNewRef(o.text) {
+	if !w.IsNewRef(o.text) || w.signers == nil {
 		return nil
 	}
 	key, err := w.deriveMintKey()

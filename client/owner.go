@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -50,9 +51,19 @@ func (c *Client) NewAccountWallet(account ledger.Key, policy ledger.Policy, stor
 	return w.readAsOwner()
 }
 
+// NewKeylessWallet is NewAccountWallet for a machine that only drafts: see DraftPayout. It can check and reconcile its store, and
+// signs nothing. The policy is zero for a plain key.
+func (c *Client) NewKeylessWallet(account ledger.Key, policy ledger.Policy, store Store) *Wallet {
+	return c.newWallet(account, policy, store)
+}
+
+var errKeyless = errors.New("this wallet has no keys")
+
 func (w *Wallet) signPayment(p ledger.Payment) (ledger.Transfer, error) {
 	chainID := w.client.Genesis().ChainID()
-	if w.policy.IsZero() && p.Generation == 0 {
+	if w.signers == nil {
+		return nil, errKeyless
+	} else if w.policy.IsZero() && p.Generation == 0 {
 		return p.SignWith(chainID, w.signers[0])
 	}
 	policy := w.spender()

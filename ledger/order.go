@@ -170,12 +170,14 @@ func (o *Order) UnmarshalJSON(data []byte) error {
 		return err
 	} else if read.preview.Kind() == Exchange {
 		return errLegAlone
+	} else if read.preview.IsBulk() { // a co-signer would be shown a payment of 0, and not its rows
+		return errors.New("a bulk transfer is signed only by a wallet with all its keys, or as part of a payout")
 	}
 	*o = read
 	return nil
 }
 
-// read also takes a leg of an exchange.
+// read also takes a leg of an exchange, and a part of a payout.
 func (o *Order) read(data []byte) error {
 	file, err := readOrderFile(data)
 	if err != nil {
@@ -188,8 +190,6 @@ func (o *Order) read(data []byte) error {
 	read, err := newOrder(file.ChainID, unsigned)
 	if err != nil {
 		return fmt.Errorf("not an order: %w", err)
-	} else if read.preview.IsBulk() { // a co-signer would be shown a payment of 0, and not its rows
-		return errors.New("a bulk transfer is signed only by a wallet with all its keys, and never from a file")
 	}
 	if err := read.adopt(file.Signatures); err != nil {
 		return err

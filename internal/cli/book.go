@@ -68,6 +68,11 @@ func (p *payer) learnRows(book *sentBook, read *payoutFile) {
 	if len(book.byRef) == 0 {
 		return
 	}
+	for _, text := range p.folder.Drafted() { // once paid, they count as if they had been signed here
+		if e, isUsed := book.byRef[ledger.NamedRef(p.Key(), text)]; isUsed && read.Signed[text] == nil && !e.Transfer.IsClose() {
+			read.Signed[text] = e.Transfer
+		}
+	}
 	for _, row := range read.Rows {
 		if e, isUsed := book.byRef[ledger.NamedRef(p.Key(), row.Ref)]; isUsed && read.Signed[row.Ref] == nil && !e.Transfer.IsClose() {
 			read.Signed[row.Ref] = e.Transfer

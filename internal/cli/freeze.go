@@ -55,6 +55,7 @@ func newFreezeCommand(verb string, kind ledger.TransferKind, short, long string)
 	}
 	f.bindPayer(command, "", "the freezer's key or `policy` (default: whichever of yours it is)")
 	f.bindWallet(command, verb+" every account in this `file`")
+	command.MarkFlagsMutuallyExclusive("order", "csv")
 	f.bindSharedKey(command)
 	return command
 }

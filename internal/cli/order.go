@@ -23,7 +23,8 @@ func newOrderCommand() *cobra.Command {
 		Short: "Sign a transfer on several machines, or offline, and send it",
 		Long: `An order is a transfer in a file, which collects signatures. "send", "freeze",
 "unfreeze", "seize" and "pocket" write one if they are given --order, and need no key
-for it. An exchange is one order, with both of its legs.
+for it. An exchange is one order, with both of its legs, and so is a payout from
+"send --csv", with all its rows.
 
 Co-signers may pass one file round, or sign copies side by side. The file holds no
 secret, but whoever has enough signatures can send it until it expires, by default
@@ -36,12 +37,14 @@ after three days. docs/money.md is the guide.`,
 	return command
 }
 
+var errNamesNoSigners = errors.New("--from is an address, which does not say who may sign; name its policy")
+
 // writeOrder drafts a transfer for co-signers.
 func (f *sendFlags) writeOrder(ctx context.Context, cmd *cobra.Command, c *client.Client, from source, payment client.Payment) error {
 	if from.unproven != nil {
 		return from.unproven
 	} else if from.address.HasPolicy() && from.policy.IsZero() {
-		return errors.New("--from is an address, which does not say who may sign; name its policy")
+		return errNamesNoSigners
 	}
 	order, err := c.NewOrder(ctx, client.Draft{Policy: from.policy, From: from.address, Payment: payment, Nonce: given(cmd.Flags(), "nonce", &f.nonce)})
 	if err != nil {
@@ -151,8 +154,26 @@ func describeSigning(order cosigned, keys []ledger.Key) string {
 	return text
 }
 
+func describeExpiry(t ledger.Transfer) string {
+	expiry := "never"
+	if t.ValidUntil() > 0 {
+		expiry = fmt.Sprint("after block ", t.ValidUntil())
+	}
+	if deadline := formatTime(time.UnixMilli(int64(t.DeadlineMillis()))); t.DeadlineMillis() > 0 && t.ValidUntil() > 0 {
+		expiry = "at " + deadline + ", or " + expiry
+	} else if t.DeadlineMillis() > 0 {
+		expiry = "at " + deadline
+	}
+	return expiry
+}
+
+const unnamedCurrency = "\nWARNING: the amounts count the smallest unit, since this machine knows no name for the currency. If it has one, give --settings.\n"
+
 // showOrder shows all that a signature would cover, from the order's own bytes.
 func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencies, last string) error {
+	if payout, ok := order.(payoutOrder); ok {
+		return showPayout(cmd, asJSON, payout, known, last)
+	}
 	transfers, signed := order.preview(), order.Signers()
 	t, text, unnamed := transfers[0], fmt.Sprintf("An order on chain %s:", order.ChainID().Short()), false
 	var legs []transferReport
@@ -164,21 +185,13 @@ func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencie
 		text += fmt.Sprintf("%s\n  nonce   %d", describeTransfer(t, currency, true), t.SignedNonce())
 		legs, unnamed = append(legs, reportTransfer(t, currency)), unnamed || currency.Code == ""
 	}
-	expiry := "never"
-	if t.ValidUntil() > 0 {
-		expiry = fmt.Sprint("after block ", t.ValidUntil())
-	}
-	if deadline := formatTime(time.UnixMilli(int64(t.DeadlineMillis()))); t.DeadlineMillis() > 0 && t.ValidUntil() > 0 {
-		expiry = "at " + deadline + ", or " + expiry
-	} else if t.DeadlineMillis() > 0 {
-		expiry = "at " + deadline
-	}
+	expiry := describeExpiry(t)
 	if t.Since() > 0 || t.Ref().IsNamed() { // no order of this program's has either
 		expiry += fmt.Sprintf("\n  ref     %s, claimed unused up to block %d. It may be paid beside another order with its nonce.", t.Ref(), t.Since())
 	}
 	text += fmt.Sprintf("\n  expires %s\n  id      %s\n\n%s", expiry, order.ID(), describeSigning(order, maySign(t)))
 	if unnamed {
-		text += "\nWARNING: the amounts count the smallest unit, since this machine knows no name for the currency. If it has one, give --settings.\n"
+		text += unnamedCurrency
 	}
 	report := struct {
 		ID ledger.Hash `json:"id"`
@@ -195,7 +208,7 @@ func showOrder(cmd *cobra.Command, asJSON bool, order orderFile, known currencie
 
 func newShowOrderCommand() *cobra.Command {
 	var trust offlineFlags
-	var asJSON bool
+	var asJSON, rows bool
 	command := &cobra.Command{
 		Use:   "show ORDER...",
 		Short: "Show what an order says, and who has signed these copies of it",
@@ -208,12 +221,16 @@ func newShowOrderCommand() *cobra.Command {
 			order, err := readOrder(network.genesis, files)
 			if err != nil {
 				return err
+			} else if rows {
+				return listRows(cmd, order, network.currencies)
 			}
 			return showOrder(cmd, asJSON, order, network.currencies, "")
 		},
 	}
 	trust.bind(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	command.Flags().BoolVar(&rows, "rows", false, "print a payout's rows, as CSV")
+	command.MarkFlagsMutuallyExclusive("json", "rows")
 	return command
 }
 
@@ -318,6 +335,8 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			transfers, err := order.finish()
 			if err != nil {
 				return fmt.Errorf("%w; `quillway order show` says who has yet to sign", err)
+			} else if payout, ok := order.(payoutOrder); ok {
+				return submitPayout(ctx, cmd, c, payout, wait, f.asJSON)
 			}
 			t, known := transfers[0], currenciesOf(ctx, c)
 			currency := known.shown(t.Currency())

@@ -17,7 +17,7 @@ type cosigned interface {
 	Sign(signer crypto.Signer) error
 }
 
-// An orderFile collects signatures for one transfer, or for both legs of an exchange.
+// An orderFile collects signatures for one transfer, both legs of an exchange, or all parts of a payout.
 type orderFile interface {
 	cosigned
 	json.Unmarshaler
@@ -28,7 +28,7 @@ type orderFile interface {
 	merge(other orderFile) error
 }
 
-var errMixedOrders = errors.New("those are different orders, since only one is an exchange")
+var errMixedOrders = errors.New("those are different orders, since only one is an exchange or a payout")
 
 type singleOrder struct{ *ledger.Order }
 
@@ -75,6 +75,8 @@ func parseOrder(data []byte) (orderFile, error) {
 			return nil, errors.New("not an order: it has both a transfer and an exchange")
 		}
 		order = tradeOrder{new(ledger.Trade)}
+	} else if fields["parts"] != nil {
+		order = payoutOrder{new(ledger.Payout)}
 	}
 	return order, order.UnmarshalJSON(data)
 }

@@ -87,6 +87,7 @@ type payerFlags struct {
 	from, maxFee string
 	keys         []string
 	unit         sheet.Unit
+	onlyDrafts   bool // so it needs no keys
 }
 
 func (f *payerFlags) bindPayer(cmd *cobra.Command, usual, usage string) {
@@ -131,9 +132,11 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 	if err != nil {
 		return nil, err
 	}
-	signers, err := f.signers(ring, from.account)
-	if err != nil {
-		return nil, err
+	var signers []crypto.Signer
+	if !f.onlyDrafts {
+		if signers, err = f.signers(ring, from.account); err != nil {
+			return nil, err
+		}
 	}
 	maxFee, err := from.optionalAmount("max-fee", f.maxFee)
 	if err != nil {
@@ -156,7 +159,9 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 }
 
 func walletOf(c *client.Client, from account, store client.Store, signers []crypto.Signer) *client.Wallet {
-	if from.policy.IsZero() {
+	if signers == nil {
+		return c.NewKeylessWallet(from.address, from.policy, store)
+	} else if from.policy.IsZero() {
 		return c.NewWallet(signers[0], store)
 	}
 	return c.NewAccountWallet(from.address, from.policy, store, signers...)

@@ -94,6 +94,9 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	for i := range payments {
 		payments[i].Expires = left
 	}
+	if f.order != "" {
+		return f.writePayout(ctx, cmd, p, read, payments)
+	}
 	outcomes, err := p.confirm(ctx, payments, func() error { return cmp.Or(p.checkAgain(read), p.refuseUnchecked()) }, client.Options{Wait: f.wait, Progress: func(decided, total int) {
 		cmd.PrintErrf("  %d of %d done\n", decided, total)
 	}})

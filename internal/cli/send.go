@@ -64,7 +64,6 @@ func (f *sendFlags) bindWallet(cmd *cobra.Command, csvUsage string) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.csv, "csv", "", csvUsage)
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and say what it would do, but send nothing")
-	cmd.MarkFlagsMutuallyExclusive("order", "csv")
 }
 
 // bindSending adds those of a command that can also sign and send one transfer.
@@ -128,7 +127,8 @@ the same command with --max-fee to sign it again with that fee.
   quillway send qw1... 250 --from shop --ref till-3/88 --expires 7s
   quillway send --csv payroll.csv --ref 2027-01 --dry-run
   quillway send --csv payroll.csv --ref 2027-01 --expect-total 1284000
-  quillway send qw1... 50000USD --from treasury --order topup.json`,
+  quillway send qw1... 50000USD --from treasury --order topup.json
+  quillway send --csv payroll.csv --ref 2027-01 --from treasury --order payroll.order`,
 		ValidArgsFunction: completeKeys,
 		Args: func(cmd *cobra.Command, args []string) error {
 			switch expects := cmd.Flags().Changed("expect-total"); {
@@ -172,7 +172,6 @@ func (f *sendFlags) bindRef(cmd *cobra.Command, usage string) {
 	f.bindSharedKey(cmd)
 	cmd.Flags().BoolVar(&f.separateRefs, "separate-refs", false, "pay a ref even if this wallet has signed it from another account")
 	bindRefounding(cmd, &f.trials, &f.recordChecked)
-	cmd.MarkFlagsMutuallyExclusive("order", "ref")
 }
 
 func bindTrials(cmd *cobra.Command, separate *trials) {
@@ -210,7 +209,15 @@ func (f *sendFlags) send(ctx context.Context, cmd *cobra.Command, c *client.Clie
 	if asHold != nil {
 		payment = asHold(from.address, payment)
 	}
-	if f.order != "" {
+	switch {
+	case f.order == "":
+	case f.csv == "" && f.ref != "":
+		return errors.New("an order for one payment has no --ref; its file is its record")
+	case f.csv != "" && cmd.Flags().Changed("nonce"):
+		return errors.New("a payout's order has the account's next nonce, so leave out --nonce")
+	case from.address.HasPolicy() && from.policy.IsZero():
+		return errNamesNoSigners
+	case f.csv == "":
 		return f.writeOrder(ctx, cmd, c, from, payment)
 	}
 	if f.csv == "" {
@@ -220,7 +227,7 @@ func (f *sendFlags) send(ctx context.Context, cmd *cobra.Command, c *client.Clie
 		}
 		defer unlock()
 	}
-	f.maxFee = cmp.Or(f.maxFee, f.fee)
+	f.maxFee, f.onlyDrafts = cmp.Or(f.maxFee, f.fee), f.order != ""
 	p, err := f.openPayer(ctx, c, from)
 	if err != nil {
 		return err

@@ -38,12 +38,16 @@ const (
 	rowsEnterWindow     rule = "a paid row's ref enters the window"
 	usedRowIsSkipped    rule = "a row whose stub is in the window is skipped"
 	claimCoversRows     rule = "a bulk transfer's claim holds for each of its rows"
+	oldKeysAreRefused   rule = "a transfer from before a change of keys is refused"
+	keysLeaveNonce      rule = "a change of keys leaves the nonce as it is"
+	onlyUnnamedEnd      rule = "only an unnamed ref is rejected by a change of keys"
 )
 
 const windowStubs, windowBlocks, namedRefs, oldRefs = 3, 4, 6, 3
 
 type signed struct {
 	chain, ref, nonce, since, deadline int
+	generation                         int
 	tagged, closes, unnamed            bool // a tagged transfer is an earlier release's, and only its store knows its ref
 
 	rows     [3]int // the refs of a bulk transfer's rows, which may repeat
@@ -53,6 +57,7 @@ type signed struct {
 
 type proof struct {
 	height, date, nonce int
+	generation          int
 	fenced              bool
 }
 
@@ -131,10 +136,16 @@ func (w *world) block() {
 		}
 		isUsed := !t.tagged && w.has(stubIsUnused) && slices.ContainsFunc(n.stubsAbove(n.floor), func(u signed) bool { return u.ref == t.ref })
 		isLate := t.deadline != 0 && account.date > t.deadline && w.has(blockMeetsDeadlines)
-		if isInPlace && !isUsed && !isLate && t.chain == n.id {
+		isEnded := t.generation != account.generation && w.has(oldKeysAreRefused)
+		if isInPlace && !isUsed && !isLate && !isEnded && t.chain == n.id {
 			account.nonce, account.fenced = account.nonce+1, account.fenced || !t.tagged
 			n.blocks[h], w.history = append(n.blocks[h], t), append(w.history, t)
 			w.payRows(t, &account)
+		}
+	}
+	if w.IntN(25) == 0 { // a sponsor changes the keys
+		if account.generation++; !w.has(keysLeaveNonce) {
+			account.nonce = 0
 		}
 	}
 	n.proofs = append(n.proofs, account)
@@ -219,7 +230,7 @@ func (w *world) order() {
 			return
 		}
 	}
-	t := signed{chain: w.net.id, ref: ref, nonce: b.at.nonce, since: b.at.height, closes: w.IntN(4) == 0, unnamed: ref < 0}
+	t := signed{chain: w.net.id, ref: ref, nonce: b.at.nonce, since: b.at.height, generation: b.at.generation, closes: w.IntN(4) == 0, unnamed: ref < 0}
 	if w.IntN(3) == 0 {
 		t.deadline = b.at.date + 1 + w.IntN(12)
 	}
@@ -249,14 +260,15 @@ func (w *world) inBulk(t signed, b book) signed {
 	return t
 }
 
-// expire calls a transfer's ref rejected if a whole book lacks it at a date that has reached its deadline.
+// expire calls a transfer's ref rejected if a whole book lacks it at a date that has reached its deadline, or after a change of keys.
 func (w *world) expire() {
 	if len(w.signed) == 0 {
 		return
 	}
 	t, b := w.signed[w.IntN(len(w.signed))], w.follow(w.open())
-	isOver := !b.stopped && t.chain == b.chain && t.deadline != 0 && b.at.date >= t.deadline
-	if isOver && (t.unnamed || !w.has(onlyUnnamedExpire)) && !slices.ContainsFunc(b.entries, func(u signed) bool { return u.ref == t.ref }) {
+	isLate := t.deadline != 0 && b.at.date >= t.deadline && (t.unnamed || !w.has(onlyUnnamedExpire))
+	isEnded := b.at.generation > t.generation && (t.unnamed || !w.has(onlyUnnamedEnd))
+	if !b.stopped && t.chain == b.chain && (isLate || isEnded) && !slices.ContainsFunc(b.entries, func(u signed) bool { return u.ref == t.ref }) {
 		w.rejected[t.ref] = true
 	}
 }
@@ -321,6 +333,7 @@ func TestTheModelNeedsEachOfItsRules(t *testing.T) {
 	for _, without := range []rule{
 		stubIsUnused, sinceIsRemembered, fenceRefusesTags, blockMeetsDeadlines, sinceWaitsForFence, receiptsMatchNonce, receiptsAreDistinct,
 		unknownTagStops, rejectionNeedsClose, onlyUnnamedExpire, noncesAreCarried, rowsRaiseNonce, rowsEnterWindow, usedRowIsSkipped, claimCoversRows,
+		oldKeysAreRefused, keysLeaveNonce, onlyUnnamedEnd,
 	} {
 		isSafe := true
 		for seed := uint64(0); isSafe && seed < 20_000; seed++ {

@@ -63,6 +63,18 @@ func (a Account) Unended() (Roster, error) {
 	return r, err
 }
 
+// Drafted returns the refs of the rows that this machine has drafted for co-signers, which its store never sees. A note that is lost or
+// damaged only has a person asked about their payments.
+func (a Account) Drafted() []string {
+	r, _ := readRoster(string(a) + ".drafted")
+	return r.Refs
+}
+
+// NoteDrafted durably adds to what Drafted returns. The caller holds the store.
+func (a Account) NoteDrafted(refs []string) error {
+	return Roster{Refs: a.Drafted()}.saveWith(string(a)+".drafted", refs...)
+}
+
 // hasRun reports whether any file is noted as a payout's.
 func (a Account) hasRun(payout string) (bool, error) {
 	marks, err := os.ReadDir(string(a) + ".refs")

@@ -23,13 +23,11 @@ import {
   intervalOf,
   lastHeightOf,
   leastFee,
+  ORDER_LIFE_MS,
   PocketStateError,
 } from "./terms.js";
 import { Trade } from "./trade.js";
 import { checkNewReceiver, copyMemo, mayHaveRef, newTag, type Terms, TERMS_FIELDS } from "./transfer.js";
-
-/** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
-const ORDER_LIFE_MS = 3 * 86_400_000;
 
 /** A transfer for co-signers. Its currency is that of `to`. */
 export interface OrderTerms extends Omit<Terms, "amount" | "to"> {

@@ -26,6 +26,8 @@ export { type Outcome, reached, type SendOptions, type Status } from "./outcome.
 export type { Owner } from "./owner.js";
 export type { Reader } from "./passes.js";
 export { createPasskey, openPasskey, type PasskeyOptions } from "./passkey.js";
+export type { PayoutTerms } from "./pay/payout.js";
+export { Payout, type PayoutFile, type PayoutRow } from "./payout.js";
 export { Pocket } from "./pocket.js";
 export { currencyOf, isPocket, Policy } from "./policy.js";
 export { type KeyOrderTerms, KEYS_CHANGED, type ProvenKeys, type Role } from "./presentkeys.js";

@@ -29,8 +29,8 @@ export interface OrderFile {
 
 /** Lets a `Trade` make the orders for its legs. Nobody else may, or one leg could be signed with the other unseen. */
 export const AS_LEG = Symbol("as a leg");
-/** Lets a wallet sign its own bulk transfer. No file may hold one, since `describe` would not show its rows. */
-export const AS_OWN = Symbol("as the wallet's own");
+/** Lets a wallet sign its own bulk transfer, and a `Payout` its parts. No order's file may hold one, since `describe` would not show its rows. */
+export const AS_BULK = Symbol("as a bulk transfer");
 
 /**
  * A transfer with the signatures that it has so far. Each of those has been checked. Its fields are read
@@ -59,8 +59,8 @@ export class Order extends Unsigned {
       "this is one leg of an exchange, which is signed only together with the other",
     );
     demand(
-      !order.isRow && (!order.listing || role === AS_OWN),
-      "a bulk transfer is signed only by a wallet with all its keys",
+      !order.isRow && (!order.listing || role === AS_BULK),
+      "a bulk transfer is signed only by a wallet with all its keys, or as part of a payout",
     );
     return order;
   }
@@ -146,7 +146,7 @@ export class Order extends Unsigned {
       take: taken,
       return: taken,
       exchange: taken,
-      bulk: undefined, // no file has one
+      bulk: undefined, // `Payout` describes one
       skipped: undefined,
       rekey: this.approval && `${describeChange(this.approval.change)} Pay it ${amount} from ${from}.`,
     };

@@ -3,7 +3,7 @@
 import { concat, demand } from "./codec.js";
 import { onlyFields } from "./fields.js";
 import { parseAddress, PrivateKey, type Signer } from "./keys.js";
-import { AS_OWN, Order } from "./order.js";
+import { AS_BULK, Order } from "./order.js";
 import { currencyOf, type CurrencyRef, isMarked, numberOf, Policy } from "./policy.js";
 import { isBehind } from "./rekey.js";
 import { isKeyed, messageOf, signBody, Transfer } from "./transfer.js";
@@ -46,7 +46,7 @@ export async function signAll(sender: Sender, bodies: Uint8Array[]): Promise<Tra
 export const spenderOf = ({ policy, account }: Pick<Sender, "policy" | "account">) => policy ?? Policy.of(1, [account]);
 
 async function signUnder(chainId: string, policy: Policy, signers: Signer[], body: Uint8Array): Promise<Transfer> {
-  const order = Order.ofUnsigned(chainId, concat(body, policy.bytes), AS_OWN);
+  const order = Order.ofUnsigned(chainId, concat(body, policy.bytes), AS_BULK);
   for (const signer of signers) await order.sign(signer);
   return order.transfer();
 }

@@ -217,3 +217,6 @@ export function expiryOf(
 export class BlockedError extends Error {
   override name = "BlockedError";
 }
+
+/** Time for co-signers to come back from a weekend. Until it ends, whoever holds enough signatures can send the order. */
+export const ORDER_LIFE_MS = 3 * 86_400_000;

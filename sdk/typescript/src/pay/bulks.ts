@@ -38,12 +38,17 @@ function mayShare(o: Drafted, first: Drafted): boolean {
   return isRow && endsAlike && isSameDraft(signed!, first.state.signed!) && o.generation === first.generation;
 }
 
-/** Cuts orders that are to be signed into those that share a signature. A call that keeps its receipts shares none. */
-export function inBulks<T extends Drafted>({ prover, settings }: Payer, orders: T[]): T[][] {
-  if (orders.length <= MAX_KEPT_RECEIPTS) return orders.map((o) => [o]);
+/** Says whether a bulk transfer may have so many rows, whose list has so many bytes. */
+export function fitsInBulk({ prover, settings }: Payer, rows: number, listed: number): boolean {
   // A bulk transfer passes the slowest link that a portion of single transfers does.
   const mostListed = Math.min(LEAST_PORTION, prover.routes.lowestCeiling) * MAX_PLAIN_BYTES - 2 * MAX_SINGLE_BYTES;
   const mostInBlock = settings.maxBlockBytes / 4 - 2 * MAX_SINGLE_BYTES;
+  return listed <= mostListed && 2 * listed + rows * ROW_GROWTH_BYTES <= mostInBlock;
+}
+
+/** Cuts orders that are to be signed into those that share a signature. A call that keeps its receipts shares none. */
+export function inBulks<T extends Drafted>(payer: Payer, orders: T[]): T[][] {
+  if (orders.length <= MAX_KEPT_RECEIPTS) return orders.map((o) => [o]);
   const groups: T[][] = [];
   for (let first = 0; first < orders.length; first += groups.at(-1)!.length) {
     let count = 0;
@@ -51,7 +56,7 @@ export function inBulks<T extends Drafted>({ prover, settings }: Payer, orders: 
       const o = orders[first + count]!;
       if (!mayShare(o, orders[first]!)) break;
       listed += LISTED_ROW_BYTES + memoBytes(o.payment!).length;
-      if (listed > mostListed || 2 * listed + (count + 1) * ROW_GROWTH_BYTES > mostInBlock) break;
+      if (!fitsInBulk(payer, count + 1, listed)) break;
     }
     groups.push(orders.slice(first, first + (count < LEAST_ROWS ? 1 : count)));
   }
