@@ -111,3 +111,23 @@ func TestWithAWindowAnOverloadCostsOneLapAndThenFewHandOffs(t *testing.T) {
 		require.Equal(t, "backlog", o.cause(), "it keeps the job for good")
 	})
 }
+
+func TestWithAWindowAHostileProducerGainsLittleByFeigningAnOverload(t *testing.T) {
+	const heavy = ledger.DefaultPromisedRate
+	slack := tenure.DefaultTiming.Slack
+	type story struct{ secondIsLateAfter, wait time.Duration }
+	eachCase(t, map[string]story{
+		sound: {2 * slack, waitLimit}, "the wait is long": {2 * slack, 3 * waitLimit}, "one producer's first blocks were late": {slack / 2, waitLimit},
+	}, func(t *testing.T, c story, isSound bool) {
+		o := newQuickObserver(t)
+		for rung, span := range []time.Duration{2 * slack, c.secondIsLateAfter, 2 * slack, 2 * slack} {
+			o.enter(uint32(rung + 1))
+			if span < slack {
+				o.passes(grace)
+			}
+			o.carries(4*heavy, span)
+		}
+		o.complainOf(c.wait, listed...)
+		require.Equal(t, isSound, o.cause() == "")
+	})
+}
