@@ -195,3 +195,13 @@ func TestTheRowsOfAPayoutThatCouldBeFrozenEndTogether(t *testing.T) {
 		require.Equal(r, []bool{r.hasRefs(), r.hasRefs()}, []bool{rows[0].Transfer.IsRow(), rows[1299].Transfer.IsRow()})
 	})
 }
+
+func TestAnAccountWhoseKeysHaveChangedPaysInBulk(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		first := r.paysAll(r.empty(), wages(0, 120))
+		r.rekey(firstKey, phone)
+		again := r.paysAll(r.spendsWith(phone), wages(0, 240))
+		require.Equal(r, []any{first[119].ID, uint32(1)}, []any{again[119].ID, again[120].Transfer.Generation()})
+		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 240, ledger.Bulk: 2}, r.kinds())
+	})
+}

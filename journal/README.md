@@ -168,6 +168,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [BBR pauses a busy link every 10 s](bbrs-pause.md)
 - [Many blocks in flight](blocks-in-flight.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
+- [One signature for many payments](bulk-transfers.md)
 - [What a quick block costs a signer](cheap-blocks.md)
 - [Checking the window of heights](checking-the-window.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)

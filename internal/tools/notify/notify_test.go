@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -194,6 +195,15 @@ func (f *firm) gets(ref string, amounts ...uint64) {
 		return len(taken) >= len(amounts) || !slices.Equal(taken, amounts[:len(taken)]) || f.Failed()
 	})
 	require.Equal(f, amounts, taken)
+}
+
+func TestEachPaidRowOfABulkTransferHasItsWebhook(t *testing.T) {
+	f := newFirm(t)
+	rows := []ledger.Row{{To: dev(1), Amount: 1}, {To: dev(1), Amount: math.MaxInt64}, {To: dev(2), Amount: 2}, {To: dev(1), Amount: 3}}
+	bulk := must(ledger.Payment{Ref: ledger.NewUnnamedRef()}.InBulk(f.Genesis.ChainID(), dev(0), rows))
+	f.Seal(bulk.Sign(f.Genesis.ChainID(), ledger.DevKey(0)))
+	f.start()
+	f.gets("ana", 1, 3)
 }
 
 func TestEachAccountsWebhooksComeInOrderThroughAnEndpointThatKeepsFailing(t *testing.T) {

@@ -56,6 +56,13 @@ async function customer() {
 }
 
 describe("a change of keys", { concurrency: true }, () => {
+  it("leaves an account able to pay in bulk", async () => {
+    const { phone, on } = await customer();
+    const outcomes = await on(phone).sendAll(Array.from({ length: 120 }, () => ({ to: shop, amount: 1n })));
+    const { transfer } = await client.receipt(outcomes[77]!.id);
+    assert.deepEqual([transfer.isRow, transfer.generation, transfer.to], [true, 1, shop]);
+  });
+
   it("has the bytes that Go gives it", async () => {
     const vectors = JSON.parse(readFileSync(here("../../ledger/testdata/keys.json"), "utf8"));
     for (const { transfer, id, generation, new_generation, weight } of vectors.transfers) {
