@@ -157,7 +157,9 @@ func judge(r *Record, tamper func(*verdict)) *verdict {
 	slices.SortStableFunc(r.Calls, func(a, b *Call) int { return cmp.Compare(a.End, b.End) })
 	answers := make([]*answer, len(r.Calls))
 	parallel(len(answers), func(i int) {
-		if c := r.Calls[i]; c.decoded != nil {
+		if c := r.Calls[i]; c.Kind == "run:pry" {
+			v.hold("private", c.Code != 200, c, "%.300s", c.Body)
+		} else if c.decoded != nil {
 			answers[i] = c.decoded
 		} else if c.Code != 0 && c.Kind != "event:tenure" {
 			answers[i] = new(answer)
@@ -683,10 +685,10 @@ func (v *verdict) bundle(c *Call, data []byte, least string) (places []place) {
 }
 
 // accountPath reads an account proof, and gives the state root that it leads to.
-func (r *reader) accountPath(of account) hash {
+func (r *reader) accountPath(of account, private bool) hash {
 	accounts, position, data := r.u64(), r.u64(), r.take(384)
 	must(bytes.Equal(data[48*(position%8):][:48], slices.Concat(of.key[:], u64(of.balance), u64(of.nonce))), "it is of another account or balance")
-	top := sum(data)
+	top := provenLeaf(data, position, private)
 	for k := range 28 {
 		if sibling := r.take(32); position/8>>k&1 == 1 {
 			top = sum(sibling, top[:])
@@ -700,7 +702,7 @@ func (r *reader) accountPath(of account) hash {
 func (v *verdict) balanceProof(c *Call, a *answer, key hash, flags uint64) {
 	r := reader{a.Proof}
 	must(string(r.take(4)) == "QWb1", "its mark is wrong")
-	root := r.accountPath(account{key, a.Balance, a.Nonce + flags})
+	root := r.accountPath(account{key, a.Balance, a.Nonce + flags}, v.Options.Private)
 	h, id := r.header()
 	must(h.Height == a.Height && h.StateRoot == root, "it does not lead to its block's state root")
 	v.certified(c, h.Height, id, r.certificate())

@@ -456,6 +456,7 @@ func (v *verdict) results(c *Call, a *answer) {
 			v.hold("attached", len(r.Receipt) > 0 || slices.Contains(proven, at), c, "no proof of %.12s in block %d, at height %d", c.IDs[i], r.Height, top)
 		case r.Code == "malformed" && t.kind() == kindExchange: // a leg that came alone
 			v.hold("refused", !inChain || at.height > tokenOf(c.Sent).height, c, "a leg of block %d is malformed", at.height)
+		case r.Code == "not_allowed" && t.kind() == kindReturn && v.Options.Private: // gateways send those
 		case slices.Contains(refusals, r.Code):
 			low := max(tokenOf(c.Sent).height, v.shown.by(c.Start-2_500_000))
 			ok, codes := !v.has(max(low, top)), []string(nil)
@@ -601,7 +602,7 @@ func (v *verdict) contents(c *Call, a *answer) {
 		}
 	case "opening":
 		r := reader{a.Proof}
-		v.hold("settings", a.Balance == v.opening.get(key).balance && r.accountPath(account{key, a.Balance, 0}) == v.genesis.Opening.Root, c, "the opening balance or its proof is false")
+		v.hold("settings", a.Balance == v.opening.get(key).balance && r.accountPath(account{key, a.Balance, 0}, v.Options.Private) == v.genesis.Opening.Root, c, "the opening balance or its proof is false")
 	}
 }
 

@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -41,21 +42,21 @@ var http2 = func() *http.Client {
 
 type client struct {
 	*cluster
-	name      string
-	token     string
-	tokenless bool
-	http      *http.Client
-	rand      *rand.Rand
-	dressed   bool   // it uses the options of dress
-	lineage   []byte // the hashes of the switch blocks that it knows
-	proofs    map[hash]hexBytes
-	frozen    []hash
-	step      int
+	name        string
+	token, pass string
+	tokenless   bool
+	http        *http.Client
+	rand        *rand.Rand
+	dressed     bool   // it uses the options of dress
+	lineage     []byte // the hashes of the switch blocks that it knows
+	proofs      map[hash]hexBytes
+	frozen      []hash
+	step        int
 }
 
 func (c *cluster) client(name string) *client {
 	id := sum([]byte(name))
-	cl := &client{cluster: c, name: name, http: plainHTTP, proofs: map[hash]hexBytes{}, rand: rand.New(rand.NewPCG(c.options.Seed, be.Uint64(id[:])))}
+	cl := &client{cluster: c, name: name, pass: c.widePass, http: plainHTTP, proofs: map[hash]hexBytes{}, rand: rand.New(rand.NewPCG(c.options.Seed, be.Uint64(id[:])))}
 	if id[0]%3 == 0 {
 		cl.http = http2
 	}
@@ -151,6 +152,7 @@ func (cl *client) call(n *node, kind, path string, body any, patience time.Durat
 	request, _ := http.NewRequestWithContext(ctx, method, url+call.Path, content)
 	request.Header = header
 	request.Header.Set("Content-Type", "application/json")
+	cl.showPass(request)
 	if cl.token != "" {
 		request.Header.Set("Quillway-Seen", cl.token)
 	}
@@ -409,12 +411,15 @@ func (cl *client) replica() {
 func (c *cluster) command(home string, args ...string) *exec.Cmd {
 	var urls []string
 	for _, i := range rand.Perm(len(c.front)) {
-		urls = append(urls, c.front[i].url())
+		urls = append(urls, c.nearby(c.front[i]))
 	}
 	os.MkdirAll(home, 0o700)
 	cmd := exec.Command(c.tool(), args...)
 	cmd.Dir = home
 	cmd.Env = append(os.Environ(), "QUILLWAY_SHARED_KEY=1", "HOME="+home, "QUILLWAY_HOME="+home, "XDG_CACHE_HOME="+home, "QUILLWAY_GATEWAYS="+strings.Join(urls, ","), "QUILLWAY_GENESIS="+filepath.Join(c.dir, "net", "genesis.json"))
+	if c.options.Private && slices.Contains([]string{"notify", "balance", "status", "statement", "currencies", "pocket", "receipt"}, cmp.Or(args...)) {
+		cmd.Env = append(cmd.Env, fmt.Sprint("QUILLWAY_AS=dev:", follower))
+	}
 	return cmd
 }
 
@@ -535,7 +540,7 @@ func (cl *client) stream(first, second hash) {
 		n := cl.gateway()
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(1000+cl.rand.IntN(6000))*time.Millisecond)
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.url()+path, nil)
-		if last != "" {
+		if cl.showPass(request); last != "" {
 			request.Header.Set("Last-Event-ID", last)
 		}
 		start := now()
@@ -615,6 +620,9 @@ func (c *cluster) startClients() *sync.WaitGroup {
 	c.startMoneyClients(loop)
 	c.startRefClients(loop)
 	c.startKeyClients(loop)
+	if c.options.Private {
+		loop("pry", 1, 100*time.Millisecond, func(cl *client, _ int) { cl.pry() })
+	}
 	c.startMachines()
 	loop("wallet", wallets, 0, (*client).wallet)
 	loop("bulk", 4, 0, func(cl *client, i int) { cl.bulk(firstBulk + i) })

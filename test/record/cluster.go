@@ -171,6 +171,9 @@ func found(w *world) *cluster {
 	} else if o.Quick {
 		args = append(args, "--quick")
 	}
+	if o.Private {
+		args = append(args, "--private")
+	}
 	if o.Version >= 4 && o.RefBlocks > 0 {
 		args = append(args, "--ref-window-blocks", fmt.Sprint(o.RefBlocks))
 	}
@@ -191,7 +194,9 @@ func found(w *world) *cluster {
 	w.record.Genesis, err = os.ReadFile(filepath.Join(dir, "genesis.json"))
 	fatal(err)
 	fatal(json.Unmarshal(w.record.Genesis, &w.genesis))
-	w.chain, _, _ = w.genesis.open()
+	if w.chain, _, _ = w.genesis.open(); o.Private {
+		w.widePass = signPass(w.chain, follower, 1)
+	}
 
 	fatal(ip("link set lo up", "addr add "+hubIP+"/32 dev lo", "addr add "+baseIP+"/32 dev lo", "addr add "+floodIP+"/32 dev lo"))
 	fatal(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))

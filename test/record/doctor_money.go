@@ -152,6 +152,7 @@ func init() {
 		"webhooks": func(c *Call, f map[string]any) bool {
 			return c.Kind == "run:hook" && f["type"] == "refund.received" && set(f, "type", "payment.received")
 		},
+		"private":   func(c *Call, _ map[string]any) bool { c.Code = 200; return c.Kind == "run:pry" },
 		"ref_found": func(c *Call, f map[string]any) bool { return is(c, "ref", "") && flip(f, "id", 1) },
 		"winner":    func(c *Call, f map[string]any) bool { return flip(f, "winner", 1) },
 		"same_end": func(c *Call, _ map[string]any) bool {

@@ -1054,7 +1054,11 @@ func (c *cluster) play() {
 		go c.watch(n)
 	}
 	go c.client("copier").copyChain(done)
-	if within(rejoinLimit, func() bool { return c.tip.Load() > 0 }) > rejoinLimit || !c.recover("the founding") {
+	started := within(rejoinLimit, func() bool { return c.tip.Load() > 0 }) <= rejoinLimit
+	if started && c.options.Private {
+		c.admitPartner(&episode{cluster: c})
+	}
+	if !started || !c.recover("the founding") {
 		run("cp", "-r", filepath.Join(c.dir, "logs"), os.TempDir()+"/check-logs")
 		fatal(fmt.Errorf("the network did not start; see %s/check-logs", os.TempDir()))
 	}

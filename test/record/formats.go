@@ -192,6 +192,7 @@ type settings struct {
 	money               []currency
 	listed, joining     []hash // gateways, and the nodes that a notice has announced
 	notice              hash
+	private             bool
 	openers             []hash
 	refBlocks, refStubs uint64 // the bounds of the window of refs
 }
@@ -448,10 +449,13 @@ type state struct {
 	levels   [29][]hash
 	dirty    map[int]bool // leaves
 	window   refWindow
+	salted   bool
 }
 
 func openState(g *genesis) *state {
 	s := &state{index: map[hash]int{}, dirty: map[int]bool{}}
+	_, _, rules := g.open()
+	s.salted = rules.private
 	for i := range g.Opening.Accounts {
 		key := sum([]byte("quillway/idle/" + strconv.Itoa(i)))
 		if i < g.Opening.Dev.Keyed {
@@ -493,7 +497,9 @@ func (s *state) root() hash {
 				for _, a := range s.accounts[8*i : min(8*i+8, len(s.accounts))] {
 					b = be.AppendUint64(be.AppendUint64(append(b, a.key[:]...), a.balance), a.nonce)
 				}
-				s.levels[0][i] = sum(data[:])
+				if s.levels[0][i] = sum(data[:]); s.salted {
+					s.levels[0][i] = saltedLeaf(data, 8*i)
+				}
 				continue
 			}
 			var right hash

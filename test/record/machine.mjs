@@ -71,6 +71,7 @@ async function openDatabase() {
   const { Pool } = createRequire(`${sdk}/postgres/`)("pg");
   const { Account } = await import(`${sdk}/postgres/dist/src/index.js`);
   const pool = new Pool({ host: "127.0.0.1", user: "record", database: "postgres" }).on("error", () => undefined);
+  client.readAs({ signer: key });
   return { pool, account: await Account.open(pool, client, key.address) };
 }
 

@@ -27,7 +27,7 @@ type options struct {
 	Weights, Window, Episodes, Uplink, Earlier, SDK        string
 	Gateways, Idle, TraceBlocks, Bulk, RefBlocks, RefStubs int
 	TheirBase, BucketsInData, Folders, SmallBlocks         bool
-	Quick, Borrower, PartnerHistory                        bool
+	Quick, Private, Borrower, PartnerHistory               bool
 	Version                                                int
 }
 
@@ -67,6 +67,7 @@ type world struct {
 	genesis      genesis
 	chain        hash
 	verbose      bool
+	widePass     string // a follower's, on a private network
 
 	mu      sync.Mutex
 	record  Record
@@ -155,6 +156,7 @@ func main() {
 	flag.DurationVar(&o.For, "for", 3*time.Minute, "how long to play faults")
 	flag.DurationVar(&o.Block, "block-interval", []time.Duration{2000, 200, 2000, 500, 2000}[seed%5]*time.Millisecond, "")
 	flag.DurationVar(&o.Distance, "distance", 0, "how long a packet takes between the two farthest of three regions")
+	flag.BoolVar(&o.Private, "private", false, "found a private network")
 	flag.BoolVar(&o.Quick, "quick", false, "found the network with --quick, in place of an interval")
 	flag.DurationVar(&o.BaseInterval, "base-interval", []time.Duration{4, 3, 5, 2, 5}[seed%5]*time.Second, "")
 	flag.StringVar(&o.Weights, "weights", []string{"22,18,15,14,12,10,9", "29,29,21,21", "10,10,10,10,10,10,10"}[seed%3], "")
@@ -185,7 +187,9 @@ func main() {
 	if o.Quick {
 		o.Block = quickInterval
 	}
-	if o.Earlier != "" {
+	if o.Private {
+		o.Version = newestRules
+	} else if o.Earlier != "" {
 		o.Version = min(o.Version, newestRules-1)
 	}
 	conclude := func(r *Record) {

@@ -122,6 +122,9 @@ func (s *settings) readMore(r *reader) {
 			r.take(1)
 		case 12:
 			r.u32()
+		case 13:
+			s.private = r.flag()
+			r.hashes()
 		case 14:
 			s.openers = r.hashes()
 		default:
