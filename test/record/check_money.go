@@ -86,18 +86,24 @@ func (v *verdict) supply(rules *settings, number int) uint64 {
 func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash) *account) {
 	height, network, tips := b.Height, make([]uint64, len(rules.money)), uint64(0)
 	at := moment{s.get, func(key hash) account { return v.accountAt(key, height-1) }, s.window.has, rules, height, b.TimeMS, s.window.floor}
+	open := new(bulk)
 	for i, t := range b.transfers {
 		id, p := t.id(v.chain), t.parts()
 		wrong, number, check := at.objections(t), 0, ""
 		if rules.version >= 2 {
 			number = currencyOf(t.from())
 		}
-		signed := bytes.Equal(v.Transfers[id], t) || shipped(t.from()) && p.policy == nil && verifyPlain(t, p.message(v.chain))
+		signed := bytes.Equal(v.Transfers[id], t) || (shipped(t.from()) || p.kind == kindBulk && v.Transfers[id] != nil) && p.policy == nil && !t.isRow() && verifyPlain(t, p.message(v.chain))
 		if p.policy != nil {
 			signed = (v.Transfers[id] != nil || shipped(t.from())) && signedBy(p.policy, p.who, p.sigs, p.message(v.chain))
 			v.hold("policies", signed && (p.kind != kindPay || wrong == nil), nil, "transfer %d of block %d: signed %v, %v", i, height, signed, wrong)
 		}
 		switch a := p.approval; {
+		case t.isRow() || open.isOpen():
+			signed, wrong, check = open.take(t, at), nil, "rows"
+		case p.kind == kindBulk:
+			open, check = &bulk{transfer: t, parts: p}, "rows"
+			signed = signed && p.listing.number == s.get(t.from()).next()+1
 		case p.kind == kindRekey:
 			signed, check = signed && signedBy(a.approver, a.who, a.sigs, rekeyMessage(v.chain, t.to(), a.change)), "keys"
 		case at.before(t.from()).rekeyed() || s.get(t.to()).empty() && rules.hasOpeners(number):
@@ -128,13 +134,17 @@ func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash)
 		must(signed, "nobody signed its transfer %d", i)
 		must(wrong == nil, "its transfer %d is not valid: %v", i, wrong)
 		m, sender := rules.money[number], change(t.from())
-		if sender.balance, sender.nonce = sender.balance-t.amount()-t.fee(), sender.nonce+1; p.kind == kindSeize {
+		if sender.nonce++; p.kind == kindSeize {
 			sender.nonce &^= unadmittedBit
 		}
 		if p.ref != nil {
 			sender.nonce |= fencedBit
 			s.window.add(t.stub())
 		}
+		if p.kind == kindBulk { // its rows pay the fees
+			continue
+		}
+		sender.balance -= t.amount() + t.fee()
 		receiver := change(t.to())
 		born := receiver.empty() || p.kind == kindHold && !receiver.held()
 		if receiver.balance += t.amount(); born && t.amount() == 0 {
@@ -154,12 +164,13 @@ func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash)
 		if p.kind == kindRekey {
 			p.approval.apply(t.to(), change)
 		}
-		if number == 0 && p.kind < kindHold {
+		if number == 0 && (p.kind < kindHold || t.isRow()) {
 			network[0], tips = network[0]+m.minFee, tips+t.fee()-m.minFee
 		} else {
 			network[number] += t.fee()
 		}
 	}
+	must(!open.isOpen(), "its last bulk transfer lacks rows")
 	if s.get(b.Producer).empty() && tips < rules.reserve {
 		network[0], tips = network[0]+tips, 0
 	}
@@ -543,7 +554,7 @@ func (v *verdict) contents(c *Call, a *answer) {
 				p := t.parts()
 				refund := p.kind == kindReturn || (p.kind == kindTake || p.kind == kindExchange) && t.to() == hash(p.terms)
 				ok := f.ID == t.id(v.chain) && f.From == t.from() && f.To == t.to() && fromBech32(f.FromAddress) == t.from() && fromBech32(f.ToAddress) == t.to() && f.Kind == kindNames[p.kind]
-				ok = ok && f.Amount == t.amount() && f.Fee == t.fee() && f.Nonce == t.nonce() && f.ValidUntil == t.validUntil() && f.HoldSeconds == p.seconds && f.Currency == currencyOf(t.from())
+				ok = ok && f.Amount == t.amount() && (f.Fee == t.fee() || p.kind == kindBulk && f.Fee == 0) && f.Nonce == t.nonce() && f.ValidUntil == t.validUntil() && f.HoldSeconds == p.seconds && f.Currency == currencyOf(t.from())
 				ok = ok && f.Refund == refund && bytes.Equal(f.Memo, t.memo()) && bytes.Equal(f.Tag, p.tag) && bytes.Equal(f.Pocket, p.terms)
 				ok = ok && bytes.Equal(f.Ref, p.ref) && f.Since == p.since && f.DeadlineMS == p.deadline && f.Close == t.closes()
 				v.hold("fields", ok, c, "the fields of %s are not those of its bytes", f.ID)

@@ -206,9 +206,7 @@ func (cl *client) spend(currency, i int) {
 		d.to, d.kind = holder(currency, 5).in(currency), []byte{kindFreeze, kindUnfreeze, kindAdmit}[cl.rand.IntN(3)] // which it has no right to
 	case 5, 6, 7: // as a thief would, it signs ahead with no expiry
 		d.until = 0
-		later := d
-		later.nonce++
-		cl.offer(later, "")
+		cl.offer(d.after(), "")
 	}
 	cl.drive(d)
 }
@@ -274,8 +272,7 @@ func (cl *client) bePatient(currency, i int) {
 	if d.amount, d.until = 1+cl.rand.Uint64N(100), 0; !ok {
 		return
 	}
-	later, starts := d, g.starts.Load()
-	later.nonce++
+	later, starts := d.after(), g.starts.Load()
 	t := later.sign(cl.chain)
 	if a, _ := cl.call(g, "submit", "/v1/transfers", map[string]any{"transfer": hexBytes(t)}, 2*time.Second, cl.register(t)); a.status() != "pending" {
 		cl.drive(d)

@@ -66,6 +66,14 @@ func (cl *client) modernise(d *draft, sender answer) {
 	}
 }
 
+// after is an equal payment at the next nonce. With the same ref, its claim would be false.
+func (d draft) after() draft {
+	if d.nonce++; d.ref != nil {
+		d.ref = unnamedRef()
+	}
+	return d
+}
+
 // someOrder is mostly the newest order of all machines, and otherwise any earlier one.
 func (cl *client) someOrder(newest *atomic.Int64) int64 {
 	switch cl.rand.IntN(6) {
@@ -159,6 +167,7 @@ func (c *cluster) startRefClients(loop func(string, int, time.Duration, func(*cl
 			cl.order(firstOrderer+i%2, &orders[i%2], &kept[i])
 		}
 	})
+	c.startBulkClients(loop, &orders[0])
 	loop("till", 3, 400*time.Millisecond, func(cl *client, _ int) {
 		if cl.hasRefs() {
 			cl.sell(&sales)

@@ -40,7 +40,7 @@ func falseRejection(kind string) forgery {
 }
 
 // everywhere names the checks whose forgery is made in every answer that fits, and not only in the last twenty.
-var everywhere = []string{"replay", "policies", "freezes", "pockets", "exchange", "vouched", "stalled_reads", "past_served", "refused", "keys", "definite", "typescript", "replicas"}
+var everywhere = []string{"replay", "policies", "freezes", "pockets", "exchange", "vouched", "stalled_reads", "past_served", "refused", "keys", "rows", "definite", "typescript", "replicas"}
 
 // tamperings falsify the replayed chain, for the checks of what no forged answer could pass the replay with.
 var tamperings = map[string]func(*verdict){
@@ -100,6 +100,7 @@ func init() {
 		"freezes":  inBlocks(func(t transfer) bool { return t.kind() == kindPay && t.parts().policy != nil }, func(t transfer) transfer { t[0]++; return t }),
 		"pockets":  inBlocks(ofKind(kindReturn), func(t transfer) transfer { t[72] ^= 1; return t }),
 		"keys":     inBlocks(ofKind(kindRekey), func(t transfer) transfer { t[40] ^= 1; return t }),
+		"rows":     inBlocks(transfer.isRow, func(t transfer) transfer { t[72] ^= 1; return t }),
 		"exchange": inBlocks(ofKind(kindExchange), func(transfer) transfer { return nil }),
 		"supply": func(c *Call, f map[string]any) bool {
 			list, _ := f["currencies"].([]any)

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -1150,29 +1151,33 @@ func (c *cluster) audit() {
 		took := within(limit, func() bool { a, _ := ask("status", "/v1/status"); return a.FinalHeight >= top })
 		c.add(Note{Kind: "finality", Node: g.name, Detail: "ms until every payment was final", Value: took, Limit: limit})
 		// Damage is found by the first read of it and mended after that, so what is unavailable is asked for again.
-		missing, first, end := 0, "", time.Now().Add(30*time.Second)
-		insist := func(kind, path string, ids ...hash) {
-			for {
-				if a, code := ask(kind, path, ids...); code == 200 {
-					return
-				} else if time.Now().After(end) {
-					if missing++; first == "" {
-						first = fmt.Sprintf(", first %s: %s: %s", path, a.Code, a.Detail)
+		var missing atomic.Int64
+		var example atomic.Pointer[string]
+		example.Store(new(""))
+		end := time.Now().Add(30 * time.Second)
+		each([]uint64{0, 1, 2, 3, 4, 5}, func(part uint64) { // a gateway that borrows takes a round trip for each
+			cl := c.client(fmt.Sprint("auditor-", g.name, "-", part))
+			insist := func(kind, path string, ids ...hash) {
+				for ; ; time.Sleep(500 * time.Millisecond) {
+					if a, code := cl.call(g, kind, path, nil, 10*time.Second, ids...); code == 200 {
+						return
+					} else if time.Now().After(end) {
+						missing.Add(1)
+						example.Store(new(fmt.Sprintf(", such as %s: %s: %s", path, a.Code, a.Detail)))
+						return
 					}
-					return
 				}
-				time.Sleep(500 * time.Millisecond)
 			}
-		}
-		for height := range top + 1 {
-			insist("block", fmt.Sprintf("/v1/blocks/%d?transfers=true", height))
-		}
-		for range 300 {
-			if t := pick(&settled.paid); t != nil {
-				insist("receipt", "/v1/transfers/"+t.id(c.chain).String()+"/receipt", t.id(c.chain))
+			for height := part; height <= top; height += 6 {
+				insist("block", fmt.Sprintf("/v1/blocks/%d?transfers=true", height))
 			}
-		}
-		c.add(Note{Kind: "kept", Node: g.name, Detail: "blocks and receipts that it could not give" + first, Value: int64(missing) * 2, Limit: 1})
+			for range 50 {
+				if t := pick(&settled.paid); t != nil {
+					insist("receipt", "/v1/transfers/"+t.id(c.chain).String()+"/receipt", t.id(c.chain))
+				}
+			}
+		})
+		c.add(Note{Kind: "kept", Node: g.name, Detail: "blocks and receipts that it could not give" + *example.Load(), Value: missing.Load() * 2, Limit: 1})
 		ask("evidence", "/v1/evidence")
 		c.verifyBucket(g)
 	})

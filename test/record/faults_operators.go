@@ -39,7 +39,7 @@ func (c *cluster) addPartner() {
 
 func (c *cluster) version2() bool { r := c.rules.Load(); return r != nil && r.version >= 2 }
 
-func listing() []string {
+func currencyFlags() []string {
 	return []string{
 		"--currency", fmt.Sprintf("TAL,decimals=0,issuer=%s,freezer=%s", issuer.in(0), freezers[0].in(0)),
 		"--currency", fmt.Sprintf("MXN,decimals=2,min-fee=0.20,reserve=20.00,supply=100000000.00,issuer=%s,freezer=%s,seizer=%s", issuer.in(1), freezers[0].in(1), seizer.in(1)),
@@ -120,14 +120,14 @@ var operatorsEpisodes = map[string]func(*episode){
 		if r := e.rules.Load(); r != nil && len(r.money) == currencies {
 			return
 		} else if e.options.Version == 2 {
-			e.changeAmidFaults(append(listing(), "--rule-version", "3")...)
+			e.changeAmidFaults(append(currencyFlags(), "--rule-version", "3")...)
 			return
 		} else if e.options.Version >= 2 {
-			e.change(0, func() {}, append([]string{"settings", "propose"}, listing()...)...)
+			e.change(0, func() {}, append([]string{"settings", "propose"}, currencyFlags()...)...)
 			e.later(6*time.Second, func() {})
 			return
 		}
-		e.changeAmidFaults(append(listing(), "--rule-version", "2", "--keepers", "gateway-0,gateway-1")...)
+		e.changeAmidFaults(append(currencyFlags(), "--rule-version", "2", "--keepers", "gateway-0,gateway-1")...)
 	},
 	"pace": func(e *episode) {
 		ms := one(e, 50, 100, 150, 250, 400, 700, 1100, 2000) + e.IntN(30)

@@ -19,6 +19,8 @@ const tell = (fields) => console.log(JSON.stringify(fields));
 const someNumber = () => Math.floor(Date.now() / 700) - below(below(3) ? 2 : 200);
 const orderOf = (n) => ({ ref: `order-${n}`, memo: `order-${n}`, to, amount: n % 13 ? 1500n : 10n ** 15n });
 const someOrders = () => [...new Set(Array.from({ length: below(3) ? 1 : 6 }, someNumber))].map(orderOf);
+const someBatch = (first = someNumber()) =>
+  Array.from({ length: 120 }, (_, i) => `batch-${first - (first % 20) + i}`).map((ref) => ({ ref, memo: ref, to, amount: 1500n }));
 const timeoutMs = () => [150, 1000, 8000, 8000][below(4)];
 
 /** An error says that nothing was sent, which the chain can show only for a payment that nobody orders again. */
@@ -50,6 +52,9 @@ async function runWallet() {
         return report(orders, wallet.closeRefs("cancelled", orders.map(({ ref }) => ref), { timeoutMs: timeoutMs() }));
       case 1:
         if (process.env.PUBLISH) return wallet.publish({ timeoutMs: 8000 }).catch(() => undefined);
+        break;
+      case 4:
+        if (below(4) === 0) orders = someBatch();
         break;
       case 2:
         orders = [{ memo, to, amount: 1500n }];

@@ -24,9 +24,11 @@ const (
 	kindReturn
 	kindExchange
 	kindRekey
+	kindBulk
+	kindSkipped
 )
 
-var kindNames = []string{"", "pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange", "rekey"}
+var kindNames = []string{"", "pay", "freeze", "unfreeze", "seize", "admit", "hold", "take", "return", "exchange", "rekey", "bulk", "skipped"}
 
 const frozenBit, unadmittedBit, pocketBit, fencedBit = uint64(1) << 63, uint64(1) << 62, uint64(1) << 61, uint64(1) << 60
 
@@ -140,6 +142,7 @@ type parts struct {
 	seconds, since, deadline            uint64
 	partner                             hash
 	generation                          uint32
+	listing                             listing
 	approval                            approval
 	partnerAt                           int
 }
@@ -150,7 +153,7 @@ func (r *reader) policy() []byte {
 	return r.since(start)
 }
 
-func (t transfer) kind() byte { return t[0] & 0x1f }
+func (t transfer) kind() byte { return t[0] & 0x0f }
 
 func (t transfer) parts() (p parts) {
 	r := reader{t[98+len(t.memo()):]}
@@ -166,7 +169,14 @@ func (t transfer) parts() (p parts) {
 	if t[97]&keyedBit != 0 {
 		p.generation = uint32(r.u32())
 	}
+	if t.isRow() {
+		p.body = t
+		return p
+	}
+	unsigned := 0
 	switch p.kind {
+	case kindBulk:
+		p.listing, unsigned = r.listing()
 	case kindRekey:
 		p.approval = r.approval()
 	case kindHold:
@@ -180,7 +190,7 @@ func (t transfer) parts() (p parts) {
 	case kindTake:
 		p.terms = r.take(65)
 	}
-	if p.body = r.since(t); len(r.b) != 64 {
+	if p.body = t[:len(r.since(t))-unsigned]; len(r.b) != 64 {
 		p.policy = r.policy()
 		p.who = r.take(1)[0]
 	}
@@ -231,7 +241,7 @@ func (at moment) objections(t transfer) (codes []string) {
 		return []string{"malformed"}
 	} else if rules.version >= 2 {
 		number, fromPocket, toPocket = currencyOf(t.from()), isPocket(t.from()), isPocket(t.to())
-		if number >= len(rules.money) || currencyOf(t.to()) != number || hasMark(t.from()) && p.policy == nil && p.kind != kindReturn {
+		if number >= len(rules.money) || currencyOf(t.to()) != number || hasMark(t.from()) && p.policy == nil && p.kind != kindReturn && !t.isRow() {
 			return []string{"malformed"}
 		}
 	}
@@ -253,7 +263,7 @@ func (at moment) objections(t transfer) (codes []string) {
 	object(p.tag != nil && from.fenced() && p.kind != kindSeize, "fenced")
 	object(p.deadline != 0 && p.deadline < at.timeMS, "expired")
 	object(t.validUntil() != 0 && t.validUntil() < height, "expired")
-	object(t.amount() == 0 && !flags && !t.closes() && p.kind != kindRekey, "malformed")
+	object(t.amount() == 0 && !flags && !t.closes() && p.kind != kindRekey && p.kind != kindBulk, "malformed")
 	object(from.frozen() && p.kind != kindSeize, "frozen")
 	object(toPocket && p.kind != kindHold && t.amount() > 0, "malformed")
 	object(p.policy != nil && p.generation == 0 && !fromPocket && p.kind != kindSeize && policyAccount(number, p.policy) != t.from(), "bad_signature")
@@ -293,8 +303,9 @@ func (at moment) objections(t transfer) (codes []string) {
 		object(!from.due(height) || t.amount() != from.balance, "not_due")
 	}
 	object(t.fee() < fee, "fee_too_low")
-	object(from.balance < t.amount()+t.fee(), "insufficient_funds")
-	object(from.balance >= t.amount()+t.fee() && from.balance < t.amount()+t.fee()+keeps, "below_reserve")
+	cost := t.amount() + t.fee()*uint64(max(1, len(p.listing.rows)))
+	object(from.balance < cost, "insufficient_funds")
+	object(from.balance >= cost && from.balance < cost+keeps, "below_reserve")
 	if to.empty() && rules.hasOpeners(number) {
 		object(!byOpener && !slices.Contains(append([]hash{m.issuer, m.freezer}, rules.openers...), t.to()), "not_opened")
 		object(!toPocket && t.amount() < m.reserve || t.to() == t.from() && t.amount() == 0, "below_reserve")
@@ -337,7 +348,7 @@ type draft struct {
 	amount, fee, nonce, until uint64
 	since, deadline           uint64
 	generation                uint32
-	tag, ref, more            []byte
+	tag, ref, more, unsigned  []byte
 }
 
 // sign draws anew which of a policy's keys sign. The id stays the same.
@@ -355,8 +366,9 @@ func (d draft) sign(chain hash) transfer {
 	if d.ref != nil {
 		d.kind, d.more = d.kind|hasRef, slices.Concat(d.ref, u64(d.since), d.more)
 	}
-	t := slices.Concat([]byte{d.kind}, d.from[:], d.to[:], u64(d.amount), u64(d.fee), u64(d.nonce), u64(d.until), []byte{memoLength}, d.tag, d.more, d.by.policy)
-	message := slices.Concat([]byte("quillway/transfer/v1"), chain[:], t)
+	t := slices.Concat([]byte{d.kind}, d.from[:], d.to[:], u64(d.amount), u64(d.fee), u64(d.nonce), u64(d.until), []byte{memoLength}, d.tag, d.more)
+	message := slices.Concat([]byte("quillway/transfer/v1"), chain[:], t, d.by.policy)
+	t = slices.Concat(t, d.unsigned, d.by.policy)
 	if d.by.keys == nil {
 		return append(t, make([]byte, 64)...)
 	} else if d.by.policy == nil {

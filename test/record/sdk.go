@@ -44,6 +44,14 @@ func (c *cluster) machine(name, role string, key int) *exec.Cmd {
 	return node
 }
 
+func (c *cluster) askMachine(role string) []byte {
+	cmd := c.machine("setup", role, replicated)
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	fatal(err)
+	return out
+}
+
 // runMachine records what a machine prints, until it is killed.
 func (c *cluster) runMachine(name, role string, key int, env ...string) {
 	log, err := os.OpenFile(filepath.Join(c.dir, "logs", name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
@@ -90,13 +98,14 @@ func (c *cluster) keepDatabase() {
 	server := func(name string, args ...string) {
 		cmd := exec.Command(filepath.Join(found[0], name), append(args, "-D", data)...)
 		cmd.Dir, cmd.SysProcAttr = home, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
-		fatal(cmd.Run())
+		if out, err := cmd.CombinedOutput(); err != nil {
+			fatal(fmt.Errorf("%s: %w: %s", name, err, out))
+		}
 	}
 	start := func() { server("pg_ctl", "start", "-l", "log", "-o", "-k "+home) }
 	server("initdb", "-U", "record", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync")
 	start()
-	plan, err := c.machine("setup", "plan", replicated).Output()
-	fatal(err)
+	plan := c.askMachine("plan")
 	fatal(os.WriteFile(filepath.Join(c.dir, "machines", "plan"), plan, 0o600))
 	go func() {
 		for copied := false; ; {
@@ -139,8 +148,7 @@ func (c *cluster) startMachines() {
 func (c *cluster) readCredits() {
 	var last []byte
 	for still := 0; c.options.SDK != "" && still < 3; time.Sleep(4 * time.Second) {
-		out, err := c.machine("setup", "credits", replicated).Output()
-		fatal(err)
+		out := c.askMachine("credits")
 		if still++; !bytes.Equal(out, last) {
 			last, still = out, 0
 		}

@@ -80,7 +80,7 @@ func (c *cluster) startNotifier() {
 
 // payroll runs each payout again until all of it is settled.
 func (cl *client) payroll() {
-	home, ref, rows := filepath.Join(cl.dir, cl.name), fmt.Sprint("payout-", cl.step), 5+cl.step%40
+	home, ref, rows := filepath.Join(cl.dir, cl.name), fmt.Sprint("payout-", cl.step), []int{5, 20, 40, 130}[cl.step%4]+cl.step%7
 	if cl.options.Version >= 4 && cl.rand.IntN(5) == 0 { // it goes on from a new machine
 		fatal(os.RemoveAll(home))
 	}
@@ -147,7 +147,7 @@ func (v *verdict) deposits(key hash) (list []place) {
 	for _, at := range v.mentions[key] {
 		b := v.blocks[at.height]
 		t := b.transfers[at.index]
-		if p := t.parts(); t.from() != key && (b.RuleVersion >= 2 || currencyOf(key) == 0) && (p.kind == kindPay || p.kind == kindRekey && t.amount() > 0 || (p.kind == kindTake || p.kind == kindExchange) && hash(p.terms) != key) {
+		if p := t.parts(); t.from() != key && (b.RuleVersion >= 2 || currencyOf(key) == 0) && (p.kind == kindPay || (p.kind == kindTake || p.kind == kindExchange) && hash(p.terms) != key) {
 			list = append(list, at)
 		}
 	}
@@ -192,7 +192,9 @@ func (v *verdict) services() {
 			ok := v.places[id] == at
 			if ok && hook.Type == "fee.paid" { // a payment to oneself, which moves only its fee
 				t := v.blocks[at.height].transfers[at.index]
-				ok = (t.kind() == kindPay || t.kind() == kindRekey) && t.from() == key && t.to() == key && e.Amount == 0 && e.Fee == t.fee()
+				ok = slices.Contains([]byte{kindPay, kindSkipped}, t.kind()) && t.from() == key && t.to() == key && e.Amount == 0 && e.Fee == t.fee()
+			} else if ok && hook.Type == "keys.changed" && v.at(at).from() == key {
+				ok = v.at(at).kind() == kindRekey && e.Amount == 0
 			} else if ok {
 				ok = v.blocks[at.height].transfers[at.index].amount() == e.Amount
 			}
