@@ -34,11 +34,17 @@ All had four cores, which other runs and builds shared, and a `--bulk` of 150 or
 | ca594a4f | 46 `--quick --rule-version 4`, five episodes | 20 | 1,612 | `resume`, for a switch that never came |
 | ca594a4f | 1 `--distance 100ms --trace-blocks 200`, 200 ms blocks, `lost_data` after 130 anchors | 12 | 736 | `lost_data`, at 69 s |
 | b5ea61c3 | 38 `--distance 100ms --sdk`, 200 ms blocks, switching to version 4 | 71 | 1,798 | Nothing. A first try did not start, since `devnet layout` had begun to write a setting that the check adds. |
-| b1cf20d0 | 1 `--sdk`, 300 ms blocks, eight episodes, with changes of keys and openers | 19 | 532 | `payout` and `webhooks`, by the check's mistakes: it took a rekey for a row, and did not know that one with an amount is a deposit. |
+| b1cf20d0 | 1 `--sdk`, 300 ms blocks, eight episodes, with changes of keys and openers | 19 | 532 | `payout` and `webhooks`, by the check's mistakes: it took a rekey for a row, and did not know that one with an amount was then told as a deposit. |
+| ebfcca45 | 37 `--quick --distance 60ms --sdk` | 51 | 7,556 | `once`, by a false claim of the check's own. `webhooks` and `credits`: `notify` told a rekey as `payment.received`, even one of 0, and `Receive` rightly did not credit it. It is now `keys.changed`. |
+| 48480539 | 1 `--private --sdk`, 300 ms blocks, three episodes, with bulk transfers | 8 | 303 | `webhooks` and `credits`, likewise. One earlier try did not start, and one misread bulk transfers, both by the check's fault. |
+
+## Where the manual was enough
+
+Changes of keys, openers, private networks and bulk transfers were each taught from [the formats](../docs/reference/formats.md), and the replay then gave every root. Unlike for version 4's first rules, the check's author had by then read the code that executes bulk transfers and changes of keys.
 
 ## What it found
 
 Both needed `--distance`. With none, a block is signed before the next is made, and the window is never in use. The check holds packets back in its own process, since not every kernel has `netem`.
 
-- **Among quick blocks in flight, a change of signers was never included.** A producer drained its window only for a switch that needs no vouching. Signers then ended three turns for censoring in each half minute. No fault was needed, only `devnet --quick --regions`.
-- **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is.
+- **Among quick blocks in flight, a change of signers was never included.** A producer drained its window only for a switch that needs no vouching. Signers then ended three turns for censoring in each half minute. No fault was needed, only `devnet --quick --regions`. It is fixed.
+- **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is. A node first asks every peer for a batch, then for the one link, and only then moves to the next anchor. With 200 anchors a payment waited 83 s, against 17 s with the default `trace_blocks`. It is open: a keeper could answer for many anchors at once from its bucket's heads.
