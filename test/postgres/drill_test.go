@@ -52,7 +52,7 @@ func newService(t testing.TB, options devnet.Options, receives bool, languages .
 	}
 	s.network = devnettest.Start(t, options)
 	gateways := s.network.Manifest().Gateways
-	s.client = must(client.New(client.Config{Gateways: gateways, Genesis: s.network.Genesis}))
+	s.client = must(client.New(client.Config{Gateways: gateways, Genesis: s.network.Genesis, Readers: []client.Reader{{Signer: ledger.DevKey(ledger.DevFollower)}}}))
 	s.env = []string{
 		"DATABASE_URL=" + s.URL("postgres"), "GATEWAYS=" + strings.Join(gateways, ","), "GENESIS=" + filepath.Join(s.network.Dir, "genesis.json"),
 		fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop),
@@ -176,12 +176,13 @@ func TestEightReplicasPayEachOrderOnceAndCreditEachDepositOnceThroughKills(t *te
 	for _, c := range []struct {
 		ruleVersion uint32
 		languages   []string
+		private     string
 	}{
-		{lastWithLease, []string{"Go"}}, {lastWithLease, []string{"TypeScript"}}, {lastWithLease, []string{"Go", "TypeScript"}},
-		{ledger.NewestRuleVersion, []string{"Go", "TypeScript"}},
+		{lastWithLease, []string{"Go"}, ""}, {lastWithLease, []string{"TypeScript"}, ""}, {lastWithLease, []string{"Go", "TypeScript"}, ""},
+		{ledger.NewestRuleVersion, []string{"Go", "TypeScript"}, ""}, {ledger.NewestRuleVersion, []string{"Go", "TypeScript"}, " in private"},
 	} {
-		t.Run(fmt.Sprintf("%s under %d", strings.Join(c.languages, "+"), c.ruleVersion), func(t *testing.T) {
-			s := newService(t, devnet.Options{RuleVersion: c.ruleVersion}, true, c.languages...)
+		t.Run(fmt.Sprintf("%s under %d%s", strings.Join(c.languages, "+"), c.ruleVersion, c.private), func(t *testing.T) {
+			s := newService(t, devnet.Options{RuleVersion: c.ruleVersion, Private: c.private != ""}, true, c.languages...)
 			var orders int
 			// flow gives each order to two replicas, until the database has confirmed some of the new ones.
 			flow := func() {

@@ -61,6 +61,9 @@ func (k keyService) Sign(random io.Reader, message []byte, options crypto.Signer
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
 	c := must(client.New(client.Config{Gateways: strings.Split(os.Getenv("GATEWAYS"), ","), Genesis: genesis}))
+	if err := c.ReadAs(client.Reader{Signer: ledger.DevKey(shop)}); err != nil {
+		panic(err)
+	}
 	pool := must(pgxpool.New(ctx, os.Getenv("DATABASE_URL")+"&pool_max_conns=6"))
 	open := func(address ledger.Key) *postgres.Account {
 		for ; ; time.Sleep(100 * time.Millisecond) {

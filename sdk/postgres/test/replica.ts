@@ -12,6 +12,7 @@ import { Account, type Credit } from "../src/index.js";
 const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, PLAN, KEYLESS, REFUSES, SIGN_MS, EVEN_IF_FROZEN } = process.env;
 const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
 const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
+client.readAs({ signer: PrivateKey.dev(Number(SHOP)) });
 // With $CONNECTIONS the pool opens so many at once, and keeps them.
 const connections = Number(process.env.CONNECTIONS ?? 0);
 const pool = new pg.Pool({ connectionString: DATABASE_URL, max: connections || 6, min: connections });
