@@ -79,9 +79,9 @@ func (pm *pacemaker) inFlightFor() time.Duration {
 // blocks, such as those of a producer that hears nothing.
 func (pm *pacemaker) timeOnVotes() time.Duration {
 	if at := pm.rules.newestProposalAt(); !at.IsZero() && pm.tip.Count == 0 && pm.rules.proposedCount() == 0 {
-		return min(pm.now.Sub(at), pm.votesAllowed())
+		return pm.now.Sub(at)
 	}
-	return min(max(pm.watch.signedAt.Sub(pm.parentAt), pm.inFlightFor()), pm.votesAllowed())
+	return max(pm.watch.signedAt.Sub(pm.parentAt), pm.inFlightFor())
 }
 
 // heldOverPart is how much of a wait is still put down to the turns before this rung. It shrinks, so a successor keeps the job

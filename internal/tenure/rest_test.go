@@ -66,3 +66,22 @@ func TestWithAWindowASignerAsksForAHandOffAsSoonAsTheProducersLinkCloses(t *test
 	o.step(tenure.Disconnected{Peer: bidder})
 	require.Equal(t, "late", o.cause())
 }
+
+func TestASuccessorSendsASignerTheCertificatesThatItLacksOnce(t *testing.T) {
+	s := newSubject(t, tenure.Producer, withAWindow)
+	s.comeBack()
+	behind := s.config.Tip.Anchor()
+	for range 3 {
+		head := s.block(0)
+		s.show(s.proof(ledger.KindSign, 0, head), head)
+		s.advance(head)
+	}
+	s.askForTurn(1, 1, 2, 3)
+	s.effects = nil
+	s.hear(s.signer(1), &tenure.Status{Tip: s.config.Tip.Anchor(), Mandate: s.mandate(1)})
+	require.Empty(t, sent[*tenure.Proof](s))
+	for range 2 {
+		s.hear(s.signer(2), &tenure.Status{Tip: behind, Mandate: s.mandate(1)})
+		require.Len(t, sent[*tenure.Proof](s), 3)
+	}
+}

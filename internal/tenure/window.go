@@ -444,6 +444,7 @@ func (m *Machine) commit() {
 		if certified := b.certified; certified != nil && b.isHeld() && !b.committing && (b.parent == nil || b.parent.committing) {
 			b.committing = true
 			m.checkOwnVote(m.signers(), certified.Statement, certified.Certificate)
+			m.committed = append(m.committed[max(len(m.committed)+1-keptCertificates, 0):], certified)
 			m.emit(Commit{Height: certified.Height, Hash: certified.Hash, Certificate: certified.Certificate})
 		}
 	}
