@@ -286,7 +286,7 @@ func (a *admission) checkNotReused() error {
 func (a *admission) price(o *order, place int, remembered bool) {
 	p := o.payment
 	if len(a.orders) > transfersPerReceipt && !o.goesAlone {
-		place |= ledger.MaxBulkRows - 1 // so that the rows of a bulk transfer end together
+		place = len(a.orders) - 1 // so that any of them can share a bulk transfer
 	}
 	a.setExpiry(o, a.began, place)
 	if o.Fee = max(p.Fee, a.leastFee(*p)); remembered && p.Fee == 0 {

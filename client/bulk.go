@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -16,6 +18,7 @@ import (
 // was skipped is signed again by itself, and takes the path that tells why it waits.
 //
 // A skipped row costs its fee. So a bulk's ref is a hash of its rows' refs: of two runs that send the same rows, the ledger takes one bulk.
+// Rows go in the order of their refs, so that this holds however each run's file is sorted.
 
 const (
 	// leastBulkRows is the fewest that are worth a bulk transfer.
@@ -65,17 +68,61 @@ func (o *order) mayBeRow() bool {
 	return !o.goesAlone && o.Signed.Close == "" && o.Signed.Since > 0 && o.payment.kind() == ledger.Pay
 }
 
+// shared is what the rows of one bulk transfer have in common. It is zero for an order that must go alone.
+type shared struct {
+	once.Draft
+	once.Expiry
+	generation uint32
+}
+
+func (w *Wallet) sharedOf(o *order) shared {
+	if !o.mayBeRow() {
+		return shared{}
+	}
+	return shared{*o.Signed, o.Expiry, w.generationOf(o)}
+}
+
+// sortedForBulks puts together the orders that may share a signature, by their refs. Any with no name keep their own order.
+func (w *Wallet) sortedForBulks(orders []*order) []*order {
+	type key struct {
+		prefix       uint64
+		group, place int32
+	}
+	keys, groups := make([]key, len(orders)), map[shared]int32{{}: 0}
+	for i, o := range orders {
+		s := w.sharedOf(o)
+		group, isKnown := groups[s]
+		if !isKnown {
+			group = int32(len(groups))
+			groups[s] = group
+		}
+		if keys[i] = (key{0, group, int32(i)}); group > 0 && o.ref.IsNamed() {
+			keys[i].prefix = binary.BigEndian.Uint64(o.ref[:])
+		}
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		return cmp.Or(int(a.group-b.group), cmp.Compare(a.prefix, b.prefix), int(a.place-b.place))
+	})
+	sorted := make([]*order, len(orders))
+	for i, k := range keys {
+		sorted[i] = orders[k.place]
+	}
+	return sorted
+}
+
 // inBulks cuts orders that are to be signed into those that share a signature. A call that keeps its receipts shares none. The
 // caller holds w.mu.
 func (w *Wallet) inBulks(orders []*order) (groups [][]*order) {
 	mostListed, mostInBlock := min(mostListedBytes, w.client.lowestCeiling()*ledger.WeightBytes-2*ledger.MaxTransferBytes), w.settings.MaxBulkBlockBytes()
 	if len(orders) <= transfersPerReceipt || !w.settings.Has(ledger.BulkTransfers) {
 		mostListed = 0
+	} else {
+		orders = w.sortedForBulks(orders)
 	}
 	for len(orders) > 0 {
-		count, listed, first := 0, 0, orders[0]
+		count, listed, shared := 0, 0, w.sharedOf(orders[0])
 		for _, o := range orders[:min(len(orders), ledger.MaxBulkRows)] {
-			if !o.mayBeRow() || *o.Signed != *first.Signed || o.Expiry != first.Expiry || w.generationOf(o) != w.generationOf(first) {
+			if !o.mayBeRow() || w.sharedOf(o) != shared {
 				break
 			}
 			listed += listedRowBytes + len(o.payment.Memo)
@@ -145,13 +192,14 @@ func (o *order) signAnew() {
 // closed apart from it, or it is too long for a gateway. The caller holds w.mu.
 func (c *carrier) dropBrokenBulks(view once.View) {
 	ceiling := c.client.lowestCeiling()
-	var last *bulk
-	isBroken := false
+	broken := map[*bulk]bool{nil: false}
 	for _, o := range c.pending {
-		if b := o.bulk; b != nil && b != last {
-			last, isBroken = b, postWeight(b.transfer) > ceiling || !c.isWhole(b, view)
+		isBroken, isKnown := broken[o.bulk]
+		if !isKnown {
+			isBroken = postWeight(o.bulk.transfer) > ceiling || !c.isWhole(o.bulk, view)
+			broken[o.bulk] = isBroken
 		}
-		if o.bulk != nil && isBroken {
+		if isBroken {
 			o.signAnew()
 		}
 	}

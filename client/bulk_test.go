@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -145,13 +146,15 @@ func TestARunThatIsRepeatedWhileItsBulkWaitsPaysNoFeeTwice(t *testing.T) {
 		run := func(g *clienttest.Gateway, wait time.Duration) []client.Outcome {
 			store := must(client.OpenFileStore(r.minute(), path))
 			defer store.Close()
-			return must(r.connect(g).NewWallet(ledger.DevKey(0), journal{store}).SendAll(r.within(wait), wages(0, 200), client.Options{}))
+			payments := wages(0, 1200)
+			rand.Shuffle(len(payments), func(i, j int) { payments[i], payments[j] = payments[j], payments[i] })
+			return must(r.connect(g).NewWallet(ledger.DevKey(0), journal{store}).SendAll(r.within(wait), payments, client.Options{}))
 		}
 		require.Equal(r, client.Pending, run(keeper, 10*time.Second)[0].Status)
 		withheld := carried(posts(keeper)[0])
 		outcomes := run(r.Gateway(beforeFirstPost(func() { r.Hold(withheld...) })), time.Minute)
 		require.Empty(r, slices.DeleteFunc(outcomes, client.Outcome.Paid))
-		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 200, ledger.Bulk: 1}, r.kinds())
+		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 1200, ledger.Bulk: 2}, r.kinds())
 	})
 }
 
@@ -191,7 +194,8 @@ func TestBulksShrinkToWhatAProxyAndABlockTake(t *testing.T) {
 func TestTheRowsOfAPayoutThatCouldBeFrozenEndTogether(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		rows := r.paysAll(r.walletOf(issuer), slices.Repeat([]client.Payment{{To: bo.Address(), Amount: 1}}, 1300))
-		require.Greater(r, rows[1299].Transfer.ValidUntil(), rows[0].Transfer.ValidUntil())
+		require.Equal(r, r.hasRefs(), rows[1299].Transfer.ValidUntil() == rows[0].Transfer.ValidUntil())
+		require.Greater(r, rows[1299].Transfer.ValidUntil(), rows[0].Height+302, "the last row has longer than a lone payment")
 		require.Equal(r, []bool{r.hasRefs(), r.hasRefs()}, []bool{rows[0].Transfer.IsRow(), rows[1299].Transfer.IsRow()})
 	})
 }

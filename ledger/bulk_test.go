@@ -69,7 +69,7 @@ func TestNoOrderFileHidesRowsFromACoSigner(t *testing.T) {
 	require.NoError(t, err)
 	file, err := order.MarshalJSON()
 	require.NoError(t, err)
-	require.ErrorContains(t, new(ledger.Order).UnmarshalJSON(file), "never from a file")
+	require.ErrorContains(t, new(ledger.Order).UnmarshalJSON(file), "signed only by a wallet with all its keys")
 }
 
 func TestARowIsAPaymentThatNobodyCanSendAlone(t *testing.T) {

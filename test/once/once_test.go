@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -72,7 +73,8 @@ func TestEightMachinesPayTheSameRefsOnceWhileTheyAndTheProducerAreKilled(t *test
 	}
 	paying.Wait()
 	confirmed := r.confirmed()
-	require.Len(t, confirmed, rows)
+	maps.DeleteFunc(confirmed, func(_ ledger.Ref, uses []ledger.Transfer) bool { return len(uses) == 1 && uses[0].IsBulk() })
+	require.Equal(t, rows, len(confirmed), "no row was skipped, which would have cost a fee")
 	for number := range rows {
 		require.Len(t, confirmed[refOf(number)], 1)
 		require.Equal(t, invoice(number).Amount, confirmed[refOf(number)][0].Amount())

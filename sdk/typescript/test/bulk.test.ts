@@ -68,8 +68,8 @@ describe("a large call", { concurrency: 4 }, () => {
     assert.deepEqual(await kinds(me.address), { bulk: 1, sent: 119, skipped: 2, self: 1 });
   });
 
-  promise("pays no fee twice if another machine runs it at the same time", async (me, to) => {
-    const outcomes = await overtaken(me, () => machine(me).sendAll(wages(to, 120), patient)).sendAll(
+  promise("pays no fee twice if another machine runs it at the same time, in another order", async (me, to) => {
+    const outcomes = await overtaken(me, () => machine(me).sendAll(wages(to, 120).reverse(), patient)).sendAll(
       wages(to, 120),
       patient,
     );

@@ -87,7 +87,7 @@ export function verdictOf({ sameTerms, isClose, memo }: Use): Verdict {
   return sameTerms ? { do: "paid" } : { do: "rejected", reason: REUSED };
 }
 
-export const isSameDraft = (a: Draft, b: Draft) =>
+const isSame = (a: Draft, b: Draft) =>
   a.since === b.since && a.nonce === b.nonce && a.fee === b.fee && a.close === b.close;
 
 export class OrderState {
@@ -164,7 +164,7 @@ export class OrderState {
     const draft = this.draft(view);
     if (draft.close && view.feeLimit !== undefined && draft.fee > view.feeLimit) return { do: "wait", reason: "fee" };
     if (draft.since === 0 && view.nonceTaken) return { do: "wait", reason: "nonce" };
-    if (this.signed && isSameDraft(this.signed, draft)) return { do: "send", draft };
+    if (this.signed && isSame(this.signed, draft)) return { do: "send", draft };
     [this.signed, this.isStale] = [draft, false];
     return { do: "sign", draft };
   }

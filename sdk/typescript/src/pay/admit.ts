@@ -1,6 +1,5 @@
 // One call's orders, from when it is given them until they have been signed.
 
-import { MAX_BULK_ROWS } from "../bulk.js";
 import { checkHolds } from "../holds.js";
 import { OmissionError } from "../incoming.js";
 import { mustStop } from "../lineage.js";
@@ -131,8 +130,8 @@ export class Admission {
     open.checkFreeFunds(cost, account.balance);
     const view = open.view(true);
     for (const [i, order] of fresh.entries()) {
-      // The rows of a bulk transfer end together.
-      const place = fresh.length > MAX_KEPT_RECEIPTS && !order.goesAlone ? i | (MAX_BULK_ROWS - 1) : i;
+      // So that any of them can share a bulk transfer.
+      const place = fresh.length > MAX_KEPT_RECEIPTS && !order.goesAlone ? fresh.length - 1 : i;
       if (order.payment)
         price(payer, order, checked!.get(order) ?? { ...order.payment }, this.began, place, remembered);
       if (!order.isClear) [order.state.clear, order.isClear] = [view.account, true];

@@ -3,16 +3,17 @@
 // was skipped is signed again by itself, and takes the path that tells why it waits.
 //
 // A skipped row costs its fee. So a bulk's ref is a hash of its rows' refs: of two runs that send the same rows, the ledger takes one.
+// Rows go in the order of their refs, so that this holds however each run's file is sorted.
 
 import { LISTED_ROW_BYTES, Listing, MAX_BULK_ROWS } from "../bulk.js";
 import { concat, fromHex, hashOf, toHex } from "../codec.js";
 import { within } from "../deadline.js";
 import { parseAddress } from "../keys.js";
-import { isSameDraft, type OrderState } from "../once/order.js";
+import type { OrderState } from "../once/order.js";
 import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
 import { LEAST_PORTION } from "../portion.js";
-import { newUnnamedRef, REF_BYTES } from "../ref.js";
+import { isNamed, newUnnamedRef, REF_BYTES } from "../ref.js";
 import { MAX_KEPT_RECEIPTS } from "../submit.js";
 import { bodyOf, MAX_PLAIN_BYTES, MAX_SINGLE_BYTES, memoBytes } from "../transfer.js";
 
@@ -30,12 +31,20 @@ interface Drafted {
   generation: number;
 }
 
-function mayShare(o: Drafted, first: Drafted): boolean {
-  const { signed, expiry } = o.state;
-  const isRow = !o.goesAlone && !signed!.close && signed!.since > 0 && (o.payment!.kind ?? "pay") === "pay";
-  const endsAlike =
-    expiry.validUntil === first.state.expiry.validUntil && expiry.deadlineMs === first.state.expiry.deadlineMs;
-  return isRow && endsAlike && isSameDraft(signed!, first.state.signed!) && o.generation === first.generation;
+/** What the rows of one bulk transfer have in common. It is empty for an order that must go alone. */
+function sharedOf({ goesAlone, payment, generation, state: { signed, expiry } }: Drafted): string {
+  const { close, since, nonce, fee } = signed!;
+  const isRow = !goesAlone && !close && since > 0 && (payment!.kind ?? "pay") === "pay";
+  return isRow ? [since, nonce, fee, expiry.validUntil, expiry.deadlineMs, generation].join() : "";
+}
+
+/** Puts together the orders that may share a signature, by their refs. Any with no name keep their own order. */
+function sorted<T extends Drafted>(orders: T[]) {
+  const keyed = orders.map((order) => {
+    const shared = sharedOf(order);
+    return { order, shared, key: `${shared} ${shared && isNamed(order.ref) ? order.ref : ""}` };
+  });
+  return keyed.sort((a, b) => (a.key < b.key ? -1 : a.key > b.key ? 1 : 0));
 }
 
 /** Says whether a bulk transfer may have so many rows, whose list has so many bytes. */
@@ -49,16 +58,16 @@ export function fitsInBulk({ prover, settings }: Payer, rows: number, listed: nu
 /** Cuts orders that are to be signed into those that share a signature. A call that keeps its receipts shares none. */
 export function inBulks<T extends Drafted>(payer: Payer, orders: T[]): T[][] {
   if (orders.length <= MAX_KEPT_RECEIPTS) return orders.map((o) => [o]);
-  const groups: T[][] = [];
+  const [keyed, groups] = [sorted(orders), [] as T[][]];
   for (let first = 0; first < orders.length; first += groups.at(-1)!.length) {
     let count = 0;
     for (let listed = 0; count < MAX_BULK_ROWS && first + count < orders.length; count++) {
-      const o = orders[first + count]!;
-      if (!mayShare(o, orders[first]!)) break;
+      const { order: o, shared } = keyed[first + count]!;
+      if (!shared || shared !== keyed[first]!.shared) break;
       listed += LISTED_ROW_BYTES + memoBytes(o.payment!).length;
       if (!fitsInBulk(payer, count + 1, listed)) break;
     }
-    groups.push(orders.slice(first, first + (count < LEAST_ROWS ? 1 : count)));
+    groups.push(keyed.slice(first, first + (count < LEAST_ROWS ? 1 : count)).map(({ order }) => order));
   }
   return groups;
 }
