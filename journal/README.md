@@ -117,6 +117,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 | [Restored stores](restored-stores.md) | A wallet signs only while its store accounts for every nonce that the account has used. |
 | [Final for good](final-for-good.md) | A saved receipt outlasts its signers by the dates of its base blocks, and a client saves its final header. |
 | [Currencies, shared keys and freezes](money.md) | A sweep at the switch, an issuer that cannot be seized, and digits that are refused until their unit is given. |
+| [Keys that change, and openers](keys-and-openers.md) | A policy named by a record's address, orders of every kind with no new column, and payouts chained by exact nonces. |
 | [Pockets and the exchange](pockets.md) | Legs that are counted and owed together, refunds from the state alone, and deadlines that a switch rescales. |
 | [Wallets under rule version 2](wallets-and-money.md) | A proven seizure accounts for a nonce, audits walk back through rises of supply, and batches are cut by weight. |
 | [Pockets in the clients](pockets-in-wallets.md) | `Incoming` leaves refunds out, an exchange is sent by itself, and a long option is refused. |

@@ -112,3 +112,7 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 | `TestAProducerDistrustsItsClockForOneTurnAtATime` | `TestAProducerDatesByTheTimeThatOverSixtyPercentHaveReached` |
 | `TestAProducerThatDistrustsItsClockDoesNotMakeUpForOldDates` | `TestAProducerWhoseClockIsAheadDoesNotMakeUpForOldDates` |
 | `TestASealThatIsPutOffMovesItsDateUnlessTheClockIsInDoubt` | `TestASealThatIsPutOffMovesItsDateByTheSignersClocks` |
+
+## Changes of keys
+
+[A rekey](keys-and-openers.md) is longer than any hold. So `TestTheLongestTransferIsAHold` became `TestTheLongestHoldHasWeightFour`, with the same figures, and `TestTheLongestTransferIsARekey` holds the new bound. Two more flags share the nonce's word, so the test of the fence tries nonces up to 2^58, where it tried 2^59.
