@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tallyport/quillway/client/internal/once"
@@ -91,7 +92,8 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 	return unpaid, account.Nonce, nil
 }
 
-// inParts cuts rows into bulk transfers. The caller holds w.mu.
+// inParts cuts rows into bulk transfers. If there are several, the first is short by a random number. The parts of two drafts then
+// seldom have the same nonces, so the one does not open the way for the other. The caller holds w.mu.
 func (w *Wallet) inParts(rows []ledger.Row) (parts [][]ledger.Row) {
 	for len(rows) > 0 {
 		count, listed := 1, listedRowBytes+len(rows[0].Memo)
@@ -100,6 +102,9 @@ func (w *Wallet) inParts(rows []ledger.Row) (parts [][]ledger.Row) {
 			if listed > mostListedBytes || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > w.settings.MaxBulkBlockBytes() {
 				break
 			}
+		}
+		if parts == nil && count < len(rows) {
+			count -= rand.N(count/2 + 1)
 		}
 		parts, rows = append(parts, rows[:count]), rows[count:]
 	}

@@ -1,35 +1,57 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Other payments bring the account to the very nonce of the second part, and one of them has paid a row of that part.
+func (r *rig) approvedPayout(clerk *client.Wallet, payments []client.Payment) *ledger.Payout {
+	payout := must(clerk.DraftPayout(r.minute(), payments))
+	require.NoError(r, payout.Sign(ledger.DevKey(0)))
+	return payout
+}
+
+// overtake brings the account to the very nonce of a payout's second part, by payments of which one is a row of that part.
+func (r *rig) overtake(payout *ledger.Payout, row client.Payment) {
+	wallet, second := r.wallet(r.honest), int(payout.Preview()[1].SignedNonce())
+	r.pays(wallet, row)
+	must(wallet.SendAll(r.minute(), wages(2000, 2000+second-1), client.Options{Singly: true}))
+	require.EqualValues(r, second, must(r.connect(r.honest).Account(r.minute(), wallet.Key())).Nonce)
+	r.turnWindow()
+}
+
+func TestAnOldPartOfAPayoutThatIsSentOutOfTurnPaysNoRowAgain(t *testing.T) {
+	const symptom = "a row was paid twice"
+	if knownbug.Expect(t, symptom) {
+		return
+	}
+	withRefs(t, func(r *rig) {
+		c, payments := r.connect(r.honest), wages(0, 1030)
+		payout := r.approvedPayout(c.NewKeylessWallet(ledger.KeyOf(ledger.DevKey(0)), ledger.Policy{}, nil), payments)
+		r.overtake(payout, payments[1029])
+		r.submit(c, must(payout.Finish())[1])
+		sent := r.Sent(ledger.KeyOf(ledger.DevKey(0)))
+		require.Len(r, slices.DeleteFunc(sent, func(t ledger.Transfer) bool { return string(t.Memo()) != "1029" || t.Kind() != ledger.Pay }), 1, symptom)
+	})
+}
+
 func TestNoPartOfAPayoutIsSentBeforeTheOneAheadIsConfirmed(t *testing.T) {
 	withRefs(t, func(r *rig) {
-		c, wallet := r.connect(r.honest), r.wallet(r.honest)
-		clerk, payments := c.NewKeylessWallet(wallet.Key(), ledger.Policy{}, nil), wages(0, 1030)
-		approved := func() *ledger.Payout {
-			payout := must(clerk.DraftPayout(r.minute(), payments))
-			require.NoError(r, payout.Sign(ledger.DevKey(0)))
-			return payout
-		}
-		overtaken := approved()
-		r.pays(wallet, payments[1029])
-		second := int(overtaken.Preview()[1].SignedNonce())
-		must(wallet.SendAll(r.minute(), wages(2000, 2000+second-1), client.Options{Singly: true}))
-		require.EqualValues(r, second, must(c.Account(r.minute(), wallet.Key())).Nonce)
-		r.turnWindow()
+		c, payments := r.connect(r.honest), wages(0, 1030)
+		clerk := c.NewKeylessWallet(ledger.KeyOf(ledger.DevKey(0)), ledger.Policy{}, nil)
+		overtaken := r.approvedPayout(clerk, payments)
+		r.overtake(overtaken, payments[1029])
 		others := r.kinds()[ledger.Pay]
 
 		outcomes := must(c.SubmitPayout(r.minute(), overtaken, client.Options{}))
 		require.Equal(r, []any{1, client.Rejected, others}, []any{len(outcomes), outcomes[0].Status, r.kinds()[ledger.Pay]})
-		must(c.SubmitPayout(r.minute(), approved(), client.Options{}))
+		must(c.SubmitPayout(r.minute(), r.approvedPayout(clerk, payments), client.Options{}))
 		require.Equal(r, others+1029, r.kinds()[ledger.Pay])
 
 		_, err := clerk.DraftPayout(r.minute(), payments)

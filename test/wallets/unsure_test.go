@@ -108,6 +108,28 @@ func (r *rig) everyQuestion() map[string]question {
 	restored := func(c *client.Client) *client.Wallet { return c.NewWallet(ledger.DevKey(0), new(lastingStore)) }
 	lost := &client.StoreBehindError{End: 1}
 
+	master, change, wages := ledger.SoleKey(dev(7)), ledger.KeyChange{Account: dev(7), Spender: ledger.SoleKey(dev(8))}, []client.Payment{{Ref: "wage", To: dev(9), Amount: 3}}
+	clerk := func(c *client.Client) *client.Wallet { return c.NewKeylessWallet(dev(10), ledger.Policy{}, nil) }
+	var payout *ledger.Payout
+	if r.hasRefs() {
+		order := must(r.honest.NewKeyOrder(r.ctx, change, master))
+		require.NoError(r, order.Sign(ledger.DevKey(7)))
+		r.pays(r.honest.NewWallet(ledger.DevKey(8), nil), client.Payment{Kind: ledger.Rekey, Approval: must(order.Finish())})
+		payout = must(clerk(r.honest).DraftPayout(r.ctx, wages))
+		require.NoError(r, payout.Sign(ledger.DevKey(10)))
+		require.True(r, must(r.honest.SubmitPayout(r.ctx, payout, plainly))[0].Paid())
+	}
+	hasRole := func(is func(*client.Client, context.Context, ledger.Key, client.Keys, ledger.Policy) (bool, error), policy ledger.Policy) question {
+		return func(ctx context.Context, c *client.Client) (any, error) {
+			keys, err := c.Keys(ctx, change.Account)
+			if err != nil {
+				return nil, err
+			}
+			isSo, err := is(c, ctx, change.Account, keys, policy)
+			return fmt.Sprint(isSo), err
+		}
+	}
+
 	return map[string]question{
 		"Account": func(ctx context.Context, c *client.Client) (any, error) {
 			account, err := c.Account(ctx, dev(1))
@@ -238,6 +260,42 @@ func (r *rig) everyQuestion() map[string]question {
 		"Refund": func(ctx context.Context, c *client.Client) (any, error) {
 			outcome, err := c.Refund(ctx, pockets[2], plainly)
 			return fates(err, outcome)
+		},
+		"Keys": func(ctx context.Context, c *client.Client) (any, error) {
+			keys, err := c.Keys(ctx, change.Account)
+			return fmt.Sprint(keys.Generation), err
+		},
+		"IsMaster":  hasRole((*client.Client).IsMaster, master),
+		"IsSpender": hasRole((*client.Client).IsSpender, change.Spender),
+		"NewKeyOrder": func(ctx context.Context, c *client.Client) (any, error) {
+			order, err := c.NewKeyOrder(ctx, change, master)
+			return summed(err, func() any { return order.Change().Generation })
+		},
+		"NewPass": func(ctx context.Context, c *client.Client) (any, error) {
+			pass, err := c.NewPass(ctx, client.Reader{Signer: ledger.DevKey(8), Account: change.Account, Policy: change.Spender}, time.Now(), false)
+			return summed(err, func() any { return fmt.Sprint(pass.Generation) })
+		},
+		"Payable": func(ctx context.Context, c *client.Client) (any, error) {
+			receiver, err := c.Payable(ctx, dev(0), dev(1))
+			return fmt.Sprint(receiver.Open, receiver.Frozen), err
+		},
+		"Header": func(ctx context.Context, c *client.Client) (any, error) {
+			header, err := c.Header(ctx, paid.Height)
+			return summed(err, func() any { return header.Height })
+		},
+		"DraftPayout": func(ctx context.Context, c *client.Client) (any, error) {
+			_, err := clerk(c).DraftPayout(ctx, wages)
+			if errors.Is(err, client.ErrNoRefs) || errors.Is(err, client.ErrAllPaid) {
+				return err.Error(), nil
+			}
+			return "drafted", err
+		},
+		"SubmitPayout": func(ctx context.Context, c *client.Client) (any, error) {
+			if payout == nil {
+				return "no refs", stored(c).Prepare(ctx)
+			}
+			outcomes, err := c.SubmitPayout(ctx, payout, plainly)
+			return fates(err, outcomes...)
 		},
 		"Prepare": func(ctx context.Context, c *client.Client) (any, error) {
 			return "prepared", stored(c).Prepare(ctx, dev(1))

@@ -105,6 +105,8 @@ export async function draftPayout(
     let [count, listed] = [1, LISTED_ROW_BYTES + rows[0]!.memo.length];
     for (; count < Math.min(rows.length, MAX_BULK_ROWS); count++)
       if (!fitsInBulk(payer, count + 1, (listed += LISTED_ROW_BYTES + rows[count]!.memo.length))) break;
+    // The parts of two drafts then seldom have the same nonces, so the one does not open the way for the other.
+    if (parts.length === 0 && count < rows.length) count -= Math.floor((Math.random() * count) / 2);
     const body = bodyOf(account, { ...shared, ...expiry, nonce, claim: { ref: newUnnamedRef(), since: 0 } });
     parts.push(concat(body, Listing.bytesOf(prover.genesis.chainId, rows.splice(0, count)), signers));
     nonce += 1 + count;
