@@ -15,13 +15,23 @@ import (
 // ErrAllPaid says that a payout has no row left to pay.
 var ErrAllPaid = errors.New("every row has been paid already")
 
+// ErrNeedsParts says that a payout's rows do not fit in one bulk transfer, and that PayoutOptions.InParts was not set.
+var ErrNeedsParts = errors.New("the payout needs several parts")
+
+// PayoutOptions are those of DraftPayout.
+type PayoutOptions struct {
+	// InParts allows more rows than one bulk transfer holds. It is off because whoever has the signed file could then send a later
+	// part out of turn, and so pay a row again that has been paid in another way. See docs/approvals.md.
+	InParts bool
+}
+
 // DraftPayout begins a payout whose keys are elsewhere, so it suits a wallet from NewKeylessWallet. It leaves out the payments
 // that are paid already, and refuses the others as SendAll would. Each is a plain payment with a Ref. All have the first one's fee
 // and expiry, which is by default OrderLifetime.
 //
 // Co-signers sign it as they do an order, and then SubmitPayout sends it. If another transfer of the account's comes first,
 // draft it again.
-func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.Payout, error) {
+func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment, options PayoutOptions) (*ledger.Payout, error) {
 	orders := make([]*order, len(payments))
 	for i, p := range payments {
 		if first := payments[0]; p.Ref == "" || p.kind() != ledger.Pay || p.Fee != first.Fee || p.Expires != first.Expires || p.ValidUntil != first.ValidUntil || p.ValidFor != first.ValidFor {
@@ -47,9 +57,11 @@ func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.P
 	if err := cmp.Or(w.checkNew(payments, unpaid.signed), err, w.checkFunds(cost, w.spare())); err != nil {
 		return nil, err
 	}
-	terms := w.completeOrder(payments[0], nonce)
-	terms.Memo = nil
-	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, w.inParts(unpaid.rows))
+	terms, parts := w.completeOrder(payments[0], nonce), w.inParts(unpaid.rows)
+	if terms.Memo = nil; len(parts) > 1 && !options.InParts {
+		return nil, fmt.Errorf("%w, since it has %d unpaid rows", ErrNeedsParts, len(unpaid.rows))
+	}
+	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, parts)
 }
 
 type unpaidRows struct {

@@ -37,7 +37,15 @@ In [the guide](../docs/openers.md) a new customer now pays 0.03 USD and 0.60 MXN
 
 ## What a plain payment pays
 
-COST
+The budget was 2%. These are instructions for each plain payment, counted once by cachegrind on one thread. They compare a38bdb7d with 410c8a0e and the later form of `AccountIn`, so no other change is in them. **Time was not measured,** since no quiet machine was free. Under cachegrind signatures are checked without AVX-512, so where a processor has that, the share is larger.
+
+| | Before | After | |
+|---|---|---|---|
+| `BenchmarkSubmit`: a gateway checks and admits it | 54,205 | 54,715 | +0.9% |
+| `BenchmarkExecution`: executed twice, hashed and committed | 14,021 | 14,330 | +2.2% |
+| Both | 68,226 | 69,045 | +1.2% |
+
+At first execution rose by 4.1%. Half of that was `AccountIn`, which two more flags had made too large to inline.
 
 ## Two people approve a payout
 
@@ -50,7 +58,9 @@ Approvals take days, and a claim lapses after 4,096 blocks.
 | The same, each with the nonce that it expects | That is a false checkpoint, and wallets count receipts from those in confirmed transfers. |
 | **Bulk transfers with exact nonces, sent in turn** | Chosen |
 
-A later part's claim is true only if the parts ahead of it took the nonces between. `SubmitPayout` sees to that, and the ledger cannot. So [the guide](../docs/approvals.md#when-it-stops) warns of one way to pay a row twice. A rule that a transfer may *follow* a ref in the window would close it, and would let other payments come between the parts. It needs a new version.
+A later part's claim is true only if the parts ahead of it took the nonces between. `SubmitPayout` sees to that, and the ledger cannot. That leaves [one way to pay a row twice](../docs/approvals.md#larger-payouts), so several parts need `--in-parts`. The first part's size is random, or every new draft would stop at the old one's nonces. A rule that a transfer may *follow* a ref in the window would close it, and would let other payments come between the parts. It needs a new version.
+
+In one run on a busy machine with 500 ms blocks, the 47,986 rows that were left of 50,000 took 24 s. The time goes with the count of parts and the interval.
 
 The clerk's store does not note a draft, or a row that an approver refused could never be corrected. Only the texts of its refs are kept, so that the usual checks of later payouts work once the rows are paid.
 

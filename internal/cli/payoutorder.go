@@ -36,9 +36,11 @@ func (f *sendFlags) writePayout(ctx context.Context, cmd *cobra.Command, p *paye
 	if err := cmp.Or(p.unproven, p.checkAgain(read), p.refuseUnchecked()); err != nil {
 		return err
 	}
-	payout, err := p.DraftPayout(ctx, payments)
+	payout, err := p.DraftPayout(ctx, payments, client.PayoutOptions{InParts: f.inParts})
 	if errors.Is(err, client.ErrAllPaid) {
 		return show(cmd, f.asJSON, map[string]int{"count": 0}, "Every row is paid already, so no order was written.\n")
+	} else if errors.Is(err, client.ErrNeedsParts) {
+		return fmt.Errorf("%w. Add --in-parts if you can keep the signed order from strangers, who could send a part out of turn and have a row paid twice; docs/approvals.md says when", err)
 	} else if err != nil {
 		return withFrozenLines(err, read.Rows)
 	}

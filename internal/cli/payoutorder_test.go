@@ -66,7 +66,8 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 		}
 		return drafted.Count, "order submit" + submit
 	}
-	const payWages = "send --csv wages.csv --ref january"
+	const payWages = "send --csv wages.csv --ref january --in-parts"
+	require.Contains(t, s.quillway(1, "send --csv wages.csv --ref january --from firm --order first"), "Add --in-parts")
 	count, submit := approve("first", payWages)
 	require.Equal(t, rows, count)
 

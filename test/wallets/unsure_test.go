@@ -115,7 +115,7 @@ func (r *rig) everyQuestion() map[string]question {
 		order := must(r.honest.NewKeyOrder(r.ctx, change, master))
 		require.NoError(r, order.Sign(ledger.DevKey(7)))
 		r.pays(r.honest.NewWallet(ledger.DevKey(8), nil), client.Payment{Kind: ledger.Rekey, Approval: must(order.Finish())})
-		payout = must(clerk(r.honest).DraftPayout(r.ctx, wages))
+		payout = must(clerk(r.honest).DraftPayout(r.ctx, wages, client.PayoutOptions{}))
 		require.NoError(r, payout.Sign(ledger.DevKey(10)))
 		require.True(r, must(r.honest.SubmitPayout(r.ctx, payout, plainly))[0].Paid())
 	}
@@ -284,7 +284,7 @@ func (r *rig) everyQuestion() map[string]question {
 			return summed(err, func() any { return header.Height })
 		},
 		"DraftPayout": func(ctx context.Context, c *client.Client) (any, error) {
-			_, err := clerk(c).DraftPayout(ctx, wages)
+			_, err := clerk(c).DraftPayout(ctx, wages, client.PayoutOptions{})
 			if errors.Is(err, client.ErrNoRefs) || errors.Is(err, client.ErrAllPaid) {
 				return err.Error(), nil
 			}
@@ -296,6 +296,13 @@ func (r *rig) everyQuestion() map[string]question {
 			}
 			outcomes, err := c.SubmitPayout(ctx, payout, plainly)
 			return fates(err, outcomes...)
+		},
+		"NewRefund": func(ctx context.Context, c *client.Client) (any, error) {
+			refund, err := c.NewWallet(ledger.DevKey(1), nil).NewRefund(ctx, paid.ID, 0, "")
+			if errors.Is(err, client.ErrNoRefs) {
+				return "no refs", nil
+			}
+			return refund.Amount, err
 		},
 		"Prepare": func(ctx context.Context, c *client.Client) (any, error) {
 			return "prepared", stored(c).Prepare(ctx, dev(1))

@@ -43,7 +43,10 @@ const statuses = async (payout: Payout) =>
 describe("a payout", { concurrency: true }, () => {
   it("goes round in a file that the command line signs too", async () => {
     const { keys, policy, address } = await treasury(40, 10_000n);
-    const [drafted, file] = [(await client.payout({ policy, payments: wages(1500) }))!, join(devnet.dir, "may")];
+    const [drafted, file] = [
+      (await client.payout({ policy, payments: wages(1500), inParts: true }))!,
+      join(devnet.dir, "may"),
+    ];
     assert.match(
       drafted.describe(devnet.genesis),
       /^Pay 30.00 USD from \w+, in 1500 rows.*\nThe fees are 15.00 USD.*\nIt expires .*\n0 of the 2/,
@@ -68,10 +71,11 @@ describe("a payout", { concurrency: true }, () => {
   it("stops at a part whose nonce is used, and is drafted again without the rows that are paid", async () => {
     const { policy, address, approve, wallet } = await treasury(42, 10_000n);
     const payments = wages(1100);
-    const overtaken = await approve(await client.payout({ policy, payments }));
+    await assert.rejects(client.payout({ policy, payments }), /needs several parts/);
+    const overtaken = await approve(await client.payout({ policy, payments, inParts: true }));
     await wallet.send(payments[1099]!);
     assert.deepEqual(await statuses(overtaken), ["rejected"]);
-    const rest = await approve(await client.payout({ policy, payments }));
+    const rest = await approve(await client.payout({ policy, payments, inParts: true }));
     assert.deepEqual([rest.rows().length, ...(await statuses(rest))], [1099, "confirmed", "confirmed"]);
     assert.equal((await client.account(address)).balance, 10_000n - 3300n);
   });

@@ -30,6 +30,11 @@ export interface PayoutTerms {
   expiresMs?: number;
   /** The account's store, which spares a read of all that the account has sent. It is needed if that paid below rule version 4. */
   store?: Store;
+  /**
+   * Allows more rows than one bulk transfer holds. It is off because whoever has the signed file could then send a later part
+   * out of turn, and so pay a row again that has been paid in another way. See docs/approvals.md.
+   */
+  inParts?: boolean;
 }
 
 export async function draftPayout(
@@ -37,7 +42,7 @@ export async function draftPayout(
   terms: PayoutTerms,
   signal: AbortSignal,
 ): Promise<Payout | undefined> {
-  onlyFields(terms, "a payout", ["policy", "from", "payments", "fee", "expiresMs", "store"]);
+  onlyFields(terms, "a payout", ["policy", "from", "payments", "fee", "expiresMs", "store", "inParts"]);
   checkEnding(terms, InvalidError);
   const { policy, from, fee, expiresMs, store = new MemoryStore() } = terms;
   const payments = terms.payments.map((payment) => {
@@ -105,6 +110,7 @@ export async function draftPayout(
     let [count, listed] = [1, LISTED_ROW_BYTES + rows[0]!.memo.length];
     for (; count < Math.min(rows.length, MAX_BULK_ROWS); count++)
       if (!fitsInBulk(payer, count + 1, (listed += LISTED_ROW_BYTES + rows[count]!.memo.length))) break;
+    demand(count === rows.length || terms.inParts === true, "the payout needs several parts, and so `inParts`");
     // The parts of two drafts then seldom have the same nonces, so the one does not open the way for the other.
     if (parts.length === 0 && count < rows.length) count -= Math.floor((Math.random() * count) / 2);
     const body = bodyOf(account, { ...shared, ...expiry, nonce, claim: { ref: newUnnamedRef(), since: 0 } });
