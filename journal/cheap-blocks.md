@@ -22,7 +22,7 @@
 | Only the monitor thread has a timer slack of 2 ms | That thread falls from 7.2% to 3.8% of a signer among 100. With 4 ms it was 2.8%, but a blocked thread's work would wait as long. | The runs below; 20 signers on busy cores |
 | A quick block is one chunk up to 352 KiB, and not one for each 64 | 30 parcels for a block of 30,000 a second among 30 signers, and not 130. Signers have the body 40 ms before they need it. | Counted |
 | Its signatures go in batches of 1,024 or more, and not one for each core | With AVX2, 200 signatures take 6.1 µs each in one batch and 7.3 in two; 1,500 take 4.2, and about 5 in two | Busy cores |
-| SHA-512 on four lanes of AVX2 | Hashing falls from 2.2% of a signer to under 1%, at 20,000 a second | The runs below |
+| SHA-512 on four lanes of AVX2 | 0.39 µs for a message, its copying included, where the library took 0.47 without | Busy cores |
 | A teller sends a certificate before it saves its own next vote | One sync less on the path of each of two steps | By construction; not timed |
 | Gateways get no lock certificates | One of a gateway's three pairings | Counted |
 | Links that are dialled by name make raw system calls too | Half of a real network's connections had lacked them | Seen in a profile on many machines; not timed |
