@@ -30,6 +30,8 @@ A sender's nonces are scattered over gateways once any is refused. The limit the
 | Eight threads for each node, in place of 16 for a signer and 32 for the rest | 177,000 to 218,000, in one pair. In calm at 180,000, the p99 fell from 370 to 185 ms. This is the devnet's doing: on one machine, 32 threads take in payments with the time that blocks need. |
 | Promises of 80,000 each, which the machine can keep | 177,000 to 226,000, and 16 hand-offs to 3; with refs 199,000 to 197,000, and 8 to 6. One pair each. |
 
+Offered 250,000, blocks carried 228,000, so overload costs up to a fifth of the ceiling. The last changes were not run three times, nor for a minute, and no run of overload was audited.
+
 ## Why quick blocks seem to lower the ceiling
 
 In calm at 180,000 a second, one run each, in µs for a transfer:

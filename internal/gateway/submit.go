@@ -133,7 +133,7 @@ func (s *submission) acceptLone(l *lookup) front.Result {
 
 // acceptAll takes any body.
 func (s *submission) acceptAll() front.Result {
-	if s.node.Outbox().Shedding() { // there may have been room when it began to wait for a slot
+	if s.node.Outbox().Shedding() && s.now().tip.BlockInterval() < sweepEvery { // a short queue may have filled while it waited for a slot
 		if _, refused := s.screen(s.raw, s.raw.Body); refused {
 			return s.refuse(errOverloaded)
 		}
