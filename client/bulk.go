@@ -152,7 +152,12 @@ func (w *Wallet) signGroup(orders []*order) (err error) {
 	for i, o := range orders {
 		rows[i] = ledger.Row{To: o.payment.To, Amount: o.payment.Amount, Memo: o.payment.Memo, Ref: o.ref}
 	}
-	p.Memo, p.Ref = nil, w.refOfBulk(rows)
+	if p.Memo, p.Ref = nil, refOfBulk(rows); w.mayHaveUsed(p.Ref) { // so each row is paid already, or was skipped
+		for i := 0; i < len(orders) && err == nil; i++ {
+			err = w.signGroup(orders[i : i+1])
+		}
+		return err
+	}
 	if p, err = p.InBulk(w.client.Genesis().ChainID(), w.key, rows); err != nil {
 		return err
 	}
@@ -166,20 +171,22 @@ func (w *Wallet) signGroup(orders []*order) (err error) {
 	return nil
 }
 
-// refOfBulk is unnamed, so that no text has it. The rows' claim holds for it too, unless the book has a bulk that skipped them all.
-func (w *Wallet) refOfBulk(rows []ledger.Row) ledger.Ref {
+// refOfBulk is unnamed, so that no text has it. The rows' claim holds for it too, unless an earlier bulk skipped them all.
+func refOfBulk(rows []ledger.Row) ledger.Ref {
 	refs := append(make([]byte, 0, len(bulkRefDomain)+len(rows)*len(ledger.Ref{})), bulkRefDomain...)
 	for i := range rows {
 		refs = append(refs, rows[i].Ref[:]...)
 	}
 	sum := sha256.Sum256(refs)
 	sum[0] &= 0x7f
+	return ledger.Ref(sum[:])
+}
+
+func (w *Wallet) mayHaveUsed(ref ledger.Ref) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), w.client.config.Patience)
 	defer cancel()
-	if _, used, err := w.book.Find(ctx, []ledger.Ref{ledger.Ref(sum[:])}); err != nil || len(used) > 0 {
-		return ledger.NewUnnamedRef()
-	}
-	return ledger.Ref(sum[:])
+	_, used, err := w.book.Find(ctx, []ledger.Ref{ref})
+	return err != nil || len(used) > 0
 }
 
 // signAnew has an order's next step be a signature, whatever its draft then is.

@@ -13,7 +13,7 @@ import type { OrderState } from "../once/order.js";
 import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
 import { LEAST_PORTION } from "../portion.js";
-import { isNamed, newUnnamedRef, REF_BYTES } from "../ref.js";
+import { isNamed, REF_BYTES } from "../ref.js";
 import { MAX_KEPT_RECEIPTS } from "../submit.js";
 import { bodyOf, MAX_PLAIN_BYTES, MAX_SINGLE_BYTES, memoBytes } from "../transfer.js";
 
@@ -72,20 +72,22 @@ export function inBulks<T extends Drafted>(payer: Payer, orders: T[]): T[][] {
   return groups;
 }
 
-/** It is unnamed, so that no text has it. The rows' claim holds for it too, unless the book has a bulk that skipped them all. */
-async function refOf(payer: Payer, orders: Drafted[]): Promise<string> {
+/** It is unnamed, so that no text has it. The rows' claim holds for it too, unless an earlier bulk skipped them all. */
+async function refOf(payer: Payer, orders: Drafted[]): Promise<string | undefined> {
   const sum = hashOf("bulk-ref", fromHex(orders.map(({ ref }) => ref).join("")));
   sum[0]! &= 0x7f;
   const [ref, timeoutMs] = [toHex(sum.subarray(0, REF_BYTES)), payer.prover.gateways.patienceMs];
   const found = await within({ timeoutMs }, (signal) => payer.book.find([ref], signal)).catch(() => undefined);
-  return found?.entries.length === 0 ? ref : newUnnamedRef();
+  return found?.entries.length === 0 ? ref : undefined;
 }
 
-/** The body of a bulk transfer for orders that have taken one draft for signed. */
-export async function bodyOfBulk(payer: Payer, orders: Drafted[]): Promise<Uint8Array> {
+/** The body of a bulk transfer for orders that have taken one draft for signed. There is none if its ref is used: each row is then paid already, or was skipped. */
+export async function bodyOfBulk(payer: Payer, orders: Drafted[]): Promise<Uint8Array | undefined> {
+  const ref = await refOf(payer, orders);
+  if (!ref) return undefined;
   const { state, generation } = orders[0]!;
   const { since, nonce, fee } = state.signed!;
-  const claim = { ref: await refOf(payer, orders), since };
+  const claim = { ref, since };
   const rows = orders.map(({ payment, ref }) => ({
     toKey: parseAddress(payment!.to),
     amount: BigInt(payment!.amount),

@@ -229,10 +229,11 @@ export class Orders {
         if (signed.length > 0) await sleep(0);
         const bodies: Uint8Array[] = [];
         for (let count = 0; count < SIGNATURES_PER_TASK && signed.length + bodies.length < groups.length;) {
-          const group = groups[signed.length + bodies.length]!;
-          bodies.push(
-            group.length > 1 ? await bodyOfBulk(this.#payer, group) : this.bodyOf(group[0]!, group[0]!.state.signed!),
-          );
+          const at = signed.length + bodies.length;
+          const bulk = groups[at]!.length > 1 ? await bodyOfBulk(this.#payer, groups[at]!) : undefined;
+          if (!bulk && groups[at]!.length > 1) groups.splice(at, 1, ...groups[at]!.map((o) => [o]));
+          const group = groups[at]!;
+          bodies.push(bulk ?? this.bodyOf(group[0]!, group[0]!.state.signed!));
           count += group.length;
         }
         signed.push(...(await signAll(this.#payer.sender, bodies)));
