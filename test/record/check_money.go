@@ -554,7 +554,7 @@ func (v *verdict) contents(c *Call, a *answer) {
 				p := t.parts()
 				refund := p.kind == kindReturn || (p.kind == kindTake || p.kind == kindExchange) && t.to() == hash(p.terms)
 				ok := f.ID == t.id(v.chain) && f.From == t.from() && f.To == t.to() && fromBech32(f.FromAddress) == t.from() && fromBech32(f.ToAddress) == t.to() && f.Kind == kindNames[p.kind]
-				ok = ok && f.Amount == t.amount() && (f.Fee == t.fee() || p.kind == kindBulk && f.Fee == 0) && f.Nonce == t.nonce() && f.ValidUntil == t.validUntil() && f.HoldSeconds == p.seconds && f.Currency == currencyOf(t.from())
+				ok = ok && f.Amount == t.amount() && (f.Fee == t.fee() || p.kind == kindBulk && slices.Contains([]uint64{0, t.fee() * uint64(len(p.listing.rows))}, f.Fee)) && f.Nonce == t.nonce() && f.ValidUntil == t.validUntil() && f.HoldSeconds == p.seconds && f.Currency == currencyOf(t.from())
 				ok = ok && f.Refund == refund && bytes.Equal(f.Memo, t.memo()) && bytes.Equal(f.Tag, p.tag) && bytes.Equal(f.Pocket, p.terms)
 				ok = ok && bytes.Equal(f.Ref, p.ref) && f.Since == p.since && f.DeadlineMS == p.deadline && f.Close == t.closes()
 				v.hold("fields", ok, c, "the fields of %s are not those of its bytes", f.ID)

@@ -1099,7 +1099,9 @@ func (c *cluster) play() {
 		if c.switching.Wait(); !whole {
 			break
 		} else if old := e.retiring; old != nil {
-			c.recover("a signer was replaced")
+			if !c.options.Private { // where it is sent no more blocks
+				c.recover("a signer was replaced")
+			}
 			c.all = slices.DeleteFunc(c.all, func(n *node) bool { return n == old })
 			c.retire(old)
 		}
