@@ -37,6 +37,20 @@ All had four cores, which other runs and builds shared, and a `--bulk` of 150 or
 | b1cf20d0 | 1 `--sdk`, 300 ms blocks, eight episodes, with changes of keys and openers | 19 | 532 | `payout` and `webhooks`, by the check's mistakes: it took a rekey for a row, and did not know that one with an amount was then told as a deposit. |
 | ebfcca45 | 37 `--quick --distance 60ms --sdk` | 51 | 7,556 | `once`, by a false claim of the check's own. `webhooks` and `credits`: `notify` told a rekey as `payment.received`, even one of 0, and `Receive` rightly did not credit it. It is now `keys.changed`. |
 | 48480539 | 1 `--private --sdk`, 300 ms blocks, three episodes, with bulk transfers | 8 | 303 | `webhooks` and `credits`, likewise. One earlier try did not start, and one misread bulk transfers, both by the check's fault. |
+| 9ffc2d86 | 50 `--private --distance 60ms --sdk`, 200 ms blocks | 39 | 1,646 | `by_itself` and `stalled_reads`, which are known. `rejoin`, for a retired signer, which a private network rightly sends no blocks. `fields`, for the fee of a rejected bulk transfer, which is that of all its rows. |
+| 9ffc2d86 | 55 `--quick --distance 60ms --earlier` 792f9efc | 45 | 1,538 | `resume`, twice, while a whole CI run shared the cores. After a flood, 14 hand-offs made five blocks in 35 s. |
+| 27198b28 | 1, with 48 signers and 250 ms blocks, which call for narrow stripes; five episodes | 229 | 1,657 | `hang` by up to 1 s, and `kept` for four borrowed blocks, both while a second run shared the cores |
+| 27198b28 | 3 `--private --sdk --doctor`, 300 ms blocks, six episodes | 29 | 459 | Nothing. The doctor tried the 16 new checks and eight old ones. It found that `stops` was never judged, and then caught all. No earlier run had printed a figure over that limit. |
+
+Six new seeds on the final code have not been run. Nor has `--doctor` on every check, a network of rule version 1 or 2, or a scene with a full window of refs under a snapshot, which takes over a million refs.
+
+## Tried by hand
+
+These held, on a devnet of real processes.
+
+- **A version that switches on by itself.** A rollback of 20% of the weight held it off, and the wait began again. Two kills did not lengthen it. A wallet, `notify` and `bucket verify` went on under version 5, and a node that went back refused its folder.
+- **A private network** gave a forger of a confirmed transfer's id only `bad_signature`. A payout in bulk ran again from an empty machine, and paid nothing twice.
+- **Refunds** that raced on four machines never passed their payment. A link was paid once from three machines. A pain.001 file with a repeated or missing id, a third decimal, another currency or a second document paid nothing.
 
 ## Where the manual was enough
 

@@ -186,7 +186,7 @@ func judge(r *Record, tamper func(*verdict)) *verdict {
 	v.marks()
 	v.machines()
 	for _, n := range r.Notes {
-		if check := strings.Replace(n.Kind, "stop", "alive", 1); n.Limit > 0 {
+		if check := n.Kind; n.Limit > 0 {
 			v.hold(check, n.Value <= n.Limit, nil, "%s", n)
 			if n.Limit > 1 {
 				v.worst[check] = max(v.worst[check], n.Value)
@@ -246,7 +246,7 @@ func (v *verdict) replay(answers []*answer) {
 	v.chain, v.opening, v.genesis = chain, openState(&g), g
 	copies := map[uint64]*answer{}
 	for i, a := range answers {
-		if c := v.Calls[i]; c.Code == 200 && strings.HasSuffix(c.Path, "transfers=true") && copies[a.Height] == nil {
+		if c := v.Calls[i]; a != nil && c.Code == 200 && strings.HasSuffix(c.Path, "transfers=true") && copies[a.Height] == nil {
 			copies[a.Height] = a
 		}
 	}

@@ -184,7 +184,7 @@ func (c *cluster) apply(n *node, kind string, length time.Duration, r *rand.Rand
 			n.cmd.Process.Signal(syscall.SIGQUIT)
 			<-n.exited
 		}
-		c.add(Note{Kind: "stop", Node: n.name, Detail: "ms from SIGTERM to its exit", Value: time.Since(began).Milliseconds(), Limit: 19_000})
+		c.add(Note{Kind: "alive", Node: n.name, Detail: "ms from SIGTERM to its exit", Value: time.Since(began).Milliseconds(), Limit: 19_000})
 		length -= time.Since(began)
 	case "stutter": // it loses power again and again while it starts
 		for end := time.Now().Add(length); time.Now().Before(end); {
