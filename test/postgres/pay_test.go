@@ -172,6 +172,23 @@ func TestABacklogThatWasSetAsideIsPaidTogetherOnceTheSignerIsBack(t *testing.T) 
 	require.EqualValues(t, 200, p.received())
 }
 
+func TestALateOrderIsNotSignedAndARefNamesOneLengthOfHold(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.startTwin(language)
+		a, late := p.open(payer), order("late", 1)
+		late.ExpiresAt = time.Now().Add(-time.Second)
+		require.Equal(p, client.ReasonExpired+": the order's time has passed", must(a.Send(p.ctx, late)).Reason)
+		require.Zero(p, p.received())
+
+		pocket := &ledger.Pocket{Home: dev(payer), Payee: dev(shop), Takers: ledger.SoleKey(dev(shop))}
+		hold := postgres.Order{Ref: "hold", Kind: ledger.Hold, Pocket: pocket, Amount: 9, HoldFor: time.Hour}
+		require.Equal(p, client.Confirmed, must(a.Send(p.ctx, hold)).Status)
+		hold.HoldFor += time.Second
+		_, err := a.Send(p.ctx, hold)
+		require.ErrorIs(p, err, client.ErrRefReused)
+	})
+}
+
 func TestASignerCanRejectAnOrder(t *testing.T) {
 	p := onPaper(t)
 	a, key := p.open(payer), flakyKey{ledger.DevKey(payer), new(atomic.Bool), fmt.Errorf("over the limit: %w", client.ErrNotAllowed)}
