@@ -41,6 +41,7 @@ All had four cores, which other runs and builds shared, and a `--bulk` of 150 or
 | 9ffc2d86 | 55 `--quick --distance 60ms --earlier` 792f9efc | 45 | 1,538 | `resume`, twice, while a whole CI run shared the cores. After a flood, 14 hand-offs made five blocks in 35 s. |
 | 27198b28 | 1, with 48 signers and 250 ms blocks, which call for narrow stripes; five episodes | 229 | 1,657 | `hang` by up to 1 s, and `kept` for four borrowed blocks, both while a second run shared the cores |
 | 27198b28 | 3 `--private --sdk --doctor`, 300 ms blocks, six episodes | 29 | 459 | Nothing. The doctor tried the 16 new checks and eight old ones. It found that `stops` was never judged, and then caught all. No earlier run had printed a figure over that limit. |
+| 28f50a37 | 61 `--quick --distance 100ms`, eight episodes with a flood and 13 switches | 52 | 4,809 | Nothing |
 
 Six new seeds on the final code have not been run. Nor has `--doctor` on every check, a network of rule version 1 or 2, or a scene with a full window of refs under a snapshot, which takes over a million refs.
 
