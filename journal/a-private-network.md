@@ -48,6 +48,20 @@ We first meant to refuse a stranger's link. But a node on an old disk must catch
 - **A pocket's address does not name its parties,** and before its first hold nothing does. The client sends the terms, or the gateway finds them in the first hold.
 - **A seizer's or a taker's account may never have been paid,** and they too must ask whether a receiver is frozen. Running the guides to money on a private devnet found that.
 
+## What it costs
+
+This was measured on four cores of a busy machine, so it is rough. `bench/quick calm --signers 4 --scale 0.1 --seconds 12 --no-audit --load "--reads -1" --net "--accounts 100000"` carries 3,000 payments and 12,000 reads a second, and fills those cores. The three took turns, three times. Each cell is the median, with the range.
+
+| | p99 of a payment, ms | p99 of a read, ms | A signer's µs a payment | A gateway's |
+|---|---|---|---|---|
+| Before (35b26781) | 520 (500 to 524) | 48 (38 to 55) | 64 (64 to 68) | 112 (111 to 118) |
+| Open (3642baaf) | 575 (572 to 612) | 60 (51 to 148) | 69 (68 to 70) | 118 (116 to 120) |
+| Private (3642baaf) | 606 (569 to 679) | 91 (70 to 203) | 65 (65 to 65) | 125 (125 to 126) |
+
+Salts raise the state root's cost from 157 to 239 ns a payment (`BenchmarkExecution -execution-private`, median of three).
+
+**These runs do not show that an open network pays under 1%,** which is the target. It came out 5 to 7% dearer in CPU, and 10% in its p99. That is probably noise, since the private signers, which do strictly more, came out cheaper than the open ones, and the gateway's handlers allocate as often as before. Measure it again on a quiet machine, with 30 signers.
+
 ## Left
 
 - The secret never changes. To change it would rehash every leaf in one block.
