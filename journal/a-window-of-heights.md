@@ -28,7 +28,7 @@
 
 **Two gaps are left.** A signer that lost its votes, and whose wait a switch block cuts short, knows the old epoch's turns only from others' answers. If it voted in a later one, on a dead branch, and the new epoch comes to that turn within a window of heights, it is convicted of voting twice. No block can fork from it.
 
-The other is in the guard, which signs nothing new below its last signature. A lagging signer can pass over block h and sign h+1, as a real guard's file showed. Suppose that every node then loses `data` before h's certificate is in any `votes/recent`, and one signer of h loses its votes too. The lagging signer refuses h, which may then lack a quorum. Twenty tries did not bring that about. The guard could sign a passed height above the lowest that it remembers, since it knows that it signed nothing there.
+The other is in the guard, which signs nothing new below its last signature. A lagging signer can pass over block h and sign h+1, as a real guard's file showed. Suppose that every node then loses `data` before h's certificate is in any `votes/recent`, and one signer of h loses its votes too. The lagging signer refuses h, which may then lack a quorum. Twenty tries did not bring that about. The guard now signs a passed height above the lowest that it remembers, since it knows that it signed nothing there. So that it does know, it keeps the mark before a window that has a gap. The whole stop was never shown: only the guard's refusal was, by its unit test.
 
 **A false alarm** was seen once, after every node had lost `data` and one signer its votes: five nodes raised `heads_withheld`. Signers that are still rebuilding their chains probably count as lacking the anchored block. That was not traced.
 
@@ -41,7 +41,7 @@ Our first run on real processes had too few cores for 20 blocks a second: 7 sign
 - **Chosen: space the blocks out** by a sixth of the time by which they exceed the least that a block has lately taken (`congestion.go`). Heads keep coming, and signers work out the same allowance.
 
 In simulated time, with an interval of 100 ms and a signer that needs 150 ms for each block, the tip's age falls from 2,355 ms to 445. The least time drifts up by 1 ms a second, so an overload of many minutes with no break fills the window again.
-- **Slow blocks with a long slack.** At first 2 s blocks with a slack of 10 s had a window of five. When every signer's syncs took 3 s, those blocks queued behind one another, and turns timed out. The drill's p99 was 54 s against its limit of 42. Sharing syncs brought that to 27 to 44 s, from run to run. With a window of one it was 26.6 s in 16 runs of 16, so an interval of 2 s or more has no window. Crawling disks under a window are still that uneven, and no drill now plays them.
+- **Slow blocks with a long slack.** At first 2 s blocks with a slack of 10 s had a window of five. When every signer's syncs took 3 s, those blocks queued behind one another, and turns timed out. The drill's p99 was 54 s against its limit of 42. Sharing syncs brought that to 27 to 44 s, from run to run. With a window of one it was 26.6 s in 16 runs of 16, so an interval of 2 s or more has no window. `TestInSimulatedTimeASlowQuorumCostsTheProducerNoTurn` plays syncs of 300 ms under a window: no hand-off, and a p99 of 3.4 s, which is eleven syncs.
 
 ## Deleted
 

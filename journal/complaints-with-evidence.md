@@ -30,3 +30,8 @@ These are reasoned, and were not measured one by one.
 ## What it does better
 
 A lying gateway can end no turn at all, and an honest one is never unheeded. Today a liar costs a lap of hand-offs in each `Timing.Memory`. With a window it would make `credit.go` needless, which is 170 lines, and it adds 220.
+
+## The most that it could gain
+
+One draft may have been a poor one. So we later searched with a gateway that cannot lie at all, which is what perfect evidence would give, at no cost in time or bytes. With 1,000 plays each, the longest waits were 3.3 to 3.4 s, 3.3 s and 8.2 s. The same rules with a lying gateway had 2.8 to 4.1, 3.3 and 7.9 s, so the two differ by no more than searches do.
+The attacker gets its first turn by an election, and [each turn lasts as long as an honest one may need](shorter-and-rarer-hand-offs.md#the-searches-and-what-is-in-their-way). Evidence would only make such attacks rarer. The patch was never run under load, and no longer applies.

@@ -116,3 +116,15 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 ## Changes of keys
 
 [A rekey](keys-and-openers.md) is longer than any hold. So `TestTheLongestTransferIsAHold` became `TestTheLongestHoldHasWeightFour`, with the same figures, and `TestTheLongestTransferIsARekey` holds the new bound. Two more flags share the nonce's word, so the test of the fence tries nonces up to 2^58, where it tried 2^59.
+
+## Quick hand-offs
+
+[These rules](shorter-and-rarer-hand-offs.md) changed on purpose, and their unit tests with them. No drill was changed.
+
+| Was | Is |
+|---|---|
+| `TestAnElectionWaitsAWhileForAWinnerThatHasJustRestarted` | `TestWithAWindowAnElectionWaitsUntilItsWinnerAnswers` and `TestAWinnerAnswersOnlyIfItCouldLeadAtOnce`. The wait has no end now, so E313 is narrower. |
+| `TestAWindowsStreamsAreSpreadAtOnceAndOutlastAnElectionButNoHandOff` | `...AndOutlastTheirTurnOnlyBriefly`: 200 ms after a hand-off, where it was none. |
+| `TestTheGuardTellsAHeightThatItPassedOverFromASecondSignature` | `TestTheGuardSignsAHeightThatItPassedOverOnlyOnceAndOnlyIfItIsSureOfThat` |
+| `TestWithAWindowASuccessorKeepsTheJobOnlyWhileItWorksABacklogOff` demanded an excuse of half the slack where there was no backlog | It demands none. |
+| `TestAComplaintCountsFromAnywhereInTheWindow` had one gateway at the shorter limit | It has a wait of a minute. `TestWithAWindowOneGatewaysComplaintCountsOnlyAtTheLongerLimit` and `TestAGatewayThatIsBehindAnswersForThatPartOfAWait` hold the limits. |
