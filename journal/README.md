@@ -203,6 +203,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Room for parallel work](room-for-parallel-work.md)
 - [Every whole run of the checks](runs-of-the-checks.md)
 - [Checks in one runner, longest first](short-checks.md)
+- [Shorter and rarer hand-offs](shorter-and-rarer-hand-offs.md)
 - [Status as part of the signed chain](signed-status.md)
 - [An hour's soak](soak.md)
 - [Spare Bitcoin nodes](spare-bitcoin-nodes.md)
