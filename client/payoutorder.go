@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tallyport/quillway/client/internal/once"
@@ -15,23 +14,17 @@ import (
 // ErrAllPaid says that a payout has no row left to pay.
 var ErrAllPaid = errors.New("every row has been paid already")
 
-// ErrNeedsParts says that a payout's rows do not fit in one bulk transfer, and that PayoutOptions.InParts was not set.
-var ErrNeedsParts = errors.New("the payout needs several parts")
-
-// PayoutOptions are those of DraftPayout.
-type PayoutOptions struct {
-	// InParts allows more rows than one bulk transfer holds. It is off because whoever has the signed file could then send a later
-	// part out of turn, and so pay a row again that has been paid in another way. See docs/approvals.md.
-	InParts bool
-}
+// ErrTooManyRows says that a payout's unpaid rows do not fit in one bulk transfer. Split them, and have one payout paid before
+// you draft the next.
+var ErrTooManyRows = errors.New("too many rows for one order")
 
 // DraftPayout begins a payout whose keys are elsewhere, so it suits a wallet from NewKeylessWallet. It leaves out the payments
 // that are paid already, and refuses the others as SendAll would. Each is a plain payment with a Ref. All have the first one's fee
-// and expiry, which is by default OrderLifetime.
+// and expiry, which is by default OrderLifetime. They must fit in one bulk transfer: see ErrTooManyRows.
 //
 // Co-signers sign it as they do an order, and then SubmitPayout sends it. If another transfer of the account's comes first,
 // draft it again.
-func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment, options PayoutOptions) (*ledger.Payout, error) {
+func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.Payout, error) {
 	orders := make([]*order, len(payments))
 	for i, p := range payments {
 		if first := payments[0]; p.Ref == "" || p.kind() != ledger.Pay || p.Fee != first.Fee || p.Expires != first.Expires || p.ValidUntil != first.ValidUntil || p.ValidFor != first.ValidFor {
@@ -53,15 +46,16 @@ func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment, options Pa
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if fit := w.rowsThatFit(unpaid.rows); fit < len(unpaid.rows) {
+		return nil, fmt.Errorf("%w: only the first %d of the %d unpaid rows fit", ErrTooManyRows, fit, len(unpaid.rows))
+	}
 	cost, err := w.checkTerms(payments, unpaid.signed)
 	if err := cmp.Or(w.checkNew(payments, unpaid.signed), err, w.checkFunds(cost, w.spare())); err != nil {
 		return nil, err
 	}
-	terms, parts := w.completeOrder(payments[0], nonce), w.inParts(unpaid.rows)
-	if terms.Memo = nil; len(parts) > 1 && !options.InParts {
-		return nil, fmt.Errorf("%w, since it has %d unpaid rows", ErrNeedsParts, len(unpaid.rows))
-	}
-	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, parts)
+	terms := w.completeOrder(payments[0], nonce)
+	terms.Memo = nil
+	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, unpaid.rows)
 }
 
 type unpaidRows struct {
@@ -104,69 +98,52 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 	return unpaid, account.Nonce, nil
 }
 
-// inParts cuts rows into bulk transfers. If there are several, the first is short by a random number. The parts of two drafts then
-// seldom have the same nonces, so the one does not open the way for the other. The caller holds w.mu.
-func (w *Wallet) inParts(rows []ledger.Row) (parts [][]ledger.Row) {
-	for len(rows) > 0 {
-		count, listed := 1, listedRowBytes+len(rows[0].Memo)
-		for ; count < min(len(rows), ledger.MaxBulkRows); count++ {
-			listed += listedRowBytes + len(rows[count].Memo)
-			if listed > mostListedBytes || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > w.settings.MaxBulkBlockBytes() {
-				break
-			}
+// rowsThatFit is how many of the first rows one bulk transfer holds. The caller holds w.mu.
+func (w *Wallet) rowsThatFit(rows []ledger.Row) int {
+	count, listed := 1, listedRowBytes+len(rows[0].Memo)
+	for ; count < min(len(rows), ledger.MaxBulkRows); count++ {
+		listed += listedRowBytes + len(rows[count].Memo)
+		if listed > mostListedBytes || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > w.settings.MaxBulkBlockBytes() {
+			break
 		}
-		if parts == nil && count < len(rows) {
-			count -= rand.N(count/2 + 1)
-		}
-		parts, rows = append(parts, rows[:count]), rows[count:]
 	}
-	return parts
+	return count
 }
 
-// SubmitPayout sends a payout's parts in turn, and returns an outcome for each that it has come to. It stops at the first that is not
-// confirmed, since only the earlier parts show that a later one's refs are still unused. Calling it again is always safe.
+// SubmitPayout is Submit for a payout that has its signatures. Calling it again is always safe.
 //
-// A confirmed part may have skipped some rows: see Transfer.SkippedRows. Rather than have rows skipped for want of funds, it stops
-// with ErrInsufficientFunds. To pay any that are left, draft the payout again.
-func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, options Options) (outcomes []Outcome, _ error) {
-	parts, err := payout.Finish()
+// A confirmed payout may have skipped some rows: see Transfer.SkippedRows. To pay those, draft it again. Rather than have rows
+// skipped for want of funds, it sends nothing and fails with ErrInsufficientFunds.
+func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, options Options) (Outcome, error) {
+	bulk, err := payout.Finish()
 	if err := cmp.Or(err, c.checkGoal(options.Wait)); err != nil {
-		return nil, err
+		return Outcome{}, err
+	} else if err := c.checkCovered(ctx, bulk); err != nil {
+		return Outcome{}, err
 	}
-	for i, part := range parts {
-		if err = c.checkCovered(ctx, part); err != nil {
-			break
-		}
-		var sent []Outcome
-		if sent, err = c.Submit(ctx, []ledger.Transfer{part}, Options{}); err != nil {
-			break
-		}
-		if outcomes = append(outcomes, sent[0]); !sent[0].Paid() {
-			break
-		} else if options.Progress != nil {
-			options.Progress(i+1, len(parts))
-		}
+	outcomes, err := c.Submit(ctx, []ledger.Transfer{bulk}, options)
+	if err != nil {
+		return Outcome{}, err
 	}
-	_ = c.Await(ctx, outcomes, options.Wait) // they then stay below that status
-	return outcomes, err
+	return outcomes[0], nil
 }
 
 // checkCovered fails if it is a bulk transfer's turn, and its sender is proven to lack the funds for it.
-func (c *Client) checkCovered(ctx context.Context, part ledger.Transfer) error {
-	account, err := c.Account(ctx, part.From())
-	if err != nil || account.Nonce != part.SignedNonce() || part.ExpiredAfter(&account.Proof.Header) {
+func (c *Client) checkCovered(ctx context.Context, bulk ledger.Transfer) error {
+	account, err := c.Account(ctx, bulk.From())
+	if err != nil || account.Nonce != bulk.SignedNonce() || bulk.ExpiredAfter(&account.Proof.Header) {
 		return nil //nolint:nilerr // Submit waits out whatever is wrong
 	}
 	settings, err := c.Settings(ctx)
 	if err != nil {
 		return nil //nolint:nilerr // likewise
 	}
-	currency, cost := settings.Currencies().Of(part.Currency()), part.Fee()
-	for _, row := range part.Rows() {
+	currency, cost := settings.Currencies().Of(bulk.Currency()), bulk.Fee()
+	for _, row := range bulk.Rows() {
 		cost += row.Amount
 	}
 	if spare := account.Balance - min(account.Balance, currency.Reserve); cost > spare {
-		return fmt.Errorf("%w: %s has %s to spend, and the payout's next part needs %s", ErrInsufficientFunds, part.From().Address(), currency.Format(spare), currency.Format(cost))
+		return fmt.Errorf("%w: %s has %s to spend, and the payout needs %s", ErrInsufficientFunds, bulk.From().Address(), currency.Format(spare), currency.Format(cost))
 	}
 	return nil
 }

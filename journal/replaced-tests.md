@@ -128,3 +128,12 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 | `TestTheGuardTellsAHeightThatItPassedOverFromASecondSignature` | `TestTheGuardSignsAHeightThatItPassedOverOnlyOnceAndOnlyIfItIsSureOfThat` |
 | `TestWithAWindowASuccessorKeepsTheJobOnlyWhileItWorksABacklogOff` demanded an excuse of half the slack where there was no backlog | It demands none. |
 | `TestAComplaintCountsFromAnywhereInTheWindow` had one gateway at the shorter limit | It has a wait of a minute. `TestWithAWindowOneGatewaysComplaintCountsOnlyAtTheLongerLimit` and `TestAGatewayThatIsBehindAnswersForThatPartOfAWait` hold the limits. |
+
+## A payout's parts
+
+[An order holds one bulk transfer](keys-and-openers.md#two-people-approve-a-payout), so no scene has a later part. `TestTwoPeopleApproveOnePayoutOffline` pays 1,980 rows in several orders, where it paid 8,000 in one.
+
+| Gone | Nearest today |
+|---|---|
+| `TestNoPartOfAPayoutIsSentBeforeTheOneAheadIsConfirmed` | `TestAnOvertakenPayoutPaysNoRowAgain` |
+| `TestAnOldPartOfAPayoutThatIsSentOutOfTurnPaysNoRowAgain`, which was expected to fail | `TestAnOldPayoutThatAStrangerSendsPaysNoRowAgain` |

@@ -171,13 +171,13 @@ func (o *Order) UnmarshalJSON(data []byte) error {
 	} else if read.preview.Kind() == Exchange {
 		return errLegAlone
 	} else if read.preview.IsBulk() { // a co-signer would be shown a payment of 0, and not its rows
-		return errors.New("a bulk transfer is signed only by a wallet with all its keys, or as part of a payout")
+		return errors.New("a bulk transfer is signed only by a wallet with all its keys, or as a payout")
 	}
 	*o = read
 	return nil
 }
 
-// read also takes a leg of an exchange, and a part of a payout.
+// read also takes a leg of an exchange, and a payout's bulk transfer.
 func (o *Order) read(data []byte) error {
 	file, err := readOrderFile(data)
 	if err != nil {

@@ -1,173 +1,94 @@
 package ledger
 
 import (
-	"bytes"
 	"crypto"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
-	"slices"
 )
 
-const payoutDomain = "quillway/payout/v1"
+// A Payout is a list of payments that is collecting its signatures, as an Order is for one. It is one bulk transfer. That has an
+// exact nonce, so it does not lapse while it waits for signatures, and any other transfer of the account's ends it.
+type Payout struct{ bulk *Order }
 
-// A Payout is a list of payments that is collecting its signatures, as an Order is for one. Its parts are bulk transfers. Each
-// has the exact nonce that the one before it leaves, so that none lapses while it waits for signatures.
-type Payout struct{ parts []*Order }
-
-// NewPayout begins a payout. The terms give the first nonce, the fee of each row, the expiry and the generation. The
+// NewPayout begins a payout. The terms give the nonce, the fee of each row, the expiry and the generation. The
 // policy is as for an Order. Each row needs a named ref that none of the account's transfers below that nonce has used.
-func NewPayout(chainID Hash, from Key, policy Policy, terms Payment, parts [][]Row) (*Payout, error) {
-	var x Payout
-	for _, rows := range parts {
-		terms.Ref = NewUnnamedRef()
-		bulk, err := terms.InBulk(chainID, from, rows)
-		if err != nil {
-			return nil, err
-		}
-		part, err := bulk.order(chainID, from, policy)
-		if err != nil {
-			return nil, err
-		}
-		x.parts, terms.Nonce = append(x.parts, part), terms.Nonce+1+uint64(len(rows))
+func NewPayout(chainID Hash, from Key, policy Policy, terms Payment, rows []Row) (*Payout, error) {
+	terms.Ref = NewUnnamedRef()
+	bulk, err := terms.InBulk(chainID, from, rows)
+	if err != nil {
+		return nil, err
 	}
-	return &x, x.check()
+	order, err := bulk.order(chainID, from, policy)
+	if err != nil {
+		return nil, err
+	}
+	return &Payout{order}, checkPayout(order.preview)
 }
 
-// check leaves a co-signer nothing to read but the first part's terms, and the rows.
-func (x *Payout) check() error {
-	if len(x.parts) == 0 {
-		return errors.New("a payout needs a row")
+// checkPayout leaves a co-signer nothing to read but the terms, and the rows.
+func checkPayout(t Transfer) error {
+	if !t.IsBulk() || t.Outcome() != (Outcome{}) || t.Since() != 0 || t.Ref().IsNamed() {
+		return errors.New("a payout is a new bulk transfer, with an exact nonce and an unnamed ref")
 	}
-	first, refs, cost := x.parts[0], map[Ref]bool{}, uint64(0)
-	f := first.preview
-	nonce := f.SignedNonce()
-	for _, part := range x.parts {
-		switch t := part.preview; {
-		case !t.IsBulk() || t.Outcome() != Outcome{} || t.Since() != 0 || t.Ref().IsNamed() || refs[t.Ref()]:
-			return errors.New("each part of a payout is a new bulk transfer, with an exact nonce and an unnamed ref of its own")
-		case t.SignedNonce() != nonce:
-			return errors.New("a part of the payout is missing, or out of its place")
-		case part.chainID != first.chainID || t.From() != f.From() || t.Generation() != f.Generation() || !bytes.Equal(part.policy.Bytes(), first.policy.Bytes()),
-			t.FeeEach() != f.FeeEach() || t.ValidUntil() != f.ValidUntil() || t.DeadlineMillis() != f.DeadlineMillis(),
-			!slices.Equal(part.Signers(), first.Signers()):
-			return errors.New("all parts of a payout must have the same network, sender, fee, expiry and signers")
-		}
-		refs[part.preview.Ref()], nonce = true, nonce+1+uint64(part.preview.RowCount())
-	}
-	for i, row := range x.Rows() {
+	refs, cost := map[Ref]bool{}, uint64(0)
+	for i, row := range t.Rows() {
 		if !row.Ref.IsNamed() || refs[row.Ref] {
 			return fmt.Errorf("row %d needs a named ref that no other has", i+1)
-		} else if room := math.MaxInt64 - cost; row.Amount > room || f.FeeEach() > room-row.Amount {
+		} else if room := math.MaxInt64 - cost; row.Amount > room || t.FeeEach() > room-row.Amount {
 			return errors.New("a payout's amounts and fees must add up to less than 2^63")
 		}
-		refs[row.Ref], cost = true, cost+row.Amount+f.FeeEach()
+		refs[row.Ref], cost = true, cost+row.Amount+t.FeeEach()
 	}
 	return nil
 }
 
 // ChainID names the network that the payout is for. Check it before signing.
-func (x *Payout) ChainID() Hash { return x.parts[0].chainID }
+func (x *Payout) ChainID() Hash { return x.bulk.ChainID() }
 
-// ID covers all that is signed. No transfer has it.
-func (x *Payout) ID() Hash {
-	ids := []byte(payoutDomain)
-	for _, part := range x.parts {
-		ids = append(ids, new(part.ID())[:]...)
-	}
-	return sha256.Sum256(ids)
-}
+// ID is that of the finished bulk transfer, and covers its rows.
+func (x *Payout) ID() Hash { return x.bulk.ID() }
 
-// Preview is the parts, with blanks for their signatures. They differ only in their nonces, refs and rows.
-func (x *Payout) Preview() (parts []Transfer) {
-	for _, part := range x.parts {
-		parts = append(parts, part.Preview())
-	}
-	return parts
-}
+// Preview is the bulk transfer, with blanks for its signatures.
+func (x *Payout) Preview() Transfer { return x.bulk.Preview() }
 
 // Rows yields the payments, with their numbers from 0. Show them to whoever is asked to sign.
-func (x *Payout) Rows() iter.Seq2[int, Row] {
-	return func(yield func(int, Row) bool) {
-		first := 0
-		for _, part := range x.Preview() {
-			for i, row := range part.Rows() {
-				if !yield(first+i, row) {
-					return
-				}
-			}
-			first += part.RowCount()
-		}
-	}
-}
+func (x *Payout) Rows() iter.Seq2[int, Row] { return x.Preview().Rows() }
 
 // Signers are the keys that have signed, in rising order.
-func (x *Payout) Signers() []Key { return x.parts[0].Signers() }
+func (x *Payout) Signers() []Key { return x.bulk.Signers() }
 
 // Missing is how many more keys must sign.
-func (x *Payout) Missing() int { return x.parts[0].Missing() }
+func (x *Payout) Missing() int { return x.bulk.Missing() }
 
-// Sign adds one key's signatures to all parts, or to none.
-func (x *Payout) Sign(signer crypto.Signer) error {
-	var signed Payout
-	for _, part := range x.parts {
-		blank := &Order{part.chainID, part.preview, newCosigning(part.policy, part.message)}
-		if err := blank.Sign(signer); err != nil {
-			return err
-		}
-		signed.parts = append(signed.parts, blank)
-	}
-	return x.Merge(&signed)
-}
+// Sign adds one key's signature.
+func (x *Payout) Sign(signer crypto.Signer) error { return x.bulk.Sign(signer) }
 
 // Merge adds the signatures on another copy of the same payout.
-func (x *Payout) Merge(other *Payout) error {
-	if x.ID() != other.ID() {
-		return errors.New("those are different payouts; every co-signer must sign a copy of the same file")
-	}
-	for i, part := range x.parts {
-		if err := part.Merge(other.parts[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func (x *Payout) Merge(other *Payout) error { return x.bulk.Merge(other.bulk) }
 
-// Finish returns the parts. Send each only once the one before it is confirmed, as Client.SubmitPayout does.
-func (x *Payout) Finish() (parts []Transfer, err error) {
-	parts = make([]Transfer, len(x.parts))
-	for i, part := range x.parts {
-		if parts[i], err = part.Finish(); err != nil {
-			return nil, err
-		}
-	}
-	return parts, nil
-}
+// Finish returns the bulk transfer. Client.SubmitPayout sends it only if the balance covers it.
+func (x *Payout) Finish() (Transfer, error) { return x.bulk.Finish() }
 
-// MarshalJSON implements json.Marshaler. Each of its "parts" is written as an order is.
+// MarshalJSON implements json.Marshaler. Its "bulk" is written as an order is.
 func (x *Payout) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string][]*Order{"parts": x.parts})
+	return json.Marshal(map[string]*Order{"bulk": x.bulk})
 }
 
-// UnmarshalJSON implements json.Unmarshaler. It refuses parts that do not belong together, or a signature that is not good.
+// UnmarshalJSON implements json.Unmarshaler. It refuses more than one bulk transfer, or a signature that is not good.
 func (x *Payout) UnmarshalJSON(data []byte) error {
-	var files []json.RawMessage
-	if err := decodeFields(data, map[string]any{"parts": &files}); err != nil {
-		return fmt.Errorf(`not a payout, which has only "parts": %w`, err)
+	var file json.RawMessage
+	if err := decodeFields(data, map[string]any{"bulk": &file}); err != nil {
+		return fmt.Errorf(`not a payout, which has only one "bulk": %w`, err)
 	}
-	var read Payout
-	for i, file := range files {
-		read.parts = append(read.parts, new(Order))
-		if err := read.parts[i].read(file); err != nil {
-			return fmt.Errorf("part %d: %w", i+1, err)
-		}
-	}
-	if err := read.check(); err != nil {
+	read := new(Order)
+	if err := read.read(file); err != nil {
+		return fmt.Errorf(`a payout's "bulk" is one transfer: %w`, err)
+	} else if err := checkPayout(read.preview); err != nil {
 		return err
 	}
-	*x = read
+	x.bulk = read
 	return nil
 }

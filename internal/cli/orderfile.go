@@ -17,7 +17,7 @@ type cosigned interface {
 	Sign(signer crypto.Signer) error
 }
 
-// An orderFile collects signatures for one transfer, both legs of an exchange, or all parts of a payout.
+// An orderFile collects signatures for one transfer, both legs of an exchange, or a payout.
 type orderFile interface {
 	cosigned
 	json.Unmarshaler
@@ -75,7 +75,7 @@ func parseOrder(data []byte) (orderFile, error) {
 			return nil, errors.New("not an order: it has both a transfer and an exchange")
 		}
 		order = tradeOrder{new(ledger.Trade)}
-	} else if fields["parts"] != nil {
+	} else if fields["bulk"] != nil {
 		order = payoutOrder{new(ledger.Payout)}
 	}
 	return order, order.UnmarshalJSON(data)

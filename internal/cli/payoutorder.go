@@ -20,9 +20,12 @@ const draftAgain = "run the same `quillway send --csv` with a new --order, which
 
 type payoutOrder struct{ *ledger.Payout }
 
-func (o payoutOrder) preview() []ledger.Transfer { return o.Preview() }
+func (o payoutOrder) preview() []ledger.Transfer { return []ledger.Transfer{o.Preview()} }
 
-func (o payoutOrder) finish() ([]ledger.Transfer, error) { return o.Finish() }
+func (o payoutOrder) finish() ([]ledger.Transfer, error) {
+	t, err := o.Finish()
+	return []ledger.Transfer{t}, err
+}
 
 func (o payoutOrder) merge(other orderFile) error {
 	if payout, ok := other.(payoutOrder); ok {
@@ -36,11 +39,11 @@ func (f *sendFlags) writePayout(ctx context.Context, cmd *cobra.Command, p *paye
 	if err := cmp.Or(p.unproven, p.checkAgain(read), p.refuseUnchecked()); err != nil {
 		return err
 	}
-	payout, err := p.DraftPayout(ctx, payments, client.PayoutOptions{InParts: f.inParts})
+	payout, err := p.DraftPayout(ctx, payments)
 	if errors.Is(err, client.ErrAllPaid) {
 		return show(cmd, f.asJSON, map[string]int{"count": 0}, "Every row is paid already, so no order was written.\n")
-	} else if errors.Is(err, client.ErrNeedsParts) {
-		return fmt.Errorf("%w. Add --in-parts if you can keep the signed order from strangers, who could send a part out of turn and have a row paid twice; docs/approvals.md says when", err)
+	} else if errors.Is(err, client.ErrTooManyRows) {
+		return fmt.Errorf("%w. Split the file, and have each piece approved and paid in turn, under a --ref of its own. Any rows that are paid already must keep their --ref, or they are paid again", err)
 	} else if err != nil {
 		return withFrozenLines(err, read.Rows)
 	}
@@ -59,7 +62,7 @@ func (f *sendFlags) writePayout(ctx context.Context, cmd *cobra.Command, p *paye
 }
 
 func showPayout(cmd *cobra.Command, asJSON bool, order payoutOrder, known currencies, last string) error {
-	t := order.Preview()[0]
+	t := order.Preview()
 	report := struct {
 		ID      ledger.Hash  `json:"id"`
 		From    string       `json:"from"`
@@ -93,7 +96,7 @@ func listRows(cmd *cobra.Command, order orderFile, known currencies) error {
 	if !ok {
 		return errors.New("only a payout has rows")
 	}
-	currency, out := known.shown(payout.Preview()[0].Currency()), csv.NewWriter(cmd.OutOrStdout())
+	currency, out := known.shown(payout.Preview().Currency()), csv.NewWriter(cmd.OutOrStdout())
 	lines := [][]string{{"to", "amount", "memo"}}
 	for _, row := range payout.Rows() {
 		memo := strconv.QuoteToGraphic(string(row.Memo))
@@ -107,40 +110,30 @@ func listRows(cmd *cobra.Command, order orderFile, known currencies) error {
 
 func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, order payoutOrder, wait client.Status, asJSON bool) error {
 	const maxShown = 10
-	parts := order.Preview()
-	if err := readAsCosigner(c, parts[0]); err != nil {
+	bulk := order.Preview()
+	if err := readAsCosigner(c, bulk); err != nil {
 		return err
 	}
-	outcomes, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait, Progress: func(done, all int) {
-		cmd.PrintErrf("  part %d of %d is confirmed\n", done, all)
-	}})
+	outcome, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait})
 	report := struct {
 		Paid     int   `json:"paid"`
 		Pending  int   `json:"pending"`
 		Rejected int   `json:"rejected"`
 		Skipped  []int `json:"skipped,omitempty"` // the rows' numbers, from 1
 	}{}
-	var last client.Outcome
-	text, first := "", 1
-	for i, part := range parts {
-		if i < len(outcomes) {
-			last = outcomes[i]
-		}
-		switch {
-		case last.Status == client.Rejected:
-			report.Rejected += part.RowCount()
-		case i >= len(outcomes) || !last.Paid():
-			report.Pending += part.RowCount()
-		default:
-			skipped := last.Transfer.SkippedRows()
-			for _, row := range skipped {
-				if report.Skipped = append(report.Skipped, first+row); len(report.Skipped) <= maxShown {
-					text += fmt.Sprintf("row %d was skipped: its ref is used, its receiver may not be paid that, or the funds ran out\n", first+row)
-				}
+	text := ""
+	switch {
+	case outcome.Status == client.Rejected:
+		report.Rejected = bulk.RowCount()
+	case !outcome.Paid():
+		report.Pending = bulk.RowCount()
+	default:
+		for _, row := range outcome.Transfer.SkippedRows() {
+			if report.Skipped = append(report.Skipped, row+1); len(report.Skipped) <= maxShown {
+				text += fmt.Sprintf("row %d was skipped: its ref is used, its receiver may not be paid that, or the funds ran out\n", row+1)
 			}
-			report.Paid += part.RowCount() - len(skipped)
 		}
-		first += part.RowCount()
+		report.Paid = bulk.RowCount() - len(report.Skipped)
 	}
 	if err := show(cmd, asJSON, report, "%s%d paid, %d skipped, %d pending, %d rejected.\n", text, report.Paid, len(report.Skipped), report.Pending, report.Rejected); err != nil {
 		return exitError{err, exitUndecided}
@@ -149,11 +142,11 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 	case stopped != nil:
 		return exitError{fmt.Errorf("%w; run this again once that is mended", stopped), exitUndecided}
 	case report.Rejected > 0:
-		return exitError{fmt.Errorf("the rest of this order is rejected (%s); %s", oneLine(last.Reason), draftAgain), exitRejected}
+		return exitError{fmt.Errorf("this order is rejected (%s); %s", oneLine(outcome.Reason), draftAgain), exitRejected}
 	case report.Pending > 0:
-		return exitError{fmt.Errorf("a part is pending (%s); run this again, or if the fee has risen, %s", oneLine(last.Reason), draftAgain), exitUndecided}
+		return exitError{fmt.Errorf("this order is pending (%s); run this again, or if the fee has risen, %s", oneLine(outcome.Reason), draftAgain), exitUndecided}
 	case report.Skipped != nil:
 		return exitError{errors.New("some rows were skipped; " + draftAgain), exitRejected}
 	}
-	return verdict(wait, outcomes...)
+	return verdict(wait, outcome)
 }

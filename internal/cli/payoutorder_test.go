@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"flag"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,8 +14,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/ledger"
 )
-
-var approvedRows = flag.Int("approved-rows", 8000, "the size of the payout that two people approve")
 
 func TestTheGuideToApprovalsWorks(t *testing.T) {
 	t.Parallel()
@@ -45,13 +43,20 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	s.quillway(0, "keys new cold")
 	s.quillway(0, "rekey cold --spender board --keep-master --from dev:20")
 	s.quillway(0, "keys link firm "+s.address("cold")+" --spender board")
-	rows, file := *approvedRows, new(strings.Builder)
-	for i := range rows {
-		fmt.Fprintf(file, "%s,0.07\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address())
+	const rows, piece = 1980, 990
+	writeWages := func(name string, from, to int) {
+		file := new(strings.Builder)
+		for i := from; i < to; i++ {
+			fmt.Fprintf(file, "%s,0.07,%c\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), 'a'+i/piece)
+		}
+		s.write(name, "to,amount,memo\n"+file.String())
 	}
-	s.write("wages.csv", "to,amount\n"+file.String())
+	writeWages("wages.csv", 0, rows)
+	writeWages("a.csv", 0, piece)
+	writeWages("b.csv", piece, rows)
+	writeWages("early.csv", piece, piece+10)
 	s.quillway(0, fmt.Sprintf("send firm %dUSD --from dev:20", rows/10))
-	funds := s.account("firm").Balance
+	funded := s.account("firm")
 
 	genesis := " --genesis " + filepath.Join(s.network.Dir, "genesis.json")
 	approve := func(name, draft string) (count int, submit string) {
@@ -66,10 +71,10 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 		}
 		return drafted.Count, "order submit" + submit
 	}
-	const payWages = "send --csv wages.csv --ref january --in-parts"
-	require.Contains(t, s.quillway(1, "send --csv wages.csv --ref january --from firm --order first"), "Add --in-parts")
-	count, submit := approve("first", payWages)
-	require.Equal(t, rows, count)
+	const payFirst, paySecond = "send --csv a.csv --ref january-a", "send --csv b.csv --ref january-b"
+	require.Contains(t, s.quillway(1, "send --csv wages.csv --ref january --from firm --order first"), "only the first 990 of the 1980 unpaid rows fit. Split the file")
+	count, submit := approve("first", payFirst)
+	require.Equal(t, piece, count)
 
 	signed, err := os.ReadFile(filepath.Join(approvers[0].dir, "first"))
 	require.NoError(t, err)
@@ -77,37 +82,53 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	require.Contains(t, approvers[1].quillway(1, "order show "+s.dir+"/edited"+genesis), "the rows are not those that were signed")
 	require.Contains(t, s.quillway(1, "order submit "+approvers[0].dir+"/first"), "1 of the 2 signatures")
 
-	for range 2 {
-		before, submitting := s.account("firm").Nonce, s.command(t.Context(), "sh", "-c", "exec quillway "+submit)
+	killWhen := func(isTime func() bool) {
+		submitting := s.command(t.Context(), "sh", "-c", "exec quillway "+submit)
 		require.NoError(t, submitting.Start())
-		for s.account("firm").Nonce == before && before < uint64(rows) {
+		for !isTime() {
 			time.Sleep(10 * time.Millisecond)
 		}
-		_, _ = submitting.Process.Kill(), submitting.Wait() // on a slow machine it may have ended
-	}
-	// A part that a killed run had sent may take the urgent payment's nonce, so the clerk drafts until one is paid.
-	for i := 0; ; i++ {
-		s.write("urgent.csv", "to,amount\n"+s.address("dev:21")+",0.50\n")
-		_, urgent := approve(fmt.Sprint("urgent", i), "send --csv urgent.csv --ref urgent")
-		if s.command(t.Context(), "sh", "-c", "quillway "+urgent).Run() == nil {
-			break
-		}
-		require.Less(t, i, 3)
-	}
-
-	var stopped struct{ Paid, Rejected int }
-	if unpaid := rows - int(funds-51-s.account("firm").Balance)/8; unpaid > 0 {
-		s.json(exitRejected, submit, &stopped)
-		require.Equal(t, []int{rows - unpaid, unpaid}, []int{stopped.Paid, stopped.Rejected})
-		count, submit = approve("rest", payWages)
-		require.Equal(t, unpaid, count)
+		_, _ = submitting.Process.Kill(), submitting.Wait() // it may have ended
 	}
 	began := time.Now()
+	killWhen(func() bool { return time.Since(began) > 150*time.Millisecond })
+	killWhen(func() bool { return s.account("firm").Nonce > funded.Nonce })
+	require.Contains(t, s.quillway(0, submit), "990 paid, 0 skipped")
+
+	_, overtaken := approve("second", paySecond)
+	s.write("urgent.csv", "to,amount\n"+s.address("dev:21")+",0.50\n")
+	_, submit = approve("urgent", "send --csv urgent.csv --ref urgent")
 	s.quillway(0, submit)
-	t.Logf("the last %d rows took %s", count, time.Since(began))
+	var stopped struct{ Paid, Rejected int }
+	s.json(exitRejected, overtaken, &stopped)
+	require.Equal(t, []int{0, piece}, []int{stopped.Paid, stopped.Rejected})
+
+	_, submit = approve("early", "send --csv early.csv --ref january-b")
 	s.quillway(0, submit)
-	require.EqualValues(t, 8*rows+51, funds-s.account("firm").Balance, "each row was paid once, with its fee")
-	require.Contains(t, s.quillway(0, payWages+" --from firm --order last"), "Every row is paid already")
+	count, submit = approve("rest", paySecond)
+	require.Equal(t, piece-10, count)
+
+	var parts []json.RawMessage
+	for _, name := range []string{"first", "rest"} {
+		data, err := os.ReadFile(filepath.Join(s.dir, name))
+		require.NoError(t, err)
+		var file struct{ Bulk json.RawMessage }
+		require.NoError(t, json.Unmarshal(data, &file))
+		parts = append(parts, file.Bulk)
+	}
+	for field, refusal := range map[string]string{"parts": `unknown field "parts"`, "bulk": `"bulk" is one transfer`} {
+		s.write("several", fmt.Sprintf(`{%q: [%s, %s]}`, field, parts[0], parts[1]))
+		require.Contains(t, approvers[0].quillway(1, "order sign "+s.dir+"/several --out several"+genesis), refusal)
+		require.NoFileExists(t, filepath.Join(approvers[0].dir, "several"))
+		require.Contains(t, s.quillway(1, "order submit several"), refusal)
+	}
+
+	s.quillway(0, submit)
+	s.quillway(0, submit)
+	require.EqualValues(t, 8*rows+51, funded.Balance-s.account("firm").Balance, "each row was paid once, with its fee")
+	for _, draft := range []string{payFirst, paySecond} {
+		require.Contains(t, s.quillway(0, draft+" --from firm --order last"), "Every row is paid already")
+	}
 	s.quillway(0, "audit --dir devnet")
 }
 

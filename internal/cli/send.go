@@ -31,7 +31,6 @@ type sendFlags struct {
 	validFor, nonce                 uint64
 	dryRun, sharedKey, evenIfFrozen bool
 	separateRefs, recordChecked     bool
-	inParts                         bool
 	trials                          trials
 	pain                            string // an ISO 20022 file, which stands in for csv
 	onlyMatches                     bool   // the file is compared with confirmed payments, which settle how it reads
@@ -154,7 +153,6 @@ the same command with --max-fee to sign it again with that fee.
 	bindEvenIfFrozen(command, &f.evenIfFrozen)
 	flags := command.Flags()
 	flags.StringVar(&f.expectTotal, "expect-total", "", "pay nothing unless all the file's rows add up to this `amount`, without fees")
-	flags.BoolVar(&f.inParts, "in-parts", false, "with --csv and --order: allow more rows than one bulk transfer holds; see docs/approvals.md")
 	f.bindRef(command, "your own `name` for this payment or payout")
 	command.MarkFlagsMutuallyExclusive("csv", "memo")
 	flags.StringVar(&f.pain, "pain001", "", "pay every credit transfer of this ISO 20022 `file`, each by its EndToEndId")

@@ -115,9 +115,9 @@ func (r *rig) everyQuestion() map[string]question {
 		order := must(r.honest.NewKeyOrder(r.ctx, change, master))
 		require.NoError(r, order.Sign(ledger.DevKey(7)))
 		r.pays(r.honest.NewWallet(ledger.DevKey(8), nil), client.Payment{Kind: ledger.Rekey, Approval: must(order.Finish())})
-		payout = must(clerk(r.honest).DraftPayout(r.ctx, wages, client.PayoutOptions{}))
+		payout = must(clerk(r.honest).DraftPayout(r.ctx, wages))
 		require.NoError(r, payout.Sign(ledger.DevKey(10)))
-		require.True(r, must(r.honest.SubmitPayout(r.ctx, payout, plainly))[0].Paid())
+		require.True(r, must(r.honest.SubmitPayout(r.ctx, payout, plainly)).Paid())
 	}
 	hasRole := func(is func(*client.Client, context.Context, ledger.Key, client.Keys, ledger.Policy) (bool, error), policy ledger.Policy) question {
 		return func(ctx context.Context, c *client.Client) (any, error) {
@@ -284,7 +284,7 @@ func (r *rig) everyQuestion() map[string]question {
 			return summed(err, func() any { return header.Height })
 		},
 		"DraftPayout": func(ctx context.Context, c *client.Client) (any, error) {
-			_, err := clerk(c).DraftPayout(ctx, wages, client.PayoutOptions{})
+			_, err := clerk(c).DraftPayout(ctx, wages)
 			if errors.Is(err, client.ErrNoRefs) || errors.Is(err, client.ErrAllPaid) {
 				return err.Error(), nil
 			}
@@ -294,8 +294,8 @@ func (r *rig) everyQuestion() map[string]question {
 			if payout == nil {
 				return "no refs", stored(c).Prepare(ctx)
 			}
-			outcomes, err := c.SubmitPayout(ctx, payout, plainly)
-			return fates(err, outcomes...)
+			outcome, err := c.SubmitPayout(ctx, payout, plainly)
+			return fates(err, outcome)
 		},
 		"NewRefund": func(ctx context.Context, c *client.Client) (any, error) {
 			refund, err := c.NewWallet(ledger.DevKey(1), nil).NewRefund(ctx, paid.ID, 0, "")

@@ -1,6 +1,6 @@
 // A list of payments on its way round its co-signers.
 
-import { concat, demand, equal, fromHex, hashOf, InvalidError, toHex } from "./codec.js";
+import { demand, InvalidError } from "./codec.js";
 import { onlyFields, parseJson } from "./fields.js";
 import type { Genesis } from "./genesis.js";
 import { type Signer, toAddress } from "./keys.js";
@@ -11,7 +11,7 @@ import type { Transfer } from "./transfer.js";
 
 /** What co-signers pass round as JSON. The Go client and the command line use the same file. */
 export interface PayoutFile {
-  parts: OrderFile[];
+  bulk: OrderFile;
 }
 
 export interface PayoutRow {
@@ -22,129 +22,104 @@ export interface PayoutRow {
   ref: string;
 }
 
-/** All that the parts of a payout have in common. */
-const termsOf = (part: Order) =>
-  [part.chainId, part.from, part.generation, part.policy?.hex, part.fee / BigInt(part.listing!.rows.length)]
-    .concat(part.validUntil, part.deadlineMs, toHex(concat(...part.signedBy)))
-    .join();
-
 /**
- * A list of payments that is collecting its signatures, as an `Order` is for one. Its parts are bulk transfers. Each has the
- * exact nonce that the one before it leaves, so that none lapses while it waits for signatures. `Client.payout` begins one.
+ * A list of payments that is collecting its signatures, as an `Order` is for one. It is one bulk transfer. That has an exact nonce,
+ * so it does not lapse while it waits for signatures, and any other transfer of the account's ends it. `Client.payout` begins one.
  */
 export class Payout {
-  readonly #parts: Order[];
+  readonly #bulk: Order;
 
-  private constructor(parts: Order[]) {
-    demand(parts.length > 0, "a payout needs a row");
+  private constructor(bulk: Order) {
+    const { listing, ref, since, fee } = bulk;
+    demand(
+      listing?.number === 0 && !listing.rows.some((_, i) => listing.isPaid(i)) && since === 0 && ref && !isNamed(ref),
+      "a payout is a new bulk transfer, with an exact nonce and an unnamed ref",
+    );
     const refs = new Set<string>();
-    const isNew = (ref: string | undefined) => ref !== undefined && !refs.has(ref) && refs.add(ref);
-    let [nonce, cost] = [parts[0]!.nonce, 0n];
-    for (const part of parts) {
-      const { listing } = part;
-      demand(
-        listing?.number === 0 && !listing.rows.some((_, i) => listing.isPaid(i)) && part.since === 0,
-        "each part of a payout is a new bulk transfer, with an exact nonce",
-      );
-      demand(isNew(part.ref) && !isNamed(part.ref!), "each part of a payout needs an unnamed ref of its own");
-      demand(part.nonce === nonce, "a part of the payout is missing, or out of its place");
-      demand(
-        termsOf(part) === termsOf(parts[0]!),
-        "all parts of a payout must have the same network, sender, fee, expiry and signers",
-      );
-      for (const { ref, amount } of listing.rows) {
-        demand(isNew(ref) && isNamed(ref!), "each row needs a named ref that no other has");
-        cost += amount;
-      }
-      [nonce, cost] = [nonce + 1 + listing.rows.length, cost + part.fee];
+    let cost = fee;
+    for (const row of listing.rows) {
+      demand(row.ref && isNamed(row.ref) && !refs.has(row.ref), "each row needs a named ref that no other has");
+      refs.add(row.ref);
+      cost += row.amount;
     }
     demand(cost < 2n ** 63n, "a payout's amounts and fees must add up to less than 2^63");
-    this.#parts = parts;
+    this.#bulk = bulk;
   }
 
-  /** Makes a payout of the bodies of bulk transfers, each with any policy after it. */
-  static ofUnsigned(chainId: string, parts: Uint8Array[]): Payout {
-    return new Payout(parts.map((part) => Order.ofUnsigned(chainId, part, AS_BULK)));
+  /** Makes a payout of the body of a bulk transfer, with any policy after it. */
+  static ofUnsigned(chainId: string, unsigned: Uint8Array): Payout {
+    return new Payout(Order.ofUnsigned(chainId, unsigned, AS_BULK));
   }
 
   /** Reads a payout's file, or what that parses to. */
   static parse(file: string | PayoutFile): Payout {
     try {
       const fields = typeof file === "string" ? (parseJson(file) as PayoutFile) : file;
-      onlyFields(fields, "a payout's file", ["parts"]);
-      return new Payout(fields.parts.map((part) => Order.parse(part, AS_BULK)));
+      onlyFields(fields, "a payout's file", ["bulk"]);
+      return new Payout(Order.parse(fields.bulk, AS_BULK));
     } catch (cause) {
       throw new InvalidError(`this is not a valid payout: ${cause}`, { cause });
     }
   }
 
   toJSON(): PayoutFile {
-    return { parts: this.#parts.map((part) => part.toJSON()) };
+    return { bulk: this.#bulk.toJSON() };
   }
 
   get chainId(): string {
-    return this.#parts[0]!.chainId;
+    return this.#bulk.chainId;
   }
 
-  /** It covers all that is signed. No transfer has it. */
+  /** That of the finished bulk transfer. It covers the rows. */
   get id(): string {
-    return toHex(hashOf("payout", ...this.#parts.map((part) => fromHex(part.id(part.chainId)))));
+    return this.#bulk.id(this.chainId);
   }
 
   /** Show them to whoever is asked to sign. */
   rows(): PayoutRow[] {
-    return this.#parts.flatMap(({ listing }) =>
-      listing!.rows.map(({ toKey, amount, memo, ref }) => ({
-        to: toAddress(toKey),
-        amount,
-        memo: memo.slice(),
-        ref: ref!,
-      })),
-    );
+    return this.#bulk.listing!.rows.map(({ toKey, amount, memo, ref }) => ({
+      to: toAddress(toKey),
+      amount,
+      memo: memo.slice(),
+      ref: ref!,
+    }));
   }
 
   get signedBy(): Uint8Array[] {
-    return this.#parts[0]!.signedBy;
+    return this.#bulk.signedBy;
   }
 
   /** How many more keys must sign. */
   get missing(): number {
-    return this.#parts[0]!.missing;
+    return this.#bulk.missing;
   }
 
-  /** Signs all parts, or none. It needs no network. Show `describe` and `rows` to the key's holder first. */
+  /** It needs no network. Show `describe` and `rows` to the key's holder first. */
   async sign(signer: Signer): Promise<this> {
-    const signed = [];
-    for (const { unsigned } of this.#parts)
-      signed.push(await Order.ofUnsigned(this.chainId, unsigned, AS_BULK).sign(signer));
-    return this.merge(new Payout(signed));
+    await this.#bulk.sign(signer);
+    return this;
   }
 
   /** Adds the signatures of copies that were signed side by side. */
   merge(...copies: Payout[]): this {
-    for (const copy of copies) {
-      const isSame = (part: Order, i: number) => equal(part.unsigned, this.#parts[i]!.unsigned);
-      demand(copy.#parts.length === this.#parts.length && copy.#parts.every(isSame), "these are two different payouts");
-      this.#parts.forEach((part, i) => part.merge(copy.#parts[i]!));
-    }
+    this.#bulk.merge(...copies.map((copy) => copy.#bulk));
     return this;
   }
 
-  /** The parts, once enough keys have signed. Send each only once the one before it is confirmed, as `Client.submitPayout` does. */
-  transfers(): Transfer[] {
-    return this.#parts.map((part) => part.transfer());
+  /** The bulk transfer, once enough keys have signed. `Client.submitPayout` sends it only if the balance covers it. */
+  transfer(): Transfer {
+    return this.#bulk.transfer();
   }
 
   /** `Order.describe`, with the count and the total of the rows. */
   describe(genesis: Genesis, settings: Settings = genesis.settings): string {
-    const first = this.#parts[0]!;
-    const rest = first.describe(genesis, settings).split("\n").slice(-2); // the expiry and the signatures
-    const [rows, currency] = [this.rows(), settings.currencies[first.currency]!];
+    const bulk = this.#bulk;
+    const rest = bulk.describe(genesis, settings).split("\n").slice(-2); // the expiry and the signatures
+    const [rows, currency] = [this.rows(), settings.currencies[bulk.currency]!];
     const total = currency.format(rows.reduce((sum, { amount }) => sum + amount, 0n));
-    const fees = currency.format(this.#parts.reduce((sum, { fee }) => sum + fee, 0n));
     return [
-      `Pay ${total} from ${first.from}, in ${rows.length} rows to ${new Set(rows.map(({ to }) => to)).size} receivers.`,
-      `The fees are ${fees}, and the first nonce ${first.nonce}.`,
+      `Pay ${total} from ${bulk.from}, in ${rows.length} rows to ${new Set(rows.map(({ to }) => to)).size} receivers.`,
+      `The fees are ${currency.format(bulk.fee)}, and the nonce ${bulk.nonce}.`,
       ...rest,
     ].join("\n");
   }

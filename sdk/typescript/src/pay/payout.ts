@@ -30,11 +30,6 @@ export interface PayoutTerms {
   expiresMs?: number;
   /** The account's store, which spares a read of all that the account has sent. It is needed if that paid below rule version 4. */
   store?: Store;
-  /**
-   * Allows more rows than one bulk transfer holds. It is off because whoever has the signed file could then send a later part
-   * out of turn, and so pay a row again that has been paid in another way. See docs/approvals.md.
-   */
-  inParts?: boolean;
 }
 
 export async function draftPayout(
@@ -42,7 +37,7 @@ export async function draftPayout(
   terms: PayoutTerms,
   signal: AbortSignal,
 ): Promise<Payout | undefined> {
-  onlyFields(terms, "a payout", ["policy", "from", "payments", "fee", "expiresMs", "store", "inParts"]);
+  onlyFields(terms, "a payout", ["policy", "from", "payments", "fee", "expiresMs", "store"]);
   checkEnding(terms, InvalidError);
   const { policy, from, fee, expiresMs, store = new MemoryStore() } = terms;
   const payments = terms.payments.map((payment) => {
@@ -90,7 +85,7 @@ export async function draftPayout(
     nowMs: Date.now(),
     sinceProofMs: 0,
   };
-  const shared = {
+  const fixed = {
     kind: "bulk",
     to: payer.address,
     amount: 0n,
@@ -105,30 +100,27 @@ export async function draftPayout(
     memo: memoBytes(p),
     ref,
   }));
-  const parts = [];
-  for (let nonce = proven.nonce; rows.length > 0;) {
-    let [count, listed] = [1, LISTED_ROW_BYTES + rows[0]!.memo.length];
-    for (; count < Math.min(rows.length, MAX_BULK_ROWS); count++)
-      if (!fitsInBulk(payer, count + 1, (listed += LISTED_ROW_BYTES + rows[count]!.memo.length))) break;
-    demand(count === rows.length || terms.inParts === true, "the payout needs several parts, and so `inParts`");
-    // The parts of two drafts then seldom have the same nonces, so the one does not open the way for the other.
-    if (parts.length === 0 && count < rows.length) count -= Math.floor((Math.random() * count) / 2);
-    const body = bodyOf(account, { ...shared, ...expiry, nonce, claim: { ref: newUnnamedRef(), since: 0 } });
-    parts.push(concat(body, Listing.bytesOf(prover.genesis.chainId, rows.splice(0, count)), signers));
-    nonce += 1 + count;
-  }
-  return Payout.ofUnsigned(prover.genesis.chainId, parts);
+  let [fit, listed] = [1, LISTED_ROW_BYTES + rows[0]!.memo.length];
+  for (; fit < Math.min(rows.length, MAX_BULK_ROWS); fit++)
+    if (!fitsInBulk(payer, fit + 1, (listed += LISTED_ROW_BYTES + rows[fit]!.memo.length))) break;
+  demand(
+    fit === rows.length,
+    `too many rows for one order: only the first ${fit} of the ${rows.length} unpaid rows fit. Split them, and have one payout paid before you draft the next`,
+  );
+  const { chainId } = prover.genesis;
+  const body = bodyOf(account, { ...fixed, ...expiry, nonce: proven.nonce, claim: { ref: newUnnamedRef(), since: 0 } });
+  return Payout.ofUnsigned(chainId, concat(body, Listing.bytesOf(chainId, rows), signers));
 }
 
-/** Throws if it is a part's turn, and its sender is proven to lack the funds for it. */
-export async function checkCovered(prover: Prover, part: Transfer, signal: AbortSignal): Promise<void> {
-  const read = prover.accountAndSettings(part.from, prover.genesis.settings, "absent", signal);
+/** Throws if it is a bulk transfer's turn, and its sender is proven to lack the funds for it. */
+export async function checkCovered(prover: Prover, bulk: Transfer, signal: AbortSignal): Promise<void> {
+  const read = prover.accountAndSettings(bulk.from, prover.genesis.settings, "absent", signal);
   const { account, settings } = (await read.catch(() => undefined)) ?? {}; // the sending waits out whatever is wrong
-  if (!account || account.nonce !== part.nonce || endsBy(part, account.header)) return;
-  const currency = currencyIn(settings!, part.currency);
-  const cost = part.listing!.rows.reduce((sum, { amount }) => sum + amount, part.fee + currency.reserve);
+  if (!account || account.nonce !== bulk.nonce || endsBy(bulk, account.header)) return;
+  const currency = currencyIn(settings!, bulk.currency);
+  const cost = bulk.listing!.rows.reduce((sum, { amount }) => sum + amount, bulk.fee + currency.reserve);
   if (cost > account.balance)
     throw new InsufficientFundsError(
-      `${part.from} has ${currency.format(account.balance)}, and needs ${currency.format(cost)} for the payout's next part`,
+      `${bulk.from} has ${currency.format(account.balance)}, and needs ${currency.format(cost)} for the payout`,
     );
 }
