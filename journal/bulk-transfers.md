@@ -28,36 +28,37 @@ Eight machines with one file, each in an order of its own, would each have paid 
 
 ## Measured
 
-**The target of a million a second was not reached.** These are single runs of 14 s on 32 cores at 48480539, with 4 signers, 2 producers, 50 ms blocks, 2 million accounts and 1,000 rows to a signature. Disks were in memory, there was no audit, and the machine's host was busy in the rows marked \*.
+**The target of a million a second was not reached.** These are single runs on 32 cores at 226c411e, with counters added to the builder. Each has 4 signers, 2 producers, 50 ms blocks, 2 million accounts, 1,000 rows to a signature, and disks in memory.
 
-| Refs | Gateways | Offered | Confirmed a second | p99 | Cores used |
-|---|---|---|---|---|---|
-| For each row | 2 | 300,000 | 300,000 | 0.13 s | 16 |
-| For each row \* | 1 | 500,000 | 393,000 | 5.9 s | 18 |
-| For each row \* | 1 | 700,000 | 419,000, with 4 hand-offs | 24 s | 16 |
-| For each transfer | 1 | 500,000 | 490,000 | 0.33 s | 16 |
-| For each transfer \* | 1 | 800,000 | 606,000 | 7.8 s | 20 |
+| Refs | Gateways | Offered | For | Confirmed a second | p99 | Cores used | Audit |
+|---|---|---|---|---|---|---|---|
+| For each row | 2 | 400,000 | 25 s | 400,000 | 0.40 s | 22 | Clean |
+| For each row | 1 | 500,000 | 12 s | 500,000 | 0.29 s | 20 | None |
+| For each transfer | 1 | 700,000 | 12 s | 700,000 | 0.29 s | 22 | None |
+| For each transfer, with takes four times as large | 1 | 800,000 | 12 s | 685,000 | 2.7 s | 22 | None |
+
+Earlier, at 48480539 and on a busy host, 700,000 with a ref for each row gave 419,000, four hand-offs and a p99 of 24 s. No run was long enough to show that the archive and the snapshots keep up.
 
 | A row costs, in µs | Signer | Producer | Gateway |
 |---|---|---|---|
 | At first (0cd15c8f), overloaded, with a ref | 7.8 | 7.2 | 24 |
-| Now, with a ref | 4.5 | 4.4 | 14 |
-| Now, with none | 3.2 | 3.3 | 13 |
+| Now, with a ref | 4.0 | 4.1 | 14 |
+| Now, with none | 3.3 | 3.4 | 11 |
 
 The fall came from keeping rows off the disk, where page faults had been 30% of a signer's time, from making a streamed block's rows once, and from other work on the archive. These were not measured apart.
 
-**What is in the way.** With one gateway, a row costs the seven nodes 32 µs in all, so 32 cores could carry a million only if they were all busy and no row had a ref. A second gateway, which archives too, makes that 45 µs. SHA-256 is the largest part everywhere: a row's mark, id, leaf and node, and the leaf of its receiver's account. The gateway adds compression, its indexes and its event streams. On machines of their own, no node would need over 14 cores.
+**What is in the way.** With one gateway, a row costs the seven nodes 31 µs in all, so 32 cores could carry a million only if they were all busy and no row had a ref. A second gateway, which archives too, makes that 42 µs. SHA-256 is the largest part everywhere: a row's mark, id, leaf and node, and the leaf of its receiver's account. The gateway adds compression, its indexes and its event streams. On machines of their own, no node would need over 14 cores.
 
-Overload began with a third of the cores idle, so something serial comes first. The likeliest is the builder, which takes three bulk transfers at a time and hashes the state between blocks. That was not confirmed.
+The builder's one goroutine comes first, though. At 700,000 a second it is busy for 75% of the time: 55% in taking and applying rows, and 12% in sealing. It costs 1.1 µs a row, or 1.4 µs with refs, which allows 930,000 or 720,000. Larger takes saved 5% of that, and the signers' window then held most of them back, so they were not kept.
 
-**A payout of a million rows took 41 s, against a target of 10 s.** That was one run at the same commit, on a busy host, and running the file again took 16 s. The wallet is the limit, and not the chain.
+**A payout of a million rows took 18 s, against a target of 10 s.** The audit counted them all, in 1,201 bulk transfers. It took 34 s as the first thing that the machine ran, and in that run the first rows were confirmed after 23 s and the last 6 s later. So the wallet's work before it sends is the limit, and not the chain. Running the file again takes 18 to 20 s.
 
 | On 4 shared cores, for each row | Serial time of `send --csv` |
 |---|---|
 | At first | 45 µs |
 | With addresses read on every core, no comparison with an empty past, and lines written without reflection | 15 µs |
 
-After that run, the book's writing was moved beside the sending, and the wallet stopped reading its own rows back meanwhile. In a profile those had been 10 s of 34. What is left is that each row is an order in several maps, and a line in each of two files. In a currency with a freezer, each receiver also needs a proof.
+Later the book's writing was moved beside the sending, and the wallet stopped reading its own rows back meanwhile. In a profile those had been 10 s of 34. What is left is that each row is an order in several maps, and a line in each of two files. In a currency with a freezer, each receiver also needs a proof.
 
 **A plain payment** executes in 386 ns against 424 ns just before, as the best of six runs of `BenchmarkExecution` on a busy machine. So no change shows.
 
