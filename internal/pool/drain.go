@@ -62,7 +62,10 @@ func (o *Outbox) limitClients() {
 	}
 	d.endBeat(beat)
 	d.beganAt, d.limiting = now, false
-	isLate := func(e *entry) bool { return e != nil && now-max(e.since.time, d.resumedAt) > limits.QueueTime()/2 }
+	slowVotes := o.slowVotes()
+	isLate := func(e *entry) bool {
+		return e != nil && now-max(e.since.time, d.resumedAt) > limits.QueueTime()/2+slowVotes
+	}
 	allLate, rivals := isLate(o.pending.executables.front()), 0
 	for _, h := range o.holders {
 		if h.count >= walletEntries {
@@ -77,7 +80,7 @@ func (o *Outbox) limitClients() {
 		late := allLate || now < h.limitedUntil || isLate(stranded) && stranded.sender.servedAt > stranded.since.height
 		if late && (h.count >= walletEntries || h.limit > 0) && h.client != 0 && limits.interval < leastBeat {
 			perSecond := max(h.drain.perSecond, d.perSecond*float64(h.weight)/float64(max(rivals, h.weight)))
-			h.setLimit(max(int(perSecond*limits.QueueTime().Seconds()), walletEntries))
+			h.setLimit(max(int(perSecond*(limits.QueueTime()+slowVotes).Seconds()), walletEntries))
 			d.limiting = true
 		} else if h.limit > 0 {
 			h.limit, h.reach = 0, 0
@@ -87,6 +90,14 @@ func (o *Outbox) limitClients() {
 	if d.limiting {
 		o.admission.shedding.Store(true)
 	}
+}
+
+// slowVotes is how much longer than usual the last block took, from its date until now. Transfers that are being voted on are in no
+// queue. If they counted against a limit, a slow quorum would lower the rate that blocks take, and so the limit, again and again.
+// It is bounded, since a producer chooses the date.
+func (o *Outbox) slowVotes() time.Duration {
+	queueTime := o.limits().QueueTime()
+	return min(max(time.Since(o.config.Ledger.Tip().Time())-queueTime/4, 0), 2*queueTime)
 }
 
 // setLimit also shares the room for queued entries between the client's senders, so that it goes to their nearest nonces: see reach.go.

@@ -94,3 +94,13 @@ func TestAFewShortQuickBlocksDoNotEndAFullSpell(t *testing.T) {
 		require.Greater(r, r.overdue(), 2*time.Second)
 	})
 }
+
+func TestTheTimeThatSlowVotesTakeIsNoQueue(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		queueTime := r.gateways[0].limits().QueueTime()
+		for age, allowed := range map[time.Duration]time.Duration{queueTime / 4: 0, queueTime/4 + time.Second: time.Second, time.Hour: 2 * queueTime} {
+			r.dated.Store(uint64(time.Now().Add(-age).UnixMilli()))
+			require.Equal(r, allowed, r.gateways[0].slowVotes(), age)
+		}
+	})
+}

@@ -15,7 +15,7 @@ func (pm *pacemaker) missesHead() bool {
 		return false
 	}
 	limit := max(pm.tip.BlockInterval(), pm.spacing()) + pm.stretched(pm.timing.Slack)/4 + pm.diskAllowance() + pm.sealAllowance()
-	return (pm.awakeSince(w.headDueFrom) > limit || !pm.reaches(pm.mandate.Producer().Key)) && pm.hasStandby()
+	return (pm.awakeSince(w.headDueFrom) > limit && pm.now.After(pm.own.deafUntil) || !pm.reaches(pm.mandate.Producer().Key)) && pm.hasStandby()
 }
 
 // spacing is the least time between two proposals, or 0 while the window has room for one in every interval. If the votes take

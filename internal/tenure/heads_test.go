@@ -113,3 +113,13 @@ func TestAProducerSpreadsItsBlocksOverTheTimeThatVotesTake(t *testing.T) {
 		require.Len(t, asked[tenure.Seal](s), 1, votes)
 	}
 }
+
+func TestASignerMissesNoHeadUntilItHasReadWhatCameDuringASlowSave(t *testing.T) {
+	o := newQuickObserver(t)
+	o.proposes(1)
+	o.Saved(headLimit + time.Millisecond)
+	o.wait(headLimit + time.Millisecond)
+	require.Empty(t, o.cause())
+	o.passes(tenure.DefaultTiming.Tick + time.Millisecond)
+	require.Equal(t, "late", o.cause())
+}

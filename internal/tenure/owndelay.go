@@ -21,6 +21,7 @@ const (
 type ownDelays struct {
 	saves     [2]time.Duration // how long the last two took
 	saving    time.Duration    // since the last step
+	deafUntil time.Time        // it may not have read what came during a slow one
 	pauses    []pause          // that ended within the longest slack, oldest first
 	roundTrip time.Duration    // see Distance
 }
@@ -35,6 +36,9 @@ func (pm *pacemaker) saved(took time.Duration) {
 	}
 	pm.own.saves, pm.own.saving = [2]time.Duration{took, pm.own.saves[0]}, pm.own.saving+took
 	pm.watch.heardAt = pm.watch.heardAt.Add(took) // heartbeats that came meanwhile are still unread
+	if took > pm.timing.Slack/8 {
+		pm.own.deafUntil = pm.now.Add(took + pm.timing.Tick) // and so are heads
+	}
 }
 
 // diskAllowance is how much longer a block may take at this signer. The slack allows for a usual disk. One slow save counts
