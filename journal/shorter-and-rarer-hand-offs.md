@@ -85,7 +85,12 @@ Turns of 0.6 s would need the relaying, evidence at every signer, and signers th
 - **A slow signer measuring its own delays.** At full size the late signer was another in each step, and each had computed for only 20 ms. So it was not built.
 - **Four times a probe's excess** was too little for a gateway that is near the slow signer.
 - **A successor that stopped gathering after 300 ms** missed a slow quorum's lock, and resigned.
-- **Asking a second peer sooner while catching up** did not help a signer that thaws among busy ones. It mostly takes 2 to 3 s, but took over its drill's 6 s in 1 run of 14, and in 2 of 16 with that change. An election voids the proposals that it has kept, so with one every second it goes on fetching. That is open.
+
+## What the repeats of two drills showed
+
+- **Crawling disks had a p99 of 5.3 s in four runs of seven,** though no gateway held a payment for over 2.8 s. Gateways limit a busy client to what blocks take in 1.6 s, and counted the transfers that were being voted on. With votes of 2 s, that lowered the rate, and so the limit, again and again. The limit now allows for the last block's age. The figures at 30,000 a second above are from before that.
+- **Two runs of eight had a hand-off as the disks slowed down.** Each signer woke from its first slow sync, and missed a head that was waiting in its queue. With both mended, 24 runs of 24 passed, and the worst p99 was 4.16 s.
+- **A signer that thaws among busy ones took over 6 s in about one run of twelve,** against none of 12 before blocks kept their interval. It waited 1 s for a slow peer, and after each election fetched blocks whose chunks it had been sent. It now asks a second peer after half of the slack, and keeps the last turn's chunks. The second change alone left a worst run of 6.0 s in 24, and both 4.7 s. That is too few runs to show that it never misses.
 
 ## What it costs
 

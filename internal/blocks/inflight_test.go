@@ -205,3 +205,21 @@ func TestWithRoomInTheWindowAFirstBlockDoesNotWaitForItsBacklog(t *testing.T) {
 		require.Equal(t, lingers, b.lingers(new(tenure.Seal), tip), above)
 	}
 }
+
+func TestABlockWhoseChunksCameBeforeItsTurnEndedIsNotFetched(t *testing.T) {
+	story := quickStory(t, 2)
+	for came, fetches := range map[int]int{2: 0, 1: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			c, block := newChecker(t, story), story.Blocks[2]
+			story.Tell(c.chain, 1)
+			c.Follow(block.Turn, 1)
+			c.served = block
+			c.stream(block, Payload(false, block.Transfers[:came]))
+			next := block.Turn
+			next.Attempt++
+			c.Follow(next, 1)
+			require.True(t, (<-c.begin(t.Context(), block, true)).(tenure.Checked).Valid)
+			require.EqualValues(t, fetches, c.fetches)
+		})
+	}
+}
