@@ -78,6 +78,4 @@ With 4 signers in five regions at 1,500 a second, on four busy cores, one audite
 
 **Hand-offs.** Where the network carries less than it has promised, owed transfers wait 1.6 s under every producer, and gateways rightly complain of each.
 
-**A sender with spread nonces, with 2 s blocks.** In the drill `overload`, where the producer includes only what it owes, that sender is paid 12, 14 or 22 s after the flood, by the order of goroutines. In 2 of 39 runs in simulated time it took 36.5 s, against 30. Before these changes none of 24 did, which is too few to tell them apart. One of the two came after the last change to admission had been kept from slow blocks. The cause is not known; `internal/lab/replay` should fix a bad order.
-
 **Deleted:** the bound of 16 MB on kept blocks, and the waiter's search of each block. The old limits remain, for slow blocks.

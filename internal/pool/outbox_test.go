@@ -180,6 +180,29 @@ func TestAHandOffRepeatsTheBacklogOnlyAfterItsFirstBlock(t *testing.T) {
 	})
 }
 
+func TestQueuedTransfersThatAProducerDroppedAreSentAgainOnceInItsTurn(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		const spread = 20
+		r.submit(0, pay(1, 1)) // which waits for ever
+		for nonce := range uint64(spread) {
+			r.submit(int(nonce%2), pay(0, nonce))
+		}
+		r.settle()
+		r.restartProducer(ample)
+		r.turn.Attempt++
+		for _, gateway := range r.gateways {
+			gateway.Direct(r.turn, r.producer)
+		}
+		require.Empty(r, r.block())
+		require.Len(r, r.block(), spread)
+		before := r.sent()
+		for range 3 * overdueBlocks {
+			r.block()
+		}
+		require.Equal(r, before, r.sent())
+	})
+}
+
 func TestASilentStandbyHoldsUpNeitherTheProducerNorItsOwnTurn(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		r.gateways[0].Direct(r.turn, r.producer, ledger.Key{'h'})

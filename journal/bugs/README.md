@@ -770,6 +770,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
 - [A member could be added under rules that give no notice](members-with-no-notice.md)
 - [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
+- [A producer that had dropped queued transfers was never sent them again](queued-never-sent-again.md)
 - [Payments with refs filled a small disk](refs-fill-a-small-disk.md)
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
 - [Replicas assumed too much of their server](replicas-and-their-server.md)
