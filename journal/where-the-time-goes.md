@@ -92,3 +92,57 @@ A signer that is too late for a vote casts none, so the last of one row can be l
 - **The surge filled the gateways of 4 cores,** of which the tunnel took 1.2. That size was our mistake, but the collapse was the product's. Such a gateway spends a fifth of its time on its own clients, and 25 to 40% on the archive of everybody's payments. It fell 1 to 4 s behind the chain, and wallets then sent everything twice. Gateways complained of the producer, 16 times in 70 s, while signers still signed in 320 ms. When the load gave up, 674,000 wallets had no answer.
 - **Frozen, all 193 others are needed,** and five starved machines were last in 70% of the blocks. A block took a steady 1.1 to 1.3 s, which alone would meet the target. But gateways complain at 0.8 s, each hand-off left a gap of 1.2 to 1.9 s, and blocks carried two thirds of the load.
 - **Then [a ref was paid twice, and the chain stopped for good](bugs/a-snapshot-made-the-ledger-forget-refs.md).** So the lost region, the partition and the power cut were not measured, and **no audit was run.**
+
+## The second run: adbeae7f
+
+Since the first: [links no longer pause](bbrs-pause.md), blocks come every 50 ms, [a signer sends fewer frames](fewer-frames.md), [hand-offs are shorter and gateways slower to complain](shorter-and-rarer-hand-offs.md), and the archive yields to a gateway that is behind.
+The command and the machines were the same, but every gateway had 8 cores. **The hosts were busier:** they withheld 8% of the median signer's cores and up to 64%, half of one producer's throughout, and often a quarter of another's. So the two runs are no fair test of any change. [All its tables](../bench/results/where-adbeae7f.md) are kept.
+
+| Scene | First run | p50 | p99 of the worst 30 s | Longest | Late seconds | Target |
+|---|---|---|---|---|---|---|
+| Calm, three times | 1.30, 1.38 s | 0.58, 0.59, 0.55 s | **3.77, 2.27, 1.54 s** | 8.0, 2.8, 2.0 s | 1.7, 0.7, 0 | 0.7 s |
+| A killed producer | 2.80 s | 0.57 s | 1.63 s | 1.95 s | 0 | 2 s |
+| A silent producer | 1.43 s | 0.56 s | 1.08 s | 1.66 s | 0 | 2 s |
+| The east is frozen; it is restarted | | 0.65; 0.66 s | **12.1 s;** 2.6 s | 16; 6.7 s | 0.9; 0.6 | 3 s |
+| Every node is killed for 10 s | | 27 s | 63 s | **68 s** | Over 57 | Longest 40 s |
+| A real partition of 10 s | | 12 s | 30 s | **39 s** | **Over 36** | Longest 13 s |
+| The heaviest 30% frozen | 31 s | 16 s | **33 s** | 39 s | **Over 37** | 2 s |
+| The surge | 82 s | 5.8 s | **33 s** | 48 s | **62** | 2 s |
+
+All 15.2 million payments were confirmed. Of 53 million reads, 2.7 million failed, nearly all in the outages. After the kill the loads themselves ran up to 36 s late, which counts in those waits. That kill kept the page cache, so it is no test of syncs. **The five audits were clean.** Each replayed all 16.5 million transfers from another gateway, and checked one region's histories. The run had snapshots, repeats of paid transfers and restarts, as the first had when it paid a ref twice.
+
+### Calm, the third time
+
+| A payment, in ms | Typical | Its limit | Slowest 1% | Their limit |
+|---|---|---|---|---|
+| From due until its block's seal begins | 108 | 76 | **751** | 157 |
+| Sealing | 9 | 0 | 117 | 0 |
+| Until its gateway has the certificate | 416 | 350 | **699** | 322 |
+| Until the wallet knows | 13 | 0 | 57 | 0 |
+| **In all** | **547** | 425 | **1,625** | 478 |
+
+| From the seal, in the median block | Half | 90% | Last | 70% of the weight | Its limit |
+|---|---|---|---|---|---|
+| Signers have the head | 81 | 125 | 2,942 | 103 | 95 |
+| have checked the body, and have it on disk | 157 | 214 | 3,511 | 169 | 95 |
+| have locked | 199 | 237 | 766 | 219 | 190 |
+| have signed | 308 | 358 | 851 | 337 | 278 |
+| Gateways have committed it | 416 | 472 | 533 | 416 (half) | 332 |
+
+Up to the 90%, a signer spent 135 ms waiting for the body, 14 computing, 11 on disk and 159 waiting for others' votes. It used 0.72 of a core and 0.19 more in the kernel, beside the tunnel's 0.90, and sent 6,400 packets a second: no more than for half as many blocks before. So a block of 1,500 transfers costs one of 200 signers 46 ms. The last tenth had 32% of their cores stolen, and the quicker half 6%.
+
+**Twice the blocks gained nothing here.** The wait before the seal fell by 25 ms, and the votes took 33 ms longer on machines that were busier. We did not try 100 ms blocks on these machines; the first run nearly had them.
+
+### What is in the way
+
+1. **One slow producer costs a lap of hand-offs.** In the three calm acts the producer changed 13, 11 and 3 times, counting the warm-up. Nearly every run of changes began at a producer with a quarter to a half of its cores stolen. A hand-off leaves 500 to 750 ms between two seals, since the blocks in flight are dropped. The successor's first block is then 10 to 30 times the usual size, and takes 600 to 800 ms, so gateways complain of it too. Payments that were due over 1.5 s from any change had a p99 of 1.24, 0.73 and 0.81 s. Try: keep the blocks in flight when the old producer is alive; give a successor its first second free of complaints; and let a producer that has lately failed lose elections and its place in the ring.
+2. **A backlog drains slowly, for the same reason.** Seals resumed 2 s after the partition healed, but about 20 hand-offs followed, with gaps of over a second. The surge had about 40, though the median signer had 0.6 of a core idle and every gateway 3. With no hand-offs its blocks, at 640 ms from seal to gateway, would have been within the target.
+3. **Frozen, the most starved signer sets the pace.** Some had 58% of their cores stolen and were seconds behind when the others froze, so the first block took 6 s. This scene needs machines that have their own cores, and we had none.
+4. **A lost region costs the chain nothing,** with no gap over 170 ms. But the east's wallets waited 12 s. We take that to be because they try their region's other two gateways first, and those were frozen too. A second try should go to another region. The loads choose as the clients do, by distance; the clients themselves were not run.
+5. **After the kill,** half of the nodes had opened their data in 6.6 s and the last in 17.7 s. A cold start waits for that last one, so blocks resumed 20 s after the restart, which meets the target of 30 s. The backlog then took 45 s.
+
+**Not run:** 200 million accounts, a connection for each wallet, packets of 1,500 bytes (but for [one link](bbrs-pause.md)), capped links, liars, and a power cut that drops unsynced writes.
+
+**One machine with IFMA gave no answer.** On two borrowed machines of 32 cores, one with IFMA, hosts withheld a third of the busy time. `bench/quick calm` had a p99 of 15 and 13 s, in one audited run each, and the load itself ran as late as that.
+
+**The audit** took 23 ms for each quick block in the first rehearsal, twice its processor time. It now waits for no core that has taken no work, and took 15 ms in the second, on other machines. It needs no signers, so their machines can go first.
