@@ -34,7 +34,7 @@ export class CheckpointStore extends LastingStore {
   setCheckpoint = async (nonce: number) => void (this.#nonce = nonce);
 }
 
-const SHAPE = "--signers 4 --producers 2 --accounts 100 --block-interval 250ms --base-interval 1s".split(" ");
+const SHAPE = "--signers 4 --producers 2 --accounts 1000 --block-interval 250ms --base-interval 1s".split(" ");
 
 /** Pins a test of the wallet that keeps refs only in its store. */
 export const BELOW_REFS = ["--rule-version", "3"];
