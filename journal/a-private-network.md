@@ -50,17 +50,17 @@ We first meant to refuse a stranger's link. But a node on an old disk must catch
 
 ## What it costs
 
-This was measured on four cores of a busy machine, so it is rough. `bench/quick calm --signers 4 --scale 0.1 --seconds 12 --no-audit --load "--reads -1" --net "--accounts 100000"` carries 3,000 payments and 12,000 reads a second, and fills those cores. The three took turns, three times. Each cell is the median, with the range.
+`bench/quick calm --scale 0.2 --seconds 15 --no-audit --load "--reads -1" --net "--accounts 1000000"` has 30 signers carry 6,000 payments and 24,000 reads a second, here on 32 quiet cores. The three took turns, three times. Each cell is the median, with the range.
 
-| | p99 of a payment, ms | p99 of a read, ms | A signer's µs a payment | A gateway's |
+| | p99 of a payment, ms | p99 of a read, ms | A signer's µs a payment | A gateway's, with the reads |
 |---|---|---|---|---|
-| Before (35b26781) | 520 (500 to 524) | 48 (38 to 55) | 64 (64 to 68) | 112 (111 to 118) |
-| Open (3642baaf) | 575 (572 to 612) | 60 (51 to 148) | 69 (68 to 70) | 118 (116 to 120) |
-| Private (3642baaf) | 606 (569 to 679) | 91 (70 to 203) | 65 (65 to 65) | 125 (125 to 126) |
+| Before (35b26781) | 591 (547 to 610) | 28 (23 to 33) | 67 (63 to 69) | 154 (141 to 161) |
+| Open (3642baaf) | 549 (536 to 610) | 24 (20 to 26) | 66 (63 to 66) | 150 (140 to 152) |
+| Private (3642baaf) | 540 (529 to 597) | 25 (23 to 26) | 65 (64 to 66) | 182 (175 to 184) |
 
-Salts raise the state root's cost from 157 to 239 ns a payment (`BenchmarkExecution -execution-private`, median of three).
+A private network's wait is the same, and its gateways use 21% more CPU. Salts raise the state root's cost from 102 to 123 ns a payment (`BenchmarkExecution -execution-private`), which is lost in a signer's 65 µs.
 
-**These runs do not show that an open network pays under 1%,** which is the target. It came out 5 to 7% dearer in CPU, and 10% in its p99. That is probably noise, since the private signers, which do strictly more, came out cheaper than the open ones, and the gateway's handlers allocate as often as before. Measure it again on a quiet machine, with 30 signers.
+An open network may pay 1%. It used less CPU than before in each of the three pairs, but runs differ by about 5%, so they cannot resolve 1%. On four busy cores it had come out 5 to 7% dearer. Neither kind was measured at 30,000 a second.
 
 ## Left
 
