@@ -137,3 +137,7 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 |---|---|
 | `TestNoPartOfAPayoutIsSentBeforeTheOneAheadIsConfirmed` | `TestAnOvertakenPayoutPaysNoRowAgain` |
 | `TestAnOldPartOfAPayoutThatIsSentOutOfTurnPaysNoRowAgain`, which was expected to fail | `TestAnOldPayoutThatAStrangerSendsPaysNoRowAgain` |
+
+## A fee that was a guess
+
+TypeScript's `under rule version 4 too, and no payment waits for another` expects a wallet with no limit to leave its payment pending after the fee rises. On a busy machine it once paid. By reading, its first payment had gone early, at a guessed fee, which the wallet then rightly raises to the first price that it proves. That needs one gateway to answer late, and 16 more tries did not bring it about. The wallets are now prepared first, so their fee is no guess. The assertions are the same. Nobody else has checked this change.

@@ -106,6 +106,7 @@ test("under rule version 4 too, and no payment waits for another", { timeout: PA
       if (request.transfers.some(isFree)) end.abort();
       return withholding(kept, isFree)(request);
     }).wallet(PrivateKey.dev(account));
+    await wallet.prepare(patiently); // or its fee may be a guess, which the first proven price replaces
     assert.equal((await Object.assign(wallet, { maxFee }).send(order, { signal: end.signal })).status, "pending");
     return wallet;
   });
