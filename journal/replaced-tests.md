@@ -140,4 +140,4 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 
 ## A fee that was a guess
 
-TypeScript's `under rule version 4 too, and no payment waits for another` expects a wallet with no limit to leave its payment pending after the fee rises. On a busy machine it once paid. By reading, its first payment had gone early, at a guessed fee, which the wallet then rightly raises to the first price that it proves. That needs one gateway to answer late, and 16 more tries did not bring it about. The wallets are now prepared first, so their fee is no guess. The assertions are the same. Nobody else has checked this change.
+TypeScript's `under rule version 4 too, and no payment waits for another` expects a wallet with no limit to leave its payment pending after the fee rises. On a busy machine it once paid. By reading, its first payment had gone early, at a guessed fee, which the wallet then rightly raises to the first price that it proves. That needs one gateway to answer late, and 16 more tries did not bring it about. Preparing the wallets was the wrong cure: a remembered price is a guess too, and gave the same failure 20 times in 20. Each client now ends its survey first, so no payment goes early. The assertions are the same. Nobody else has checked this change.

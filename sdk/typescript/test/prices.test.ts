@@ -102,11 +102,12 @@ test("under rule version 4 too, and no payment waits for another", { timeout: PA
   const [order, isFree] = [{ ref: "order", to, amount: 10n }, (t: Transfer) => t.fee === 0n];
   const sends = [undefined, 4n, 50n].map(async (maxFee, account) => {
     const end = new AbortController();
-    const wallet = through(devnet, (request) => {
+    const client = through(devnet, (request) => {
       if (request.transfers.some(isFree)) end.abort();
       return withholding(kept, isFree)(request);
-    }).wallet(PrivateKey.dev(account));
-    await wallet.prepare(patiently); // or its fee may be a guess, which the first proven price replaces
+    });
+    await client.account(to, patiently); // or the payment may go early, at a guessed fee that a proven price replaces
+    const wallet = client.wallet(PrivateKey.dev(account));
     assert.equal((await Object.assign(wallet, { maxFee }).send(order, { signal: end.signal })).status, "pending");
     return wallet;
   });
