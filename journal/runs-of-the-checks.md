@@ -21,3 +21,5 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 12 | ca594a4f, by the project's CI | 1,348 s | None | None |
 | 13 | 2a4a1df0, with bulk transfers, private networks and changes of keys | 1,530 s, beside other work at a load of 250 | Three tests, the linter, and the planted bugs of nine packages | `overload` in simulated time, which was [the product's fault](bugs/queued-never-sent-again.md) |
 | 14 | 8f1166f3 | 1026 s | A guide's example used accounts that its devnet lacked | The linter met another's lock. Two drills in simulated time, the thaw and crawling disks, both since mended in the product. [A test of prices](replaced-tests.md#a-fee-that-was-a-guess). |
+| 15 | 7d3fcb46 | 795 s | None | None |
+| 16 | 7d3fcb46, by the project's CI | 963 s | None | None |

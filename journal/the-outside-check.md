@@ -42,6 +42,9 @@ All had four cores, which other runs and builds shared, and a `--bulk` of 150 or
 | 27198b28 | 1, with 48 signers and 250 ms blocks, which call for narrow stripes; five episodes | 229 | 1,657 | `hang` by up to 1 s, and `kept` for four borrowed blocks, both while a second run shared the cores |
 | 27198b28 | 3 `--private --sdk --doctor`, 300 ms blocks, six episodes | 29 | 459 | Nothing. The doctor tried the 16 new checks and eight old ones. It found that `stops` was never judged, and then caught all. No earlier run had printed a figure over that limit. |
 | 28f50a37 | 61 `--quick --distance 100ms`, eight episodes with a flood and 13 switches | 52 | 4,809 | Nothing |
+| 7d3fcb46 | 71; 75 `--quick --distance 60ms`; 76 | | | Only `stalled_reads` or `by_itself`, which are known |
+| 7d3fcb46 | 72 `--quick`; 74 `--private` | | | Nothing |
+| 7d3fcb46 | 73 `--quick --distance 100ms` | | | `resume`, by 12.9 s against 10, after a time with no quorum |
 
 Six new seeds on the final code have not been run. Nor has `--doctor` on every check, a network of rule version 1 or 2, or a scene with a full window of refs under a snapshot, which takes over a million refs.
 
