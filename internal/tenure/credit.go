@@ -112,7 +112,7 @@ func (pm *pacemaker) hasLasted(r *credit) bool { return pm.now.Sub(r.runAt) >= p
 //
 // If several have, in one unbroken spell, the network is overloaded, and each hand-off would void a block. The job then moves
 // only as often as the longest slack, so that no producer can keep it for good.
-func (pm *pacemaker) heeds(from ledger.Key, wait time.Duration) bool {
+func (pm *pacemaker) heeds(from ledger.Key) bool {
 	r, long := pm.complaints.credit[from], accusationMemories*pm.timing.Memory
 	// A producer that is passed over cannot be accused, and one that keeps failing never makes a block to complain of.
 	exhausts := func(made accusations, within time.Duration) bool {
@@ -121,7 +121,7 @@ func (pm *pacemaker) heeds(from ledger.Key, wait time.Duration) bool {
 	}
 	switch {
 	case pm.isOverworked() && pm.tipIsBusy():
-		return pm.rungHasHad(pm.maxSlack()) || pm.outlastsOverload(wait)
+		return pm.rungHasHad(pm.maxSlack())
 	case exhausts(r.grumbled, long) && !pm.hasLasted(r):
 		return false
 	case !exhausts(r.accused, long):

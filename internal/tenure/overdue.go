@@ -9,12 +9,6 @@ import "time"
 // The first kind needs a second gateway's complaint, since one stalled link looks the same. The second kind is enough alone, so
 // it is what bounds a censor. A complaint's wait says which it is: the producer's part if that is below the longer limit, or else all.
 
-// heldOver is the wait that a hand-off found at this gateway, beyond what the blocks in flight should serve.
-type heldOver struct {
-	wait time.Duration
-	at   time.Time
-}
-
 // complaintLimit is the least wait of which a gateway complains.
 func (pm *pacemaker) complaintLimit() time.Duration {
 	if pm.tip.Window() == 1 {
@@ -45,23 +39,19 @@ func (pm *pacemaker) countedWait(c *Complaint) time.Duration {
 
 // producersPart returns the wait for a complaint, given the longest at this gateway.
 func (pm *pacemaker) producersPart(longest time.Duration) time.Duration {
-	c := &pm.complaints
 	wait := longest - pm.pausedSince(pm.now.Add(-longest)) - pm.excessDistance()
 	if pm.tip.Window() == 1 {
 		return wait
 	}
-	c.lastWait = wait - min(pm.inFlightFor(), pm.votesAllowed())
-	votes := pm.timeOnVotes()
-	onRung := pm.now.Sub(pm.watch.climbedAt)
-	if pm.watch.provedAt.IsZero() { // what the last turn's blocks serve is no credit to this one
-		c.heldOver.wait = min(c.heldOver.wait, wait-onRung)
-	} else if wait-votes <= pm.complaintLimit()*3/4 {
-		c.heldOver = heldOver{} // the backlog has gone
-	}
 	if longest > pm.complaintLimit() && pm.tip.Settings.Gateways.Has(pm.self) {
 		pm.probe()
 	}
-	if wait = min(wait-pm.heldOverPart(), onRung+onRung/drainParts) - pm.quorumsPart(); wait > pm.complaintLimit()+pm.bulkAllowance()+pm.votesAllowed() {
+	votes := pm.timeOnVotes()
+	pm.followBacklog(wait, votes)
+	if pm.isCatchingUp() {
+		votes = pm.votesAllowed()
+	}
+	if wait = pm.lessHeldOver(wait) - pm.quorumsPart(); wait > pm.complaintLimit()+pm.bulkAllowance()+pm.votesAllowed() {
 		return wait
 	}
 	return wait - votes
@@ -78,18 +68,11 @@ func (pm *pacemaker) inFlightFor() time.Duration {
 // timeOnVotes is how long blocks are taking from their proposal to their signature. No transfer waits for the votes of empty
 // blocks, such as those of a producer that hears nothing.
 func (pm *pacemaker) timeOnVotes() time.Duration {
-	if at := pm.rules.newestProposalAt(); !at.IsZero() && pm.tip.Count == 0 && pm.rules.proposedCount() == 0 {
+	if at := pm.rules.newestProposalAt(); !at.IsZero() && pm.carriesNothing() {
 		return pm.now.Sub(at)
 	}
 	return max(pm.watch.signedAt.Sub(pm.parentAt), pm.inFlightFor())
 }
 
-// heldOverPart is how much of a wait is still put down to the turns before this rung. It shrinks, so a successor keeps the job
-// only while it works the backlog off, and for Timing.Drain at most. See inherit.go, which does the same in a window of one.
-func (pm *pacemaker) heldOverPart() time.Duration {
-	h := pm.complaints.heldOver
-	if since := pm.now.Sub(h.at); since < pm.timing.Drain {
-		return max(h.wait-since/drainParts, 0)
-	}
-	return 0
-}
+// carriesNothing reports whether the tip and the acting turn's proposals are all empty.
+func (pm *pacemaker) carriesNothing() bool { return pm.tip.Count == 0 && pm.rules.proposedCount() == 0 }

@@ -2,7 +2,6 @@ package tenure
 
 import (
 	"math"
-	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -12,12 +11,10 @@ import (
 // itself. A hostile producer could overwork it with transfers of its own, so it first tries the whole ring. The signers that hold
 // blocks up are then enough to hold hand-offs back. They also give each block twice the slack.
 //
-// With a window, the slow part may be any stage, and gateways excuse a successor's backlog themselves. So it is enough that each
-// producer has been complained of while its blocks carried a heavy load. But a hostile producer can make gateways complain of
-// its successor's first blocks, by leaving the window full. So those complaints do not count here.
+// With a window, the slow part may be any stage, and gateways recognise an overload themselves: see heldover.go.
 
 // noteOverwork follows a complaint that the acting producer must answer for. It notes that producer if several gateways
-// complain, though this node needs over half of an interval to check its block, or a window's blocks are heavy.
+// complain, though this node needs over half of an interval to check its block.
 func (pm *pacemaker) noteOverwork() {
 	c := &pm.complaints
 	var count uint32
@@ -27,9 +24,6 @@ func (pm *pacemaker) noteOverwork() {
 		count = pm.rules.proposedCount()
 	}
 	gateways, since := 0, pm.now.Add(-pauseBeats*pm.timing.Heartbeat)
-	if pm.tip.Window() > 1 {
-		since = latest(since, pm.watch.provedAt.Add(pm.votesAllowed()))
-	}
 	for _, r := range c.credit {
 		if r.height+pm.tip.Window() > pm.tip.Height && !r.heardAt.Before(since) {
 			gateways++
@@ -37,10 +31,7 @@ func (pm *pacemaker) noteOverwork() {
 	}
 	producer := pm.mandate.Producer().Key
 	strains := c.speed > 0 && float64(count) > float64(c.speed)*pm.tip.BlockInterval().Seconds()/2
-	if pm.tip.Window() > 1 {
-		strains = pm.watch.firstBlock > 0 && pm.tipIsBusy()
-	}
-	if strains && gateways > 1 && pm.tip.Settings.Standing.Has(producer) {
+	if strains && pm.tip.Window() == 1 && gateways > 1 && pm.tip.Settings.Standing.Has(producer) {
 		c.overworkedBy[producer] = true
 	}
 }
@@ -53,12 +44,6 @@ func (pm *pacemaker) noteCarried(tip *ledger.Tip) {
 // carried is about how many transfers blocks have carried in the last slack.
 func (pm *pacemaker) carried() float64 {
 	return pm.complaints.carried * math.Exp(-float64(pm.now.Sub(pm.watch.signedAt))/float64(pm.timing.Slack))
-}
-
-// outlastsOverload reports whether a complaint's wait is more than an overload excuses. With a window, gateways refuse what
-// blocks would not take in twice the wait limit, so that bounds what a hostile producer gains by an overload.
-func (pm *pacemaker) outlastsOverload(wait time.Duration) bool {
-	return pm.tip.Window() > 1 && wait > 3*pm.waitLimit()
 }
 
 // isOverworked reports whether that has happened under every standing producer, in one spell of complaints.
