@@ -18,12 +18,13 @@ import (
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
-// A liveNode is a gateway whose chain grows when a test says so. It has a snapshot of two pieces at each segment's start.
+// A liveNode is a gateway whose chain grows when a test says so. It has a snapshot at each segment's start, of two pieces or more.
 type liveNode struct {
 	*disk
 	stop    func()
 	behind  atomic.Bool
 	final   atomic.Uint64
+	more    atomic.Uint32 // pieces
 	changed atomic.Pointer[chan struct{}]
 }
 
@@ -34,18 +35,21 @@ func (n *liveNode) Final() uint64            { return n.final.Load() }
 func (*liveNode) LinkBatch(uint64) ([]byte, uint64) { return nil, 0 }
 
 func (n *liveNode) Snapshots() []chain.Snapshot {
-	return []chain.Snapshot{{Height: n.Tip().Height / SegmentBlocks * SegmentBlocks, Pieces: 2}}
+	return []chain.Snapshot{{Height: n.Tip().Height / SegmentBlocks * SegmentBlocks, Pieces: 2 + n.more.Load()}}
 }
 
 func pieceOf(height uint64, index int) []byte {
 	return bytes.Repeat([]byte{byte(index)}, int(height)+9)
 }
 
-func (*liveNode) ReadSnapshot(height uint64, take func([]byte) error) error {
+func (n *liveNode) ReadSnapshot(height uint64, take func([]byte) error) (err error) {
 	if height == 0 {
 		return take(pieceOf(0, 0))
 	}
-	return errors.Join(take(pieceOf(height, 0)), take(pieceOf(height, 1)))
+	for index := range 2 + int(n.more.Load()) {
+		err = errors.Join(err, take(pieceOf(height, index)))
+	}
+	return err
 }
 
 func (n *liveNode) growTo(height uint64, interval time.Duration) {
@@ -229,6 +233,18 @@ func TestTheBucketKeepsTheNewestSnapshotsAndTheNewestThatAreFinal(t *testing.T) 
 		genesis, err := ledger.ParseGenesis(data)
 		require.NoError(t, err)
 		require.Equal(t, s.genesis.ChainID(), genesis.ChainID())
+	})
+}
+
+// A restore replays every block since the bucket's newest snapshot.
+func TestSmallPiecesDoNotMakeABucketsSnapshotsRare(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(4, 1), newBucket()
+		_, n := s.live(t, in, 0)
+		n.more.Store(100)
+		n.growTo(3*SegmentBlocks, 500*time.Millisecond)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 3*SegmentBlocks, s.restored(t, in).Snapshots()[0].Height)
 	})
 }
 

@@ -245,13 +245,7 @@ func (w *snapshotWriter) writeNewest(ctx context.Context) error {
 	if err != nil {
 		return nil //nolint:nilerr // the chain is mending that head
 	}
-	upload := time.Duration(onDisk[0].Pieces) * accounts.PieceBytes / snapshotBytesPerSecond * time.Second
-	interval := min(max(upload, leastSnapshotInterval), mostSnapshotInterval)
-	ours, _ := w.ours()
-	if len(ours) > 3*keptSnapshots { // the bucket refuses to delete them
-		interval = 24 * time.Hour
-	}
-	if len(ours) > 0 && signed.Height < ours[0].Height+w.chain.Tip().BlocksIn(interval, 1) {
+	if ours, _ := w.ours(); len(ours) > 0 && signed.Height < ours[0].Height+w.chain.Tip().BlocksIn(intervalAfter(ours), 1) {
 		return nil
 	}
 	s := &savedSnapshot{Signed: *signed}
@@ -265,6 +259,19 @@ func (w *snapshotWriter) writeNewest(ctx context.Context) error {
 		return err
 	}
 	return w.put(ctx, s.folder()+"/manifest", codec.Encode(s))
+}
+
+// intervalAfter is how long the next snapshot waits after the newest of some. It goes by that one's bytes, since the pieces
+// of a window of refs are far smaller than those of accounts.
+func intervalAfter(saved []savedSnapshot) time.Duration {
+	if len(saved) > 3*keptSnapshots { // the bucket refuses to delete them
+		return 24 * time.Hour
+	}
+	var written int64
+	for _, piece := range saved[0].pieceBytes {
+		written += int64(piece)
+	}
+	return min(max(time.Duration(written/snapshotBytesPerSecond)*time.Second, leastSnapshotInterval), mostSnapshotInterval)
 }
 
 // prune keeps the newest snapshots, the newest that are final, and the next to become final. It deletes an unfinished one only
