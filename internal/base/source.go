@@ -35,3 +35,9 @@ type Source interface {
 	// is then the newest, however old. Any other source may have lost its peers, and still answer.
 	Mines() bool
 }
+
+// Spares is a Source that has several nodes, and cannot tell by itself whether what one gives is sound.
+type Spares interface {
+	// PassOver says that the last tip could not be reached, so that another node should be asked.
+	PassOver()
+}

@@ -751,6 +751,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
+- [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [Buckets that passed for whole](breaking-buckets.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
@@ -772,6 +773,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
 - [A producer that had dropped queued transfers was never sent them again](queued-never-sent-again.md)
 - [Payments with refs filled a small disk](refs-fill-a-small-disk.md)
+- [The window of refs made a bucket's snapshots rare](refs-made-a-buckets-snapshots-rare.md)
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
 - [Replicas assumed too much of their server](replicas-and-their-server.md)
 - [TypeScript's replicas paid an order to freeze](replicas-dropped-kind.md)

@@ -2,9 +2,13 @@ package bitcoin
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -29,7 +33,8 @@ func SplitURLs(list string) []string {
 // nodes are the Bitcoin nodes of one Source. It uses one at a time, since a wallet must see the mempool that it posts to,
 // and stays with that one until it fails or falls behind.
 type nodes struct {
-	all []*node
+	all    []*node
+	origin *ledger.BaseGenesis // may be nil
 
 	mu     sync.Mutex
 	inUse  int
@@ -38,29 +43,55 @@ type nodes struct {
 
 type node struct {
 	*RPC
+	hasOrigin                   atomic.Bool
 	asking                      bool
 	askedAt, aheadSince, failed time.Time
 }
 
-func (n *nodes) current() *RPC {
+func (n *nodes) current() *node {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.all[n.inUse].RPC
+	return n.all[n.inUse]
+}
+
+var errOtherChain = errors.New("the Bitcoin node is on another chain than the genesis names")
+
+// checkChain comes before a node is asked anything else. Another chain may well be higher, and a wallet that took it
+// for a reorg would forget its coins.
+func (n *nodes) checkChain(ctx context.Context, asked *node) error {
+	if n.origin == nil || len(n.all) == 1 || asked.hasOrigin.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tipTimeout)
+	defer cancel()
+	hash, err := asked.callForHash(ctx, "getblockhash", n.origin.Height)
+	if err == nil && ledger.Hash(hash) != n.origin.Header.Hash() {
+		return errOtherChain
+	}
+	asked.hasOrigin.Store(err == nil)
+	return err
 }
 
 // use makes a call to the node in use, and turns to the next if that fails.
-func use[T any](ctx context.Context, n *nodes, call func(*RPC) (T, error)) (T, error) {
-	rpc := n.current()
-	result, err := call(rpc)
+func use[T any](ctx context.Context, n *nodes, call func(*RPC) (T, error)) (result T, err error) {
+	used := n.current()
+	if err = n.checkChain(ctx, used); err == nil {
+		result, err = call(used.RPC)
+	}
 	if err != nil && ctx.Err() == nil {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if used := n.all[n.inUse]; used.RPC == rpc { // calls that fail side by side skip no node
-			used.failed = time.Now()
-			n.turnTo((n.inUse + 1) % len(n.all))
-		}
+		n.passOver(used)
 	}
 	return result, err
+}
+
+// passOver turns from a node that has failed, if it is still in use. So calls that fail side by side skip no node.
+func (n *nodes) passOver(failed *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.all[n.inUse] == failed {
+		failed.failed = time.Now()
+		n.turnTo((n.inUse + 1) % len(n.all))
+	}
 }
 
 // turnTo needs n.mu.
@@ -92,8 +123,9 @@ func (n *nodes) tip(ctx context.Context) (chainTip, error) {
 		if i != n.inUse && !spare.asking && time.Since(spare.askedAt) >= lookEvery && time.Since(spare.failed) >= failureCounts {
 			spare.asking, spare.askedAt = true, time.Now()
 			go func() {
-				tip, err := ask(context.WithoutCancel(ctx), spare.RPC)
-				n.compare(i, err == nil, tip.height)
+				ctx := context.WithoutCancel(ctx)
+				tip, err := ask(ctx, spare.RPC)
+				n.compare(i, err == nil && n.checkChain(ctx, spare) == nil, tip.height)
 			}()
 		}
 	}

@@ -11,12 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A fakeNode is at some height, and has at most one trouble: it is dead, hangs, or prunes.
+var origin ledger.BaseGenesis
+
+// A fakeNode is at some height, and has at most one trouble: it is dead, hangs, prunes, or is on another chain.
 type fakeNode struct {
 	mu      sync.Mutex
 	height  int
@@ -35,12 +38,17 @@ func (f *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	f.mu.Unlock()
 	body, _ := io.ReadAll(request.Body)
 	reply := fmt.Sprintf(`{"result":{"blocks":%d,"bestblockhash":"%02x","mediantime":%d}}`, height, height, time.Now().Unix())
+	wantsHash := strings.Contains(string(body), `"getblockhash"`)
 	switch wantsBlock := strings.Contains(string(body), `"getblock"`); {
 	case trouble == "dead":
 		return nil, errors.New("refused")
 	case trouble == "hangs":
 		<-request.Context().Done()
 		return nil, request.Context().Err()
+	case wantsHash && trouble == "other chain":
+		reply = `{"result":"01"}`
+	case wantsHash:
+		reply = fmt.Sprintf(`{"result":"%s"}`, chainhash.Hash(origin.Header.Hash()))
 	case wantsBlock && trouble == "prunes":
 		reply = `{"error":{"code":-1,"message":"Block not available (pruned data)"}}`
 	case wantsBlock:
@@ -66,7 +74,7 @@ func follow(t *testing.T, source *Source, lasting time.Duration) (reached uint64
 
 func withNodes(t *testing.T, play func(*testing.T, *Source, []*fakeNode)) {
 	synctest.Test(t, func(t *testing.T) {
-		source, err := New(Config{URL: "http://a http://b http://c"})
+		source, err := New(Config{URL: "http://a http://b http://c", Origin: &origin})
 		require.NoError(t, err)
 		fakes := []*fakeNode{{height: 5}, {height: 5}, {height: 5}}
 		for i, fake := range fakes {
@@ -88,7 +96,7 @@ func TestTheChainIsFollowedWhileAnyOneNodeKeepsUp(t *testing.T) {
 					fakes[1].set(secondHeight, second)
 					fakes[2].set(6, "")
 					require.EqualValues(t, 6, follow(t, source, 20*time.Second))
-					require.Same(t, source.nodes.all[2].RPC, source.nodes.current())
+					require.Same(t, source.nodes.all[2], source.nodes.current())
 				})
 			})
 		}
@@ -102,8 +110,17 @@ func TestANodeThatHearsOfEachBlockAMomentLateStaysInUse(t *testing.T) {
 			fakes[1].set(height, "")
 			time.AfterFunc(leadLasts*3/4, func() { fakes[0].set(height, "") })
 			require.EqualValues(t, height, follow(t, source, 10*time.Second))
-			require.Same(t, source.nodes.all[0].RPC, source.nodes.current())
+			require.Same(t, source.nodes.all[0], source.nodes.current())
 		}
+	})
+}
+
+func TestASpareOnAHigherChainOfItsOwnNeverTakesOver(t *testing.T) {
+	withNodes(t, func(t *testing.T, source *Source, fakes []*fakeNode) {
+		source.nodes.all[1].hasOrigin.Store(false) // as at a start
+		fakes[1].set(9, "other chain")
+		require.EqualValues(t, 5, follow(t, source, 20*time.Second))
+		require.Same(t, source.nodes.all[0], source.nodes.current())
 	})
 }
 

@@ -2,6 +2,7 @@ package bitcoin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,13 +21,16 @@ func (s *Source) Unfit(ctx context.Context, first uint64) []string {
 		if len(faults) > 1 {
 			name = fmt.Sprintf("Bitcoin node %d of base.url", i+1)
 		}
-		asking.Go(func() { faults[i] = s.unfit(ctx, each.RPC, name, first) })
+		asking.Go(func() { faults[i] = s.unfit(ctx, each, name, first) })
 	}
 	asking.Wait()
 	return slices.Concat(faults...)
 }
 
-func (s *Source) unfit(ctx context.Context, rpc *RPC, name string, first uint64) (faults []string) {
+func (s *Source) unfit(ctx context.Context, rpc *node, name string, first uint64) (faults []string) {
+	if errors.Is(s.nodes.checkChain(ctx, rpc), errOtherChain) {
+		return []string{name + " is on another chain than the genesis names, so it is never used. Correct its address."}
+	}
 	var chain struct {
 		Pruned bool   `json:"pruned"`
 		Lowest uint64 `json:"pruneheight"`

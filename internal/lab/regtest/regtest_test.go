@@ -62,8 +62,10 @@ func (r *rig) source(key *bitcoin.Key) *bitcoin.Source {
 	return source
 }
 
-func (r *rig) follow() *base.Follower {
-	f, err := base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: r.config.Genesis, Source: r.source(nil)})
+func (r *rig) follow() *base.Follower { return r.followFrom(r.source(nil)) }
+
+func (r *rig) followFrom(source base.Source) *base.Follower {
+	f, err := base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: r.config.Genesis, Source: source})
 	require.NoError(r, err)
 	done := make(chan error)
 	go func() { done <- f.Run(r.Context()) }()

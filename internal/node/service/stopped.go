@@ -99,7 +99,7 @@ func (n *Stopped) openBase() error {
 	s := n.service
 	reading := s.config.Base
 	reading.Key = "" // it posts nothing, and so needs no coins
-	source, err := reading.open(ledger.Key{}, s.config.Data)
+	source, err := reading.open(ledger.Key{}, s.config.Data, &s.genesis.Base)
 	if err != nil {
 		return err
 	}
