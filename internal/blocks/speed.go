@@ -59,5 +59,5 @@ func (b *Builder) checkable(tip *ledger.Tip) int {
 		}
 	}
 	speed := cmp.Or(checkedByQuorum(speeds, tip.Signers), math.MaxUint32)
-	return max(int(float64(speed)*shortened(longestLead, tip.Slack()).Seconds()), peakWindow)
+	return max(int(float64(speed)*b.window.span(longestLead).Seconds()), peakWindow)
 }

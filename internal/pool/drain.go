@@ -13,12 +13,17 @@ import (
 //
 // That evades no complaint, since whoever is refused has a longer wait than a gateway complains of. Nor can a stranger have a client
 // refused for nothing: while its own transfers are confirmed sooner than that, its limit grows with every beat.
+//
+// The wait that an outage leaves comes on top, while it shrinks. Whoever was refused behind such a backlog would lose its place to later
+// payments, and pause before each try while blocks ran empty.
 
 const (
 	// drainKept is how much of a rate is kept for a beat that shows less, as one with a change of turn does.
 	drainKept = 0.8
 	// batchOverrun lets the rest of a batch follow its first transfer, since its client hears of a refusal only when that is confirmed.
 	batchOverrun = 8192
+	// excuseParts: an outage's wait must shrink by one part in so many of the time that passes.
+	excuseParts = 4
 )
 
 // A meter measures how fast blocks take transfers.
@@ -36,7 +41,7 @@ type drain struct {
 	meter
 	blocks, carried int // of this beat, from every gateway
 	beganAt         time.Duration
-	resumedAt       time.Duration // when the last stall ended; a wait counts from then
+	excused         time.Duration // of a wait, for the last stall
 	wasFull         bool          // the last beat carried all the gateways' promises
 	limiting        bool          // some client has a limit
 }
@@ -44,8 +49,8 @@ type drain struct {
 // noteBlock must come before resize. It reports whether the last beat was full: the sizes of single quick blocks say little.
 func (o *Outbox) noteBlock(carried int) (full bool) {
 	d, limits := &o.admission.drain, o.limits()
-	if o.stalled() > limits.QueueTime()/2 {
-		d.resumedAt = o.pending.now().time
+	if stalled := o.stalled(); stalled > limits.QueueTime()/2 {
+		d.excused = max(d.excused, stalled+stalled/excuseParts) // this beat spans the stall, and takes that part off again
 	}
 	if d.blocks, d.carried = d.blocks+1, d.carried+carried; uint64(d.blocks) >= limits.blocks(1) {
 		d.wasFull, d.blocks, d.carried = d.carried >= d.blocks*o.config.budget().FullBlock(), 0, 0
@@ -62,10 +67,9 @@ func (o *Outbox) limitClients() {
 	}
 	d.endBeat(beat)
 	d.beganAt, d.limiting = now, false
-	slowVotes := o.slowVotes()
-	isLate := func(e *entry) bool {
-		return e != nil && now-max(e.since.time, d.resumedAt) > limits.QueueTime()/2+slowVotes
-	}
+	d.excused = min(max(d.excused-beat/excuseParts, 0), o.backlog())
+	allowed := o.slowVotes() + d.excused
+	isLate := func(e *entry) bool { return e != nil && now-e.since.time > limits.QueueTime()/2+allowed }
 	allLate, rivals := isLate(o.pending.executables.front()), 0
 	for _, h := range o.holders {
 		if h.count >= walletEntries {
@@ -80,7 +84,7 @@ func (o *Outbox) limitClients() {
 		late := allLate || now < h.limitedUntil || isLate(stranded) && stranded.sender.servedAt > stranded.since.height
 		if late && (h.count >= walletEntries || h.limit > 0) && h.client != 0 && limits.interval < leastBeat {
 			perSecond := max(h.drain.perSecond, d.perSecond*float64(h.weight)/float64(max(rivals, h.weight)))
-			h.setLimit(max(int(perSecond*(limits.QueueTime()+slowVotes).Seconds()), walletEntries))
+			h.setLimit(max(int(perSecond*(limits.QueueTime()+allowed).Seconds()), walletEntries))
 			d.limiting = true
 		} else if h.limit > 0 {
 			h.limit, h.reach = 0, 0
