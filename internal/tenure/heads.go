@@ -33,6 +33,18 @@ func (pm *pacemaker) spacing() time.Duration {
 	return min(spacing, interval+pm.timing.Slack/2)
 }
 
+// timeVotes follows the signing of a block. The blocks that an outage held up say nothing of the next, so votesTook rises by steps, and
+// all that were in flight together make only one.
+func (pm *pacemaker) timeVotes(proposedAt time.Time) {
+	took, most := pm.now.Sub(proposedAt), 2*max(pm.votesTook, pm.timing.Slack)
+	if proposedAt.Before(pm.heldUpAt) {
+		took = min(took, pm.votesTook)
+	} else if took > most {
+		took, pm.heldUpAt = most, pm.now
+	}
+	pm.votesTook = max(took, pm.votesTook/16*15)
+}
+
 // sealAllowance is for large blocks, which take a producer about as long to seal as they take this node to check.
 func (pm *pacemaker) sealAllowance() time.Duration {
 	if speed := pm.complaints.speed; speed > 0 {

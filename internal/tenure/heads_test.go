@@ -114,6 +114,27 @@ func TestAProducerSpreadsItsBlocksOverTheTimeThatVotesTake(t *testing.T) {
 	}
 }
 
+func TestAllTheBlocksThatAnOutageHeldUpSpreadTheNextNoMoreThanOneDoes(t *testing.T) {
+	s := quickProducer(t, 0)
+	s.hearReports(0, nil)
+	var held []ledger.Head
+	for range 3 {
+		held = append(held, s.sealing(0, held...))
+		s.step(tenure.Checked{Head: held[len(held)-1], Valid: true})
+		s.wait(quickInterval)
+	}
+	s.effects = nil
+	held = append(held, s.branch(0, 1, held...)[0])
+	s.step(tenure.Sealed{Head: held[3]})
+	s.now = s.now.Add(time.Minute)
+	for _, head := range held {
+		s.advance(head)
+	}
+	s.sealing(0)
+	s.wait(563 * time.Millisecond)
+	require.Len(t, asked[tenure.Seal](s), 1)
+}
+
 func TestASignerMissesNoHeadUntilItHasReadWhatCameDuringASlowSave(t *testing.T) {
 	o := newQuickObserver(t)
 	o.proposes(1)

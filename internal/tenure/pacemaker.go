@@ -23,6 +23,7 @@ type pacemaker struct {
 	failures   failures
 	slack      time.Duration // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
 	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
+	heldUpAt   time.Time     // when a block last took far longer than that
 	congestion congestion
 	own        ownDelays
 	probes     probes
@@ -125,8 +126,7 @@ func (pm *pacemaker) switched() {
 func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 	overdue = pm.overdue()
 	if at := pm.rules.oldestProposalAt(); !at.IsZero() {
-		// It rises by steps, since the blocks that an outage held up say nothing of the next.
-		pm.votesTook = max(min(pm.now.Sub(at), 2*max(pm.votesTook, pm.timing.Slack)), pm.votesTook/16*15)
+		pm.timeVotes(at)
 		if tip.Turn == pm.mandate.Turn { // a block that is proposed again may have had most of its votes already
 			pm.congestion.sample(pm.now, tip.Producer, pm.now.Sub(at))
 		}
