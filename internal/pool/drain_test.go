@@ -104,3 +104,41 @@ func TestTheTimeThatSlowVotesTakeIsNoQueue(t *testing.T) {
 		}
 	})
 }
+
+// backlogAfter has client 1 offer so many transfers in an outage, and returns its next nonce.
+func (r *rig) backlogAfter(outage time.Duration, count int) uint64 {
+	r.block()
+	next := r.offer(1, 0, 0, count)
+	r.pass(outage)
+	return next
+}
+
+func TestNobodyIsRefusedWhileAnOutagesBacklogShrinks(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		next := r.backlogAfter(10*time.Second, 100*quickBlock)
+		for range 150 {
+			require.Equal(r, next+quickBlock/2, r.offer(1, 0, next, quickBlock/2))
+			next += quickBlock / 2
+			require.Len(r, r.block(), quickBlock)
+		}
+		r.floodQuickly(next, 400)
+		require.InDelta(r, quickQueue, r.gateways[0].Len(), 3*quickBlock, "the outage excuses a later flood")
+	})
+}
+
+func TestABacklogThatQuickBlocksAreTakingIsNotSentAgain(t *testing.T) {
+	withQuickBlocks(t, func(r *rig) {
+		r.backlogAfter(time.Second, 100*quickBlock)
+		sent := r.sent()
+		for range 60 {
+			require.Len(r, r.block(), quickBlock)
+		}
+		require.Equal(r, sent, r.sent())
+
+		for range 25 {
+			r.pass(r.interval)
+			r.blockOf()
+		}
+		require.Equal(r, sent+40*quickBlock, r.sent(), "one that they have stopped taking goes again")
+	})
+}
