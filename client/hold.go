@@ -99,8 +99,44 @@ func (w *Wallet) readPocket(ctx context.Context, address ledger.Key) (Account, e
 	return read.Account, err
 }
 
+// checkTakers refuses takers that have been the account's spender, together or one alone, and are now neither that nor its master.
+// Such keys may be a thief's, and nothing can take them off a pocket.
+func (w *Wallet) checkTakers(ctx context.Context, takers ledger.Policy) error {
+	w.mu.Lock()
+	generation, present := w.keys.generation, w.spender()
+	w.mu.Unlock()
+	var suspects []ledger.Policy
+	for _, key := range takers.Keys {
+		if !slices.Contains(present.Keys, key) {
+			suspects = append(suspects, ledger.SoleKey(key))
+		}
+	}
+	if len(suspects) > 0 && len(takers.Keys) > 1 {
+		suspects = append(suspects, takers)
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxReadsAtOnce)
+	for _, suspect := range suspects {
+		for earlier := range generation {
+			reads.Go(func() error {
+				if was, err := w.client.isNamed(ctx, ledger.SpenderRecordOf, w.key, earlier, suspect); err != nil || !was {
+					return err
+				}
+				keys, err := w.client.Keys(ctx, w.key)
+				if err != nil {
+					return err
+				} else if isMaster, err := w.client.IsMaster(ctx, w.key, keys, suspect); err != nil || isMaster {
+					return err
+				}
+				return fmt.Errorf("%w: %s has replaced keys that are among the pocket's takers; name takers that have its present spender", ErrWrongKeys, w.key.Address())
+			})
+		}
+	}
+	return reads.Wait()
+}
+
 // checkHolds marks each new hold that is its pocket's first, and so costs more. A hold in a due pocket would hold up
-// every later nonce, so it has such a pocket refunded, and refuses one that is frozen.
+// every later nonce, so it has such a pocket refunded, and refuses one that is frozen, or whose takers fail checkTakers.
 func (w *Wallet) checkHolds(ctx context.Context, payments []Payment, signed []ledger.Transfer) error {
 	if !slices.ContainsFunc(payments, Payment.holds) {
 		return nil
@@ -114,6 +150,7 @@ func (w *Wallet) checkHolds(ctx context.Context, payments []Payment, signed []le
 		}
 		seen[p.To] = true
 		w.client.KnowPocket(p.Pocket)
+		reads.Go(func() error { return w.checkTakers(ctx, p.Pocket.Takers) })
 		reads.Go(func() error {
 			pocket, err := w.readPocket(ctx, p.To)
 			payments[i].isFirstHold = pocket.Deadline == 0

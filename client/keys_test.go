@@ -205,3 +205,26 @@ func TestOnlyAnOpenerOpensAnAccountOrAPocket(t *testing.T) {
 		r.paysAll(r.connect(r.honest).NewWallet(phone, nil), []client.Payment{{To: shop, Amount: 1}})
 	})
 }
+
+func TestNoNewHoldHasTakersThatItsHomeHasReplaced(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		hold := func(ref string, key ed25519.PrivateKey) client.Payment {
+			p := holdIn(&ledger.Pocket{Home: dev(0), Payee: shop, Takers: must(ledger.NewPolicy(2, ledger.KeyOf(key), dev(1)))}, 5, time.Hour)
+			p.Ref = ref
+			return p
+		}
+		r.rekey(firstKey, phone)
+		before := r.paysAll(r.spendsWith(phone), []client.Payment{hold("before", phone)})
+		r.rekey(cold, cold)
+		r.rekey(cold, newPhone)
+
+		for _, replaced := range []ed25519.PrivateKey{firstKey, phone} {
+			_, err := r.spendsWith(newPhone).Send(r.minute(), hold("after", replaced), client.Options{})
+			require.ErrorIs(t, err, client.ErrWrongKeys)
+			_, err = r.connect(r.honest).NewOrder(r.minute(), client.Draft{Policy: sole(newPhone), Payment: hold("", replaced)})
+			require.ErrorContains(t, err, "among the pocket's takers")
+		}
+		after := r.paysAll(r.spendsWith(newPhone), []client.Payment{hold("before", phone), hold("spender", newPhone), hold("master", cold)})
+		require.Equal(t, before[0].ID, after[0].ID)
+	})
+}

@@ -19,6 +19,7 @@ func newPolicyCommand(asJSON *bool) *cobra.Command {
 		Short: "Make an account that any N of up to five keys control",
 		Long: `Make a policy: any --needed of these keys, from one to three of at most five. A KEY is
 one of yours, or the address that "quillway keys show" prints on its holder's machine.
+A link's name means its spender. Never give a link's address, which is its first key.
 
 An address does not reveal its policy. So without the policy the keys cannot spend:
 back it up beside each of them. It holds no secret, and "quillway keys import"
@@ -33,9 +34,13 @@ restores it. To give an account another policy, see "quillway rekey".`,
 			}
 			keys := make([]ledger.Key, len(args)-1)
 			for i, name := range args[1:] {
-				if keys[i], _, err = ring.Resolve(name, 0); err != nil {
+				signer, err := ring.PolicyOf(name) // a link's address is a key that has been replaced
+				if err != nil {
 					return err
+				} else if len(signer.Keys) != 1 {
+					return fmt.Errorf("%.40s has several keys; name those that this policy is to have", name)
 				}
+				keys[i] = signer.Keys[0]
 			}
 			policy, err := ledger.NewPolicy(needed, keys...)
 			if err != nil {

@@ -50,6 +50,13 @@ func TestTheGuideToChangingKeysWorks(t *testing.T) {
 	require.Contains(s, s.quillway(1, "keys link phone "+s.address("dev:30")+" --spender phone"), "exists already")
 	require.Contains(s, s.quillway(1, "send maria@MXN 1.00 --from dev:20"), "has no account in currency 1")
 
+	policy := s.quillway(0, "keys policy savings --needed 1 maria dev:30")
+	require.Contains(s, policy, s.address("new-phone"))
+	require.NotContains(s, policy, s.address("maria"), "the key that has been replaced")
+	require.Contains(s, s.quillway(1, "keys policy joint --needed 1 treasury dev:30"), "has several keys")
+	require.Contains(s, s.quillway(1, "pocket hold dev:30 1USD --for 1h --from maria --takers phone"), "among the pocket's takers")
+	require.Contains(s, s.quillway(1, "pocket hold dev:30 1USD --for 1h --from treasury --key dev:12 --key dev:14 --takers board"), "among the pocket's takers")
+
 	s.quillway(0, "send dev:21 5USD --from treasury --order topup.json")
 	s.quillway(0, "rekey treasury --spender new-board --again --key dev:12 --key dev:14")
 	s.expect(0, s.command(s.Context(), "sh", "-ec", "echo yes | quillway order sign topup.json --key dev:11 --key dev:12 --out late.json"))

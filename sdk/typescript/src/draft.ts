@@ -10,7 +10,7 @@ import { Order } from "./order.js";
 import type { Pocket } from "./pocket.js";
 import { spenderOf } from "./owner.js";
 import { currencyOf, isMarked, isPocket, type Policy } from "./policy.js";
-import { FIRST_KEYS, readOwnKeys } from "./presentkeys.js";
+import { checkTakers, FIRST_KEYS, readOwnKeys } from "./presentkeys.js";
 import type { Prover } from "./prover.js";
 import { Receivers } from "./receivers.js";
 import { hasRefs, newUnnamedRef } from "./ref.js";
@@ -92,6 +92,7 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   if (kind === "take" && account.deadline <= account.height)
     throw new PocketStateError(`the pocket is not open: its deadline was block ${account.deadline}`);
 
+  await checkTakers(prover, [{ ...terms, amount: 1n }], keys.generation, () => spender!, signal);
   const [priced] = await checkHolds(prover, [{ ...terms, amount: 1n }], () => true, signal);
   const [least, reserve] = [leastFee(priced!, currency), isPocket(from) ? 0n : currency.reserve];
   const { fee = least, nonce = account.nonce } = terms;

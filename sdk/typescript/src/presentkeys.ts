@@ -1,13 +1,13 @@
 // Proving whose keys are an account's now.
 
-import { demand, toHex } from "./codec.js";
+import { demand, equal, toHex } from "./codec.js";
 import { inWaves } from "./deadline.js";
 import { endsBy } from "./expiry.js";
 import { onlyFields } from "./fields.js";
 import { KeyOrder } from "./keyorder.js";
 import { parseAddress } from "./keys.js";
 import { InvalidPaymentError } from "./payment.js";
-import type { Policy } from "./policy.js";
+import { Policy } from "./policy.js";
 import type { Prover } from "./prover.js";
 import { type Approval, isBehind, type KeyChange, keyRecordOf, type Keys, keysIn } from "./rekey.js";
 import { WrongKeysError } from "./terms.js";
@@ -82,6 +82,35 @@ async function checkApproval(prover: Prover, approval: Approval, signal: AbortSi
       `the approval is of change ${generation} of ${account}, which has had ${keys.generation}; see whose its keys are now, and approve another change if need be`,
     );
   await checkMaster(prover, account, keys, approval.approver, signal);
+}
+
+/**
+ * Refuses a hold whose takers have been its home's spender, together or one alone, and are now neither that nor its master.
+ * Such keys may be a thief's, and nothing can take them off a pocket.
+ */
+export async function checkTakers(
+  prover: Prover,
+  payments: Terms[],
+  generation: number,
+  spender: () => Policy,
+  signal: AbortSignal,
+): Promise<void> {
+  if (generation === 0) return;
+  const pockets = new Map(payments.flatMap(({ kind, pocket, to }) => (kind === "hold" ? [[to, pocket!]] : [])));
+  const questions = [...pockets.values()].flatMap(({ home, takers }) => {
+    const others = takers.keys.filter((key) => !spender().keys.some((present) => equal(present, key)));
+    const suspects = others.map((key) => Policy.of(1, [key]));
+    if (others.length > 0 && takers.keys.length > 1) suspects.push(takers);
+    return suspects.flatMap((suspect) => Array.from({ length: generation }, (_, then) => ({ home, suspect, then })));
+  });
+  if (questions.length === 0) return;
+  await inWaves(questions, signal, async ({ home, suspect, then }, signal) => {
+    if (!(await hasRole(prover, home, { generation: then, masterSince: 0 }, "spender", suspect, signal))) return;
+    if (await hasRole(prover, home, await proveKeys(prover, home, signal), "master", suspect, signal)) return;
+    throw new WrongKeysError(
+      `${home} has replaced keys that are among the pocket's takers; name takers that have its present spender`,
+    );
+  });
 }
 
 /** What a payer knows of its account's keys. It may sign for the last generation that it knew, since the ledger refuses any other. */

@@ -18,6 +18,7 @@ import {
   Pocket,
   Policy,
   PrivateKey,
+  reached,
   toHex,
   Transfer,
   WrongKeysError,
@@ -61,6 +62,23 @@ describe("a change of keys", { concurrency: true }, () => {
     const outcomes = await on(phone).sendAll(Array.from({ length: 120 }, () => ({ to: shop, amount: 1n })));
     const { transfer } = await client.receipt(outcomes[77]!.id);
     assert.deepEqual([transfer.isRow, transfer.generation, transfer.to], [true, 1, shop]);
+  });
+
+  it("keeps new holds from the keys that it replaced", async () => {
+    const [{ account, cold, phone, rekey, on }, newPhone] = [await customer(), PrivateKey.generate()];
+    const hold = async (key: PrivateKey) => {
+      const takers = Policy.of(2, [key.publicKey, PrivateKey.dev(7).publicKey]);
+      const pocket = new Pocket({ home: account, payee: shop, takers });
+      await opener.send({ kind: "admit", to: pocket.address, amount: 0n });
+      return { kind: "hold", pocket, amount: 5n, holdSeconds: 3600 } as const;
+    };
+    const [old, present, master] = await Promise.all([hold(phone), hold(newPhone), hold(cold)]);
+    const { id } = await on(phone).send({ ...old, ref: "before" });
+    await rekey(sole(newPhone));
+    await assert.rejects(on(newPhone).send(old), WrongKeysError);
+    await assert.rejects(client.order({ ...old, policy: sole(newPhone) }), /among the pocket's takers/);
+    const outcomes = await on(newPhone).sendAll([{ ...old, ref: "before" }, present, master]);
+    assert.deepEqual([outcomes[0]!.id, ...outcomes.map(({ status }) => reached(status))], [id, true, true, true]);
   });
 
   it("has the bytes that Go gives it", async () => {

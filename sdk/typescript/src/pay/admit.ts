@@ -3,8 +3,10 @@
 import { checkHolds } from "../holds.js";
 import { OmissionError } from "../incoming.js";
 import { mustStop } from "../lineage.js";
+import { spenderOf } from "../owner.js";
 import { type LastProven, mayPass, type Payer } from "../payer.js";
 import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
+import { checkTakers } from "../presentkeys.js";
 import { MAX_KEPT_RECEIPTS } from "../submit.js";
 import { expiryOf, intervalOf, leastFee, ReceiverFrozenError, spanOf } from "../terms.js";
 import type { Engine } from "./engine.js";
@@ -102,6 +104,7 @@ export class Admission {
     for (const payment of payments) checkNew(payer.sender.account, payment);
     payer.checkPricesProven(payments);
     payments = await payer.receivers.check(payments, () => true, payer.currency, signal);
+    await checkTakers(payer.prover, payments, payer.keys.generation, () => spenderOf(payer.sender), signal);
     payments = await checkHolds(payer.prover, payments, () => true, signal);
     const checked = new Map(news.map((order, i) => [order, payments[i]!]));
     await payer.inTurn(() => this.#accept(account, checked, remembered));
