@@ -39,6 +39,8 @@ func TestTheGuideToBillingWorks(t *testing.T) {
 	require.Equal(t, balance+200, s.account("shop").Balance)
 
 	pesos := request("7MXN --to dev:4@MXN")
+	require.Contains(t, s.quillway(1, "send --dry-run --from dev:3@USD "+pesos), "asks for 7.00 MXN")
+	require.Contains(t, s.quillway(0, "send --dry-run --json --from dev:3 "+pesos), `"MXN"`)
 	var paid struct{ ID string }
 	require.NoError(t, json.NewDecoder(strings.NewReader(after("{", s.quillway(0, "send --json --from dev:3 "+pesos)))).Decode(&paid))
 	require.Contains(t, s.quillway(1, "refund --from dev:4 "+paid.ID), "only that account can refund it")
@@ -49,6 +51,39 @@ func TestTheGuideToBillingWorks(t *testing.T) {
 }
 
 func after(mark, text string) string { return text[max(strings.Index(text, mark), 0):] }
+
+func TestAnEndToEndIDThatComesInAnotherOrderDoesNotPassForPaid(t *testing.T) {
+	t.Parallel()
+	s := withMoney(t, func(*devnet.Options) {})
+	landlord, before := s.address("dev:40"), s.account("dev:40").Balance
+	order := func(on *shell, name string, made time.Time, ids ...string) string {
+		payments := ""
+		for i, id := range ids {
+			payments += fmt.Sprintf(`<CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId></PmtId><Amt><InstdAmt Ccy="USD">%d</InstdAmt></Amt><CdtrAcct><Prxy><Id>%s</Id></Prxy></CdtrAcct></CdtTrfTxInf>`, id, i+1, landlord)
+		}
+		on.write("order.xml", fmt.Sprintf(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
+			<GrpHdr><MsgId>%s</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>%d</NbOfTxs></GrpHdr>
+			<PmtInf><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>1999-01-01</Dt></ReqdExctnDt><DbtrAcct><Prxy><Id>%s</Id></Prxy></DbtrAcct>%s</PmtInf></CstmrCdtTrfInitn></Document>`,
+			name, made.Format(time.RFC3339), len(ids), s.address("dev:21"), payments))
+		return "send --pain001 order.xml --from dev:21"
+	}
+	earlier, later := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	s.quillway(1, order(s, "draft", earlier, "RENT")+" --fee 9000000000USD")
+	for _, on := range []*shell{s, s, newShell(t, s.network)} {
+		require.Contains(t, on.quillway(0, order(on, "january", earlier, "RENT")), "1 paid")
+	}
+
+	for _, flag := range []string{" --dry-run", "", " --ref february"} {
+		require.Contains(t, s.quillway(1, order(s, "february", earlier, "RENT", "gas")+flag), `"RENT" was in the order "january"`)
+	}
+	restored := newShell(t, s.network)
+	require.Contains(t, restored.quillway(1, order(restored, "february", later, "RENT", "gas")), "before this order was made")
+	require.Equal(t, before+100, s.account("dev:40").Balance)
+
+	require.Contains(t, s.quillway(0, order(s, "january, mended", earlier, "RENT", "gas")+" --resent"), "2 paid")
+	s.quillway(0, order(s, "january", earlier, "RENT"))
+	require.Equal(t, before+300, s.account("dev:40").Balance)
+}
 
 func TestAPain001ComesBackAsACamt053WithEveryID(t *testing.T) {
 	t.Parallel()

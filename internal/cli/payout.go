@@ -45,7 +45,8 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 		}
 		return p.readBook(ctx)
 	}
-	read, err := f.readPayout(p, file, func(read payoutFile) error { return p.refuseOpen(ctx, read, f.dryRun) })
+	read, err := f.readPayout(p, file, func(read payoutFile) error { return p.refuseOpen(ctx, read, f.dryRun) },
+		func(read payoutFile) error { return f.refuseOtherOrders(p, read) })
 	if err != nil {
 		return err
 	}

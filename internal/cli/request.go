@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -71,6 +72,9 @@ func (f *sendFlags) sendLink(ctx context.Context, cmd *cobra.Command, c *client.
 		return err
 	}
 	return f.sendMade(ctx, cmd, c, link.To.Currency(), func(p *payer) (client.Payment, error) {
+		if p.amounts.Number != link.To.Currency() {
+			return client.Payment{}, fmt.Errorf("the link asks for %s, and --from holds another currency", currenciesOf(ctx, c).shown(link.To.Currency()).format(link.Amount))
+		}
 		amount := p.amounts.Currency.Format(link.Amount)
 		cmd.PrintErrf("The link asks for %s, to %s, with the memo %q.\n", amount, link.To.Address(), link.Memo)
 		if expected, err := p.optionalAmount("expect-total", f.expectTotal); err != nil || f.expectTotal != "" && expected != link.Amount {
@@ -105,8 +109,17 @@ func (f *sendFlags) sendMade(ctx context.Context, cmd *cobra.Command, c *client.
 	f.narrowChecks(p)
 	p.separateNetwork = c.Genesis().Opening.Dev != nil
 	payment, err := draft(p)
-	if err != nil || f.dryRun {
+	if err != nil {
 		return err
+	} else if f.dryRun {
+		report := struct {
+			To     string `json:"to"`
+			Amount uint64 `json:"amount,string"`
+			Memo   string `json:"memo"` // in hex
+			DryRun bool   `json:"dry_run"`
+			currencyReport
+		}{payment.To.Address(), payment.Amount, hex.EncodeToString(payment.Memo), true, p.shown()}
+		return show(cmd, f.asJSON, report, nothingSent)
 	}
 	payment.Fee, payment.ValidUntil, payment.EvenIfFrozen = terms.Fee, terms.ValidUntil, terms.EvenIfFrozen
 	if f.ref = payment.Ref; payment.Expires > 0 {

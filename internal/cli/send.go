@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/iso20022"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
@@ -33,7 +34,9 @@ type sendFlags struct {
 	separateRefs, recordChecked     bool
 	trials                          trials
 	pain                            string // an ISO 20022 file, which stands in for csv
-	onlyMatches                     bool   // the file is compared with confirmed payments, which settle how it reads
+	origins                         map[string]iso20022.Origin
+	resent                          bool
+	onlyMatches                     bool // the file is compared with confirmed payments, which settle how it reads
 	wait                            client.Status
 }
 
@@ -156,6 +159,7 @@ the same command with --max-fee to sign it again with that fee.
 	f.bindRef(command, "your own `name` for this payment or payout")
 	command.MarkFlagsMutuallyExclusive("csv", "memo")
 	flags.StringVar(&f.pain, "pain001", "", "pay every credit transfer of this ISO 20022 `file`, each by its EndToEndId")
+	flags.BoolVar(&f.resent, "resent", false, "with --pain001: a payment whose EndToEndId an earlier order had is that same payment, and not a new one")
 	for _, flag := range []string{"csv", "memo", "amounts", "order"} {
 		command.MarkFlagsMutuallyExclusive("pain001", flag)
 	}

@@ -769,12 +769,15 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A forged `NewRef` text could have its ref paid twice](forged-new-ref.md)
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
+- [A link for pesos was shown in dollars](link-shown-in-the-payers-currency.md)
 - [A member could be added under rules that give no notice](members-with-no-notice.md)
 - [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
 - [A producer that had dropped queued transfers was never sent them again](queued-never-sent-again.md)
 - [Payments with refs filled a small disk](refs-fill-a-small-disk.md)
 - [The window of refs made a bucket's snapshots rare](refs-made-a-buckets-snapshots-rare.md)
 - [One refused webhook ended an account's webhooks](refused-webhooks.md)
+- [February's rent passed for paid](repeated-end-to-end-id.md)
+- [A replaced key came back in new policies and pockets](replaced-keys-in-new-policies.md)
 - [Replicas assumed too much of their server](replicas-and-their-server.md)
 - [TypeScript's replicas paid an order to freeze](replicas-dropped-kind.md)
 - [A restored replica paid an old rejection before it heard of the switch](replicas-lease-after-the-switch.md)

@@ -26,12 +26,15 @@ var (
 
 func TestAnOrderIsReadHoweverItWasSaved(t *testing.T) {
 	want := fmt.Sprintf("to,amount,memo,ref\n\n\n%s,1.2 USD,\"a,1\",\"a,1\"\n\n%[1]s,7 USD,b,b\n", shop.Address())
-	for _, text := range []string{order, "\ufeff" + strings.ReplaceAll(order, "\n", "\r\n"), order + "<!-- end -->"} {
+	for _, text := range []string{order, "\ufeff" + strings.ReplaceAll(order, "\n", "\r\n"), order + "<!-- end -->", strings.Replace(order, "7.00", "+7.", 1)} {
 		read, err := ReadPain001([]byte(text), today)
 		require.NoError(t, err)
 		require.Equal(t, firm, read.Debtor)
 		require.Equal(t, want, string(read.CSV))
 	}
+	read, err := ReadPain001([]byte(strings.NewReplacer("7.00", ".70", "8.2", "1.9").Replace(order)), today)
+	require.NoError(t, err)
+	require.Contains(t, string(read.CSV), ",0.7 USD,")
 }
 
 func TestAnOrderWithAnyFaultIsRefusedWhole(t *testing.T) {
@@ -50,6 +53,7 @@ func TestAnOrderWithAnyFaultIsRefusedWhole(t *testing.T) {
 		{">b<", ">NOTPROVIDED<", "line 6: a payment needs an EndToEndId"},
 		{">b<", "> b<", "EndToEndId"},
 		{"7.00", "7,00", "InstdAmt"},
+		{`"USD"`, `" "`, "with its Ccy"},
 		{"7.00", "-7", "InstdAmt"},
 		{"7.00</InstdAmt>", `1</InstdAmt><InstdAmt Ccy="USD">7</InstdAmt>`, "one InstdAmt"},
 		{"<CdtrAcct><Prxy><Id>qw1", "<CdtrAcct><Prxy><Id>qw1q", "line 4: CdtrAcct"},

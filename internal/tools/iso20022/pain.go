@@ -23,7 +23,7 @@ import (
 
 var (
 	painVersions = regexp.MustCompile(`^urn:iso:std:iso:20022:tech:xsd:pain\.001\.001\.(09|1[0-2])$`)
-	decimal      = regexp.MustCompile(`^\d{1,18}(\.\d{0,17})?$`)
+	decimal      = regexp.MustCompile(`^\+?(\d{1,18}(\.\d{0,17})?|\.\d{1,17})$`)
 	// endToEndID has the characters that every bank takes.
 	endToEndID = regexp.MustCompile(`^[\w/?:().,'+-]([\w/?:().,'+ -]{0,33}[\w/?:().,'+-])?$`)
 )
@@ -34,8 +34,13 @@ const notProvided = "NOTPROVIDED"
 type (
 	pain struct {
 		XMLName xml.Name `xml:"Document"`
-		Header  []totals `xml:"CstmrCdtTrfInitn>GrpHdr"`
+		Header  []header `xml:"CstmrCdtTrfInitn>GrpHdr"`
 		Batches []batch  `xml:"CstmrCdtTrfInitn>PmtInf"`
+	}
+	header struct {
+		totals
+		ID      string `xml:"MsgId"`
+		Created string `xml:"CreDtTm"`
 	}
 	totals struct {
 		Count string `xml:"NbOfTxs"`
@@ -74,6 +79,14 @@ type Order struct {
 	Debtor ledger.Key
 	// CSV is its payments as a payout. Each is on the line that it has in the XML, unless several share one.
 	CSV []byte
+	// Origins are by EndToEndId.
+	Origins map[string]Origin
+}
+
+// An Origin tells a payment from that of another order which has the same EndToEndId, as each month's rent may.
+type Origin struct {
+	Order    string    // the message's id and date, and the day that it asks for
+	Earliest time.Time // what was paid before this was not paid from this order
 }
 
 // ReadPain001 takes versions 09 to 12. It refuses the whole if any part is for a day that has not come.
@@ -82,7 +95,12 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 	if err != nil {
 		return nil, err
 	}
-	order, text := new(Order), bytes.NewBufferString("to,amount,memo,ref\n")
+	var head header
+	if len(document.Header) == 1 {
+		head = document.Header[0]
+	}
+	created, _ := parseTime(head.Created, now.Location())
+	order, text := &Order{Origins: map[string]Origin{}}, bytes.NewBufferString("to,amount,memo,ref\n")
 	rows, line, all := csv.NewWriter(text), 2, []credit(nil)
 	for i, b := range document.Batches {
 		debtor, err := b.check(now)
@@ -92,11 +110,16 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 		if err != nil {
 			return nil, fmt.Errorf("PmtInf %.35q: %w", b.ID, err)
 		}
+		origin := Origin{fmt.Sprintf("%.35q of %.35s, for %s", head.ID, strings.TrimSpace(head.Created), b.date()), created}
+		if due, _ := parseTime(b.date(), now.Location()); due.After(created) {
+			origin.Earliest = due
+		}
 		for _, c := range b.Payments {
 			row, err := c.row()
 			if err != nil {
 				return nil, fmt.Errorf("line %d: %w", c.line, err)
 			}
+			order.Origins[c.ID[0]] = origin
 			text.WriteString(strings.Repeat("\n", max(c.line-line, 0)))
 			if line = max(line, c.line) + 1; rows.WriteAll([][]string{row}) != nil {
 				return nil, rows.Error()
@@ -107,9 +130,9 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 		}
 		order.Debtor, all = debtor, append(all, b.Payments...)
 	}
-	if len(all) == 0 || len(document.Header) != 1 || document.Header[0].Count == "" {
+	if len(all) == 0 || head.Count == "" {
 		return nil, errors.New("it needs one GrpHdr with NbOfTxs, and a CdtTrfTxInf")
-	} else if err := document.Header[0].check(all); err != nil {
+	} else if err := head.check(all); err != nil {
 		return nil, fmt.Errorf("GrpHdr: %w", err)
 	}
 	order.CSV = text.Bytes()
@@ -133,15 +156,23 @@ func (b *batch) check(now time.Time) (debtor ledger.Key, _ error) {
 	if b.Method != "TRF" {
 		return debtor, fmt.Errorf("its PmtMtd is %.8q, and only TRF can be paid", b.Method)
 	}
-	written := strings.TrimSpace(cmp.Or(b.Time, b.Date))
+	if due, isTime := parseTime(b.date(), now.Location()); !isTime {
+		return debtor, errors.New("it has no date in ReqdExctnDt")
+	} else if due.After(now) {
+		return debtor, fmt.Errorf("it is to be paid on %s, so send it then", b.date())
+	}
+	return address("DbtrAcct", b.Debtor)
+}
+
+func (b *batch) date() string { return strings.TrimSpace(cmp.Or(b.Time, b.Date)) }
+
+func parseTime(text string, local *time.Location) (_ time.Time, isTime bool) {
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateOnly + "Z07:00", time.DateOnly} {
-		if due, err := time.ParseInLocation(layout, written, now.Location()); err == nil && due.After(now) {
-			return debtor, fmt.Errorf("it is to be paid on %s, so send it then", written)
-		} else if err == nil {
-			return address("DbtrAcct", b.Debtor)
+		if t, err := time.ParseInLocation(layout, strings.TrimSpace(text), local); err == nil {
+			return t, true
 		}
 	}
-	return debtor, errors.New("it has no date in ReqdExctnDt")
+	return time.Time{}, false
 }
 
 func address(account string, proxies []string) (ledger.Key, error) {
@@ -159,7 +190,7 @@ func (c *credit) row() ([]string, error) {
 	if len(c.ID) != 1 || !endToEndID.MatchString(c.ID[0]) || c.ID[0] == notProvided {
 		return nil, errors.New("a payment needs an EndToEndId of its own, by which it is paid once: up to 35 Latin letters, digits, inner spaces and _/-?:().,'+")
 	}
-	if len(c.Amount) != 1 || !decimal.MatchString(strings.TrimSpace(c.Amount[0].Value)) || c.Amount[0].Currency == "" {
+	if len(c.Amount) != 1 || !decimal.MatchString(strings.TrimSpace(c.Amount[0].Value)) || strings.TrimSpace(c.Amount[0].Currency) == "" {
 		return nil, errors.New("a payment needs one InstdAmt, such as 12.50, with its Ccy")
 	}
 	to, err := address("CdtrAcct", c.Creditor)
@@ -167,8 +198,8 @@ func (c *credit) row() ([]string, error) {
 		return nil, err
 	}
 	// XML has no separator for thousands, so 1.200 must not look as if it might have one.
-	whole, fraction, _ := strings.Cut(strings.TrimSpace(c.Amount[0].Value), ".")
-	if fraction = strings.TrimRight(fraction, "0"); len(fraction) == 3 {
+	whole, fraction, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(c.Amount[0].Value), "+"), ".")
+	if fraction = strings.TrimRight(fraction, "0"); len(fraction) == 3 || whole == "" {
 		whole = "0" + whole
 	}
 	amount := strings.TrimSuffix(whole+"."+fraction, ".")

@@ -34,7 +34,7 @@ func (a Account) Inherit(earlier Account) error {
 		return err
 	}
 	var files []string
-	for _, suffix := range []string{".refs", ".payouts", ".drafted", ".jsonl.book", ".jsonl.checkpoint", ".jsonl"} {
+	for _, suffix := range []string{".refs", ".payouts", ".drafted", ".origins", ".jsonl.book", ".jsonl.checkpoint", ".jsonl"} {
 		err := filepath.WalkDir(string(earlier)+suffix, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				files = append(files, path)

@@ -75,6 +75,21 @@ func (a Account) NoteDrafted(refs []string) error {
 	return Roster{Refs: a.Drafted()}.saveWith(string(a)+".drafted", refs...)
 }
 
+// Origins names, for each ref that came in a bank's order to pay, the order that it was signed from. A note that is lost or
+// damaged leaves only the dates on the chain to tell two orders apart.
+func (a Account) Origins() map[string]string {
+	var origins map[string]string
+	if data, err := os.ReadFile(string(a) + ".origins"); err != nil || json.Unmarshal(data, &origins) != nil || origins == nil {
+		return map[string]string{}
+	}
+	return origins
+}
+
+// NoteOrigins durably replaces what Origins returns. The caller holds the store.
+func (a Account) NoteOrigins(origins map[string]string) error {
+	return writeJSON(string(a)+".origins", origins)
+}
+
 // hasRun reports whether any file is noted as a payout's.
 func (a Account) hasRun(payout string) (bool, error) {
 	marks, err := os.ReadDir(string(a) + ".refs")
