@@ -168,6 +168,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Signers vote on a window of heights](a-window-of-heights.md)
 - [BBR pauses a busy link every 10 s](bbrs-pause.md)
 - [Many blocks in flight](blocks-in-flight.md)
+- [Trying to make a firm's books wrong](breaking-the-books.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [One signature for many payments](bulk-transfers.md)
 - [What a quick block costs a signer](cheap-blocks.md)

@@ -138,6 +138,10 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 | `TestNoPartOfAPayoutIsSentBeforeTheOneAheadIsConfirmed` | `TestAnOvertakenPayoutPaysNoRowAgain` |
 | `TestAnOldPartOfAPayoutThatIsSentOutOfTurnPaysNoRowAgain`, which was expected to fail | `TestAnOldPayoutThatAStrangerSendsPaysNoRowAgain` |
 
+**Checked by another, who compared their bodies: as strict, for orders of one part.** Both successors also demand `rejected` for the bare bytes, after the window has forgotten the row. The command's test still kills twice, overtakes an order, and counts the balance to the cent. The cases of a file that went (a gap, another fee, expiry or signers) each need a second part, and any second part is now refused. What was lost is a kill between two parts, which a payout of several must test again.
+
 ## A fee that was a guess
 
-TypeScript's `under rule version 4 too, and no payment waits for another` expects a wallet with no limit to leave its payment pending after the fee rises. On a busy machine it once paid. By reading, its first payment had gone early, at a guessed fee, which the wallet then rightly raises to the first price that it proves. That needs one gateway to answer late, and 16 more tries did not bring it about. Preparing the wallets was the wrong cure: a remembered price is a guess too, and gave the same failure 20 times in 20. Each client now ends its survey first, so no payment goes early. The assertions are the same. Nobody else has checked this change.
+TypeScript's `under rule version 4 too, and no payment waits for another` expects a wallet with no limit to leave its payment pending after the fee rises. On a busy machine it once paid. By reading, its first payment had gone early, at a guessed fee, which the wallet then rightly raises to the first price that it proves. That needs one gateway to answer late, and 16 more tries did not bring it about. Preparing the wallets was the wrong cure: a remembered price is a guess too, and gave the same failure 20 times in 20. Each client now ends its survey first, so no payment goes early. The assertions are the same.
+
+**Checked by another: as strict.** It fails if a wallet with no limit raises a proven fee, and if one passes its limit. It no longer meets a guessed fee by chance, and `once.test.ts` fails if that is never raised.
