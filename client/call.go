@@ -42,19 +42,23 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	}
 	began, count := time.Now(), len(c.config.Gateways)
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
-	mayHedge := r.account != nil && count > 1 && !c.survey.isOverdue() // during a survey every proof is late
+	mayHedge := count > 1 && r.body == nil && r.extra == 0 && r.listed == 0
+	order := []int{c.placeOf(first)}                                   // of this round's gateways
 	for laps, inOutage := 0, false; ctx.Err() == nil; {
 		place := len(round.Replies)
+		if place == len(order) {
+			order = append(order, c.choice.After(order...))
+		}
 		if mayHedge {
 			a, isHedge := k.tryHedged(ctx, first)
 			if attempts[place], mayHedge = a, false; isHedge {
 				return a.body, nil
 			}
 		} else {
-			attempts[place] = k.try(ctx, c.config.Gateways[(first+uint64(place))%uint64(count)])
+			attempts[place] = k.try(ctx, c.config.Gateways[order[place]])
 		}
 		if attempts[place].err != nil && ctx.Err() != nil {
-			c.noteDeadline(ctx, first, uint64(place))
+			c.noteDeadline(ctx, first, order[place])
 			break // that gateway has not had its chance
 		}
 		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), k.isOverdue(began, attempts[:place+1])
@@ -70,7 +74,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 			return nil, k.verdict(attempts, believed)
 		case decision.Accept:
 			if k.stillHolds(attempts[believed]) {
-				c.preferred.CompareAndSwap(first, first+uint64(believed))
+				c.turn(first, order[believed])
 				return attempts[believed].body, nil
 			}
 			fallthrough
@@ -78,6 +82,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 			inOutage = showOutage(attempts)
 			c.pause(ctx, laps)
 			first, round.Replies, laps = c.preferred.Load(), nil, laps+1
+			order = []int{c.placeOf(first)}
 		}
 	}
 	return nil, unanswered(ctx, k.last)
@@ -104,11 +109,12 @@ func (k *caller[T]) beginSurvey(ctx context.Context) (*T, error) {
 	return nil, err
 }
 
-// noteDeadline has the next call begin after the gateway at which this one ran out of time, so many places after its first.
+// noteDeadline has the next call begin after the gateway at which this one ran out of time, having begun at its first.
 // Otherwise calls that are shorter than a Patience would never get past a gateway that hangs.
-func (c *Client) noteDeadline(ctx context.Context, first, place uint64) {
+func (c *Client) noteDeadline(ctx context.Context, first uint64, at int) {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		c.preferred.CompareAndSwap(first, first+place+1)
+		c.choice.NoteLost(at)
+		c.turn(first, c.choice.After(at))
 	}
 }
 

@@ -71,6 +71,8 @@ type request struct {
 	// account, if set, is the one whose balance proof is asked for. Each exchange then fills in held, with what the client has.
 	account *ledger.Key
 	held    *ledger.Held
+	// onReply, if set, is called once a balance has come, or once any other reply has begun to.
+	onReply func()
 	// lone, if set, is the only transfer of a batch, whose reply may then be a short receipt.
 	lone ledger.Transfer
 
@@ -172,6 +174,11 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, reply 
 		return stamp{}, err
 	}
 	defer response.Body.Close()
+	if r.onReply != nil && r.account == nil {
+		r.onReply()
+	} else if r.onReply != nil {
+		defer r.onReply()
+	}
 	return stampOf(response, askedAt), c.readReply(ctx, gateway, r, response, reply)
 }
 
@@ -267,12 +274,17 @@ func (c *Client) send(ctx context.Context, gateway string, r request) (*http.Res
 	if key := c.config.partnerKey(gateway); key != "" {
 		outgoing.Header.Set("Authorization", "Bearer "+key)
 	}
-	floor := c.prove(0)
+	floor, sentAt := c.prove(0), time.Now()
 	response, err := c.config.HTTP.Do(outgoing)
+	place := slices.Index(c.config.Gateways, gateway)
 	if err != nil {
+		if errors.Is(err, context.DeadlineExceeded) && time.Since(sentAt) >= c.config.Patience/8 {
+			c.choice.NoteLost(place)
+		}
 		return nil, err
 	}
-	c.queues[slices.Index(c.config.Gateways, gateway)].multiplexed.Store(response.ProtoMajor == 2)
+	c.choice.NoteAnswer(place)
+	c.queues[place].multiplexed.Store(response.ProtoMajor == 2)
 	token, isOK := response.Header.Get(api.SeenHeader), response.StatusCode == http.StatusOK
 	// Config.Height is sent in no token, which would also claim to cover the statuses that the client has been shown.
 	if isOK && (r.tokenless || !isBelow(token, c.config.Height)) {

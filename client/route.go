@@ -30,6 +30,7 @@ type route struct {
 	servedAt  time.Time // when a transfer was last proven confirmed at this stop
 	misses    int       // stops in a row that were left because nothing was confirmed there, up to maxMisses
 	transfers int       // of the calls that use the route
+	lap       []int     // the gateways that the sender has lately left
 }
 
 // A stop is a sender's stay at one gateway.
@@ -42,7 +43,7 @@ type stop struct {
 	// The route's lock guards them.
 	oldest, seenAt time.Time
 	stall          stall
-	hedgedAt       time.Time
+	hedging        context.Context // of the posting that may be hedged
 }
 
 func newStop(gateway uint64) *stop {
@@ -106,15 +107,19 @@ func (r *route) lately(t time.Time) bool { return time.Since(t) < 2*r.client.con
 // A move sends all of the sender's open transfers again. So in an outage all its calls lengthen their waits together,
 // or each new one would move a busy sender's whole backlog after a single Patience.
 func (r *route) noteMiss(at *stop) {
+	if r.countMiss(at) {
+		r.move(at)
+	}
+}
+
+func (r *route) countMiss(at *stop) (mustMove bool) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	unserved := r.stop == at && !r.lately(r.servedAt)
 	if unserved && len(r.client.queues) > 1 {
 		r.misses = min(r.misses+1, maxMisses)
 	}
-	r.mu.Unlock()
-	if unserved {
-		r.move(at)
-	}
+	return unserved
 }
 
 // noteCutShort is told of a post that its caller gave up. The sender's other calls stay until the gateway has had its time,
@@ -124,7 +129,7 @@ func (r *route) noteCutShort(ctx context.Context, at *stop) {
 	served, isNew, isStalled := r.lately(r.servedAt), r.lately(at.began), time.Since(at.stall.confirmedAt) < longestStay*r.client.config.Patience
 	r.mu.Unlock()
 	if !served && isNew {
-		r.client.noteDeadline(ctx, at.gateway, 0)
+		r.client.noteDeadline(ctx, at.gateway, r.client.placeOf(at.gateway))
 	} else if !served && !isStalled {
 		r.move(at)
 	}
@@ -163,11 +168,20 @@ func (r *route) isHeldUp(at *stop, p posting, sent bool) bool {
 
 // move takes the sender on from a stop, unless another of its calls has done so.
 func (r *route) move(from *stop) {
+	r.moveBy(from, func(lap []int) int { return r.client.choice.After(lap...) })
+}
+
+// moveTo is move, to the gateway of a hedge.
+func (r *route) moveTo(from *stop, gateway int) { r.moveBy(from, func([]int) int { return gateway }) }
+
+func (r *route) moveBy(from *stop, next func(lap []int) int) {
+	c := r.client
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stop == from && len(r.client.queues) > 1 {
-		r.stop, r.servedAt = newStop(r.client.after(from.gateway)), time.Time{}
-		r.client.preferred.Store(r.stop.gateway)
+	if r.stop == from && len(c.queues) > 1 {
+		r.lap = c.choice.Leave(r.lap, c.placeOf(from.gateway))
+		r.stop, r.servedAt = newStop(forwardTo(from.gateway, next(r.lap), uint64(len(c.queues)))), time.Time{}
+		c.preferred.Store(r.stop.gateway)
 		close(from.ended)
 	}
 }
@@ -199,6 +213,9 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 		if err != nil && ctx.Err() != nil {
 			r.noteCutShort(ctx, at)
 			break
+		}
+		if errors.Is(err, errCutOff) {
+			c.choice.NoteLost(c.placeOf(at.gateway))
 		}
 		reply := classify(err)
 		if asksToWait(err) && r.bearsOverload() {
@@ -239,35 +256,36 @@ func (r *route) postAt(ctx context.Context, at *stop, p posting) (answer, *stop,
 	defer q.leave(t)
 	patience := time.NewTicker(c.config.Patience)
 	defer patience.Stop()
-	late := r.whenLate(ctx, q, p)
-	isTimed := late != nil
+	late := r.whenLate(ctx, at, t)
+	var second int
 	var hedge *ticket
-	var isWell, hedgeAnswered chan struct{}
+	var hedgeAnswered chan struct{}
 	for {
 		select {
 		case <-t.answered:
 			a, err := t.answer()
-			if isTimed && len(a.receipts) > 0 {
-				c.hedging.noteConfirmed(time.Since(began))
+			if late != nil && len(a.receipts) > 0 {
+				c.choice.NoteConfirmed(time.Since(began))
 			}
 			if hedgeAnswered == nil || err == nil && !a.onlyWaits() {
 				return a, at, err
 			}
-			r.noteMiss(at)
+			if r.countMiss(at) {
+				r.moveTo(at, second)
+			}
 			next, _ := r.now()
 			if c.queueOf(next.gateway) != hedge.queue {
 				return a, at, err
 			}
 			at, t, hedgeAnswered = next, hedge, nil
-		case <-late:
-			late, isWell = nil, r.askAboutHedge(ctx, at, t, began)
-		case <-isWell:
-			hedge = c.queueOf(c.after(at.gateway)).join(ctx, p)
+		case second = <-late:
+			hedge = c.queues[second].join(ctx, p)
 			hedgeAnswered = hedge.answered
 			defer hedge.queue.leave(hedge)
 		case <-hedgeAnswered:
 			if a, err := hedge.answer(); err == nil && a.proves(c.Genesis().ChainID(), p.transfers) {
-				r.move(at)
+				c.choice.NoteLost(c.placeOf(at.gateway))
+				r.moveTo(at, second)
 				return a, at, nil
 			}
 			hedgeAnswered = nil

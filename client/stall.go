@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/client/internal/decision"
 )
 
@@ -37,14 +38,14 @@ func (r *route) sitsOutStall(ctx context.Context, at *stop) bool {
 		return true
 	}
 	for range others {
-		stale, err := c.staleness(ctx, c.config.Gateways[(at.gateway+1+s.asked%others)%(others+1)])
-		if s.asked++; err != nil {
+		other, ok := c.askStatus(ctx, c.placeOf(at.gateway+1+s.asked%others))
+		if s.asked++; !ok {
 			continue
 		}
-		if stale == nil || !s.confirmedAt.IsZero() && stale.Height != s.height {
+		if !other.IsStale || !s.confirmedAt.IsZero() && other.Height != s.height {
 			return false
 		}
-		r.noteStall(at, s.asked, stale.Height)
+		r.noteStall(at, s.asked, other.Height)
 		return true
 	}
 	return false
@@ -58,21 +59,18 @@ func (r *route) noteStall(at *stop, asked, height uint64) {
 	r.misses = min(r.misses+1, maxMisses)
 }
 
-// staleness returns nil for a gateway that is current. It is brief, since its caller has no wait open meanwhile.
-func (c *Client) staleness(ctx context.Context, gateway string) (*api.Stale, error) {
-	stale, _, err := c.condition(ctx, gateway)
-	return stale, err
-}
-
-// condition is staleness, and also says how long the gateway's oldest transfer has waited.
-func (c *Client) condition(ctx context.Context, gateway string) (_ *api.Stale, backlog time.Duration, _ error) {
+// askStatus is brief, since its caller may have no wait open meanwhile.
+func (c *Client) askStatus(ctx context.Context, gateway int) (choice.Status, bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)
 	defer cancel()
 	var status struct {
 		BacklogMs uint32 `json:"backlog_ms"`
 	}
-	s, err := c.exchange(ctx, gateway, request{path: "/v1/status", tokenless: true}.allowingStale(), &status)
-	return s.stale, time.Duration(status.BacklogMs) * time.Millisecond, err
+	s, err := c.exchange(ctx, c.config.Gateways[gateway], request{path: "/v1/status", tokenless: true}.allowingStale(), &status)
+	if s.stale != nil {
+		return choice.Status{IsStale: true, Height: s.stale.Height}, err == nil
+	}
+	return choice.Status{Backlog: time.Duration(status.BacklogMs) * time.Millisecond}, err == nil
 }
 
 func (a attempt[T]) isUnvouched() bool {

@@ -191,7 +191,7 @@ func (s *survey) take(ctx context.Context, f *flight) (height uint64, err error)
 			return 0, err
 		}
 	}
-	if s.client.noteDistances(f.answers); f.isPartial() {
+	if f.isPartial() {
 		return 0, nil
 	}
 	return s.highest(f.answers)
@@ -220,6 +220,7 @@ func (s *survey) gather(ctx context.Context, f *flight) []surveyAnswer {
 	for i, gateway := range c.config.Gateways {
 		go func() {
 			answers[i] = s.ask(ctx, gateway, f.question, f.limit)
+			c.choice.NoteDistance(i, answers[i].distance())
 			arrivals <- i
 		}()
 	}

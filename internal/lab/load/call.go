@@ -27,7 +27,7 @@ const (
 	maxTries = 32
 )
 
-var seenField = strings.ToLower(api.SeenHeader)
+var seenField, staleField = strings.ToLower(api.SeenHeader), strings.ToLower(api.StaleHeader)
 
 // A caller is a named client, which keeps the newest token it was given. The nil caller keeps none.
 type caller struct {
@@ -158,6 +158,9 @@ func isDown(code string) bool {
 // decode fills in reply, or returns why not.
 func decode(r *mux.Reply, reply any) *api.Problem {
 	body := r.Body
+	if status, ok := reply.(*statusReply); ok {
+		status.isStale = r.Get(staleField) != ""
+	}
 	if account, ok := reply.(*accountReply); ok && r.Get("content-type") == api.ShortProofType && account.readShort(body) {
 		return nil
 	}

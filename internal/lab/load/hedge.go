@@ -6,84 +6,129 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/internal/lab/history"
-	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
-// A hedge is a submission's first try, and the second that the shipped clients add when that one is late. The first answer
+// A hedge is an errand's first try, and the second that the shipped clients add when that one is late. The first answer
 // that is no failure is heard, or else the last.
 type hedge struct {
-	mu    sync.Mutex
-	open  int
-	heard bool
+	*run
+	way    route
+	first  *gateway
+	sentUs int64
+	hear   func(errand, *history.Try)
+
+	mu     sync.Mutex
+	open   int
+	heard  bool
+	cancel context.CancelFunc // ends the search for a second gateway
 }
 
-// hedgeAfter is when a shipped client with no history finds its gateway late.
-func (r *run) hedgeAfter() time.Duration {
-	return time.Duration(r.interval.Load())*time.Microsecond*5/4 + 650*time.Millisecond
-}
-
-// As in those clients, a larger batch is hedged only among quick blocks, and only if its gateway is silent.
-const (
-	maxHedged       = 16
-	quickIntervalUs = secondUs / 2
-	silentAfter     = 250 * time.Millisecond
-	askAgainAfter   = 500 * time.Millisecond
-)
-
-func (r *run) hedge(ctx context.Context, s *submission, way route, hear func(errand, *history.Try)) {
-	h, first, records, sentUs := &hedge{open: 1}, way.pick(), slices.Clone(s.open), r.nowUs()
-	second := way.after(first).pick()
-	// A client first asks the second gateway for its status, which is played only as a round trip.
-	after, isLarge := r.hedgeAfter()+2*r.distance(r.caller(records[0].Client), way.home(), second), len(records) > maxHedged
-	if isLarge {
-		after -= silentAfter
+// tryHedged makes an errand's first try as a shipped client does.
+func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(errand, *history.Try)) {
+	h := &hedge{run: r, way: way, first: way.pick(), sentUs: r.nowUs(), hear: hear, open: 1}
+	var timer *time.Timer
+	switch e := e.(type) {
+	case *submission:
+		p := choice.Posting{Gateway: h.first.index, Transfers: len(e.open), Interval: time.Duration(r.interval.Load()) * time.Microsecond, SentAt: time.Now()}
+		if known := way.wallet.known(); known.MayHedge(p) {
+			records := slices.Clone(e.open)
+			timer = time.AfterFunc(known.FirstLook(p), func() { h.postAgain(ctx, p, records) })
+		}
+	case *reading:
+		timer = time.AfterFunc(choice.LateRead, func() { h.readAgain(ctx, e.read, e.account) })
 	}
-	timer := time.AfterFunc(after, func() {
-		if second == first || isLarge && r.showsItIsWell(ctx, first) {
-			return
+	r.attempt(ctx, e, way.home(), h.first, func(e errand, try *history.Try) {
+		if timer != nil {
+			timer.Stop()
 		}
-		for time.Duration(second.backlog.Load()) > r.hedgeAfter() { // its own payments are late too
-			if !wait.For(ctx, askAgainAfter) || h.isHeard() {
-				return
-			}
-		}
-		if !h.add() {
-			return
-		}
-		r.attempt(ctx, &submission{run: r, open: records, waits: s.waits}, way.home(), second, func(e errand, try *history.Try) {
-			if !h.takes(try) {
-				return
-			}
-			var tries sharedTries
-			for _, record := range records {
-				tries.add(record, &history.Try{Via: first.index, SentUs: sentUs, AtUs: try.AtUs, Answer: history.Answer{Code: history.CodeTimeout, Retry: true}})
-			}
-			hear(e, try)
-		})
-	})
-	r.attempt(ctx, s, way.home(), first, func(e errand, try *history.Try) {
-		if timer.Stop(); h.takes(try) {
+		if h.takes(try) {
+			way.wallet.noteFirstTry(e, try)
 			hear(e, try)
 		}
 	})
 }
 
-func (r *run) showsItIsWell(ctx context.Context, g *gateway) bool {
-	answered := make(chan history.Try, 1)
-	go func() { answered <- r.askStatus(ctx, g, nil) }()
-	select {
-	case try := <-answered:
-		return try.Code == "" && !try.CutOff
-	case <-time.After(silentAfter):
-		return false
-	}
-}
-
-func (h *hedge) isHeard() bool {
+// searching returns a context that ends once an answer has been heard.
+func (h *hedge) searching(ctx context.Context) context.Context {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.heard
+	if ctx, h.cancel = context.WithCancel(ctx); h.heard {
+		h.cancel()
+	}
+	return ctx
+}
+
+func (h *hedge) postAgain(ctx context.Context, p choice.Posting, records []*history.Record) {
+	m := h.way.wallet.remember()
+	p.Ask, p.IsHeldBack = h.way.wallet.askStatus, func(late time.Duration) bool {
+		servedUs := m.servedUs.Load()
+		return servedUs > h.sentUs && h.nowUs()-servedUs < late.Microseconds()
+	}
+	second, status, ok := m.Second(h.searching(ctx), p)
+	if !ok || status.IsStale || !h.add() {
+		return
+	}
+	h.attempt(ctx, &submission{run: h.run, sender: h.way.wallet.owner, open: records, waits: true}, h.way.home(), h.gateways[second], func(e errand, try *history.Try) {
+		if h.takes(try) {
+			h.outrun(e, try, records...)
+		}
+	})
+}
+
+func (h *hedge) readAgain(ctx context.Context, record *history.Record, account uint64) {
+	type answer struct {
+		reading *reading
+		try     history.Try
+	}
+	m, search := h.way.wallet.remember(), h.searching(ctx)
+	if !m.MayHedgeRead(search, h.first.index, true, h.way.wallet.askStatus) {
+		return
+	}
+	_, a, ok := choice.Race(search, m.Choice, h.first.index, choice.LateRead, func(_ context.Context, gateway int) (answer, bool) {
+		e := &reading{run: h.run, read: record, account: account}
+		q, reply := e.next(h.drawProof())
+		q.home = h.way.home()
+		try := h.try(ctx, h.gateways[gateway], q, reply)
+		return answer{e, try}, isAnswer(&try)
+	})
+	if ok && a.try.Code == "" && h.add() && h.takes(&a.try) {
+		h.outrun(a.reading, &a.try, record)
+	}
+}
+
+// outrun hears the second try, and records the first as given up.
+func (h *hedge) outrun(e errand, try *history.Try, records ...*history.Record) {
+	var tries sharedTries
+	for _, record := range records {
+		tries.add(record, &history.Try{Via: h.first.index, SentUs: h.sentUs, AtUs: try.AtUs, Answer: history.Answer{Code: history.CodeTimeout, Retry: true}})
+	}
+	m := h.way.wallet.remember()
+	m.NoteLost(h.first.index)
+	m.preferred.Store(int64(try.Via))
+	h.hear(e, try)
+}
+
+type statusReply struct {
+	BacklogMs uint32 `json:"backlog_ms"`
+	isStale   bool
+}
+
+// askStatus is a choice.Asker.
+func (w *wallet) askStatus(ctx context.Context, gateway int) (choice.Status, bool) {
+	var status statusReply
+	// It has the wallet's region, and none of its tokens.
+	q := request{lane: w.personsLane(laneRead), client: &caller{region: w.region}, home: w.home, path: "/v1/status?allow_stale=true", extra: shippedTimeout/4 - answerTimeout}
+	try := w.try(ctx, w.gateways[gateway], q, &status)
+	if isAnswer(&try) {
+		w.remember().NoteAnswer(gateway)
+	}
+	return choice.Status{IsStale: status.isStale, Backlog: time.Duration(status.BacklogMs) * time.Millisecond}, try.Code == ""
+}
+
+func isAnswer(try *history.Try) bool {
+	return try.Code != history.CodeTimeout && try.Code != history.CodeBroken
 }
 
 func (h *hedge) add() bool {
@@ -99,6 +144,8 @@ func (h *hedge) takes(try *history.Try) bool {
 	if h.open--; h.heard || try.Code != "" && h.open > 0 {
 		return false
 	}
-	h.heard = true
+	if h.heard = true; h.cancel != nil {
+		h.cancel()
+	}
 	return true
 }

@@ -31,7 +31,7 @@ func TestANearWalletPaysForDistanceOnlyOnceItMovesToTheNextNearest(t *testing.T)
 	all := gateways{{index: 0}, {index: 1}, {index: 2}, {index: 3}, {index: 4}}
 	r := &run{Config: Config{Near: true}, routes: newRoutes(all, true, 0)}
 	var oneWayMs []float64
-	for way := r.routeFrom(4); len(oneWayMs) < 6; way = way.after(way.pick()) {
+	for way := r.routeFrom(4); len(oneWayMs) < 6; way = way.after(&history.Try{Via: way.pick().index}) {
 		oneWayMs = append(oneWayMs, float64(r.distance(nil, way.home(), way.pick()))/1e6)
 	}
 	require.Equal(t, []float64{0, 30, 77.5, 85, 107.5, 0}, oneWayMs)
@@ -40,7 +40,7 @@ func TestANearWalletPaysForDistanceOnlyOnceItMovesToTheNextNearest(t *testing.T)
 func TestAWalletTriesAllItsHomesBeforeAnyOtherGateway(t *testing.T) {
 	r := &run{routes: newRoutes(gateways{{index: 0}, {index: 1}, {index: 2}, {index: 3}, {index: 4}}, false, 3)}
 	var tried []int
-	for way := r.routeFrom(4); len(tried) < 6; way = way.after(way.pick()) {
+	for way := r.routeFrom(4); len(tried) < 6; way = way.after(&history.Try{Via: way.pick().index}) {
 		tried = append(tried, way.pick().index)
 	}
 	require.Equal(t, []int{1, 2, 0, 3, 4, 1}, tried)

@@ -144,6 +144,40 @@ func TestShippedRetriesAskASecondGatewayAndLeaveTheFirstOpen(t *testing.T) {
 	}
 }
 
+func TestWithShippedRetriesEachWalletFindsOutForItselfThatItsRegionIsLost(t *testing.T) {
+	t.Parallel()
+	n := newFakeNetwork(10)
+	var urls []string
+	for i := range 6 { // the first and the last are in the east
+		urls = append(urls, n.gateway(t, func(r *http.Request) *api.Problem {
+			if i%5 != 0 || !strings.HasPrefix(r.URL.Path, "/v1/accounts") {
+				return nil
+			}
+			<-r.Context().Done()
+			return api.NewProblem(api.CodeOverloaded, "")
+		}).URL)
+	}
+	r, err := newRun(Config{Genesis: n.genesis, Gateways: urls, ShippedRetries: true, Near: true}, nil)
+	require.NoError(t, err)
+	defer r.gateways.close()
+	r.survey(t.Context())
+	r.memories.distances = make([]time.Duration, len(urls)) // a busy machine must not move a gateway
+	tries := func(account uint64) (via []int) {
+		e, ended := &reading{run: r, read: &history.Record{Account: r.signer.key(account).String()}, account: account}, make(chan struct{})
+		r.pursue(t.Context(), e, r.routeOf(owner{account: account}), 0, func() { close(ended) })
+		<-ended
+		for _, try := range e.read.Tries {
+			via = append(via, try.Via%5)
+		}
+		return via
+	}
+	first := tries(1)
+	require.Len(t, first, 2)
+	require.Equal(t, []bool{true, false}, []bool{first[0] == 0, first[1] == 0})
+	require.NotZero(t, tries(1)[0], "it remembers")
+	require.Zero(t, tries(2)[0], "another wallet does not know")
+}
+
 func TestADeadGatewayIsAvoided(t *testing.T) {
 	t.Parallel()
 	n := newFakeNetwork(10)

@@ -43,15 +43,15 @@ func (r *run) pursue(ctx context.Context, e errand, way route, tries int, ended 
 		}
 		go func() {
 			if r.pause(ctx, *try, tries+1) {
-				r.pursue(ctx, e, way.after(r.gateways[try.Via]), tries+1, ended)
+				r.pursue(ctx, e, way.after(try), tries+1, ended)
 			} else {
 				e.giveUp()
 				ended()
 			}
 		}()
 	}
-	if s, ok := e.(*submission); ok && r.ShippedRetries && tries == 0 && (len(s.open) <= maxHedged || r.interval.Load() < quickIntervalUs) && len(r.gateways) > 1 {
-		r.hedge(ctx, s, way, goOn)
+	if way.wallet != nil && tries == 0 {
+		r.tryHedged(ctx, e, way, goOn)
 		return
 	}
 	r.attempt(ctx, e, way.home(), way.pick(), goOn)

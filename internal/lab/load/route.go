@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
@@ -13,6 +14,11 @@ import (
 type route struct {
 	order gateways
 	next  int
+
+	// With Config.ShippedRetries the wallet chooses, and the order only names its home.
+	wallet *wallet
+	lap    []int
+	at     *gateway
 }
 
 // newRoutes returns the route that begins at each of the first gateways, or of all if homes is 0. A wallet that is near its
@@ -33,10 +39,34 @@ func newRoutes(all gateways, near bool, homes int) (routes []route) {
 
 func (r *run) routeFrom(via int) route { return r.routes[via%len(r.routes)] }
 
-func (r route) home() *gateway { return r.order[0] }
-func (r route) pick() *gateway { return r.order.pick(r.next) }
+// routeOf returns the route with which an owner's errand begins.
+func (r *run) routeOf(o owner) route {
+	way := r.routeFrom(o.via)
+	if r.ShippedRetries && len(r.gateways) > 1 {
+		way.wallet = &wallet{run: r, owner: o, home: way.home(), region: r.regionOf(r.caller(o.client), way.home())}
+		way.at = way.wallet.preferred()
+	}
+	return way
+}
 
-func (r route) after(tried *gateway) route { return route{r.order, slices.Index(r.order, tried) + 1} }
+func (r route) home() *gateway { return r.order[0] }
+
+func (r route) pick() *gateway {
+	if r.wallet != nil {
+		return r.at
+	}
+	return r.order.pick(r.next)
+}
+
+// after returns the route on from a try that has left its errand open.
+func (r route) after(try *history.Try) route {
+	if r.wallet != nil {
+		r.lap, r.at = r.wallet.leave(r.lap, try)
+	} else {
+		r.next = 1 + slices.IndexFunc(r.order, func(g *gateway) bool { return g.index == try.Via })
+	}
+	return r
+}
 
 func (g *gateway) region() string { return wan.Regions[g.index%len(wan.Regions)] }
 
@@ -47,11 +77,19 @@ func regionOf(client string) string {
 
 // distance is how long a request, or its answer, is on its way. home is the gateway that its wallet tries first, or nil.
 func (r *run) distance(c *caller, home, to *gateway) time.Duration {
-	switch {
-	case r.Near && home != nil:
-		return wan.RoundTrip(home.region(), to.region()) / 2
-	case r.Regions && c != nil:
-		return wan.RoundTrip(c.region, to.region()) / 2
+	if from := r.regionOf(c, home); from != "" {
+		return wan.RoundTrip(from, to.region()) / 2
 	}
 	return 0
+}
+
+// regionOf says where a wallet is, if the load plays its distance.
+func (r *run) regionOf(c *caller, home *gateway) string {
+	switch {
+	case r.Near && home != nil:
+		return home.region()
+	case r.Regions && c != nil:
+		return c.region
+	}
+	return ""
 }

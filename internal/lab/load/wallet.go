@@ -19,18 +19,21 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 		}
 	}
 	r.tally.open.Add(int64(len(open) - 1 + max(ops[0].rows, 1))) // a bulk transfer goes alone
-	via := ops[0].via
+	sender := owner{ops[0].client, ops[0].from, ops[0].via}
+	if ops[0].batched {
+		sender.account = ops[0].submitter
+	}
 	if !r.openTransfers.take(count) {
 		for _, record := range open {
 			r.shed(record)
 		}
 		return
 	}
-	r.startErrand(ctx, &submission{run: r, open: open, waits: true}, via, count)
+	r.startErrand(ctx, &submission{run: r, open: open, waits: true, sender: sender}, sender, count)
 }
 
 // startErrand pursues an errand that counts as so many open transfers, as soon as there is room for one more.
-func (r *run) startErrand(ctx context.Context, e errand, via int, transfers int64) {
+func (r *run) startErrand(ctx context.Context, e errand, o owner, transfers int64) {
 	ended := func() {
 		r.openTransfers.give(transfers)
 		r.submissions.end()
@@ -39,7 +42,7 @@ func (r *run) startErrand(ctx context.Context, e errand, via int, transfers int6
 	r.requests.Add(1)
 	r.submissions.run(func() {
 		if ctx.Err() == nil {
-			r.pursue(ctx, e, r.routeFrom(via), 0, ended)
+			r.pursue(ctx, e, r.routeOf(o), 0, ended)
 			return
 		}
 		e.giveUp()
@@ -50,6 +53,7 @@ func (r *run) startErrand(ctx context.Context, e errand, via int, transfers int6
 // A submission is the errand of sending one client's transfers until each is settled.
 type submission struct {
 	*run
+	sender owner
 	open   []*history.Record
 	waits  bool // for a confirmation
 	misses int  // waits that came to nothing
@@ -119,7 +123,7 @@ func (s *submission) hear(ctx context.Context, try *history.Try) bool {
 		case !try.Saved():
 			still = append(still, record)
 		case s.openTransfers.take(1):
-			s.startErrand(ctx, &receiptFetch{run: s.run, transfer: record, told: try.Answer}, try.Via, 1)
+			s.startErrand(ctx, &receiptFetch{run: s.run, transfer: record, told: try.Answer}, owner{s.sender.client, s.sender.account, try.Via}, 1)
 		default:
 			s.shed(record)
 		}

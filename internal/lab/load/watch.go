@@ -81,7 +81,6 @@ func (r *run) askStatus(ctx context.Context, g *gateway, c *caller) history.Try 
 	var status api.Status
 	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: path}, &status)
 	if try.Code == "" {
-		g.backlog.Store(int64(time.Duration(status.BacklogMs) * time.Millisecond))
 		try.Answer = history.Answer{
 			Height: status.Height, Hash: status.Hash, CutOff: status.CutOff,
 			AnchoredHeight: status.AnchoredHeight, FinalHeight: status.FinalHeight,

@@ -1,38 +1,76 @@
-// A gateway can die, or lose its producer, while a payment waits there. So a payment that is late goes to the next nearest
-// gateway too, and the first proof wins. Under overload every payment is late, so such hedges are rationed.
+// A gateway can die, or lose its producer, while a payment waits there. So a payment that is late goes to a second gateway too,
+// and the first proof wins. Under overload every payment is late, so such hedges are rationed, and the second gateway is asked first.
+
+import type { Choice } from "./choice.js";
+import { sleep, within } from "./deadline.js";
 
 /**
  * A posting of more transfers than the first is dear to send twice, and may be late only for its size. So it is hedged only where
- * blocks are quicker than the second, and only if its gateway does not show within the third that it is well.
+ * blocks are quicker than the second, and only if its gateway is lost.
  */
-export const [MAX_HEDGED, QUICK_INTERVAL_MS, SILENT_AFTER_MS] = [16, 500, 250];
-/** A client may hedge so many postings in a row, and after that one for each so many that are confirmed, or reads that are on time. */
-const [BURST, POSTS_PER_HEDGE] = [8, 10];
+export const [MAX_HEDGED, QUICK_INTERVAL_MS] = [16, 500];
+/** How long a gateway that is well may take to give its status, beyond the round trip. */
+const SILENT_AFTER_MS = 250;
+/** A client may hedge so many requests in a row, and after that one for each so many answers that are on time. */
+const [BURST, ANSWERS_PER_HEDGE] = [8, 10];
+/** Bounds the other gateways that a late request turns to, while each is silent. */
+const MAX_ASKED = 3;
 /** How long after its block is sealed a payment may be unconfirmed, in calm, with signers in five regions. */
 const WORLDWIDE_VOTES_MS = 650;
+/** Bounds how long before a payment is late the second gateway is asked about it. */
+const MAX_LEAD_MS = 100;
 /**
  * A read of a balance is late after these. A gateway gives an answer that may be old at once, and any other after a round of
  * questions to the signers.
  */
 export const [LATE_OLD_READ_MS, LATE_READ_MS] = [350, WORLDWIDE_VOTES_MS];
 
-/** Follows the word of a second gateway that its own payments are late. */
-export const ASK_AGAIN_AFTER_MS = 500;
+const expectedWaitMs = (intervalMs: number): number => 1.25 * intervalMs + WORLDWIDE_VOTES_MS;
 
-export const expectedWaitMs = (intervalMs: number): number => 1.25 * intervalMs + WORLDWIDE_VOTES_MS;
+/** What a gateway says of itself. */
+export interface Condition {
+  /** Its height, if no quorum vouches for it. */
+  staleAt?: number;
+  /** How long its oldest transfer has waited. */
+  backlogMs: number;
+}
+
+/** Gives nothing for a gateway that does not answer. */
+type Asker<T> = (gateway: number, signal: AbortSignal) => Promise<T | undefined>;
+
+/** Some transfers in their first wait. */
+interface Waiting {
+  gateway: number;
+  isLarge: boolean;
+  intervalMs: number;
+  sentAt: number;
+  /** The wallet's own reason to send no hedge just now. It is given the wait that counts as late. */
+  isHeldBack(lateMs: number): boolean;
+  /** Whether a gateway has lately had no room for the wallet, and is to be left alone. */
+  isCongested(gateway: number): boolean;
+}
 
 /** What a client has measured of its waits, and how many hedges it may send. */
 export class Hedging {
+  readonly #choice: Choice;
+  readonly #ask: Asker<Condition>;
   /** A moving average of the waits that ended in a confirmation. */
   #usualMs?: number;
-  /** In confirmed postings. */
+  /** In answers that were on time. */
   #debt = 0;
+  /** When each gateway was last asked to show that it is well. */
+  readonly #probedAt: number[] = [];
 
-  /** Half as much again as the usual wait. A gateway can stretch that, so it stays near what the interval implies. */
-  lateAfterMs(intervalMs: number): number {
+  constructor(choice: Choice, ask: Asker<Condition>) {
+    this.#choice = choice;
+    this.#ask = ask;
+  }
+
+  /** A third more than the usual wait. A gateway can stretch that, so it stays near what the interval implies. */
+  #lateAfterMs(intervalMs: number): number {
     const expectedMs = expectedWaitMs(intervalMs);
     if (this.#usualMs === undefined) return expectedMs;
-    return Math.min(Math.max(1.5 * this.#usualMs, expectedMs - WORLDWIDE_VOTES_MS / 2), 2 * expectedMs);
+    return Math.min(Math.max((4 * this.#usualMs) / 3, expectedMs - WORLDWIDE_VOTES_MS / 2), 2 * expectedMs);
   }
 
   noteOnTime(): void {
@@ -44,9 +82,94 @@ export class Hedging {
     this.#usualMs = (7 * (this.#usualMs ?? tookMs) + tookMs) / 8;
   }
 
-  spend(): boolean {
-    if (this.#debt + POSTS_PER_HEDGE > BURST * POSTS_PER_HEDGE) return false;
-    this.#debt += POSTS_PER_HEDGE;
+  #spend(): boolean {
+    if (this.#debt + ANSWERS_PER_HEDGE > BURST * ANSWERS_PER_HEDGE) return false;
+    this.#debt += ANSWERS_PER_HEDGE;
     return true;
+  }
+
+  /**
+   * Waits until a posting should go to another gateway too, and returns that one and its condition. If that is stale, the chain has
+   * stopped, and a hedge would only add to a backlog. It returns nothing if no gateway answers, or if the signal aborts.
+   *
+   * In a surge a hedge would double the load. So a gateway whose own payments are late gets none, unless the first gateway is lost,
+   * and the posting has waited longer than any of those.
+   */
+  async second(p: Waiting, signal: AbortSignal): Promise<[number, Condition] | undefined> {
+    const [choice, lateMs, waitedMs] = [
+      this.#choice,
+      this.#lateAfterMs(p.intervalMs),
+      () => performance.now() - p.sentAt,
+    ];
+    const leadMs = p.isLarge ? SILENT_AFTER_MS : Math.min(choice.tripMs(choice.after([p.gateway], true)), MAX_LEAD_MS);
+    let isRationed = false;
+    for (let pauseMs = lateMs - leadMs; ; pauseMs = waitedMs()) {
+      await sleep(pauseMs, signal);
+      if (signal.aborted) return;
+      if (p.isHeldBack(lateMs)) continue;
+      isRationed = !p.isLarge && this.#spend();
+      if (isRationed || (await this.#findsLost(p.gateway, signal))) break;
+    }
+    const ask: Asker<Condition> = async (gateway, s) => (p.isCongested(gateway) ? undefined : this.#ask(gateway, s));
+    const found = await this.race(p.gateway, SILENT_AFTER_MS, ask, signal);
+    if (!found) return;
+    const [gateway] = found;
+    for (let said: Condition | undefined = found[1]; said && !signal.aborted; said = await ask(gateway, signal)) {
+      if (said.staleAt !== undefined) return [gateway, said];
+      const isPrompt = said.backlogMs <= expectedWaitMs(p.intervalMs) && (isRationed || choice.isLost(p.gateway));
+      if (isPrompt || (said.backlogMs <= waitedMs() && (await this.#findsLost(p.gateway, signal)))) {
+        if (waitedMs() < lateMs) await sleep(lateMs - waitedMs(), signal);
+        return signal.aborted ? undefined : [gateway, said];
+      }
+      const aheadMs = said.backlogMs - waitedMs();
+      await sleep(aheadMs > 0 ? Math.min(Math.max(aheadMs, SILENT_AFTER_MS), waitedMs()) : waitedMs(), signal);
+      if (signal.aborted) return;
+    }
+    return;
+  }
+
+  /** Whether a read that is late at a gateway may go to others. Only a balance is cheap enough to be read twice while that gateway is well. */
+  async mayHedgeRead(gateway: number, isBalance: boolean, signal: AbortSignal): Promise<boolean> {
+    return (isBalance && this.#spend()) || this.#findsLost(gateway, signal);
+  }
+
+  /** Whether a gateway fails to show soon that it is well. Requests that are late together share one question. */
+  async #findsLost(gateway: number, signal: AbortSignal): Promise<boolean> {
+    const [choice, limitMs] = [this.#choice, SILENT_AFTER_MS + this.#choice.tripMs(gateway)];
+    if (performance.now() - (this.#probedAt[gateway] ?? -Infinity) >= limitMs) {
+      this.#probedAt[gateway] = performance.now();
+      choice.noteLost(gateway);
+      // It outlasts the limit, so that a gateway which is only slow is not lost for long. Any answer ends the loss.
+      void this.#ask(gateway, signal).then((said) => said?.staleAt === undefined || choice.noteLost(gateway));
+    }
+    await sleep(this.#probedAt[gateway]! + limitMs - performance.now(), signal);
+    return !signal.aborted && choice.isLost(gateway);
+  }
+
+  /**
+   * Asks the gateway that is least likely to share the fate of one that is late. If that fails, or is silent for its round trip and
+   * so much more, it asks another too. The first answer wins.
+   */
+  race<T>(late: number, moreMs: number, ask: Asker<T>, whole: AbortSignal): Promise<[number, T] | undefined> {
+    return within({ signal: whole }, async (signal) => {
+      const [choice, lap, open] = [this.#choice, [late], new Map<number, Promise<[number, T | undefined]>>()];
+      while (!signal.aborted) {
+        let overdue = new Promise<undefined>(() => {});
+        if (lap.length < Math.min(1 + MAX_ASKED, choice.count)) {
+          const next = choice.after(lap, true);
+          lap.push(next);
+          open.set(
+            next,
+            ask(next, signal).then((reply) => [next, reply]),
+          );
+          overdue = sleep(choice.tripMs(next) + moreMs, signal).then(() => undefined);
+        } else if (open.size === 0) break;
+        const answer = await Promise.race([...open.values(), overdue]);
+        if (answer?.[1] !== undefined) return [answer[0], answer[1]];
+        if (answer) open.delete(answer[0]);
+        else if (!signal.aborted) choice.noteLost(lap.at(-1)!);
+      }
+      return undefined;
+    });
   }
 }

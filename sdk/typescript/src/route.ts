@@ -1,11 +1,12 @@
 // Keeping each sender at one gateway.
 
+import { forwardTo } from "./choice.js";
 import { demand, equal, toHex } from "./codec.js";
-import { sleep, within } from "./deadline.js";
+import { within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
 import { asksToWait, overloaded, unanswered } from "./errors.js";
 import { classify, type Gateways } from "./gateways.js";
-import { ASK_AGAIN_AFTER_MS, expectedWaitMs, MAX_HEDGED, QUICK_INTERVAL_MS, SILENT_AFTER_MS } from "./hedging.js";
+import { MAX_HEDGED, QUICK_INTERVAL_MS } from "./hedging.js";
 import { SMALLER_NEXT } from "./pieces.js";
 import { leading } from "./portion.js";
 import { type Answer, holdMs, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
@@ -23,8 +24,8 @@ export interface Stop {
   seenAt: number;
   /** How many other gateways have been asked whether the chain has stopped, when the last was, and when one said so. */
   stall: { asked: number; askedAt: number; confirmedAt: number; height?: number };
-  /** When a posting here was last hedged. */
-  hedgedAt: number;
+  /** Of the posting here that may be hedged. */
+  hedging?: AbortSignal;
   /** Each ends one caller's wait here. */
   waits: Set<(error: unknown) => void>;
 }
@@ -36,7 +37,6 @@ const stopAt = (gateway: number): Stop => ({
   oldest: Infinity,
   seenAt: -Infinity,
   stall: { asked: 0, askedAt: -Infinity, confirmedAt: -Infinity },
-  hedgedAt: -Infinity,
   waits: new Set(),
 });
 const MOVED = new Error("the sender has moved to another gateway");
@@ -86,6 +86,8 @@ export class Route {
   #stop: Stop;
   /** Stops in a row that were left because nothing was confirmed there. */
   #misses = 0;
+  /** The gateways that the sender has lately left. */
+  #lap: number[] = [];
 
   constructor({ gateways }: ReceiptChecker, queues: Queue[]) {
     this.#gateways = gateways;
@@ -139,10 +141,10 @@ export class Route {
    * so the sender moves on. That sends all its open transfers again. So in an outage all its calls lengthen their waits
    * together, or each new one would move a busy sender's whole backlog after a single patience.
    */
-  noteMiss(at: Stop): void {
+  noteMiss(at: Stop, to?: number): void {
     if (this.#stop !== at || this.#isServed() || this.#queues.length === 1) return;
     this.#misses++;
-    this.#move(at);
+    this.#move(at, to);
   }
 
   /**
@@ -157,21 +159,14 @@ export class Route {
     stall.askedAt = performance.now();
     for (let tries = 0; tries < others && !signal.aborted; tries++) {
       const other = (gateway + 1 + (stall.asked++ % others)) % (others + 1);
-      const reply = await this.#askStatus(other, signal);
+      const reply = await this.#gateways.askCondition(other, signal);
       if (!reply) continue;
-      if (!reply.stale || reply.stale.height !== (stall.height ??= reply.stale.height)) return false;
+      if (reply.staleAt === undefined || reply.staleAt !== (stall.height ??= reply.staleAt)) return false;
       stall.confirmedAt = performance.now();
       this.#misses++;
       return true;
     }
     return false;
-  }
-
-  /** It is brief, since the caller may have no wait open meanwhile. */
-  #askStatus(gateway: number, signal: AbortSignal) {
-    const briefly = { signal, timeoutMs: this.#gateways.patienceMs / 4 };
-    const request = { path: "/v1/status?allow_stale=true", tokenless: true };
-    return within(briefly, (s) => this.#gateways.askStamped(gateway, request, s)).catch(() => undefined);
   }
 
   /** Takes note of a post that its caller gave up. The sender's other calls stay until the gateway has had its time. */
@@ -182,10 +177,14 @@ export class Route {
     else if (!isStalled) this.#move(at);
   }
 
-  /** Takes the sender on from a stop, unless another of its calls has done so. */
-  #move(from: Stop): void {
-    if (this.#stop !== from || this.#queues.length === 1) return;
-    this.#stop = stopAt((this.#gateways.preferred = this.#gateways.after(from.gateway)));
+  /** Takes the sender on from a stop, unless another of its calls has done so. A hedge names the gateway. */
+  #move(from: Stop, to?: number): void {
+    const { choice } = this.#gateways;
+    if (this.#stop !== from || choice.count === 1) return;
+    this.#lap = choice.leave(this.#lap, from.gateway % choice.count);
+    this.#stop = stopAt(
+      (this.#gateways.preferred = forwardTo(from.gateway, to ?? choice.after(this.#lap), choice.count)),
+    );
     for (const end of from.waits) end(MOVED);
   }
 
@@ -207,6 +206,7 @@ export class Route {
         const answer = await this.#postHedged(at, mine, (next) => (at = next), signal);
         if (answer.results.every(isOverloaded)) throw overloaded(0);
         const cutOff = posting.wait && answer.results.every((result) => result.reason === "cut_off");
+        if (cutOff) this.#gateways.choice.noteLost(at.gateway % this.#queues.length);
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
         const isBehind = answer.results.every(({ code }) => code === "catching_up" || code === "behind");
         demand(!isBehind, "it lacks blocks that may bear on the transfer");
@@ -242,23 +242,26 @@ export class Route {
    * gateway, or sits out a stall. If the first gateway gives nothing, a hedge takes its place, and `onMove` is told its stop.
    */
   async #postHedged(at: Stop, posting: Posting, onMove: (to: Stop) => void, whole: AbortSignal): Promise<Answer> {
-    const [{ hedging, intervalMs }, { wait, misses, transfers }] = [this.#gateways, posting];
+    const [{ choice, hedging, intervalMs }, { wait, misses, transfers }] = [this.#gateways, posting];
     const isLarge = transfers.length > MAX_HEDGED;
     const isTooDear = isLarge && (intervalMs >= QUICK_INTERVAL_MS || this.#queueOf(at.gateway).isLinkSlow);
     if (!wait || misses > 0 || isTooDear || this.#queues.length === 1) return this.#postAt(at, posting, whole);
     return within({ signal: whole }, async (signal) => {
-      const [began, next] = [performance.now(), stopAt(this.#gateways.after(at.gateway))];
+      const [began, gateway, next] = [performance.now(), at.gateway % choice.count, stopAt(0)];
       let [ticket, hedge] = [] as [Ticket?, Promise<Answer>?];
       const first = this.#postAt(at, posting, signal, (t) => (ticket = t));
       const hedgeIfLate = async (): Promise<Answer> => {
-        await sleep(hedging.lateAfterMs(intervalMs) - (isLarge ? SILENT_AFTER_MS : 0), signal);
-        const isLate = !isLarge || (!signal.aborted && !(await this.#showsItIsWell(at.gateway, signal)));
-        if (
-          isLate &&
-          !signal.aborted &&
-          ticket!.batch &&
-          (await this.#isWorthHedging(at, next.gateway, began, signal))
-        ) {
+        const isHeldBack = (lateMs: number) => !this.#claimHedge(at, ticket!, began, lateMs, signal);
+        const isCongested = (other: number) => this.#queueOf(other).isCongested;
+        const [second, said] =
+          (await hedging.second({ gateway, isLarge, intervalMs, sentAt: began, isHeldBack, isCongested }, signal)) ??
+          [];
+        if (said?.staleAt !== undefined) {
+          const now = performance.now();
+          Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height: said.staleAt });
+          this.#misses++;
+        } else if (second !== undefined) {
+          next.gateway = second;
           const answer = await (hedge = this.#postAt(next, posting, signal)).catch(() => undefined);
           const proven = [...(answer?.receipts.values() ?? [])];
           if (transfers.every((t) => proven.some(({ transfer }) => equal(transfer.bytes, t.bytes)))) return answer!;
@@ -275,13 +278,14 @@ export class Route {
         outrun.then((a) => [a, true] as const),
       ]);
       if (isHedge) {
-        this.#move(at);
+        choice.noteLost(gateway);
+        this.#move(at, next.gateway);
         onMove(this.#stop);
         return answer!;
       }
       if (answer?.receipts.size) hedging.noteConfirmed(performance.now() - began);
       if (!hedge || signal.aborted || answer?.results.some(({ status }) => status !== "pending")) return first;
-      this.noteMiss(at);
+      this.noteMiss(at, next.gateway);
       if (this.#queueOf(this.#stop.gateway) !== this.#queueOf(next.gateway)) return first;
       for (const end of next.waits) this.#stop.waits.add(end);
       next.waits = this.#stop.waits;
@@ -290,33 +294,15 @@ export class Route {
     });
   }
 
-  async #showsItIsWell(gateway: number, whole: AbortSignal): Promise<boolean> {
-    const brief = { signal: whole, timeoutMs: SILENT_AFTER_MS };
-    const reply = await within(brief, (signal) => this.#askStatus(gateway % this.#queues.length, signal));
-    return !!reply && !reply.stale;
-  }
-
   /**
-   * Asks the next gateway whether the chain goes on, since in a stall a hedge would only add to its backlog. It does not ask if
-   * the sender has been served since the posting was sent, or has hedged another since: a hedge that wins moves the sender whole.
+   * Lets one of a sender's postings at a time be hedged, until its signal aborts: a hedge that wins moves the sender whole. None is
+   * while the sender is being served.
    */
-  async #isWorthHedging(at: Stop, next: number, sentAt: number, signal: AbortSignal): Promise<boolean> {
-    if (this.#queueOf(at.gateway).isCongested || this.#queueOf(next).isCongested || this.#misses > 0) return false;
-    if (Math.max(at.servedAt, at.hedgedAt) > sentAt || !this.#gateways.hedging.spend()) return false;
-    at.hedgedAt = performance.now();
-    let reply = await this.#askStatus(next % this.#queues.length, signal);
-    // A hedge to a gateway whose own payments are late would gain nothing, and in a surge would double the load.
-    const backlogMs = () => Number((reply?.body as { backlog_ms?: unknown } | null | undefined)?.backlog_ms);
-    while (!reply?.stale && backlogMs() > expectedWaitMs(this.#gateways.intervalMs) && !signal.aborted) {
-      await sleep(ASK_AGAIN_AFTER_MS, signal);
-      reply = await this.#askStatus(next % this.#queues.length, signal);
-    }
-    if (reply?.stale) {
-      const now = performance.now();
-      Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height: reply.stale.height });
-      this.#misses++;
-    }
-    return !!reply && !reply.stale && !signal.aborted;
+  #claimHedge(at: Stop, ticket: Ticket, sentAt: number, lateMs: number, signal: AbortSignal): boolean {
+    const isServed = at.servedAt > sentAt && performance.now() - at.servedAt < lateMs;
+    if (!ticket.batch || this.#queueOf(at.gateway).isCongested || isServed || this.#misses > 0) return false;
+    if (!at.hedging || at.hedging.aborted) at.hedging = signal;
+    return at.hedging === signal;
   }
 
   /** Sends transfers once. A request's own timeout begins only when it leaves the queue. */

@@ -1,7 +1,7 @@
 import type * as api from "./api.js";
+import { leewayMs } from "./choice.js";
 import { fromHex, Reader, toHex } from "./codec.js";
 import { unlessAborted, within } from "./deadline.js";
-import { byDistance, leewayMs } from "./distance.js";
 import { isTimeout, SlowReplyError, TooLargeError } from "./errors.js";
 import { allowingStale, type Gateways, type Request, type Stamp, withParameter } from "./gateways.js";
 import { encodeLineage, mustStop } from "./lineage.js";
@@ -175,7 +175,6 @@ export class Survey {
       flight.answers = await this.#gather(flight, signal);
       again = await this.#catchUp(flight.answers, known, signal);
     }
-    this.#gateways.byDistance = byDistance(flight.answers!.map((answer) => ifVouched(answer)?.tookMs));
     flight.endedAt = performance.now();
     if (isPartial(flight)) return (this.#partial = flight);
     await this.#findNewest(flight.answers!);
@@ -199,6 +198,7 @@ export class Survey {
       urls.map(async (_, gateway) => {
         const answer = await this.#ask(gateway, question, limitMs, signal);
         const vouched = ifVouched(answer);
+        this.#gateways.choice.noteDistance(gateway, vouched?.tookMs);
         if (vouched && gateway === before % urls.length) choose(vouched);
         else if (vouched && !quickest) leeway = setTimeout(choose, leewayMs((quickest = vouched).tookMs));
         return answer;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 
+import { Choice } from "../src/choice.js";
 import { sleep } from "../src/deadline.js";
 import { Line } from "../src/legacy/line.js";
 import { Gateways } from "../src/gateways.js";
@@ -8,6 +9,7 @@ import { Portion } from "../src/portion.js";
 import type { Prover } from "../src/prover.js";
 import type { Queue, Ticket } from "../src/queue.js";
 import { Route } from "../src/route.js";
+import { Survey } from "../src/survey.js";
 import type { Transfer } from "../src/transfer.js";
 import { eachResult, type Gateway, refusing, signed, simulate } from "./simulated.js";
 
@@ -192,3 +194,51 @@ for (const isSilent of [false, true]) {
     assert.deepEqual(posts, isSilent ? ["first", "second"] : ["first"]);
   });
 }
+
+/** Three gateways in each of three regions, which the client has timed. Only those that are not lost give their status. */
+function inRegions(t: TestContext, lost: RegExp, backlogMs = 0) {
+  const hosts = ["near", "next", "far"].flatMap((region) => [0, 1, 2].map((i) => region + i));
+  const gateway: Gateway = ({ host, path }) =>
+    path === "/v1/status" && !lost.test(host) ? Response.json({ backlog_ms: backlogMs }) : undefined;
+  t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
+  t.mock.getter(Survey.prototype, "isOverdue", () => false);
+  const after = Choice.prototype.after;
+  t.mock.method(Choice.prototype, "after", function (this: Choice, lap: number[], isDoubted?: boolean) {
+    hosts.forEach((_, i) => this.noteDistance(i, [4, 70, 190][Math.floor(i / 3)]));
+    return after.call(this, lap, isDoubted);
+  });
+  const simulation = simulate(t, Object.fromEntries(hosts.map((host) => [host, gateway])));
+  const regionsOf = (path: RegExp) =>
+    simulation.heard.filter((h) => path.test(h.path)).map(({ host }) => host.slice(0, -1));
+  return { ...simulation, regionsOf };
+}
+
+for (const [lost, byMs, backlogMs, posts] of [
+  [/near/, 740, 0, ["near", "next"]],
+  [/near|next/, 1000, 0, ["near", "far"]],
+  [/near/, 1200, 800, ["near", "next"]],
+  [/none/, 3900, 800, ["near"]],
+  [/near/, 3400, 3500, ["near"]],
+] as const) {
+  test(`a late payment leaves a lost region, and no slow one (${lost}, ${backlogMs} ms behind)`, async (t) => {
+    const { submit, pass, regionsOf } = inRegions(t, lost, backlogMs);
+    submit(signed(0, 0));
+    await pass(byMs);
+    assert.deepEqual(regionsOf(/transfers/), posts);
+    assert.ok(regionsOf(/status/).length <= 6);
+  });
+}
+
+test("a late read leaves a lost region, and then the next", async (t) => {
+  const { client, signal, pass, regionsOf } = inRegions(t, /./);
+  client.account(signed(0, 0).from, { signal: signal() }).catch(() => undefined);
+  await pass(1400);
+  assert.deepEqual(regionsOf(/accounts/), ["near", "next", "far"]);
+});
+
+test("all of a busy client's payments leave a lost gateway", async (t) => {
+  const { submit, pass, heard } = inRegions(t, /near/);
+  for (let sender = 0; sender < 20; sender++) submit(signed(sender, 0));
+  await pass(1100);
+  assert.equal(heard.filter(({ host }) => host.startsWith("next")).flatMap((h) => h.transfers).length, 20);
+});

@@ -1,0 +1,143 @@
+package client_test
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// inRegions has a prepared wallet among quick blocks, and three gateways at each of some distances in ms. The first are its own.
+func inRegions(t *testing.T, distances []time.Duration, test func(*rig, *client.Client, *client.Wallet, []*clienttest.Gateway)) {
+	t.Helper()
+	onPaper(t, func(r *rig) {
+		r.SetSettings(func(s *ledger.Settings) { s.SetPace(ledger.Pace{IntervalMillis: 50}) })
+		var gateways []*clienttest.Gateway
+		for i := range 3 * len(distances) {
+			gateways = append(gateways, r.Gateway(r.away(distances[i/3]*time.Millisecond)))
+		}
+		c := r.connect(gateways...)
+		wallet := c.NewWallet(ledger.DevKey(0), nil)
+		require.NoError(r, wallet.Prepare(r.minute()))
+		test(r, c, wallet, gateways)
+	})
+}
+
+var fiveRegions = []time.Duration{4, 70, 95, 190, 215}
+
+func freeze(gateways []*clienttest.Gateway) {
+	for _, g := range gateways {
+		g.Play(always(hanging))
+	}
+}
+
+func postsByRegion(gateways []*clienttest.Gateway) (counts []int) {
+	for region := range slices.Chunk(postsTo(gateways), 3) {
+		counts = append(counts, region[0]+region[1]+region[2])
+	}
+	return counts
+}
+
+func TestAPaymentLeavesALostRegionAtItsSecondTry(t *testing.T) {
+	const late, there = 712500 * time.Microsecond, votes + 70*time.Millisecond
+	chosen := map[int]bool{}
+	for len(chosen) < 2 { // so not all wallets go to one gateway
+		inRegions(t, fiveRegions, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+			freeze(gateways[:3])
+			siblings := heardBy(gateways[1:3])
+			require.Equal(r, late+there, timed(func() { r.pays(wallet, five) }))
+			require.Equal(r, there, timed(func() { r.pays(wallet, five) }))
+			require.Equal(r, []int{1, 2, 0, 0, 0}, postsByRegion(gateways))
+			require.Equal(r, siblings, heardBy(gateways[1:3]))
+			chosen[slices.Index(postsTo(gateways), 2)] = true
+
+			freeze(gateways[3:6])
+			require.Less(r, timed(func() { r.pays(wallet, five) }), 1400*time.Millisecond, "it does not go back to the first region")
+			require.EqualValues(r, 15, r.received())
+		})
+	}
+}
+
+func TestARequestGetsPastLostGatewaysThatDistanceDoesNotTellFromTheRest(t *testing.T) {
+	inRegions(t, []time.Duration{4, 4}, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		require.Less(r, timed(func() { r.pays(wallet, five) }), 1700*time.Millisecond)
+		require.Equal(r, []int{1, 0, 0, 1, 0, 0}, postsTo(gateways))
+	})
+	inRegions(t, []time.Duration{4, 4}, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		require.Less(r, timed(func() { must(c.Account(r.minute(), shop)) }), 2*time.Second)
+	})
+}
+
+func TestReadsLeaveALostRegion(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		require.Equal(r, 720*time.Millisecond, timed(func() { must(c.Account(r.minute(), shop)) }))
+		require.Equal(r, 70*time.Millisecond, timed(func() { must(c.Account(r.minute(), shop)) }))
+	})
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		paid := must(wallet.Send(r.minute(), five, client.Options{}))
+		freeze(gateways[:3])
+		require.Less(r, timed(func() { must(c.Check(r.minute(), paid.Transfer)) }), time.Second)
+	})
+	inRegions(t, fiveRegions, func(r *rig, _ *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		require.Equal(r, time.Second, timed(func() { must(r.connect(gateways...).Account(r.minute(), shop)) }), "a new client waits for its survey alone")
+	})
+}
+
+func TestAllOfABusyClientsRequestsLeaveALostGateway(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		require.Less(r, timed(func() {
+			var calls sync.WaitGroup
+			for i := range uint64(30) {
+				calls.Go(func() { r.submit(c, r.sign(i+1, ledger.Payment{To: dev(60), Amount: 1})) })
+				calls.Go(func() { must(c.Account(r.minute(), shop)) })
+			}
+			calls.Wait()
+		}), 1700*time.Millisecond)
+	})
+}
+
+// slowBy plays a gateway whose payments all take so long, and which says so.
+func slowBy(wait time.Duration) clienttest.Trick {
+	says := clienttest.Saying(map[string]any{"status": api.Status{BacklogMs: uint64(wait.Milliseconds())}})
+	return func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+		if request.Method == http.MethodPost {
+			return delayed(wait)(w, request, honest)
+		}
+		return says(w, request, honest)
+	}
+}
+
+func TestOnASlowNetworkOnlyAPaymentAtALostGatewayIsSentTwice(t *testing.T) {
+	for wait, own := range map[time.Duration]time.Duration{800: 3500, 3500: 3500} {
+		inRegions(t, fiveRegions, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+			for _, g := range gateways {
+				g.Play(slowBy(wait * time.Millisecond))
+			}
+			gateways[0].Play(slowBy(own * time.Millisecond))
+			before := heardBy(gateways)
+			r.pays(wallet, five)
+			require.Equal(r, []int{1, 0, 0, 0, 0}, postsByRegion(gateways))
+			require.LessOrEqual(r, heardBy(gateways)-before, 6, "with the questions about it")
+		})
+	}
+	inRegions(t, fiveRegions, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		for _, g := range gateways {
+			g.Play(slowBy(800 * time.Millisecond))
+		}
+		freeze(gateways[:3])
+		require.Less(r, timed(func() { r.pays(wallet, five) }), 2*time.Second)
+	})
+}
