@@ -43,7 +43,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	began, count := time.Now(), len(c.config.Gateways)
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
 	mayHedge := count > 1 && r.body == nil && r.extra == 0 && r.listed == 0
-	order := []int{c.placeOf(first)}                                   // of this round's gateways
+	order := []int{c.placeOf(first)} // of this round's gateways
 	for laps, inOutage := 0, false; ctx.Err() == nil; {
 		place := len(round.Replies)
 		if place == len(order) {

@@ -115,7 +115,7 @@ func (c *Choice) FirstLook(p Posting) time.Duration {
 // and the posting has waited longer than any of those.
 func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, s Status, ok bool) {
 	late := c.lateAfter(p.Interval)
-	isRationed := false
+	var isRationed bool
 	for {
 		if p.IsHeldBack == nil || !p.IsHeldBack(late) {
 			if isRationed = !p.IsLarge() && c.spend(); isRationed || c.findsLost(ctx, p.Gateway, p.Ask) {
