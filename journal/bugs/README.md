@@ -754,6 +754,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [Buckets that passed for whole](breaking-buckets.md)
+- [Trying to break large windows of refs, hand-offs, spares and approvals](breaking-large-windows-and-spares.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
 - [A gateway said `behind` for a final receipt](bug-behind-its-own-blocks.md)
 - [The drill `cut-off` expected a token to count after an anchor had landed](bug-cut-off-drill-and-anchors.md)
