@@ -42,7 +42,7 @@ package catchup
 // of that one's history.
 //
 // Trace and run are answered for a block that is held and not yet certified, too; and trace for an anchored rival whose
-// heads the peer has kept.
+// heads the peer has kept. A signer that lacks a head which it may have signed refuses a trace or link, and gives no empty reply.
 //
 // A signer learns which blocks it may drop with a request of the kind `0x4e`, whose `height` is where its bodies begin. The
 // reply is not proven.

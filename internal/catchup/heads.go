@@ -233,7 +233,7 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 	})
 	if err != nil {
 		if heads = savedTrace(s.chain.SavedAboveTip, want.Height, want.Hash, want.From); len(heads) == 0 {
-			return s.tracker.Lacking(want.Hash, lacking)
+			return s.reportLacking(want, lacking)
 		}
 	}
 	return s.tracker.Show(heads)

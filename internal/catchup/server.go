@@ -47,7 +47,10 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	}
 	reply, err := s.server.serve(ctx, from, call)
 	if len(reply) == 0 && err == nil {
-		return s.serveBackup(ctx, from, r)
+		reply, err = s.serveBackup(ctx, from, r)
+	}
+	if len(reply) == 0 && err == nil && (r.kind == kindTrace || r.kind == kindLink) && s.mayHaveLost(r.height, r.hash) {
+		return nil, errMayHaveLost
 	}
 	return reply, err
 }

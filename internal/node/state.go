@@ -91,6 +91,12 @@ func (n *Node) noteHeartbeat(from ledger.Key, turn ledger.Turn) {
 
 func isCaughtUp(rules tenure.State) bool { return rules.Phase == tenure.Active }
 
+// mayHaveSigned cannot rule out any height while the signer catches up, since its votes may be lost or old.
+func (n *Node) mayHaveSigned(height uint64) bool {
+	rules := n.rules()
+	return n.config.Role == Signer && (!isCaughtUp(rules) || height <= max(rules.Signed, rules.Height))
+}
+
 // announceChange wakes those who wait on Changed. The caller holds n.mu.
 func (n *Node) announceChange() {
 	close(n.changed)
