@@ -19,8 +19,8 @@ const (
 	followEvery = 5 * time.Second
 	// maxAskedSingly is the most refs whose winners are asked for one by one. For more, the account's receipts are quicker.
 	maxAskedSingly = 16
-	// resumeAbove is how many entries with no checkpoint suggest that an earlier read of the chain was cut short.
-	resumeAbove = bundleTransfers
+	// resumeAbove is how many entries with no checkpoint suggest that an earlier read of the chain was cut short. No full reply has fewer.
+	resumeAbove = ledger.MaxBundleBlocks
 )
 
 func (c Checkpoint) plain() once.Checkpoint {

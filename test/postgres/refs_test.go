@@ -74,6 +74,31 @@ func TestNoRestorePaysARejectedOrderOrPaysTwiceOrStopsForAPerson(t *testing.T) {
 	}
 }
 
+// The backup is older than the payer's account, and another account is then given its id.
+func TestAnAccountThatARestoreHasLostPaysItsOwnOrdersAndNoOtherDoes(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		const other = 9
+		w := p.startTwin(language)
+		w.sends("a", 1, "confirmed")
+		chain, address := p.Genesis.ChainID(), dev(other)
+		id := must(p.text("SELECT account FROM quillway_orders"))
+		p.exec(fmt.Sprintf(`TRUNCATE %s RESTART IDENTITY;
+			INSERT INTO quillway_accounts (id, chain, address) OVERRIDING SYSTEM VALUE VALUES (%s, '\x%x', '\x%x')`,
+			must(p.text("SELECT string_agg(tablename, ', ') FROM pg_tables WHERE tablename LIKE 'quillway%'")), id, chain[:], address[:]))
+		bo := p.open(other)
+		p.background(func(ctx context.Context) error {
+			return bo.Pay(ctx, func(s client.Store) *client.Wallet { return p.client.NewWallet(ledger.DevKey(other), s) })
+		})
+		w.sends("b", 250, "confirmed")
+		w.sends("a", 1, "confirmed")
+		require.Equal(p, client.Confirmed, must(bo.Send(p.ctx, order("b", 10))).Status)
+		for account, paid := range map[uint64]uint64{payer: 251, other: 10} {
+			balance, _ := p.Account(dev(account))
+			require.Equal(p, clienttest.Opening-paid, balance)
+		}
+	})
+}
+
 func TestAnOrderIsNotRejectedUntilItsCloseHasWon(t *testing.T) {
 	byRefs(t, func(p *paper, language string) {
 		const dear = clienttest.Opening + 1

@@ -12,7 +12,7 @@ export const ACCOUNTS_PER_LEAF = 8;
 export const STATE_DEPTH = 28;
 
 const MAX_SWITCHES = 1 << 16;
-const MAX_BUNDLE_BLOCKS = 64;
+export const MAX_BUNDLE_BLOCKS = 64;
 const MAX_BUNDLED_IN_BLOCK = 8192;
 const readPath = (r: Reader) => r.list(64, r.hash);
 

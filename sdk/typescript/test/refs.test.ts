@@ -23,6 +23,7 @@ import {
 import { FileStore } from "../src/node.js";
 import { ORIGIN } from "../src/once/book.js";
 import { mint } from "../src/once/mint.js";
+import { MAX_BUNDLE_BLOCKS } from "../src/proofs.js";
 import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { answering, stranding, through, type Trick, withholding } from "./front.js";
 import { rigOf } from "./rig.js";
@@ -83,6 +84,35 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
         runs[0]!.map(([, id], i) => ["paid", id, namedRef(me.address, `row ${i}`)]),
       );
     assert.deepEqual(await books(me.address), [OPENING - 200n * (1n + FEE), 200]);
+  });
+
+  promise("goes on reading its book from where a deadline ended that", async (me, to) => {
+    const other = machine(me);
+    for (let i = 0; i <= MAX_BUNDLE_BLOCKS; i++) await other.send({ to, amount: 1n }, patient);
+    await books(me.address);
+    const [deadline, from] = [new AbortController(), [] as number[]];
+    const endingAtTheSecondRead: Trick = ({ url, signal }) => {
+      if (!url.pathname.endsWith("/receipts") || from.push(Number(url.searchParams.get("from_height"))) !== 2) return;
+      const hung = hang(signal);
+      deadline.abort();
+      return hung;
+    };
+    const wallet = through(devnet, endingAtTheSecondRead, gateways.slice(0, 1), PATIENCE_MS).wallet(me);
+    await assert.rejects(wallet.checkStore({ signal: deadline.signal }));
+    await wallet.checkStore(patient);
+    assert.ok(Math.min(...from.slice(2)) > MAX_BUNDLE_BLOCKS, `it read from the heights ${from}`);
+  });
+
+  promise("sends the open rows of a payout together when it is run again", async (me, to) => {
+    const [store, rows] = [new MemoryStore(), Array.from({ length: 40 }, (_, i) => ({ ref: `${i}`, to, amount: 1n }))];
+    await devnet.connect().wallet(me, store).sendAll(rows.slice(0, 10), patient);
+    const { client, signal } = stranding(devnet);
+    await client.wallet(me, store).sendAll(rows, { signal, singly: true });
+    const sizes: number[] = [];
+    const counting = through(devnet, ({ transfers }) => void (transfers.length > 0 && sizes.push(transfers.length)));
+    const outcomes = await counting.wallet(me, store).sendAll(rows, { ...patient, singly: true });
+    assert.deepEqual([sizes[0], ...new Set(outcomes.map(fate))], [30, "paid"]);
+    assert.deepEqual(await books(to), [40n, 0]);
   });
 
   promise("finds a ref that the ledger has forgotten, and signs again a claim that has lapsed", async (me, to) => {

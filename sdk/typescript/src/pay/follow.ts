@@ -4,11 +4,12 @@ import { isInGenesis, openingOf } from "../audit.js";
 import { BookBehindError, type BookEntry } from "../book.js";
 import { inWaves, MAX_PROOFS_AT_ONCE, sleep } from "../deadline.js";
 import { OutdatedError, unanswered } from "../errors.js";
-import { BUNDLE_TRANSFERS, HoleError } from "../incoming.js";
+import { HoleError } from "../incoming.js";
 import { begin, carry, type Checkpoint, ORIGIN } from "../once/book.js";
 import { addTo } from "../outcome.js";
 import type { LastProven, Payer } from "../payer.js";
 import { StoreBehindError } from "../payment.js";
+import { MAX_BUNDLE_BLOCKS } from "../proofs.js";
 import { NO_REF } from "../ref.js";
 import { Shifts } from "../shifts.js";
 import { checkpointOf, entryOf, predatesRefs, sentOf, Span } from "../span.js";
@@ -77,8 +78,8 @@ export class Bookkeeper {
     const { prover, book, address } = this.#payer;
     const span = new Span(prover, address, from, checkpointOf(account));
     span.add(await book.from(from.height + 1, signal));
-    // Many entries with no checkpoint suggest that an earlier read was cut short.
-    if (span.entries.size >= BUNDLE_TRANSFERS)
+    // Many entries with no checkpoint suggest that an earlier read was cut short. No full reply has fewer.
+    if (span.entries.size >= MAX_BUNDLE_BLOCKS)
       for (const { height } of span.entries.values()) span.first = Math.max(span.first, height);
     else if (from.height === 0 && predatesRefs(prover) && span.extend().missing > 0)
       span.first = await this.#old.heightBefore(from.nonce, signal);
