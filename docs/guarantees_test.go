@@ -12,19 +12,36 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A promise must not lose its test unnoticed. A name may be the beginning of several tests' names.
-func TestTheTestsThatTheGuaranteesNameExist(t *testing.T) {
-	var tests strings.Builder
+const testName = `\b((?:Test|Fuzz)[A-Z]\w+)`
+
+// inTests returns what a pattern's group matches in all the tests' source.
+func inTests(t *testing.T, pattern string) (found []string) {
 	for _, top := range []string{"client", "cmd", "deploy", "internal", "ledger", "sdk/python", "test"} {
 		require.NoError(t, fs.WalkDir(repository, top, func(name string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(name, "_test.go") {
-				tests.WriteString(strings.Join(matches(read(t, name), `(?m)^(func (?:Test|Fuzz)\w+)`), "\n") + "\n")
+				found = append(found, matches(read(t, name), pattern)...)
 			}
 			return err
 		}))
 	}
-	for _, name := range matches(read(t, "docs/reference/promises.md"), "`((?:Test|Fuzz)\\w+)`") {
-		require.True(t, strings.Contains(tests.String(), "func "+name), "%s is gone", name)
+	return found
+}
+
+// A promise or a known issue must not lose its test unnoticed. A name may be the beginning of several tests' names.
+func TestTheTestsThatTheGuaranteesNameExist(t *testing.T) {
+	tests := strings.Join(inTests(t, `(?m)^(func (?:Test|Fuzz)\w+)`), "\n")
+	for _, name := range matches(read(t, "docs/reference/promises.md")+read(t, "docs/known-issues.md"), testName) {
+		require.True(t, strings.Contains(tests, "func "+name), "%s is gone", name)
+	}
+}
+
+func TestEveryTestThatIsExpectedToFailHasAKnownIssue(t *testing.T) {
+	named := matches(read(t, "docs/known-issues.md"), testName)
+	expected := inTests(t, `(?m)^func (Test\w+)\(.*\n(?:\t.*\n)*?\tif .*knownbug\.Expect\(`)
+	require.NotEmpty(t, expected)
+	for _, test := range expected {
+		isNamed := slices.ContainsFunc(named, func(name string) bool { return strings.HasPrefix(test, name) })
+		assert.True(t, isNamed, "end its file under docs/known-issues with <!-- %s -->, and run make pages", test)
 	}
 }
 

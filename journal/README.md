@@ -222,6 +222,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Watching a network](watching-a-network.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 - [Where the time goes, with 200 signers and quick blocks](where-the-time-goes.md)
+- [Which promises are still broken under rule version 4](which-promises-hold.md)
 
 <!-- end -->
 

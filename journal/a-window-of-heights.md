@@ -30,7 +30,7 @@
 
 The other is in the guard, which signs nothing new below its last signature. A lagging signer can pass over block h and sign h+1, as a real guard's file showed. Suppose that every node then loses `data` before h's certificate is in any `votes/recent`, and one signer of h loses its votes too. The lagging signer refuses h, which may then lack a quorum. Twenty tries did not bring that about. The guard now signs a passed height above the lowest that it remembers, since it knows that it signed nothing there. So that it does know, it keeps the mark before a window that has a gap. The whole stop was never shown: only the guard's refusal was, by its unit test.
 
-**A false alarm** was seen once, after every node had lost `data` and one signer its votes: five nodes raised `heads_withheld`. Signers that are still rebuilding their chains probably count as lacking the anchored block. That was not traced.
+**A false alarm** was seen once, after every node had lost `data` and one signer its votes: five nodes raised `heads_withheld`. Signers that are still rebuilding their chains probably count as lacking the anchored block. That was [traced and fixed later](bugs/wrong-alarms-after-a-loss.md).
 
 ## A full window is a queue
 

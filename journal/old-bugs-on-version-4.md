@@ -27,7 +27,7 @@ Each of these holds on a network that is founded with `--rule-version 3`.
 | Script | Under version 4 | The test that is as strict there |
 |---|---|---|
 | commands-3 | A restored wallet goes on, and names no `reconcile`. | `TestAMachineWithNothingFindsWhatTheWindowHasForgotten` |
-| clients-7 | The store has no checkpoint file, and the script hangs on that. | We found none in which the reading of a book outlasts each call's deadline. |
+| clients-7 | The store has no checkpoint file, and the script hangs on that. | `TestTheReadingOfABookGoesOnFromWhereItsDeadlineEndedIt`, and its twin in `refs.test.ts`. It found [a relapse](bugs/book-read-from-its-start.md). |
 | connectors-20 | Replicas save no transfers. | `TestNoRestorePaysARejectedOrderOrPaysTwiceOrStopsForAPerson` |
-| connectors-25 | Nobody pays another's order, but the script also wants `Pay` to stop, which it no longer need. | None. `TestAnAccountThatGetsAnothersIDAfterARestorePaysNoneOfItsOrders` plays only the older rules. |
-| later-1 | The first run pays every row before the power fails. Its twin, outside-5, holds. | None. `TestAPayoutThatIsRunAgainSendsItsRowsTogether` plays only the older rules. |
+| connectors-25 | Nobody pays another's order, but the script also wants `Pay` to stop, which it no longer need. | `TestAnAccountThatARestoreHasLostPaysItsOwnOrdersAndNoOtherDoes`, in both languages. In place of a stop, it requires that the lost account pays its own order, and its earlier ref only once. |
+| later-1 | The first run pays every row before the power fails. Its twin, outside-5, holds. | `TestAPayoutThatIsRunAgainPaysAllItsOpenRowsInOneBlock`, and its twin in `refs.test.ts` |

@@ -39,3 +39,18 @@ func TestAWalletWithNoRecordPaysNoRefAgainOnARefoundedNetwork(t *testing.T) {
 	require.NoError(t, payFromAnEmptyHomeOnANewNetwork())
 	require.Error(t, payFromAnEmptyHomeOnANewNetwork(), "the ref was paid again")
 }
+
+// Its store begins with a transfer of the first network, whose signature it can no longer check.
+func TestAWalletWithNoBookKnowsItsOwnStoreAfterTwoRefoundings(t *testing.T) {
+	if knownbug.Expect(t, "the store belongs to another account or network") {
+		return
+	}
+	o := newOffice(t)
+	o.moveTo(clienttest.NewUnder(3, nil))
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	for range 2 {
+		o.refoundUnheard()
+		require.NotErrorIs(t, o.run("reconcile --accept 1"), client.ErrForeignStore)
+		require.NotErrorIs(t, o.pay("ANN,5,inv-1\n", "--timeout 1s"), client.ErrForeignStore)
+	}
+}

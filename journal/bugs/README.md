@@ -753,6 +753,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
 - [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
+- [A wallet whose book was far behind read it from the start in every call](book-read-from-its-start.md)
 - [Buckets that passed for whole](breaking-buckets.md)
 - [Trying to break large windows of refs, hand-offs, spares and approvals](breaking-large-windows-and-spares.md)
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
@@ -788,5 +789,6 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A row stayed pending for good after a refounding](rows-unheard-at-a-refounding.md)
 - [Publishing trusted an old accept, and a cancel missed a payout's rows](unnamed-accepts-and-payout-names.md)
 - [A row that said MXN was paid in dollars](unnamed-cells.md)
+- [Two alarms accused honest signers that had lost a disk](wrong-alarms-after-a-loss.md)
 
 <!-- end -->
