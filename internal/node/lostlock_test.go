@@ -12,6 +12,19 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+// A hearsOneFirst node drops every other peer's frames for a while.
+type hearsOneFirst struct {
+	peer.Handler
+	first ledger.Key
+	until time.Time
+}
+
+func (h hearsOneFirst) Receive(from ledger.Key, frame []byte) {
+	if from == h.first || time.Now().After(h.until) {
+		h.Handler.Receive(from, frame)
+	}
+}
+
 // withholdLostPledge has a liar keep the pledge certificate of a block, which the others then lose as they restart in turn.
 // It tells each of the certificate at its next restart, and then falls silent. The gateway is dead, so a cold start would never end.
 func withholdLostPledge(t *testing.T, ruleVersion uint32) {
@@ -45,7 +58,12 @@ func withholdLostPledge(t *testing.T, ruleVersion uint32) {
 		c.until("the third signer is active", c.signers[3].caughtUp)
 		restartInTurn(loseEveryBlock)
 		plugLiar()
-		restartInTurn(func(*testing.T, *host) {})
+		restartInTurn(func(_ *testing.T, h *host) {
+			until := time.Now().Add(time.Second)
+			h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+				return c.plug(h.key(), hearsOneFirst{handler, c.signers[0].key(), until}), nil
+			}
+		})
 		c.producer.start()
 		time.Sleep(30 * time.Second)
 		require.NoError(t, liar.Close())
