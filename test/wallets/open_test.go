@@ -89,3 +89,32 @@ func TestACursorOfALongerChainIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamOfAThousandAccountsPassesAProxyThatTakesBodiesOf64kB(t *testing.T) {
+	if knownbug.Expect(t, "the stream did not open") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := throughTricks(clienttest.New(nil), func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			switch {
+			case len(request.URL.RequestURI()) > 8<<10:
+				w.WriteHeader(http.StatusRequestURITooLong)
+			case request.ContentLength > 64_000:
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			default:
+				_, _ = w.Write([]byte("id: 1.1.1\nevent: block\ndata: {}\n\n"))
+			}
+			return true
+		})
+		opens := func(accounts int) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for _, err := range c.Events(ctx, client.Subscription{Accounts: make([]ledger.Key, accounts)}) {
+				return err == nil
+			}
+			return false
+		}
+		require.True(t, opens(900))
+		require.True(t, opens(1000), "the stream did not open")
+	})
+}
