@@ -78,6 +78,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 		g.set("quillway_current", oneIf[c.surveyor.published.Load().Current(time.Now())], "1 while a quorum vouches for a gateway, so that it answers reads of the present.")
 	}
 	g.set("quillway_votes_lost", oneIf[state.LostVotes], "1 while a signer that lost its vote journal sits out.")
+	g.set("quillway_declining", oneIf[state.Declines], "1 while a producer that has lately been slow declines elections.")
 	g.set("quillway_leading", oneIf[state.Leading], "1 while the node is the acting producer.")
 	g.set("quillway_wide_signature_check", oneIf[ledger.UsesWideCheck()], "1 while signatures are checked with AVX-512 IFMA or AVX2. It falls to 0 if the library ever disagrees.")
 	g.set("quillway_backlog_seconds", c.Backlog().Seconds(), "How long wallets have lately waited, if beyond the limit: here, or by a listed gateway's word.")

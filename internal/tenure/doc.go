@@ -21,7 +21,7 @@ package tenure
 //   - accusation. From, to: any. Layout: `0x08 | evidence`.
 //   - proof. From, to: producer, all; teller, signers. Layout: `0x09 | proof`: a new pledge, lock or signature certificate. Under a
 //     window, listed gateways get no lock certificate.
-//   - complaint. From, to: listed gateway, signers and standing producers. Layout: `0x0a | its height:u64 | waited_ms:u32`.
+//   - complaint. From, to: listed gateway, signers and standing producers, and under a window the acting one. Layout: `0x0a | its height:u64 | waited_ms:u32`.
 //   - abstention. From, to: signer that lost its votes, the asker. Layout: `0x0b | nonce:32 | status | switch:anchor?`, in
 //     place of an answer.
 //   - hush. From, to: signer, teller. Layout: `0x7c | turn`. For 2 s of that turn, the teller sends it no pledge or lock

@@ -13,7 +13,7 @@ import (
 //
 // It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
 // in this file, and never touch its fields. Its timeouts are in watch.go, heads.go, owndelay.go and probe.go; its gateways' complaints
-// in backlog.go, overdue.go, heldover.go, credit.go, inherit.go and overwork.go; and whom it passes over in passover.go and behind.go.
+// in backlog.go, overdue.go, heldover.go, credit.go, inherit.go and overwork.go; and who is passed over in passover.go, behind.go and decline.go.
 type pacemaker struct {
 	*view
 	rules pacedRules
@@ -21,6 +21,7 @@ type pacemaker struct {
 	watch      watch
 	complaints complaints
 	failures   failures
+	setbacks   setbacks
 	slack      time.Duration // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
 	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
 	heldUpAt   time.Time     // when a block last took far longer than that
@@ -179,6 +180,7 @@ func (pm *pacemaker) wantsHandOff() ledger.Cause {
 
 // leaving follows a mandate that is about to be entered. If that is a hand-off just after a head was missing, a quorum missed it too.
 func (pm *pacemaker) leaving(next *ledger.Mandate) {
+	pm.noteSetback(next)
 	w := &pm.watch
 	if pm.inForce() && !next.Turn.Elected() && w.cause == ledger.CauseNone && pm.now.Sub(w.missedHeadAt) < pm.timing.Resend {
 		w.cause = ledger.CauseLate

@@ -1,0 +1,95 @@
+package tenure_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// newQuickBidder is a producer that has followed a standing one for a window of blocks.
+func newQuickBidder(t *testing.T) *observer {
+	o := newObserver(t, withAWindow, func(s *subject) {
+		s.config.Role, s.config.Self, s.config.Crypto = tenure.Producer, winner, tenure.Keys{ChainID: s.chainID, Node: winnerKey}
+	})
+	o.enter(1)
+	o.follows(quickWindow * quickInterval)
+	return o
+}
+
+func (o *observer) follows(span time.Duration) {
+	for began := o.now; o.now.Sub(began) < span; o.signsOwn() {
+		o.passes(quickInterval)
+	}
+}
+
+// takesElections reports whether the producer tells a signer that it could lead.
+func (o *observer) takesElections() bool {
+	o.effects = nil
+	o.hear(o.signer(1), &tenure.Probe{})
+	answers := len(sent[*tenure.Probe](o.subject)) > 0
+	require.Equal(o.t, !answers, o.State().Declines)
+	return answers
+}
+
+// losesTenure has the producer elected, and replaced once some gateways have complained.
+func (o *observer) losesTenure(gateways ...ledger.Key) {
+	o.elect(winner)
+	o.follows(tenure.DefaultTiming.Slack)
+	o.complainOf(loneLimit, gateways...)
+	o.handOff()
+}
+
+func TestAProducerDeclinesElectionsWhileItsHostKeepsPausingIt(t *testing.T) {
+	o, slack := newQuickBidder(t), tenure.DefaultTiming.Slack
+	o.isPaused(slack / 3)
+	require.True(t, o.takesElections())
+	o.follows(slack)
+	o.isPaused(slack / 3)
+	require.False(t, o.takesElections())
+	o.follows(8 * slack)
+	o.isPaused(0)
+	require.True(t, o.takesElections())
+}
+
+func TestAProducerThatKeepsLosingItsTenureDeclinesElectionsForLongerEachTime(t *testing.T) {
+	o, memory := newQuickBidder(t), tenure.DefaultTiming.Memory
+	declinesFor := func(span time.Duration) {
+		o.losesTenure(listed...)
+		o.now = o.now.Add(span - time.Millisecond)
+		require.False(t, o.takesElections())
+		o.now = o.now.Add(time.Millisecond)
+		require.True(t, o.takesElections())
+	}
+	for _, memories := range []time.Duration{2, 4, 8, 16, 16} {
+		declinesFor(memories * memory)
+	}
+	o.elect(winner)
+	o.elect(standing[0])
+	declinesFor(2 * memory)
+}
+
+func TestAProducerThatWasPausedAsItLostItsTenureDeclinesTheNext(t *testing.T) {
+	o := newQuickBidder(t)
+	o.elect(winner)
+	o.isPaused(tenure.DefaultTiming.Slack / 3)
+	o.handOff()
+	require.False(t, o.takesElections())
+}
+
+func TestOneGatewayCannotMakeAProducerDeclineElections(t *testing.T) {
+	o := newQuickBidder(t)
+	o.losesTenure(listed[0])
+	require.True(t, o.takesElections())
+}
+
+func TestAProducerThatDeclinesElectionsStillLeadsATurnThatItIsGiven(t *testing.T) {
+	o := newQuickBidder(t)
+	o.losesTenure(listed...)
+	o.elect(winner)
+	require.True(t, o.State().Leading)
+	require.True(t, o.takesElections(), "the next would change nothing")
+}
