@@ -166,6 +166,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [A bucket is a whole backup](a-whole-backup.md)
 - [Signers vote on a window of heights](a-window-of-heights.md)
+- [Address records](address-records.md)
 - [BBR pauses a busy link every 10 s](bbrs-pause.md)
 - [Many blocks in flight](blocks-in-flight.md)
 - [Trying to make a firm's books wrong](breaking-the-books.md)

@@ -12,4 +12,4 @@
 
 Files stay, for keys that are offline and for signers that the submitter cannot reach. So nothing was deleted. The proposal itself still travels as one public file.
 
-Address records, by which a member would announce its own new address, were not built. Members that move already [find each other](../internal/peer/moved.go), and `--address` records the move.
+[Address records](address-records.md), by which a member announces its own new address, came later.

@@ -145,16 +145,17 @@ func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
 	if w.config.Node == nil || w.backup.tail.Load() == nil || time.Since(w.looked) < relistInterval {
 		return false, nil
 	}
+	unexchanged := w.exchangeAddresses(ctx)
 	unfinished, err := w.backup.listSnapshots(ctx)
 	if err != nil || !w.backsUp() {
 		w.looked = time.Now().Add(tailInterval - relistInterval)
-		return false, err
+		return false, errors.Join(err, unexchanged)
 	}
 	ctx = bucket.WithPace(ctx, uploadBytesPerSecond)
 	if err := w.writeGenesis(ctx); err != nil {
 		return false, err
 	}
-	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.writeLinks(ctx), w.prune(ctx, unfinished))
+	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.writeLinks(ctx), w.prune(ctx, unfinished), unexchanged)
 	if err == nil {
 		w.looked = time.Now()
 	}

@@ -75,5 +75,6 @@ const (
 	Approval             = 0x7a // offers
 	Hush                 = 0x7c // tenure
 	Probe                = 0x6f // tenure
+	CallAddresses        = 0x7e // peer
 	CallApproval         = 0x7b // rollcall
 )

@@ -19,6 +19,9 @@ func (n *Node) isStranger(key ledger.Key) bool {
 	return n.readership != nil && !n.readership.Has(n.chain.Tip(), key)
 }
 
+// IsStranger reports whether a private network keeps its secrets from a key.
+func (n *Node) IsStranger(key ledger.Key) bool { return n.isStranger(key) }
+
 func mayTellStranger(frame byte) bool {
 	return frame == frames.Query || frame == frames.Answer || frame == frames.AnswerWithBucket
 }

@@ -85,10 +85,7 @@ func (m *Mesh) readPreamble(p *pendingConn) (key ledger.Key, known *member, err 
 	if key == m.id.key || m.shuns(key) {
 		return key, nil, errShunned
 	}
-	m.mu.RLock()
-	claimed := m.members[key]
-	m.mu.RUnlock()
-
+	claimed := m.member(key)
 	if claimed != nil && claimed.shows(preamble[len(key):]) && claimed.handshakes.Allow() {
 		m.admission.favour(p)
 		return key, claimed, nil

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -149,8 +150,8 @@ func (l *link) answer(wanted context.Context, body []byte) (reply []byte, err er
 	ctx, cancel := context.WithTimeout(wanted, serveLimit)
 	defer cancel()
 	work := func() int {
-		if key, ok := bytes.CutPrefix(request, []byte(whereCall)); ok && len(key) == len(ledger.Key{}) && !l.nonMember.Load() {
-			reply = l.mesh.whereIs(ledger.Key(key))
+		if body, ok := bytes.CutPrefix(request, []byte{frames.CallAddresses}); ok {
+			reply, err = l.mesh.serveAddresses(l, body)
 		} else {
 			reply, err = l.mesh.handler.Serve(ctx, l.key, request)
 		}

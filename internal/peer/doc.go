@@ -37,6 +37,19 @@ package peer
 //
 // A peer whose reply would be longer than `max_reply` sends a refusal instead. Anything else ends the link.
 //
+// # Address records
+//
+// The mesh answers one call itself, 0x7e. A node makes it to give a member its own record, and to ask for those of the
+// members with which it has no link.
+//
+//	record  = key:32 | sequence:u64 | advertised:bool | address:string | signature:64
+//	request = 0x7e | optional record | list of key:32
+//	reply   = the caller's IP address:bytes | list of record, for those keys and the caller's
+//	book    = list of record, by key; it is the file data/address-book, and the object `addresses` in a bucket
+//
+// The node key signs `"quillway/address/v1" | chain_id | record`, without the signature. The higher sequence wins, and then the
+// higher signature. A record that is not advertised goes only to members. A private network refuses the call to strangers.
+//
 // # Bounds: links
 //
 //   - Connection. From: Anyone. Time: 30 handshakes a second for each member; 600 for all strangers, and 150 for one
@@ -55,3 +68,7 @@ package peer
 //   - Queues for sending. From: Anyone, by not reading. Time: A write that takes 21 s ends the link. Memory: For each link 4
 //     MiB of votes, 32 of bulk and 49 of replies. For all strangers 256 MiB, and for all members' replies 512: the largest
 //     holder loses its link.
+//   - Address record. From: A member that this node dials, or whoever answers for it. Time: 8 calls a second for each link,
+//     with one signature each; 25 signatures for each answer. Memory: One for each member, and 2,048 in all, of 237 bytes
+//     at most. The node sends: Up to 4 questions a second while members have no link. It dials a member's record once in
+//     15 s, after a burst of 6, and once a second where that member has proved its key.

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"net"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -26,6 +25,7 @@ import (
 // An identity proves this node's key and chain to others, and checks theirs.
 type identity struct {
 	key       ledger.Key
+	private   ed25519.PrivateKey
 	versions  versions
 	passLabel string
 	tls       *tls.Config // its ALPN names put the chain id under both sides' signatures
@@ -38,8 +38,7 @@ func newIdentity(config Config) (*identity, error) {
 		return nil, errors.New("the node key is not an ed25519 private key")
 	}
 	// The certificate only carries the key and the card: nobody looks at its dates or issuer.
-	_, port, _ := net.SplitHostPort(config.Listen) // a node need not listen
-	own := card{release: config.Release, oldest: speaks.oldest, port: parsePort(port)}
+	own := card{release: config.Release, oldest: speaks.oldest}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: own.String()}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
@@ -47,6 +46,7 @@ func newIdentity(config Config) (*identity, error) {
 	}
 	return &identity{
 		key:       ledger.KeyOf(private),
+		private:   private,
 		versions:  speaks,
 		passLabel: protocolName(passVersion, config.ChainID),
 		exchange:  x25519.EdPrivateKeyToX25519(voi.PrivateKey(private)),

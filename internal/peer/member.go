@@ -35,7 +35,7 @@ type member struct {
 	// member could get ahead of others again and again by linking slowly.
 	lastTurnAt atomic.Int64
 	silent     atomic.Bool // it did not answer the last knock
-	sought     atomic.Bool // a search for it is under way
+	search     search
 
 	// Handshakes are most of what it costs to form a mesh, so two members avoid making them both ways
 	// at once. This only saves work: join settles the crossings that remain.
@@ -43,6 +43,9 @@ type member struct {
 	incoming int       // its connections to us that are in their handshake
 	outgoing time.Time // when our handshakes with it began; zero if none is under way
 }
+
+// isDialled is false for a member that only has room kept for it, and for nil.
+func (m *member) isDialled() bool { return m != nil && (m.Address != "" || m.Fallback != "") }
 
 // beginOutgoing reports whether this node may start its handshakes: not while the member's are under way.
 func (m *member) beginOutgoing() bool {

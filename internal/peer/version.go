@@ -37,26 +37,17 @@ func (v versions) names(chainID ledger.Hash) (names []string) {
 type card struct {
 	release string
 	oldest  int
-	port    uint16 // on which it listens for peers, or 0
 }
 
 func (c card) String() string {
-	return url.Values{"release": {fmt.Sprintf("%.128s", c.release)}, "oldest": {strconv.Itoa(c.oldest)}, "port": {fmt.Sprint(c.port)}}.Encode()
+	return url.Values{"release": {fmt.Sprintf("%.128s", c.release)}, "oldest": {strconv.Itoa(c.oldest)}}.Encode()
 }
 
 // cardOf leaves at zero whatever the peer does not say, or says badly.
 func cardOf(state tls.ConnectionState) card {
 	fields, _ := url.ParseQuery(state.PeerCertificates[0].Subject.CommonName)
 	oldest, _ := strconv.Atoi(fields.Get("oldest"))
-	return card{release: fields.Get("release"), oldest: oldest, port: parsePort(fields.Get("port"))}
-}
-
-func parsePort(text string) uint16 {
-	port, err := strconv.ParseUint(text, 10, 16)
-	if err != nil {
-		return 0
-	}
-	return uint16(port)
+	return card{release: fields.Get("release"), oldest: oldest}
 }
 
 // A VersionError says that a peer has proved its key and its chain, but speaks no version that this node does.

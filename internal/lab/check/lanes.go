@@ -30,7 +30,7 @@ var (
 	// The quick lane leaves out heavyPackages, whose tests run many whole networks or histories, or another project's server.
 	heavyPackages = regexp.MustCompile(`^(internal/(node|catchup|archive)|internal/lab/(browser|proxy|regtest|seaweed|sim)|test/postgres)$`)
 	// It also leaves out heavyDrills, each of which takes 10 s of a core or more in simulated time.
-	heavyDrills = regexp.MustCompile(`^(archive-gap|bought-ranking|gray|intruders|long-range|lost-data|lost-segment|meddlers|mishaps|money|pockets|any-size|` +
+	heavyDrills = regexp.MustCompile(`^(archive-gap|bought-ranking|gray|intruders|long-range|lost-data|lost-segment|meddlers|mishaps|money|moves|pockets|any-size|` +
 		`mute-relays|overload|owed|far-gateway|flood-in-stall|minute-at-peak|mute-flood|repeated-rival|slow-links|thin-links|power-loss|no-quorum|` +
 		`late-commit|squatting-producer|equivocation|silent-producer|lying-signers|reorg|restore|hostile-stripes|` +
 		`orders|signer-change|settings-change|pace-change|mixed|split-base|throttling-producer|bad-block|long-outage|corrupt)$`)

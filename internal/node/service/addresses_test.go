@@ -10,14 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/dial"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func TestANodeStartsWithTheAddressesThatItLastKnew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &service{config: &Config{Data: "/"}, env: Env{FS: vfs.NewMem()}}
+		s := &service{config: &Config{Data: "/"}, env: Env{FS: vfs.NewMem()}, book: peer.NewAddressBook(ledger.Hash{})}
 		s.recallAddresses()
-		require.NoError(t, durable.WriteFile(s.env.FS, s.addressesPath(), []byte(`{"torn.invalid":["127.0.0.1"],`)))
+		require.NoError(t, durable.WriteFile(s.env.FS, "/"+addressesName, []byte(`{"torn.invalid":["127.0.0.1"],`)))
 		s.recallAddresses()
 		require.NotContains(t, dial.Known(), "torn.invalid")
 

@@ -99,6 +99,7 @@ func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 		onBitcoin + "base.key = 'data/coins'": "apart from the data folder",
 		aGateway + "retention = 'recent'\narchive.bucket = 'history'": "has no archive",
 		aGateway + "stop_waiting_after = '10m'":                       "no use for the setting stop_waiting_after",
+		aGateway + "advertise = 'a:1'":                                "set listen, or remove advertise",
 		aGateway + "archive.window = '0'":                             "set archive.window",
 		aGateway + "archive.lost = ['0-255, 512-767']":                "first and last height",
 		aGateway + "archive.lost = ['511-256']":                       "first and last height",
