@@ -27,6 +27,25 @@ Ten signers, two producers and three keepers ran on four busy cores, with folder
 
 With 50 ms blocks, each of the 227 objects of the tails was in its bucket within 1.5 s of its oldest block. On SeaweedFS, with four signers, 50 ms blocks and 200 transfers a second, the drill `lost-data` resumed in 7.1 s. A restore of millions of accounts has not been timed.
 
+## The newest links
+
+A batch of links went to the bucket only once it was full, so up to 128 final anchors were in none. On a chain that is older than `trace_blocks`, each of those cost a restore a question to every peer for a batch, and then a search for the keeper that could make that one link. [The outside check](the-outside-check.md#what-it-found) found it.
+
+| Option | Verdict |
+|---|---|
+| Fetch single links in parallel | A link leads to the last valid anchor, which is not known until the earlier ones are judged. It would have to be guessed, and anyone can post anchors that spoil the guess. |
+| A keeper makes many links at once from its bucket's heads | The same guess, and a second way of making links. |
+| **Write the newest batch again as it grows** | Chosen. No frame or rule changes, and nothing is deleted. It costs one write of at most 128 links, once in 10 s at most. |
+
+What is left are the anchors that are not final, and those of the last 10 s.
+
+| Across regions, from the restart to the first payment | Before | After |
+|---|---|---|
+| Real processes on three busy cores, 200 anchors, `trace_blocks = 100` | 83 s and 65 s | 12, 14 and 12 s |
+| Simulated time, 120 anchors, one seed | 47 s | 6.7 s |
+
+The second row is now a test, and replaces the script `backup-1.sh`, which gave the first. If the buckets were dead for long before the loss, the anchors of that time still cost round trips each.
+
 ## S3
 
 - A refusal was judged by its status, so an expired token, which AWS sends with 400, counted against the object. It is now judged by its code first.

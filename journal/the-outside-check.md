@@ -65,4 +65,4 @@ Changes of keys, openers, private networks and bulk transfers were each taught f
 Both needed `--distance`. With none, a block is signed before the next is made, and the window is never in use. The check holds packets back in its own process, since not every kernel has `netem`.
 
 - **Among quick blocks in flight, a change of signers was never included.** A producer drained its window only for a switch that needs no vouching. Signers then ended three turns for censoring in each half minute. No fault was needed, only `devnet --quick --regions`. It is fixed.
-- **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is. A node first asks every peer for a batch, then for the one link, and only then moves to the next anchor. With 200 anchors a payment waited 83 s, against 17 s with the default `trace_blocks`. It is open: a keeper could answer for many anchors at once from its bucket's heads.
+- **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is. A node first asks every peer for a batch, then for the one link, and only then moves to the next anchor. With 200 anchors a payment waited 83 s, against 17 s with the default `trace_blocks`. It is [fixed](a-whole-backup.md#the-newest-links).

@@ -26,7 +26,7 @@ type Node interface {
 	Changed() <-chan struct{}
 	Final() uint64
 	Snapshots() []chain.Snapshot
-	// LinkBatch returns the links of the final anchors from a base height on, and where the next batch begins, once this is complete.
+	// LinkBatch returns the links of the final anchors from a base height on, and where the next batch begins, or 0 while this one may grow.
 	LinkBatch(baseHeight uint64) (batch []byte, next uint64)
 	ReadSnapshot(height uint64, take func(piece []byte) error) error
 }

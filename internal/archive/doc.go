@@ -14,7 +14,7 @@ package archive
 //	rivals/segments/FIRST/...         its segments, if an operator set them aside (rivals.go); nothing reads them
 //	snapshots/HEIGHT-HASH/piece-N     the accounts after that block, as peers send them (snapshots.go)
 //	snapshots/HEIGHT-HASH/manifest    signed head | list of each piece's length:u32
-//	links/BASE_HEIGHT                 the links of some final anchors from there on, as peers send them (links.go)
+//	links/BASE_HEIGHT                 the links of some final anchors from there on, as peers send them; the last one grows (links.go)
 //	addresses                         the members' signed address records, as package peer encodes them (addresses.go)
 //	genesis.json                      the network's
 //	balances.bin, balances.bin.N      the opening balances, cut into objects of 16 pieces

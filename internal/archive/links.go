@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -54,26 +55,28 @@ func (a *Archive) readBatch(ctx context.Context, baseHeight uint64) (links linkB
 	return links, err
 }
 
-// writeLinks writes the batches that are complete. After a start, or a change of the bucket, it begins with the last that is there.
+// writeLinks writes the newest batch again as it grows, since each anchor that no batch covers costs a restore several round
+// trips. After a start, or a change of the bucket, it begins with the last batch that is there.
 func (w *snapshotWriter) writeLinks(ctx context.Context) error {
 	if epoch := locked(&w.table, func() uint64 { return w.table.epoch }); w.nextBatch == 0 || epoch != w.linksEpoch {
 		starts, err := w.listBatches(ctx)
 		if err != nil {
 			return err
 		}
-		w.nextBatch, w.linksEpoch = slices.Max(append(starts, w.config.Genesis.Base.Height+1)), epoch
+		w.nextBatch, w.linksEpoch, w.lastBatch = slices.Max(append(starts, w.config.Genesis.Base.Height+1)), epoch, nil
 	}
 	for ctx.Err() == nil {
 		batch, next := w.config.Node.LinkBatch(w.nextBatch)
-		if next <= w.nextBatch {
-			break
-		}
-		if len(batch) > 0 {
+		if len(batch) > 0 && !bytes.Equal(batch, w.lastBatch) {
 			if err := w.put(ctx, batchName(w.nextBatch), batch); err != nil {
 				return err
 			}
+			w.lastBatch = batch
 		}
-		w.nextBatch = next
+		if next <= w.nextBatch {
+			break
+		}
+		w.nextBatch, w.lastBatch = next, nil
 	}
 	return nil
 }

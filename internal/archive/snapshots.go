@@ -138,6 +138,7 @@ type snapshotWriter struct {
 	*Archive
 	looked                time.Time
 	nextBatch, linksEpoch uint64 // see writeLinks
+	lastBatch             []byte // as it was last written at nextBatch
 	opened                bool   // it has tried the opening balances, and this node has no sound file of them
 }
 

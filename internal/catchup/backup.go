@@ -146,7 +146,7 @@ func (s *Syncer) LinkBatch(baseHeight uint64) (batch []byte, next uint64) {
 		batch, next = codec.Encode(&links), max(links[len(links)-1].BaseHeight, baseHeight+1) // that base block may have more
 	}
 	if len(links) < linksPerBatch && s.tracker.View().Fork.Tip().Height < next+2*fewLinkedBaseBlocks {
-		return nil, 0
+		return batch, 0
 	}
 	return batch, next
 }

@@ -165,6 +165,25 @@ func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T)
 	})
 }
 
+func TestABucketHasTheLinkOfEachFinalAnchorBeforeItsBatchIsFull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startBackedUp(t, 500*time.Millisecond)
+		for range 2 {
+			for range ledger.FinalDepth + 1 {
+				c.pay()
+				c.anchor()
+			}
+			time.Sleep(12 * time.Second)
+			first := c.genesis.Base.Height + 1
+			kept, next := c.gateway.syncer.LinkBatch(first)
+			require.Zero(t, next, "the batch should not be full")
+			require.NotEmpty(t, kept)
+			require.Equal(t, [][]byte{kept}, c.gateway.Archive().Backup().LinkBatches(t.Context(), first))
+		}
+	})
+}
+
 // A slowRecent disk takes several blocks' time to open each file of a signer's newest blocks.
 type slowRecent struct {
 	vfs.FS
