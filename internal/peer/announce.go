@@ -23,8 +23,8 @@ import (
 
 const (
 	addressRound = time.Second
-	// reannounceAfter is the pause before a peer that did not keep this node's record is offered it again.
-	reannounceAfter  = time.Minute
+	// A peer that did not keep this node's record is offered it again, after pauses that double up to maxAnnouncePause.
+	maxAnnouncePause = time.Minute
 	addressCallLimit = 4 * time.Second
 	// keysPerCall and one record fit in a request.
 	keysPerCall = 24
@@ -68,6 +68,7 @@ type announcement struct {
 	// Only keepAnnouncing uses these.
 	offered   *addressRecord
 	offeredAt time.Time
+	pause     time.Duration
 
 	kept   atomic.Pointer[addressRecord] // by the peer, as of its last answer
 	seenAt atomic.Pointer[netip.Addr]    // nil until the peer has answered, which an earlier release never does
@@ -121,8 +122,11 @@ func (m *Mesh) announce(l *link) {
 	a, own := &l.announcement, m.book.find(m.id.key)
 	kept := a.kept.Load()
 	settled := a.seenAt.Load() != nil && (own == nil || kept != nil && *kept == *own)
-	if !settled && (a.offered != own || time.Since(a.offeredAt) >= reannounceAfter) {
-		a.offered, a.offeredAt = own, time.Now()
+	if a.offered != own {
+		a.offered, a.pause = own, 0
+	}
+	if !settled && time.Since(a.offeredAt) >= a.pause {
+		a.offeredAt, a.pause = time.Now(), min(2*max(a.pause, addressRound), maxAnnouncePause)
 		m.workers.Go(func() { m.callForAddresses(l, addressRequest{own: own}) })
 	}
 }

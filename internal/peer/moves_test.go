@@ -166,6 +166,19 @@ func TestMembersBehindNATAreFoundWhereTheyAdvertise(t *testing.T) {
 	})
 }
 
+func TestAPeerThatWasBehindIsSoonOfferedARecordAgain(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		behind := w.stay(0)
+		behind.Want(nil)
+		w.start(1, "198.51.100.1:7")
+		time.Sleep(foundWithin)
+		require.Empty(t, behind.addressOf(1))
+		behind.Want(w.members)
+		time.Sleep(foundWithin)
+		require.Equal(t, "198.51.100.1:7", behind.addressOf(1))
+	})
+}
+
 func TestASavedBookFindsMembersThoughNoneHasStayed(t *testing.T) {
 	inWorld(t, 3, func(t *testing.T, w *world) {
 		last, a := w.stay(0), w.start(1, "198.51.100.1:7")
