@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -70,6 +71,19 @@ func TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost(t *testing.T) {
 		c := loseLockedBlock(t)
 		c.start()
 		c.requireBlocksAt(c.gateway)
+	})
+}
+
+func TestBlocksGoOnWhenALockedBlockIsLostBesideTheVotesToo(t *testing.T) {
+	if knownbug.Expect(t, "the chain stays stopped") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := loseLockedBlockAfter(t, 0, loseEveryBlock)
+		c.start()
+		height := c.gateway.Chain().Tip().Height
+		time.Sleep(2 * time.Minute)
+		require.Greater(t, c.gateway.Chain().Tip().Height, height, "the chain stays stopped")
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestAWriteThatNeverReturnedIsRepeatedWithinAMinute(t *testing.T) {
@@ -51,5 +53,23 @@ func TestAfterALongHangOfAMountEveryObjectIsTriedAsSoonAsTheNameAnswers(t *testi
 			require.Less(t, time.Since(began), 5*time.Minute)
 		}
 		require.NoError(t, in.Put(t.Context(), "object", nil))
+	})
+}
+
+func TestAnObjectThatHasHungForHalfAnHourIsWrittenSoonAfterItIsMended(t *testing.T) {
+	if knownbug.Expect(t, "it is not tried again") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		mendedAt := time.Now().Add(35 * time.Minute)
+		in := folderThat(func(errorfs.Op) error {
+			if time.Now().Before(mendedAt) {
+				<-t.Context().Done()
+			}
+			return nil
+		})
+		for ; in.Put(t.Context(), "object", nil) != nil; time.Sleep(10 * time.Second) {
+			require.Less(t, time.Since(mendedAt), 10*time.Minute, "it is not tried again")
+		}
 	})
 }

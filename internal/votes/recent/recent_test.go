@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -194,4 +195,18 @@ func TestALockSavesTheCertificatesThatNoBlockHasTakenAlong(t *testing.T) {
 	c.height = 2
 	require.NoError(t, l.Keep(c.branchTo(3)))
 	require.NotNil(t, l.Signed(2))
+}
+
+func TestTheVotesCoverADeadBucketForAQuarterOfAnHourOfEmptyQuickBlocks(t *testing.T) {
+	if knownbug.Expect(t, "the first block is gone") {
+		return
+	}
+	const blocksInAMinute = 1200
+	c := &fakeChain{isQuick: true}
+	l, err := Open(vfs.NewMem(), "votes", c)
+	require.NoError(t, err)
+	c.growTo(t, l, 13*blocksInAMinute)
+	require.True(t, c.isIn(l, 1))
+	c.growTo(t, l, 15*blocksInAMinute)
+	require.True(t, c.isIn(l, 1), "the first block is gone")
 }
