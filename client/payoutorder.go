@@ -14,16 +14,12 @@ import (
 // ErrAllPaid says that a payout has no row left to pay.
 var ErrAllPaid = errors.New("every row has been paid already")
 
-// ErrTooManyRows says that a payout's unpaid rows do not fit in one bulk transfer. Split them, and have one payout paid before
-// you draft the next.
-var ErrTooManyRows = errors.New("too many rows for one order")
-
 // DraftPayout begins a payout whose keys are elsewhere, so it suits a wallet from NewKeylessWallet. It leaves out the payments
 // that are paid already, and refuses the others as SendAll would. Each is a plain payment with a Ref. All have the first one's fee
-// and expiry, which is by default OrderLifetime. They must fit in one bulk transfer: see ErrTooManyRows.
+// and expiry, which is by default OrderLifetime.
 //
-// Co-signers sign it as they do an order, and then SubmitPayout sends it. If another transfer of the account's comes first,
-// draft it again.
+// Co-signers sign it as they do an order, and then SubmitPayout sends it. If another transfer of the account's comes before its
+// first part, draft it again.
 func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.Payout, error) {
 	orders := make([]*order, len(payments))
 	for i, p := range payments {
@@ -36,7 +32,7 @@ func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.P
 	if err := cmp.Or(checkPayments(payments), w.needRefs(ctx)); err != nil {
 		return nil, err
 	}
-	unpaid, nonce, err := w.findUnpaid(ctx, orders)
+	unpaid, account, err := w.findUnpaid(ctx, orders)
 	if err != nil {
 		return nil, err
 	}
@@ -46,16 +42,13 @@ func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.P
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if fit := w.rowsThatFit(unpaid.rows); fit < len(unpaid.rows) {
-		return nil, fmt.Errorf("%w: only the first %d of the %d unpaid rows fit", ErrTooManyRows, fit, len(unpaid.rows))
-	}
 	cost, err := w.checkTerms(payments, unpaid.signed)
 	if err := cmp.Or(w.checkNew(payments, unpaid.signed), err, w.checkFunds(cost, w.spare())); err != nil {
 		return nil, err
 	}
-	terms := w.completeOrder(payments[0], nonce)
-	terms.Memo = nil
-	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, unpaid.rows)
+	terms := w.completeOrder(payments[0], account.Nonce)
+	terms.Memo, terms.Since = nil, account.Height
+	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, w.inParts(unpaid.rows))
 }
 
 type unpaidRows struct {
@@ -63,87 +56,124 @@ type unpaidRows struct {
 	signed []ledger.Transfer // by the payment's place: nil unless it is paid
 }
 
-// findUnpaid returns a nonce below which no transfer has the ref of one of the rows.
-func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaidRows, nonce uint64, _ error) {
+// findUnpaid returns a proof of the account, up to which no transfer has the ref of one of the rows.
+func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaidRows, account Account, _ error) {
 	if _, err := w.newAdmission(orders); err != nil {
-		return unpaid, 0, err
+		return unpaid, account, err
 	}
 	if _, err := w.client.Account(ctx, w.key); err != nil { // the prices must rest on a recent proof
-		return unpaid, 0, w.asRefusal(err)
+		return unpaid, account, w.asRefusal(err)
 	} else if err := w.refresh(ctx, time.Now()); err != nil {
-		return unpaid, 0, err
+		return unpaid, account, err
 	}
-	account := w.provenAccount()
+	account = w.provenAccount()
 	if err := w.follow(ctx, orders, account); err != nil {
-		return unpaid, 0, err
+		return unpaid, account, err
 	}
 	unpaid.signed = make([]ledger.Transfer, len(orders))
 	for i, o := range orders {
 		switch p := o.payment; {
 		case !o.isUsed() && (o.old != nil || o.Old != nil || !o.isClear || o.Clear.Nonce < account.Nonce):
-			return unpaid, 0, fmt.Errorf("payment %d: an earlier release or network may have paid %q; settle that with the keys at hand", i+1, o.text)
+			return unpaid, account, fmt.Errorf("payment %d: an earlier release or network may have paid %q; settle that with the keys at hand", i+1, o.text)
 		case !o.isUsed():
 			unpaid.rows = append(unpaid.rows, ledger.Row{To: p.To, Amount: p.Amount, Memo: p.Memo, Ref: o.ref})
 		case o.use.Transfer == nil:
-			return unpaid, 0, fmt.Errorf("payment %d: %q was paid by a transfer that cannot be read; leave it out", i+1, o.text)
+			return unpaid, account, fmt.Errorf("payment %d: %q was paid by a transfer that cannot be read; leave it out", i+1, o.text)
 		case o.use.judgedBy(p.wasSignedAs).Verdict().Do != once.Paid:
-			return unpaid, 0, fmt.Errorf("payment %d: %w: %q has been closed, or has paid other terms, in %s", i+1, ErrRefReused, o.text, o.use.ID)
+			return unpaid, account, fmt.Errorf("payment %d: %w: %q has been closed, or has paid other terms, in %s", i+1, ErrRefReused, o.text, o.use.ID)
 		default:
 			unpaid.signed[i] = o.use.Transfer
 		}
 	}
 	if unpaid.rows == nil {
-		return unpaid, 0, ErrAllPaid
+		return unpaid, account, ErrAllPaid
 	}
-	return unpaid, account.Nonce, nil
+	return unpaid, account, nil
 }
 
-// rowsThatFit is how many of the first rows one bulk transfer holds. The caller holds w.mu.
-func (w *Wallet) rowsThatFit(rows []ledger.Row) int {
-	count, listed := 1, listedRowBytes+len(rows[0].Memo)
-	for ; count < min(len(rows), ledger.MaxBulkRows); count++ {
-		listed += listedRowBytes + len(rows[count].Memo)
-		if listed > mostListedBytes || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > w.settings.MaxBulkBlockBytes() {
-			break
+// inParts cuts rows into as few bulk transfers as hold them. The caller holds w.mu.
+func (w *Wallet) inParts(rows []ledger.Row) (parts [][]ledger.Row) {
+	for len(rows) > 0 {
+		count, listed := 1, listedRowBytes+len(rows[0].Memo)
+		for ; count < min(len(rows), ledger.MaxBulkRows); count++ {
+			listed += listedRowBytes + len(rows[count].Memo)
+			if listed > mostListedBytes || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > w.settings.MaxBulkBlockBytes() {
+				break
+			}
+		}
+		parts, rows = append(parts, rows[:count]), rows[count:]
+	}
+	return parts
+}
+
+// SubmitPayout is Submit for a payout that has its signatures, and returns an outcome for each part. Calling it again is always safe.
+//
+// Once the first part is confirmed, the others are valid for as long as the window of refs has it, whatever else the account sends.
+// After that they stay Pending until they expire, and the gateways say that they have lapsed. A confirmed part may have skipped
+// some rows: see Transfer.SkippedRows. To pay whatever is left, draft the payout again.
+//
+// Rather than have rows skipped for want of funds, it sends nothing more, and returns ErrInsufficientFunds with the outcomes so far.
+func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, options Options) ([]Outcome, error) {
+	parts, err := payout.Finish()
+	if err := cmp.Or(err, c.checkGoal(options.Wait)); err != nil {
+		return nil, err
+	}
+	outcomes, all := c.newOutcomes(parts)
+	if err := c.checkCovered(ctx, all); err != nil {
+		return outcomes, err
+	}
+	if followers := all[1:]; len(followers) > 0 {
+		led, err := c.Submit(ctx, parts[:1], Options{})
+		if err != nil {
+			return nil, err
+		}
+		if outcomes[0] = led[0]; !led[0].Paid() {
+			for _, o := range followers { // none can be confirmed without it
+				o.Status, o.Reason = led[0].Status, led[0].Reason
+			}
+			return outcomes, nil
+		} else if err := c.checkCovered(ctx, followers); err != nil {
+			return outcomes, err
 		}
 	}
-	return count
+	return c.Submit(ctx, parts, options)
 }
 
-// SubmitPayout is Submit for a payout that has its signatures. Calling it again is always safe.
-//
-// A confirmed payout may have skipped some rows: see Transfer.SkippedRows. To pay those, draft it again. Rather than have rows
-// skipped for want of funds, it sends nothing and fails with ErrInsufficientFunds.
-func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, options Options) (Outcome, error) {
-	bulk, err := payout.Finish()
-	if err := cmp.Or(err, c.checkGoal(options.Wait)); err != nil {
-		return Outcome{}, err
-	} else if err := c.checkCovered(ctx, bulk); err != nil {
-		return Outcome{}, err
-	}
-	outcomes, err := c.Submit(ctx, []ledger.Transfer{bulk}, options)
-	if err != nil {
-		return Outcome{}, err
-	}
-	return outcomes[0], nil
-}
-
-// checkCovered fails if it is a bulk transfer's turn, and its sender is proven to lack the funds for it.
-func (c *Client) checkCovered(ctx context.Context, bulk ledger.Transfer) error {
-	account, err := c.Account(ctx, bulk.From())
-	if err != nil || account.Nonce != bulk.SignedNonce() || bulk.ExpiredAfter(&account.Proof.Header) {
+// checkCovered fails if it is the turn of some parts of a payout, and their sender is proven to lack the funds for those that are left.
+// It may decide the outcomes of those that an earlier call has paid.
+func (c *Client) checkCovered(ctx context.Context, parts []*Outcome) error {
+	first := parts[0].Transfer
+	account, err := c.Account(ctx, first.From())
+	if err != nil || first.Leads() && account.Nonce != first.SignedNonce() || first.ExpiredAfter(&account.Proof.Header) {
 		return nil //nolint:nilerr // Submit waits out whatever is wrong
 	}
 	settings, err := c.Settings(ctx)
 	if err != nil {
 		return nil //nolint:nilerr // likewise
 	}
-	currency, cost := settings.Currencies().Of(bulk.Currency()), bulk.Fee()
+	currency, cost := settings.Currencies().Of(first.Currency()), uint64(0)
+	for _, part := range parts {
+		cost += costOf(part.Transfer)
+	}
+	spare := account.Balance - min(account.Balance, currency.Reserve)
+	for i := 0; cost > spare && first.Follows() && i < len(parts); i++ {
+		if found, err := c.Check(ctx, parts[i].Transfer); err != nil {
+			return nil //nolint:nilerr // likewise
+		} else if found.Paid() && found.Height <= account.Height {
+			cost, *parts[i] = cost-costOf(parts[i].Transfer), found
+		}
+	}
+	if cost > spare {
+		return fmt.Errorf("%w: %s has %s to spend, and the payout needs %s", ErrInsufficientFunds, first.From().Address(), currency.Format(spare), currency.Format(cost))
+	}
+	return nil
+}
+
+// costOf is what a bulk transfer costs if all its rows are paid.
+func costOf(bulk ledger.Transfer) uint64 {
+	cost := bulk.Fee()
 	for _, row := range bulk.Rows() {
 		cost += row.Amount
 	}
-	if spare := account.Balance - min(account.Balance, currency.Reserve); cost > spare {
-		return fmt.Errorf("%w: %s has %s to spend, and the payout needs %s", ErrInsufficientFunds, bulk.From().Address(), currency.Format(spare), currency.Format(cost))
-	}
-	return nil
+	return cost
 }

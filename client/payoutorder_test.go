@@ -15,30 +15,77 @@ func (r *rig) approvedPayout(clerk *client.Wallet, payments []client.Payment) *l
 	return payout
 }
 
+func (r *rig) clerk() (*client.Client, *client.Wallet) {
+	r.Seal()
+	c := r.connect(r.honest)
+	return c, c.NewKeylessWallet(ledger.KeyOf(ledger.DevKey(0)), ledger.Policy{}, nil)
+}
+
+func (r *rig) submitPayout(c *client.Client, payout *ledger.Payout) (statuses []client.Status) {
+	for _, o := range must(c.SubmitPayout(r.minute(), payout, client.Options{})) {
+		statuses = append(statuses, o.Status)
+	}
+	return statuses
+}
+
 // The row is paid in another way, and the window forgets it, before whoever holds the signed file sends that.
 func TestAnOvertakenPayoutPaysNoRowAgain(t *testing.T) {
 	withRefs(t, func(r *rig) {
-		c, payments := r.connect(r.honest), wages(0, 960)
-		clerk := c.NewKeylessWallet(ledger.KeyOf(ledger.DevKey(0)), ledger.Policy{}, nil)
-		_, err := clerk.DraftPayout(r.minute(), payments)
-		require.ErrorIs(r, err, client.ErrTooManyRows)
-		require.ErrorContains(r, err, "only the first 959 of the 960 unpaid rows fit")
-		overtaken := r.approvedPayout(clerk, payments[:959])
-		r.pays(r.wallet(r.honest), payments[958])
+		c, clerk := r.clerk()
+		payments := wages(0, 960)
+		overtaken := r.approvedPayout(clerk, payments)
+		r.pays(r.wallet(r.honest), payments[959])
 		r.turnWindow()
 
-		require.Equal(r, client.Rejected, r.submit(c, must(overtaken.Finish())).Status)
-		require.Equal(r, client.Rejected, must(c.SubmitPayout(r.minute(), overtaken, client.Options{})).Status)
+		parts := must(overtaken.Finish())
+		require.Contains(r, r.submit(c, parts[1]).Reason, "lapsed")
+		require.Equal(r, client.Rejected, r.submit(c, parts[0]).Status)
+		require.Equal(r, []client.Status{client.Rejected, client.Rejected}, r.submitPayout(c, overtaken))
 		require.EqualValues(r, 1, r.kinds()[ledger.Pay])
-		must(c.SubmitPayout(r.minute(), r.approvedPayout(clerk, payments), client.Options{}))
+		r.submitPayout(c, r.approvedPayout(clerk, payments))
 		require.EqualValues(r, len(payments), r.kinds()[ledger.Pay])
 
-		_, err = clerk.DraftPayout(r.minute(), payments)
+		_, err := clerk.DraftPayout(r.minute(), payments)
 		require.ErrorIs(r, err, client.ErrAllPaid)
 		payments[3].Amount++
 		_, err = clerk.DraftPayout(r.minute(), payments)
 		require.ErrorIs(r, err, client.ErrRefReused)
 		_, err = clerk.Send(r.minute(), invoice(1), client.Options{})
 		require.ErrorContains(r, err, "no keys")
+	})
+}
+
+func TestAPayoutThatIsLeftHalfDoneLapsesAndItsNextDraftHasTheRest(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		c, clerk := r.clerk()
+		payments := wages(0, 960)
+		payout := r.approvedPayout(clerk, payments)
+		r.turnWindow()
+		require.True(r, r.submit(c, must(payout.Finish())[0]).Paid())
+		r.turnWindow()
+		require.Equal(r, []client.Status{client.Confirmed, client.Pending}, r.submitPayout(c, payout))
+		require.Equal(r, []client.Status{client.Confirmed}, r.submitPayout(c, r.approvedPayout(clerk, payments)))
+		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 960, ledger.Bulk: 2}, r.kinds())
+	})
+}
+
+func TestAPayoutGoesOnOnlyWhileTheBalanceCoversWhatIsLeft(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		r.SetSettings(func(s *ledger.Settings) { s.SetRefWindow(ledger.RefWindow{}) })
+		c, clerk := r.clerk()
+		payout, other := r.approvedPayout(clerk, wages(0, 2000)), r.connect(r.honest).NewWallet(ledger.DevKey(1), nil)
+		parts := must(payout.Finish())
+		must(c.Submit(r.minute(), parts[:2], client.Options{}))
+		balance, _ := r.Account(ledger.KeyOf(ledger.DevKey(0)))
+		r.pays(r.wallet(r.honest), client.Payment{To: shop, Amount: balance - 5*uint64(parts[2].RowCount()) + 1})
+
+		outcomes, err := c.SubmitPayout(r.minute(), payout, client.Options{})
+		require.ErrorIs(r, err, client.ErrInsufficientFunds)
+		require.Equal(r, []bool{true, true, false}, []bool{outcomes[0].Paid(), outcomes[1].Paid(), outcomes[2].Paid()})
+		r.pays(other, client.Payment{To: ledger.KeyOf(ledger.DevKey(0)), Amount: 1})
+		for range 2 {
+			require.Equal(r, []client.Status{client.Confirmed, client.Confirmed, client.Confirmed}, r.submitPayout(c, payout))
+		}
+		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 2001, ledger.Bulk: 3}, r.kinds())
 	})
 }

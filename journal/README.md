@@ -194,6 +194,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [One choice of pace](one-choice-of-pace.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
 - [Overload among quick blocks](overload-among-quick-blocks.md)
+- [A payout in parts](payouts-in-parts.md)
 - [A proof of the present](proof-of-the-present.md)
 - [Receiving follows a plan](receiving-plans.md)
 - [How transfers with refs wait](refs-in-pools.md)

@@ -57,15 +57,11 @@ Approvals take days, and a claim lapses after 4,096 blocks.
 | Bulk transfers that all carry the draft's claim | All but the first lapse in about two hours, or in nine minutes on a full network. |
 | The same, each with the nonce that it expects | That is a false checkpoint, and wallets count receipts from those in confirmed transfers. |
 | Bulk transfers with exact nonces, sent in turn | Built, and taken out: a row could be paid twice |
-| **One bulk transfer with an exact nonce** | Chosen |
+| One bulk transfer with an exact nonce | Chosen at first, and then replaced by [parts that follow a lead](payouts-in-parts.md) |
 
 **Several parts were built, and taken out before any release.** A later part's claim is true only if the parts ahead of it took the nonces between. `SubmitPayout` saw to that, and the ledger cannot. Say that a row was paid in another way, the window dropped its ref, and the account came to the very nonce of that row's part. Whoever held the signed file could then send the part, and a test showed the row paid twice. At first we put parts behind an option with a warning, which is no fix. Commit 90e2a9b6 has the code and that test.
 
-A single order has no such gap: its nonce was the account's when its refs were proven unused, so any other payment ends it. The file now has room for only one transfer, and one with `parts` is refused. That deleted the option, the cutting into parts with a first one of random size, the checks that parts belong together, the payout's own id, and the sending in turn.
-
-**So the goal of 50,000 rows in one approval is not met.** They take 50 orders or more, one after another. With parts, in one run on a busy machine with 500 ms blocks, the 47,986 rows that were left of 50,000 took 24 s.
-
-A rule that a transfer may *follow* a ref in the window would close the gap. Each later part would name the ref of the one ahead, and be valid only once that is confirmed. It could also let other payments come between the parts, if a row's ref that they use is still in the window then. It needs a new rule in the ledger.
+A single order had no such gap: its nonce was the account's when its refs were proven unused, so any other payment ended it. But 50,000 rows took 50 orders, until [a new rule](payouts-in-parts.md) closed the gap.
 
 The clerk's store does not note a draft, or a row that an approver refused could never be corrected. Only the texts of its refs are kept, so that the usual checks of later payouts work once the rows are paid.
 

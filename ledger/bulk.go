@@ -13,7 +13,7 @@ import (
 
 // A bulk transfer puts many payments under one signature. It is a ref transfer of 0 to oneself, whose body ends with this:
 //
-//	extension = network:8 | salt:16 | count:u16 | size:u32 | SHA-256(rows) | rows:size | outcome
+//	extension = network:8 | salt:16 | count:u16, plus 0x8000 in a part (see parts.go) | size:u32 | SHA-256(rows) | rows:size | outcome
 //	row       = to:32 | amount:u64 | memo_length:u8, plus 0x80 if a ref follows | memo | ref:16
 //	outcome   = number:u64 | a bit for each row, from the low end of each byte: 1 if it is paid
 //
@@ -104,7 +104,7 @@ func (t Transfer) RowCount() int {
 	if !t.IsBulk() {
 		return 0
 	}
-	return int(binary.BigEndian.Uint16(t[t.extensionAt()+bulkCountAt:]))
+	return int(binary.BigEndian.Uint16(t[t.extensionAt()+bulkCountAt:]) &^ (partBit << 8))
 }
 
 // listedBytes is the size of a bulk's rows, as it lists them. It is capped, so that no sum overflows.

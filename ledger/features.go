@@ -58,7 +58,7 @@ const (
 	KeyChanges Feature = 4
 	// Openers lets a currency name the accounts that alone add records to the state, so that it needs no reserve.
 	Openers Feature = 4
-	// BulkTransfers put many payments under one signature.
+	// BulkTransfers put many payments under one signature, and let several be the parts of one payout: see parts.go.
 	BulkTransfers Feature = 4
 )
 

@@ -177,7 +177,7 @@ func (o *Order) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// read also takes a leg of an exchange, and a payout's bulk transfer.
+// read also takes a leg of an exchange, and a part of a payout.
 func (o *Order) read(data []byte) error {
 	file, err := readOrderFile(data)
 	if err != nil {

@@ -45,6 +45,7 @@ type Network struct {
 	sealedAt time.Time
 	places   map[ledger.Hash]place
 	refs     map[ledger.Stub][]place // a ref has a second only if a wallet has signed a false claim
+	leads    map[ledger.Stub]uint64  // the height of each payout's first part
 	pool     []ledger.Transfer
 	gateways map[string]*Gateway // by host
 }
@@ -97,7 +98,7 @@ func found(genesis *ledger.Genesis, signers *ledgertest.Signers, opening state) 
 	genesis.Opening = ledger.Opening{Accounts: uint64(len(opening)), Supply: Funded * Opening, Root: root}
 	return &Network{
 		Genesis: genesis, tip: genesis.Tip(), signers: signers, blocks: []block{{Signed: genesis.Tip().Signed, state: opening}},
-		sealedAt: time.Now(), places: map[ledger.Hash]place{}, refs: map[ledger.Stub][]place{}, gateways: map[string]*Gateway{},
+		sealedAt: time.Now(), places: map[ledger.Hash]place{}, leads: map[ledger.Stub]uint64{}, refs: map[ledger.Stub][]place{}, gateways: map[string]*Gateway{},
 	}
 }
 
@@ -174,7 +175,7 @@ func (n *Network) Fork(height uint64) *Network {
 	defer n.mu.Unlock()
 	fork := &Network{
 		Genesis: n.Genesis, Stalled: true, tip: n.Genesis.Tip(), signers: n.signers, blocks: slices.Clone(n.blocks[:height+1]),
-		sealedAt: time.Now(), places: maps.Clone(n.places), refs: map[ledger.Stub][]place{}, gateways: map[string]*Gateway{},
+		sealedAt: time.Now(), places: maps.Clone(n.places), leads: maps.Clone(n.leads), refs: map[ledger.Stub][]place{}, gateways: map[string]*Gateway{},
 	}
 	maps.DeleteFunc(fork.places, func(_ ledger.Hash, at place) bool { return at.height > height })
 	for _, b := range fork.blocks[1:] {

@@ -18,7 +18,8 @@ func (n *Network) placeObstacle(sender account, t ledger.Transfer) string {
 	case !t.HasRef():
 	case len(uses) > 0 && uses[len(uses)-1].height > floor:
 		return api.CodeRefUsed
-	case t.SignedNonce() < sender.Nonce && t.Since() < max(floor, 1):
+	case t.SignedNonce() >= sender.Nonce:
+	case t.Follows() && n.leads[t.LeadStub()] <= floor, !t.Follows() && t.Since() < max(floor, 1):
 		return api.CodeLapsed
 	}
 	return ""
@@ -31,6 +32,9 @@ func (n *Network) floor() uint64 {
 func (n *Network) noteRef(t ledger.Transfer, at place) {
 	if t.HasRef() {
 		n.refs[t.Stub()] = append(n.refs[t.Stub()], at)
+	}
+	if t.Leads() {
+		n.leads[t.LeadStub()] = at.height
 	}
 }
 

@@ -38,7 +38,7 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 		return api.CodeBelowReserve
 	case ofOpening != "":
 		return ofOpening
-	case t.SignedNonce() > sender.Nonce || t.Since() > n.tip.Height:
+	case t.SignedNonce() > sender.Nonce || t.Since() > n.tip.Height || t.Follows() && t.SignedNonce() == sender.Nonce:
 		return api.CodeNonceTooFar
 	}
 	return ""

@@ -246,7 +246,7 @@ func newSignOrderCommand() *cobra.Command {
 no network. What it shows is read from the very bytes that you would sign.
 
 A signature cannot be withdrawn. It is good until the order expires, or another
-transfer uses its nonce.
+transfer uses its nonce. Once a payout has begun, other transfers no longer end it.
 
 Only for an exchange does it ask QUILLWAY_GATEWAYS, to prove that the order expires
 soon. Otherwise whoever signs last could wait for the rate to move. Offline, give --until.`,

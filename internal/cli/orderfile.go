@@ -75,7 +75,7 @@ func parseOrder(data []byte) (orderFile, error) {
 			return nil, errors.New("not an order: it has both a transfer and an exchange")
 		}
 		order = tradeOrder{new(ledger.Trade)}
-	} else if fields["bulk"] != nil {
+	} else if fields["parts"] != nil {
 		order = payoutOrder{new(ledger.Payout)}
 	}
 	return order, order.UnmarshalJSON(data)

@@ -77,8 +77,8 @@ func (s *shell) start(line string) func(interrupt bool) (int, string) {
 	}
 }
 
-// startHeld is start through a gateway that holds some requests until release is called. It returns once the first is held.
-func (s *shell) startHeld(line string, holds func(*http.Request) bool) (release func(), end func(interrupt bool) (int, string)) {
+// holding returns the flags for a gateway that holds some requests until release is called. Reached is closed once the first is held.
+func (s *shell) holding(holds func(*http.Request) bool) (flags string, reached chan struct{}, release func()) {
 	target, err := url.Parse(s.network.Manifest().Gateways[0])
 	require.NoError(s, err)
 	released, release := context.WithCancel(s.Context())
@@ -93,7 +93,13 @@ func (s *shell) startHeld(line string, holds func(*http.Request) bool) (release 
 		gateway.ServeHTTP(w, r)
 	}))
 	s.Cleanup(front.Close)
-	end = s.start(line + " --genesis devnet/genesis.json --gateways " + front.URL)
+	return " --genesis devnet/genesis.json --gateways " + front.URL, reached, release
+}
+
+// startHeld is start through such a gateway. It returns once the first request is held.
+func (s *shell) startHeld(line string, holds func(*http.Request) bool) (release func(), end func(interrupt bool) (int, string)) {
+	flags, reached, release := s.holding(holds)
+	end = s.start(line + flags)
 	select {
 	case <-reached:
 	case <-time.After(5 * time.Minute):

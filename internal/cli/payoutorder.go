@@ -20,12 +20,9 @@ const draftAgain = "run the same `quillway send --csv` with a new --order, which
 
 type payoutOrder struct{ *ledger.Payout }
 
-func (o payoutOrder) preview() []ledger.Transfer { return []ledger.Transfer{o.Preview()} }
+func (o payoutOrder) preview() []ledger.Transfer { return o.Preview() }
 
-func (o payoutOrder) finish() ([]ledger.Transfer, error) {
-	t, err := o.Finish()
-	return []ledger.Transfer{t}, err
-}
+func (o payoutOrder) finish() ([]ledger.Transfer, error) { return o.Finish() }
 
 func (o payoutOrder) merge(other orderFile) error {
 	if payout, ok := other.(payoutOrder); ok {
@@ -42,8 +39,6 @@ func (f *sendFlags) writePayout(ctx context.Context, cmd *cobra.Command, p *paye
 	payout, err := p.DraftPayout(ctx, payments)
 	if errors.Is(err, client.ErrAllPaid) {
 		return show(cmd, f.asJSON, map[string]int{"count": 0}, "Every row is paid already, so no order was written.\n")
-	} else if errors.Is(err, client.ErrTooManyRows) {
-		return fmt.Errorf("%w. Split the file, and have each piece approved and paid in turn, under a --ref of its own. Any rows that are paid already must keep their --ref, or they are paid again", err)
 	} else if err != nil {
 		return withFrozenLines(err, read.Rows)
 	}
@@ -62,7 +57,7 @@ func (f *sendFlags) writePayout(ctx context.Context, cmd *cobra.Command, p *paye
 }
 
 func showPayout(cmd *cobra.Command, asJSON bool, order payoutOrder, known currencies, last string) error {
-	t := order.Preview()
+	t := order.Preview()[0]
 	report := struct {
 		ID      ledger.Hash  `json:"id"`
 		From    string       `json:"from"`
@@ -96,7 +91,7 @@ func listRows(cmd *cobra.Command, order orderFile, known currencies) error {
 	if !ok {
 		return errors.New("only a payout has rows")
 	}
-	currency, out := known.shown(payout.Preview().Currency()), csv.NewWriter(cmd.OutOrStdout())
+	currency, out := known.shown(payout.Preview()[0].Currency()), csv.NewWriter(cmd.OutOrStdout())
 	lines := [][]string{{"to", "amount", "memo"}}
 	for _, row := range payout.Rows() {
 		memo := strconv.QuoteToGraphic(string(row.Memo))
@@ -110,30 +105,36 @@ func listRows(cmd *cobra.Command, order orderFile, known currencies) error {
 
 func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, order payoutOrder, wait client.Status, asJSON bool) error {
 	const maxShown = 10
-	bulk := order.Preview()
-	if err := readAsCosigner(c, bulk); err != nil {
+	if err := readAsCosigner(c, order.Preview()[0]); err != nil {
 		return err
 	}
-	outcome, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait})
+	outcomes, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait})
+	if outcomes == nil {
+		return stopped
+	}
 	report := struct {
 		Paid     int   `json:"paid"`
 		Pending  int   `json:"pending"`
 		Rejected int   `json:"rejected"`
 		Skipped  []int `json:"skipped,omitempty"` // the rows' numbers, from 1
 	}{}
-	text := ""
-	switch {
-	case outcome.Status == client.Rejected:
-		report.Rejected = bulk.RowCount()
-	case !outcome.Paid():
-		report.Pending = bulk.RowCount()
-	default:
-		for _, row := range outcome.Transfer.SkippedRows() {
-			if report.Skipped = append(report.Skipped, row+1); len(report.Skipped) <= maxShown {
-				text += fmt.Sprintf("row %d was skipped: its ref is used, its receiver may not be paid that, or the funds ran out\n", row+1)
+	text, first, reasons := "", 1, map[client.Status]string{}
+	for _, o := range outcomes {
+		count, skipped := o.Transfer.RowCount(), o.Transfer.SkippedRows()
+		switch reasons[o.Status] = oneLine(o.Reason); {
+		case o.Status == client.Rejected:
+			report.Rejected += count
+		case !o.Paid():
+			report.Pending += count
+		default:
+			report.Paid += count - len(skipped)
+		}
+		for _, row := range skipped {
+			if report.Skipped = append(report.Skipped, first+row); len(report.Skipped) <= maxShown {
+				text += fmt.Sprintf("row %d was skipped: its ref is used, its receiver may not be paid that, or the funds ran out\n", first+row)
 			}
 		}
-		report.Paid = bulk.RowCount() - len(report.Skipped)
+		first += count
 	}
 	if err := show(cmd, asJSON, report, "%s%d paid, %d skipped, %d pending, %d rejected.\n", text, report.Paid, len(report.Skipped), report.Pending, report.Rejected); err != nil {
 		return exitError{err, exitUndecided}
@@ -141,12 +142,12 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 	switch {
 	case stopped != nil:
 		return exitError{fmt.Errorf("%w; run this again once that is mended", stopped), exitUndecided}
-	case report.Rejected > 0:
-		return exitError{fmt.Errorf("this order is rejected (%s); %s", oneLine(outcome.Reason), draftAgain), exitRejected}
 	case report.Pending > 0:
-		return exitError{fmt.Errorf("this order is pending (%s); run this again, or if the fee has risen, %s", oneLine(outcome.Reason), draftAgain), exitUndecided}
+		return exitError{fmt.Errorf("some rows are pending (%s); run this again, or if they have lapsed or the fee has risen, %s", reasons[client.Pending], draftAgain), exitUndecided}
+	case report.Rejected > 0:
+		return exitError{fmt.Errorf("the unpaid rows of this order are rejected (%s); %s", reasons[client.Rejected], draftAgain), exitRejected}
 	case report.Skipped != nil:
 		return exitError{errors.New("some rows were skipped; " + draftAgain), exitRejected}
 	}
-	return verdict(wait, outcome)
+	return verdict(wait, outcomes...)
 }

@@ -3,9 +3,12 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +35,7 @@ func TestTheGuideToApprovalsWorks(t *testing.T) {
 // The account has changed its keys, the clerk has none of them, and each approver has one and no network.
 func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	t.Parallel()
+	const rows = 50_000
 	s := withMoney(t, func(o *devnet.Options) { o.BlockInterval = 500 * time.Millisecond })
 	approvers, policy := [2]*shell{newShell(t, s.network), newShell(t, s.network)}, "keys policy board --needed 2"
 	for _, approver := range approvers {
@@ -43,18 +47,15 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	s.quillway(0, "keys new cold")
 	s.quillway(0, "rekey cold --spender board --keep-master --from dev:20")
 	s.quillway(0, "keys link firm "+s.address("cold")+" --spender board")
-	const rows, piece = 1980, 990
-	writeWages := func(name string, from, to int) {
+	writeWages := func(name string, count int) {
 		file := new(strings.Builder)
-		for i := from; i < to; i++ {
-			fmt.Fprintf(file, "%s,0.07,%c\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), 'a'+i/piece)
+		for i := range count {
+			fmt.Fprintf(file, "%s,0.07,%d\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), i)
 		}
 		s.write(name, "to,amount,memo\n"+file.String())
 	}
-	writeWages("wages.csv", 0, rows)
-	writeWages("a.csv", 0, piece)
-	writeWages("b.csv", piece, rows)
-	writeWages("early.csv", piece, piece+10)
+	writeWages("wages.csv", rows)
+	writeWages("early.csv", 10)
 	s.quillway(0, fmt.Sprintf("send firm %dUSD --from dev:20", rows/10))
 	funded := s.account("firm")
 
@@ -71,64 +72,73 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 		}
 		return drafted.Count, "order submit" + submit
 	}
-	const payFirst, paySecond = "send --csv a.csv --ref january-a", "send --csv b.csv --ref january-b"
-	require.Contains(t, s.quillway(1, "send --csv wages.csv --ref january --from firm --order first"), "only the first 990 of the 1980 unpaid rows fit. Split the file")
-	count, submit := approve("first", payFirst)
-	require.Equal(t, piece, count)
+	const payAll = "send --csv wages.csv --ref january"
+	count, overtaken := approve("first", payAll)
+	require.Equal(t, rows, count)
 
 	signed, err := os.ReadFile(filepath.Join(approvers[0].dir, "first"))
 	require.NoError(t, err)
-	s.write("edited", strings.Replace(string(signed), ledger.KeyOf(ledger.DevKey(59)).String(), ledger.KeyOf(ledger.DevKey(2)).String(), 1))
-	require.Contains(t, approvers[1].quillway(1, "order show "+s.dir+"/edited"+genesis), "the rows are not those that were signed")
+	var file struct {
+		Parts []json.RawMessage `json:"parts"`
+	}
+	require.NoError(t, json.Unmarshal(signed, &file))
+	file.Parts = slices.Delete(file.Parts, 7, 8)
+	shortened, err := json.Marshal(file)
+	require.NoError(t, err)
+	payee := ledger.KeyOf(ledger.DevKey(59)).String()
+	at := strings.LastIndex(string(signed), payee)
+	for refusal, edited := range map[string]string{
+		"the rows are not those that were signed": string(signed[:at]) + ledger.KeyOf(ledger.DevKey(2)).String() + string(signed[at+len(payee):]),
+		"one is missing": string(shortened),
+	} {
+		s.write("edited", edited)
+		require.Contains(t, approvers[1].quillway(1, "order sign "+s.dir+"/edited --out edited"+genesis), refusal)
+		require.NoFileExists(t, filepath.Join(approvers[1].dir, "edited"))
+	}
 	require.Contains(t, s.quillway(1, "order submit "+approvers[0].dir+"/first"), "1 of the 2 signatures")
 
-	killWhen := func(isTime func() bool) {
-		submitting := s.command(t.Context(), "sh", "-c", "exec quillway "+submit)
-		require.NoError(t, submitting.Start())
-		for !isTime() {
-			time.Sleep(10 * time.Millisecond)
-		}
-		_, _ = submitting.Process.Kill(), submitting.Wait() // it may have ended
-	}
-	began := time.Now()
-	killWhen(func() bool { return time.Since(began) > 150*time.Millisecond })
-	killWhen(func() bool { return s.account("firm").Nonce > funded.Nonce })
-	require.Contains(t, s.quillway(0, submit), "990 paid, 0 skipped")
-
-	_, overtaken := approve("second", paySecond)
-	s.write("urgent.csv", "to,amount\n"+s.address("dev:21")+",0.50\n")
-	_, submit = approve("urgent", "send --csv urgent.csv --ref urgent")
+	// A payment that comes before the first part ends the whole order.
+	_, submit := approve("early", "send --csv early.csv --ref january")
 	s.quillway(0, submit)
 	var stopped struct{ Paid, Rejected int }
 	s.json(exitRejected, overtaken, &stopped)
-	require.Equal(t, []int{0, piece}, []int{stopped.Paid, stopped.Rejected})
+	require.Equal(t, []int{0, rows}, []int{stopped.Paid, stopped.Rejected})
+	count, submit = approve("rest", payAll)
+	require.Equal(t, rows-10, count)
 
-	_, submit = approve("early", "send --csv early.csv --ref january-b")
-	s.quillway(0, submit)
-	count, submit = approve("rest", paySecond)
-	require.Equal(t, piece-10, count)
-
-	var parts []json.RawMessage
-	for _, name := range []string{"first", "rest"} {
-		data, err := os.ReadFile(filepath.Join(s.dir, name))
-		require.NoError(t, err)
-		var file struct{ Bulk json.RawMessage }
-		require.NoError(t, json.Unmarshal(data, &file))
-		parts = append(parts, file.Bulk)
+	// One that comes after it ends nothing. A run that is to be killed gets only so many bytes through, so it is sure to be unfinished.
+	killAfter := func(bytes int64) (nonce uint64) {
+		var sent atomic.Int64
+		flags, reached, _ := s.holding(func(r *http.Request) bool {
+			return r.URL.Path == "/v1/transfers/batch" && sent.Add(r.ContentLength)-r.ContentLength >= bytes
+		})
+		before, submitting := s.account("firm").Nonce, s.command(t.Context(), "sh", "-c", "exec quillway "+submit+flags)
+		require.NoError(t, submitting.Start())
+		for <-reached; s.account("firm").Nonce == before; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.NoError(t, submitting.Process.Kill())
+		require.Error(t, submitting.Wait())
+		return s.account("firm").Nonce
 	}
-	for field, refusal := range map[string]string{"parts": `unknown field "parts"`, "bulk": `"bulk" is one transfer`} {
-		s.write("several", fmt.Sprintf(`{%q: [%s, %s]}`, field, parts[0], parts[1]))
-		require.Contains(t, approvers[0].quillway(1, "order sign "+s.dir+"/several --out several"+genesis), refusal)
-		require.NoFileExists(t, filepath.Join(approvers[0].dir, "several"))
-		require.Contains(t, s.quillway(1, "order submit several"), refusal)
+	began := time.Now()
+	require.Less(t, killAfter(1), uint64(2*ledger.MaxBulkRows))
+	s.write("urgent.csv", "to,amount\n"+s.address("dev:21")+",0.50\n")
+	_, urgent := approve("urgent", "send --csv urgent.csv --ref urgent")
+	s.quillway(0, urgent)
+	require.Less(t, killAfter(1<<20), uint64(rows))
+	for range 2 {
+		require.Contains(t, s.quillway(0, submit), fmt.Sprint(rows-10, " paid, 0 skipped, 0 pending, 0 rejected"))
+		t.Logf("all were paid %v after the first run began", time.Since(began))
 	}
 
-	s.quillway(0, submit)
-	s.quillway(0, submit)
+	require.Contains(t, s.quillway(0, payAll+" --from firm --order last"), "Every row is paid already")
+	withKeys := payAll + " --from firm"
+	for _, approver := range approvers {
+		withKeys += " --key " + filepath.Join(approver.dir, ".config", "quillway", "keys", "mine.key")
+	}
+	t.Log(s.quillway(0, withKeys))
 	require.EqualValues(t, 8*rows+51, funded.Balance-s.account("firm").Balance, "each row was paid once, with its fee")
-	for _, draft := range []string{payFirst, paySecond} {
-		require.Contains(t, s.quillway(0, draft+" --from firm --order last"), "Every row is paid already")
-	}
 	s.quillway(0, "audit --dir devnet")
 }
 

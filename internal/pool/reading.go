@@ -15,6 +15,7 @@ type Reading struct {
 	floor      uint64 // of the window of refs
 	dateMillis uint64 // of that block, or of an earlier one
 	refUsed    bool
+	lacksLead  bool // the transfer follows a lead that the window does not have
 	// keys is why the transfer's signers cannot sign for its sender, and approval why a rekey's master cannot approve it.
 	keys, approval error
 }
@@ -47,7 +48,7 @@ func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading 
 			if r.Account = senders[i]; withWindow && t.HasRef() {
 				r.refUsed, next = used[next], next+1
 			}
-			if withWindow && !r.readKeys(chain, t) {
+			if withWindow && (!r.readKeys(chain, t) || !r.readLead(chain, t)) {
 				r = ReadOne(chain, t)
 			}
 			readings = append(readings, r)
@@ -59,7 +60,7 @@ func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading 
 // ReadOne is Read for one transfer.
 func ReadOne(chain Ledger, t ledger.Transfer) Reading {
 	for {
-		if r := readSender(chain, t); r.readKeys(chain, t) {
+		if r := readSender(chain, t); r.readKeys(chain, t) && r.readLead(chain, t) {
 			return r
 		}
 	}
@@ -113,7 +114,7 @@ func (r *Reading) Spent(t ledger.Transfer) error {
 		return nil
 	case !t.HasRef():
 		return ErrNonceUsed
-	case t.Since() == 0 || t.Since() < r.floor:
+	case t.Since() == 0 || r.lacksLead || t.Since() < r.floor && !t.Follows():
 		return ErrLapsed
 	}
 	return nil
@@ -143,6 +144,9 @@ func (r *Reading) RuledOut(t ledger.Transfer) error {
 func (r *Reading) Ahead(t ledger.Transfer) uint64 {
 	if r.keys != nil {
 		return 0
+	}
+	if t.SignedNonce() == r.Nonce && t.Follows() {
+		return 1
 	}
 	return t.SignedNonce() - min(t.SignedNonce(), r.Nonce)
 }

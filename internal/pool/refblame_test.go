@@ -104,8 +104,13 @@ func checkRefQueue(t require.TestingT, set *pendingSet, s *sender) (all []*entry
 	}
 	require.Equal(t, [2]uint64{uint64(len(all)), cost}, [2]uint64{uint64(s.refs.count), s.refs.cost})
 	for i, e := range all {
-		alarms, number := set.alarmOf(e)
-		require.True(t, e.executable == (i < counted) && set.find(e.transfer()) == e && alarms.rows[number].entries[e.alarmAt] == e)
+		if e.ref.alarm == alarmLead {
+			require.True(t, set.followers[e.transfer().LeadStub()][e])
+		} else {
+			alarms, number := set.alarmOf(e)
+			require.Same(t, e, alarms.rows[number].entries[e.alarmAt])
+		}
+		require.True(t, e.executable == (i < counted) && set.find(e.transfer()) == e)
 		require.True(t, !e.executable || countedIn(e.ref.rival) == e, "two rivals are executable")
 	}
 	return all
@@ -119,6 +124,7 @@ type bench struct {
 	draft                  *accounts.Draft
 	taken                  []ledger.Transfer
 	unheard, unheardByPool []*ledger.Block
+	parts                  []ledger.Transfer // of all payouts so far
 }
 
 var benchGateway = ledger.Key{'g', 0}
@@ -172,6 +178,10 @@ func (b *bench) drawTransfer(t *rapid.T) ledger.Transfer {
 // Senders here overspend through two gateways, repeat refs, cancel, and sign claims that are old or early. The producer is honest, and has
 // room for all. So no transfer with a ref may keep its clock through a block that was filled after the producer had it.
 func TestAnHonestProducerNeverLeavesARefWithItsClockRunning(t *testing.T) {
+	checkClocks(t, (*bench).drawTransfer)
+}
+
+func checkClocks(t *testing.T, draw func(*bench, *rapid.T) ledger.Transfer) {
 	rapid.Check(t, func(t *rapid.T) {
 		b := &bench{testLedger: newLedger(t, genesis)}
 		defer b.Close()
@@ -182,7 +192,7 @@ func TestAnHonestProducerNeverLeavesARefWithItsClockRunning(t *testing.T) {
 		config := Config{Genesis: genesis, Self: benchGateway, Ledger: b.testLedger, Network: nowhere{}}
 		b.outbox, b.pool, b.draft = NewOutbox(config), NewPool(config), b.Draft()
 		b.outbox.Direct(ledger.Turn{}, ledger.Key{'p'})
-		batch := rapid.SliceOfN(rapid.Custom(b.drawTransfer), 1, 5)
+		batch := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) ledger.Transfer { return draw(b, t) }), 1, 5)
 		t.Repeat(map[string]func(*rapid.T){
 			"submit": func(t *rapid.T) {
 				transfers := batch.Draw(t, "batch")
@@ -242,6 +252,9 @@ func checkCounted(t require.TestingT, set *pendingSet) {
 				continue
 			}
 			holds := accounts.CheckClaim(transfer, account, height+1, r.floor) == nil
+			if transfer.Follows() {
+				holds = accounts.CheckFollower(transfer, account, height+1, !r.lacksLead) == nil
+			}
 			if e.executable {
 				require.True(t, holds && set.rules.CheckFunds(transfer, left) == nil)
 				left -= transfer.Cost()

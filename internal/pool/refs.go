@@ -203,7 +203,7 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // obstacleByRef says why an entry that waits by ref cannot be counted now, but for its rivals.
 func (set *pendingSet) obstacleByRef(s *sender, t ledger.Transfer) error {
-	if err := accounts.CheckClaim(t, s.account, set.newest+1, set.floor); err != nil {
+	if err := set.checkClaim(t, s.account); err != nil {
 		return err
 	}
 	balance := s.uncommitted()
@@ -332,7 +332,8 @@ const (
 	alarmHeight      alarm = iota // the chain reaches the claim's height
 	alarmNonce                    // the account reaches the claim's nonce
 	alarmFloor                    // the window's floor passes the claim's height, after which the entry needs its exact nonce
-	alarmNoncePassed              // the account passes that nonce, and the entry has lapsed
+	alarmNoncePassed              // the account passes that nonce, and the entry has lapsed, unless that was its lead's doing
+	alarmLead                     // the window drops the lead that the entry follows: see parts.go
 )
 
 func newAlarms() timetable { return newTimetable(func(e *entry) *int32 { return &e.alarmAt }) }
@@ -357,7 +358,11 @@ func (set *pendingSet) setAlarm(e *entry) {
 		e.ref.alarm = alarmHeight
 	case e.nonce > e.sender.account.Nonce:
 		e.ref.alarm = alarmNonce
-	case since >= set.floor:
+	case e.nonce < e.sender.account.Nonce && set.hasLead(e.transfer()):
+		e.ref.alarm = alarmLead
+		set.followers.add(e)
+		return
+	case since >= set.floor && !e.transfer().Follows():
 		e.ref.alarm = alarmFloor
 	default:
 		e.ref.alarm = alarmNoncePassed
@@ -367,13 +372,17 @@ func (set *pendingSet) setAlarm(e *entry) {
 }
 
 func (set *pendingSet) clearAlarm(e *entry) {
+	if e.ref.alarm == alarmLead {
+		set.followers.remove(e)
+		return
+	}
 	alarms, number := set.alarmOf(e)
 	alarms.remove(number, e)
 }
 
 // ringAlarm removes an entry that has lapsed, and otherwise sets its next alarm. It must be followed by release and reconcile.
 func (set *pendingSet) ringAlarm(e *entry) {
-	if e.ref.alarm == alarmNoncePassed {
+	if e.ref.alarm == alarmNoncePassed && !set.hasLead(e.transfer()) {
 		set.remove(e, fateLapsed)
 		return
 	}

@@ -76,7 +76,7 @@ func (r *rig) requireNothingWaits() {
 	r.Helper()
 	for _, set := range []*pendingSet{r.gateways[0].pending, r.gateways[1].pending, r.pool.pending} {
 		checkPendingSet(r, set)
-		require.Zero(r, set.count+set.closes+set.byFloor.count+set.byHeight.count+set.byDeadline.count+set.lastMinute.count+len(set.stuck))
+		require.Zero(r, set.count+set.closes+set.byFloor.count+set.byHeight.count+set.byDeadline.count+set.lastMinute.count+len(set.stuck)+len(set.followers))
 		require.Empty(r, slices.Collect(set.refs.all))
 	}
 }

@@ -87,6 +87,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	set.floor, _ = set.ledger.Window(nil, nil)
 	set.eachUpTo(&set.byHeight, block.Height, touch, set.ringAlarm)
 	set.eachUpTo(&set.byFloor, set.floor, touch, set.ringAlarm)
+	set.dropLeaderless(touch)
 	set.height = block.Height
 	now := set.now()
 	for some := range slices.Chunk(touched, warmBatch) {

@@ -93,6 +93,8 @@ class Vectors(unittest.TestCase):
         for v in (v for signed in bulk["bulks"] for v in signed["block"]):
             t = fields(unhex(v["transfer"]))
             self.assertEqual((chain.id(unhex(v["transfer"])).hex(), t.to.hex(), t.amount, t.memo.hex()), (v["id"], v["to"], v["amount"], v["memo"]))
+        for v in json.loads((folder / "../../ledger/testdata/payout.json").read_text(encoding="utf-8"))["parts"]:
+            self.assertEqual(chain.id(unhex(v["transfer"])).hex(), v["id"])
         for v in bulk["malformed"]:
             with self.subTest(v["why"]):
                 self.assertRaises(Invalid, read_transfer, unhex(v["transfer"]))

@@ -117,7 +117,7 @@ func (r *rig) everyQuestion() map[string]question {
 		r.pays(r.honest.NewWallet(ledger.DevKey(8), nil), client.Payment{Kind: ledger.Rekey, Approval: must(order.Finish())})
 		payout = must(clerk(r.honest).DraftPayout(r.ctx, wages))
 		require.NoError(r, payout.Sign(ledger.DevKey(10)))
-		require.True(r, must(r.honest.SubmitPayout(r.ctx, payout, plainly)).Paid())
+		require.True(r, must(r.honest.SubmitPayout(r.ctx, payout, plainly))[0].Paid())
 	}
 	hasRole := func(is func(*client.Client, context.Context, ledger.Key, client.Keys, ledger.Policy) (bool, error), policy ledger.Policy) question {
 		return func(ctx context.Context, c *client.Client) (any, error) {
@@ -294,8 +294,8 @@ func (r *rig) everyQuestion() map[string]question {
 			if payout == nil {
 				return "no refs", stored(c).Prepare(ctx)
 			}
-			outcome, err := c.SubmitPayout(ctx, payout, plainly)
-			return fates(err, outcome)
+			outcomes, err := c.SubmitPayout(ctx, payout, plainly)
+			return fates(err, outcomes...)
 		},
 		"NewRefund": func(ctx context.Context, c *client.Client) (any, error) {
 			refund, err := c.NewWallet(ledger.DevKey(1), nil).NewRefund(ctx, paid.ID, 0, "")

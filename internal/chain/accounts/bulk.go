@@ -174,7 +174,9 @@ func (d *Draft) applyBulk(t ledger.Transfer, r *bulkReading, f form) error {
 	}
 	from := d.touch(&sender)
 	from.Nonce, from.Fenced = from.Nonce+1, true
-	d.stubs.add(stub)
+	if d.stubs.add(stub); t.Leads() {
+		d.stubs.add(d.seekLead(t))
+	}
 	d.noteDeadline(t)
 	d.transfers++
 

@@ -38,6 +38,11 @@ const (
 	rowsEnterWindow     rule = "a paid row's ref enters the window"
 	usedRowIsSkipped    rule = "a row whose stub is in the window is skipped"
 	claimCoversRows     rule = "a bulk transfer's claim holds for each of its rows"
+	partsNeedTheirLead  rule = "a later part of a payout waits for its lead"
+	leadIsRemembered    rule = "that lead is in the window"
+	leadIsExact         rule = "a lead has its exact nonce"
+	onlyLeadIsFollowed  rule = "no later part stands in for the lead"
+	followingIsNeeded   rule = "a later part cannot go by its claim alone"
 	oldKeysAreRefused   rule = "a transfer from before a change of keys is refused"
 	keysLeaveNonce      rule = "a change of keys leaves the nonce as it is"
 	onlyUnnamedEnd      rule = "only an unnamed ref is rejected by a change of keys"
@@ -53,6 +58,9 @@ type signed struct {
 	rows     [3]int // the refs of a bulk transfer's rows, which may repeat
 	rowCount int
 	isRow    bool
+
+	payout  int // above 0 in each part of one
+	follows bool
 }
 
 type proof struct {
@@ -103,8 +111,21 @@ func (w *world) isInPlace(t signed, account proof, height int) bool {
 	if t.tagged {
 		return t.nonce == account.nonce && (!account.fenced || !w.has(fenceRefusesTags))
 	}
+	if t.follows && (w.has(followingIsNeeded) || w.hasLead(t)) {
+		return t.nonce < account.nonce && t.since < height && w.hasLead(t)
+	}
 	isRemembered := t.since > 0 && (t.since >= w.net.floor || !w.has(sinceIsRemembered))
 	return t.nonce <= account.nonce && t.since < height && (t.nonce == account.nonce || isRemembered)
+}
+
+func (w *world) hasLead(part signed) bool {
+	among := w.history
+	if w.has(leadIsRemembered) {
+		among = w.net.stubsAbove(w.net.floor)
+	}
+	return !w.has(partsNeedTheirLead) || slices.ContainsFunc(among, func(u signed) bool {
+		return u.payout == part.payout && (!u.follows || !w.has(onlyLeadIsFollowed))
+	})
 }
 
 // nodesAgree keeps the model in step with the code.
@@ -117,6 +138,8 @@ func (w *world) nodesAgree(t signed, account proof, height int, isInPlace bool) 
 	require.NoError(w.t, err)
 	if t.tagged {
 		return isInPlace == (t.nonce == account.nonce && accounts.CheckFence(order.Preview(), sender) == nil)
+	} else if t.follows {
+		return isInPlace == (accounts.CheckFollower(order.Preview(), sender, uint64(height), w.hasLead(t)) == nil)
 	}
 	return isInPlace == (accounts.CheckClaim(order.Preview(), sender, uint64(height), uint64(w.net.floor)) == nil)
 }
@@ -240,10 +263,31 @@ func (w *world) order() {
 	if t.closes && !w.has(rejectionNeedsClose) {
 		w.rejected[ref] = true
 	}
-	if !t.closes && !isMarked && w.IntN(3) == 0 {
-		t = w.inBulk(t, b)
+	switch form := w.IntN(6); {
+	case t.closes || isMarked || form > 2:
+		w.signed = append(w.signed, t)
+	case form > 0 || b.at.height == 0:
+		w.signed = append(w.signed, w.inBulk(t, b))
+	default:
+		w.signParts(t, b)
 	}
-	w.signed = append(w.signed, t)
+}
+
+// signParts makes a payout of a payment and others. The account need not have its fence.
+func (w *world) signParts(t signed, b book) {
+	if t.payout = len(w.signed) + 1; w.has(leadIsExact) {
+		t.since = 0
+	}
+	w.signed = append(w.signed, w.inBulk(t, b))
+	for range 1 + w.IntN(3) {
+		if t.ref, t.since, t.follows = w.IntN(w.refs), b.at.height, true; !b.has(t.ref) {
+			w.signed = append(w.signed, w.inBulk(t, b))
+		}
+	}
+}
+
+func (b book) has(ref int) bool {
+	return slices.ContainsFunc(b.entries, func(u signed) bool { return u.ref == ref })
 }
 
 // inBulk puts a payment into a bulk transfer, with others whose refs the book lacks. A ref that came with a proof is for later
@@ -253,7 +297,7 @@ func (w *world) inBulk(t signed, b book) signed {
 	t.rows[0], t.rowCount, t.ref, t.unnamed = t.ref, 1, w.unnamed, true
 	for range w.IntN(len(t.rows)) {
 		ref := w.IntN(w.refs)
-		if !w.has(claimCoversRows) || !slices.ContainsFunc(b.entries, func(u signed) bool { return u.ref == ref }) {
+		if !w.has(claimCoversRows) || !b.has(ref) {
 			t.rows[t.rowCount], t.rowCount = ref, t.rowCount+1
 		}
 	}
@@ -268,7 +312,7 @@ func (w *world) expire() {
 	t, b := w.signed[w.IntN(len(w.signed))], w.follow(w.open())
 	isLate := t.deadline != 0 && b.at.date >= t.deadline && (t.unnamed || !w.has(onlyUnnamedExpire))
 	isEnded := b.at.generation > t.generation && (t.unnamed || !w.has(onlyUnnamedEnd))
-	if !b.stopped && t.chain == b.chain && (isLate || isEnded) && !slices.ContainsFunc(b.entries, func(u signed) bool { return u.ref == t.ref }) {
+	if !b.stopped && t.chain == b.chain && (isLate || isEnded) && !b.has(t.ref) {
 		w.rejected[t.ref] = true
 	}
 }
@@ -333,7 +377,7 @@ func TestTheModelNeedsEachOfItsRules(t *testing.T) {
 	for _, without := range []rule{
 		stubIsUnused, sinceIsRemembered, fenceRefusesTags, blockMeetsDeadlines, sinceWaitsForFence, receiptsMatchNonce, receiptsAreDistinct,
 		unknownTagStops, rejectionNeedsClose, onlyUnnamedExpire, noncesAreCarried, rowsRaiseNonce, rowsEnterWindow, usedRowIsSkipped, claimCoversRows,
-		oldKeysAreRefused, keysLeaveNonce, onlyUnnamedEnd,
+		oldKeysAreRefused, keysLeaveNonce, onlyUnnamedEnd, partsNeedTheirLead, leadIsRemembered, leadIsExact, onlyLeadIsFollowed, followingIsNeeded,
 	} {
 		isSafe := true
 		for seed := uint64(0); isSafe && seed < 20_000; seed++ {

@@ -10,6 +10,9 @@ import (
 // Suppose that A and then B have one ref. B's claim says that A came after B's since, so the account's nonce has passed
 // B's, and CheckClaim needs B's since to be at least the floor. A's block is then above the floor, so its stub is in
 // the window, and B gets ErrRefUsed.
+//
+// If B is, or is a row of, a part that follows a payout's lead, CheckFollower needs the lead's stub to be in the window. The lead
+// had B's nonce as its exact one, so A is the lead or came after it. Blocks are dropped oldest first, so again A's stub is there.
 
 // Why Apply refuses a transfer of an account that uses refs. Each is for good.
 var (
@@ -35,6 +38,20 @@ func CheckClaim(t ledger.Transfer, sender Account, height, floor uint64) error {
 	return nil
 }
 
+// CheckFollower takes the place of CheckClaim for a part that follows a payout's lead. The lead's stub may be in the window, or
+// earlier in the block. Once the nonce has passed, a stub that is missing can never come.
+func CheckFollower(t ledger.Transfer, sender Account, height uint64, hasLead bool) error {
+	switch {
+	case t.ExpiredAt(height):
+		return ErrExpired
+	case t.SignedNonce() >= sender.Nonce || t.Since() >= height:
+		return ErrNonceAhead
+	case !hasLead:
+		return ErrLapsed
+	}
+	return nil
+}
+
 // CheckFence refuses a transfer with a tag from the owner of an account that uses refs. Only the store of the wallet that
 // signed such a transfer knows its ref, so a newer wallet may have paid that ref again.
 func CheckFence(t ledger.Transfer, sender Account) error {
@@ -53,6 +70,9 @@ func (d *Draft) checkPlace(t ledger.Transfer, sender Account, stub *soughtStub) 
 		return ErrNonceUsed
 	case t.ExpiredAt(d.Height()) || t.ExpiredOn(d.leastDateMillis):
 		return ErrExpired
+	case t.Follows():
+		lead := d.seekLead(t)
+		return CheckFollower(t, sender, d.Height(), lead.isUsed || d.stubs.has(lead))
 	case t.HasRef():
 		return CheckClaim(t, sender, d.Height(), d.window.floor)
 	}
@@ -127,8 +147,20 @@ func (d *Draft) seekInWindow(transfers []ledger.Transfer, sought []soughtStub) (
 		}
 	}
 	if hasAny {
-		d.state.ring.find(sought, &d.window)
-		findIn(d.layersAbove(d.window.floor), sought)
+		d.findInWindow(sought)
 	}
 	return hasAny
+}
+
+// seekLead looks in earlier blocks for the stub of a part's lead.
+func (d *Draft) seekLead(part ledger.Transfer) *soughtStub {
+	sought := make([]soughtStub, 1)
+	sought[0].seek(part.LeadStub())
+	d.findInWindow(sought)
+	return &sought[0]
+}
+
+func (d *Draft) findInWindow(sought []soughtStub) {
+	d.state.ring.find(sought, &d.window)
+	findIn(d.layersAbove(d.window.floor), sought)
 }

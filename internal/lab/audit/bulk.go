@@ -13,8 +13,9 @@ import (
 const (
 	kindBulk, kindSkipped = 11, 12
 
-	rowFlag       = 0x10 // of a transfer's first byte
-	listedRefFlag = 0x80 // of a listed row's memo's length
+	rowFlag       = 0x10   // of a transfer's first byte
+	listedRefFlag = 0x80   // of a listed row's memo's length
+	partFlag      = 0x8000 // of a bulk's count
 	mostRows      = 1024
 
 	networkBytes, saltBytes, markBytes = 8, 16, 32
@@ -32,6 +33,8 @@ type bulkFields struct {
 	feeEach    uint64
 	hasMemo    bool
 	isFollowed bool // by just its rows
+	isPart     bool
+	lead       shortID // the stub that a payout's first part leaves, and its others need
 }
 
 // A rowState is what a row's bulk transfer says of it.
@@ -45,13 +48,21 @@ type rowState struct {
 
 // readBulk takes the bytes that have been read so far. A bulk pays no fee itself, since its rows do.
 func (t *transfer) readBulk(take func(int) []byte, sofar func() []byte, hasMemo bool) {
-	b := &bulkFields{network: take(networkBytes + saltBytes)[:networkBytes], count: int(binary.BigEndian.Uint16(take(2))), feeEach: t.fee, hasMemo: hasMemo}
+	network, salt, count := take(networkBytes), take(saltBytes), int(binary.BigEndian.Uint16(take(2)))
+	b := &bulkFields{network: network, count: count &^ partFlag, isPart: count&partFlag != 0, feeEach: t.fee, hasMemo: hasMemo}
+	if b.isPart {
+		sum := sha256.Sum256(slices.Concat([]byte("quillway/lead/v1"), t.from[:], binary.BigEndian.AppendUint64(nil, t.nonce), salt))
+		b.lead = shortID(sum[:])
+	}
 	size := min(binary.BigEndian.Uint32(take(4)), 1<<20)
 	b.hash = ledger.Hash(take(len(b.hash)))
 	b.head = sofar()
 	b.listed, b.number, b.paid = take(int(size)), binary.BigEndian.Uint64(take(8)), take((b.count+7)/8)
 	t.bulk, t.fee, t.kept = b, 0, b.feeEach*uint64(b.count)
 }
+
+func (t *transfer) leads() bool   { return t.bulk != nil && t.bulk.isPart && t.since == 0 }
+func (t *transfer) follows() bool { return t.bulk != nil && t.bulk.isPart && t.since > 0 }
 
 // listedRows returns a bulk's rows as a block would have them if all were paid, or false if the list is malformed.
 func (t *transfer) listedRows() (rows [][]byte, ok bool) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -56,6 +57,42 @@ func TestTheAuditAndTheNodesAgreeOnEveryRowOfABulkTransfer(t *testing.T) {
 	report := b.audit()
 	require.NoError(t, report.Err())
 	require.True(t, report.InBulk > 50 && report.InBulk == report.Kinds[ledger.Pay] && report.Kinds[ledger.Skipped] > 50, "%v", report.Kinds)
+}
+
+func TestTheAuditAndTheNodesAgreeOnWhenAPartFollowsItsLead(t *testing.T) {
+	b, from := newBazaar(t), ledger.KeyOf(ledger.DevKey(0))
+	settings := *b.draft.Settings()
+	settings.SetRefWindow(ledger.RefWindow{Blocks: 2})
+	b.seal(nil, &settings)
+	rows := make([][]ledger.Row, 5)
+	for i := range rows {
+		rows[i] = []ledger.Row{{To: ledger.KeyOf(ledger.DevKey(1)), Amount: 1, Ref: ledger.NamedRef(from, strconv.Itoa(i))}}
+	}
+	payout, err := ledger.NewPayout(b.ChainID, from, ledger.Policy{}, ledger.Payment{Fee: leastFee, Since: 1}, rows)
+	require.NoError(t, errors.Join(err, payout.Sign(ledger.DevKey(0))))
+	parts, err := payout.Finish()
+	require.NoError(t, err)
+
+	isRefused := func(part ledger.Transfer) {
+		require.Error(t, b.draft.Apply(part))
+		lie, outcome := slices.Clone(part), ledger.Outcome{Number: b.draft.Account(from).Nonce + 1}
+		outcome.SetPaid(0)
+		lie.SetOutcome(&outcome)
+		bad := ledger.Block{Transfers: ledger.WithRows([]ledger.Transfer{lie})}
+		bad.Height = b.draft.Height()
+		require.True(t, slices.ContainsFunc(b.audit(bad).Violations, func(v Violation) bool { return strings.Contains(v.Detail, "later part of a payout") }))
+	}
+	isRefused(parts[4])
+	for _, block := range [][]ledger.Transfer{parts[:2], parts[2:3], parts[3:4]} {
+		for _, part := range block {
+			require.NoError(t, b.draft.Apply(part))
+		}
+		b.seal(b.draft.Placed(block), &settings)
+	}
+	isRefused(parts[4])
+	report := b.audit()
+	require.NoError(t, report.Err())
+	require.EqualValues(t, 4, report.InBulk)
 }
 
 func TestTheAuditReadsTheBulkVectors(t *testing.T) {

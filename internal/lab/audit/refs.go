@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger"
@@ -71,6 +72,7 @@ func (h holding) fenced() bool { return h.has(fencedBit) }
 type refWindow struct {
 	floor uint64
 	runs  []stubRun
+	leads map[shortID]uint64 // the height of each payout's first part, from the moment that it is replayed
 }
 
 type stubRun struct {
@@ -92,6 +94,14 @@ func (w *refWindow) add(height uint64, stubs []byte, most ledger.RefWindow) {
 		}
 	}
 	w.runs = slices.DeleteFunc(w.runs, func(r stubRun) bool { return r.height <= w.floor })
+	maps.DeleteFunc(w.leads, func(_ shortID, height uint64) bool { return height <= w.floor })
+}
+
+func (w *refWindow) noteLead(stub shortID, height uint64) {
+	if w.leads == nil {
+		w.leads = map[shortID]uint64{}
+	}
+	w.leads[stub] = height
 }
 
 func (w *refWindow) hash() ledger.Hash {
@@ -137,6 +147,8 @@ func (w *refWindow) orderObstacle(t *transfer, sender holding, height, lastUsed 
 	case t.isRow: // its bulk's claim has been judged
 	case t.nonce > sender.nonce() || t.since >= height:
 		return fmt.Sprintf("claims nonce %d after block %d, which had yet to come", t.nonce, t.since)
+	case t.follows() && w.leads[t.bulk.lead] == 0:
+		return "is a later part of a payout whose first the window did not have"
 	case w.hasLapsed(t, sender):
 		return fmt.Sprintf("has a claim from block %d and an old nonce, but the window had only the refs above block %d", t.since, w.floor)
 	}
@@ -144,6 +156,9 @@ func (w *refWindow) orderObstacle(t *transfer, sender holding, height, lastUsed 
 }
 
 func (w *refWindow) hasLapsed(t *transfer, sender holding) bool {
+	if t.follows() {
+		return t.nonce < sender.nonce() && w.leads[t.bulk.lead] == 0
+	}
 	return t.nonce < sender.nonce() && (t.since == 0 || t.since < w.floor)
 }
 

@@ -35,7 +35,7 @@ var (
 		`late-commit|squatting-producer|equivocation|silent-producer|lying-signers|reorg|restore|hostile-stripes|` +
 		`orders|signer-change|settings-change|pace-change|mixed|split-base|throttling-producer|bad-block|long-outage|corrupt)$`)
 	// It runs smokeTests on real processes, but for the heavyCommands.
-	heavyCommands = regexp.MustCompile(`^internal/cli Test(TheWalletBeforeRefs|Money|AFirmsCommands)`)
+	heavyCommands = regexp.MustCompile(`^internal/cli Test(TheWalletBeforeRefs|Money|AFirmsCommands|TwoPeopleApprove)`)
 	smokeTests    = regexp.MustCompile(`^(cmd/quillway|internal/cli) |^internal/lab/drill TestEveryDrillKeepsThePromises/(power-loss|silent-producer)$`)
 
 	// In floodDrills several processes attack one gateway, which on a few threads would be overrun by their number alone.

@@ -9,7 +9,7 @@ export const MAX_BULK_ROWS = 1024;
 export const MAX_MEMO_BYTES = 64;
 /** A bulk transfer and each of its rows name the chain by the start of its id. */
 export const NETWORK_BYTES = 8;
-const SALT_BYTES = 16;
+export const SALT_BYTES = 16;
 /** The part of the extension that is signed. */
 export const HEAD_BYTES = NETWORK_BYTES + SALT_BYTES + 2 + 4 + 32;
 /** That of a row with a ref, besides its memo. */
@@ -17,6 +17,8 @@ export const LISTED_ROW_BYTES = 32 + 8 + 1 + REF_BYTES;
 export const MAX_LISTING_BYTES =
   HEAD_BYTES + MAX_BULK_ROWS * (LISTED_ROW_BYTES + MAX_MEMO_BYTES) + 8 + MAX_BULK_ROWS / 8;
 const HAS_REF = 0x80;
+/** Added to the count of rows in each part of a payout. */
+export const PART = 0x8000;
 
 /** One payment, as its bulk transfer lists it. */
 export interface ListedRow {
@@ -44,12 +46,17 @@ export class Listing {
   /** Where it begins and ends in its transfer. */
   readonly start: number;
   readonly end: number;
+  readonly salt: Uint8Array;
+  /** Whether it leads a payout, with a `since` of 0, or else follows one's lead. */
+  readonly isPart: boolean;
   readonly #paid: Uint8Array;
 
   constructor(r: Reader) {
     this.start = r.offset;
-    r.take(NETWORK_BYTES + SALT_BYTES);
-    const [count, size, hash] = [(r.u8() << 8) | r.u8(), r.u32(), r.hash()];
+    this.salt = r.take(NETWORK_BYTES + SALT_BYTES).subarray(NETWORK_BYTES);
+    const [marked, size, hash] = [(r.u8() << 8) | r.u8(), r.u32(), r.hash()];
+    const count = marked % PART;
+    this.isPart = marked >= PART;
     demand(count > 0 && count <= MAX_BULK_ROWS, `a bulk transfer has 1 to ${MAX_BULK_ROWS} rows`);
     const listed = r.take(size);
     demand(equal(sha256(listed), hash), "the rows are not those that were signed");
@@ -84,6 +91,6 @@ export class Listing {
 /** Leaves out the rows and the outcome of a bulk transfer whose extension begins at an offset. */
 export function withoutRows(unsigned: Uint8Array, start: number): Uint8Array {
   const view = new DataView(unsigned.buffer, unsigned.byteOffset + start + NETWORK_BYTES + SALT_BYTES);
-  const end = start + HEAD_BYTES + view.getUint32(2) + 8 + Math.ceil(view.getUint16(0) / 8);
+  const end = start + HEAD_BYTES + view.getUint32(2) + 8 + Math.ceil((view.getUint16(0) % PART) / 8);
   return concat(unsigned.subarray(0, start + HEAD_BYTES), unsigned.subarray(end));
 }

@@ -29,7 +29,7 @@ export interface OrderFile {
 
 /** Lets a `Trade` make the orders for its legs. Nobody else may, or one leg could be signed with the other unseen. */
 export const AS_LEG = Symbol("as a leg");
-/** Lets a wallet sign its own bulk transfer, and a `Payout` hold one. No order's file may hold one, since `describe` would not show its rows. */
+/** Lets a wallet sign its own bulk transfer, and a `Payout` its parts. No order's file may hold one, since `describe` would not show its rows. */
 export const AS_BULK = Symbol("as a bulk transfer");
 
 /**

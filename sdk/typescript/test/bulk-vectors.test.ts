@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { Listing } from "../src/bulk.js";
 import { utf8 } from "../src/codec.js";
-import { InvalidError, Order, toHex, Transfer } from "../src/index.js";
+import { InvalidError, Order, Payout, toHex, Transfer } from "../src/index.js";
 import { NO_REF } from "../src/ref.js";
 import { here } from "./devnet.js";
 
@@ -45,4 +45,15 @@ test("a row is signed by nobody, and no file can hide rows from a co-signer", ()
 
 test("what Go calls a malformed bulk transfer or row is refused", () => {
   for (const v of malformed) assert.throws(() => Transfer.parse(v.transfer), InvalidError, v.why);
+});
+
+test("a payout's file has only what its signers were shown, as in Go", () => {
+  const { file, parts, refused } = JSON.parse(readFileSync(here("../../ledger/testdata/payout.json"), "utf8"));
+  const read = Payout.parse(file).transfers();
+  assert.deepEqual(
+    read.map((part) => [part.hex, part.id(chainId), Transfer.parse(part.hex).verify(chainId)]),
+    parts.map((v: { transfer: string; id: string }) => [v.transfer, v.id, true]),
+  );
+  for (const [why, bad] of Object.entries(refused))
+    assert.throws(() => Payout.parse(JSON.stringify(bad)), /not a valid payout/, why);
 });

@@ -15,6 +15,7 @@ import {
   RefReusedError,
   toAddress,
 } from "../src/index.js";
+import { asParts } from "../src/payout.js";
 import { here, run, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--money");
@@ -37,18 +38,16 @@ async function treasury(first: number, funds: bigint) {
 
 const payee = PrivateKey.dev(9).address;
 const wages = (count: number) => Array.from({ length: count }, (_, i) => ({ ref: `may/${i}`, to: payee, amount: 2n }));
-const statusOf = async (payout: Payout) => {
-  const { status } = await client.submitPayout(payout);
-  return reached(status) ? "confirmed" : status;
-};
+const statuses = async (payout: Payout) =>
+  (await client.submitPayout(payout)).map(({ status }) => (reached(status) ? "confirmed" : status)).join();
 
 describe("a payout", { concurrency: true }, () => {
   it("goes round in a file that the command line signs too", async () => {
     const { keys, policy, address } = await treasury(40, 10_000n);
-    const [drafted, file] = [(await client.payout({ policy, payments: wages(1000) }))!, join(devnet.dir, "may")];
+    const [drafted, file] = [(await client.payout({ policy, payments: wages(2100) }))!, join(devnet.dir, "may")];
     assert.match(
       drafted.describe(devnet.genesis),
-      /^Pay 20.00 USD from \w+, in 1000 rows.*\nThe fees are 10.00 USD.*\nIt expires .*\n0 of the 2/,
+      /^Pay 42.00 USD from \w+, in 2100 rows.*\nThe fees are 21.00 USD.*\nIt expires .*\n0 of the 2/,
     );
     writeFileSync(file, JSON.stringify(drafted));
     await quillway("order", "sign", file, "--key", "dev:41", "--id", drafted.id, "--out", `${file}.signed`);
@@ -56,40 +55,47 @@ describe("a payout", { concurrency: true }, () => {
     assert.deepEqual([copy.missing, copy.rows()], [1, drafted.rows()]);
 
     const payout = (await drafted.sign(keys[0])).merge(copy);
-    for (const _ of ["once", "again"]) assert.equal(await statusOf(payout), "confirmed");
-    assert.equal((await client.account(address)).balance, 10_000n - 3000n);
-    assert.equal(await client.payout({ policy, payments: wages(1000) }), undefined);
+    for (const _ of ["once", "again"]) assert.equal(await statuses(payout), "confirmed,confirmed,confirmed");
+    assert.equal((await client.account(address)).balance, 10_000n - 6300n);
+    assert.equal(await client.payout({ policy, payments: wages(2100) }), undefined);
     await assert.rejects(client.payout({ policy, payments: [{ ...wages(1)[0]!, amount: 3n }] }), RefReusedError);
 
-    const { bulk } = payout.toJSON();
-    const next = (await client.payout({ policy, payments: wages(1001) }))!;
-    const parts = [bulk, next.toJSON().bulk];
-    for (const bad of [{}, { parts }, { bulk: parts }, { bulk, parts }])
-      assert.throws(() => Payout.parse(JSON.stringify(bad)), /not a valid payout/);
-    assert.throws(() => Order.parse(bulk), /or as a payout/);
+    const next = (await client.payout({ policy, payments: wages(2101) }))!;
+    assert.throws(() => Order.parse(payout.toJSON().parts[0]!), /or as a payout/);
     assert.throws(() => next.merge(payout), /different/);
   });
 
-  it("is rejected once its nonce is used, and is drafted again without the rows that are paid", async () => {
+  it("is rejected whole once its nonce is used, and is drafted again without the rows that are paid", async () => {
     const { policy, address, approve, wallet } = await treasury(42, 10_000n);
     const payments = wages(1008);
-    await assert.rejects(client.payout({ policy, payments }), /only the first 1007 of the 1008 unpaid rows fit. Split/);
-    const overtaken = await approve(await client.payout({ policy, payments: payments.slice(1) }));
+    const overtaken = await approve(await client.payout({ policy, payments }));
     await wallet.send(payments[1007]!);
-    assert.equal(await statusOf(overtaken), "rejected");
+    assert.equal(await statuses(overtaken), "rejected,rejected");
     const rest = await approve(await client.payout({ policy, payments }));
-    assert.deepEqual([rest.rows().length, await statusOf(rest)], [1007, "confirmed"]);
+    assert.deepEqual([rest.rows().length, await statuses(rest)], [1007, "confirmed"]);
     assert.equal((await client.account(address)).balance, 10_000n - 3024n);
   });
 
-  it("is not sent unless the balance covers it", async () => {
-    const { policy, address, approve, fund } = await treasury(44, 130n);
-    const payout = await approve(await client.payout({ policy, payments: wages(10) }));
-    await assert.rejects(client.payout({ policy, payments: wages(11) }), InsufficientFundsError);
-    const bytes = payout.toJSON().bulk.unsigned;
-    const dearer = Payout.ofUnsigned(payout.chainId, Buffer.from(bytes.slice(0, 160) + "02" + bytes.slice(162), "hex"));
+  it("goes on after another payment, once the balance covers what is left", async () => {
+    const { policy, address, approve, fund, wallet } = await treasury(44, 6400n);
+    await assert.rejects(client.payout({ policy, payments: wages(2101) }), InsufficientFundsError);
+    const payout = await approve(await client.payout({ policy, payments: wages(2100) }));
+    await client.submit(payout.transfers().slice(0, 2));
+    await wallet.send({ to: payee, amount: 9n });
+    await assert.rejects(client.submitPayout(payout), InsufficientFundsError);
+    await fund(10n);
+    for (const _ of ["once", "again"]) assert.equal(await statuses(payout), "confirmed,confirmed,confirmed");
+    assert.equal((await client.account(address)).balance, 100n);
+  });
+
+  it("is not begun unless the balance covers it", async () => {
+    const { policy, address, approve, fund } = await treasury(46, 130n);
+    const payout = (await client.payout({ policy, payments: wages(10) }))!;
+    const bytes = payout.toJSON().parts[0]!.unsigned;
+    const raised = Buffer.from(bytes.slice(0, 160) + "02" + bytes.slice(162), "hex");
+    const dearer = Payout.ofUnsigned(payout.chainId, asParts(payout.chainId, [raised]));
     await assert.rejects(client.submitPayout(await approve(dearer)), InsufficientFundsError);
     await fund(10n);
-    assert.deepEqual([await statusOf(dearer), (await client.account(address)).balance], ["confirmed", 100n]);
+    assert.deepEqual([await statuses(dearer), (await client.account(address)).balance], ["confirmed", 100n]);
   });
 });

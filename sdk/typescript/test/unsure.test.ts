@@ -75,7 +75,7 @@ assert.ok(reached((await honest.wallet(PrivateKey.dev(29)).send({ kind: "rekey",
 const clerk = PrivateKey.dev(30);
 const wages = { from: clerk.address, payments: [{ ref: "wage", to: cold.address, amount: 4n }] };
 const approved = await (await honest.payout(wages, patiently))!.sign(clerk);
-assert.ok(reached((await honest.submitPayout(approved, patiently)).status));
+assert.ok(reached((await honest.submitPayout(approved, patiently))[0]!.status));
 
 const UNDECIDED = new Error("the call decided nothing");
 
@@ -104,7 +104,7 @@ const questions: Record<string, Question> = {
   pass: (c, until) => c.pass({ signer: payer }, { expires: new Date(2e12), ...until }),
   payable: async (c, until) => [(await c.payable(payee, until)).open],
   payout: async (c, until) => [await c.payout(wages, until)],
-  submitPayout: async (c, until) => fates(await c.submitPayout(approved, until)),
+  submitPayout: async (c, until) => fates(...(await c.submitPayout(approved, until))),
   currency: (c, until) => c.currency(code, until),
   status: async (c, until) => (await c.status(until)).height >= paid.height!,
   account: async (c, until) => (await c.account(payee, until)).balance,

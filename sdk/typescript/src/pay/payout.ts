@@ -5,15 +5,18 @@ import { concat, demand, InvalidError } from "../codec.js";
 import { endsBy } from "../expiry.js";
 import { onlyFields } from "../fields.js";
 import { parseAddress } from "../keys.js";
+import { type Outcome, reached, type SendOptions } from "../outcome.js";
 import { spenderOf } from "../owner.js";
 import { Payer } from "../payer.js";
 import { addressed, checkNew, checkRefs, NoRefsError, type Payment, wasSignedAs } from "../payment.js";
-import { Payout } from "../payout.js";
+import { asParts, Payout } from "../payout.js";
 import { currencyOf, isMarked, type Policy } from "../policy.js";
 import type { Prover } from "../prover.js";
 import { newUnnamedRef } from "../ref.js";
+import { check } from "../rejection.js";
 import { currencyIn } from "../settings.js";
 import { MemoryStore, type Store } from "../store.js";
+import { pursue } from "../submit.js";
 import { checkEnding, expiryOf, InsufficientFundsError, intervalOf, ORDER_LIFE_MS } from "../terms.js";
 import { bodyOf, memoBytes, type Transfer } from "../transfer.js";
 import { fitsInBulk } from "./bulks.js";
@@ -100,27 +103,56 @@ export async function draftPayout(
     memo: memoBytes(p),
     ref,
   }));
-  let [fit, listed] = [1, LISTED_ROW_BYTES + rows[0]!.memo.length];
-  for (; fit < Math.min(rows.length, MAX_BULK_ROWS); fit++)
-    if (!fitsInBulk(payer, fit + 1, (listed += LISTED_ROW_BYTES + rows[fit]!.memo.length))) break;
-  demand(
-    fit === rows.length,
-    `too many rows for one order: only the first ${fit} of the ${rows.length} unpaid rows fit. Split them, and have one payout paid before you draft the next`,
-  );
-  const { chainId } = prover.genesis;
-  const body = bodyOf(account, { ...fixed, ...expiry, nonce: proven.nonce, claim: { ref: newUnnamedRef(), since: 0 } });
-  return Payout.ofUnsigned(chainId, concat(body, Listing.bytesOf(chainId, rows), signers));
+  const [{ chainId }, bulks] = [prover.genesis, [] as Uint8Array[]];
+  for (let since = 0; rows.length > 0; since = proven.height) {
+    demand(
+      since > 0 || bulks.length === 0,
+      "a payout of several parts needs a claim that names a block, so the network must have signed one",
+    );
+    let [count, listed] = [1, LISTED_ROW_BYTES + rows[0]!.memo.length];
+    for (; count < Math.min(rows.length, MAX_BULK_ROWS); count++)
+      if (!fitsInBulk(payer, count + 1, (listed += LISTED_ROW_BYTES + rows[count]!.memo.length))) break;
+    const body = bodyOf(account, { ...fixed, ...expiry, nonce: proven.nonce, claim: { ref: newUnnamedRef(), since } });
+    bulks.push(concat(body, Listing.bytesOf(chainId, rows.splice(0, count)), signers));
+  }
+  return Payout.ofUnsigned(chainId, asParts(chainId, bulks));
 }
 
-/** Throws if it is a bulk transfer's turn, and its sender is proven to lack the funds for it. */
-export async function checkCovered(prover: Prover, bulk: Transfer, signal: AbortSignal): Promise<void> {
-  const read = prover.accountAndSettings(bulk.from, prover.genesis.settings, "absent", signal);
+export async function submitPayout(
+  prover: Prover,
+  parts: Transfer[],
+  options: SendOptions,
+  signal: AbortSignal,
+): Promise<Outcome[]> {
+  await checkCovered(prover, parts, signal);
+  const followers = parts.slice(1);
+  if (followers.length > 0) {
+    const led = (await pursue(prover, parts.slice(0, 1), {}, signal))[0]!;
+    const { status, reason } = led; // none can be confirmed without it
+    if (!reached(status)) return [led, ...followers.map((part) => ({ ...prover.newOutcome(part), status, reason }))];
+    await checkCovered(prover, followers, signal);
+  }
+  return pursue(prover, parts, options, signal);
+}
+
+const costOf = ({ listing, fee }: Transfer) => listing!.rows.reduce((sum, { amount }) => sum + amount, fee);
+
+/** Throws if it is the turn of some parts of a payout, and their sender is proven to lack the funds for those that are left. */
+async function checkCovered(prover: Prover, parts: Transfer[], signal: AbortSignal): Promise<void> {
+  const [first, leads] = [parts[0]!, parts[0]!.since === 0];
+  const read = prover.accountAndSettings(first.from, prover.genesis.settings, "absent", signal);
   const { account, settings } = (await read.catch(() => undefined)) ?? {}; // the sending waits out whatever is wrong
-  if (!account || account.nonce !== bulk.nonce || endsBy(bulk, account.header)) return;
-  const currency = currencyIn(settings!, bulk.currency);
-  const cost = bulk.listing!.rows.reduce((sum, { amount }) => sum + amount, bulk.fee + currency.reserve);
-  if (cost > account.balance)
+  if (!account || (leads && account.nonce !== first.nonce) || endsBy(first, account.header)) return;
+  const currency = currencyIn(settings!, first.currency);
+  const spare = account.balance > currency.reserve ? account.balance - currency.reserve : 0n;
+  let cost = parts.reduce((sum, part) => sum + costOf(part), 0n);
+  for (let i = 0; cost > spare && !leads && i < parts.length; i++) {
+    const found = await check(prover, parts[i]!, false, signal).catch(() => undefined); // an earlier call may have paid it
+    if (!found) return;
+    if (reached(found.status) && found.height! <= account.height) cost -= costOf(parts[i]!);
+  }
+  if (cost > spare)
     throw new InsufficientFundsError(
-      `${bulk.from} has ${currency.format(account.balance)}, and needs ${currency.format(cost)} for the payout`,
+      `${first.from} has ${currency.format(spare)} to spend, and the payout needs ${currency.format(cost)}`,
     );
 }
