@@ -113,6 +113,7 @@ func (w *Wallet) inParts(rows []ledger.Row) (parts [][]ledger.Row) {
 // some rows: see Transfer.SkippedRows. To pay whatever is left, draft the payout again.
 //
 // Rather than have rows skipped for want of funds, it sends nothing more, and returns ErrInsufficientFunds with the outcomes so far.
+// So on a private network it must be able to read the account, or it fails with ErrNeedsPass.
 func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, options Options) ([]Outcome, error) {
 	parts, err := payout.Finish()
 	if err := cmp.Or(err, c.checkGoal(options.Wait)); err != nil {
@@ -144,7 +145,9 @@ func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, option
 func (c *Client) checkCovered(ctx context.Context, parts []*Outcome) error {
 	first := parts[0].Transfer
 	account, err := c.Account(ctx, first.From())
-	if err != nil || first.Leads() && account.Nonce != first.SignedNonce() || first.ExpiredAfter(&account.Proof.Header) {
+	if errors.Is(err, ErrNeedsPass) { // no waiting would mend that
+		return err
+	} else if err != nil || first.Leads() && account.Nonce != first.SignedNonce() || first.ExpiredAfter(&account.Proof.Header) {
 		return nil //nolint:nilerr // Submit waits out whatever is wrong
 	}
 	settings, err := c.Settings(ctx)

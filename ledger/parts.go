@@ -20,7 +20,10 @@ func (t Transfer) IsPart() bool { return t.IsBulk() && t[t.extensionAt()+bulkCou
 func (t Transfer) Leads() bool { return t.IsPart() && t.Since() == 0 }
 
 // Follows reports whether this is a later part of a payout, which needs its LeadStub in the window.
-func (t Transfer) Follows() bool { return t.IsPart() && t.Since() > 0 }
+func (t Transfer) Follows() bool { return t.IsBulk() && t.follows() }
+
+// follows is apart so that Follows, which every payment meets, is inlined.
+func (t Transfer) follows() bool { return t.IsPart() && t.Since() > 0 }
 
 // LeadStub is what a payout's lead leaves in the window. It is the same for all its parts, and no ref gives it. It covers the nonce,
 // so it shows that the window has all that the account has sent from that nonce on.

@@ -27,7 +27,10 @@ func TestTheGuideToApprovalsWorks(t *testing.T) {
 			if isPrivate { // where even a clerk needs a key or a pass to read the account
 				s.env = append(s.env, "QUILLWAY_AS="+fmt.Sprint("dev:", ledger.DevFollower))
 			}
-			s.follows("approvals.md")
+			if s.follows("approvals.md"); isPrivate {
+				s.env = s.env[:len(s.env)-1]
+				require.Contains(t, s.quillway(exitUndecided, "order submit first.order second.order"), "--pass", "it cannot check the balance")
+			}
 		})
 	}
 }

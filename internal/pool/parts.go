@@ -1,20 +1,9 @@
 package pool
 
-import (
-	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/ledger"
-)
+import "github.com/tallyport/quillway/ledger"
 
 // A part that follows a payout's lead waits by ref. It is parked until its account has passed the claim's nonce, and it has lapsed
 // as soon as the window then lacks the lead's stub. The window is never older than a sender's account, so that is for good.
-
-// checkClaim is the ledger's rule for a transfer that waits by ref, in the next block.
-func (set *pendingSet) checkClaim(t ledger.Transfer, sender accounts.Account) error {
-	if t.Follows() {
-		return accounts.CheckFollower(t, sender, set.newest+1, set.hasLead(t))
-	}
-	return accounts.CheckClaim(t, sender, set.newest+1, set.floor)
-}
 
 // hasLead reports whether a transfer follows a lead that is in the window.
 func (set *pendingSet) hasLead(t ledger.Transfer) bool {
@@ -31,11 +20,8 @@ func windowHas(chain Ledger, stub ledger.Stub) (has bool, height uint64) {
 	return used[0], height
 }
 
-// readLead is readKeys for the lead that a transfer may follow.
+// readLead is readKeys for the lead that a part follows.
 func (r *Reading) readLead(chain Ledger, t ledger.Transfer) (isSameHeight bool) {
-	if !t.Follows() {
-		return true
-	}
 	has, height := windowHas(chain, t.LeadStub())
 	r.lacksLead = !has
 	return height == r.Height

@@ -48,7 +48,7 @@ func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading 
 			if r.Account = senders[i]; withWindow && t.HasRef() {
 				r.refUsed, next = used[next], next+1
 			}
-			if withWindow && (!r.readKeys(chain, t) || !r.readLead(chain, t)) {
+			if withWindow && (!r.readKeys(chain, t) || t.Follows() && !r.readLead(chain, t)) {
 				r = ReadOne(chain, t)
 			}
 			readings = append(readings, r)
@@ -60,7 +60,7 @@ func read(chain Ledger, transfers []ledger.Transfer, withWindow bool) []Reading 
 // ReadOne is Read for one transfer.
 func ReadOne(chain Ledger, t ledger.Transfer) Reading {
 	for {
-		if r := readSender(chain, t); r.readKeys(chain, t) && r.readLead(chain, t) {
+		if r := readSender(chain, t); r.readKeys(chain, t) && (!t.Follows() || r.readLead(chain, t)) {
 			return r
 		}
 	}
@@ -144,9 +144,6 @@ func (r *Reading) RuledOut(t ledger.Transfer) error {
 func (r *Reading) Ahead(t ledger.Transfer) uint64 {
 	if r.keys != nil {
 		return 0
-	}
-	if t.SignedNonce() == r.Nonce && t.Follows() {
-		return 1
 	}
 	return t.SignedNonce() - min(t.SignedNonce(), r.Nonce)
 }

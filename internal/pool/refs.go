@@ -203,7 +203,13 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // obstacleByRef says why an entry that waits by ref cannot be counted now, but for its rivals.
 func (set *pendingSet) obstacleByRef(s *sender, t ledger.Transfer) error {
-	if err := set.checkClaim(t, s.account); err != nil {
+	var err error
+	if t.Follows() {
+		err = accounts.CheckFollower(t, s.account, set.newest+1, set.hasLead(t))
+	} else {
+		err = accounts.CheckClaim(t, s.account, set.newest+1, set.floor)
+	}
+	if err != nil {
 		return err
 	}
 	balance := s.uncommitted()
@@ -353,16 +359,17 @@ func (set *pendingSet) alarmOf(e *entry) (*timetable, uint64) {
 }
 
 func (set *pendingSet) setAlarm(e *entry) {
-	switch since := e.transfer().Since(); {
+	t := e.transfer()
+	switch since, follows := t.Since(), t.Follows(); {
 	case since > set.newest:
 		e.ref.alarm = alarmHeight
 	case e.nonce > e.sender.account.Nonce:
 		e.ref.alarm = alarmNonce
-	case e.nonce < e.sender.account.Nonce && set.hasLead(e.transfer()):
+	case follows && e.nonce < e.sender.account.Nonce && set.hasLead(t):
 		e.ref.alarm = alarmLead
 		set.followers.add(e)
 		return
-	case since >= set.floor && !e.transfer().Follows():
+	case since >= set.floor && !follows:
 		e.ref.alarm = alarmFloor
 	default:
 		e.ref.alarm = alarmNoncePassed

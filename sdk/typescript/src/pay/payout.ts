@@ -2,6 +2,7 @@
 
 import { LISTED_ROW_BYTES, Listing, MAX_BULK_ROWS } from "../bulk.js";
 import { concat, demand, InvalidError } from "../codec.js";
+import { NeedsPassError } from "../errors.js";
 import { endsBy } from "../expiry.js";
 import { onlyFields } from "../fields.js";
 import { parseAddress } from "../keys.js";
@@ -141,7 +142,10 @@ const costOf = ({ listing, fee }: Transfer) => listing!.rows.reduce((sum, { amou
 async function checkCovered(prover: Prover, parts: Transfer[], signal: AbortSignal): Promise<void> {
   const [first, leads] = [parts[0]!, parts[0]!.since === 0];
   const read = prover.accountAndSettings(first.from, prover.genesis.settings, "absent", signal);
-  const { account, settings } = (await read.catch(() => undefined)) ?? {}; // the sending waits out whatever is wrong
+  const { account, settings } =
+    (await read.catch((error) => {
+      if (error instanceof NeedsPassError) throw error; // the sending waits out whatever else is wrong
+    })) ?? {};
   if (!account || (leads && account.nonce !== first.nonce) || endsBy(first, account.header)) return;
   const currency = currencyIn(settings!, first.currency);
   const spare = account.balance > currency.reserve ? account.balance - currency.reserve : 0n;
