@@ -109,7 +109,7 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 		return err
 	}
 	outcomes, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait})
-	if outcomes == nil {
+	if outcomes == nil || errors.Is(stopped, client.ErrNeedsPass) && !outcomes[0].Paid() { // it has sent nothing
 		return stopped
 	}
 	report := struct {

@@ -29,7 +29,7 @@ func TestTheGuideToApprovalsWorks(t *testing.T) {
 			}
 			if s.follows("approvals.md"); isPrivate {
 				s.env = s.env[:len(s.env)-1]
-				require.Contains(t, s.quillway(exitUndecided, "order submit first.order second.order"), "--pass", "it cannot check the balance")
+				require.Contains(t, s.quillway(1, "order submit first.order second.order"), "--pass", "it cannot check the balance")
 			}
 		})
 	}
