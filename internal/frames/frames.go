@@ -29,6 +29,7 @@ const (
 	RelayWhole     = 0x25
 	RelaySubscribe = 0x26
 	RelayHush      = 0x27
+	RelayPadding   = 0x28
 	LastRelay      = 0x2f
 )
 

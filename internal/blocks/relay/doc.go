@@ -14,6 +14,7 @@ package relay
 //	whole     = 0x25 | head | length:u32 | chunk
 //	subscribe = 0x26
 //	hush      = 0x27 | stream | needed:u8 | milliseconds:u32, which name a narrow code and a time, or are both 0 to wake
+//	padding   = 0x28 | zeros, which only open a link's window
 //
 // The turn's producer signs `"quillway/stripe/v1" | chain_id | head`, without the signature. `signers` is the hash of the set
 // that will vote on the block. Its weights fix how many pieces each signer owns, and how many rebuild a chunk: see sharesOf.
@@ -39,6 +40,7 @@ package relay
 //     gateway, 7 copies of a chunk in all.
 //   - `0x27` hush. From: Members. Time: It lasts at most 8 s. One waking a second searches the parcels that are kept. Memory: A
 //     time for each member and narrow code. The node sends: On waking, first copies of the parcels that it withheld.
+//   - `0x28` padding. From: Anyone; honest ones are producers on standby, and send at most 1 MiB. Time: It is dropped unread.
 //   - `0x26` subscribe. From: Anyone, to a gateway. Time: It lasts 3 s. Memory: 6 keys. The node sends: Each chunk, to those 6.
 //   - `0x25` whole. From: A gateway that is listed or in the config, to a node that the chain does not name. Time: A signature
 //     and one coding for each index. Memory: As for a stream above.
