@@ -146,3 +146,7 @@ Up to the 90%, a signer spent 135 ms waiting for the body, 14 computing, 11 on d
 **One machine with IFMA gave no answer.** On two borrowed machines of 32 cores, one with IFMA, hosts withheld a third of the busy time. `bench/quick calm` had a p99 of 15 and 13 s, in one audited run each, and the load itself ran as late as that.
 
 **The audit** took 23 ms for each quick block in the first rehearsal, twice its processor time. It now waits for no core that has taken no work, and took 15 ms in the second, on other machines. It needs no signers, so their machines can go first.
+
+## The third run: 30 signers, on machines that are not full
+
+**The question, written before the run.** [Hand-offs no longer breed](shorter-and-rarer-hand-offs.md), a backlog is cut into moderate blocks, and a wallet's second try leaves its region. Does that cure the calm tail, the surge, the lost region and the drain after a partition? One machine of 32 cores is full at 30,000 a second, so it cannot say. The smallest network that can has 30 signers, 5 producers, 10 gateways and 5 loads, each on a machine of its own.
