@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,10 +52,14 @@ func (b *backlog) end() {
 	}
 }
 
-// spread returns many contexts that end with ctx. Every request of the shipped clients takes its context's lock,
-// so sharing one would make that lock a bottleneck.
-func spread(ctx context.Context) (contexts []context.Context) {
-	for range 256 {
+// A spread is many contexts that end together. Every request of the shipped clients takes its context's lock, and so
+// does a bare one that is late, so sharing one would make that lock a bottleneck.
+type spread []context.Context
+
+func (s spread) any() context.Context { return s[rand.IntN(len(s))] }
+
+func newSpread(ctx context.Context) (contexts spread) {
+	for range 1024 {
 		child, cancel := context.WithCancel(ctx)
 		context.AfterFunc(ctx, cancel)
 		contexts = append(contexts, child)

@@ -111,6 +111,7 @@ func inShares(n, goroutines int, do func(i int)) {
 
 // dispatch starts each operation when it is due, and returns when the plan ended.
 func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs int64) {
+	contexts := newSpread(ctx)
 	for more := true; more; s, more = <-rest {
 		r.awaitRivals(ctx, s.ops)
 		for ops := s.ops; len(ops) > 0; {
@@ -121,7 +122,7 @@ func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs
 			for due < len(ops) && ops[due].atUs <= elapsedUs {
 				due++
 			}
-			r.launch(ctx, ops[:due])
+			r.launch(contexts, ops[:due])
 			ops = ops[due:]
 		}
 		endUs = r.startUs + s.endUs
@@ -143,7 +144,7 @@ func roundUp(n, step int64) int64 { return (n + step - 1) / step * step }
 
 // launch starts the operations that are due. Only transfers of one submitter share a batch: a batch is
 // answered when all of it is confirmed, and those wait for each other anyway.
-func (r *run) launch(ctx context.Context, ops []op) {
+func (r *run) launch(contexts spread, ops []op) {
 	type route struct {
 		submitter uint64
 		via       int
@@ -156,9 +157,9 @@ func (r *run) launch(ctx context.Context, ops []op) {
 		case o.kind == history.OpRead:
 			alone = append(alone, o)
 		case o.kind == history.OpJunk:
-			r.startJunk(ctx, o)
+			r.startJunk(contexts.any(), o)
 		case o.kind == history.OpFault:
-			r.startFault(ctx, o)
+			r.startFault(contexts.any(), o)
 		case r.devices != nil: // they make the payments
 		case o.batched:
 			key := route{o.submitter, o.via % len(r.gateways), o.client}
@@ -169,13 +170,14 @@ func (r *run) launch(ctx context.Context, ops []op) {
 	}
 	for share := range slices.Chunk(alone, launchShare) {
 		if len(share) == launchShare {
-			r.requests.Go(func() { r.startEach(ctx, share) })
+			r.requests.Go(func() { r.startEach(contexts, share) })
 		} else {
-			r.startEach(ctx, share)
+			r.startEach(contexts, share)
 		}
 	}
 	for _, all := range batches {
 		for batch := range slices.Chunk(all, api.MaxBatch) {
+			ctx := contexts.any()
 			r.awaitRoom(ctx, batch)
 			r.startTransfers(ctx, batch)
 		}
@@ -193,12 +195,12 @@ func (r *run) awaitRoom(ctx context.Context, batch []*op) {
 	}
 }
 
-func (r *run) startEach(ctx context.Context, ops []*op) {
+func (r *run) startEach(contexts spread, ops []*op) {
 	for i, o := range ops {
 		if o.kind == history.OpRead {
-			r.startRead(ctx, o)
+			r.startRead(contexts.any(), o)
 		} else {
-			r.startTransfers(ctx, ops[i:i+1])
+			r.startTransfers(contexts.any(), ops[i:i+1])
 		}
 	}
 }

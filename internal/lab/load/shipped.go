@@ -164,7 +164,7 @@ func (d *devices) close() {
 
 // play makes a plan's payments. It runs ahead of the clock by the time that a person types.
 func (d *devices) play(ctx context.Context, payments plan) {
-	contexts := spread(ctx)
+	contexts := newSpread(ctx)
 	for s, err := range payments {
 		if err != nil {
 			return // the other pass over the plan reports it
@@ -182,7 +182,7 @@ func (d *devices) play(ctx context.Context, payments plan) {
 			if !d.sleepUntil(ctx, roundUp(d.startUs+first.atUs-typing.Microseconds(), tickUs)) || d.stopped() {
 				return
 			}
-			d.requests.Go(func() { d.pay(contexts[rand.IntN(len(contexts))], order) })
+			d.requests.Go(func() { d.pay(contexts.any(), order) })
 		}
 	}
 }
