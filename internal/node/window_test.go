@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/frames"
@@ -27,6 +28,27 @@ func TestVotesShareSyncsSoThatSlowDisksKeepUpWithQuickBlocks(t *testing.T) {
 		height, began := c.gateway.Chain().Tip().Height, time.Now()
 		c.until("more blocks are signed", func() bool { return c.gateway.Chain().Tip().Height >= height+blocks })
 		require.Less(t, time.Since(began)/blocks, interval*3/2)
+	})
+}
+
+func TestASignerVotesAgainAsSoonAsAStallOfItsDiskEnds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 40 * time.Second
+		c := newClusterWith(t, func(g *ledger.Genesis) { g.BlockIntervalMillis = 100 }, 1)
+		var endsAt atomic.Int64
+		signer := c.signers[0]
+		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+				time.Sleep(time.Until(time.Unix(0, endsAt.Load())))
+			}
+			return nil
+		}))
+		c.start()
+		c.awaitBlocks(10)
+		endsAt.Store(time.Now().Add(stall).UnixNano())
+		time.Sleep(stall + 5*time.Second)
+		require.Less(t, time.Since(c.gateway.Chain().Tip().Time()), time.Second)
 	})
 }
 
