@@ -44,7 +44,7 @@ What is left are the anchors that are not final, and those of the last 10 s.
 | Real processes on three busy cores, 200 anchors, `trace_blocks = 100` | 83 s and 65 s | 12, 14 and 12 s |
 | Simulated time, 120 anchors, one seed | 47 s | 6.7 s |
 
-The second row is now a test, and replaces the script `backup-1.sh`, which gave the first. If the buckets were dead for long before the loss, the anchors of that time still cost round trips each.
+On a later commit, twenty seeds of the second row took 2.6 to 4.1 s. That row is now a test, and replaces the script `backup-1.sh`, which gave the first. If the buckets were dead for long before the loss, the anchors of that time still cost round trips each.
 
 ## S3
 

@@ -31,6 +31,8 @@ The drill `moves` has 5 signers, 3 producers and 2 gateways, with 250 ms blocks 
 | All the others then move, with no `advertise` | 6.2 to 7.1 s | 7.4 to 8.5 s |
 | Every node then loses `data`, so only the buckets know an address | 7.0 to 7.6 s | 7.2 to 8.1 s |
 
+Twenty more runs, five at once on the same three cores, all passed. Their worst first blocks came after 7.6, 10.8 and 15.3 s, and the last links after 10.6, 15.4 and 24.5 s.
+
 The old search began only after 30 s, and had no way through any of these scenes; that is from reading it, and it was not run. Nothing was measured with 200 members.
 
 ## Limits
