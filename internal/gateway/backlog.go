@@ -15,6 +15,7 @@ import (
 // After an outage one block can confirm hundreds of thousands of waits, whose replies take seconds. In no order, the wallet
 // that paid first might hear last, and all those seconds would add to the longest wait. So while a backlog lasts, waits are
 // grouped by the second in which their transfers first came, and woken a group at a time. See journal/oldest-first.md.
+// Quick blocks are never so large, and each wakes only its own waits: see wakeups.go.
 
 // A backlog is those groups. It is safe for concurrent use.
 type backlog struct {
@@ -35,7 +36,7 @@ type ageGroup struct {
 
 // heldSince returns the Unix second in which a wait's first transfer came, or 0 unless that is part of a backlog.
 func (req *request) heldSince(lookups []*lookup) int64 {
-	if !req.backlog.lasts.Load() {
+	if !req.backlog.lasts.Load() || req.now().tip.BlockInterval() < sweepEvery {
 		return 0
 	}
 	if first := slices.IndexFunc(lookups, (*lookup).open); first >= 0 {

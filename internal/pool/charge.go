@@ -46,7 +46,7 @@ func (p *Pool) sentAgain(e *entry, g *gateway, owed bool, now moment) {
 	if c == nil {
 		return
 	}
-	to := c.holder
+	to, waited := c.holder, e.ref.lane != nil
 	p.offerAgain(e, g, now)
 	if c.takenAt = now.time; !e.executable {
 		// The gateway may be a block ahead, and have found it executable. So it is now the last that it lets go of.
@@ -57,8 +57,11 @@ func (p *Pool) sentAgain(e *entry, g *gateway, owed bool, now moment) {
 	if !owed || !to.owed {
 		return
 	}
-	// It goes to the back, or trimOwed could drop it just as the gateway counts on it anew.
-	to.arrivals.remove(&c.ordered)
+	// It goes to the back, or trimOwed could drop it just as the gateway counts on it anew. But one that is only waiting for
+	// its turn keeps its age while there is no such danger: a gateway sends its oldest again first.
+	if !waited || to.count > g.most/2 {
+		to.arrivals.remove(&c.ordered)
+	}
 	to.arrivals.pushBack(&c.ordered, e)
 	// It waits in the shorter line of those that owe it, or a lying gateway could hold it back in its own.
 	if to.isQuickerThan(e.holder) {
@@ -194,7 +197,7 @@ func (p *Pool) uncounted(e *entry) {
 
 func (p *Pool) removed(e *entry, _ fate) {
 	e.holder.arrivals.remove(&e.ordered)
-	e.leaveLane()
+	p.leaveLane(e)
 	for e.extra != nil {
 		p.takeExtra(e, e.extra.holder).end(e)
 	}

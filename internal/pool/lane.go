@@ -41,7 +41,7 @@ func (p *Pool) enterLane(e *entry) {
 	if e.ref.lane == l {
 		return
 	}
-	e.leaveLane()
+	p.leaveLane(e)
 	e.ref.lane = l
 	if l.entries.pushBack(&e.ref.line, e); l.waitsAt == nil {
 		p.queueLane(l)
@@ -65,8 +65,9 @@ func (l *lane) leaveLine() {
 	}
 }
 
-func (e *entry) leaveLane() {
+func (p *Pool) leaveLane(e *entry) {
 	if e.ref.lane == nil {
+		p.tried.remove(&e.ref.line)
 		return
 	}
 	l := e.ref.lane
@@ -76,9 +77,15 @@ func (e *entry) leaveLane() {
 	}
 }
 
+// setAside keeps an entry for Rewind.
+func (p *Pool) setAside(e *entry) {
+	p.leaveLane(e)
+	p.tried.pushBack(&e.ref.line, e)
+}
+
 // markTaken follows a draft's applying an entry, or the pick that expects it to.
-func (e *entry) markTaken() {
-	e.leaveLane()
+func (p *Pool) markTaken(e *entry) {
+	p.setAside(e)
 	e.ref.taken = true
 }
 
@@ -89,9 +96,9 @@ func (h *haul) takeByRef(e *entry) {
 		return
 	}
 	if h.takeCloseOf(e, e.holder.owed) {
-		e.leaveLane()
+		h.setAside(e)
 	} else if !h.full {
-		e.markTaken()
+		h.markTaken(e)
 		h.picks = append(h.picks, pick{sender: e.sender, transfer: t, byRef: e})
 		h.spend(t)
 	}
@@ -120,12 +127,13 @@ func (h *haul) takeCloseOf(e *entry, owed bool) bool {
 			return false
 		}
 		if rival.ref.refused = h.draft.Apply(t) != nil; !rival.ref.refused {
-			rival.markTaken()
+			h.markTaken(rival)
 			h.spend(t)
 			h.took(rival.sender, t)
 			h.raisedNonce(rival.sender)
 			return true
 		}
+		h.setAside(rival)
 	}
 	return false
 }

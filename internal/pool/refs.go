@@ -31,7 +31,7 @@ func refNameOf(t ledger.Transfer) refName { return refName{t.From(), t.Ref()} }
 type refEntry struct {
 	rival *entry      // the next to have arrived, in a ring: the entry itself if it has none, and nil if it has no ref
 	place link[entry] // if it waits by ref: in the list of its stage
-	line  link[entry] // in a Pool, in its lane; in an Outbox, among the urgent closes
+	line  link[entry] // in a Pool, in its lane or else among the tried; in an Outbox, among the urgent closes
 	lane  *lane       // in a Pool
 
 	// If it waits by ref:
