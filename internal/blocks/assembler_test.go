@@ -214,6 +214,26 @@ func TestABlockIsNotFetchedWhileEarlierBlocksChunksAreStillComing(t *testing.T) 
 	}
 }
 
+func TestAStreamThatResumesIsUsedThoughNoPeerHasItsBlock(t *testing.T) {
+	story := storyOf(t, 4)
+	synctest.Test(t, func(t *testing.T) {
+		c, block, fetching := newChecker(t, story), story.Blocks[1], make(chan context.Context, 1)
+		c.sources.Fetch = func(ctx context.Context, _ ledger.Hash, _ *ledger.Head, _ ledger.Key) (*ledger.Block, error) {
+			fetching <- ctx
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		answer := c.begin(t.Context(), block, true)
+		time.Sleep(2 * chunkTimeout)
+		require.Len(t, fetching, 1)
+		c.stream(block, Payload(false, block.Transfers))
+		synctest.Wait()
+		require.Len(t, answer, 1)
+		require.True(t, (<-answer).(tenure.Checked).Valid)
+		require.Error(t, (<-fetching).Err())
+	})
+}
+
 // Checks that have not begun are dropped with their turn. They must not pass for ones that succeeded.
 func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	story := storyOf(t, 3)

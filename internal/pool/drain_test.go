@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -140,5 +141,50 @@ func TestABacklogThatQuickBlocksAreTakingIsNotSentAgain(t *testing.T) {
 			r.blockOf()
 		}
 		require.Equal(r, sent+40*quickBlock, r.sent(), "one that they have stopped taking goes again")
+	})
+}
+
+// claimAll has a gateway call transfers owed, in as many batches as that takes.
+func (r *rig) claimAll(gateway byte, transfers []ledger.Transfer) {
+	for batch := range slices.Chunk(transfers, maxBatchTransfers) {
+		r.claim(gateway, batch...)
+	}
+}
+
+func TestTheOldestOfABacklogGoFirstThoughWalletsAndGatewaysSendThemAgain(t *testing.T) {
+	withRefs(t, options{}, func(r *rig) {
+		all := r.orders(0, 3*deepQueue)
+		oldest, other := all[:100], r.orders(1, 2*deepQueue)
+		r.claimAll(0, oldest)
+		r.pass(time.Millisecond)
+		r.claimAll(0, all[100:])
+		r.claimAll(1, other)
+		r.claimAll(1, oldest) // whose line is shorter
+		r.claimAll(0, oldest)
+		r.blockSize = 200
+		require.ElementsMatch(r, slices.Concat(oldest, other[:100]), r.block())
+	})
+}
+
+func TestGatewaysBacklogsEndTogetherThoughTheyCameAtOnce(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.claimAll(1, payments(1, 0, 600))
+		r.submit(0, payments(2, 0, 600)...)
+		r.claimAll(0, payments(0, 0, 1200))
+		r.pass(time.Second)
+		r.blockSize = 70
+		require.ElementsMatch(r, slices.Concat(payments(0, 0, 30), payments(1, 0, 20), payments(2, 0, 20)), r.block())
+	})
+}
+
+func TestADraftIsGivenBackInOrderAtNoCostForTheRestOfABacklog(t *testing.T) {
+	withRefs(t, options{}, func(r *rig) {
+		r.claimAll(0, slices.Concat(r.orders(0, 2*deepQueue), payments(1, 0, 1)))
+		room := Room{Transfers: 10, Bytes: 1 << 20}
+		taken := r.takeWithin(r.Draft(), room, room)
+		steps := r.pool.pending.steps
+		r.pool.Rewind()
+		require.LessOrEqual(r, r.pool.pending.steps-steps, 2*len(taken))
+		require.ElementsMatch(r, taken, r.takeWithin(r.Draft(), room, room))
 	})
 }

@@ -100,6 +100,23 @@ func (r *Relay) keepSentLocked(at place, sent resender) {
 	r.sent[at.stream][at.index] = sent
 }
 
+// Up is told of each new link. After an outage links come back one by one, and the first blocks do not wait for the last of them.
+// So the peer is sent the parcels that it has missed, a round trip and overdueAfter before it could have them by asking.
+func (r *Relay) Up(to ledger.Key) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sendWithheld(to, 0)
+	for _, ofStream := range r.sent {
+		for _, sent := range ofStream {
+			if dealt, ok := sent.(*dealtParcels); ok {
+				if frame := dealt.resend(to); frame != nil {
+					r.send(to, frame)
+				}
+			}
+		}
+	}
+}
+
 func (r *Relay) answer(to ledger.Key, a *ask) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -74,6 +74,30 @@ func TestOwnersThatMissedTheirParcelsGetThemFromTheProducerAndPassThemOn(t *test
 	})
 }
 
+func TestANewLinkIsSentTheParcelsThatItMissedAtOnceAndOnlyOnce(t *testing.T) {
+	scene(t, shape{signers: 4, weight: equal, gateways: 1}, func(t *testing.T, w *network) {
+		w.unlinked = func(from, to *node) bool { return from != w.producer || to != w.nodes[0] }
+		w.drop(w.unlinked)
+		w.publish(firstStream, 2, 1000)
+		time.Sleep(overdueAfter / 2)
+		require.Empty(t, w.nodes[1].has(firstStream))
+		w.unlinked = nil
+		w.cutOff()
+		linkAll := func() (spent int) {
+			for _, n := range w.nodes {
+				for _, key := range n.Connected() {
+					n.Up(key)
+				}
+				spent += n.spent()
+			}
+			return spent
+		}
+		linkAll()
+		w.requireHonestHave(t, firstStream, overdueAfter*3/4)
+		require.Equal(t, linkAll(), linkAll())
+	})
+}
+
 func TestASlowLinkIsNotAskedForWhatIsOnItsWay(t *testing.T) {
 	scene(t, shape{signers: 4, weight: equal}, func(t *testing.T, w *network) {
 		asker, second := w.nodes[0], Stream{firstTurn, 2}
