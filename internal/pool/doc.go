@@ -37,6 +37,7 @@ package pool
 //     4 at one nonce or with one ref, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
 //     at most 6 producers and a detour: when it comes, when it becomes executable, and when it becomes owed. A close that
 //     comes in a stall goes once more, first. A queued one goes again to the acting producer, once in a turn.
+//     So do the others if the oldest is overdue; among quick blocks, only if blocks have stopped taking the oldest.
 //   - `0x31` ack, or none. From: Counts from those that a gateway sends to. Time: A look through at most 2,048 batches.
 //     Memory: 32,768 transfers that are not acknowledged, for each of them. The node sends: A refused batch goes again once
 //     a block. A silent peer gets one batch in 1.5 to 12 s. A new link gets the whole outbox, as fast as it acknowledges.
