@@ -25,7 +25,18 @@ const (
 	recentTime      = 16 * time.Second // if it has more blocks, so that a wallet which tries again still gets its proof
 	recentTransfers = 200_000
 	LagAllowance    = 4
+
+	// busyTransfers, which take about 330 MB, are kept of the last recentTime. An outage's backlog is confirmed in a few seconds, and
+	// many of its wallets ask later than that. Each whose reply had no proof would ask again, and have it made from the disk.
+	busyTransfers = 1_000_000
 )
+
+// keeps reports whether memory has room for so many of the newest blocks, with so many transfers.
+func (s *Store) keeps(blocks uint64, transfers, allowance int) bool {
+	tip := s.chain.Tip()
+	return blocks <= uint64(allowance)*tip.BlocksIn(recentTime, RecentBlocks) && transfers <= allowance*recentTransfers ||
+		blocks <= tip.BlocksIn(recentTime, 0) && transfers <= busyTransfers
+}
 
 // memory is the newest blocks, which answer those who wait for a confirmation. It never changes.
 type memory struct {
@@ -73,8 +84,6 @@ func (b *recentBlock) entry(position int) *Entry {
 	return &Entry{slices.Clone(b.Transfers[position]), chain.At(b.Height, position), b.hash, b.TimeMillis}
 }
 
-func (s *Store) recentBlocks() uint64 { return s.chain.Tip().BlocksIn(recentTime, RecentBlocks) }
-
 // IDsInMemory returns those of a block's transfers, if it is in memory. The caller must not change them.
 func (s *Store) IDsInMemory(height uint64) (_ []ledger.Hash, ok bool) {
 	if b := s.recent(height); b != nil {
@@ -104,12 +113,12 @@ func (s *Store) recentFloorOf(m *memory) uint64 {
 	for _, b := range m.blocks {
 		transfers += len(b.ids)
 	}
-	for ; floor > 0 && m.tip-floor < s.recentBlocks(); floor-- {
+	for ; floor > 0; floor-- {
 		signed, err := s.chain.Signed(floor)
 		if err != nil {
 			break
 		}
-		if transfers += int(signed.Count); transfers > recentTransfers {
+		if transfers += int(signed.Count); !s.keeps(m.tip-floor+1, transfers, 1) {
 			break
 		}
 	}
@@ -162,14 +171,14 @@ func (s *Store) extend(old *memory, height uint64) []*recentBlock {
 }
 
 func (s *Store) trim(recent []*recentBlock) []*recentBlock {
-	indexed, most, transfers := s.index.Height(), int(s.recentBlocks()), 0
+	indexed, transfers := s.index.Height(), 0
 	for i, b := range slices.Backward(recent) {
 		transfers += len(b.ids)
 		allowance, blocks := 1, len(recent)-i
 		if b.Height > indexed {
 			allowance = LagAllowance
 		}
-		if blocks > leastRecentBlocks && (blocks > allowance*most || transfers > allowance*recentTransfers) {
+		if blocks > leastRecentBlocks && !s.keeps(uint64(blocks), transfers, allowance) {
 			return slices.Delete(recent, 0, i+1)
 		}
 	}

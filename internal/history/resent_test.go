@@ -40,3 +40,13 @@ func TestATransferThatIsSentAgainIsRecognizedAfterItsBlockHasLeftMemory(t *testi
 	s.Advance(digestBlocks+1, true)
 	require.Nil(t, r.FindResent(sent, id, all))
 }
+
+func TestABacklogsBlocksStayInMemoryWhileTheirWalletsMayAskAgain(t *testing.T) {
+	l := &library{Story: chaintest.New(t, simchain.NewGenesis(time.Hour), 2), t: t}
+	s := l.store(l.Chain(), nil)
+	lately := s.chain.Tip().BlocksIn(recentTime, 0)
+	require.True(t, s.keeps(lately, busyTransfers, 1))
+	require.False(t, s.keeps(lately, busyTransfers+1, LagAllowance))
+	require.False(t, s.keeps(lately+1, recentTransfers+1, 1))
+	require.True(t, s.keeps(lately+1, recentTransfers, 1))
+}
