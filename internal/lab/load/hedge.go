@@ -87,6 +87,10 @@ func (h *hedge) readAgain(ctx context.Context, record *history.Record, account u
 		return
 	}
 	_, a, ok := choice.Race(search, m.Choice, h.first.index, choice.LateRead, func(_ context.Context, gateway int) (answer, bool) {
+		if !h.openReads.take(1) { // it may outlast its read, and in an outage such tries would crowd the transfers out
+			return answer{}, false
+		}
+		defer h.openReads.give(1)
 		e := &reading{run: h.run, read: record, account: account}
 		q, reply := e.next(h.drawProof())
 		q.home = h.way.home()
