@@ -11,10 +11,21 @@
 | Drop it | It is a deposit. |
 | Set it aside after some tries | A wrong secret gets 400 for everything, so a whole backlog would lose its order. |
 | Set it aside once a later webhook is taken | Chosen. The later one comes again in its turn, with the same id. |
-| The same for 5xx | No: an endpoint that fails at random would lose its order. |
+| The same for 5xx | Only with more evidence, or an endpoint that fails at random would lose its order. See below. |
 
 Standard Webhooks says to disable an endpoint at 410. But accounts share a url, and one closed customer must not stop the rest. So the account's line rests for an hour, or until it has a new webhook or url.
 
 **The promise.** D101 said "`notify` tells of every payment, at least once and in its account's order". It now excepts the entry that the endpoint refuses while it takes later ones. Before, that account was told of nothing more.
 
 **Tests.** Those of `refused_test.go`. The test of an endpoint that keeps failing answers 503 where it answered 410, and every test now demands bodies under 20 kB, where it allowed 100 kB.
+
+## An entry on which the endpoint crashes
+
+A handler that throws on one memo answers 500, or 502 through a proxy, or hangs up. At first that still held its account up for good.
+
+To try a later webhook is itself a risk: if the endpoint has come back in that instant, it takes the later one first. So the search begins only after the same crash six times in a row, over 30 s. It waits for 24 at an endpoint that within the hour has taken a webhook after two crashes on it. At an endpoint that fails half of all requests, by calculation, one webhook in 64 reaches six, and one in 17 million reaches 24.
+While an endpoint takes nothing at all, one of its lines is searched in a minute, so an outage does not divide every account's first webhook.
+
+A request that hangs is left as it was. Searching would hold several more open for 15 s each, and nothing has been refused.
+
+**Tests.** Four more cases of `TestRefusedEntriesHoldUpNoOtherAndAreNotLost`, and `TestAnEndpointThatIsDownOrShakyKeepsItsOrder`.

@@ -31,6 +31,7 @@ const (
 type tuning struct {
 	firstRetry time.Duration
 	slowAfter  time.Duration
+	blameAfter time.Duration
 	disk       vfs.FS
 }
 
@@ -48,8 +49,9 @@ type line struct {
 
 // refusals are those of a line's first message, in a row.
 type refusals struct {
-	count  uint8  // up to patience
-	probes uint64 // the later messages that have been tried in its place
+	count   uint8  // up to patience
+	probes  uint64 // the later messages that have been tried in its place
+	crashes crashes
 }
 
 // gone says that an endpoint has answered a line with 410, which asks a sender to stop.
@@ -78,6 +80,8 @@ type courier struct {
 	concurrency int
 	tick        time.Duration
 	slowAfter   time.Duration
+	blameAfter  time.Duration
+	endpoints   sync.Map // url -> *endpoint
 	accounts    *accounts
 	waiting     atomic.Int64 // webhooks
 
@@ -94,7 +98,8 @@ type courier struct {
 func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
 		nextAside: firstAside, queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
-		slowAfter: cmp.Or(config.slowAfter, slowAfter), lines: map[holder]*line{}, later: map[ledger.Key][]*line{}, lanes: map[laneID]*lane{},
+		slowAfter: cmp.Or(config.slowAfter, slowAfter), blameAfter: cmp.Or(config.blameAfter, blameAfter),
+		lines: map[holder]*line{}, later: map[ledger.Key][]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
 	return c
@@ -250,13 +255,14 @@ type visit struct {
 	first, saved uint64 // of the line, when it began
 	refusals
 
-	delivered  uint64
-	progressed bool // some message has left the line, if only a piece
-	failed     bool
-	gaveWay    bool          // to another holder's older webhook
-	isGone     bool          // see gone
-	rest       time.Duration // that the endpoint then asked for
-	replaced   bool          // another worker has this one's place, so it must end
+	delivered   uint64
+	progressed  bool // some message has left the line, if only a piece
+	failed      bool
+	isSearching bool          // for the entry on which the endpoint crashes
+	gaveWay     bool          // to another holder's older webhook
+	isGone      bool          // see gone
+	rest        time.Duration // that the endpoint then asked for
+	replaced    bool          // another worker has this one's place, so it must end
 }
 
 // noteFailure reports whether the endpoint has now refused the message too often for a slip.

@@ -61,8 +61,15 @@ func (c *courier) deliverPieces(ctx context.Context, v *visit, at place, url str
 	for {
 		piece, rest, isDivided := bytes.Cut(message, pieceEnd)
 		reply := c.send(ctx, v, url, at.account, piece)
-		if !reply.isTaken() {
+		if reply.isTaken() {
+			c.noteTaken(v, at, url)
+		} else {
 			isStubborn := v.noteFailure(reply)
+			if reply.isCrash {
+				isStubborn = c.blamesCrash(v, url, reply.status, isDivided || at.number+1 < v.saved || divide(piece) != nil)
+			} else {
+				v.crashes = crashes{}
+			}
 			var halves []byte
 			if reply.status == http.StatusRequestEntityTooLarge || isStubborn && reply.status != http.StatusGone {
 				halves = divide(piece)

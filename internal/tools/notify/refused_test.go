@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 	"github.com/stretchr/testify/require"
@@ -21,11 +22,15 @@ func upTo(last uint64) (amounts []uint64) {
 	return amounts
 }
 
+const hangsUp = 0
+
 // answering has the endpoint give a status to the webhooks that match.
 func answering(status int, match func(*http.Request, payload) bool) func(http.ResponseWriter, *http.Request, payload) bool {
 	return func(w http.ResponseWriter, request *http.Request, p payload) bool {
 		refused := match(request, p)
-		if refused {
+		if refused && status == hangsUp {
+			panic(http.ErrAbortHandler)
+		} else if refused {
 			w.WriteHeader(status)
 		}
 		return refused
@@ -74,9 +79,11 @@ func TestEveryEntryGetsThroughALimitOnSizeInOrderAndThroughAPowerCut(t *testing.
 }
 
 func TestRefusedEntriesHoldUpNoOtherAndAreNotLost(t *testing.T) {
-	for _, status := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity, http.StatusGone} {
+	for _, status := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity, http.StatusGone,
+		http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable, hangsUp} {
 		t.Run(http.StatusText(status), func(t *testing.T) {
 			f := newFirm(t)
+			f.blameAfter = time.Millisecond
 			f.play(answering(status, func(_ *http.Request, p payload) bool {
 				return slices.ContainsFunc(p.Data.Entries, func(e entry) bool { return e.Amount == 666 })
 			}))
@@ -116,6 +123,33 @@ func TestAnEndpointThatRefusesEverythingLaterGetsItAllInOrder(t *testing.T) {
 	f.play(nil)
 	f.start()
 	f.gets("ana", 1, 2, 3, 4)
+}
+
+func TestAnEndpointThatIsDownOrShakyKeepsItsOrder(t *testing.T) {
+	c, stuck := &courier{blameAfter: time.Minute}, make([]visit, 100)
+	crash := func(v *visit, url string, times int) (isBlamed bool) {
+		for range times {
+			v.isSearching = false
+			isBlamed = c.blamesCrash(v, url, http.StatusInternalServerError, true)
+			v.crashes.since = time.Now().Add(-time.Minute)
+		}
+		return isBlamed
+	}
+	searched := 0
+	for i := range stuck {
+		if crash(&stuck[i], "down", crashPatience) {
+			searched++
+		}
+	}
+	require.Equal(t, 1, searched)
+	c.noteTaken(new(visit), place{}, "down")
+	require.True(t, crash(&stuck[1], "down", 1), "it is up, and still crashes on this one")
+
+	var v visit
+	require.False(t, crash(&v, "shaky", crashPatience-1))
+	c.noteTaken(&v, place{}, "shaky")
+	require.False(t, crash(&v, "shaky", shakyPatience-1))
+	require.True(t, crash(&v, "shaky", 1))
 }
 
 func TestAnEndpointThatIsGoneIsLeftAloneUntilThereIsNewsOrAnotherURL(t *testing.T) {

@@ -3,9 +3,11 @@ package notify
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -58,6 +60,8 @@ func (s *sender) secretsOf(url string) (secrets []Secret) {
 type reply struct {
 	status int
 	rest   time.Duration // for which the endpoint has asked to be left alone
+	// isCrash says that it answered 5xx and asked for no rest, or hung up.
+	isCrash bool
 }
 
 func (r reply) isTaken() bool { return r.status/100 == 2 }
@@ -87,12 +91,13 @@ func (s *sender) post(ctx context.Context, url, id string, body []byte) (reply, 
 	}
 	response, err := s.http.Do(request)
 	if err != nil {
-		return reply{}, err
+		failure, isNetwork := errors.AsType[*net.OpError](err)
+		return reply{isCrash: ctx.Err() == nil && (!isNetwork || failure.Op == "read" || failure.Op == "write")}, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes) // only so that the connection can be used again
-	r := reply{response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
-	if !r.isTaken() {
+	r := reply{status: response.StatusCode, rest: retryAfter(response.Header.Get("Retry-After"))}
+	if r.isCrash = r.status/100 == 5 && r.rest == 0; !r.isTaken() {
 		return r, fmt.Errorf("%s answered %d", request.URL.Redacted(), r.status)
 	}
 	return r, nil
