@@ -747,6 +747,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 
 <!-- titles of .; edit those files, and run make pages -->
 
+- [A cut could release a founding file's only frozen account](a-cut-took-the-only-frozen-cell.md)
 - [An honest producer's dead branch was called invalid](a-dead-branch-called-invalid.md)
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)

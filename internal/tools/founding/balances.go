@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -124,6 +125,7 @@ func (b Balances) ReadFounded(ctx context.Context, genesis *ledger.Genesis, open
 
 func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *table) error {
 	t.account, t.isFounded = b.accountsUnder(settings), b.IsFounded
+	t.mayFreeze = slices.ContainsFunc(settings.Currencies(), func(c ledger.Currency) bool { return c.Freezer != ledger.Key{} })
 	file, err := os.Open(b.CSV)
 	if err != nil {
 		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)

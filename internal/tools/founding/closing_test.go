@@ -144,6 +144,18 @@ func TestNoCutOfTheLastBalancesReleasesAFrozenAccount(t *testing.T) {
 	}
 }
 
+func TestNoCutOfAHandWrittenFileReleasesItsOnlyFrozenAccount(t *testing.T) {
+	terms := []string{"USD,decimals=0,min-fee=0,reserve=0,freezer=" + ledger.IdleAccount(3).Address()}
+	file := ledger.IdleAccount(0).Address() + ",4\n" + ledger.IdleAccount(1).Address() + ",5,frozen\n"
+	for cut := 1; cut <= len(",frozen\n"); cut++ {
+		_, err := refound(t, file[:len(file)-cut], terms, "9")
+		require.Error(t, err, file[:len(file)-cut])
+	}
+	opened, err := refound(t, file, terms, "9")
+	require.NoError(t, err)
+	require.Contains(t, opened, entry{ledger.IdleAccount(1), ledger.Account{Balance: 5, Frozen: true}})
+}
+
 func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T) {
 	spent, saver, thief := ledger.IdleAccount(0), ledger.IdleAccount(1), ledger.IdleAccount(2)
 	old := entries{

@@ -101,8 +101,8 @@ type table struct {
 	earlier   closing.Earlier // likewise
 	past      closing.Past    // of the rows
 	isLast    bool            // the rows are a chain's last balances
-	hasFrozen bool
-	doubt     error // why the file may lack money, though every row is sound
+	mayFreeze bool            // some currency has a freezer
+	doubt     error           // why the file may lack money, though every row is sound
 }
 
 // A run is rows on consecutive lines, named by its first. Most files are one run.
@@ -153,7 +153,7 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 		}
 		if progress(b.offset); errors.Is(b.end, io.EOF) {
 			t.doubt = doubtOf(reader)
-			if line := reader.Unended(); line != 0 && (t.hasFrozen || len(t.totals) > 0) {
+			if line := reader.Unended(); line != 0 && !t.isFounded && (t.mayFreeze || len(t.totals) > 0) {
 				faults = append(faults, &sheet.RowError{Line: line, Err: errMayLackState})
 			}
 			return errors.Join(faults...)
@@ -189,7 +189,7 @@ func (t *table) add(r *row, key ledger.Key) error {
 		t.runs = append(t.runs, run{t.rows, uint64(r.line)})
 	}
 	t.past.Add(closing.PastOf(key, r.account))
-	t.rows, t.hasFrozen = t.rows+1, t.hasFrozen || r.account.Frozen
+	t.rows++
 	return nil
 }
 
