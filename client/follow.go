@@ -44,6 +44,7 @@ func (w *Wallet) findInBook(ctx context.Context, refs []ledger.Ref) (*once.Check
 	case err != nil:
 		return nil, nil, fmt.Errorf("the book cannot be read: %w", err)
 	case newest == nil:
+		w.knowStore.Do(w.recognizeStore)
 		return nil, nil, nil
 	case newest.Account == w.key && newest.ChainID == w.client.earlierChain().ChainID:
 		w.ownsBook.Store(true)

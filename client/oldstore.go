@@ -125,6 +125,18 @@ func (w *Wallet) checkOwn(stored ...ledger.Transfer) error {
 	return nil
 }
 
+// recognizeStore lets a wallet with no book know its store by the last transfer. No genesis names the networks before the earlier one.
+func (w *Wallet) recognizeStore() {
+	if w.client.earlierChain().ChainID == (ledger.Hash{}) {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if stored, err := w.store.Since(0); err == nil && len(stored) > 0 && w.checkOwn(stored[len(stored)-1]) == nil {
+		w.ownsBook.Store(true)
+	}
+}
+
 // storedEnd returns the nonce below which the store accounts for every transfer, as an earlier release has proven. The account has
 // used the nonces below next.
 func (w *Wallet) storedEnd(next uint64) (end uint64, _ error) {

@@ -45,6 +45,21 @@ func TestAPersonDecidesTheRowsThatWereSignedAsTheirNetworkDied(t *testing.T) {
 	}
 }
 
+func TestAWalletThatLosesItsBookAtTwoRefoundingsKnowsItsStore(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	o.refoundUnheard()
+	require.NoError(t, o.run("reconcile --accept 0"))
+	require.NoError(t, o.run("reconcile --was-paid rest"))
+	require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", ""))
+	o.refoundUnheard()
+	require.NoError(t, o.run("reconcile --accept 1"))
+	require.Error(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", "--timeout 1s"), "both are in doubt")
+	require.NoError(t, o.run("reconcile --was-paid rest"))
+	require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\nANN,1,inv-3\n", ""))
+	o.annHas(13)
+}
+
 func TestWhatOneNetworkNeverPaidIsInDoubtAgainAfterTheNextRefounding(t *testing.T) {
 	o := newOffice(t)
 	o.strand("ANN,5,inv-1\n", "")

@@ -93,6 +93,7 @@ export class Payer {
 
   /** The book is of this network or of the earlier one. Its store may then be of any before that. */
   #ownsBook = false;
+  #storeIsKnown?: Promise<void>;
   /** When the account was asked for, by the wall clock, since the other stands still while a phone sleeps. */
   #readAt = -Infinity;
   /** The last read took an answer that may have been a moment old. */
@@ -427,11 +428,21 @@ export class Payer {
     return stored;
   }
 
+  /** Lets a wallet with no book know its store by the last transfer. No genesis names the networks before the earlier one. */
+  async #recognizeStore(): Promise<void> {
+    if (!this.prover.genesis.settings.earlierChain) return;
+    const last = (await this.inTurn(() => this.store.since(0)).catch(() => [])).at(-1);
+    if (last && this.isOwn(last)) this.#ownsBook = true;
+  }
+
   /** `Book.find`, for a book that must be the wallet's own. One of the earlier network counts as not begun. */
   async findInBook(refs: string[], signal: AbortSignal): Promise<{ newest?: once.Checkpoint; entries: BookEntry[] }> {
     const [found, { chainId, settings }] = [await this.book.find(refs, signal), this.prover.genesis];
     const { newest } = found;
-    if (!newest) return { entries: [] };
+    if (!newest) {
+      await (this.#storeIsKnown ??= this.#recognizeStore());
+      return { entries: [] };
+    }
     if (
       newest.account !== toHex(this.sender.account) ||
       ![chainId, settings.earlierChain?.chainId].includes(newest.chainId)
