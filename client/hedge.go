@@ -27,12 +27,10 @@ func (r *route) whenLate(ctx context.Context, at *stop, t *ticket) <-chan int {
 		return c.askStatus(ctx, gateway)
 	}
 	p.IsHeldBack = func(late time.Duration) bool { return !r.claimHedge(ctx, at, t, p.SentAt, late) }
+	p.OnStall = func(height uint64) { r.noteStall(at, 1, height) }
 	second := make(chan int, 1)
 	timer := time.AfterFunc(c.choice.FirstLook(p), func() {
-		switch gateway, status, ok := c.choice.Second(ctx, p); {
-		case ok && status.IsStale:
-			r.noteStall(at, 1, status.Height)
-		case ok:
+		if gateway, ok := c.choice.Second(ctx, p); ok {
 			second <- gateway
 		}
 	})

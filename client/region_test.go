@@ -109,6 +109,24 @@ func TestAllOfABusyClientsRequestsLeaveALostGateway(t *testing.T) {
 	})
 }
 
+func TestAPaymentAtALostGatewayIsHedgedOnceAShortStallEnds(t *testing.T) {
+	stalled := func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+		w.Header().Set(api.StaleHeader, api.Stale{Height: 1}.String())
+		clienttest.Reply(w, api.Status{})
+		return true
+	}
+	for _, trouble := range []clienttest.Trick{stalled, always(refusing(api.CodeCatchingUp, ""))} {
+		inRegions(t, fiveRegions, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+			freeze(gateways[:3])
+			for _, g := range gateways[3:] {
+				g.Play(trouble)
+				time.AfterFunc(time.Second, func() { g.Play(nil) })
+			}
+			require.Less(r, timed(func() { r.pays(wallet, five) }), 2*time.Second)
+		})
+	}
+}
+
 // slowBy plays a gateway whose payments all take so long, and which says so.
 func slowBy(wait time.Duration) clienttest.Trick {
 	says := clienttest.Saying(map[string]any{"status": api.Status{BacklogMs: uint64(wait.Milliseconds())}})

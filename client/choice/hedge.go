@@ -90,6 +90,8 @@ type Posting struct {
 	Ask       Asker
 	// IsHeldBack, if set, is the wallet's own reason to send no hedge just now. It is given the wait that counts as late.
 	IsHeldBack func(late time.Duration) bool
+	// OnStall, if set, is told once that another gateway has no quorum, and of its height.
+	OnStall func(height uint64)
 }
 
 // IsLarge reports whether the posting is dear to send twice.
@@ -108,12 +110,11 @@ func (c *Choice) FirstLook(p Posting) time.Duration {
 	return c.lateAfter(p.Interval) - min(c.trip(c.best([]int{p.Gateway}, true)), maxLead)
 }
 
-// Second waits until a posting should go to another gateway too, and returns that one's status. If that is stale, the chain has
-// stopped, and a hedge would only add to a backlog. It reports false if no gateway answers, or if ctx ends.
+// Second waits until a posting should go to another gateway too, and returns that one. It reports false if ctx ends first.
 //
-// In a surge a hedge would double the load. So a gateway whose own payments are late gets none, unless the first gateway is lost,
-// and the posting has waited longer than any of those.
-func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, s Status, ok bool) {
+// In a surge a hedge would double the load, and in a stall it would only add to a backlog. So a gateway with no quorum gets none.
+// Nor does one whose own payments are late, unless the first gateway is lost, and the posting has waited longer than any of those.
+func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 	late := c.lateAfter(p.Interval)
 	var isRationed bool
 	for {
@@ -123,23 +124,34 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, s Status, 
 			}
 		}
 		if !sleep(ctx, time.Since(p.SentAt)) {
-			return 0, s, false
+			return 0, false
 		}
 	}
-	for gateway, s, ok = Race(ctx, c, p.Gateway, silentAfter, p.Ask); ok && !s.IsStale; s, ok = p.Ask(ctx, gateway) {
-		if s.Backlog <= expectedWait(p.Interval) && (isRationed || c.isLost(p.Gateway)) ||
-			s.Backlog <= time.Since(p.SentAt) && c.findsLost(ctx, p.Gateway, p.Ask) {
-			return gateway, s, sleep(ctx, late-time.Since(p.SentAt))
+	for s := (Status{}); ; {
+		if ok && !s.IsStale {
+			s, ok = p.Ask(ctx, gateway)
+		} else {
+			gateway, s, ok = Race(ctx, c, p.Gateway, silentAfter, p.Ask)
 		}
-		waited := time.Since(p.SentAt)
-		if s.Backlog > waited {
-			waited = min(max(s.Backlog-waited, silentAfter), waited)
+		pause := time.Since(p.SentAt)
+		switch {
+		case !ok:
+		case s.IsStale:
+			c.NoteLost(gateway) // it may be alone in that
+			if isRationed = false; p.OnStall != nil {
+				p.OnStall(s.Height)
+				p.OnStall = nil
+			}
+		case s.Backlog <= expectedWait(p.Interval) && (isRationed || c.isLost(p.Gateway)),
+			s.Backlog <= time.Since(p.SentAt) && c.findsLost(ctx, p.Gateway, p.Ask):
+			return gateway, sleep(ctx, late-time.Since(p.SentAt))
+		case s.Backlog > pause:
+			pause = min(max(s.Backlog-pause, silentAfter), pause)
 		}
-		if !sleep(ctx, waited) {
-			return 0, s, false
+		if !sleep(ctx, pause) {
+			return 0, false
 		}
 	}
-	return gateway, s, ok
 }
 
 // MayHedgeRead reports whether a read that is late at a gateway may go to others. Only a balance is cheap enough to be read twice

@@ -66,8 +66,8 @@ func (h *hedge) postAgain(ctx context.Context, p choice.Posting, records []*hist
 		servedUs := m.servedUs.Load()
 		return servedUs > h.sentUs && h.nowUs()-servedUs < late.Microseconds()
 	}
-	second, status, ok := m.Second(h.searching(ctx), p)
-	if !ok || status.IsStale || !h.add() {
+	second, ok := m.Second(h.searching(ctx), p)
+	if !ok || !h.add() {
 		return
 	}
 	h.attempt(ctx, &submission{run: h.run, sender: h.way.wallet.owner, open: records, waits: true}, h.way.home(), h.gateways[second], func(e errand, try *history.Try) {

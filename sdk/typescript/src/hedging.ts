@@ -48,6 +48,8 @@ interface Waiting {
   isHeldBack(lateMs: number): boolean;
   /** Whether a gateway has lately had no room for the wallet, and is to be left alone. */
   isCongested(gateway: number): boolean;
+  /** Is told once that another gateway has no quorum, and of its height. */
+  onStall(height: number): void;
 }
 
 /** What a client has measured of its waits, and how many hedges it may send. */
@@ -89,13 +91,12 @@ export class Hedging {
   }
 
   /**
-   * Waits until a posting should go to another gateway too, and returns that one and its condition. If that is stale, the chain has
-   * stopped, and a hedge would only add to a backlog. It returns nothing if no gateway answers, or if the signal aborts.
+   * Waits until a posting should go to another gateway too, and returns that one. It returns nothing if the signal aborts first.
    *
-   * In a surge a hedge would double the load. So a gateway whose own payments are late gets none, unless the first gateway is lost,
-   * and the posting has waited longer than any of those.
+   * In a surge a hedge would double the load, and in a stall it would only add to a backlog. So a gateway with no quorum gets none.
+   * Nor does one whose own payments are late, unless the first gateway is lost, and the posting has waited longer than any of those.
    */
-  async second(p: Waiting, signal: AbortSignal): Promise<[number, Condition] | undefined> {
+  async second(p: Waiting, signal: AbortSignal): Promise<number | undefined> {
     const [choice, lateMs, waitedMs] = [
       this.#choice,
       this.#lateAfterMs(p.intervalMs),
@@ -111,19 +112,27 @@ export class Hedging {
       if (isRationed || (await this.#findsLost(p.gateway, signal))) break;
     }
     const ask: Asker<Condition> = async (gateway, s) => (p.isCongested(gateway) ? undefined : this.#ask(gateway, s));
-    const found = await this.race(p.gateway, SILENT_AFTER_MS, ask, signal);
-    if (!found) return;
-    const [gateway] = found;
-    for (let said: Condition | undefined = found[1]; said && !signal.aborted; said = await ask(gateway, signal)) {
-      if (said.staleAt !== undefined) return [gateway, said];
-      const isPrompt = said.backlogMs <= expectedWaitMs(p.intervalMs) && (isRationed || choice.isLost(p.gateway));
-      if (isPrompt || (said.backlogMs <= waitedMs() && (await this.#findsLost(p.gateway, signal)))) {
-        if (waitedMs() < lateMs) await sleep(lateMs - waitedMs(), signal);
-        return signal.aborted ? undefined : [gateway, said];
+    for (let again: number | undefined, hasStalled = false; !signal.aborted;) {
+      const [gateway, said] =
+        again === undefined
+          ? ((await this.race(p.gateway, SILENT_AFTER_MS, ask, signal)) ?? [])
+          : [again, await ask(again, signal)];
+      let pauseMs = waitedMs();
+      again = undefined;
+      if (said?.staleAt !== undefined) {
+        choice.noteLost(gateway!); // it may be alone in that
+        if (!hasStalled) p.onStall(said.staleAt);
+        [isRationed, hasStalled] = [false, true];
+      } else if (said) {
+        const isPrompt = said.backlogMs <= expectedWaitMs(p.intervalMs) && (isRationed || choice.isLost(p.gateway));
+        if (isPrompt || (said.backlogMs <= waitedMs() && (await this.#findsLost(p.gateway, signal)))) {
+          if (waitedMs() < lateMs) await sleep(lateMs - waitedMs(), signal);
+          return signal.aborted ? undefined : gateway;
+        }
+        if (said.backlogMs > pauseMs) pauseMs = Math.min(Math.max(said.backlogMs - pauseMs, SILENT_AFTER_MS), pauseMs);
+        again = gateway;
       }
-      const aheadMs = said.backlogMs - waitedMs();
-      await sleep(aheadMs > 0 ? Math.min(Math.max(aheadMs, SILENT_AFTER_MS), waitedMs()) : waitedMs(), signal);
-      if (signal.aborted) return;
+      await sleep(pauseMs, signal);
     }
     return;
   }

@@ -253,14 +253,14 @@ export class Route {
       const hedgeIfLate = async (): Promise<Answer> => {
         const isHeldBack = (lateMs: number) => !this.#claimHedge(at, ticket!, began, lateMs, signal);
         const isCongested = (other: number) => this.#queueOf(other).isCongested;
-        const [second, said] =
-          (await hedging.second({ gateway, isLarge, intervalMs, sentAt: began, isHeldBack, isCongested }, signal)) ??
-          [];
-        if (said?.staleAt !== undefined) {
+        const onStall = (height: number) => {
           const now = performance.now();
-          Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height: said.staleAt });
+          Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height });
           this.#misses++;
-        } else if (second !== undefined) {
+        };
+        const waiting = { gateway, isLarge, intervalMs, sentAt: began, isHeldBack, isCongested, onStall };
+        const second = await hedging.second(waiting, signal);
+        if (second !== undefined) {
           next.gateway = second;
           const answer = await (hedge = this.#postAt(next, posting, signal)).catch(() => undefined);
           const proven = [...(answer?.receipts.values() ?? [])];

@@ -242,3 +242,15 @@ test("all of a busy client's payments leave a lost gateway", async (t) => {
   await pass(1100);
   assert.equal(heard.filter(({ host }) => host.startsWith("next")).flatMap((h) => h.transfers).length, 20);
 });
+
+test("a payment at a lost gateway is hedged once a short stall ends", async (t) => {
+  const headersAt = (atMs: number) => new Headers(atMs < 1000 ? { "Quillway-Stale": "height=1, age_ms=900" } : {});
+  const second: Gateway = ({ path, atMs }) =>
+    path === "/v1/status" ? Response.json({}, { headers: headersAt(atMs) }) : undefined;
+  const { submit, pass, heard } = simulate(t, { first: () => undefined, second });
+  t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
+  submit(signed(0, 0));
+  await pass(1800);
+  const hedge = heard.find(({ host, transfers }) => host === "second" && transfers.length > 0);
+  assert.ok(hedge && hedge.atMs >= 1000);
+});
