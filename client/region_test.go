@@ -52,11 +52,9 @@ func TestAPaymentLeavesALostRegionAtItsSecondTry(t *testing.T) {
 	for len(chosen) < 2 { // so not all wallets go to one gateway
 		inRegions(t, fiveRegions, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
 			freeze(gateways[:3])
-			siblings := heardBy(gateways[1:3])
 			require.Equal(r, late+there, timed(func() { r.pays(wallet, five) }))
 			require.Equal(r, there, timed(func() { r.pays(wallet, five) }))
 			require.Equal(r, []int{1, 2, 0, 0, 0}, postsByRegion(gateways))
-			require.Equal(r, siblings, heardBy(gateways[1:3]))
 			chosen[slices.Index(postsTo(gateways), 2)] = true
 
 			freeze(gateways[3:6])
@@ -64,6 +62,14 @@ func TestAPaymentLeavesALostRegionAtItsSecondTry(t *testing.T) {
 			require.EqualValues(r, 15, r.received())
 		})
 	}
+}
+
+func TestAPaymentStaysInItsRegionIfOnlyItsGatewayIsLost(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, _ *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:1])
+		require.Equal(r, 716500*time.Microsecond+votes, timed(func() { r.pays(wallet, five) }))
+		require.Equal(r, []int{2, 0, 0, 0, 0}, postsByRegion(gateways))
+	})
 }
 
 func TestARequestGetsPastLostGatewaysThatDistanceDoesNotTellFromTheRest(t *testing.T) {

@@ -137,5 +137,20 @@ func (c *Choice) best(lap []int, isDoubted bool) int {
 	return alike[c.salt%uint64(len(alike))]
 }
 
+// neighbour returns the next gateway in the list that is as far as this one, unless any such is lost.
+func (c *Choice) neighbour(of int) (next int, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for step := len(c.gateways) - 1; step > 0; step-- {
+		i := (of + step) % len(c.gateways)
+		if g := c.gateways[i]; g.distance != Unknown && areNeighbours(g.distance, c.gateways[of].distance) {
+			if next, ok = i, true; g.loss != 0 {
+				return 0, false
+			}
+		}
+	}
+	return next, ok
+}
+
 // areNeighbours reports whether two gateways are so equally far that they may be in one place.
 func areNeighbours(a, b time.Duration) bool { return (a - b).Abs() < max(AsNear, min(a, b)/4) }

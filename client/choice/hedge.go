@@ -131,7 +131,7 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 		if ok && !s.IsStale {
 			s, ok = p.Ask(ctx, gateway)
 		} else {
-			gateway, s, ok = Race(ctx, c, p.Gateway, silentAfter, p.Ask)
+			gateway, s, ok = c.seek(ctx, p)
 		}
 		pause := time.Since(p.SentAt)
 		switch {
@@ -152,6 +152,28 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 			return 0, false
 		}
 	}
+}
+
+// seek races for a second gateway's status. It asks a neighbour of the first too, which wins only by showing that it is well.
+// So the loss of one gateway costs no trip to another region.
+func (c *Choice) seek(ctx context.Context, p Posting) (int, Status, bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	well := make(chan Status, 1)
+	near, ok := c.neighbour(p.Gateway)
+	if ok && near != c.best([]int{p.Gateway}, true) {
+		go func() {
+			if s, ok := p.Ask(ctx, near); ok && !s.IsStale && s.Backlog <= expectedWait(p.Interval) {
+				well <- s
+				cancel()
+			}
+		}()
+	}
+	gateway, s, ok := Race(ctx, c, p.Gateway, silentAfter, p.Ask)
+	if len(well) > 0 {
+		return near, <-well, true
+	}
+	return gateway, s, ok
 }
 
 // MayHedgeRead reports whether a read that is late at a gateway may go to others. Only a balance is cheap enough to be read twice

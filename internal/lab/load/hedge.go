@@ -64,7 +64,7 @@ func (h *hedge) postAgain(ctx context.Context, p choice.Posting, records []*hist
 	m := h.way.wallet.remember()
 	p.Ask, p.IsHeldBack = h.way.wallet.askStatus, func(late time.Duration) bool {
 		servedUs := m.servedUs.Load()
-		return servedUs > h.sentUs && h.nowUs()-servedUs < late.Microseconds()
+		return m.preferred.Load() == int64(h.first.index) && servedUs > h.sentUs && h.nowUs()-servedUs < late.Microseconds()
 	}
 	second, ok := m.Second(h.searching(ctx), p)
 	if !ok || !h.add() {

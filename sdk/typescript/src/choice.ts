@@ -54,6 +54,14 @@ export class Choice {
     return this.#distancesMs[gateway] === UNKNOWN ? 0 : this.#distancesMs[gateway]!;
   }
 
+  /** The next gateway in the list that is as far as this one, unless any such is lost. */
+  neighbour(of: number): number | undefined {
+    const isNear = (i: number) =>
+      this.#distancesMs[i] !== UNKNOWN && areNeighbours(this.#distancesMs[i]!, this.#distancesMs[of]!);
+    const near = this.#losses.map((_, step) => (of + step) % this.count).filter((i) => i !== of && isNear(i));
+    return near.some((i) => this.isLost(i)) ? undefined : near[0];
+  }
+
   /** Adds a gateway to those that a wallet has tried in one lap. Once that is all of them, it begins the next lap. */
   leave(lap: number[], gateway: number): number[] {
     const longer = [...lap.filter((i) => i !== gateway), gateway];

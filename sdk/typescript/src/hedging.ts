@@ -114,9 +114,7 @@ export class Hedging {
     const ask: Asker<Condition> = async (gateway, s) => (p.isCongested(gateway) ? undefined : this.#ask(gateway, s));
     for (let again: number | undefined, hasStalled = false; !signal.aborted;) {
       const [gateway, said] =
-        again === undefined
-          ? ((await this.race(p.gateway, SILENT_AFTER_MS, ask, signal)) ?? [])
-          : [again, await ask(again, signal)];
+        again === undefined ? ((await this.#seek(p, ask, signal)) ?? []) : [again, await ask(again, signal)];
       let pauseMs = waitedMs();
       again = undefined;
       if (said?.staleAt !== undefined) {
@@ -135,6 +133,23 @@ export class Hedging {
       await sleep(pauseMs, signal);
     }
     return;
+  }
+
+  /**
+   * Races for a second gateway's condition. It asks a neighbour of the first too, which wins only by showing that it is well. So the
+   * loss of one gateway costs no trip to another region.
+   */
+  #seek(p: Waiting, ask: Asker<Condition>, whole: AbortSignal): Promise<[number, Condition] | undefined> {
+    return within({ signal: whole }, (signal) => {
+      const near = this.#choice.neighbour(p.gateway);
+      const ifWell = async (): Promise<[number, Condition]> => {
+        const said =
+          near === undefined || near === this.#choice.after([p.gateway], true) ? undefined : await ask(near, signal);
+        const isWell = said && said.staleAt === undefined && said.backlogMs <= expectedWaitMs(p.intervalMs);
+        return isWell ? [near!, said] : new Promise(() => {});
+      };
+      return Promise.race([ifWell(), this.race(p.gateway, SILENT_AFTER_MS, ask, signal)]);
+    });
   }
 
   /** Whether a read that is late at a gateway may go to others. Only a balance is cheap enough to be read twice while that gateway is well. */

@@ -198,8 +198,9 @@ for (const isSilent of [false, true]) {
 /** Three gateways in each of three regions, which the client has timed. Only those that are not lost give their status. */
 function inRegions(t: TestContext, lost: RegExp, backlogMs = 0) {
   const hosts = ["near", "next", "far"].flatMap((region) => [0, 1, 2].map((i) => region + i));
-  const gateway: Gateway = ({ host, path }) =>
-    path === "/v1/status" && !lost.test(host) ? Response.json({ backlog_ms: backlogMs }) : undefined;
+  const status = (host: string) =>
+    sleep(host.startsWith("near") ? 0 : 20).then(() => Response.json({ backlog_ms: backlogMs }));
+  const gateway: Gateway = ({ host, path }) => (path === "/v1/status" && !lost.test(host) ? status(host) : undefined);
   t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
   t.mock.getter(Survey.prototype, "isOverdue", () => false);
   const after = Choice.prototype.after;
@@ -215,6 +216,7 @@ function inRegions(t: TestContext, lost: RegExp, backlogMs = 0) {
 
 for (const [lost, byMs, backlogMs, posts] of [
   [/near/, 740, 0, ["near", "next"]],
+  [/near0/, 740, 0, ["near", "near"]],
   [/near|next/, 1000, 0, ["near", "far"]],
   [/near/, 1200, 800, ["near", "next"]],
   [/none/, 3900, 800, ["near"]],
