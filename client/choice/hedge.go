@@ -142,11 +142,14 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 				p.OnStall(s.Height)
 				p.OnStall = nil
 			}
-		case s.Backlog <= expectedWait(p.Interval) && (isRationed || c.isLost(p.Gateway)),
-			s.Backlog <= time.Since(p.SentAt) && c.findsLost(ctx, p.Gateway, p.Ask):
-			return gateway, sleep(ctx, late-time.Since(p.SentAt))
-		case s.Backlog > pause:
-			pause = min(max(s.Backlog-pause, silentAfter), pause)
+		case s.Backlog <= expectedWait(p.Interval) && (isRationed || c.isLost(p.Gateway)):
+			return gateway, sleep(ctx, late-pause)
+		case s.Backlog > pause+silentAfter:
+			pause = min(s.Backlog-pause, 2*pause)
+		case c.findsLost(ctx, p.Gateway, p.Ask):
+			return gateway, sleep(ctx, s.Backlog-time.Since(p.SentAt))
+		default:
+			pause = time.Since(p.SentAt)
 		}
 		if !sleep(ctx, pause) {
 			return 0, false

@@ -123,11 +123,13 @@ export class Hedging {
         [isRationed, hasStalled] = [false, true];
       } else if (said) {
         const isPrompt = said.backlogMs <= expectedWaitMs(p.intervalMs) && (isRationed || choice.isLost(p.gateway));
-        if (isPrompt || (said.backlogMs <= waitedMs() && (await this.#findsLost(p.gateway, signal)))) {
-          if (waitedMs() < lateMs) await sleep(lateMs - waitedMs(), signal);
+        const isFarBehind = said.backlogMs > pauseMs + SILENT_AFTER_MS;
+        if (isPrompt || (!isFarBehind && (await this.#findsLost(p.gateway, signal)))) {
+          const leftMs = (isPrompt ? lateMs : said.backlogMs) - waitedMs();
+          if (leftMs > 0) await sleep(leftMs, signal);
           return signal.aborted ? undefined : gateway;
         }
-        if (said.backlogMs > pauseMs) pauseMs = Math.min(Math.max(said.backlogMs - pauseMs, SILENT_AFTER_MS), pauseMs);
+        pauseMs = isFarBehind ? Math.min(said.backlogMs - pauseMs, 2 * pauseMs) : waitedMs();
         again = gateway;
       }
       await sleep(pauseMs, signal);
