@@ -163,6 +163,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A first payment waits only for the nearest gateway](a-first-payment.md)
 - [A private network](a-private-network.md)
 - [A quorum of keepers](a-quorum-of-keepers.md)
+- [A second try leaves its region](a-second-try-leaves-its-region.md)
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [A bucket is a whole backup](a-whole-backup.md)
 - [Signers vote on a window of heights](a-window-of-heights.md)
