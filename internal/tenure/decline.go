@@ -8,9 +8,10 @@ import (
 
 // A producer that is short of time still wins its share of elections, and each would cost wallets a slow spell and a hand-off. With a
 // window, signers wait for a winner's word that it could lead. So a producer withholds that word while its host keeps pausing it,
-// and for a while after it has lost a tenure. Only its own judgement counts, so no liar can have it passed over.
+// and for a while after it has lagged the chain or lost a tenure. Only its own judgement counts.
 //
-// Invariant: this delays no hand-off. The producer takes every turn that the ring gives it, since it may be the only honest one.
+// Invariant: liars cannot make a producer refuse a turn that the ring gives it, since it may be the only honest one. They can
+// make it lag, by keeping blocks from it, but they cannot pause it.
 
 // maxRestDoublings bounds how long a producer that keeps losing its tenures declines the next.
 const maxRestDoublings = 4
@@ -20,6 +21,31 @@ type setbacks struct {
 	count int
 	at    time.Time
 }
+
+// lag is how well this node keeps up with the blocks that are signed.
+type lag struct {
+	since  time.Time // when it last lacked none of them
+	seenAt time.Time // when that was last long ago
+}
+
+func (pm *pacemaker) noteLag() {
+	if !pm.rules.lacksSigned() {
+		pm.lag.since = pm.now
+	} else if pm.lags() {
+		pm.lag.seenAt = pm.now
+	}
+}
+
+func (pm *pacemaker) lags() bool {
+	return !pm.lag.since.IsZero() && pm.now.Sub(pm.lag.since) > pm.timing.Slack/2
+}
+
+// isTooStarvedToLead reports whether this producer would let its first proposal's deadline pass, so that it does better to resign.
+func (pm *pacemaker) isTooStarvedToLead() bool {
+	return pm.tip.Window() > 1 && pm.lags() && pm.latelyPaused() > pm.timing.Slack/8 && pm.hasStandby() && !pm.lapFailed()
+}
+
+func (pm *pacemaker) latelyPaused() time.Duration { return pm.pausedSince(pm.now.Add(-pm.maxSlack())) }
 
 // noteSetback follows a mandate that is about to be entered. One gateway's word is no sign of a fault, since it may lie.
 func (pm *pacemaker) noteSetback(next *ledger.Mandate) {
@@ -37,5 +63,5 @@ func (pm *pacemaker) noteSetback(next *ledger.Mandate) {
 func (pm *pacemaker) declines() bool {
 	s := pm.setbacks
 	return pm.role == Producer && pm.tip.Window() > 1 && !pm.isActing(pm.self) &&
-		(pm.now.Sub(s.at) < pm.timing.Memory<<s.count || pm.pausedSince(pm.now.Add(-pm.maxSlack())) > pm.timing.Slack/2)
+		(pm.now.Sub(s.at) < pm.timing.Memory<<s.count || pm.latelyPaused() > pm.timing.Slack/2 || pm.now.Sub(pm.lag.seenAt) < pm.maxSlack())
 }

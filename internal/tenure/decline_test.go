@@ -93,3 +93,35 @@ func TestAProducerThatDeclinesElectionsStillLeadsATurnThatItIsGiven(t *testing.T
 	require.True(t, o.State().Leading)
 	require.True(t, o.takesElections(), "the next would change nothing")
 }
+
+// lagsFor has the producer hear that the next block is signed, and wait for that block's transfers.
+func (o *observer) lagsFor(span time.Duration) {
+	head := o.signers.Next(o.config.Tip).Head
+	signed := ledger.Signing(head.Height, head.Hash())
+	o.hear(o.signer(1), &tenure.Proof{Statement: signed, Certificate: o.certify(signed)})
+	o.passes(span)
+}
+
+func TestAProducerThatHasLaggedTheChainDeclinesElectionsForAWhile(t *testing.T) {
+	o, slack := newQuickBidder(t), tenure.DefaultTiming.Slack
+	o.lagsFor(slack / 2)
+	require.True(t, o.takesElections())
+	o.passes(quickInterval)
+	o.follows(7 * slack)
+	require.False(t, o.takesElections())
+	o.follows(2 * slack)
+	require.True(t, o.takesElections())
+}
+
+func TestAProducerResignsAtOnceOnlyIfItLagsAndItsHostPausesIt(t *testing.T) {
+	slack := tenure.DefaultTiming.Slack
+	type story struct{ paused, lags time.Duration }
+	eachCase(t, map[string]story{sound: {slack / 4, slack}, "it was never paused": {0, slack}, "it keeps up": {slack / 4, 0}}, func(t *testing.T, c story, isSound bool) {
+		o := newQuickBidder(t)
+		o.isPaused(c.paused)
+		o.lagsFor(c.lags)
+		o.elect(winner)
+		require.Equal(t, isSound, o.saidResigned())
+		require.Equal(t, !isSound, o.State().Leading)
+	})
+}

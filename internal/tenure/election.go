@@ -82,9 +82,11 @@ func (m *Machine) couldLead() bool {
 	return m.isActive() && m.departure == nil && (m.lead != nil || !m.isSettling()) && !m.pacemaker.declines()
 }
 
-// awaitsWinner reports whether an election is put off for its winner, which can thus delay no turn but its own.
+// awaitsWinner reports whether an election is put off for its winner, which can thus delay no turn but its own. One that was
+// down as it won may have come back far behind, and would be passed over as its turn opened.
 func (m *Machine) awaitsWinner() bool {
-	return m.tip.Window() > 1 && m.inForce() && !m.pacemaker.ringIsLost() && m.now.Sub(m.elections.answeredAt) > m.timing.Slack/2
+	return m.tip.Window() > 1 && m.inForce() && !m.pacemaker.ringIsLost() &&
+		(m.now.Sub(m.elections.answeredAt) > m.timing.Slack/2 || m.pacemaker.isBehind(m.winner()))
 }
 
 // winnerIsFed reports whether gateways have had time to send the winner what is waiting. One that is neither standing nor

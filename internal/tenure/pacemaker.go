@@ -22,6 +22,7 @@ type pacemaker struct {
 	complaints complaints
 	failures   failures
 	setbacks   setbacks
+	lag        lag
 	slack      time.Duration // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
 	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
 	heldUpAt   time.Time     // when a block last took far longer than that
@@ -45,6 +46,8 @@ type pacedRules interface {
 	hasRoomForProposal() bool
 	// knowsPledged reports whether a block above the tip has a pledge certificate.
 	knowsPledged() bool
+	// lacksSigned reports whether a block above the tip has a signature certificate.
+	lacksSigned() bool
 	// oldestProposalAt is when the acting turn's lowest unsigned block was first heard of, or zero if it has none.
 	oldestProposalAt() time.Time
 	newestProposalAt() time.Time
@@ -153,6 +156,7 @@ func (pm *pacemaker) afterTip(overdue time.Duration) {
 
 // judge looks for a cause to end the rung, unless it has one.
 func (pm *pacemaker) judge() {
+	pm.noteLag()
 	if overdue := pm.overdue(); pm.votes() && pm.rules.isActive() && pm.inForce() &&
 		(overdue > pm.timing.Slack/3 && !pm.rules.awaitsProposal() || overdue > pm.timing.Slack/8 && pm.watch.awaitsFirst) {
 		pm.probe()

@@ -28,6 +28,21 @@ func TestWithAWindowAnElectionWaitsUntilItsWinnerAnswers(t *testing.T) {
 	require.Equal(t, won.Turn, sent[*tenure.Ready](s)[0].Turn)
 }
 
+func TestAnElectionWaitsForAWinnerThatHasComeBackFarBehind(t *testing.T) {
+	s := activeSigner(t, withAWindow)
+	s.advance(s.block(0))
+	s.step(won)
+	for range 5 * ledger.MaxWindow {
+		s.advance(s.block(0))
+	}
+	s.step(tenure.Connected{Peer: winner})
+	s.hear(winner, &tenure.Status{})
+	s.hear(winner, &tenure.Probe{Reply: true})
+	require.Empty(t, sent[*tenure.Ready](s))
+	s.hear(winner, &tenure.Status{Tip: s.config.Tip.Anchor()})
+	require.Equal(t, won.Turn, sent[*tenure.Ready](s)[0].Turn)
+}
+
 func TestAWinnerAnswersOnlyIfItCouldLeadAtOnce(t *testing.T) {
 	type story struct {
 		blocks int // since it came back

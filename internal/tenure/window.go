@@ -162,6 +162,10 @@ func (m *Machine) hasRoomForProposal() bool {
 
 func (m *Machine) knowsPledged() bool { return m.window.latestPledged(false) != nil }
 
+func (m *Machine) lacksSigned() bool {
+	return m.window.highest(func(b *block) bool { return b.certified != nil }) != nil
+}
+
 func (m *Machine) oldestProposalAt() time.Time {
 	if i := slices.IndexFunc(m.window.blocks, func(b *block) bool { return b.proposal != nil }); i >= 0 {
 		return m.window.blocks[i].seenAt
