@@ -187,6 +187,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A gateway at twenty blocks a second](gateway-at-quick-blocks.md)
 - [Gathering approvals](gathering-approvals.md)
 - [Measuring the wait through half-working faults](half-working.md)
+- [Hand-offs that breed](hand-offs-that-breed.md)
 - [Measurements up to ca594a4f](later-measurements.md)
 - [Links, refunds and bank files](links-refunds-and-bank-files.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)

@@ -28,4 +28,4 @@ It sends what the heaviest of 200 signers sends on one link. The table gives how
 - **BBR paces a link that has never been busy at 1.5 Mbit/s.** So the heaviest signers' parcels take 36 ms more on the farthest links at the peak. Most signers' parcels are a quarter of that size.
 - **A link's first burst is two round trips late under either.** 150 KB is the heaviest signer's share of 37,000 transfers, which is over 7 s of the peak. The trees' links had the same slow start.
 
-We kept BBR, since hand-offs set the p99 through faults, and CUBIC pays 400 ms at each. Sending 150 KB on each new link would remove both costs. We did not build that: it is 30 MB from each of 200 signers, just when a whole network is starting.
+We kept BBR, since hand-offs set the p99 through faults, and CUBIC pays 400 ms at each. Sending 150 KB on each new link would remove both costs. We did not build that: it is 30 MB from each of 200 signers, just when a whole network is starting. With quick blocks, [producers now do so](hand-offs-that-breed.md#five-causes).

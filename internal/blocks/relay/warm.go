@@ -12,7 +12,7 @@ import (
 // TCP opens a link's window only as traffic fills it, which takes a far link several round trips. A producer that has never led
 // would spend those on its first blocks, which hold the backlog, and quick blocks cannot wait so long. So a producer on standby
 // sends each signer, once, as much padding as a second of its parcels would be. It does so again on a new link, and when the load
-// has risen by half. An idle link keeps its window. See journal/stripes-over-tcp.md.
+// has risen by half. An idle link keeps its window. See journal/hand-offs-that-breed.md.
 const (
 	// A round of padding takes warmingSteps, so it needs a quarter of the uplink that leading would.
 	warmingStep  = 100 * time.Millisecond
