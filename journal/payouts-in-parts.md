@@ -32,6 +32,14 @@ A follower waits by ref, and has one more kind of alarm. The window says whether
 
 `TestTwoPeopleApproveOnePayoutOffline` pays 49,990 rows in 6.0 and 6.1 s (two runs, on three shared cores, with one signer and 500 ms blocks). That includes two kills, and an urgent payment that is drafted, approved and confirmed in between.
 
+A plain payment meets only tests of its first byte. These are instructions for each payment with a ref, through an outbox, a pool and a draft: `BenchmarkStages` under cachegrind, once each. Time was not measured, since it could not show so little.
+
+| | In this project's code | In all |
+|---|---|---|
+| Before | 27,517 | 64,758 |
+| At first, when `Follows` and `Ahead` were not inlined | 28,220 | 65,437 |
+| Now | 27,606 | 64,816 |
+
 ## Deleted
 
 `ErrTooManyRows`, the file's `bulk` field, and the guide's recipe for splitting a file. No release had them.

@@ -15,12 +15,13 @@ import (
 func TestARemittanceIsPickedUpAndAnotherRefundedAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, devnettest.Start(t, devnet.Options{Money: true, Accounts: 300, Signers: 1, BlockInterval: 2 * time.Second}))
-	changes := map[string]int64{"dev:50": -100_01 - 2_02, "dev:51": 100_00, "dev:51@MXN": -1705_20 - 40_40, "dev:52@MXN": 1500_00, "dev:50@MXN": 205_00 - 20 - 2*40_40}
+	changes := map[string]int64{"dev:50": -104_01, "dev:51": 100_00, "dev:51@MXN": -1705_20 - 40_40, "dev:52@MXN": 1500_00}
 	for name := range changes {
 		changes[name] += int64(s.account(name).Balance)
 	}
 	script := s.examples("sh", "remittance.md")
 	s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
+	changes["maria"], changes["maria@MXN"] = 104_00-100_01-2_02, 205_00-20-2*40_40
 	for name, balance := range changes {
 		require.EqualValues(t, balance, s.account(name).Balance, name)
 	}
