@@ -150,3 +150,38 @@ Up to the 90%, a signer spent 135 ms waiting for the body, 14 computing, 11 on d
 ## The third run: 30 signers, on machines that are not full
 
 **The question, written before the run.** [Hand-offs no longer breed](shorter-and-rarer-hand-offs.md), a backlog is cut into moderate blocks, and a wallet's second try leaves its region. Does that cure the calm tail, the surge, the lost region and the drain after a partition? One machine of 32 cores is full at 30,000 a second, so it cannot say. The smallest network that can has 30 signers, 5 producers, 10 gateways and 5 loads, each on a machine of its own.
+
+The command was the first run's, with `--signers 30 --gateways 10` and no idle accounts. Signers had 3 or 4 cores, and the rest 8. Hosts withheld 5 to 12% of the median signer's cores, and often 60% of one producer's and of one or two gateways'.
+We restarted every node three times, on newer code. Each figure is one act's p99 of the worst 30 s, with its longest wait in brackets, in seconds.
+
+| Scene | Second run, 200 signers | 8eab9d70 | 6326f7c8 | 62c443ba, with the pool of a8b58a69 | a8b58a69 |
+|---|---|---|---|---|---|
+| Calm | 1.54 to 3.77 | **2.37** (2.7); 0.59 (0.9) | **0.72** (1.1) | **0.91** (1.5) | |
+| The surge | 33 | 1.42 (2.6) | | | |
+| A killed producer | 1.63 | 0.95 (1.6) | | 1.81 (3.0) | |
+| A silent producer | 1.08 | 0.93 (1.3) | | | |
+| A lost region; its return | 12.1; 2.6 | 1.70 (2.8); 1.73 (4.1) | | | |
+| The heaviest 30% frozen | 33 | **3.18** (5.2) | | 0.98 (1.2) | |
+| A partition of 10 s | 30 (39) | 50 (**59**) | 61 (**68**) | 25 (**37**) | 19 (**44**); 16 (**21**) with a quarter of the reads |
+
+**The surge, the lost region and the frozen signers no longer collapse.** The surge had no hand-off, and the frozen scenes none while the signers were frozen. The lost region was the west, which has half of the east's traffic.
+**The five audits were clean,** over 24 million transfers. At 6326f7c8 the loads gave up on 22,761 payments in the partition. One more partition is left out, since we cut the network before its loads had begun.
+
+The tails had these causes:
+
+1. **A successor's first bodies were late.** That was all of the 2.37 s. A starved producer lost its turn, and its successor had never led. Heads came in 65 ms, but bodies in over 600, since its links were in TCP's slow start. Then 35 nodes fetched the whole block from it, and the job went back to the starved producer. Now that producers on standby keep their links warm, two successors' first bodies came in 75 to 125 ms.
+2. **The ring gave the job to a producer that was 2 s behind the tip,** which left a gap of 1.45 s. That was the worse scene of a killed producer; the kill itself left 0.75 s. Such a producer now resigns.
+3. **Starved gateways.** In acts with no hand-off, most slow payments had first gone to a gateway with 60% of its cores stolen. In the surge one fell 2 s behind, and its wallets' second tries took 1.4 s in all.
+4. **The partition measured the load, and we first blamed the gateways.** The backlog was in the chain 5 to 9 s after the heal, but a slow wallet heard of it 39 s later. Histories showed 10 to 25 s between one try and the next. A profile showed 360,000 goroutines in the queue for the lock of one context. With many contexts, the frozen scene's tail went too.
+
+| A partition, at a8b58a69 | East | West | Europe | India | Asia |
+|---|---|---|---|---|---|
+| The load's own lateness, p99 | 14.3 s | 0.4 s | 0.4 s | 11.4 s | 0.7 s |
+| Its longest wait | 44 s | 12.9 s | 13.3 s | 29 s | 14.3 s |
+
+So a load that keeps to its plan sees about the target of 13 s, and one machine of 8 cores cannot always play a region's wallets through an outage. Its 100,000 open reads had up to 200,000 further tries, which now count against that bound.
+**What failed:** letting the load's signer run without yielding, and huge pages on the loads' machines. With both, the east's load was as late as before, so we kept neither.
+
+## The fourth run: the final code
+
+**The question, written before the run.** Do those gains hold with 200 signers and 40 million accounts? And what happens in the two faults that no run of that size has had with quick blocks: a power cut that drops unsynced writes, and 30% of the weight forging?
