@@ -145,3 +145,7 @@ Since [dates follow the signers](dating-by-the-signers.md), two rows of `TestADa
 TypeScript's `under rule version 4 too, and no payment waits for another` expects a wallet with no limit to leave its payment pending after the fee rises. On a busy machine it once paid. By reading, its first payment had gone early, at a guessed fee, which the wallet then rightly raises to the first price that it proves. That needs one gateway to answer late, and 16 more tries did not bring it about. Preparing the wallets was the wrong cure: a remembered price is a guess too, and gave the same failure 20 times in 20. Each client now ends its survey first, so no payment goes early. The assertions are the same.
 
 **Checked by another: as strict.** It fails if a wallet with no limit raises a proven fee, and if one passes its limit. It no longer meets a guessed fee by chance, and `once.test.ts` fails if that is never raised.
+
+## A status above the one waited for
+
+TypeScript's tests of keys, prices and HTTP/2 demanded exactly `confirmed` from a real devnet. On a starved machine one got `final`, which is a true answer to that wait. They now take either, as the tests of pockets and payouts did. `marks.test.ts` and `vectors.test.ts` still hold a client to the exact status that it can prove.

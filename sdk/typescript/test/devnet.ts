@@ -14,7 +14,17 @@ import { promisify } from "node:util";
 
 import openapiTS, { astToString } from "openapi-typescript";
 
-import { type Account, baseNode, type Body, Client, Genesis, MemoryStore, PrivateKey, Transfer } from "../src/index.js";
+import {
+  type Account,
+  baseNode,
+  type Body,
+  Client,
+  Genesis,
+  MemoryStore,
+  PrivateKey,
+  Transfer,
+  reached,
+} from "../src/index.js";
 import { NEWEST_RULE_VERSION } from "../src/settings.js";
 
 /** The path of a file, from the package's folder. */
@@ -128,3 +138,6 @@ export const fetchJSON: typeof fetch = (url, init) => {
   headers.delete("Accept");
   return fetch(url, { ...init, headers });
 };
+
+/** A wait for "confirmed" that is slow may end in "anchored" or "final", which say no less. */
+export const upToConfirmed = (status: string): string => (reached(status) ? "confirmed" : status);

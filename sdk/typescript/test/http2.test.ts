@@ -9,7 +9,7 @@ const WALLETS = 60;
 // It runs apart, since Node reads the certificates that it trusts only as it starts. It must also end by itself.
 const script = (gateway: string, genesis: string) => `
   import { readFileSync } from "node:fs";
-  import { Client, Genesis, PrivateKey } from ${JSON.stringify(here("dist/src/index.js"))};
+  import { Client, Genesis, PrivateKey, reached } from ${JSON.stringify(here("dist/src/index.js"))};
   import { sharedFetch } from ${JSON.stringify(here("dist/src/http2.js"))};
   globalThis.fetch = () => { throw new Error("it fell back to HTTP/1.1") };
   const client = new Client({ gateways: ["${gateway}"], genesis: new Genesis(readFileSync(${JSON.stringify(genesis)}, "utf8")) });
@@ -22,7 +22,7 @@ const script = (gateway: string, genesis: string) => `
   if ((await followed.next()).done) throw new Error("a stream of 1,000 accounts gave no event");
   await followed.return();
   const metrics = await (await sharedFetch("${gateway}/metrics")).text();
-  console.log(paid.filter((outcome) => outcome.status === "confirmed").length, metrics.match(/^quillway_gateway_connections (.*)/m)[1]);
+  console.log(paid.filter((outcome) => reached(outcome.status)).length, metrics.match(/^quillway_gateway_connections (.*)/m)[1]);
 `;
 
 test(

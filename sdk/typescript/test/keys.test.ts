@@ -26,7 +26,7 @@ import {
 import { keyRecordOf } from "../src/rekey.js";
 import { findChromium } from "./browser.js";
 import { serveClient, visit } from "./chromium.js";
-import { here, run, startDevnet } from "./devnet.js";
+import { here, run, startDevnet, upToConfirmed } from "./devnet.js";
 
 const devnet = await startDevnet("--openers");
 after(() => devnet.stop());
@@ -38,7 +38,7 @@ const [opener, employer, shop] = [
 ];
 const sole = ({ publicKey }: PrivateKey) => Policy.of(1, [publicKey]);
 const ends = ({ status, reason }: Outcome, ...expected: [string, string?]) =>
-  assert.deepEqual([status, reason], [expected[0], expected[1]]);
+  assert.deepEqual([upToConfirmed(status), reason], [expected[0], expected[1]]);
 
 async function approved(account: string, master: PrivateKey, spender: Policy): Promise<Approval> {
   const order = await client.keyOrder({ account, approver: sole(master), spender });
@@ -186,7 +186,7 @@ describe("a change of keys", { concurrency: true }, () => {
       const firm = client.wallet(PrivateKey.dev(9));
       const submitThroughYourServer = (file) => firm.send({ kind: "rekey", approval: Q.KeyOrder.parse(file).approval(), amount: 50n });
       ${recipe}
-      const pays = (wallet) => wallet.send({ to: "${shop}", amount: 1n }).then((o) => o.status, (error) => error.name);
+      const pays = (wallet) => wallet.send({ to: "${shop}", amount: 1n }).then((o) => (Q.reached(o.status) ? "confirmed" : o.status), (error) => error.name);
       const first = await enrolThisPhone(await createPasskey({ name: "Maria" }));
       const before = await pays(first);
       const second = await enrolThisPhone(await openPasskey());
@@ -223,7 +223,7 @@ it("only an opener opens an account or a pocket, and it needs no money", async (
 
   const admissions = [key.address, pocket.address].map((to) => ({ kind: "admit", to, amount: 0n }) as const);
   for (const outcome of await opener.sendAll(admissions))
-    assert.deepEqual([outcome.status, outcome.transfer.amount], ["confirmed", 0n]);
+    assert.deepEqual([upToConfirmed(outcome.status), outcome.transfer.amount], ["confirmed", 0n]);
   assert.deepEqual(
     [(await client.account(key.address)).opened, (await client.currency("USD")).openers.includes(opener.address)],
     [true, true],

@@ -17,7 +17,7 @@ import {
   RefReusedError,
   Trade,
 } from "../src/index.js";
-import { change, here, LastingStore, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+import { change, here, LastingStore, PATIENCE_MS, run, startDevnet, upToConfirmed } from "./devnet.js";
 import { through } from "./front.js";
 
 const devnet = await startDevnet("--money");
@@ -54,9 +54,7 @@ function parties(index: number) {
 }
 
 const statuses = async (...transfers: Parameters<Client["submit"]>[0]) =>
-  (await client.submit(transfers, patiently)).map(({ status }) =>
-    status === "anchored" || status === "final" ? "confirmed" : status,
-  );
+  (await client.submit(transfers, patiently)).map(({ status }) => upToConfirmed(status));
 
 describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
   after(() => devnet.stop());

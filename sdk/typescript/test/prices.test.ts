@@ -27,6 +27,7 @@ import {
   outwait,
   PATIENCE_MS,
   startDevnet,
+  upToConfirmed,
 } from "./devnet.js";
 import { through, withholding } from "./front.js";
 
@@ -74,7 +75,7 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
     assert.match(outcome.reason!, /the least fee is now 5/);
   }
   const replaced = await send(2, 50n);
-  assert.deepEqual([replaced.status, replaced.transfer.fee], ["confirmed", 5n]);
+  assert.deepEqual([upToConfirmed(replaced.status), replaced.transfer.fee], ["confirmed", 5n]);
   assert.equal((await send(3, 5n, 1)).status, "pending"); // its replacement is signed, and lost
   const [original, replacement] = await stores[3]!.since(0);
 
