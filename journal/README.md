@@ -181,6 +181,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
 - [Counting payments by order](counting-payments-by-order.md)
 - [A deadline is a time](deadlines.md)
+- [Draining a backlog with quick blocks](draining-quick-blocks.md)
 - [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
 - [Nodes hush the peers that they do not need](fewer-frames.md)
