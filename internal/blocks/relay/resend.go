@@ -105,7 +105,9 @@ func (r *Relay) keepSentLocked(at place, sent resender) {
 func (r *Relay) Up(to ledger.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sendWithheld(to, 0)
+	if to != r.view.producer {
+		r.sendWithheld(to, 0)
+	}
 	for _, ofStream := range r.sent {
 		for _, sent := range ofStream {
 			if dealt, ok := sent.(*dealtParcels); ok {

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -75,27 +76,34 @@ func TestOwnersThatMissedTheirParcelsGetThemFromTheProducerAndPassThemOn(t *test
 }
 
 func TestANewLinkIsSentTheParcelsThatItMissedAtOnceAndOnlyOnce(t *testing.T) {
-	scene(t, shape{signers: 4, weight: equal, gateways: 1}, func(t *testing.T, w *network) {
-		w.unlinked = func(from, to *node) bool { return from != w.producer || to != w.nodes[0] }
-		w.drop(w.unlinked)
-		w.publish(firstStream, 2, 1000)
-		time.Sleep(overdueAfter / 2)
-		require.Empty(t, w.nodes[1].has(firstStream))
-		w.unlinked = nil
-		w.cutOff()
-		linkAll := func() (spent int) {
-			for _, n := range w.nodes {
-				for _, key := range n.Connected() {
-					n.Up(key)
+	for _, producerIsLinked := range []bool{true, false} {
+		scene(t, shape{signers: 4, weight: equal, gateways: 1}, func(t *testing.T, w *network) {
+			w.unlinked = func(from, _ *node) bool { return from != w.producer || !producerIsLinked }
+			w.drop(w.unlinked)
+			w.publish(firstStream, 2, 1000)
+			time.Sleep(overdueAfter * 3 / 8)
+			require.Empty(t, w.nodes[1].has(firstStream))
+			synctest.Wait()
+			w.unlinked = nil
+			w.cutOff()
+			linkAll := func() (spent int) {
+				for _, n := range w.nodes {
+					for _, key := range n.Connected() {
+						n.Up(key)
+					}
+					spent += n.spent()
 				}
+				return spent
+			}
+			linkAll()
+			w.requireHonestHave(t, firstStream, overdueAfter*5/8)
+			spent := 0
+			for _, n := range w.nodes {
 				spent += n.spent()
 			}
-			return spent
-		}
-		linkAll()
-		w.requireHonestHave(t, firstStream, overdueAfter*3/4)
-		require.Equal(t, linkAll(), linkAll())
-	})
+			require.Equal(t, spent, linkAll())
+		})
+	}
 }
 
 func TestASlowLinkIsNotAskedForWhatIsOnItsWay(t *testing.T) {
