@@ -40,6 +40,8 @@ One machine of 32 cores with no IFMA, 7 signers and 5 gateways in five regions, 
 
 An earlier pair had only the first, second, fourth and ninth rows of the table above, and hosts that withheld 30% of the cores in some runs. There the partition's longest wait was 18.5 s for the old and **20.9 s for the new**, whose cores were the ones withheld. The surge's p99 was 8.5 s and 0.8 s, with the old one's withheld.
 
+On six cores, with 4 signers at 6,000 a second, one audited run each of `bench/quick partition` and `power` was clean, with longest waits of 11.6 and 15.8 s. With 2 s blocks, at 15,000 a second, a silent producer gave a p99 of 3.19, 3.78 and 4.19 s before, and 3.50, 3.66 and 3.88 s after.
+
 With 30 signers on machines of their own, one partition's backlog was gone 5.5 s after it healed, at up to 168,000 a second. The three regions whose loads kept to their plans saw longest waits of 12.9 to 14.3 s. The other two loads ran 11 to 14 s late themselves, and saw up to 44 s.
 
 ## Wrong guesses, and what was not built
