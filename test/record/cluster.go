@@ -262,6 +262,9 @@ func (c *cluster) install(n *node) {
 	if n.role != "base" && c.options.TraceBlocks > 0 && !strings.Contains(config, "trace_blocks =") {
 		config = fmt.Sprintf("trace_blocks = %d\n", c.options.TraceBlocks) + config
 	}
+	if c.options.Debug && !strings.Contains(config, "log_level =") {
+		config = "log_level = 'debug'\n" + config
+	}
 	if n.role == "gateway" {
 		// Where the bucket and the admin port go is the check's choice, whatever the layout says.
 		config = "admin = '0.0.0.0:7002'\n" + regexp.MustCompile(`(?m)^\s*(bucket|admin) = .*$`).ReplaceAllString(config, "")

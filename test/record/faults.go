@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -982,6 +983,15 @@ func within(limit int64, done func() bool) int64 {
 	return time.Since(began).Milliseconds()
 }
 
+// saveGoroutines puts what a node is waiting for beside its log.
+func (c *cluster) saveGoroutines(n *node) {
+	if response, err := plainHTTP.Get(n.admin() + "/debug/pprof/goroutine?debug=1"); err == nil {
+		defer response.Body.Close()
+		stacks, _ := io.ReadAll(response.Body)
+		fatal(os.WriteFile(filepath.Join(c.dir, "logs", fmt.Sprint(n.name, "-", clock(now()), ".goroutines")), stacks, 0o644))
+	}
+}
+
 // recover times the return to calm, and reports whether there was one.
 func (c *cluster) recover(after string) bool {
 	for _, n := range c.all {
@@ -990,7 +1000,9 @@ func (c *cluster) recover(after string) bool {
 		}
 	}
 	height := c.tip.Load() + c.window() // as many may have been signed already
+	slow := time.AfterFunc(resumeLimit*3/4*time.Millisecond, func() { each(c.others(), c.saveGoroutines) })
 	took := within(rejoinLimit, func() bool { return c.tip.Load() > height })
+	slow.Stop()
 	c.add(Note{Kind: "resume", Detail: "ms to a new block after " + after, Value: took, Limit: resumeLimit + c.options.Block.Milliseconds()})
 	if took > rejoinLimit {
 		c.add(Note{Kind: "rejoin", Detail: "ms for which the chain stayed stopped after " + after, Value: took, Limit: rejoinLimit})
@@ -1022,11 +1034,7 @@ func (c *cluster) recover(after string) bool {
 		c.add(Note{Kind: "rejoin", Node: n.name, Detail: fmt.Sprintf("ms to be ready after %s (%s)", after, strings.TrimSpace(why)), Value: took, Limit: rejoinLimit})
 		if n.damaged.Store(took > rejoinLimit); took > rejoinLimit {
 			whole = false
-			if response, err := plainHTTP.Get(n.admin() + "/debug/pprof/goroutine?debug=1"); err == nil {
-				f, _ := os.Create(filepath.Join(c.dir, "logs", n.name+".goroutines"))
-				f.ReadFrom(response.Body)
-				response.Body.Close()
-			}
+			c.saveGoroutines(n)
 		} else if n.role == "gateway" {
 			c.add(Note{Kind: "resume", Node: n.name, Detail: "ms for a payment, once it was ready after " + after, Value: c.payThrough(n, false), Limit: resumeLimit})
 		}

@@ -4,7 +4,7 @@
 //
 // Machines share no state but the clock, from which they all draw the same names. A payment's memo is its name.
 
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -12,6 +12,7 @@ const [role, sdk, keyNumber] = process.argv.slice(2);
 const { Client, Genesis, PrivateKey } = await import(`${sdk}/typescript/dist/src/index.js`);
 const genesis = new Genesis(readFileSync(process.env.QUILLWAY_GENESIS, "utf8"));
 const client = new Client({ gateways: process.env.QUILLWAY_GATEWAYS.split(","), genesis });
+const isEarlier = !client.readAs; // the release before has no closes, deadlines or plans
 const [key, to] = [PrivateKey.dev(Number(keyNumber)), PrivateKey.dev(300).address];
 
 const below = (n) => Math.floor(Math.random() * n);
@@ -46,6 +47,7 @@ async function runWallet() {
   wallet.maxFee = 3n;
   const step = async () => {
     let orders = someOrders();
+    if (isEarlier) return report(orders, wallet.sendAll(orders, { timeoutMs: timeoutMs() }));
     const memo = `lone-${crypto.randomUUID()}`;
     switch (below(10)) {
       case 0:
@@ -76,12 +78,22 @@ async function openDatabase() {
   const { Pool } = createRequire(`${sdk}/postgres/`)("pg");
   const { Account } = await import(`${sdk}/postgres/dist/src/index.js`);
   const pool = new Pool({ host: "127.0.0.1", user: "record", database: "postgres" }).on("error", () => undefined);
-  client.readAs({ signer: key });
+  if (!isEarlier) client.readAs({ signer: key });
   return { pool, account: await Account.open(pool, client, key.address) };
 }
 
+/** The configuration has the cursor's plan, or its name until the upgrade of the tables has made one. */
+async function readPlan(pool) {
+  const kept = readFileSync("../plan", "utf8").trim();
+  if (isEarlier || kept.startsWith("{")) return kept;
+  const [{ plan }] = (await pool.query("SELECT plan::text FROM quillway_cursors")).rows;
+  writeFileSync("../plan", plan, { flag: "r+" });
+  return plan;
+}
+
 async function runReplica() {
-  const { account } = await openDatabase();
+  const { pool, account } = await openDatabase();
+  const plan = await readPlan(pool);
   account.onError = (error) => console.error(new Date(), String(error));
   const credit = (tx, { id }) => tx.query("INSERT INTO credits (id) VALUES ($1)", [id]);
   const order = (orders = someOrders()) => report(orders, account.sendAll(orders, { timeoutMs: timeoutMs() }));
@@ -89,7 +101,7 @@ async function runReplica() {
     account
       .pay((store) => Object.assign(client.wallet(key, store), { maxFee: 3n }))
       .catch((error) => tell({ status: "stopped", reason: String(error) })),
-    repeat(() => account.receive(readFileSync("../plan", "utf8"), credit).catch(account.onError)),
+    repeat(() => account.receive(plan, credit).catch(account.onError)),
     repeat(order),
   ]);
 }
@@ -100,7 +112,7 @@ const roles = {
   async plan() {
     const { pool, account } = await openDatabase();
     await pool.query("CREATE TABLE credits (place bigserial, id text)");
-    console.log(await account.addCursor("deposits", { height: 0, index: 0 }));
+    console.log(isEarlier ? "deposits" : await account.addCursor("deposits", { height: 0, index: 0 }));
   },
   async credits() {
     const { pool } = await openDatabase();

@@ -25,9 +25,10 @@ type options struct {
 	Seed                                                   uint64
 	For, Block, BaseInterval, Distance                     time.Duration
 	Weights, Window, Episodes, Uplink, Earlier, SDK        string
+	EarlierSDK                                             string
 	Gateways, Idle, TraceBlocks, Bulk, RefBlocks, RefStubs int
 	TheirBase, BucketsInData, Folders, SmallBlocks         bool
-	Quick, Private, Borrower, PartnerHistory               bool
+	Quick, Private, Borrower, PartnerHistory, Debug        bool
 	Version                                                int
 }
 
@@ -178,6 +179,8 @@ func main() {
 	flag.BoolVar(&o.Folders, "folders", false, "use plain folders where loop devices cannot be mounted; disks then neither stall, fill nor lose writes")
 	flag.BoolVar(&o.SmallBlocks, "small-blocks", seed%6 == 4, "let blocks hold 2,000 transfers a second, so that a flood fills them")
 	flag.StringVar(&o.SDK, "sdk", "", "the absolute `folder` of the built TypeScript packages: run wallets and replicas on them too")
+	flag.StringVar(&o.EarlierSDK, "earlier-sdk", "", "with --earlier and --sdk, the same `folder` of the release before: its wallets and replicas run until just before the switch")
+	flag.BoolVar(&o.Debug, "debug", false, "have the nodes log at the level debug")
 	only := flag.String("only", "", "let only these checks decide the exit status")
 	keep := flag.String("keep", "", "save the record and the logs in this folder")
 	again := flag.String("again", "", "check the record in this folder, and run nothing")

@@ -37,15 +37,23 @@ func init() {
 	}...)
 }
 
-func (c *cluster) machine(name, role string, key int) *exec.Cmd {
+// packages is the folder of the release on which machines should run.
+func (c *cluster) packages() string {
+	if c.options.EarlierSDK != "" && !c.renewed.Load() {
+		return c.options.EarlierSDK
+	}
+	return c.options.SDK
+}
+
+func (c *cluster) machine(name, role, packages string, key int) *exec.Cmd {
 	cmd := c.command(filepath.Join(c.dir, "machines", name))
-	node := exec.Command("node", filepath.Join(c.dir, "machines", "machine.mjs"), role, c.options.SDK, strconv.Itoa(key))
+	node := exec.Command("node", filepath.Join(c.dir, "machines", "machine.mjs"), role, packages, strconv.Itoa(key))
 	node.Dir, node.Env = cmd.Dir, cmd.Env
 	return node
 }
 
 func (c *cluster) askMachine(role string) []byte {
-	cmd := c.machine("setup", role, replicated)
+	cmd := c.machine("setup", role, c.packages(), replicated)
 	cmd.Stderr = os.Stderr
 	out, err := cmd.Output()
 	fatal(err)
@@ -57,12 +65,16 @@ func (c *cluster) runMachine(name, role string, key int, env ...string) {
 	log, err := os.OpenFile(filepath.Join(c.dir, "logs", name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	fatal(err)
 	defer log.Close()
-	cmd := c.machine(name, role, key)
+	packages := c.packages()
+	cmd := c.machine(name, role, packages, key)
 	cmd.Stderr, cmd.Env = log, append(cmd.Env, env...)
 	out, err := cmd.StdoutPipe()
 	fatal(err)
 	fatal(cmd.Start())
-	time.AfterFunc(time.Duration(3+rand.IntN(50))*time.Second, func() { cmd.Process.Kill() })
+	go func() {
+		within(3000+rand.Int64N(50_000), func() bool { return c.packages() != packages })
+		cmd.Process.Kill()
+	}()
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if json.Valid(lines.Bytes()) {
 			c.keep(&Call{Kind: "run:" + role, Client: name, Start: now(), End: now(), Body: bytes.Clone(lines.Bytes())})
