@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-const rowBit, listedRefBit = 0x10, 0x80
+const rowBit, listedRefBit, partBit = 0x10, 0x80, 0x8000
 
 func init() {
-	checks = append(checks, struct{ name, promises, says string }{"rows", "E430 E431", "a bulk transfer is followed by just its rows, each paid if it could be by itself"})
+	checks = append(checks, struct{ name, promises, says string }{"rows", "E430 E431 E530", "a bulk transfer is followed by just its rows, each paid if it could be by itself"})
 }
 
 func (t transfer) isRow() bool { return t[0]&rowBit != 0 }
@@ -26,15 +26,17 @@ type listedRow struct {
 
 // A listing is the end of a bulk transfer's body.
 type listing struct {
-	network, paid []byte
-	rows          []listedRow
-	number        uint64
+	network, salt, paid []byte
+	isPart              bool // of a payout
+	rows                []listedRow
+	number              uint64
 }
 
 // listing reads it, and returns how many of its bytes are not signed.
 func (r *reader) listing() (l listing, unsigned int) {
-	l.network = r.take(24)[:8]
+	l.network, l.salt = r.take(8), r.take(16)
 	count, size, digest := int(be.Uint16(r.take(2))), r.u32(), r.hash()
+	l.isPart, count = count&partBit != 0, count&^partBit
 	rest := r.b
 	rows := reader{r.take(size)}
 	must(sum(rows.b) == digest, "its rows have another hash")
@@ -48,6 +50,15 @@ func (r *reader) listing() (l listing, unsigned int) {
 	rows.end()
 	l.number, l.paid = r.u64(), r.take((count+7)/8)
 	return l, len(r.since(rest))
+}
+
+func (p parts) leads() bool   { return p.listing.isPart && p.since == 0 }
+func (p parts) follows() bool { return p.listing.isPart && p.since != 0 }
+
+func (t transfer) leadStub() stub {
+	from := t.from()
+	h := sum([]byte("quillway/lead/v1"), from[:], u64(t.nonce()), t.parts().listing.salt)
+	return stub(h[:])
 }
 
 // A bulk is a bulk transfer whose rows are being executed.
@@ -101,22 +112,20 @@ func (b *bulk) take(t transfer, at moment) bool {
 	return ok
 }
 
-func (d *draft) list(chain hash, rows []listedRow) {
+func (d *draft) list(chain hash, rows []listedRow, salt []byte, flags uint16) {
 	var all []byte
 	for _, row := range rows {
 		all = slices.Concat(all, row.to[:], u64(row.amount), []byte{byte(len(row.memo)) | byte(len(row.ref)/16)*listedRefBit}, row.memo, row.ref)
 	}
 	digest := sum(all)
 	d.kind, d.to, d.amount, d.tag = kindBulk, d.from, 0, nil
-	d.more = slices.Concat(chain[:8], random(16), be.AppendUint32(be.AppendUint16(nil, uint16(len(rows))), uint32(len(all))), digest[:])
+	d.more = slices.Concat(chain[:8], salt, be.AppendUint32(be.AppendUint16(nil, uint16(len(rows))|flags), uint32(len(all))), digest[:])
 	d.unsigned = slices.Concat(all, make([]byte, 8+(len(rows)+7)/8))
 }
 
-// payInBulk mixes good rows with some that cannot be paid. With orders, it adds names that other machines pay and close too.
-func (cl *client) payInBulk(by party, currency int, orders *atomic.Int64) {
-	from := by.in(currency)
-	d, sender, ok := cl.begin(by, kindPay, from, from)
-	var rows []listedRow
+// someRows mixes good rows with some that cannot be paid, and with names that other transfers may pay or close too.
+func (cl *client) someRows(from hash, orders *atomic.Int64) (rows []listedRow) {
+	currency := currencyOf(from)
 	for range 1 + cl.rand.IntN(10) {
 		row := listedRow{to: cl.moneyAccount(currency), amount: cl.rand.Uint64N(8) * 300, memo: []byte("row")[:cl.rand.IntN(4)]}
 		switch cl.rand.IntN(12) {
@@ -129,9 +138,6 @@ func (cl *client) payInBulk(by party, currency int, orders *atomic.Int64) {
 		case 3, 4:
 			row.ref = unnamedRef()
 		case 5, 6, 7:
-			if orders == nil {
-				continue
-			}
 			row.ref = namedRef(from, fmt.Sprint("order-", cl.someOrder(orders)))
 			a, _ := cl.get("ref", fmt.Sprintf("/v1/accounts/%s/refs/%x", from, row.ref))
 			if a.Code != "not_found" {
@@ -140,20 +146,48 @@ func (cl *client) payInBulk(by party, currency int, orders *atomic.Int64) {
 		}
 		rows = append(rows, row)
 	}
-	if d.ref, d.since, d.until = unnamedRef(), sender.Height, 0; ok && rows != nil {
-		d.list(cl.chain, rows)
-		cl.drive(d)
+	return rows
+}
+
+// payInBulk sends a bulk transfer, or a payout in parts.
+func (cl *client) payInBulk(by party, currency int, orders *atomic.Int64, kept *[]draft) {
+	from := by.in(currency)
+	d, sender, ok := cl.begin(by, kindPay, from, from)
+	count, salt, flags := 1, random(16), uint16(0)
+	if cl.rand.IntN(2) == 0 {
+		count, flags = 4, partBit
 	}
+	drafts := make([]draft, count)
+	for i := range drafts {
+		rows := cl.someRows(from, orders)
+		if d.ref, d.since, d.until = unnamedRef(), sender.Height, 0; !ok || rows == nil {
+			return
+		}
+		d.list(cl.chain, rows, salt, flags)
+		drafts[i] = d
+	}
+	if count == 1 {
+		cl.drive(d)
+		return
+	}
+	// One part goes before its lead, and one after it. The last is kept until the window may have lost the lead, which may never have come.
+	drafts[0].since, *kept = 0, append(*kept, drafts[3])
+	cl.offer(drafts[1], "")
+	cl.drive(drafts[0])
+	cl.drive(drafts[2])
+	cl.drive((*kept)[len(*kept)-1-cl.rand.IntN(min(len(*kept), 6))])
 }
 
 func (c *cluster) startBulkClients(loop func(string, int, time.Duration, func(*client, int)), orders *atomic.Int64) {
+	var ownOrders atomic.Int64
+	var kept [2][]draft
 	loop("lister", 2, 400*time.Millisecond, func(cl *client, i int) {
 		if cl.dressed = true; !cl.hasRefs() || !cl.listed() {
 			return
 		} else if i == 0 {
-			cl.payInBulk(plainKey(firstOrderer), 0, orders)
+			cl.payInBulk(plainKey(firstOrderer), 0, orders, &kept[i])
 		} else {
-			cl.payInBulk(holder(1, 2), 1, nil)
+			cl.payInBulk(holder(1, 2), 1, &ownOrders, &kept[i])
 		}
 	})
 }

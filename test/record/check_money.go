@@ -141,6 +141,9 @@ func (v *verdict) execute(s *state, b *block, rules *settings, change func(hash)
 			sender.nonce |= fencedBit
 			s.window.add(t.stub())
 		}
+		if p.leads() {
+			s.window.add(t.leadStub())
+		}
 		if p.kind == kindBulk { // its rows pay the fees
 			continue
 		}

@@ -32,6 +32,12 @@ func (v *verdict) noteRef(t transfer, at place) {
 	if v.kinds["with a ref"]++; t.closes() {
 		v.kinds["close"]++
 	}
+	if p := t.parts(); p.leads() {
+		v.kinds["lead"]++
+		v.stubs[t.leadStub()] = at
+	} else if p.follows() {
+		v.kinds["later part"]++
+	}
 	first, again := v.stubs[t.stub()]
 	if v.hold("once", !again, nil, "%s used the ref %x at %v, and again at %v", t.from(), t.parts().ref, first, at) {
 		v.stubs[t.stub()] = at

@@ -257,7 +257,12 @@ func (at moment) objections(t transfer) (codes []string) {
 	} else {
 		object(p.tag != nil || !signedByOwner(p.kind), "malformed")
 		object(at.used(t.stub()), "ref_used")
-		object(t.nonce() < from.next() && (p.since == 0 || p.since < at.floor), "lapsed")
+		if p.follows() {
+			object(t.nonce() == from.next(), "nonce_too_far")
+			object(t.nonce() < from.next() && !at.used(t.leadStub()), "lapsed")
+		} else {
+			object(t.nonce() < from.next() && (p.since == 0 || p.since < at.floor), "lapsed")
+		}
 	}
 	object(t.nonce() > from.next() || p.ref != nil && p.since >= height, "nonce_too_far")
 	object(p.tag != nil && from.fenced() && p.kind != kindSeize, "fenced")
