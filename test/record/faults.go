@@ -1117,14 +1117,18 @@ func (c *cluster) play() {
 	c.stopped.Store(true)
 	last := c.tip.Load()
 	clients.Wait()
+	var deposit hash
+	if whole && c.options.SDK != "" {
+		deposit = c.depositLast()
+	}
 	if whole || c.options.Episodes == "" {
 		c.audit()
 	}
 	if whole {
 		c.add(Note{Kind: "webhooks", Detail: "ms until the notifier had caught up", Value: within(2*rejoinLimit, func() bool { return c.notified.Load()+10 >= last }), Limit: 2 * rejoinLimit})
 	}
-	if whole {
-		c.readCredits()
+	if deposit != (hash{}) {
+		c.readCredits(deposit)
 	}
 	close(done)
 	if c.base != nil {

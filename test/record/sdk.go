@@ -73,7 +73,9 @@ func (c *cluster) runMachine(name, role string, key int, env ...string) {
 	fatal(cmd.Start())
 	go func() {
 		within(3000+rand.Int64N(50_000), func() bool { return c.packages() != packages })
-		cmd.Process.Kill()
+		if role != "replica" || !c.stopped.Load() { // each start proves its backlog anew, which may take longer than a life
+			cmd.Process.Kill()
+		}
 	}()
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if json.Valid(lines.Bytes()) {
@@ -156,10 +158,23 @@ func (c *cluster) startMachines() {
 	}
 }
 
-// readCredits waits until the credits stand still.
-func (c *cluster) readCredits() {
+// depositLast pays the replicas, so that readCredits can tell a backlog from an end.
+func (c *cluster) depositLast() hash {
+	cl := c.client("last-depositor")
+	t := signTransfer(c.chain, keyedAccounts-int(lastPayer.Add(1)), devAccount(replicated), 1000, 3, 0, 0, nil, nil)
+	id := cl.register(t)
+	within(rejoinLimit, func() bool { a := cl.submit(t, "confirmed", 2*time.Second); return a.paid() })
+	return id
+}
+
+// readCredits waits for the credit of a deposit, and then until the credits stand still.
+func (c *cluster) readCredits(deposit hash) {
+	within(2*rejoinLimit, func() bool {
+		time.Sleep(2 * time.Second)
+		return bytes.Contains(c.askMachine("credits"), []byte(deposit.String()))
+	})
 	var last []byte
-	for still := 0; c.options.SDK != "" && still < 3; time.Sleep(4 * time.Second) {
+	for still := 0; still < 3; time.Sleep(4 * time.Second) {
 		out := c.askMachine("credits")
 		if still++; !bytes.Equal(out, last) {
 			last, still = out, 0
