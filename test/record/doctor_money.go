@@ -40,7 +40,7 @@ func falseRejection(kind string) forgery {
 }
 
 // everywhere names the checks whose forgery is made in every answer that fits, and not only in the last twenty.
-var everywhere = []string{"replay", "policies", "freezes", "pockets", "exchange", "vouched", "stalled_reads", "past_served", "refused", "keys", "rows", "definite", "typescript", "replicas"}
+var everywhere = []string{"replay", "accepted", "policies", "freezes", "pockets", "exchange", "vouched", "stalled_reads", "past_served", "refused", "keys", "rows", "definite", "typescript", "replicas"}
 
 // tamperings falsify the replayed chain, for the checks of what no forged answer could pass the replay with.
 var tamperings = map[string]func(*verdict){
