@@ -51,6 +51,17 @@ func askedStub(c *Call) stub {
 	return stubOf(account, ref)
 }
 
+// holdsRef reports whether a call's gateway had taken a transfer with a ref from an account, which was still open after a block.
+func (v *verdict) holdsRef(c *Call, from hash, height uint64) bool {
+	return slices.ContainsFunc(v.Calls, func(earlier *Call) bool {
+		if earlier.Kind != "submit" || earlier.Node != c.Node || earlier.Code != 200 || earlier.Start >= c.Start {
+			return false
+		}
+		t := transfer(v.Transfers[earlier.IDs[0]])
+		return t != nil && t.from() == from && t[0]&hasRef != 0 && v.possible(t, height)
+	})
+}
+
 func (v *verdict) winner(c *Call, a *answer, t transfer) {
 	if a.Winner != (hash{}) && v.has(tokenOf(c.Seen).height) {
 		at, used := v.stubs[t.stub()]

@@ -66,7 +66,7 @@ type cluster struct {
 	all, signers, producers, gateways []*node
 	base                              *baseChain // nil when the project's own runs
 	baseNode                          *node
-	spares                            int
+	spares, moves                     int
 	floodNonces                       [4]uint64
 	switching                         sync.WaitGroup
 	front                             []*node // the gateways that clients use, listed or not

@@ -207,7 +207,7 @@ func main() {
 	if *doctor && o.Episodes == "" {
 		o.Episodes, o.For = "hand_off,reorgs,no_quorum,gateway_links,switch", 0
 		o.Bulk = 20
-		o.Episodes += ",quiet,stall,pace,prices,dead_keeper,lost_bucket,sponsors,cold_start,lost_votes,rolling,no_buckets,lost_data,stops,deep_reorg"
+		o.Episodes += ",quiet,stall,pace,prices,dead_keeper,lost_bucket,sponsors,cold_start,lost_votes,rolling,no_buckets,lost_data,stops,moves,deep_reorg"
 	}
 	dir := os.Getenv("CHECK_DIR")
 	switch os.Getenv("CHECK_STAGE") {
