@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"net/http"
 	"net/url"
 	"slices"
 
@@ -266,11 +267,27 @@ func (req *request) concealRefusals(lookups []*lookup) {
 			req.punishForgery()
 		default:
 			if refusal := req.refuseStranger(t); refusal != nil {
-				*l = lookup{id: l.id, transfer: t, refusal: refusal}
+				*l = l.concealedBy(refusal)
 			}
 			req.yieldIfDue()
 		}
 	}
+}
+
+// concealedBy returns the lookup that a stranger is shown. To say that the keys have changed is to say that the transfer is never
+// paid, and a block may have taken it before they did. So that needs a search which has ruled it out.
+func (l *lookup) concealedBy(refusal *api.Problem) lookup {
+	shown := lookup{id: l.id, transfer: l.transfer, refusal: refusal}
+	switch {
+	case refusal.Code != api.CodeKeysChanged:
+	case l.rejected != "":
+		shown.rejected = refusal.Code // which a halted gateway does not say
+	case l.refusal.Status == http.StatusServiceUnavailable:
+		shown.refusal = l.refusal
+	default: // the keys have changed since the outbox refused it
+		shown.refusal = errMayLackBlocks
+	}
+	return shown
 }
 
 // refuseStranger returns nil unless a transfer is signed under a policy that has no say over its sender.

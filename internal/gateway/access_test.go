@@ -177,7 +177,6 @@ func TestAFollowerThatIsRemovedReadsNothingOfLaterBlocks(t *testing.T) {
 func TestAChangeOfKeysEndsTheOldPassesForGood(t *testing.T) {
 	t.Parallel()
 	w, s, _, _ := payroll(t)
-	sole := func(account uint64) ledger.Policy { return ledger.Policy{Needed: 1, Keys: []ledger.Key{key(account)}} }
 	under := func(generation uint32, spender uint64) string {
 		return w.pass(spender, func(p *ledger.Pass) { p.Account, p.Generation, p.Policy = key(alice), generation, sole(spender) })
 	}
@@ -190,17 +189,55 @@ func TestAChangeOfKeysEndsTheOldPassesForGood(t *testing.T) {
 	first, second, third := w.pass(alice), under(1, nobody), under(2, alice)
 	require.Equal(t, []string{"", api.CodeNeedsPass, api.CodeNeedsPass}, codes(first, second, third))
 	for i, spender := range []uint64{nobody, alice} {
-		order, err := ledger.KeyChange{Account: key(alice), Generation: uint32(i + 1), Spender: sole(spender)}.Order(w.genesis.ChainID(), sole(alice))
-		require.NoError(t, err)
-		require.NoError(t, order.Sign(ledger.DevKey(alice)))
-		approval, err := order.Finish()
-		require.NoError(t, err)
-		w.seal(w.pay(bob, alice, uint64(i), func(p *ledger.Payment) { p.Kind, p.Amount, p.Approval = ledger.Rekey, 0, approval }))
+		w.seal(w.rekeyAlice(uint32(i+1), spender))
 		want := slices.Repeat([]string{api.CodeNeedsPass}, 3)
 		want[i+1] = ""
 		require.Equal(t, want, codes(first, second, third))
 	}
 	require.Equal(t, api.CodeKeysChanged, s.send(w.pay(alice, bob, 0, func(p *ledger.Payment) { p.Amount = 1 << 40 }), "").Code, "the old key must not learn the balance")
+}
+
+func sole(account uint64) ledger.Policy {
+	return ledger.Policy{Needed: 1, Keys: []ledger.Key{key(account)}}
+}
+
+// rekeyAlice is a transfer of Bob's, who must have sent one for each earlier change and no other.
+func (w *world) rekeyAlice(generation uint32, spender uint64) ledger.Transfer {
+	order, err := ledger.KeyChange{Account: key(alice), Generation: generation, Spender: sole(spender)}.Order(w.genesis.ChainID(), sole(alice))
+	require.NoError(w.t, err)
+	require.NoError(w.t, order.Sign(ledger.DevKey(alice)))
+	approval, err := order.Finish()
+	require.NoError(w.t, err)
+	return w.pay(bob, alice, uint64(generation-1), func(p *ledger.Payment) { p.Kind, p.Amount, p.Approval = ledger.Rekey, 0, approval })
+}
+
+func TestAPaidTransferIsNeverCalledEndedByALaterChangeOfKeys(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, private)
+	s, paid := w.open(), w.pay(alice, bob, 0)
+	w.seal(paid)
+	w.seal(w.rekeyAlice(1, nobody))
+	require.Equal(t, api.Confirmed, as[api.Result](s.settle().send(paid, "")).Status)
+	s.cutOff()
+	s.baseStuck.Store(true)
+	w.anchor(1)
+	s.catchUp()
+	require.Equal(t, api.CodeBehind, s.impatient().send(paid, "").Code)
+	require.Equal(t, api.CodeBehind, s.sendBatch("", paid).Results[0].Code)
+	require.Equal(t, api.CodeKeysChanged, s.send(w.pay(alice, bob, 1), "").Code)
+}
+
+// The rival pays the transfer, and this gateway's own block changes its sender's keys.
+func TestAHaltedPrivateGatewayEndsNoTransferByAChangeOfKeys(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, private).open()
+	s.seal()
+	s.anchor(ledger.FinalDepth)
+	outrun := s.pay(alice, bob, 0)
+	rival := s.signers.Sign(s.genesis.ChainID(), s.draft(outrun).Head)
+	s.seal(s.rekeyAlice(1, nobody))
+	s.halt(rival)
+	require.Equal(t, api.CodeHalted, s.settle().send(outrun, "").Code)
 }
 
 func (w *world) switchSettings(edit func(*ledger.Settings)) {
