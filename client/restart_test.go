@@ -35,26 +35,32 @@ func TestAPayoutThatIsRunAgainPaysAllItsOpenRowsInOneBlock(t *testing.T) {
 
 // The book has missed many blocks of the account's payments, and the wallet starts again for each try.
 func TestTheReadingOfABookGoesOnFromWhereItsDeadlineEndedIt(t *testing.T) {
-	withRefs(t, func(r *rig) {
-		const missed = 6 * ledger.MaxBundleBlocks
-		d, other := r.device(), r.empty()
-		r.pays(d.start(r.honest), order("first", 1))
-		for range missed {
-			r.pays(other, client.Payment{To: shop, Amount: 1})
-		}
-		r.turnWindow()
-		far := r.Gateway(func(http.ResponseWriter, *http.Request, http.Handler) bool {
-			time.Sleep(time.Second)
-			return false
-		})
-		tries := 1
-		for ; ; tries++ {
-			if o, err := d.start(far).Send(r.within(5500*time.Millisecond), order("next", 1), client.Options{}); err == nil && o.Paid() {
-				break
+	for _, ownAbove := range []int{0, 1} { // payments with no ref need no book, and enter it above the gap
+		withRefs(t, func(r *rig) {
+			const missed = 6 * ledger.MaxBundleBlocks
+			d, other := r.device(), r.empty()
+			r.pays(d.start(r.honest), order("first", 1))
+			for range missed {
+				r.pays(other, client.Payment{To: shop, Amount: 1})
 			}
-			require.Less(r, tries, 6, "each try begins anew")
-		}
-		require.Greater(r, tries, 1, "no deadline came")
-		require.EqualValues(r, missed+2, r.received())
-	})
+			r.turnWindow()
+			far := r.Gateway(func(http.ResponseWriter, *http.Request, http.Handler) bool {
+				time.Sleep(time.Second)
+				return false
+			})
+			tries := 1
+			for ; ; tries++ {
+				w := d.start(far)
+				if o, err := w.Send(r.within(5500*time.Millisecond), order("next", 1), client.Options{}); err == nil && o.Paid() {
+					break
+				}
+				require.Less(r, tries, 6, "each try begins anew")
+				if tries == ownAbove {
+					r.pays(w, client.Payment{To: shop, Amount: 1})
+				}
+			}
+			require.Greater(r, tries, 1, "no deadline came")
+			require.EqualValues(r, missed+2+ownAbove, r.received())
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -88,7 +89,7 @@ func (s *span) complete(ctx context.Context) (once.Checkpoint, error) {
 		case missing < 0:
 			return to, errFalseCheckpoint
 		case tries == 1 && first > s.from.Height+1:
-			first, tries = s.from.Height+1, 0
+			first, tries = s.startBelow(first), 0
 		case hole != nil && tries >= count:
 			return to, hole
 		case tries > 0:
@@ -109,6 +110,26 @@ func (s *span) complete(ctx context.Context) (once.Checkpoint, error) {
 			return s.from, err
 		}
 	}
+}
+
+// startBelow says where to read from, once a read from first has left something out. Each transfer tells how many the account
+// had made by some height, so the highest such count that the span meets shows how far earlier reads have come.
+func (s *span) startBelow(first uint64) uint64 {
+	entries := slices.SortedFunc(maps.Values(s.entries), func(a, b Entry) int { return cmp.Compare(a.Height, b.Height) })
+	start := s.from.Height + 1
+	for _, e := range entries {
+		told := claimOf(e.Transfer)
+		if told.Height == 0 {
+			told = once.Checkpoint{Height: e.Height, Nonce: told.Nonce + 1}
+		}
+		if count := told.Nonce - min(told.Nonce, s.from.Nonce); 0 < count && count <= uint64(len(entries)) && entries[count-1].Height <= told.Height {
+			start = max(start, told.Height)
+		}
+	}
+	if start >= first {
+		return s.from.Height + 1
+	}
+	return start
 }
 
 // read takes what a feed gives from a height to the end of the span. It goes past holes, and returns the first.

@@ -6,4 +6,12 @@
 - **Fix:** It goes on from 64 receipts, in Go and TypeScript. The count of nonces still shows whether that skipped any.
 - **Test:** `TestTheReadingOfABookGoesOnFromWhereItsDeadlineEndedIt`, and "goes on reading its book" in `refs.test.ts`.
 - **Cost:** One more request, when a wallet has made 64 payments since its checkpoint and another machine has paid meanwhile.
-- **What is left,** by reading: a wallet goes on from its highest receipt. If that is one of its own recent payments, and so lies above the gap, it reads the gap from the start again.
+
+## With a payment of its own above the gap
+
+- **Found by** a model that wrote none of that fix, on real processes. Another machine had paid in 640 blocks, the gateway was 400 ms away, and each call had 5.5 s and a new process. Go then paid in its third call, and TypeScript in its fifth. But if the wallet first made a payment with no ref, eight calls paid no named ref, and neither book grew.
+- **Cause:** Such a payment needs no book, and enters it above the gap. The wallet went on from that highest receipt, found its count short, and began again at the checkpoint.
+- **Fix:** It falls back first to the highest claim whose count of transfers its receipts meet. That is only a hint, so the count still decides.
+- **Not chosen:** saving how far a read has come. That is exact, but every kind of book would need a new field.
+- **Test:** A second case in each of the two tests above.
+- **What is left,** by reading: claims can be as old as the window. If the other machine used one claim for more blocks than a call can read, and a payment of the wallet's own lies above, it takes one longer call.

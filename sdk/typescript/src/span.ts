@@ -97,7 +97,7 @@ export class Span {
       const { to, missing } = this.extend();
       if (missing === 0) return to;
       if (missing < 0) throw new FalseCheckpointError();
-      if (tries === 1 && first > start) [first, tries] = [start, 0];
+      if (tries === 1 && first > start) [first, tries] = [this.#startBelow(first), 0];
       else if (hole && tries >= count) throw hole;
       else if (tries > 0) {
         const omission = new OmissionError(
@@ -113,6 +113,21 @@ export class Span {
       }
       hole = await this.#read(feed, first, signal);
     }
+  }
+
+  /**
+   * Says where to read from, once a read from `first` has left something out. Each transfer tells how many the account had
+   * made by some height, so the highest such count that the span meets shows how far earlier reads have come.
+   */
+  #startBelow(first: number): number {
+    const entries = [...this.entries.values()].sort((a, b) => a.height - b.height);
+    let start = this.#from.height + 1;
+    for (const { height, transfer: t } of entries) {
+      const told = t.since > 0 ? claimOf(t) : { height, nonce: t.nonce + 1 };
+      const last = entries[told.nonce - this.#from.nonce - 1];
+      if (last && last.height <= told.height) start = Math.max(start, told.height);
+    }
+    return start < first ? start : this.#from.height + 1;
   }
 
   /** Takes what a feed gives from a height to the end of the span. It goes past holes, and returns the first. */

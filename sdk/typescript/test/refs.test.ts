@@ -90,17 +90,25 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     const other = machine(me);
     for (let i = 0; i <= MAX_BUNDLE_BLOCKS; i++) await other.send({ to, amount: 1n }, patient);
     await books(me.address);
-    const [deadline, from] = [new AbortController(), [] as number[]];
-    const endingAtTheSecondRead: Trick = ({ url, signal }) => {
-      if (!url.pathname.endsWith("/receipts") || from.push(Number(url.searchParams.get("from_height"))) !== 2) return;
-      const hung = hang(signal);
-      deadline.abort();
-      return hung;
-    };
-    const wallet = through(devnet, endingAtTheSecondRead, gateways.slice(0, 1), PATIENCE_MS).wallet(me);
-    await assert.rejects(wallet.checkStore({ signal: deadline.signal }));
-    await wallet.checkStore(patient);
-    assert.ok(Math.min(...from.slice(2)) > MAX_BUNDLE_BLOCKS, `it read from the heights ${from}`);
+    // A payment with no ref needs no book, and enters it above the gap. Then only the claims show how far the read came.
+    for (const paysMeanwhile of [false, true]) {
+      const [deadline, from] = [new AbortController(), [] as number[]];
+      const endingAtTheSecondRead: Trick = ({ url, signal }) => {
+        if (!url.pathname.endsWith("/receipts") || from.push(Number(url.searchParams.get("from_height"))) !== 2) return;
+        const hung = hang(signal);
+        deadline.abort();
+        return hung;
+      };
+      const wallet = through(devnet, endingAtTheSecondRead, gateways.slice(0, 1), PATIENCE_MS).wallet(me);
+      await assert.rejects(wallet.checkStore({ signal: deadline.signal }));
+      if (paysMeanwhile) {
+        await wallet.send({ to, amount: 1n }, patient);
+        await books(me.address);
+      }
+      await wallet.checkStore(patient);
+      const lag = paysMeanwhile ? WINDOW_BLOCKS + 1 : 0;
+      assert.ok(Math.min(...from.slice(2)) > MAX_BUNDLE_BLOCKS - lag, `it read from the heights ${from}`);
+    }
   });
 
   promise("sends the open rows of a payout together when it is run again", async (me, to) => {
