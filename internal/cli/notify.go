@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/notify"
 )
 
@@ -66,7 +66,7 @@ The fees that a producer earns are only in its statement.`,
 				return err
 			}
 			if admin != "" {
-				listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", admin)
+				listener, err := service.Listen(admin)
 				if err != nil {
 					return fmt.Errorf("--admin: %w", err)
 				}
