@@ -165,6 +165,7 @@ func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
 
 	n.update(input{lacked: w.honest.Hash(40), lacking: []ledger.Key{{1}, {2}}}) // who are no signers
 	requireAlarm(t, n.wait(headsTimeout), HeadsMissing, false)
+	require.Contains(t, n.view().Alarms[0].Detail, "lost or forged", "an honest block looks the same once every disk has gone back")
 	require.False(t, n.restart().Settled)
 	require.False(t, n.admits(w.honest, 13))
 	requireHeights(t, n.view(), 6, 6)

@@ -424,3 +424,23 @@ func afterALockWhoseTellerDies(t *testing.T, ruleVersion uint32, check func(*clu
 		check(c)
 	})
 }
+
+func TestBlocksGoOnWhenEveryDiskForgetsAnAnchoredBlock(t *testing.T) {
+	if knownbug.Expect(t, "the chain stays stopped") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := runningCluster(t, 1, 1, 1, 1)
+		everyone := append([]*host{c.producer, c.standby, c.gateway}, c.signers...)
+		putBack := takeImages(everyone...)
+		c.confirm(1)
+		anchored := c.gateway.Chain().Tip()
+		posting := ledger.NewPosting(c.genesis.ChainID(), c.producer.config.Key, anchored.Anchor(), 0)
+		putBack()
+		require.NoError(t, c.producer.config.Source.Post(t.Context(), posting.Op(), 0))
+		require.NoError(t, c.baseChain.Mine(t.Context()))
+		startAll(everyone...)
+		time.Sleep(2 * time.Minute)
+		require.Greater(t, c.gateway.Chain().Tip().Height, anchored.Height, "the chain stays stopped")
+	})
+}
