@@ -149,3 +149,9 @@ TypeScript's `under rule version 4 too, and no payment waits for another` expect
 ## A status above the one waited for
 
 TypeScript's tests of keys, prices and HTTP/2 demanded exactly `confirmed` from a real devnet. On a starved machine one got `final`, which is a true answer to that wait. They now take either, as the tests of pockets and payouts did. `marks.test.ts` and `vectors.test.ts` still hold a client to the exact status that it can prove.
+
+## An old chain's restore
+
+`TestInSimulatedTimeAnOldChainAcrossRegionsResumesAfterEveryNodeLosesItsData` took the place of the script `backup-1.sh`, when [that bug was fixed](a-whole-backup.md#the-newest-links).
+
+**Checked by another: as strict.** The script allowed the first payment 60 s. The test allows the first block 60 s, and every payment that was sent meanwhile 15 s. It also audits the run, and fetches old transfers. With the bug put back, blocks came after 34.3 s and the backlog cleared after 34.6 s, so it failed; without, both took 3.1 s or less. So it is the 15 s that catches the bug, and that target must not be dropped from `Resume`. What went is the cost in processor time, which a simulation cannot see.

@@ -15,9 +15,11 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A farBucket takes as long as S3, and refuses every write while it is down.
@@ -162,6 +164,29 @@ func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T)
 		for _, h := range c.hosts() {
 			c.until("it has every hash", func() bool { _, err := h.Chain().ProveHistory(1, h.Chain().Tip().Height); return err == nil })
 		}
+	})
+}
+
+type linkBatch []finality.Link
+
+func (l *linkBatch) Code(c *codec.Codec) { codec.List(c, (*[]finality.Link)(l), 1<<10) }
+
+func TestAnOldChainComesBackThoughALinkInItsOnlyBucketIsDamaged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startBackedUp(t, 200*time.Millisecond, func(config *Config) { config.TraceBlocks = 20 })
+		for c.pay(); c.gateway.Base().Fork().Tip().Height < 50; c.anchor() {
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(12 * time.Second)
+		name := fmt.Sprintf("links/%012d", c.genesis.Base.Height+1)
+		batch, _ := c.gateway.syncer.LinkBatch(c.genesis.Base.Height + 1)
+		var links linkBatch
+		require.NoError(t, codec.Decode(batch, &links))
+		links[3].BaseHeight ^= 1 << 40 // no hash covers it
+		require.NoError(t, c.bucket.Put(t.Context(), name, codec.Encode(&links)))
+		c.pay()
+		c.loseEveryData()
 	})
 }
 
