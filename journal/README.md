@@ -185,6 +185,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
 - [Nodes hush the peers that they do not need](fewer-frames.md)
+- [Following the recovery guide](following-the-recovery-guide.md)
 - [A gateway at twenty blocks a second](gateway-at-quick-blocks.md)
 - [Gathering approvals](gathering-approvals.md)
 - [Measuring the wait through half-working faults](half-working.md)

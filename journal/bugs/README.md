@@ -748,12 +748,14 @@ These were found in that release, or in the fixes that followed it. Some have th
 <!-- titles of .; edit those files, and run make pages -->
 
 - [A cut could release a founding file's only frozen account](a-cut-took-the-only-frozen-cell.md)
+- [A damaged link hid its neighbours, and a restore never ended](a-damaged-link-hid-its-neighbours.md)
 - [An honest producer's dead branch was called invalid](a-dead-branch-called-invalid.md)
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A private gateway said that a paid transfer could never be confirmed](a-paid-transfer-called-ended.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
 - [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
 - [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
+- [An anchor outran the buckets, and the alarm called it forged](an-anchor-outran-the-buckets.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [A wallet whose book was far behind read it from the start in every call](book-read-from-its-start.md)
 - [Buckets that passed for whole](breaking-buckets.md)
