@@ -26,6 +26,8 @@ type setbacks struct {
 type lag struct {
 	since  time.Time // when it last lacked none of them
 	seenAt time.Time // when that was last long ago
+
+	resignedAt time.Time // when it last gave a turn up for that
 }
 
 func (pm *pacemaker) noteLag() {
@@ -40,9 +42,15 @@ func (pm *pacemaker) lags() bool {
 	return !pm.lag.since.IsZero() && pm.now.Sub(pm.lag.since) > pm.timing.Slack/2
 }
 
-// isTooStarvedToLead reports whether this producer would let its first proposal's deadline pass, so that it does better to resign.
-func (pm *pacemaker) isTooStarvedToLead() bool {
-	return pm.tip.Window() > 1 && pm.lags() && pm.latelyPaused() > pm.timing.Slack/8 && pm.hasStandby() && !pm.lapFailed()
+// resignsAtOnce reports whether this producer would let its first proposal's deadline pass, so that it does better to resign. If
+// the ring soon comes back to it, the others have done no better. They may all be hostile, so it then leads as well as it can.
+func (pm *pacemaker) resignsAtOnce() bool {
+	starved := pm.tip.Window() > 1 && pm.lags() && pm.latelyPaused() > pm.timing.Slack/8
+	if !starved || !pm.hasStandby() || pm.lapFailed() || pm.now.Sub(pm.lag.resignedAt) < pm.timing.Memory {
+		return false
+	}
+	pm.lag.resignedAt = pm.now
+	return true
 }
 
 func (pm *pacemaker) latelyPaused() time.Duration { return pm.pausedSince(pm.now.Add(-pm.maxSlack())) }

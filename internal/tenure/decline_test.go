@@ -125,3 +125,21 @@ func TestAProducerResignsAtOnceOnlyIfItLagsAndItsHostPausesIt(t *testing.T) {
 		require.Equal(t, !isSound, o.State().Leading)
 	})
 }
+
+func TestAStarvedProducerLeadsIfTheJobSoonComesBackToIt(t *testing.T) {
+	slack, memory := tenure.DefaultTiming.Slack, tenure.DefaultTiming.Memory
+	for after, leads := range map[time.Duration]bool{memory / 2: true, memory: false} {
+		o := newQuickBidder(t)
+		isGivenTheJob := func() {
+			o.isPaused(slack / 4)
+			o.lagsFor(slack)
+			o.elect(winner)
+		}
+		isGivenTheJob()
+		require.False(t, o.State().Leading)
+		o.handOff()
+		o.follows(after)
+		isGivenTheJob()
+		require.Equal(t, leads, o.State().Leading)
+	}
+}
