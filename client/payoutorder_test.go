@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -87,5 +90,44 @@ func TestAPayoutGoesOnOnlyWhileTheBalanceCoversWhatIsLeft(t *testing.T) {
 			require.Equal(r, []client.Status{client.Confirmed, client.Confirmed, client.Confirmed}, r.submitPayout(c, payout))
 		}
 		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 2001, ledger.Bulk: 3}, r.kinds())
+	})
+}
+
+// denyingIDs plays a gateway that finds a transfer only by its ref.
+func denyingIDs(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+	if request.Method == http.MethodPost {
+		eachResult(api.Result{Status: api.Rejected, Reason: api.CodeRefUsed})(w, request)
+		return true
+	}
+	return strings.HasPrefix(request.URL.Path, "/v1/transfers/") && always(refusing(api.CodeNotFound, ""))(w, request, nil)
+}
+
+func TestAPartThatIsFoundByItsRefShowsItsSkippedRows(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		c, clerk := r.clerk()
+		payments := wages(0, 961)
+		payout := r.approvedPayout(clerk, payments)
+		parts := must(payout.Finish())
+		r.submit(c, parts[0])
+		r.pays(r.wallet(r.honest), payments[960])
+		require.Equal(r, []int{1}, r.submit(c, parts[1]).Transfer.SkippedRows())
+
+		again := r.connect(r.Gateway(denyingIDs))
+		require.Equal(r, []int{1}, must(again.SubmitPayout(r.minute(), payout, client.Options{}))[1].Transfer.SkippedRows())
+	})
+}
+
+func TestABulkTransferIsNotPaidByOneWithItsRefAndOtherRows(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		c, _ := r.clerk()
+		bulk := func(amount uint64) ledger.Transfer {
+			terms := ledger.Payment{Ref: ledger.NamedRef(dev(0), "May"), Since: 1}
+			return r.sign(0, must(terms.InBulk(r.Genesis.ChainID(), dev(0), []ledger.Row{{To: shop, Amount: amount}})))
+		}
+		paid := r.submit(c, bulk(5))
+		require.Equal(r, paid.ID, r.submit(c, bulk(5)).ID, "the same rows, signed again")
+		other := r.submit(c, bulk(6))
+		require.Equal(r, []any{client.Rejected, paid.ID}, []any{other.Status, other.Rival})
+		require.EqualValues(r, 5, r.received())
 	})
 }

@@ -93,13 +93,16 @@ func (o *Outcome) settleBy(u use, hasTerms func(ledger.Transfer) bool) {
 // haveSameTerms compares what a ref stands for. The rest may change each time that its transfer is signed.
 func haveSameTerms(a, b ledger.Transfer) bool {
 	return a.Kind() == b.Kind() && a.To() == b.To() && a.Amount() == b.Amount() && a.HoldSeconds() == b.HoldSeconds() && bytes.Equal(a.Memo(), b.Memo()) &&
-		isSameChange(a.Approval(), b.Approval())
+		isSameChange(a.Approval(), b.Approval()) && a.SameRows(b)
 }
 
 func (c *Client) yieldToUse(ctx context.Context, o *Outcome, u use) {
 	mine := o.Transfer
 	if u.ID == o.ID { // even if it is a close
 		o.Status, o.Reason, o.Height, o.BlockHash, o.Time, o.Receipt = Confirmed, "", u.Height, u.BlockHash, u.Time, u.receipt
+		if mine.IsBulk() {
+			o.Transfer = u.Transfer // which says what became of its rows
+		}
 	} else if mine.IsClose() {
 		o.Status, o.Reason, o.Rival = Rejected, api.CodeRefUsed, u.ID
 	} else if u = c.behindClose(ctx, u); u.Transfer == nil {

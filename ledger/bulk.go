@@ -142,6 +142,14 @@ func (t Transfer) SameID(other Transfer) bool {
 	return bytes.Equal(head, otherHead) && bytes.Equal(policy, otherPolicy)
 }
 
+// SameRows reports whether two transfers list the same rows, or neither lists any.
+func (t Transfer) SameRows(other Transfer) bool {
+	if !t.IsBulk() || !other.IsBulk() {
+		return t.IsBulk() == other.IsBulk()
+	}
+	return bytes.Equal(t.listed(), other.listed())
+}
+
 // Rows yields a bulk transfer's rows, with their numbers from 0. Each memo is a view of the transfer.
 func (t Transfer) Rows() iter.Seq2[int, Row] {
 	return func(yield func(int, Row) bool) {

@@ -47,6 +47,8 @@ export class Listing {
   readonly start: number;
   readonly end: number;
   readonly salt: Uint8Array;
+  /** Of its rows. */
+  readonly hash: string;
   /** Whether it leads a payout, with a `since` of 0, or else follows one's lead. */
   readonly isPart: boolean;
   readonly #paid: Uint8Array;
@@ -56,7 +58,7 @@ export class Listing {
     this.salt = r.take(NETWORK_BYTES + SALT_BYTES).subarray(NETWORK_BYTES);
     const [marked, size, hash] = [(r.u8() << 8) | r.u8(), r.u32(), r.hash()];
     const count = marked % PART;
-    this.isPart = marked >= PART;
+    [this.isPart, this.hash] = [marked >= PART, toHex(hash)];
     demand(count > 0 && count <= MAX_BULK_ROWS, `a bulk transfer has 1 to ${MAX_BULK_ROWS} rows`);
     const listed = r.take(size);
     demand(equal(sha256(listed), hash), "the rows are not those that were signed");

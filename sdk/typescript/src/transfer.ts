@@ -408,7 +408,8 @@ export class Unsigned {
   }
 
   /** Compares what a ref stands for. The rest may change each time that its transfer is signed. */
-  hasTermsOf({ kind, toKey, amount, holdSeconds, memo, approval }: Unsigned): boolean {
+  hasTermsOf({ kind, toKey, amount, holdSeconds, memo, approval, listing }: Unsigned): boolean {
+    if (this.listing?.hash !== listing?.hash) return false;
     const isAlike = this.kind === kind && this.amount === amount && this.holdSeconds === holdSeconds;
     return isAlike && equal(this.toKey, toKey) && equal(this.memo, memo) && isSameChange(this.approval, approval);
   }

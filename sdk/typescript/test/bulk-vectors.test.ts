@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Listing } from "../src/bulk.js";
-import { utf8 } from "../src/codec.js";
+import { concat, utf8 } from "../src/codec.js";
 import { InvalidError, Order, Payout, toHex, Transfer } from "../src/index.js";
 import { NO_REF } from "../src/ref.js";
 import { here } from "./devnet.js";
@@ -41,6 +41,20 @@ test("a row is signed by nobody, and no file can hide rows from a co-signer", ()
       [false, true, false],
     );
   for (const t of [placed, ...placed.rows()]) assert.throws(() => Order.ofUnsigned(chainId, t.unsigned), InvalidError);
+});
+
+test("a bulk transfer has the terms only of one with its rows", () => {
+  const [signed, placed] = [Transfer.parse(bulks[0].signed), Transfer.parse(bulks[0].block[0].transfer)];
+  const { rows, start, end } = signed.listing!;
+  const withRows = (others: typeof rows) =>
+    Transfer.parse(
+      toHex(concat(signed.bytes.subarray(0, start), Listing.bytesOf(chainId, others), signed.bytes.subarray(end))),
+    );
+  const dearer = withRows(rows.map((row) => ({ ...row, amount: row.amount + 1n })));
+  assert.deepEqual(
+    [placed, withRows(rows), dearer].map((t) => signed.hasTermsOf(t)),
+    [true, true, false],
+  );
 });
 
 test("what Go calls a malformed bulk transfer or row is refused", () => {
