@@ -165,6 +165,27 @@ func (w *Wallet) storedEnd(next uint64) (end uint64, _ error) {
 	return end, nil
 }
 
+// vouchedEnd is storedEnd, but 0 for a store from before the earlier network if the book lacks what that network's refs did. The
+// store's own network may have given up its last blocks, so those refs may have used nonces that the store accounts for.
+func (w *Wallet) vouchedEnd(ctx context.Context, book once.Checkpoint) (uint64, error) {
+	end, err := w.storedEnd(book.Nonce)
+	earlier := w.client.earlierChain().ChainID
+	if err != nil || end == 0 || book.Unread == 0 || earlier == (ledger.Hash{}) {
+		return end, err
+	}
+	w.mu.Lock()
+	stored, err := w.store.Since(0)
+	w.mu.Unlock()
+	if err != nil || len(stored) == 0 || stored[0].IsSignedFor(earlier) || stored[0].IsSignedFor(w.client.Genesis().ChainID()) {
+		return end, err
+	}
+	opening, err := w.client.opening(ctx, w.key, decision.Fetch)
+	if err != nil || opening.Fenced && book.Unread >= opening.Nonce {
+		return 0, err
+	}
+	return end, nil
+}
+
 // heightOfStored returns the height of the stored transfer that used the nonce before this one, or else 0.
 func (w *Wallet) heightOfStored(ctx context.Context, nonce uint64) uint64 {
 	if nonce == 0 {
@@ -202,7 +223,7 @@ func (w *Wallet) checkAnswered(ctx context.Context, book once.Checkpoint) error 
 	if sharesKey || book.Settled >= book.Nonce || isSame && (last.Fenced || last.Nonce == book.Nonce) {
 		return nil
 	}
-	stored, err := w.storedEnd(book.Nonce)
+	stored, err := w.vouchedEnd(ctx, book)
 	if err != nil {
 		return err
 	}
@@ -263,7 +284,7 @@ func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkp
 		}
 	}
 	if isRefounded {
-		return w.judgeByStore(unread)
+		return w.judgeByStore(ctx, unread, book)
 	}
 	return w.judgeByChain(ctx, unread)
 }
@@ -303,7 +324,7 @@ func (w *Wallet) judgeByChain(ctx context.Context, orders []*order) error {
 
 // judgeByStore is for old transfers whose nonces were used on the earlier network, which cannot be asked. The store's checkpoint
 // says that one of its own transfers, or a seizure, used each.
-func (w *Wallet) judgeByStore(orders []*order) error {
+func (w *Wallet) judgeByStore(ctx context.Context, orders []*order, book once.Checkpoint) error {
 	if len(orders) == 0 {
 		return nil
 	}
@@ -311,7 +332,7 @@ func (w *Wallet) judgeByStore(orders []*order) error {
 	if err != nil {
 		return err
 	}
-	end, err := w.storedEnd(0)
+	end, err := w.vouchedEnd(ctx, book)
 	w.mu.Lock()
 	mayFreeze := w.mayFreeze()
 	w.mu.Unlock()

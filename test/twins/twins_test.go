@@ -4,6 +4,7 @@ package twins_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -59,22 +60,30 @@ func (r *rig) serve(network *clienttest.Network) {
 	r.network, r.gateway = network, gateway.URL
 }
 
+func (r *rig) withStore(use func(*client.Wallet, *client.FileStore)) {
+	c, err := client.New(client.Config{Gateways: []string{r.gateway}, Genesis: r.network.Genesis})
+	require.NoError(r, err)
+	store, err := client.OpenFileStore(r.Context(), r.store)
+	require.NoError(r, err)
+	use(c.NewWallet(ledger.DevKey(1), store), store)
+	require.NoError(r, store.Close())
+	require.NoError(r, os.Remove(r.store+".lock"))
+}
+
 // inGo returns the id of each ref's payment.
 func (r *rig) inGo(refs ...string) (ids []string) {
 	ctx, cancel := context.WithTimeout(r.Context(), 2*time.Minute)
 	defer cancel()
-	c, err := client.New(client.Config{Gateways: []string{r.gateway}, Genesis: r.network.Genesis})
-	require.NoError(r, err)
-	store, err := client.OpenFileStore(ctx, r.store)
-	require.NoError(r, err)
 	var payments []client.Payment
 	for _, ref := range refs {
 		payments = append(payments, client.Payment{Ref: ref, To: shop, Amount: 5})
 	}
-	outcomes, err := c.NewWallet(ledger.DevKey(1), store).SendAll(ctx, payments, client.Options{})
-	require.NoError(r, err)
-	require.NoError(r, store.Close())
-	require.NoError(r, os.Remove(r.store+".lock"))
+	var outcomes []client.Outcome
+	r.withStore(func(wallet *client.Wallet, _ *client.FileStore) {
+		var err error
+		outcomes, err = wallet.SendAll(ctx, payments, client.Options{})
+		require.NoError(r, err)
+	})
 	for _, o := range outcomes {
 		require.True(r, o.Paid(), o.Reason)
 		ids = append(ids, o.ID.String())
@@ -136,5 +145,41 @@ func TestAnOldStoreGoesOnInTypeScriptOnANetworkThatWasRefoundedWithRefs(t *testi
 	r.inTypeScript("given up")
 	r.serve(r.network.Refound(last))
 	require.Equal(t, kept, r.inTypeScript("a", "given up", "new")[:1])
+	r.requirePayments(3)
+}
+
+// The first network gives up two payments, so the store accounts for nonces that the second network uses for others.
+func TestAfterTwoRefoundingsAnOldStoreDoesNotVouchForWhatTheBookLacks(t *testing.T) {
+	r := newRig(t, ledger.RefTransfers.Since()-1)
+	r.inGo("a")
+	last := r.network.Seal()
+	r.inGo("given up")
+	r.inGo("given up too")
+	r.serve(r.network.Refound(last))
+	r.inTypeScript("a", "b")
+	old, err := os.ReadFile(r.store + ".book")
+	require.NoError(t, err)
+	r.withStore(func(_ *client.Wallet, store *client.FileStore) { // as the command line does, so the wallet knows the store for its own
+		sent := r.network.Sent(ledger.KeyOf(ledger.DevKey(1)))
+		require.NoError(t, store.Save([]client.Record{{Ref: "b", Transfer: sent[len(sent)-1]}}))
+	})
+	r.inGo("c")
+	r.serve(r.network.Refound(r.network.Seal()))
+	r.inTypeScript("a", "b", "c")
+	r.inGo("a", "b", "c")
+
+	for _, book := range [][]byte{nil, old} {
+		for _, ref := range []string{"c", "given up"} {
+			require.NoError(t, os.WriteFile(r.store+".book", book, 0o600))
+			require.Contains(t, r.inTypeScript(ref)[0], "StoreBehindError", ref)
+			require.NoError(t, os.WriteFile(r.store+".book", book, 0o600))
+			r.withStore(func(wallet *client.Wallet, _ *client.FileStore) {
+				ctx, cancel := context.WithTimeout(r.Context(), 2*time.Minute)
+				defer cancel()
+				outcome, err := wallet.Send(ctx, client.Payment{Ref: ref, To: shop, Amount: 5}, client.Options{})
+				require.Contains(t, fmt.Sprint(err, outcome.Reason), "reconcile the store", ref)
+			})
+		}
+	}
 	r.requirePayments(3)
 }

@@ -1,5 +1,6 @@
 // Below rule version 4 only a wallet's store says which ref a transfer has paid. This file reads such stores, and never writes one.
 
+import { openingOf } from "../audit.js";
 import type { BookEntry } from "../book.js";
 import { equal, toHex } from "../codec.js";
 import { confirmByReceipts, lookUp } from "../lookup.js";
@@ -9,7 +10,7 @@ import { INSTEAD_OF, type Payer } from "../payer.js";
 import { StoreBehindError } from "../payment.js";
 import { isNamed, namedRef, NO_REF } from "../ref.js";
 import { paidBy, yieldTo } from "../rejection.js";
-import { predatesRefs } from "../span.js";
+import { checkpointOf, predatesRefs } from "../span.js";
 import { isFencedOff, type Transfer } from "../transfer.js";
 import { afterLastMark, isReconciledMark, NONCES_PER_MARK } from "./marks.js";
 import type { OpenOrder, Orders } from "./orders.js";
@@ -52,6 +53,20 @@ export class OldStore {
     });
   }
 
+  /**
+   * `end`, but 0 for a store from before the earlier network if the book lacks what that network's refs did. The store's own
+   * network may have given up its last blocks, so those refs may have used nonces that the store accounts for.
+   */
+  async #vouchedEnd(book: Checkpoint, signal: AbortSignal): Promise<number> {
+    const [end, { prover, store, address }] = [await this.end(book.nonce), this.#payer];
+    const { chainId, settings } = prover.genesis;
+    if (end === 0 || book.unread === 0 || !settings.earlierChain) return end;
+    const [first] = await this.#payer.inTurn(() => store.since(0));
+    if (!first || first.isSignedFor(settings.earlierChain.chainId) || first.isSignedFor(chainId)) return end;
+    const opening = checkpointOf(await openingOf(prover, address, true, signal));
+    return opening.fenced && book.unread >= opening.nonce ? 0 : end;
+  }
+
   /** The height of the stored transfer that used the nonce before this one, or else 0. */
   async heightBefore(nonce: number, signal: AbortSignal): Promise<number> {
     const { prover } = this.#payer;
@@ -87,7 +102,7 @@ export class OldStore {
     const isSame = last && book.height >= last.height && book.unread === last.unread && book.settled >= last.settled;
     if (this.#payer.sharesKey || book.settled >= book.nonce || (isSame && (last.fenced || last.nonce === book.nonce)))
       return;
-    const stored = await this.end(book.nonce);
+    const stored = await this.#vouchedEnd(book, signal);
     const strangers = await this.strangers(Math.max(stored, book.settled), signal);
     const doubted = unanswered(
       book,
@@ -123,7 +138,8 @@ export class OldStore {
       else state.old = { fate: old.expiredAt(earlierChain.height + 1) ? "displaced" : "open" };
     }
     if (unread.length === 0) return;
-    await (earlierChain ? this.#judgeByStore(unread, earlierChain.chainId) : this.#judgeByChain(unread, signal));
+    if (earlierChain) await this.#judgeByStore(unread, earlierChain.chainId, await this.#vouchedEnd(book, signal));
+    else await this.#judgeByChain(unread, signal);
   }
 
   /** Looks up old transfers that are below the book's beginning, and notes those that paid. */
@@ -145,8 +161,8 @@ export class OldStore {
    * Is for old transfers whose nonces were used on the earlier network, which cannot be asked. The store's checkpoint says
    * that one of its own transfers, or a seizure, used each.
    */
-  async #judgeByStore(orders: OpenOrder[], earlierId: string): Promise<void> {
-    const [stored, end] = [await this.#payer.storedSince(0), await this.end(0)];
+  async #judgeByStore(orders: OpenOrder[], earlierId: string, end: number): Promise<void> {
+    const stored = await this.#payer.storedSince(0);
     const first = this.#payer.currency.freezer ? Infinity : afterLastMark(stored);
     for (const order of orders) {
       const transfer = order.old!;
