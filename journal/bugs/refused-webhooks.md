@@ -26,6 +26,14 @@ A handler that throws on one memo answers 500, or 502 through a proxy, or hangs 
 To try a later webhook is itself a risk: if the endpoint has come back in that instant, it takes the later one first. So the search begins only after the same crash six times in a row, over 30 s. It waits for 24 at an endpoint that within the hour has taken a webhook after two crashes on it. At an endpoint that fails half of all requests, by calculation, one webhook in 64 reaches six, and one in 17 million reaches 24.
 While an endpoint takes nothing at all, one of its lines is searched in a minute, so an outage does not divide every account's first webhook.
 
-A request that hangs is left as it was. Searching would hold several more open for 15 s each, and nothing has been refused.
-
 **Tests.** Four more cases of `TestRefusedEntriesHoldUpNoOtherAndAreNotLost`, and `TestAnEndpointThatIsDownOrShakyKeepsItsOrder`.
+
+## An entry on which the endpoint hangs
+
+That held its account up for good too. But a hang cannot simply count as a crash. A try of a later webhook then lasts 15 s, and a frozen endpoint that wakes between two tries takes that one first.
+
+So in a request's last 3 s the url is sent `HEAD`, and the hang counts only if that is answered. It adds no wait, and a frozen endpoint is sent nothing out of turn. If every webhook hangs while `HEAD` is answered, as behind a locked database, one line in a minute is still searched. A webhook can then be overtaken as the lock ends. None is lost.
+
+A slow request used to end its visit. The next visit then took a half that went through for a slip of the endpoint's, which raised the count to 24. A search now keeps its worker.
+
+**Tests.** `TestAnEntryOnWhichTheEndpointHangsHoldsUpNoOther` and `TestAnEndpointThatIsFrozenKeepsItsOrderWheneverItWakes`.

@@ -39,7 +39,7 @@ type hangingEndpoint struct {
 func (e *hangingEndpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	id := request.Header.Get("Webhook-Id")
 	e.mu.Lock()
-	if last, ok := e.triedAt[id]; ok {
+	if last, ok := e.triedAt[id]; ok && request.Method == http.MethodPost {
 		e.longest = max(e.longest, time.Since(last))
 	}
 	e.triedAt[id] = time.Now()

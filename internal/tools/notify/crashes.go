@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An endpoint may crash on one entry, and then answers 5xx or hangs up. So does one that is down, or that fails at random, and
+// An endpoint may crash on one entry, and then answers 5xx, hangs up, or hangs. So does one that is down, or that fails at random, and
 // that must get its webhooks whole and in order. So a crash counts as a refusal only after more evidence.
 
 const (

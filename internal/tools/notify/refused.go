@@ -96,7 +96,7 @@ func (c *courier) deliverPieces(ctx context.Context, v *visit, at place, url str
 			return true, c.queue.remove(at.holder, at.number)
 		}
 		message = rest
-		if err := c.queue.rewrite(at, message, false); err != nil || v.replaced {
+		if err := c.queue.rewrite(at, message, false); err != nil || v.replaced && !v.isSearching {
 			return false, err
 		}
 	}

@@ -1,15 +1,22 @@
 package notify
 
 import (
+	"context"
+	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/segmentio/encoding/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
@@ -123,6 +130,72 @@ func TestAnEndpointThatRefusesEverythingLaterGetsItAllInOrder(t *testing.T) {
 	f.play(nil)
 	f.start()
 	f.gets("ana", 1, 2, 3, 4)
+}
+
+// inProcess lets an endpoint run in simulated time.
+type inProcess func(*http.Request) int
+
+func (answer inProcess) RoundTrip(request *http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: answer(request), Body: http.NoBody}, request.Context().Err()
+}
+
+// hangingOn gives an endpoint some webhooks of one account for 15 minutes. It returns the entries that were taken, without repeats.
+func hangingOn(t *testing.T, hangs func(amounts []uint64) bool, webhooks ...[]uint64) (taken []uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		q := must(openQueue("/state", ledger.Hash{1}, "", vfs.NewMem()))
+		defer func() { require.NoError(t, q.close()) }()
+		c := newCourier(q, listOf("%s,ana,http://127.0.0.1", dev(1)).accounts, Config{Log: slog.New(slog.DiscardHandler)})
+		var mu sync.Mutex
+		c.sender.http.Transport = inProcess(func(request *http.Request) int {
+			var p payload
+			var amounts []uint64
+			if request.Method == http.MethodPost {
+				assert.NoError(t, json.NewDecoder(request.Body).Decode(&p))
+			}
+			for _, e := range p.Data.Entries {
+				amounts = append(amounts, e.Amount)
+			}
+			if hangs(amounts) {
+				<-request.Context().Done()
+				return 0
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			taken = append(taken, slices.DeleteFunc(amounts, func(a uint64) bool { return slices.Contains(taken, a) })...)
+			return http.StatusOK
+		})
+		for i, amounts := range webhooks {
+			var p payload
+			for _, amount := range amounts {
+				p.Data.Ref, p.Data.Entries = "ana", append(p.Data.Entries, entry{Amount: amount})
+			}
+			owed := []webhook{{holder: holder{account: dev(1)}, message: fmt.Appendf(nil, "msg_%032d%s", i, must(json.Marshal(p)))}}
+			c.number(owed)
+			require.NoError(t, q.add(owed, q.state))
+			c.release(owed)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		require.ErrorIs(t, c.run(ctx, func() error { return nil }), context.DeadlineExceeded)
+	})
+	return taken
+}
+
+// simulatedStart is when the clock of every simulation begins.
+var simulatedStart = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func TestAnEntryOnWhichTheEndpointHangsHoldsUpNoOther(t *testing.T) {
+	hangs := func(amounts []uint64) bool {
+		return time.Since(simulatedStart) < 10*time.Minute && slices.Contains(amounts, 666)
+	}
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 666}, hangingOn(t, hangs, []uint64{1, 2, 666, 3}, []uint64{4}, []uint64{666}, []uint64{5}))
+}
+
+func TestAnEndpointThatIsFrozenKeepsItsOrderWheneverItWakes(t *testing.T) {
+	for frozenFor := 2 * time.Minute; frozenFor < 5*time.Minute; frozenFor += 11 * time.Second {
+		hangs := func([]uint64) bool { return time.Since(simulatedStart) < frozenFor }
+		require.Equal(t, upTo(3), hangingOn(t, hangs, []uint64{1}, []uint64{2}, []uint64{3}), frozenFor)
+	}
 }
 
 func TestAnEndpointThatIsDownOrShakyKeepsItsOrder(t *testing.T) {

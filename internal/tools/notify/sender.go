@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,8 @@ import (
 
 const (
 	requestTimeout = 15 * time.Second // the least that Standard Webhooks advises
+	awakeWithin    = 3 * time.Second  // for an answer to HEAD, at the end of a request that hangs
+	userAgent      = "quillway-notify"
 	maxReplyBytes  = 64 << 10
 	warnEvery      = 10 * time.Second
 )
@@ -60,7 +63,7 @@ func (s *sender) secretsOf(url string) (secrets []Secret) {
 type reply struct {
 	status int
 	rest   time.Duration // for which the endpoint has asked to be left alone
-	// isCrash says that it answered 5xx and asked for no rest, or hung up.
+	// isCrash says that it answered 5xx and asked for no rest, or hung up, or hung on this request alone.
 	isCrash bool
 }
 
@@ -86,11 +89,15 @@ func (s *sender) post(ctx context.Context, url, id string, body []byte) (reply, 
 	}
 	now := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header = http.Header{
-		"Content-Type": {"application/json"}, "User-Agent": {"quillway-notify"},
+		"Content-Type": {"application/json"}, "User-Agent": {userAgent},
 		"Webhook-Id": {id}, "Webhook-Timestamp": {now}, "Webhook-Signature": {signature(s.secretsOf(url), id, now, body)},
 	}
+	var isAwake atomic.Bool
+	late := time.AfterFunc(requestTimeout-awakeWithin, func() { isAwake.Store(s.answersAtAll(ctx, url)) })
 	response, err := s.http.Do(request)
-	if err != nil {
+	if late.Stop(); errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
+		return reply{isCrash: isAwake.Load()}, err
+	} else if err != nil {
 		failure, isNetwork := errors.AsType[*net.OpError](err)
 		return reply{isCrash: ctx.Err() == nil && (!isNetwork || failure.Op == "read" || failure.Op == "write")}, err
 	}
@@ -101,6 +108,22 @@ func (s *sender) post(ctx context.Context, url, id string, body []byte) (reply, 
 		return r, fmt.Errorf("%s answered %d", request.URL.Redacted(), r.status)
 	}
 	return r, nil
+}
+
+// answersAtAll tells an endpoint that hangs on one webhook from one that is frozen or cut off. That one must be sent no later
+// webhook, which it might take first when it wakes.
+func (s *sender) answersAtAll(ctx context.Context, url string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return false
+	}
+	request.Header.Set("User-Agent", userAgent)
+	response, err := s.http.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode <= http.StatusNotImplemented // the others are a proxy's, for a server that is not there
 }
 
 // retryAfter reads seconds or a date. Anything else asks for no rest.
