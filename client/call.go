@@ -44,10 +44,15 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
 	mayHedge := count > 1 && r.body == nil && r.extra == 0 && r.listed == 0
 	order := []int{c.placeOf(first)} // of this round's gateways
+	lost := c.newSoundings(ctx)
+	defer lost.end()
 	for laps, inOutage := 0, false; ctx.Err() == nil; {
 		place := len(round.Replies)
 		if place == len(order) {
 			order = append(order, c.choice.After(order...))
+		}
+		if k.sounding = nil; place > 0 && k.doublings == 0 && (r.goal == decision.ProveAbsent || r.oldProofWillDo) {
+			k.sounding, k.mayLeave = lost.of(order), r.mayLeaveLost(round)
 		}
 		if mayHedge {
 			a, isHedge := k.tryHedged(ctx, first)
@@ -133,6 +138,9 @@ type caller[T any] struct {
 	doublings int
 	// holds counts each gateway's refusals for being slow. Every other gateway is asked before the first longer wait.
 	holds map[string]int
+	// sounding is that of the next try's gateway, if it is lost. MayLeave says that the round need not wait for its end.
+	sounding *sounding
+	mayLeave bool
 }
 
 // An attempt is one request to one gateway, and what came of it.
@@ -153,6 +161,11 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 	if r.skipsSilent && k.failures[gateway] == nil && c.silent.has(gateway) {
 		k.failures[gateway] = errLatelySilent
 		return attempt[T]{Reply: decision.Reply{Kind: decision.Failed}, gateway: gateway, err: errLatelySilent}
+	}
+	if k.sounding != nil {
+		if a, isSilent := k.heed(ctx, gateway); isSilent {
+			return a
+		}
 	}
 	if holds := k.holds[gateway]; holds > 0 {
 		r.hold = c.config.Patience << min(holds, maxHolds)
@@ -184,7 +197,6 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 		a.Kind = decision.Slow
 		k.doublings++
 	}
-	k.failures[gateway] = a.err
 	if problem, ok := errors.AsType[*api.Problem](a.err); ok && problem.Slow {
 		k.holds[gateway]++
 	}
@@ -192,11 +204,16 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 	if k.doubt.refused[gateway] {
 		k.doubt.recall(gateway)
 	}
+	k.noteFailure(ctx, gateway, a.Kind, a.err)
+	return a
+}
+
+func (k *caller[T]) noteFailure(ctx context.Context, gateway string, kind decision.Kind, failure error) {
+	k.failures[gateway] = failure
 	// An outdated proof says more about why the call fails than another gateway's silence does.
-	if err := c.report(ctx, gateway, a.err); k.last == nil || ctx.Err() == nil && (a.Kind != decision.Failed || !errors.Is(k.last, errOutdated)) {
+	if err := k.client.report(ctx, gateway, failure); k.last == nil || ctx.Err() == nil && (kind != decision.Failed || !errors.Is(k.last, errOutdated)) {
 		k.last = err
 	}
-	return a
 }
 
 // isOverdue reports whether the gateways of a round have had their time. A busy one may have recovered since it was last asked,

@@ -101,6 +101,38 @@ func TestReadsLeaveALostRegion(t *testing.T) {
 	})
 }
 
+func TestANewWalletIsPreparedThoughARegionIsLostAndTheRestStall(t *testing.T) {
+	for _, trouble := range []clienttest.Trick{inAStall(atOne), always(refusing(api.CodeOverloaded, ""))} {
+		inRegions(t, fiveRegions, func(r *rig, _ *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+			freeze(gateways[:3])
+			for _, g := range gateways[3:] {
+				g.Play(trouble)
+				time.AfterFunc(1500*time.Millisecond, func() { g.Play(nil) })
+			}
+			require.Less(r, timed(func() { require.NoError(r, r.wallet(gateways...).Prepare(r.minute())) }), 3*time.Second)
+		})
+	}
+}
+
+func TestLostGatewaysHaveTheirChanceToKnowAnAccountSideBySide(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, _ *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		c := r.surveyed(gateways...)
+		var unknown *client.UnknownAccountError
+		require.Less(r, timed(func() {
+			_, err := c.Account(r.minute(), dev(1<<30))
+			require.ErrorAs(r, err, &unknown)
+		}), 4500*time.Millisecond)
+		require.Len(r, unknown.Unanswered, 3)
+
+		for _, g := range gateways[3:] {
+			g.Play(clienttest.Saying(map[string]any{shop.String(): api.Account{Height: 1 << 30}}))
+		}
+		gateways[1].Play(delayed(3 * time.Second))
+		require.EqualValues(r, clienttest.Opening, must(c.Account(r.minute(), shop)).Balance, "the only honest one is slow")
+	})
+}
+
 func TestAllOfABusyClientsRequestsLeaveALostGateway(t *testing.T) {
 	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
 		freeze(gateways[:3])

@@ -66,7 +66,7 @@ func (c *Client) askStatus(ctx context.Context, gateway int) (choice.Status, boo
 	var status struct {
 		BacklogMs uint32 `json:"backlog_ms"`
 	}
-	s, err := c.exchange(ctx, c.config.Gateways[gateway], request{path: "/v1/status", tokenless: true}.allowingStale(), &status)
+	s, err := c.exchange(ctx, c.config.Gateways[gateway], anyStatus, &status)
 	if s.stale != nil {
 		return choice.Status{IsStale: true, Height: s.stale.Height}, err == nil
 	}
@@ -81,5 +81,7 @@ func (a attempt[T]) isUnvouched() bool {
 // showOutage reports whether a round of attempts has found no quorum, at all the gateways that answered.
 func showOutage[T any](round []attempt[T]) bool {
 	return slices.ContainsFunc(round, attempt[T].isUnvouched) &&
-		!slices.ContainsFunc(round, func(a attempt[T]) bool { return !a.isUnvouched() && a.Kind != decision.Failed })
+		!slices.ContainsFunc(round, func(a attempt[T]) bool {
+			return !a.isUnvouched() && a.Kind != decision.Failed && !errors.Is(a.err, errLatelySilent)
+		})
 }

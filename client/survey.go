@@ -247,8 +247,10 @@ func (s *survey) gather(ctx context.Context, f *flight) []surveyAnswer {
 			}
 		}
 	}
-	if nearest >= 0 {
+	if first := c.placeOf(before); nearest >= 0 {
 		choose()
+	} else if c.choice.IsLost(first) {
+		c.preferNearer(before, c.choice.After(first))
 	}
 	return answers
 }

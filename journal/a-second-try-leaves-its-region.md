@@ -50,7 +50,7 @@ The commands and the TypeScript client went through proxies that added the dista
 
 ## What is left
 
-- **A new Go wallet's `Prepare` sometimes took 7 to 12 s** while the east was frozen, which is the 11.1 s above. The payments after it took 0.6 s. The cause was not found. A read whose second gateway refuses it, or is stale, still waits 4 s for its first, and that is where to look.
+- **A read whose second gateway refuses it, or is stale, still waits 4 s for its first.** The 11.1 s above were a new wallet's `Prepare`: see [the likely cause](bugs/lost-gateways-in-a-row.md).
 - **`send` with no `--ref` waits for its survey:** a trip to the farthest gateway, or a second if one hangs. Its ref is minted from a checkpoint, and a false one could pay twice. The book's checkpoint would be safe, but is usually too old to spare the reading of history.
-- **Only every gateway's word shows that an account is unknown.** So the first such question still gives each frozen gateway 4 s.
+- **Only every gateway's word shows that an account is unknown.** So that question takes 4 s while any is frozen.
 - **A hedge that is refused is not tried elsewhere.** The payment then waits for its first gateway.

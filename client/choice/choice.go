@@ -66,7 +66,8 @@ func (c *Choice) NoteAnswer(gateway int) {
 	c.gateways[gateway].loss = 0
 }
 
-func (c *Choice) isLost(gateway int) bool {
+// IsLost reports whether a gateway has been lost, and has not answered since.
+func (c *Choice) IsLost(gateway int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.gateways[gateway].loss != 0

@@ -142,7 +142,7 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 				p.OnStall(s.Height)
 				p.OnStall = nil
 			}
-		case s.Backlog <= expectedWait(p.Interval) && (isRationed || c.isLost(p.Gateway)):
+		case s.Backlog <= expectedWait(p.Interval) && (isRationed || c.IsLost(p.Gateway)):
 			return gateway, sleep(ctx, late-pause)
 		case s.Backlog > pause+silentAfter:
 			pause = min(s.Backlog-pause, 2*pause)
@@ -206,7 +206,7 @@ func (c *Choice) findsLost(ctx context.Context, gateway int, ask Asker) bool {
 			}
 		}()
 	}
-	return sleep(ctx, time.Until(due)) && c.isLost(gateway)
+	return sleep(ctx, time.Until(due)) && c.IsLost(gateway)
 }
 
 // Race asks the gateway that is least likely to share the fate of one that is late. If that fails, or is silent for its round trip

@@ -207,6 +207,8 @@ export class Survey {
     this.isGathering = false;
     clearTimeout(leeway);
     choose();
+    const [{ choice }, first] = [this.#gateways, before % urls.length];
+    if (!isChosen && choice.isLost(first)) this.#gateways.preferNearer(before, choice.after([first]));
     return answers;
   }
 

@@ -9,9 +9,10 @@ import { Portion } from "../src/portion.js";
 import type { Prover } from "../src/prover.js";
 import type { Queue, Ticket } from "../src/queue.js";
 import { Route } from "../src/route.js";
+import type { UnknownAccountError } from "../src/errors.js";
 import { Survey } from "../src/survey.js";
 import type { Transfer } from "../src/transfer.js";
-import { eachResult, type Gateway, refusing, signed, simulate } from "./simulated.js";
+import { eachResult, type Gateway, hanging, refusing, signed, simulate } from "./simulated.js";
 
 test("the same bytes go past a gateway that is cut off", async (t) => {
   const { submit, pass, heard } = simulate(t, {
@@ -230,6 +231,26 @@ for (const [lost, byMs, backlogMs, posts] of [
     assert.ok(regionsOf(/status/).length <= 6);
   });
 }
+
+test("lost gateways have their chance to know an account side by side, and hold up no other round", async (t) => {
+  let others: Gateway = () => Response.json({ balance: "0", nonce: 0, height: 1 });
+  const well: Gateway = (request) => others(request);
+  const { client, signal, pass, heard } = simulate(t, { a: hanging, b: hanging, c: hanging, d: well, e: well });
+  const errors: unknown[] = [];
+  const ask = () => client.account(signed(0, 0).from, { signal: signal() }).catch((error) => errors.push(error));
+  void ask();
+  await pass(20_000);
+  void ask();
+  await pass(4200);
+  assert.deepEqual(
+    errors.map((error) => (error as UnknownAccountError).unanswered.length),
+    [3, 3],
+  );
+  [others, heard.length] = [refusing("overloaded", ""), 0];
+  void ask();
+  await pass(1500);
+  assert.ok(heard.filter(({ host }) => host === "d").length > 1);
+});
 
 test("a late read leaves a lost region, and then the next", async (t) => {
   const { client, signal, pass, regionsOf } = inRegions(t, /./);
