@@ -170,6 +170,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Address records](address-records.md)
 - [BBR pauses a busy link every 10 s](bbrs-pause.md)
 - [Many blocks in flight](blocks-in-flight.md)
+- [Breaking payouts in parts, and the wallets' last changes](breaking-payouts-in-parts.md)
 - [Trying to make a firm's books wrong](breaking-the-books.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [One signature for many payments](bulk-transfers.md)

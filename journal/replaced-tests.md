@@ -150,6 +150,21 @@ TypeScript's `under rule version 4 too, and no payment waits for another` expect
 
 TypeScript's tests of keys, prices and HTTP/2 demanded exactly `confirmed` from a real devnet. On a starved machine one got `final`, which is a true answer to that wait. They now take either, as the tests of pockets and payouts did. `marks.test.ts` and `vectors.test.ts` still hold a client to the exact status that it can prove.
 
+**Checked by another, by reading: as strict in what they are about.** `pending` and `rejected` still fail, and so do a wrong fee, amount or reason. They no longer notice a status that is too high. `marks.test.ts` does for a payment, and `vectors.test.ts` for a receipt.
+
+## A payout in parts again
+
+[A payout may have many parts](payouts-in-parts.md), so the cases that demanded a refusal of a second part, or of too many rows, went with that limit.
+
+**Checked by another, who compared their bodies: as strict.**
+
+| Test | Verdict |
+|---|---|
+| `TestAnOvertakenPayoutPaysNoRowAgain`, `TestAnOldPayoutThatAStrangerSendsPaysNoRowAgain` | They still demand `rejected` for the bare lead, and count the payments or the balance. The row at risk is now in a later part, which is the harder case. |
+| `TestTwoPeopleApproveOnePayoutOffline` | It kills between two parts again, and makes sure that the run was unfinished. It still overtakes an order, and counts to the cent. An edited file is now given only to `order sign`, and not to `show` or `submit`. The kill at 150 ms, which could fall anywhere, is gone. |
+| `payout.test.ts` | Every balance is still exact. Its four bad files became 18 in `ledger/testdata/payout.json`, which both languages read. |
+| `TestARemittanceIsPickedUpAndAnotherRefundedAsTheGuideSays` | It holds six balances where it held five. The last hold is smaller, since Maria has only the pesos that she bought. Without the refund her balance would be wrong. |
+
 ## An old chain's restore
 
 `TestInSimulatedTimeAnOldChainAcrossRegionsResumesAfterEveryNodeLosesItsData` took the place of the script `backup-1.sh`, when [that bug was fixed](a-whole-backup.md#the-newest-links).

@@ -776,7 +776,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
 - [A link for pesos was shown in dollars](link-shown-in-the-payers-currency.md)
+- [A read of an account waited for each lost gateway in turn](lost-gateways-in-a-row.md)
 - [A member could be added under rules that give no notice](members-with-no-notice.md)
+- [After two refoundings an old store vouched for newer nonces](old-store-vouched-after-two-refoundings.md)
 - [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
 - [A producer that had dropped queued transfers was never sent them again](queued-never-sent-again.md)
 - [Payments with refs filled a small disk](refs-fill-a-small-disk.md)
@@ -790,6 +792,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [One refused order or deposit held all others up](replicas-one-refusal.md)
 - [Replicas rejected an order that the balance covered](replicas-reject-affordable-order.md)
 - [An upgrade of the tables waited for a backup, and stopped all replicas](replicas-upgrade-behind-a-backup.md)
+- [Rows of a bulk transfer passed for paid](rows-that-passed-for-paid.md)
 - [A row stayed pending for good after a refounding](rows-unheard-at-a-refounding.md)
 - [Publishing trusted an old accept, and a cancel missed a payout's rows](unnamed-accepts-and-payout-names.md)
 - [A row that said MXN was paid in dollars](unnamed-cells.md)
