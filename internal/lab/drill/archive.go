@@ -169,9 +169,20 @@ func (r *Run) awaitDropping(height uint64) {
 }
 
 func (r *Run) alarmed(gateway string, kind alarm.Kind) bool {
+	raised, err := r.showsAlarm(gateway, kind)
+	return err == nil && raised
+}
+
+// clearOf is not the opposite of alarmed: a gateway that gives no status is neither.
+func (r *Run) clearOf(gateway string, kind alarm.Kind) bool {
+	raised, err := r.showsAlarm(gateway, kind)
+	return err == nil && !raised
+}
+
+func (r *Run) showsAlarm(gateway string, kind alarm.Kind) (bool, error) {
 	var status api.Status
-	return call(r.ctx, gateway+"/v1/status", nil, &status) == nil &&
-		slices.ContainsFunc(status.Alarms, func(a api.Alarm) bool { return a.Kind == string(kind) })
+	err := call(r.ctx, gateway+"/v1/status", nil, &status)
+	return slices.ContainsFunc(status.Alarms, func(a api.Alarm) bool { return a.Kind == string(kind) }), err
 }
 
 // awaitWhole returns once a gateway has no alarm, and can tell that a transfer never existed.

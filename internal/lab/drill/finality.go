@@ -68,7 +68,7 @@ func stoppedFinality(r *Run) {
 			})
 			r.Heal(paused)
 		}
-		r.Await("the alarm to end", func() bool { return !r.alarmed(gateway, lags) })
+		r.Await("the alarm to end", func() bool { return r.clearOf(gateway, lags) })
 	})
 }
 

@@ -106,7 +106,7 @@ func lostSegment(r *Run) {
 		}
 		r.Restart(wipe)
 		for _, url := range urls {
-			r.Await(url+" to be ready, with no alarm", func() bool { return r.ready(url) && !r.alarmed(url, alarm.HistoryGap) })
+			r.Await(url+" to be ready, with no alarm", func() bool { return r.ready(url) && r.clearOf(url, alarm.HistoryGap) })
 			r.requireCode(url+"/v1/transfers/"+before.ID.String()+"/receipt", "")
 			r.requireCode(url+"/v1/transfers/"+after.ID.String()+"/receipt", "")
 			r.requireCode(url+"/v1/transfers/"+within.ID.String(), api.CodeUnavailable)

@@ -196,7 +196,7 @@ func awaitFinality(r *Run) {
 // blocks until the audit. It rightly raises an alarm meanwhile. In simulated time it must have finished by then.
 func awaitHistories(r *Run) {
 	for _, gateway := range r.Net.Manifest().Gateways {
-		r.Await(gateway+" to have fetched its history", func() bool { return !r.alarmed(gateway, alarm.HistoryGap) })
+		r.Await(gateway+" to have fetched its history", func() bool { return r.clearOf(gateway, alarm.HistoryGap) })
 	}
 }
 
