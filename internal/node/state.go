@@ -20,6 +20,7 @@ type State struct {
 	Target    uint64          // that it must reach to be caught up
 	Mandate   *ledger.Mandate // of the current turn; nil if none is open
 	Leading   bool
+	Declines  bool         // elections, since it has lately been slow
 	Trouble   ledger.Cause // why the turn should end; CauseNone when it should not
 	Connected []ledger.Key
 }
@@ -36,7 +37,7 @@ func (n *Node) State() State {
 	s := n.rules()
 	return State{
 		CaughtUp: s.Phase == tenure.Active, Behind: s.Behind, Phase: s.Phase, Height: s.Height, Target: s.Target,
-		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(),
+		Mandate: s.Mandate, Leading: s.Leading, Declines: s.Declines, Trouble: s.Trouble, Connected: n.network.Connected(),
 	}
 }
 

@@ -140,13 +140,19 @@ func (r *Run) omitOrphaned() {
 // reorgUntilTheWinnerLies returns once a reorg's winner has proposed a bad block.
 // A winner that is slow to see the new fork, or to take its turn, is passed over, and with
 // the base chain halted only another reorg gives anyone a new chance. Nothing else excuses it.
+// One that declines has had no turn, and is replaced at once.
 func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
 	for range maxSceneTries {
-		before := r.Status()
+		before, declines := r.Status(), r.watchWinner()
 		r.Inject("reorg depth=1")
 		var first api.Block
 		r.Await("a block after the new fork's election", func() bool {
 			status := r.Status()
+			if status.Base.Hash != before.Base.Hash && status.Turn == before.Turn && declines(status) {
+				before = status
+				r.Inject("reorg depth=1")
+				return false
+			}
 			first = r.Block(status.Height)
 			return status.Base.Hash != before.Base.Hash && (first.Turn.Base == status.Base.Hash || first.Turn.Rung > before.Turn.Rung)
 		})

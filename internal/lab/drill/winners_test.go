@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/liar"
 )
 
 // Steady also settles for a hand-off, so no drill would notice a network that passed every winner over.
@@ -29,6 +30,25 @@ func TestEveryHonestWinnerLeadsSoonThoughAHandOffCameBefore(t *testing.T) {
 	devnettest.Simulate(t, func(t *testing.T) {
 		require.Empty(t, keepsThePromises(t, d, simulated(t, d, 1)).Missed)
 	})
+}
+
+// On a busy machine any producer may decline, and for longer than a script waits.
+func TestScenesGetPastWinnersThatDecline(t *testing.T) {
+	playAhead(t, &Drill{Name: "decliners", Script: func(r *Run) {
+		halt := r.Steady()
+		lie := r.ousted(r.Inject("hold_up tactic=%s", liar.Throttle))
+		r.Heal(lie)
+		r.Prove(r.Net.Statuses(r.ctx)[lie.Victims[0]].Declines, "the producer that lost its tenure does not decline")
+		r.Await("a winner that declines", func() bool {
+			before := r.Status().Base.Height
+			r.mine()
+			r.Heal(r.Steady())
+			r.Prove(r.winnerHasBlock(), "a winner is still waiting")
+			return r.Status().Base.Height > before+1
+		})
+		r.omitOrphaned()
+		r.Heal(halt)
+	}})
 }
 
 // Other reorgs wait for a winner to lead. These wait for nobody, and may orphan no tenure, so only the audit judges them.
