@@ -226,6 +226,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [The producer's part of a wait](the-producers-part-of-a-wait.md)
 - [A way past a forged anchor](trusted-block.md)
+- [Are the known bugs fixed, each with a test?](trying-the-known-bugs-fixes.md)
 - [Watching a network](watching-a-network.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 - [Where the time goes, with 200 signers and quick blocks](where-the-time-goes.md)

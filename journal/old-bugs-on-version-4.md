@@ -31,3 +31,17 @@ Each of these holds on a network that is founded with `--rule-version 3`.
 | connectors-20 | Replicas save no transfers. | `TestNoRestorePaysARejectedOrderOrPaysTwiceOrStopsForAPerson` |
 | connectors-25 | Nobody pays another's order, but the script also wants `Pay` to stop, which it no longer need. | `TestAnAccountThatARestoreHasLostPaysItsOwnOrdersAndNoOtherDoes`, in both languages. In place of a stop, it requires that the lost account pays its own order, and its earlier ref only once. |
 | later-1 | The first run pays every row before the power fails. Its twin, outside-5, holds. | `TestAPayoutThatIsRunAgainPaysAllItsOpenRowsInOneBlock`, and its twin in `refs.test.ts` |
+
+## Again, after the last change of rules
+
+A model that wrote none of the code played 154 scripts once on 0fa3a8a0, 14 at a time on 11 cores, at load averages of 440 to 670. Those are the 141 that held on 792f9efc, later-1, outside-1 to -5, and the seven of a new user. The eleven that had not held on 792f9efc were left out. **None showed a loss or a wrong answer.** 139 held at once, the six that call `Receive` with a plan as above.
+
+| The other 15 | Why | Then |
+|---|---|---|
+| rules-1, and -3 to -9 | They add `admin` to a gateway's config, which `devnet layout` now writes itself. | All hold without that line, and rules-8 with `signer stop-waiting`. |
+| first-remittance | It swaps the guide's customer for a new one, and the guide now has a new one. | The guide's commands pass as they stand. |
+| later-1 | On the busy machine, Go had paid every row before TypeScript began. | It held in one more run, so version 4 has not taken its scene away. Under version 3 it missed its scene in both of two runs. |
+| commands-3, clients-7, connectors-20, connectors-25 | Version 4 took their scenes away. | Each holds under version 3, and the tests that the table above names pass. |
+| storage-12 | **It is still a relapse.** The heap grew from 28 to 79 MB in two minutes, and in a longer run from 27 to 143 MB in seven. Neither run reached the bound of 256 MiB. | Left. One pause for all of a bucket's writes would end it, but one hung object would then hold the others up, as in storage-9. |
+
+[The fixes of the known bugs](trying-the-known-bugs-fixes.md) were tried meanwhile.

@@ -13,5 +13,6 @@
 - **Cause:** Such a payment needs no book, and enters it above the gap. The wallet went on from that highest receipt, found its count short, and began again at the checkpoint.
 - **Fix:** It falls back first to the highest claim whose count of transfers its receipts meet. That is only a hint, so the count still decides.
 - **Not chosen:** saving how far a read has come. That is exact, but every kind of book would need a new field.
+- **Since then,** in one run of that scene, Go paid in its third call and TypeScript in its tenth, and each call added to the book. An earlier run gave TypeScript only eight calls, which was too few. No ref was paid twice.
 - **Test:** A second case in each of the two tests above.
 - **What is left,** by reading: claims can be as old as the window. If the other machine used one claim for more blocks than a call can read, and a payment of the wallet's own lies above, it takes one longer call.

@@ -10,7 +10,7 @@ Every long-lived connection was checked.
 | Webhooks | Pings, 30 s | 15 s |
 | Any that `dial.Default` makes, S3's too | 150 s if idle, and 15 minutes with bytes on their way | 20 s; the second only on Linux |
 | A gateway's and an admin port's clients | A stream to a dead client lasted 15 minutes | 30 s, on Linux |
-| The clients of `notify --admin`, which came later | Over 150 s | 30 s, on Linux. It shares the nodes' listener, and only [a run](../old-bugs-on-version-4.md) shows it. |
+| The clients of `notify --admin`, which came later | Over 150 s | 30 s, on Linux. It shares the nodes' listener, and only [a run](../trying-the-known-bugs-fixes.md#dead-connections) shows it. |
 | Go's client and its streams | Pings, and 15 s of silence | Unchanged |
 | TypeScript's streams | A silent stream was left, but the next used its dead connection | That connection is pinged at once |
 | The explorer's stream | Never | 15 s |
