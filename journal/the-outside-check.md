@@ -46,7 +46,38 @@ All had four cores, which other runs and builds shared, and a `--bulk` of 150 or
 | 7d3fcb46 | 72 `--quick`; 74 `--private` | | | Nothing |
 | 7d3fcb46 | 73 `--quick --distance 100ms` | | | `resume`, by 12.9 s against 10, after a time with no quorum |
 
-Six new seeds on the final code have not been run. Nor has `--doctor` on every check, a network of rule version 1 or 2, or a scene with a full window of refs under a snapshot, which takes over a million refs.
+These had three cores, which one run fills. Those marked * shared them with another run, or with a whole CI run.
+
+| Commit | Seed and flags | Faults | Blocks | Broke |
+|---|---|---|---|---|
+| 0eabd6dd | 73 `--quick --distance 100ms`, which ended before `no_quorum` | 43 | 4,286 | `definite`, once of six: [a gateway with no history](#what-it-found) |
+| 0eabd6dd | The same with only `no_quorum`, stopped by hand after two | | | `resume`, by 12.7 and 17.0 s: [a stalled disk](#what-it-found) |
+| 0eabd6dd | The same, with `--debug` | 15 | 738 | `resume`, by 12.6 and 11.5 s, likewise |
+| 1ea28756* | The same after the fix, with three of them | 22 | 555 | `resume`, once, by 14.3 s. No signer held its votes. A cold start took 6.5 s, and two turns then failed on starved cores. |
+| 13244980* | 80 `--earlier` 792f9efc `--sdk --earlier-sdk`, 1 s blocks | 50 | 298 | `stalled_reads`, which is known. `credits`, [by the check's fault](#where-the-check-was-wrong). |
+| 13244980* | The same, with only calm and the switch | | | Nothing |
+| 13244980* | 3 `--private --sdk --doctor`, 500 ms blocks, 20 episodes | 109 | 579 | `rejected`: [a wrong answer](#what-it-found). `vouched` and `attached`, once each, as told there. `credits` and `refused`, by the check's fault. `stalled_reads`, `by_itself` and `borrowed`, which are known. `depth`, after a reorg of nine, which leaves the assumptions. `alive`, for a SIGHUP that neither the check nor the product sends, as the shell that began the run ended. |
+| 52a08415* | 10, with `moves` and `blackout` | 19 | 62 | `rejoin`. The unlisted gateway restarted, and never found signers that had moved with no `advertise`, as [the manual](../docs/operate/recover.md#new-addresses) warns. |
+| 52a08415* | 10, with `moves` twice, `blackout` and `lost_data` | 43 | 77 | `moves`, by 19.3 and 20.0 s against 15, when every signer and producer moved at once. E540 times only 40%, so that round now has 60 s. In the first, most of the members found each other only after 13 s. |
+
+The doctor has now tried all 89 checks. It missed `accepted`, since it had falsified only payments to gateways that later restarted, and it caught that once it falsified all.
+No run has had a network of rule version 1 or 2, or a full window of refs under a snapshot, which takes over a million refs.
+
+## Where the check was wrong
+
+- **`credits`** took 12 s without a new credit for the end. But a TypeScript replica proves its whole backlog before its first credit. For 500 blocks that took 10.7 s of processor time, a starved replica got a twentieth of a core, and the check killed it within 53 s. So two runs had no credit at all, and no error.
+  The check now makes a last deposit, stops killing replicas, and waits up to 120 s for that credit. It judges the credits as before.
+- **`refused`** held that a transfer at the account's next nonce is judged alone. A gateway rightly counted a pending transfer with a ref first. That excuses a refusal only if the record shows such a transfer at that gateway.
+
+## What 792f9efc stored
+
+| What | Switched to version 4 under load by | Result |
+|---|---|---|
+| Nodes and buckets | `test/upgrade`, and `--earlier` amid faults | Held |
+| Stores of Go wallets and of the command line, and half-paid payouts | Likewise | Held |
+| `notify`'s queue | `--earlier` | Held |
+| TypeScript's file store, and its replicas' tables | `--earlier-sdk`, which is new. `--sdk` had run only today's packages. | Held |
+| The tables of Go's replicas | By hand: the scene of `TestReplicasGoOnFromTheTablesThatAnOldReleaseLeft` with 792f9efc, a switch under load, and every order given again. Once the upgrade of the tables came after the switch, and once before it. | Five orders were each paid and credited once, both times |
 
 ## Tried by hand
 
@@ -58,11 +89,16 @@ These held, on a devnet of real processes.
 
 ## Where the manual was enough
 
-Changes of keys, openers, private networks and bulk transfers were each taught from [the formats](../docs/reference/formats.md), and the replay then gave every root. Unlike for version 4's first rules, the check's author had by then read the code that executes bulk transfers and changes of keys.
+Changes of keys, openers, private networks, bulk transfers and payouts in parts were each taught from [the formats](../docs/reference/formats.md), and the replay then gave every root. Unlike for version 4's first rules, the check's author had by then read the code that executes bulk transfers and changes of keys.
 
 ## What it found
 
-Both needed `--distance`. With none, a block is signed before the next is made, and the window is never in use. The check holds packets back in its own process, since not every kernel has `netem`.
+The first four needed `--distance`. With none, a block is signed before the next is made, and the window is never in use. The check holds packets back in its own process, since not every kernel has `netem`.
 
 - **Among quick blocks in flight, a change of signers was never included.** A producer drained its window only for a switch that needs no vouching. Signers then ended three turns for censoring in each half minute. No fault was needed, only `devnet --quick --regions`. It is fixed.
 - **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is. A node first asks every peer for a batch, then for the one link, and only then moves to the next anchor. With 200 anchors a payment waited 83 s, against 17 s with the default `trace_blocks`. It is [fixed](a-whole-backup.md#the-newest-links).
+- **After its disk had stalled for 10 s, a signer held its votes for 10 s more.** Events share a sync for as long as the last one took, and among quick blocks another always comes. The logs showed only a signer that was deaf for 10.1 s. Its goroutines showed the loop, so the check now saves them whenever blocks are slow to resume. It is fixed: the quicker of the last two syncs counts.
+- **A distant gateway with no history can hold a wallet for 4 s in calm.** It answered `unavailable` after its whole patience, with every keeper up, and `send --timeout 6s` ended undecided. It has four calls in flight to a keeper, and each took 200 ms or more, so they probably queued. A client asks no second gateway for receipts while the first seems well. It is open.
+- **On a private network, a confirmed transfer was refused with `keys_changed`.** Its account's keys had changed since, and it was sent again with no token while the chain stalled. The gateway hides from strangers why it refuses, and so replaced a passing refusal with one that is for good. A payer with no ref could have paid again.
+- **`/v1/signers?allow_stale=true` may rest on the last 2.5 s with no mark,** as the settings do. [The manual](../docs/protocol/reads.md) names only balances and settings. One such reply came 2.2 s into a stall, and was true.
+- **A gateway that was stopping left out the proof of a transfer five blocks old,** once in 7,817 replies. The receipt could be fetched. The cause is not known.
