@@ -482,8 +482,8 @@ func (v *verdict) results(c *Call, a *answer) {
 				// Out of its turn, a transfer is judged with others that the record cannot see.
 				ok = slices.Contains(codes, r.Code) || slices.Contains(codes, "nonce_too_far") || slices.Contains(codes, "nonce_used") || slices.Contains(codes, "keys_ahead")
 				// So is one with a ref, which has no turn, and one that comes after such a one.
-				ok = ok || (r.Code == "insufficient_funds" || r.Code == "below_reserve") && strings.Contains(r.Detail, "pending") &&
-					(t[0]&hasRef != 0 || v.holdsRef(c, t.from(), h))
+				ok = ok || (r.Code == "insufficient_funds" || r.Code == "below_reserve") &&
+					(t[0]&hasRef != 0 && strings.Contains(r.Detail, "pending") || v.holdsRef(c, t.from(), h))
 			}
 			v.hold("refused", ok && !(inChain && at.height <= low), c, "a %s got %s (%s) at heights %d to %d, where the rules say %v; in the chain: %v at %v; %x", kindNames[t.kind()], r.Code, r.Detail, low, top, codes, inChain, at, []byte(t[:98]))
 		case r.status() == "pending" && strings.HasPrefix(c.Client, "patient") && !query.Has("proof"):

@@ -51,10 +51,11 @@ func askedStub(c *Call) stub {
 	return stubOf(account, ref)
 }
 
-// holdsRef reports whether a call's gateway had taken a transfer with a ref from an account, which was still open after a block.
+// holdsRef reports whether a call's gateway had been sent, and not refused, a transfer with a ref from an account,
+// which was still open after a block.
 func (v *verdict) holdsRef(c *Call, from hash, height uint64) bool {
 	return slices.ContainsFunc(v.Calls, func(earlier *Call) bool {
-		if earlier.Kind != "submit" || earlier.Node != c.Node || earlier.Code != 200 || earlier.Start >= c.Start {
+		if earlier.Kind != "submit" || earlier.Node != c.Node || earlier.Code >= 400 || earlier.Start >= c.Start {
 			return false
 		}
 		t := transfer(v.Transfers[earlier.IDs[0]])

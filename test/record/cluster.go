@@ -201,7 +201,7 @@ func found(w *world) *cluster {
 	fatal(ip("link set lo up", "addr add "+hubIP+"/32 dev lo", "addr add "+baseIP+"/32 dev lo", "addr add "+floodIP+"/32 dev lo"))
 	fatal(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 	if o.Distance > 0 {
-		startDetour(o.Distance)
+		w.startDetour(o.Distance)
 	}
 	for _, l := range layout.Nodes {
 		n := &node{name: l.Name, role: l.Role, key: l.Key, weight: l.Weight, dir: filepath.Join(dir, l.Name)}

@@ -5,6 +5,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	regions = 3
+	regions         = 3
+	noticeableDelay = 200 * time.Millisecond
 	// detourRule comes after the rules of all cuts.
 	detourRule = "rule add pref 30000 lookup 9 iif "
 )
@@ -23,7 +25,7 @@ type heldPacket struct {
 }
 
 // startDetour delays each packet by a tenth of the distance within a region, by half to the next, and by all of it to the farthest.
-func startDetour(distance time.Duration) {
+func (w *world) startDetour(distance time.Duration) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	fatal(err)
 	request, err := unix.NewIfreq("detour")
@@ -40,9 +42,15 @@ func startDetour(distance time.Duration) {
 	for i := range queues {
 		queues[i] = make(chan heldPacket, 1<<16)
 		go func() {
+			var noted time.Time
 			for p := range queues[i] {
 				time.Sleep(time.Until(p.due))
 				tun.Write(p.data)
+				// So that a starved check can be told from a slow network.
+				if late := time.Since(p.due); late > noticeableDelay && time.Since(noted) > time.Second {
+					w.note("late_packets", "", fmt.Sprint("the check itself held them ", late.Round(time.Millisecond), " too long"))
+					noted = time.Now()
+				}
 			}
 		}()
 	}
