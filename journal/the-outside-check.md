@@ -60,6 +60,19 @@ These had three cores, which one run fills. Those marked * shared them with anot
 | 52a08415* | 10, with `moves` and `blackout` | 19 | 62 | `rejoin`. The unlisted gateway restarted, and never found signers that had moved with no `advertise`, as [the manual](../docs/operate/recover.md#new-addresses) warns. |
 | 52a08415* | 10, with `moves` twice, `blackout` and `lost_data` | 43 | 77 | `moves`, by 19.3 and 20.0 s against 15, when every signer and producer moved at once. E540 times only 40%, so that round now has 60 s. In the first, most of the members found each other only after 13 s. |
 
+Six new seeds then ran at once on 7d7f3c69, with `--bulk 150`, on 15 shared cores of which none was idle.
+
+| Seed and flags | Faults | Blocks | Broke |
+|---|---|---|---|
+| 91 `--quick --earlier` | 44 | 2,120 | `sent_on`, by 12.3 s against 10. A gateway that had lost two of four signers answered `behind` and `slow` at once, which sends a wallet elsewhere too. The check counts only a `cut_off` payment. |
+| 92 `--distance 100ms`, 2 s blocks | 11 | 55 | `resume` and `rejoin`: a new signer took over 60 s to catch up |
+| 93 `--quick --distance 100ms` | 3 | 236 | `resume`, `rejoin` and `unlisted`: turns kept ending, and 60 s brought less than a window of blocks |
+| 94 `--earlier --sdk --earlier-sdk`, 2 s blocks | 47 | 128 | Nothing |
+| 95 `--private --sdk`, 2 s blocks | 56 | 127 | Nothing |
+| 97 `--private`, 2 s blocks | 56 | 234 | `refused`, twice, by the check's fault |
+
+Both seeds that stalled had `--distance`, for which the check's own process carries every packet. To tell whether that was starved, it now notes when it is late. The same episodes of 92 and 93 then ran on six cores each, which were a fifth idle. Nothing broke, and even so the check held packets up to 0.4 s too long. So the machine is the likely cause, but the first runs did not measure it.
+
 The doctor has now tried all 89 checks. It missed `accepted`, since it had falsified only payments to gateways that later restarted, and it caught that once it falsified all.
 No run has had a network of rule version 1 or 2, or a full window of refs under a snapshot, which takes over a million refs.
 
@@ -67,7 +80,7 @@ No run has had a network of rule version 1 or 2, or a full window of refs under 
 
 - **`credits`** took 12 s without a new credit for the end. But a TypeScript replica proves its whole backlog before its first credit. For 500 blocks that took 10.7 s of processor time, a starved replica got a twentieth of a core, and the check killed it within 53 s. So two runs had no credit at all, and no error.
   The check now makes a last deposit, stops killing replicas, and waits up to 120 s for that credit. It judges the credits as before.
-- **`refused`** held that a transfer at the account's next nonce is judged alone. A gateway rightly counted a pending transfer with a ref first. That excuses a refusal only if the record shows such a transfer at that gateway.
+- **`refused`** held that a transfer at the account's next nonce is judged alone. A gateway rightly counted a pending transfer with a ref first, and its `below_reserve` does not say so. That excuses a refusal only if the record shows such a transfer at that gateway.
 
 ## What 792f9efc stored
 
@@ -99,6 +112,6 @@ The first four needed `--distance`. With none, a block is signed before the next
 - **After every node loses its data, an old chain takes up to a second for each anchor** that no batch under `links/` covers. The tests of E145 play chains younger than `trace_blocks`, which no real one is. A node first asks every peer for a batch, then for the one link, and only then moves to the next anchor. With 200 anchors a payment waited 83 s, against 17 s with the default `trace_blocks`. It is [fixed](a-whole-backup.md#the-newest-links).
 - **After its disk had stalled for 10 s, a signer held its votes for 10 s more.** Events share a sync for as long as the last one took, and among quick blocks another always comes. The logs showed only a signer that was deaf for 10.1 s. Its goroutines showed the loop, so the check now saves them whenever blocks are slow to resume. It is fixed: the quicker of the last two syncs counts.
 - **A distant gateway with no history can hold a wallet for 4 s in calm.** It answered `unavailable` after its whole patience, with every keeper up, and `send --timeout 6s` ended undecided. It has four calls in flight to a keeper, and each took 200 ms or more, so they probably queued. A client asks no second gateway for receipts while the first seems well. It is open.
-- **On a private network, a confirmed transfer was refused with `keys_changed`.** Its account's keys had changed since, and it was sent again with no token while the chain stalled. The gateway hides from strangers why it refuses, and so replaced a passing refusal with one that is for good. A payer with no ref could have paid again.
+- **On a private network, a confirmed transfer was refused with `keys_changed`.** Its account's keys had changed since, and it was sent again with no token while the chain stalled. The gateway hides from strangers why it refuses, and so replaced a passing refusal with one that is for good. A payer with no ref could have paid again. It is fixed: `keys_changed` needs a search that has ruled the transfer out.
 - **`/v1/signers?allow_stale=true` may rest on the last 2.5 s with no mark,** as the settings do. [The manual](../docs/protocol/reads.md) names only balances and settings. One such reply came 2.2 s into a stall, and was true.
 - **A gateway that was stopping left out the proof of a transfer five blocks old,** once in 7,817 replies. The receipt could be fetched. The cause is not known.
