@@ -185,3 +185,66 @@ So a load that keeps to its plan sees about the target of 13 s, and one machine 
 ## The fourth run: the final code
 
 **The question, written before the run.** Do those gains hold with 200 signers and 40 million accounts? And what happens in the two faults that no run of that size has had with quick blocks: a power cut that drops unsynced writes, and 30% of the weight forging?
+
+This was 52a08415, with the second run's command and machines, and 8 cores for every producer and load. Signers kept their data on a disk that a power cut could reach. [All its tables](../bench/results/where-52a08415.md) are kept.
+**Calm and a failed producer are near their targets. Every other scene missed,** some through the network and some because our loads could not keep to their plans. A load's lateness counts in its waits.
+
+| Scene, one act each | Second run | p50 | p99 of the worst 30 s | Longest | Target | The loads' own lateness, p99 | Stolen from signers: median (most) | From gateways |
+|---|---|---|---|---|---|---|---|---|
+| Calm | 1.54 to 3.77 s | 0.55 s | **1.00 s** | 1.2 s | 0.7 s | 0.05 s | 9% (57%) | 8% (23%) |
+| Calm again | | 0.56 s | **0.90 s** | 1.5 s | 0.7 s | 0.1 s | 8% (57%) | 11% (55%) |
+| A killed producer | 1.63 s | 0.57 s | 1.58 s | 2.0 s | 2 s | 0.3 s | 9% (62%) | 12% (48%) |
+| A silent producer | 1.08 s | 0.57 s | 1.17 s | 2.3 s | 2 s | 0.1 s | 8% (58%) | 17% (54%) |
+| The east is frozen; it is restarted | 12.1; 2.6 s | 0.89; 1.01 s | **19.7; 22.5 s** | 43; 27 s | 3 s | The east's 20 s | 6% (64%) | 4% (57%) |
+| The same, for the other four regions | | | 1.25; 1.78 s | 1.8; 2.3 s | | 0.2 s | | |
+| The heaviest 30% frozen | 33 s | 12 s | **28 s** | 39 s | 2 s | 3 to 25 s | 7% (59%) | 11% (55%) |
+| The surge | 33 s | 0.80 s | **79 s** | 84 s | 2 s | The east's 78 s | 8% (61%) | 10% (59%) |
+| The surge again, with one read for each payment | | 0.74 s | **2.22 s** | 4.2 s | 2 s | 0.6 s | 7% (57%) | 9% (51%) |
+| A real partition of 10 s | 30 s | 9.6 s | 20 s | **28 s** | Longest 13 s | 3 to 19 s | 7% (62%) | 6% (52%) |
+| A power cut of 10 s, with one read for each payment | 63 s | 40 s | 65 s | **81 s** | Longest 40 s | 35 to 49 s | | 8% (47%) |
+
+The power cut dropped the unsynced writes of all 200 signers. Gateways and producers were only killed, since their data did not fit on such a disk.
+All 17.9 million payments were confirmed. Of 45 million reads, a million failed. **The five audits were clean.** Each replayed all 20.7 million transfers from another gateway, and checked one region's histories.
+
+**Three more calm acts came first, and are left out.** In two, most loads were not ready in time, since they now survey the gateways first; they get 15 s for that now. In the third the east's load ran 10 s late, with 37% of its cores stolen, and the other regions' p99 was 0.97 s.
+We replaced that machine, and lost its histories of those acts. The repeats used up the time for a third whole calm act, and for the liars.
+
+### Calm, the worse act
+
+| A payment, in ms | Typical | Its limit | Slowest 1% | Their limit |
+|---|---|---|---|---|
+| From due until its block's seal begins | 101 | 75 | **350** | 155 |
+| Sealing | 8 | 0 | **107** | 0 |
+| Until its gateway has the certificate | 424 | 351 | **532** | 325 |
+| Until the wallet knows | 12 | 0 | 70 | 0 |
+| **In all** | **545** | 426 | **1,059** | 480 |
+
+| From the seal, in the median block | Half | 90% | Last | 70% of the weight | Its limit |
+|---|---|---|---|---|---|
+| Signers have the head | 71 | 169 | 3,622 | 109 | 95 |
+| have checked the body, and have it on disk | 158 | 359 | 4,199 | 168 | 95 |
+| have locked | 211 | 261 | 1,413 | 229 | 190 |
+| have signed | 324 | 367 | 1,873 | 342 | 278 |
+| Gateways have committed it | 419 | 454 | 461 | 419 (half) | 348 |
+
+| Cores, in the median machine | Has | The node computes | Its kernel time | The tunnel | Idle | Stolen | MB/s out |
+|---|---|---|---|---|---|---|---|
+| A signer | 3 | 0.72 | 0.18 | 0.94 | 0.94 | 0.27 | 11 |
+| A teller | 6 | 1.01 | 0.32 | 1.60 | 2.85 | 0.46 | 37 |
+| The producer | 8 | 1.66 | 0.38 | 1.58 | 4.04 | 0.54 | 18 |
+| The busiest gateway | 8 | 2.21 | 0.55 | 1.67 | 3.24 | 0.54 | 55 |
+| Another gateway | 8 | 1.63 | 0.51 | 1.54 | 3.98 | 0.93 | 17 |
+
+The typical payment is as it was, and the tail is shorter by half a second or more. Each calm act had one hand-off, and it led to no other. The second run's had 3 to 13 changes of producer.
+
+### What is in the way now
+
+1. **Calm has 100 ms of room, and one pause uses it up.** In the first act, 97% of the slowest 1% fell in 2 s, when the producer's seals were slow and it lost its turn. In the second, 89% went through Asia's gateways, one of which had 60% of its cores stolen. A second with neither has a p99 of about 0.6 s.
+2. **Frozen, the network still collapses.** Seven starved signers were 4 to 6 s behind when the others froze, and then each was needed. One block took 8.9 s, and most of the next ones 3 to 6 s. The producer changed three times in the 25 s, with gaps of 2.6 to 7.9 s between seals. With 30 signers, of which none was that far behind, the p99 was 0.98 s. So a signer needs slack to catch up with, and a slow quorum still costs producers their turns.
+3. **A cold start waits for its slowest member.** Half of the signers had opened their data in 7.3 s, 90% in 10.1 s, and the last, with 46% of its cores stolen, in 34.8 s. Blocks resumed 37 s after the restart, against a target of 30 s. Seven signers then warned that they were "no longer waiting" for that last one. We take it that active signers had answered them, so the warning misleads.
+4. **A producer that has just come back can still win an election.** It stopped declining for a moment while it was behind, sealed nothing, and left a gap of 1.1 s. That, and not the kill's gap of 0.9 s, was the killed producer's tail.
+5. **The surge fills the signers.** The median one had 0.66 of 3 cores idle, blocks came every 73 ms, and the votes took 570 ms. Its three hand-offs left gaps of under 0.5 s.
+6. **One machine cannot play the east.** Its load has 36% of the traffic, grew to 7 GB, and fell behind its plan in every large fault. These machines touch fresh memory at 0.3 GB/s. Counting a read's further tries did not cure that. So the lost region, the partition and the surge with all its reads are **not yet fairly measured at this size,** and we cannot say how much of their waits is the network's.
+   The chain itself had no gap over 0.4 s while the east was frozen, and one of 11.6 s for the partition, which three hand-offs followed where there had been 20. The next run needs three loads for each region.
+
+**Not run:** liars, 200 million accounts, a connection for each wallet, packets of 1,500 bytes, and capped links.
