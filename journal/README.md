@@ -172,6 +172,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Many blocks in flight](blocks-in-flight.md)
 - [Breaking payouts in parts, and the wallets' last changes](breaking-payouts-in-parts.md)
 - [Trying to make a firm's books wrong](breaking-the-books.md)
+- [Trying to break the new hand-offs](breaking-the-hand-offs.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [One signature for many payments](bulk-transfers.md)
 - [What a quick block costs a signer](cheap-blocks.md)

@@ -170,3 +170,19 @@ TypeScript's tests of keys, prices and HTTP/2 demanded exactly `confirmed` from 
 `TestInSimulatedTimeAnOldChainAcrossRegionsResumesAfterEveryNodeLosesItsData` took the place of the script `backup-1.sh`, when [that bug was fixed](a-whole-backup.md#the-newest-links).
 
 **Checked by another: as strict.** The script allowed the first payment 60 s. The test allows the first block 60 s, and every payment that was sent meanwhile 15 s. It also audits the run, and fetches old transfers. With the bug put back, blocks came after 34.3 s and the backlog cleared after 34.6 s, so it failed; without, both took 3.1 s or less. So it is the 15 s that catches the bug, and that target must not be dropped from `Resume`. What went is the cost in processor time, which a simulation cannot see.
+
+## Overloads among quick blocks
+
+[Gateways now judge an overload](hand-offs-that-breed.md), so two tests of the signers' rule went: `TestWithAWindowAnOverloadCostsOneLapAndThenFewHandOffs` and `TestWithAWindowAHostileProducerGainsLittleByFeigningAnOverload`. The nearest are in `heldover_test.go`.
+
+**Checked by another, who compared their bodies: weaker, as the rule is.** The new tests hold the new rule's limits closely. In `--quick`'s times:
+
+| The old tests demanded | The new ones |
+|---|---|
+| A lap is an overload only if every producer carried a heavy load | Any lap that leaves a backlog is one. |
+| A producer that carries little has no such excuse | It has one, for up to 4 s. |
+| A producer whose first blocks were late has not been tried | It has, unless the backlog was gone as its turn ended. |
+| No overload excuses a wait of over 2.4 s | Each successor may add 2.4 s to the wait that it found. |
+| The job moves within 9 s | It moves after 16 to 24 s of level waits. |
+
+[What that costs](breaking-the-hand-offs.md#how-long-a-producer-can-censor) was measured.
