@@ -196,6 +196,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Links, refunds and bank files](links-refunds-and-bank-files.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [No maintenance window](no-maintenance-window.md)
+- [Old against new](old-against-new.md)
 - [Do the old bugs stay fixed under version 4?](old-bugs-on-version-4.md)
 - [One choice of pace](one-choice-of-pace.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
