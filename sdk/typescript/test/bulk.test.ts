@@ -1,7 +1,7 @@
 // Large calls, which go in bulk transfers, on a devnet whose ledger remembers refs for only a few blocks.
 
 import assert from "node:assert/strict";
-import { after, describe } from "node:test";
+import { after, describe, test } from "node:test";
 
 import { type Outcome, Policy, PrivateKey, reached, type Transfer, verifyReceipt } from "../src/index.js";
 import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
@@ -12,15 +12,15 @@ const [WINDOW_BLOCKS, FEE] = [12, 2n];
 const devnet = await startDevnet(...`--producers 1 --min-fee ${FEE} --ref-window-blocks ${WINDOW_BLOCKS}`.split(" "));
 const [honest, patient, { promise }] = [devnet.connect(), { timeoutMs: PATIENCE_MS }, rigOf(devnet)];
 
-const machine = (me: PrivateKey) => devnet.connect().wallet(me);
+const machine = (me: PrivateKey, net = devnet) => net.connect().wallet(me);
 const fate = ({ status, reason }: Outcome) => (reached(status) ? "paid" : status === "rejected" ? reason : status);
 const wages = (to: string, count: number) =>
   Array.from({ length: count }, (_, i) => ({ ref: `wages ${i}`, to, amount: 5n, memo: String(i) }));
 
 /** How many lines of each kind an account's statement has. */
-async function kinds(address: string) {
-  await latest(honest, address);
-  const [{ movements, complete }, counts] = [await honest.statement(address, patient), {} as Record<string, number>];
+async function kinds(address: string, client = honest) {
+  await latest(client, address);
+  const [{ movements, complete }, counts] = [await client.statement(address, patient), {} as Record<string, number>];
   assert.ok(complete);
   for (const { kind } of movements) counts[kind] = (counts[kind] ?? 0) + 1;
   return counts;
@@ -32,11 +32,11 @@ async function passWindow(): Promise<void> {
 }
 
 /** A wallet for which something happens just before its first post. */
-function overtaken(me: PrivateKey, first: () => Promise<unknown>) {
+function overtaken(me: PrivateKey, first: () => Promise<unknown>, net = devnet) {
   let done: Promise<unknown> | undefined;
   const trick = async ({ transfers }: { transfers: Transfer[] }) =>
     void (transfers.length > 0 && (await (done ??= first())));
-  return through(devnet, trick, devnet.gateways, PATIENCE_MS).wallet(me);
+  return through(net, trick, net.gateways, PATIENCE_MS).wallet(me);
 }
 
 describe("a large call", { concurrency: 4 }, () => {
@@ -54,18 +54,6 @@ describe("a large call", { concurrency: 4 }, () => {
     assert.equal((await machine(me).send(wages(to, 1500)[1234]!, patient)).id, id);
     assert.deepEqual([await kinds(me.address), await kinds(to)], [{ bulk: 2, sent: 1500 }, { received: 1500 }]);
     assert.equal((await latest(honest, me.address)).balance, OPENING - 1500n * (5n + FEE));
-  });
-
-  promise("pays its other rows, though another machine pays or cancels one first", async (me, to) => {
-    const payments = wages(to, 120);
-    const rival = () =>
-      Promise.all([machine(me).send(payments[3]!, patient), machine(me).closeRefs("cancelled", ["wages 7"], patient)]);
-    const outcomes = await overtaken(me, rival).sendAll(payments, patient);
-    assert.deepEqual(
-      outcomes.map(fate),
-      payments.map((_, i) => (i === 7 ? "cancelled" : "paid")),
-    );
-    assert.deepEqual(await kinds(me.address), { bulk: 1, sent: 119, skipped: 2, self: 1 });
   });
 
   promise("pays no fee twice if another machine runs it at the same time, in another order", async (me, to) => {
@@ -118,4 +106,22 @@ describe("a large call", { concurrency: 4 }, () => {
     await wallet.sendAll(wages(to, 120), patient);
     assert.deepEqual(await kinds(wallet.address), { received: 1, bulk: 1, sent: 120 });
   });
+});
+
+// With a window of a few blocks, a slow machine's claim would lapse, and no row would be skipped.
+test("a large call pays its other rows, though another machine pays or cancels one first", async (t) => {
+  const net = await startDevnet(...`--producers 1 --min-fee ${FEE}`.split(" "));
+  t.after(() => net.stop());
+  const [me, payments] = [PrivateKey.dev(10), wages(PrivateKey.generate().address, 120)];
+  const rival = () =>
+    Promise.all([
+      machine(me, net).send(payments[3]!, patient),
+      machine(me, net).closeRefs("cancelled", ["wages 7"], patient),
+    ]);
+  const outcomes = await overtaken(me, rival, net).sendAll(payments, patient);
+  assert.deepEqual(
+    outcomes.map(fate),
+    payments.map((_, i) => (i === 7 ? "cancelled" : "paid")),
+  );
+  assert.deepEqual(await kinds(me.address, net.connect()), { bulk: 1, sent: 119, skipped: 2, self: 1 });
 });
