@@ -35,13 +35,16 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 // callChecking is call for a check that needs the reply's stamp too.
 func callChecking[T any](ctx context.Context, c *Client, r request, check func(*T, stamp) error) (*T, error) {
 	k := &caller[T]{client: c, request: r, check: check, doubt: c.newTokenDoubt(), failures: map[string]error{}, holds: map[string]int{}}
+	first := c.preferred.Load() // before a survey beside this call can turn from a failing gateway, of which OnError would not hear
 	if r.proves {
 		if reply, err := k.beginSurvey(ctx); reply != nil || err != nil {
 			return reply, err
+		} else if r.servesSurvey { // it has waited for the survey's choice
+			first = c.preferred.Load()
 		}
 	}
 	began, count := time.Now(), len(c.config.Gateways)
-	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
+	round, attempts := decision.Round{Gateways: count}, make([]attempt[T], count)
 	mayHedge := count > 1 && r.body == nil && r.extra == 0 && r.listed == 0
 	order := []int{c.placeOf(first)} // of this round's gateways
 	lost := c.newSoundings(ctx)
