@@ -73,6 +73,19 @@ Six new seeds then ran at once on 7d7f3c69, with `--bulk 150`, on 15 shared core
 
 Both seeds that stalled had `--distance`, for which the check's own process carries every packet. To tell whether that was starved, it now notes when it is late. The same episodes of 92 and 93 then ran on six cores each, which were a fifth idle. Nothing broke, and even so the check held packets up to 0.4 s too long. So the machine is the likely cause, but the first runs did not measure it.
 
+Fixes landed after those, so six more ran on 21fdbca3. A whole CI run had priority, and each network got about half a core, where it needs two to four. **Their times show nothing, and six seeds on idle cores are still owed.** The four that ended broke no check of what an answer says.
+
+| Seed and flags | Faults | Blocks | Broke |
+|---|---|---|---|
+| 101 `--quick` | 9 | 551 | `resume` and `rejoin` |
+| 102 `--earlier --sdk --earlier-sdk`, 2 s blocks | 46 | 149 | `rejoin`, `hang`, and `kept` for one borrowed block. `stalled_reads` and `by_itself`, which are known. Its credits were not judged. |
+| 103 `--quick --distance 100ms` | | | No verdict: stopped by hand after 13 minutes. Connections timed out with no cut. `resume`, `rejoin`, `finality`, `kept` and `whole_bucket` had passed their limits, the last for a bucket that was being refilled. |
+| 104 `--distance 60ms`, 2 s blocks | 0 | 7 | `resume` and `rejoin`. The check held packets up to 35 s too long, which bears out the guess about 92 and 93. |
+| 105 `--private`, 2 s blocks | | | No verdict, likewise. `flow`, `refilled` and `rejoin` had passed their limits. |
+| 107 `--private --sdk`, 2 s blocks | 13 | 173 | `sent_on` and `rejoin` |
+
+In 107 a signer took in 9 blocks in a minute, and then 100 in 6 s once the clients had stopped. It had 14 calls for blocks and heads open, so a node that is short of time may be making itself shorter by asking more peers. That was not followed up.
+
 The doctor has now tried all 89 checks. It missed `accepted`, since it had falsified only payments to gateways that later restarted, and it caught that once it falsified all.
 No run has had a network of rule version 1 or 2, or a full window of refs under a snapshot, which takes over a million refs.
 
