@@ -6,15 +6,15 @@ Somebody who wrote none of it read what changed from 7d3fcb46 to 52a08415 in [ha
 
 ## The seeds, the model and the promised faults
 
-**50,000 fresh seeds passed, and none failed.** That is short of the 100,000 that we meant to run, since the machine was busy. The first 27,500 ran on 52a08415, and the rest on 2a3dd853. Each family began 670,000,000 above its first seed. The slowest recovery took 30.9 simulated seconds, of 33.4 allowed (seed 1000670003061).
+**55,819 fresh seeds passed, and none failed.** That is short of the 100,000 that we meant to run, since the machine was busy. The first 27,500 ran on 52a08415, and the rest on 2a3dd853. Each family began 670,000,000 above its first seed. The slowest recovery took 30.9 simulated seconds, of 33.4 allowed (seed 1000670003061).
 
 | Family | Seeds |
 |---|---|
-| Windows of heights, most with quick blocks | 25,000 |
-| The first family | 15,000 |
-| A pace for each epoch | 6,000 |
-| Mishaps | 3,800 |
-| 20 to 47 signers | 200 |
+| Windows of heights, most with quick blocks | 28,319 |
+| The first family | 16,500 |
+| A pace for each epoch | 6,600 |
+| Mishaps | 4,180 |
+| 20 to 47 signers | 220 |
 
 On 52a08415:
 
