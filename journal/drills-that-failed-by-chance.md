@@ -25,3 +25,9 @@ Each of these failed now and then, on 32 busy cores.
 | `TestAGatewayThatKnowsThatMoreIsAnchoredTakesNoStatusBack`, under the race detector | The tip never was block 2. | From reading: under rule version 4 an anchor brings a block with its mark, so block 2 was the tip only for a moment. | The test waits for the world's tip. |
 | `TestAHoleThatThePlanAcceptsStopsNoRestoredCursor/gap/TypeScript` | Four credits, where the replica should have stopped at two. | [An empty block came first](replicas-pay-by-refs.md), and the test's gateway then served the lost one. | The scene always has that block. |
 | `TestEachAnchorReplacesTheLastForASatoshiAByte` | The fourth anchor went after the third, and not in its place. | From reading: the third's signature was short, so to beat its rate took more than the operator's bound. The wallet was right. | The test takes each fee from the last transaction's true size. With signatures of the usual length its figures are the same. |
+| `signer-change`, again | Two gateways raised `history_gap`, at a load over 600. | The audit began before their logs ended the alarm. The wait for that took a status that could not be read for one with no alarm. | Three such waits now need a status. |
+| `promises few`, `mishaps`, `hostile-anchors`, `abuse`, `TestNothingConfirmedIsLost…` | A wait ran out, or a newcomer was refused. | At loads of 650 to 850, with blocks up to 26 s apart. In `few`, four restarted nodes caught up more slowly than the starved chain grew. By reading, a replay drops the bodies that it has fetched when one round runs out, as it did before; no run compared the two. In `mishaps` a signer took 200 s to fetch 448 old blocks. | None. |
+| `TestAGrownHTTP2ConnectionTakesNoMoreThanItIsCharged` | A broken pipe, at the same load. | From reading: its client took over the 5 s that a handshake may last. | None. |
+| Any drill with a window that halts the base chain | Nothing yet. | Found by reading: [a winner that declines](hand-offs-that-breed.md) ends no turn, so `Steady` and the reorg of `bad-block` could wait for it in vain, or it could take over in the middle of a scene. | They mine, or reorg, until the winner is one that does not decline. |
+| `ExampleConfig_onError` | The failing gateway was not reported. | The client's fault, in 7 of 300 runs of 7d3fcb46 and 25 of 600 later. A survey that had just begun turned to the next gateway before the call had chosen its first. | The call chooses first. None of 1,000 runs failed. |
+| TypeScript's large call that "pays its other rows" | It failed once at a load of 600, with the right payments. | From reading: its claim lapsed after 12 blocks, or 3 s, and was signed again with no row to skip. | It has a network of its own, with the usual window. Its demands are the same. |

@@ -23,3 +23,4 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 14 | 8f1166f3 | 1026 s | A guide's example used accounts that its devnet lacked | The linter met another's lock. Two drills in simulated time, the thaw and crawling disks, both since mended in the product. [A test of prices](replaced-tests.md#a-fee-that-was-a-guess). |
 | 15 | 7d3fcb46 | 795 s | None | None |
 | 16 | 7d3fcb46, by the project's CI | 963 s | None | None |
+| 17 | 1ea28756, with declined elections, address records and payouts in parts | Stopped after 32 min, beside other work at a load of 650 to 850 | None in what had ended. The linters and `make test` passed. | Seven: `promises few`, `signer-change`, `mishaps`, `hostile-anchors`, `abuse`, the devnet under the race detector, and a planted bug's test of the front. `signer-change` showed a mistake in the drills. |
