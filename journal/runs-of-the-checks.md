@@ -24,3 +24,4 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 15 | 7d3fcb46 | 795 s | None | None |
 | 16 | 7d3fcb46, by the project's CI | 963 s | None | None |
 | 17 | 1ea28756, with declined elections, address records and payouts in parts | Stopped after 32 min, beside other work at a load of 650 to 850 | None in what had ended. The linters and `make test` passed. | Seven: `promises few`, `signer-change`, `mishaps`, `hostile-anchors`, `abuse`, the devnet under the race detector, and a planted bug's test of the front. `signer-change` showed a mistake in the drills. |
+| 18 | 21fdbca3 | Beside other work, at a load of up to 720 | Two planted bugs of the Go client survived | `ExampleConfig_onError`, which was the client's fault |
