@@ -18,6 +18,10 @@ func TestCallsWithShortDeadlinesGetPastAGatewayThatHangs(t *testing.T) {
 			_, err := c.History(r.within(3*time.Second), shop, client.HistoryQuery{})
 			return err == nil
 		},
+		"a read that ends before a second gateway is asked": func(r *rig, c *client.Client) bool {
+			_, err := c.History(r.within(100*time.Millisecond), shop, client.HistoryQuery{})
+			return err == nil
+		},
 		"a post": func(r *rig, c *client.Client) bool {
 			return must(c.Submit(r.within(3*time.Second), []ledger.Transfer{r.paying(0, 0)}, client.Options{}))[0].Paid()
 		},
