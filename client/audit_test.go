@@ -465,24 +465,26 @@ func TestAFalseListOfTenuresStopsNoCredit(t *testing.T) {
 		},
 		func(before uint64) api.Tenures { return api.Tenures{Next: before - 1} },
 	} {
-		onPaper(t, func(r *rig) {
-			r.payEach(marketStall, 500)
-			for range 60 {
-				r.Seal()
-			}
-			liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-				if isSurvey(request) { // or the client would turn to the honest gateway for being nearer
-					return false
+		for _, delay := range []time.Duration{3 * time.Second, 300 * time.Millisecond} { // at the shorter, no second gateway is asked
+			onPaper(t, func(r *rig) {
+				r.payEach(marketStall, 500)
+				for range 3 * time.Minute / delay {
+					r.Seal()
 				}
-				time.Sleep(3 * time.Second)
-				before, _ := strconv.ParseUint(request.URL.Query().Get("before"), 10, 64)
-				return clienttest.Saying(map[string]any{"/tenures": lie(before), "/receipts": api.Bundle{Bundle: toHex(&ledger.Bundle{}), NextHeight: 99}})(w, request, nil)
+				liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+					if isSurvey(request) || request.URL.Query().Has("proof") { // or the client would turn to the honest gateway for being quicker
+						return false
+					}
+					delayed(delay)(w, request, nil)
+					before, _ := strconv.ParseUint(request.URL.Query().Get("before"), 10, 64)
+					return clienttest.Saying(map[string]any{"/tenures": lie(before), "/receipts": api.Bundle{Bundle: toHex(&ledger.Bundle{}), NextHeight: 999}})(w, request, nil)
+				})
+				for _, err := range r.connect(liar, r.honest).Incoming(r.within(90*time.Second), marketStall, client.Cursor{}, "") {
+					require.NoError(r, err)
+					break
+				}
 			})
-			for _, err := range r.connect(liar, r.honest).Incoming(r.within(90*time.Second), marketStall, client.Cursor{}, "") {
-				require.NoError(r, err)
-				break
-			}
-		})
+		}
 	}
 }
 
