@@ -25,4 +25,24 @@ All 1,081,513 payments were confirmed, through about 270 faults and 73,000 block
 The last calm p99 **missed** its target of 85 ms, which is a quarter above the third. We did not find out whether that was the machine.
 Disks grow with the history, as [calculated](blocks-in-flight.md#a-year-of-20-blocks-a-second). The gateway's folder went from 421 files to 2,289.
 
-At 300 a second this run could not have met [the ledger that forgot its refs](bugs/a-snapshot-made-the-ledger-forget-refs.md), which took over half a million in the window. A soak of the final code should have a quiet machine, and a rate that fills the window.
+At 300 a second this run could not have met [the ledger that forgot its refs](bugs/a-snapshot-made-the-ledger-forget-refs.md), which took over half a million in the window.
+
+## The second run
+
+It ran a8b58a69, which has the ledger's final rules, with `--rate 3000 --reads 1000 --junk 100 --rivals 0 --seed 2`. At 20 blocks a second that keeps about 600,000 refs in the window.
+The machine was again busy: two whole runs of the checks shared its cores, at loads of up to 850.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| A signer's memory, MiB | 240 | 210 | 236 | 216 | 241 | 224 |
+| A producer's | 250 | 221 | 260 | 227 | 273 | 274 |
+| A gateway's | 518 | 462 | 549 | 428 | 469 | 517 |
+| Open files, in that order | 51, 48, 90 | | 49, 48, 72 | | | 50, 50, 70 |
+| Goroutines | 137, 138, 181 | | 133, 137, 183 | | | 135, 141, 170 |
+| Disk, MiB | 105, 102, 428 | | 161, 157, 1,171 | | | 126, 123, 2,301 |
+| p99 of the middle calm stretch, ms | 1,063 | 407 | 493 | 1,031 | 248 | 279 |
+| p99 of the whole part, s | 5.4 | 0.8 | 3.1 | **74** | 1.2 | 1.3 |
+
+All 10,809,442 payments were confirmed, through 269 faults, and the audit was clean. Memory, open files and goroutines stayed level, and the last part met its targets.
+
+**The waits did not stay level.** The longest was 123 s, though no gap between blocks was over 5.5 s. The fourth part fell in the machine's busiest minutes, and the load's own p99 lateness was 31 s. Halfway through it we stopped other work, and raised the soak's priority. So we take the machine for the cause, but no soak has yet had a quiet one.
