@@ -207,6 +207,7 @@ func TestTheLoadsOwnLatenessCountsInTheWait(t *testing.T) {
 	result, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, result.LateP99Ms, 300.0)
+	require.True(t, result.Void)
 	require.GreaterOrEqual(t, result.P50Ms, 300.0)
 }
 

@@ -16,6 +16,9 @@ import (
 // LateAfter is the wait beyond which a transfer is late: about what a card processor allows. So is one that is never confirmed.
 const LateAfter = 2 * time.Second
 
+// MaxOwnLateness is how late a load may begin to send, at the 99th percentile. Beyond it, waits measure the load.
+const MaxOwnLateness = 100 * time.Millisecond
+
 // Result holds the figures of a run, warm-up left out.
 //
 // Two rivals for one nonce count as one transfer, which is confirmed when
@@ -57,6 +60,8 @@ type Result struct {
 	HeldUp int64 `json:"held_up,omitempty"`
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
 	LateP99Ms float64 `json:"late_p99_ms"`
+	// Void says that LateP99Ms is over MaxOwnLateness.
+	Void bool `json:"void,omitempty"`
 	Seed      uint64  `json:"seed,omitempty"`
 
 	// Wallets says which clients paid, and whether their connections were open.
@@ -230,6 +235,9 @@ func (r *Result) Print(w io.Writer) {
 		line("held up", "%d times, with too many transfers open, so the full rate was not offered", r.HeldUp)
 	}
 	line("own lateness", "p99 %.1f ms, which is part of the wait", r.LateP99Ms)
+	if r.Void {
+		line("void", "the load itself ran over %v late, so these waits do not measure the network; give the load more cores", MaxOwnLateness)
+	}
 }
 
 func counts(byName map[string]int64) (text string) {

@@ -228,6 +228,7 @@ func (t *tally) result() *Result {
 	r.Waits = waitsOf(t.waits, time.Microsecond)
 	r.ReadP99Ms = waitsOf(t.reads, time.Microsecond).P99Ms
 	r.LateP99Ms = waitsOf(t.lateness, time.Microsecond).P99Ms
+	r.Void = r.LateP99Ms > float64(MaxOwnLateness.Milliseconds())
 	r.LongestBlockGapMs = tenths(float64(t.longestGapUs(endUs)) / 1000)
 	if len(t.groups) > 1 || len(t.groups) == 1 && t.groups[GroupPlain] == nil {
 		r.Groups = map[string]Group{}
