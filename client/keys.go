@@ -25,6 +25,9 @@ import (
 // ErrWrongKeys says that some keys are not an account's, or are no longer.
 var ErrWrongKeys = errors.New("those are not the account's present keys")
 
+// ErrMasterStays refuses a change that names no master, where the keys that it replaces are the master too. To keep them, name them.
+var ErrMasterStays = errors.New("the keys that are being replaced would stay the master, and could undo this change; name a master too")
+
 // ReasonKeysChanged is the Reason of a pending payment with a Ref, whose transfers a change of keys has ended.
 const ReasonKeysChanged = "the account's keys have changed, so this transfer can never be confirmed; order or cancel its ref with the present keys"
 
@@ -80,7 +83,18 @@ func (c *Client) NewKeyOrder(ctx context.Context, change ledger.KeyChange, appro
 	if err != nil {
 		return nil, err
 	}
-	return order, c.checkMaster(ctx, change.Account, keys, approver)
+	if err := c.checkMaster(ctx, change.Account, keys, approver); err != nil {
+		return nil, err
+	}
+	// In a first change the master is the key behind the address, which is commonly made to be kept offline.
+	if keys.Generation > 0 && change.Master.IsZero() && !bytes.Equal(change.Spender.Bytes(), approver.Bytes()) {
+		if isSpender, err := c.IsSpender(ctx, change.Account, keys, approver); err != nil {
+			return nil, err
+		} else if isSpender {
+			return nil, ErrMasterStays
+		}
+	}
+	return order, nil
 }
 
 func (c *Client) checkMaster(ctx context.Context, account ledger.Key, keys Keys, approver ledger.Policy) error {
@@ -113,6 +127,9 @@ func (c *Client) checkApproval(ctx context.Context, approval ledger.Approval) er
 		return invalidPaymentError{errors.New("the approval has a bad signature, or is for another network")}
 	}
 	change := approval.Change()
+	if err := errors.Join(change.Spender.CheckKeys(), change.Master.CheckKeys()); err != nil {
+		return invalidPaymentError{err}
+	}
 	keys, err := c.Keys(ctx, change.Account)
 	if err != nil {
 		return err

@@ -52,3 +52,8 @@ func (r openingRules) opensAnyone(p Payment) bool {
 	amount, err := r.open(p)
 	return err == nil && amount == p.Amount
 }
+
+// mustBeOpenForTake reports whether a take from a pocket could not open this payee.
+func (r openingRules) mustBeOpenForTake(payee ledger.Key) bool {
+	return len(r.openers) > 0 && !r.openers.Opens(&r.currency, ledger.Take, ledger.Key{}, payee)
+}

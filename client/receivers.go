@@ -55,6 +55,7 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 	w.mu.Lock()
 	currency, mayFreeze, rules := w.currency, w.mayFreeze(), w.openingRules()
 	w.mu.Unlock()
+	var holds []int // those whose payees must be open, since a take opens none
 	var small []int // the first payments to their receivers that would not open them
 	seen, wanted := map[ledger.Key]bool{}, map[ledger.Key]receiverQuestion{}
 	hasSmall := slices.ContainsFunc(payments, func(p Payment) bool { return !rules.opensAnyone(p) })
@@ -64,6 +65,9 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 		}
 		if spender, matters := p.spender(w.key); matters && mayFreeze {
 			wanted[spender] = isFrozen
+		}
+		if p.holds() && rules.mustBeOpenForTake(p.Pocket.Payee) && !w.knowsOpen(p.Pocket.Payee) {
+			holds, wanted[p.Pocket.Payee] = append(holds, i), max(wanted[p.Pocket.Payee], isOpen)
 		}
 		if !hasSmall {
 			continue
@@ -87,6 +91,13 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 	}
 	if frozen.Payments != nil {
 		return nil, &frozen
+	}
+	for _, i := range holds {
+		payee := payments[i].Pocket.Payee
+		isOpenedHere := slices.ContainsFunc(payments, func(p Payment) bool { return p.To == payee })
+		if !found[payee].open && !isOpenedHere {
+			return nil, fmt.Errorf("payment %d: %w: no gateway that answered knows the payee %s, so no take could pay it; have an opener admit it first", i+1, ErrNotOpened, payee.Address())
+		}
 	}
 	if len(small) > 0 {
 		payments = slices.Clone(payments)

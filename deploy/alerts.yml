@@ -110,8 +110,9 @@ groups:
         annotations:
           summary: Base blocks come without anchors. Check the producers' funds and base nodes.
 
+      # That is three blocks of 2 s. With quick blocks, votes that cross the world take longer than three blocks.
       - alert: QuillwayTransfersWaiting
-        expr: quillway:confirmation_wait_seconds:mean5m > 3 * quillway_block_interval_seconds
+        expr: quillway:confirmation_wait_seconds:mean5m > 1.5 + 2.25 * quillway_block_interval_seconds
         for: 5m
         labels: { severity: page }
         annotations:

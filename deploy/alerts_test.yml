@@ -223,6 +223,22 @@ tests:
             exp_annotations:
               summary: Transfers wait several blocks at this gateway. Look at the depth of the pool.
 
+  - name: TransfersWaiting is quiet while quick blocks confirm in half a second
+    interval: 1m
+    input_series:
+      - { series: 'quillway_outbox_transfers{instance="n"}', values: 2500x15 15000x15 }
+      - { series: 'quillway_outbox_stranded_transfers{instance="n"}', values: 0x30 }
+      - { series: 'quillway_outbox_left_total{fate="confirmed",instance="n"}', values: 0+300000x30 }
+      - { series: 'quillway_block_interval_seconds{instance="n"}', values: 0.05x60 }
+    alert_rule_test:
+      - { alertname: QuillwayTransfersWaiting, eval_time: 15m }
+      - alertname: QuillwayTransfersWaiting
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n" }
+            exp_annotations:
+              summary: Transfers wait several blocks at this gateway. Look at the depth of the pool.
+
   - name: Backlog is quiet through a hand-off, and through an outage
     interval: 30s
     input_series:

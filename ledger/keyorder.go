@@ -26,8 +26,8 @@ func (c KeyChange) Order(chainID Hash, approver Policy) (*KeyOrder, error) {
 	if err == nil {
 		err = checkChange(c.Account, c.bytes())
 	}
-	if err == nil && slices.ContainsFunc(slices.Concat(c.Spender.Keys, c.Master.Keys), Key.HasPolicy) {
-		err = errAddressAsKey
+	if err == nil {
+		err = cmp.Or(c.Spender.CheckKeys(), c.Master.CheckKeys())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)

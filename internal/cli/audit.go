@@ -95,7 +95,7 @@ QUILLWAY_GATEWAYS and QUILLWAY_GENESIS stand in for those flags.`,
 			if err = errors.Join(err, report.Err()); last == "" {
 				return err
 			}
-			return errors.Join(err, saveBalances(cmd.ErrOrStderr(), last, func(w io.Writer) error { return writeReplayed(w, report) }))
+			return errors.Join(err, saveBalances(cmd.ErrOrStderr(), config.Genesis, last, func(w io.Writer) error { return writeReplayed(w, report) }))
 		},
 	}
 	flags := cmd.Flags()

@@ -160,13 +160,16 @@ issue or freeze. Otherwise give --currency for each, which numbers them from 0. 
 address says which currency it holds, and the rows of each add up to its supply.
 A file whose last row has no line end, or that has an address in a note, may lack
 money. It is taken only with --expect-total. A third cell, frozen or unadmitted,
-opens an account in that state.
+opens an account in that state, and the word opened opens one that has no money.
 
 You must choose two prices for each. The reserve is what a new account must receive and a
 sender keep, so there can be at most supply/reserve new accounts, each of which
 takes 64 bytes of every node's memory for good. The least fee goes to an account
 that nobody can spend, and is all that history costs. With 0, either is free to
 an attacker. Signers can change both later, with "quillway settings".
+
+With a chain's last balances, each setting stays as it was unless a flag changes it: the
+currencies and their roles, the prices, the pace, privacy and the followers.
 
 It writes genesis.json, which every node and wallet needs, and balances.bin. A
 node that is not given balances.bin fetches the accounts from one that was.
@@ -176,6 +179,9 @@ With --private, balances.bin is for members and followers alone: docs/operate/pr
 		RunE: func(cmd *cobra.Command, descriptors []string) error {
 			if f.bitcoinURL != "" && !cmd.Flags().Changed("base-interval") { // nodes would take such a base chain for stalled, for good
 				return errors.New("give the time between that chain's blocks too, such as --base-interval 10m; it can never be changed")
+			}
+			if err := f.inherit(cmd.Flags()); err != nil {
+				return err
 			}
 			if err := f.settle(cmd.Context()); err != nil {
 				return err
@@ -224,7 +230,6 @@ With --private, balances.bin is for members and followers alone: docs/operate/pr
 	bindUnit(command, &f.unit)
 	_ = errors.Join(command.MarkFlagRequired("name"), command.MarkFlagRequired("balances")) // they exist
 	for _, price := range []string{"min-fee", "reserve"} {
-		command.MarkFlagsOneRequired(price, "currency")
 		command.MarkFlagsMutuallyExclusive(price, "currency")
 	}
 	command.AddCommand(newGenesisCheckCommand())

@@ -108,6 +108,7 @@ func (f *payerFlags) freezerOrOpener(ctx context.Context, c *client.Client, kind
 // A freezeList is the accounts of one currency, and the wallet of its freezer.
 type freezeList struct {
 	rows      []payout.Row
+	unopened  []payout.Row // left out of rows
 	payments  []client.Payment
 	payer     *payer
 	sharesKey bool
@@ -159,12 +160,17 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		byCurrency[number] = append(byCurrency[number], row)
 	}
 	var lists []freezeList
+	var unopened []payout.Row
 	f.maxFee = cmp.Or(f.maxFee, f.fee)
 	for _, number := range slices.Sorted(maps.Keys(byCurrency)) {
 		list := freezeList{rows: byCurrency[number], sharesKey: f.sharedKey}
 		from, err := f.freezerOrOpener(ctx, c, kind, listed.Of(number).Freezer, number, known)
 		if err != nil {
 			return err
+		}
+		if f.csv != "" {
+			list.rows, list.unopened = splitUnopened(ctx, c, kind, from.address, list.rows)
+			unopened = append(unopened, list.unopened...)
 		}
 		payment, err := f.terms(ctx, cmd, c, from)
 		if err != nil {
@@ -183,10 +189,10 @@ func (f *sendFlags) setFreezes(ctx context.Context, cmd *cobra.Command, c *clien
 		defer list.payer.store.Close()
 		lists = append(lists, list)
 	}
-	if err := f.sendFreezes(ctx, cmd, c, kind, lists, count); err != nil || f.dryRun {
-		return err
+	if err = f.sendFreezes(ctx, cmd, c, kind, lists, count); err == nil && !f.dryRun {
+		err = awaitAdmitted(ctx, c, senders, f.wait)
 	}
-	return awaitAdmitted(ctx, c, senders, f.wait)
+	return errors.Join(err, unopenedError(unopened))
 }
 
 func (f *sendFlags) accountsToFreeze(known currencies, args []string) ([]payout.Row, error) {
@@ -243,7 +249,7 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 	}
 	needless := count // those whom admit has left out, since they can send
 	for _, list := range lists {
-		needless -= len(list.rows)
+		needless -= len(list.rows) + len(list.unopened)
 		currency := list.payer.shown()
 		if f.dryRun {
 			text += fmt.Sprintf("It would %s %d accounts in %s.\n", kind, len(list.rows), currency.Code)

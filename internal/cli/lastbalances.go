@@ -54,7 +54,7 @@ func newTipCommand() *cobra.Command {
 	var out string
 	command := &cobra.Command{
 		Use:     "tip",
-		Short:   "Write a public file that says how far a stopped node's chain goes",
+		Short:   "Write a file for the other operators that says how far a stopped node's chain goes",
 		Example: "  quillway last-balances tip --config signer/config.toml --out acme.tip",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -64,8 +64,14 @@ func newTipCommand() *cobra.Command {
 					return err
 				}
 				out = cmp.Or(out, fmt.Sprintf("%s-%s.tip", tip.Role, tip.Node.Short()))
-				if err := writeDocument(out, tip.Bytes()); err != nil {
+				if _, err := os.Lstat(out); err == nil {
+					return fmt.Errorf("%s exists; choose another --out", out)
+				}
+				genesis := node.Chain.Tip().Genesis
+				if err := founding.WriteAsPrivateAs(genesis, out, func(w io.Writer) error { _, err := w.Write(tip.Bytes()); return err }); err != nil {
 					return err
+				} else if genesis.Settings.Private() {
+					cmd.PrintErrln("The network is private, and a tip can hold customers' payments. Give it to members alone, by a private route.")
 				}
 				fmt.Fprintf(cmd.OutOrStdout(), "This node has the accounts after block %d. Keep it stopped, and send %s to the other operators.\n", tip.Height, out)
 				return nil
@@ -101,12 +107,12 @@ an anchor may show a later block. Give --bucket for each keeper that has no tip.
 			}
 			return withStoppedNode(cmd, func(node *service.Stopped) error {
 				var settings *ledger.Settings
-				err := saveBalances(cmd.OutOrStdout(), out, func(w io.Writer) (err error) {
+				err := saveBalances(cmd.OutOrStdout(), node.Chain.Tip().Genesis, out, func(w io.Writer) (err error) {
 					settings, err = salvage.Write(cmd.Context(), node, survey, w)
 					return err
 				})
 				if err == nil {
-					fmt.Fprintf(cmd.OutOrStdout(), "\nThe last settings, which the file does not hold:\n%s\n", succession.ListSettings(settings, node.Chain.Tip().Genesis))
+					fmt.Fprintf(cmd.OutOrStdout(), "\nThe last settings, which a new network keeps but for the members:\n%s\n", succession.ListSettings(settings, node.Chain.Tip().Genesis))
 				}
 				return err
 			})
@@ -123,11 +129,11 @@ an anchor may show a later block. Give --bucket for each keeper that has no tip.
 }
 
 // saveBalances makes a new file of last balances, whole or not at all, and tells what it holds.
-func saveBalances(tell io.Writer, path string, write func(io.Writer) error) error {
+func saveBalances(tell io.Writer, genesis *ledger.Genesis, path string, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists; choose another file for the last balances", path)
 	}
-	if err := founding.WriteWhole(path, write); err != nil {
+	if err := founding.WriteAsPrivateAs(genesis, path, write); err != nil {
 		return fmt.Errorf("the last balances are not written: %w", err)
 	}
 	file, err := os.Open(path)

@@ -360,6 +360,7 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 				return exitError{err, exitUndecided}
 			}
 			tracked.end(outcomes[0], wait)
+			tellOfPockets(ctx, cmd, c, outcomes)
 			if o := outcomes[0]; o.Status == client.Pending && aboutFee.MatchString(o.Reason) {
 				if len(outcomes) > 1 {
 					return exitError{errors.New("the least fee has changed; run this again until it is rejected, and then write a new exchange"), exitUndecided}

@@ -127,7 +127,7 @@ func (f *readerFlags) apply(cmd *cobra.Command, config *client.Config) (err erro
 		accounts := []ledger.Key{currency.Freezer, currency.SeizesAs()}
 		for i, name := range append(slices.Clone(own), defaultKey) {
 			account, _, err := keys.ring.Resolve(withoutCurrency(name), uint8(number))
-			if err != nil && i < len(as) {
+			if err != nil && i < len(as) && !errors.Is(err, keyring.ErrNotLinked) { // a link has an account in some other currency
 				return fmt.Errorf("--as: %w", err)
 			}
 			accounts = append(accounts, account)
@@ -236,6 +236,8 @@ func (f *privateAuditFlags) bind(cmd *cobra.Command) {
 func (f *privateAuditFlags) apply(config *audit.Config) error {
 	if !config.Genesis.Settings.Private() {
 		return nil
+	} else if err := (client.Config{Genesis: config.Genesis, Gateways: config.Gateways}).CheckGateways(); err != nil {
+		return err
 	}
 	if file := cmp.Or(f.pass, os.Getenv("QUILLWAY_PASS")); file != "" {
 		passes, err := readPasses(file, config.Genesis.ChainID())
@@ -257,13 +259,30 @@ func followerKeys(texts []string) (keys []ledger.Key, _ error) {
 	for _, text := range texts {
 		key, isDescriptor := founding.KeyIn(text)
 		if !isDescriptor {
-			named, err := resolveAccount(text, 0, func(string) (uint8, error) { return 0, errors.New("leave out the @ and the code") })
-			if err != nil {
+			var err error
+			if key, err = oneKey(text); err != nil {
 				return nil, fmt.Errorf("the follower %.80q is no descriptor, and %w", text, err)
 			}
-			key = named.address
 		}
 		keys = append(keys, key)
 	}
 	return keys, nil
+}
+
+// oneKey reads a key's address or name. A link means its spender, since its address is the key that was replaced.
+func oneKey(text string) (ledger.Key, error) {
+	if key, err := ledger.ParseAddress(text); err == nil {
+		return key, nil
+	}
+	ring, err := keyring.Default()
+	if err != nil {
+		return ledger.Key{}, err
+	}
+	policy, err := ring.PolicyOf(text)
+	if err != nil {
+		return ledger.Key{}, err
+	} else if len(policy.Keys) != 1 {
+		return ledger.Key{}, errors.New("it has several keys; name one of them")
+	}
+	return policy.Keys[0], nil
 }

@@ -29,7 +29,8 @@ func newRekeyCommand() *cobra.Command {
 		Short: "Change an account's keys, and keep its address",
 		Long: `Change an account's keys. Its spender signs its payments, and its master approves such
 changes. At first both are the key or policy behind its address, so the first change must
-say who is to be master: name a key that you keep offline. From the next block on the
+say who is to be master: name a key that you keep offline. So must a later change, if the
+spender that it replaces is the master too. From the next block on the
 earlier spender can send nothing, and all that it signed before is ended for good.
 
 A KEY is a key or policy of yours, or the address of a key that is on another machine.
@@ -39,7 +40,7 @@ account is changed by itself. Afterwards, "quillway keys link" gives it a name.
 The master's keys sign here, unless you give --order. The account pays the fee, which
 includes a reserve for each record that the change adds. If a thief may empty it, or the
 currency has openers, have another account pay with --from. Running this again is safe.
-docs/wallets/keys.md is the guide.
+docs/keys.md is the guide.
 
 ` + exitHelp,
 		Example: `  quillway rekey maria --spender phone --new-master cold
@@ -56,7 +57,7 @@ docs/wallets/keys.md is the guide.
 	flags := command.Flags()
 	flags.StringVar(&f.spender, "spender", "", "the `key` or policy that is to sign the account's payments")
 	flags.StringVar(&f.newMaster, "new-master", "", "the `key` or policy that is to approve later changes")
-	flags.BoolVar(&f.keepMaster, "keep-master", false, "in a first change: leave the key behind the address as the master")
+	flags.BoolVar(&f.keepMaster, "keep-master", false, "leave the keys that are being replaced as the master")
 	flags.StringVar(&f.master, "master", "", "the `key` or policy that approves this change (default: whichever of yours it is)")
 	flags.BoolVar(&f.again, "again", false, "make the change even if those are the present keys, to end all that they have signed")
 	flags.StringVar(&f.order, "order", "", "sign nothing, but write this `file` for the master's keys to sign")
@@ -102,7 +103,7 @@ func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Cl
 		return errors.New("the key behind the address would stay the master, and could undo this change; name another with --new-master, or if that key is safe add --keep-master")
 	}
 	if change.Generation = keys.Generation; keys.Generation > 0 && !f.again {
-		if done, err := f.showIfInEffect(ctx, cmd, c, change); done || err != nil {
+		if done, err := f.showIfInEffect(ctx, cmd, c, change, ledger.Policy{}); done || err != nil {
 			return err
 		}
 	}
@@ -111,7 +112,13 @@ func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Cl
 		return err
 	}
 	order, err := c.NewKeyOrder(ctx, change, master.policy)
-	if err != nil {
+	if errors.Is(err, client.ErrMasterStays) && f.keepMaster {
+		change.Master = master.policy
+		order, err = c.NewKeyOrder(ctx, change, master.policy)
+	}
+	if errors.Is(err, client.ErrMasterStays) {
+		return fmt.Errorf("%w, with --new-master, or if those keys are safe add --keep-master", err)
+	} else if err != nil {
 		return err
 	}
 	if f.order != "" {
@@ -160,13 +167,17 @@ func (f *rekeyFlags) findMaster(ctx context.Context, c *client.Client, ring keyr
 	return account{}, fmt.Errorf("none of your keys or policies is the master of %s; name it with --master, and add --order if its keys are elsewhere", named.address.Address())
 }
 
-// showIfInEffect says so if an account has a change's generation and keys.
-func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *client.Client, change ledger.KeyChange) (bool, error) {
+// showIfInEffect says so if an account has a change's generation and keys. Unless the change names a master, its approver must be that
+// still. The approver is zero for a change that has none yet.
+func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *client.Client, change ledger.KeyChange, approver ledger.Policy) (bool, error) {
 	keys, err := c.Keys(ctx, change.Account)
 	if err != nil || keys.Generation != change.Generation {
 		return false, err
 	}
 	isSo, err := c.IsSpender(ctx, change.Account, keys, change.Spender)
+	if change.Master.IsZero() {
+		change.Master = approver
+	}
 	if isSo && !change.Master.IsZero() {
 		isSo, err = c.IsMaster(ctx, change.Account, keys, change.Master)
 	}
@@ -174,16 +185,20 @@ func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *c
 		return false, err
 	}
 	if f.wait != client.Confirmed {
-		header, err := c.Header(ctx, keys.Height)
-		if err == nil {
-			err = c.AwaitBlock(ctx, header, f.wait)
-		}
-		if err != nil {
+		if err := awaitHeight(ctx, c, keys.Height, f.wait); err != nil {
 			return true, exitError{fmt.Errorf("the change is in effect, but block %d, which shows that, is not %s yet: %w", keys.Height, f.wait, err), exitUndecided}
 		}
 	}
 	report := map[string]any{"status": f.wait, "to": change.Account.Address(), "new_generation": keys.Generation, "height": keys.Height}
 	return true, show(cmd, f.asJSON, report, "%s: those are the account's keys already, since its change %d, as proven at block %d\n", f.wait, keys.Generation, keys.Height)
+}
+
+func awaitHeight(ctx context.Context, c *client.Client, height uint64, wait client.Status) error {
+	header, err := c.Header(ctx, height)
+	if err != nil {
+		return err
+	}
+	return c.AwaitBlock(ctx, header, wait)
 }
 
 // sendRekey needs no ref, since only one change can begin a generation. The account itself pays by default, with the keys of
@@ -210,13 +225,17 @@ func (f *sendFlags) sendRekey(ctx context.Context, cmd *cobra.Command, c *client
 	outcomes, err := p.confirm(ctx, []client.Payment{payment}, nil, client.Options{Wait: f.wait})
 	_ = p.store.Close() // each save was synced
 	if err != nil || outcomes[0].Status == client.Rejected {
-		if done, waitErr := f.showIfInEffect(ctx, cmd, c, change); done { // an earlier run sent it
+		if done, waitErr := f.showIfInEffect(ctx, cmd, c, change, order.Approver()); done { // an earlier run sent it
 			return waitErr
 		} else if err != nil {
 			return err
 		}
 	}
-	await(ctx, c, outcomes, f.wait)
+	if o := &outcomes[0]; !c.Genesis().Settings.Private() {
+		await(ctx, c, outcomes, f.wait)
+	} else if o.Paid() && !o.Status.Reached(f.wait) && awaitHeight(ctx, c, o.Height, f.wait) == nil {
+		o.Status = f.wait // the change may have ended the passes that read its receipt, but anyone may read its block
+	}
 	if err := showOutcome(cmd, f.asJSON, outcomes[0], p.shown()); err != nil {
 		return exitError{err, exitUndecided}
 	} else if outcomes[0].Status == client.Rejected {

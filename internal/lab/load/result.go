@@ -61,8 +61,8 @@ type Result struct {
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
 	LateP99Ms float64 `json:"late_p99_ms"`
 	// Void says that LateP99Ms is over MaxOwnLateness.
-	Void bool `json:"void,omitempty"`
-	Seed      uint64  `json:"seed,omitempty"`
+	Void bool   `json:"void,omitempty"`
+	Seed uint64 `json:"seed,omitempty"`
 
 	// Wallets says which clients paid, and whether their connections were open.
 	Wallets string `json:"wallets,omitempty"`

@@ -3,7 +3,7 @@
 // Every unit of every currency is in some row, and a frozen account stays frozen. Where the ledger pays each ref once,
 // an account also keeps its nonce and fence, so that no wallet takes it for one that has paid nothing. It keeps its
 // present keys too, by a row for each record of them. Notes at the top give each currency's
-// total, so that a copy which has lost rows can be refused. The package knows neither nodes nor gateways, since the
+// total, so that a copy which has lost rows can be refused, and the settings that the new network keeps. The package knows neither nodes nor gateways, since the
 // accounts may come from a node's disk or from the audit's replay.
 package closing
 
@@ -60,6 +60,7 @@ func (b Books) Write(out io.Writer) error {
 	for number, c := range currencies {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
+	_, _ = w.WriteString(noteOfSettings(keptSettings(b.Settings, b.Genesis)))
 	_, _ = w.WriteString(header)
 	// Frozen accounts come first. One may be empty, and no total would show that a cut had taken it off the end.
 	for r := range rows {

@@ -12,7 +12,7 @@ import (
 const header = "address,amount,state\n"
 
 // HeadBytes of a file hold all the notes at its top.
-const HeadBytes = 64 << 10
+const HeadBytes = 256 << 10
 
 // totalNote also matches what a spreadsheet makes of the note, which is to add empty cells.
 var totalNote = regexp.MustCompile(`(?m)^# The rows of currency \d+ add up to (.+)\.[,;\t\r ]*$`)
@@ -48,7 +48,7 @@ func (t *total) notes(number int, c ledger.Currency) string {
 // Notes returns what the head of a file that Write made says about its rows.
 func Notes(head []byte) string {
 	notes, _, _ := bytes.Cut(head, []byte(header))
-	return string(notes)
+	return string(settingsNote.ReplaceAll(notes, nil))
 }
 
 // Totals returns each currency's total as the head of a file gives it. A file that Write did not make has none.

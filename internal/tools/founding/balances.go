@@ -62,11 +62,7 @@ func (b Balances) convert(ctx context.Context, genesis *ledger.Genesis, out stri
 	if builder.Secret, err = b.secretFor(genesis, out); err != nil {
 		return err
 	}
-	mode := publicMode
-	if settings.Private() {
-		mode = 0o640
-	}
-	return writeWhole(out, mode, func(w io.Writer) error {
+	return WriteAsPrivateAs(genesis, out, func(w io.Writer) error {
 		t := &table{open: builder.Open, expect: builder.Expect}
 		if err := b.readOpening(ctx, genesis, t); err != nil {
 			return err
@@ -125,6 +121,7 @@ func (b Balances) ReadFounded(ctx context.Context, genesis *ledger.Genesis, open
 
 func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *table) error {
 	t.account, t.isFounded = b.accountsUnder(settings), b.IsFounded
+	t.needsOpening = needsOpening(settings)
 	t.mayFreeze = slices.ContainsFunc(settings.Currencies(), func(c ledger.Currency) bool { return c.Freezer != ledger.Key{} })
 	file, err := os.Open(b.CSV)
 	if err != nil {
@@ -135,10 +132,20 @@ func (b Balances) readInto(ctx context.Context, settings *ledger.Settings, t *ta
 	if err != nil {
 		return err
 	}
+	t.isPipe = !info.Mode().IsRegular()
 	if err := t.read(ctx, file, func(offset int64) { b.report(Reading, offset, info.Size()) }); err != nil {
 		return fmt.Errorf("%s:\n%w", b.CSV, err)
 	}
 	return nil
+}
+
+// needsOpening reports of an address whether its first payment would be refused, or would leave it frozen, if it were not open.
+func needsOpening(settings *ledger.Settings) func(ledger.Key) bool {
+	currencies, openers := settings.Currencies(), settings.Openers()
+	return func(key ledger.Key) bool {
+		c := currencies.Of(key.Currency())
+		return c.BornFrozen(key) || len(openers.Of(key.Currency())) > 0 && !openers.Opens(c, ledger.Pay, ledger.Key{}, key)
+	}
 }
 
 // accountsUnder reads each amount in the currency of its address.
@@ -184,6 +191,14 @@ func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
 // WriteWhole makes a public file that appears complete, or not at all.
 func WriteWhole(path string, write func(io.Writer) error) error {
 	return writeWhole(path, publicMode, write)
+}
+
+// WriteAsPrivateAs is WriteWhole for a file with accounts or payments, which strangers may read only if the network is open.
+func WriteAsPrivateAs(genesis *ledger.Genesis, path string, write func(io.Writer) error) error {
+	if genesis.Settings.Private() {
+		return writeWhole(path, 0o640, write)
+	}
+	return WriteWhole(path, write)
 }
 
 const publicMode os.FileMode = 0o644

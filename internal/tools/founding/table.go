@@ -90,7 +90,8 @@ func batchesOf(ctx context.Context, reader *sheet.Reader, account accountReader)
 
 // A table passes rows to open, and remembers which line each came from.
 type table struct {
-	isFounded bool // see Balances
+	isFounded    bool // see Balances
+	needsOpening func(ledger.Key) bool
 
 	open      func(ledger.Key, ledger.Account) error
 	expect    func([]ledger.Key) // hears of keys a little before open does; may be nil
@@ -101,6 +102,7 @@ type table struct {
 	earlier   closing.Earlier // likewise
 	past      closing.Past    // of the rows
 	isLast    bool            // the rows are a chain's last balances
+	isPipe    bool            // so its head could not be read beforehand
 	mayFreeze bool            // some currency has a freezer
 	doubt     error           // why the file may lack money, though every row is sound
 }
@@ -178,6 +180,8 @@ func doubtOf(reader *sheet.Reader) error {
 func (t *table) add(r *row, key ledger.Key) error {
 	if r.fault != nil {
 		return r.fault
+	} else if r.account.Empty() && !t.isFounded && !t.isLast && t.needsOpening(key) {
+		return errors.New("a row with no money opens no account in a currency that is closed or has openers; write opened in its third cell, or leave the row out")
 	}
 	if err := t.open(key, r.account); err != nil {
 		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {

@@ -2,6 +2,8 @@ package founding
 
 import (
 	"fmt"
+	"io"
+	"os"
 
 	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/internal/tools/sheet"
@@ -40,10 +42,32 @@ func (b Balances) checkTotals(totals []string, source string, currencies ledger.
 	return nil
 }
 
+// LastSettings reports whether the CSV has a chain's last balances, and returns the settings that it hands on, if any.
+func (b Balances) LastSettings() (settings *ledger.Settings, isLast bool, _ error) {
+	if info, err := os.Stat(b.CSV); err != nil || !info.Mode().IsRegular() {
+		return nil, false, nil //nolint:nilerr // reading the rows reports what is wrong with either
+	}
+	file, err := os.Open(b.CSV)
+	if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, closing.HeadBytes))
+	if err == nil {
+		settings, err = closing.SettingsOf(head)
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w", b.CSV, err)
+	}
+	return settings, closing.IsLastBalances(head) || closing.EarlierOf(head) != closing.Earlier{}, nil
+}
+
 // carryOver names the earlier chain in the settings, if the rows are its last balances, with every nonce and fence. An account
 // that lost its nonce would look as if it had paid nothing, and its wallets would pay their refs again.
 func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
 	switch noted := read.earlier; {
+	case read.isLast && read.isPipe:
+		return fmt.Errorf("%s has a chain's last balances, whose settings are read first; give a file, and not a pipe", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{} && read.isLast:
 		return fmt.Errorf("%s has a chain's last balances without its accounts' nonces, so wallets could pay its refs again; write the file again with this release", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{}:

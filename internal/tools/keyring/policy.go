@@ -17,6 +17,9 @@ import (
 
 const policySuffix = ".policy"
 
+// ErrNotLinked says that a name is a link's, which has no address in the currency that was asked for.
+var ErrNotLinked = errors.New("no account in currency")
+
 // PolicyPath returns the file of a policy, given its name or its path. It is empty for a name that can only be a key's.
 func (k Keyring) PolicyPath(name string) string {
 	switch {
@@ -72,7 +75,7 @@ func (k Keyring) Resolve(text string, currency uint8) (account ledger.Key, polic
 	} else if link != nil {
 		account, isLinked := link.In(currency)
 		if !isLinked {
-			return account, policy, fmt.Errorf("%s has no account in currency %d; name its currency as in %[1]s@%[3]d, or add the address with `quillway keys link`", text, currency, link.Accounts[0].Currency())
+			return account, policy, fmt.Errorf("%s has %w %d; name its currency as in %[1]s@%[4]d, or add the address with `quillway keys link`", text, ErrNotLinked, currency, link.Accounts[0].Currency())
 		}
 		return account, link.Spender, nil
 	}

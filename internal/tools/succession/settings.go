@@ -288,12 +288,14 @@ func DescribeBounds(opening ledger.Opening, s *ledger.Settings) (text string) {
 	memory := func(accounts uint64) string {
 		return fmt.Sprintf("allows at most %d accounts, besides any opened under a lower one: %.1f GB of every node's memory.\n", accounts, float64(accounts)*accountMemoryBytes/gigabyte)
 	}
-	for _, c := range list {
+	for number, c := range list {
 		most, in := uint64(ledger.MaxAccounts), strings.TrimSuffix(" in "+c.Code, " in ")
 		if c.Reserve > 0 {
 			most = min(c.Supply/c.Reserve, most)
 		}
 		switch all = min(all+most, ledger.MaxAccounts); {
+		case c.Reserve == 0 && len(s.Openers().Of(uint8(number))) > 0:
+			text += fmt.Sprintf("There is no reserve%s, and only the openers can open accounts. They alone bound every node's memory.\n", in)
 		case c.Reserve == 0:
 			text += fmt.Sprintf("With no reserve%s, anybody can open accounts until every node runs out of memory.\n", in)
 		case len(list) == 1:

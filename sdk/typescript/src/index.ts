@@ -25,7 +25,7 @@ export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Owner } from "./owner.js";
 export type { Reader } from "./passes.js";
-export { createPasskey, openPasskey, type PasskeyOptions } from "./passkey.js";
+export { createPasskey, type NewPasskeyOptions, openPasskey, type PasskeyOptions } from "./passkey.js";
 export type { PayoutTerms } from "./pay/payout.js";
 export { Payout, type PayoutFile, type PayoutRow } from "./payout.js";
 export { Pocket } from "./pocket.js";

@@ -98,6 +98,10 @@ export function verifySignature(key: Uint8Array, message: Uint8Array, signature:
   );
 }
 
+/** Whether any signature can be good for a key. None can for one that was never set. */
+export const canSign = (key: Uint8Array): boolean =>
+  ed25519.utils.isValidPublicKey(key, true) && !ed25519.Point.fromBytes(key, true).isSmallOrder();
+
 /** The y of each point of small order, without the sign of x. */
 const SMALL_ORDER = new Set(ED25519_TORSION_SUBGROUP.map((point) => yOf(fromHex(point))));
 

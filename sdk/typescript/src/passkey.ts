@@ -10,6 +10,13 @@ import { PrivateKey } from "./keys.js";
 const NO_PRF =
   "this browser or this passkey gives no secret, since it lacks the PRF extension; use another, or keep a key on paper";
 
+const NO_BACKUP =
+  "this passkey can never leave its device, so it would be lost with it; use one that is synced, or keep a key on paper";
+
+/** In an authenticator's data, the flags follow the hash of the domain. */
+const FLAGS_AT = 32;
+const BACKUP_ELIGIBLE = 0x08;
+
 export interface PasskeyOptions {
   /** The domain that the passkey belongs to, by default the page's own. Any page of that domain can ask for the key. */
   rpId?: string;
@@ -19,9 +26,15 @@ export interface PasskeyOptions {
 const random = (bytes: number) => crypto.getRandomValues(new Uint8Array(bytes));
 const extensions = () => ({ prf: { eval: { first: Uint8Array.from(utf8("quillway/passkey/v1")) } } });
 
+export interface NewPasskeyOptions extends PasskeyOptions {
+  name: string;
+  /** Takes a passkey that can never leave its device, such as a security key. Whatever it alone guards is lost with that device. */
+  deviceBound?: boolean;
+}
+
 /** Makes a new passkey under a name that its owner will recognise, and returns its key. It replaces no other passkey. */
-export async function createPasskey(options: PasskeyOptions & { name: string }): Promise<PrivateKey> {
-  onlyFields(options, "a new passkey", ["name", "rpId", "signal"]);
+export async function createPasskey(options: NewPasskeyOptions): Promise<PrivateKey> {
+  onlyFields(options, "a new passkey", ["name", "rpId", "signal", "deviceBound"]);
   const { name, rpId, signal } = options;
   const credential = (await navigator.credentials.create({
     signal,
@@ -35,6 +48,8 @@ export async function createPasskey(options: PasskeyOptions & { name: string }):
     },
   })) as PublicKeyCredential;
   demand(credential.getClientExtensionResults().prf?.enabled, NO_PRF);
+  const data = new Uint8Array((credential.response as AuthenticatorAttestationResponse).getAuthenticatorData());
+  demand(options.deviceBound || data[FLAGS_AT]! & BACKUP_ELIGIBLE, NO_BACKUP);
   // The key is read as it will be on the next phone, since some authenticators answer otherwise while they create.
   return ask({ rpId, signal }, [{ type: "public-key", id: credential.rawId }]);
 }

@@ -1,7 +1,7 @@
 // Accounts that are not a plain key: those with several keys, and those in any currency but the first.
 
 import { concat, demand, equal, fromHex, hashOf, Reader, toHex, utf8 } from "./codec.js";
-import { NETWORK_ACCOUNT, parseAddress, toAddress } from "./keys.js";
+import { canSign, NETWORK_ACCOUNT, parseAddress, toAddress } from "./keys.js";
 
 export const MAX_CURRENCIES = 64;
 export const MAX_POLICY_KEYS = 5;
@@ -80,7 +80,10 @@ export class Policy {
       !keys.map(bytesOf).some(isMarked),
       "a policy is made of keys, and nobody could sign for the address of another policy",
     );
-    return new Policy(needed, keys);
+    const policy = new Policy(needed, keys);
+    for (const key of policy.keys)
+      demand(canSign(key), `${toAddress(key)} is nobody's public key, so nobody could sign for it`);
+    return policy;
   }
 
   private constructor(needed: number, keys: (Uint8Array | string)[]) {

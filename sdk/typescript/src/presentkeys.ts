@@ -5,7 +5,7 @@ import { inWaves } from "./deadline.js";
 import { endsBy } from "./expiry.js";
 import { onlyFields } from "./fields.js";
 import { KeyOrder } from "./keyorder.js";
-import { parseAddress } from "./keys.js";
+import { canSign, parseAddress } from "./keys.js";
 import { InvalidPaymentError } from "./payment.js";
 import { Policy } from "./policy.js";
 import type { Prover } from "./prover.js";
@@ -63,6 +63,12 @@ export async function draftKeyOrder(prover: Prover, terms: KeyOrderTerms, signal
   const change = { account, spender, master, generation: keys.generation + 1 };
   const order = new KeyOrder(prover.genesis.chainId, change, approver);
   await checkMaster(prover, account, keys, approver, signal);
+  // In a first change the master is the key behind the address, which is commonly made to be kept offline.
+  if (keys.generation > 0 && !master && spender.hex !== approver.hex)
+    demand(
+      !(await hasRole(prover, account, keys, "spender", approver, signal)),
+      "the keys that are being replaced would stay the master, and could undo this change; name a master too",
+    );
   return order;
 }
 
@@ -75,7 +81,9 @@ export async function checkApprovals(prover: Prover, payments: Terms[], signal: 
 async function checkApproval(prover: Prover, approval: Approval, signal: AbortSignal): Promise<void> {
   if (!approval.verify(prover.genesis.chainId))
     throw new InvalidPaymentError("the approval has a bad signature, or is for another network");
-  const { account, generation } = approval.change;
+  const { account, generation, spender, master } = approval.change;
+  if (![...spender.keys, ...(master?.keys ?? [])].every(canSign))
+    throw new InvalidPaymentError("the approval names a key for which nobody could sign");
   const keys = await proveKeys(prover, account, signal);
   if (keys.generation + 1 !== generation)
     throw new WrongKeysError(

@@ -47,7 +47,11 @@ export class Receivers {
       )
       .map((p) => (p.kind === "hold" && p.pocket ? p.pocket.payee : p.to))
       .filter((spender) => spender !== this.#payer);
-    const [wanted, found] = [[...new Set([...spenders, ...small.map(([, p]) => p.to)])], new Map<string, Receiver>()];
+    const payees = payments
+      .flatMap((p, i) => (isNew(i) && p.kind === "hold" && p.pocket ? [p.pocket.payee] : []))
+      .filter((payee) => mustBeOpenForTake(payee, currency) && !this.#open.has(payee));
+    const wanted = [...new Set([...spenders, ...payees, ...small.map(([, p]) => p.to)])];
+    const found = new Map<string, Receiver>();
     const mustBeFree = new Set(spenders);
     for (let i = 0; i < wanted.length; i += READS_AT_ONCE)
       await Promise.all(
@@ -59,6 +63,11 @@ export class Receivers {
       );
     const frozen = spenders.find((spender) => found.get(spender)!.frozen);
     if (frozen) throw new ReceiverFrozenError(`${frozen} is frozen or not admitted, and could not spend the money`);
+    const unopened = payees.find((payee) => !found.get(payee)!.open && !payments.some(({ to }) => to === payee));
+    if (unopened)
+      throw new NotOpenedError(
+        `no gateway that answered knows the payee ${unopened}, so no take could pay it; have an opener admit it first`,
+      );
     await checkApprovals(
       this.#prover,
       payments.filter((_, i) => isNew(i)),
@@ -152,6 +161,9 @@ export class Receivers {
     };
   }
 }
+
+const mustBeOpenForTake = (payee: string, { openers, issuer, freezer }: Currency) =>
+  openers.length > 0 && ![...openers, issuer, freezer].includes(payee);
 
 const isBornFrozen = (key: Uint8Array, { closed, issuer, freezer }: Currency) =>
   closed && ![issuer, freezer].includes(toAddress(key)) && !isNetworkAccount(key) && !isPocket(key);

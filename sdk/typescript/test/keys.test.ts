@@ -163,6 +163,17 @@ describe("a change of keys", { concurrency: true }, () => {
     await assert.rejects(opener.send({ kind: "rekey", to: shop, amount: 0n }), /needs an approval/);
   });
 
+  it("leaves no replaced key as the master unasked, and names no key that cannot sign", async () => {
+    const { account, cold } = await customer();
+    const [approver, next] = [sole(cold), sole(PrivateKey.generate())];
+    const order = await (await client.keyOrder({ account, approver, spender: approver })).sign(cold);
+    ends(await opener.send({ kind: "rekey", approval: order.approval() }), "confirmed");
+    await assert.rejects(client.keyOrder({ account, approver, spender: next }), /would stay the master/);
+    await client.keyOrder({ account, approver, spender: next, master: approver });
+    const spender = Policy.parse(`0101${"00".repeat(32)}`);
+    await assert.rejects(client.keyOrder({ account, approver, spender, master: next }), /nobody could sign/);
+  });
+
   it("travels in a file that the command line reads", async () => {
     const { account, cold, on } = await customer();
     const [next, file] = [PrivateKey.generate(), join(devnet.dir, "change.json")];
@@ -200,13 +211,14 @@ describe("a change of keys", { concurrency: true }, () => {
       hasUserVerification: true,
       isUserVerified: true,
     };
-    const withPasskeys = (hasPrf: boolean) =>
-      visit(join(devnet.dir, `chromium-${hasPrf}`), site, page, {
+    const withPasskeys = (hasPrf: boolean, defaultBackupEligibility = true) =>
+      visit(join(devnet.dir, `chromium-${hasPrf}-${defaultBackupEligibility}`), site, page, {
         "WebAuthn.enable": {},
-        "WebAuthn.addVirtualAuthenticator": { options: { ...authenticator, hasPrf } },
+        "WebAuthn.addVirtualAuthenticator": { options: { ...authenticator, hasPrf, defaultBackupEligibility } },
       });
     assert.deepEqual(await withPasskeys(true), ["confirmed", true, "confirmed", "rejected"]);
     assert.match(String(await withPasskeys(false)), /lacks the PRF extension/);
+    assert.match(String(await withPasskeys(true, false)), /can never leave its device/);
   });
 });
 
@@ -218,6 +230,8 @@ it("only an opener opens an account or a pocket, and it needs no money", async (
     { kind: "hold", pocket, amount: 9n, holdSeconds: 60 } as const,
   ];
   for (const payment of [gift, hold]) await assert.rejects(employer.send(payment), NotOpenedError);
+  const forStranger = new Pocket({ home: opener.address, payee: key.address, takers: sole(key) });
+  await assert.rejects(opener.send({ ...hold, pocket: forStranger }), /no take could pay it/);
   await assert.rejects(employer.send({ kind: "admit", to: shop, amount: 0n }), NotAllowedError);
   await assert.rejects(opener.send({ kind: "freeze", to: shop, amount: 0n }), NotAllowedError);
 

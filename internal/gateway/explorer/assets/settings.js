@@ -19,7 +19,7 @@ export function settingsPage() {
     card('Listed gateways', html('span.muted', 'Served first; their backlog ends a turn'),
       settings.gateways.length === 0 ? empty('None', 'No gateway is listed.') : members(settings.gateways,
         ['Promised a second', member => number(settings.gateway_rates[settings.gateways.indexOf(member)]), 'right'])),
-    ...settings.rule_version < 2 ? [] : [card('Keepers', html('span.muted', 'Signers drop a block once all of these have archived it'),
+    ...settings.rule_version < 2 ? [] : [card('Keepers', html('span.muted', `Signers drop a block once ${settings.copies || 'all'} of these have archived it`),
       settings.keepers.length === 0 ? empty('None', 'Signers keep every block.') : members(settings.keepers))],
     settings.private && card('Followers', html('span.muted', 'They read everything, as the members do'),
       settings.followers ? table(settings.followers, key => key, ['Key', key => copyable(key), 'sentence']) : empty('None', 'Only members read everything.')),
