@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ const (
 
 // ReasonRefReused is the Reason of a rejected payment whose ref has paid other terms. A wallet that knows so beforehand returns ErrRefReused.
 const ReasonRefReused = once.Reused
+
+// ReasonNotSent is the Reason of a rejected payment with no ref, whose call ended before it could be signed.
+const ReasonNotSent = once.NotSent
 
 // Cancel races a pending transfer with a close of its ref, and returns what became of the payment: Rejected, or confirmed
 // after all. The close costs the least fee. While it cannot be paid, as from a frozen account, the payment stays Pending.
@@ -97,6 +101,12 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 	if _, err := w.proveOrRemember(ctx); err != nil {
 		return outcomes, w.asRefusal(err)
 	}
+	w.markHiddenRefs(exact)
+	defer func() {
+		for _, o := range exact {
+			o.mayHideRef = false // callers may compare outcomes
+		}
+	}()
 	isAhead := func(o *Outcome) bool { return o.Transfer.SignedNonce() > w.provenAccount().Nonce }
 	if slices.ContainsFunc(exact, isAhead) {
 		_ = w.tryRefresh(ctx, time.Now()) // one that still is cannot be closed yet
@@ -112,7 +122,7 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 			ref = ledger.NamedRef(w.key, texts[i])
 		}
 		switch {
-		case o.Status != Pending, texts[i] == "" && t.HasRef() && !ref.IsNamed() && isExact(t) && t.SignedNonce() < account.Nonce:
+		case !o.isOpen(), texts[i] == "" && t.HasRef() && !ref.IsNamed() && isExact(t) && t.SignedNonce() < account.Nonce:
 		case ref.IsZero(), !ref.IsNamed() && isExact(t) && t.SignedNonce() > account.Nonce:
 			refless = append(refless, o)
 		case places[ref] == nil:
@@ -122,45 +132,72 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 			places[ref] = append(places[ref], i)
 		}
 	}
-	var refs []ledger.Ref
-	closed, err := w.carryOut(ctx, Options{}, func() (orders []*order) {
-		refs = nil
+	opening, err := w.openingIfNeeded(ctx, transfers, account)
+	if err != nil {
+		return outcomes, err
+	}
+	var orders []*order
+	closed, err := w.carryOut(ctx, Options{}, func() []*order {
+		orders = nil
 		for _, i := range closing {
-			o := w.orderToClose(transfers[i], texts[i], account)
-			orders, refs = append(orders, o), append(refs, o.ref)
+			orders = append(orders, w.orderToClose(transfers[i], texts[i], opening, account))
 		}
 		return orders
 	})
 	for n, outcome := range closed {
-		for _, i := range places[refs[n]] {
-			if !outcome.Paid() {
-				outcome.Transfer, outcome.ID = outcomes[i].Transfer, outcomes[i].ID
-			}
-			outcomes[i] = outcome
+		for _, i := range places[orders[n].ref] {
+			w.takeOutcomeOfRef(all[i], outcome, orders[n])
 		}
 	}
 	if err == nil {
 		err = w.endRefless(ctx, refless)
 	}
-	w.withholdUnlessRefless(exact)
 	w.client.keepFinal(ctx, exact...)
 	return outcomes, err
 }
 
+// takeOutcomeOfRef gives a transfer the outcome of the order that was to close its ref, unless that ref has paid other terms.
+func (w *Wallet) takeOutcomeOfRef(o *Outcome, ofRef Outcome, closing *order) {
+	q := inquiryInto(o)
+	w.mu.Lock()
+	q.refUser = closing.use
+	w.mu.Unlock()
+	if !ofRef.Paid() {
+		o.Status, o.Reason, o.Rival = ofRef.Status, ofRef.Reason, ofRef.Rival
+	} else if q.settle(); o.Paid() {
+		ofRef.Transfer = o.Transfer
+		*o = ofRef
+	}
+}
+
+// vouchesForClaim reports whether the wallet's own keys have signed a transfer's claim. A row has no signature, and anyone can
+// sign for a later generation, under a policy of their own.
+func (w *Wallet) vouchesForClaim(t ledger.Transfer) bool {
+	return !t.IsRow() && (t.Generation() == 0 || bytes.Equal(t.Policy().Bytes(), w.spender().Bytes()))
+}
+
+// openingIfNeeded returns the account as the network began, if an unnamed ref must be looked for from there.
+func (w *Wallet) openingIfNeeded(ctx context.Context, transfers []ledger.Transfer, account Account) (once.Checkpoint, error) {
+	if !slices.ContainsFunc(transfers, func(t ledger.Transfer) bool { return !isExact(t) && !t.Ref().IsNamed() && !w.vouchesForClaim(t) }) {
+		return once.Checkpoint{}, nil
+	}
+	return w.openingOf(ctx, account)
+}
+
 // orderToClose begins from what a transfer's own claim says, unless its text is known. The nonce of an unnamed transfer that has
 // no height in its claim is still free in the account.
-func (w *Wallet) orderToClose(t ledger.Transfer, text string, account Account) *order {
+func (w *Wallet) orderToClose(t ledger.Transfer, text string, opening once.Checkpoint, account Account) *order {
 	o := &order{ref: t.Ref(), Order: once.Order{Naming: once.Minted, Clear: claimOf(t)}, isClear: true}
 	switch {
 	case text != "":
 		o = w.newOrder(text)
-	case t.IsRow() && t.Ref().IsNamed(): // no signature vouches for the claim in a row
+	case !w.vouchesForClaim(t) && !isExact(t) && t.Ref().IsNamed():
 		o.Naming, o.Clear, o.isClear = once.Named, once.Checkpoint{}, false
 	case !t.Ref().IsNamed():
 		if o.Naming, o.Expiry = once.Unnamed, (once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}); isExact(t) {
 			o.Clear = account.checkpoint()
-		} else if t.IsRow() {
-			o.Clear = once.Checkpoint{}
+		} else if !w.vouchesForClaim(t) {
+			o.Clear = opening
 		}
 		o.Signed = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}
 	case isExact(t): // an earlier release may have signed for its ref too, and that transfer had these terms

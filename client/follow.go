@@ -57,16 +57,23 @@ func (w *Wallet) findInBook(ctx context.Context, refs []ledger.Ref) (*once.Check
 	return new(newest.plain()), entries, nil
 }
 
+// openingOf returns the wallet's account at height 0, given a later proof. Its nonce is above 0 only on a refounded network.
+func (w *Wallet) openingOf(ctx context.Context, account Account) (once.Checkpoint, error) {
+	if w.client.earlierChain().ChainID == (ledger.Hash{}) || account.Proof != nil && !w.client.isInGenesis(account) {
+		return once.Checkpoint{}, nil
+	} else if account.Proof == nil {
+		return once.Checkpoint{}, errUnread
+	}
+	record, err := w.client.opening(ctx, w.key, decision.Fetch)
+	return once.Checkpoint{Nonce: record.Nonce, Fenced: record.Fenced}, err
+}
+
 // beginBook gives the book its first checkpoint on this network.
 func (w *Wallet) beginBook(ctx context.Context, account Account) error {
-	var opening once.Checkpoint
 	earlier := w.client.earlierChain()
-	if earlier.ChainID != (ledger.Hash{}) && w.client.isInGenesis(account) {
-		record, err := w.client.opening(ctx, w.key, decision.Fetch)
-		if err != nil {
-			return err
-		}
-		opening = once.Checkpoint{Nonce: record.Nonce, Fenced: record.Fenced}
+	opening, err := w.openingOf(ctx, account)
+	if err != nil {
+		return err
 	}
 	last, _, err := w.book.Find(ctx, nil)
 	if err != nil {

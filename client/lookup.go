@@ -68,7 +68,7 @@ func (w *Wallet) lookUp(ctx context.Context, outcomes []*Outcome) (err error) {
 		} else {
 			for _, o := range outcomes {
 				var failure error
-				if *o, failure = w.client.checkOnce(ctx, o.Transfer, true); failure != nil && (err == nil || holeAt(err, Cursor{}) != nil) {
+				if *o, failure = w.client.checkOnce(ctx, o.Transfer, o.mayHideRef, true); failure != nil && (err == nil || holeAt(err, Cursor{}) != nil) {
 					err = failure
 				}
 			}

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/internal/decision"
@@ -261,6 +263,7 @@ func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkp
 		}
 	}
 	var unread []*order
+	fencedAt := sync.OnceValue(func() uint64 { return w.heightOfFence(ctx) })
 	for _, o := range orders {
 		if o.old == nil {
 			w.noteOld(o, once.Old{Fate: fateOfLike(o.likeOld, users)})
@@ -271,7 +274,9 @@ func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkp
 		case isUsed && slices.Equal(user.Transfer.Unsigned(), o.old.Unsigned()):
 			w.noteUse(o, use{Entry: user})
 		case isUsed:
-			outcome.yieldTo(new(user.outcome()))
+			q := inquiryInto(&outcome)
+			q.nonceUser, q.followsRef = &use{Entry: user}, user.Height > fencedAt()
+			q.settle()
 			w.noteFate(o, outcome)
 		case o.old.SignedNonce() < book.Unread:
 			unread = append(unread, o)
@@ -287,6 +292,18 @@ func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkp
 		return w.judgeByStore(ctx, unread, book)
 	}
 	return w.judgeByChain(ctx, unread)
+}
+
+// heightOfFence returns that of the book's first ref transfer on this network, or else the highest that there can be.
+func (w *Wallet) heightOfFence(ctx context.Context) uint64 {
+	height := uint64(math.MaxUint64)
+	entries, _ := w.book.From(ctx, 1) // one that fails shows no fence
+	for _, e := range entries {
+		if e.Transfer.HasRef() {
+			height = min(height, e.Height)
+		}
+	}
+	return height
 }
 
 // fateOfLike is for a ref whose text is not known. Any old transfer with its terms that was confirmed meanwhile may have paid it.
@@ -401,17 +418,15 @@ func (w *Wallet) textsOf(transfers []ledger.Transfer) (texts []string) {
 	return texts
 }
 
-// withholdUnlessRefless is withholdIfFenced for transfers that have no text in textsOf. Only a store that lists its refs, and
-// holds a transfer, shows that it was signed for none.
-func (w *Wallet) withholdUnlessRefless(outcomes []*Outcome) {
+// markHiddenRefs is for transfers that have no text in textsOf. Only a store that lists its refs, and holds a transfer, shows
+// that it was signed for none.
+func (w *Wallet) markHiddenRefs(outcomes []*Outcome) {
 	var stored map[uint64][]ledger.Transfer
 	if _, lists := w.store.(listingStore); lists && len(outcomes) > 0 {
 		stored, _ = w.storedSince(0) // one that fails shows nothing
 	}
 	for _, o := range outcomes {
-		if !hasTransfer(stored[o.Transfer.SignedNonce()], o.Transfer) {
-			w.client.withholdIfFenced(o)
-		}
+		o.mayHideRef = w.client.predatesRefs() && !hasTransfer(stored[o.Transfer.SignedNonce()], o.Transfer)
 	}
 }
 

@@ -127,8 +127,11 @@ func (w *Wallet) applyUse(o *order, u use) {
 	if o.isUsed() {
 		return
 	}
+	if u.Transfer == nil {
+		u.Transfer = o.old // the store knows the terms that no gateway shows
+	}
 	o.use = &u
-	o.Used(u.judgedBy(func(ledger.Transfer) bool { return true }))
+	o.Used(u.judgedBy(nil))
 	if u.Transfer != nil && w.orders.byRef[o.ref] == o {
 		cost := min(u.Transfer.Cost(), o.cost) // a close takes only its fee
 		w.orders.owed, o.cost = w.orders.owed-o.cost+cost, cost

@@ -52,6 +52,7 @@ type Outcome struct {
 	Receipt *Receipt
 
 	mayBeAnchored bool // during a call: a gateway says so, or an earlier call signed it
+	mayHideRef    bool // during a call: the question is about its payment, for which an earlier release's store may have a ref
 }
 
 // Paid reports whether the transfer is confirmed, anchored or final.
@@ -90,9 +91,12 @@ type Options struct {
 	Singly bool
 }
 
+// isOpen reports whether a transfer is pending, and could still be decided by itself.
+func (o *Outcome) isOpen() bool { return o.Status == Pending && o.Reason != ReasonFenced }
+
 func pendingOf(outcomes []*Outcome) (pending []*Outcome) {
 	for _, o := range outcomes {
-		if o.Status == Pending {
+		if o.isOpen() {
 			pending = append(pending, o)
 		}
 	}

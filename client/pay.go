@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
@@ -81,15 +80,18 @@ func (a *admission) outcomes(unadmitted error) []Outcome {
 	for i, o := range a.orders {
 		wanted, outcome := a.wanted[i], &outcomes[i]
 		*outcome = Outcome{Transfer: o.lastPayment(), Status: Pending, Reason: o.reason}
-		if o.isUsed() && o.use.Transfer == nil && wanted != nil && o.old == nil {
-			outcome.withholdForTerms(*o.use)
-		} else if o.isUsed() {
-			outcome.settleBy(*o.use, func(t ledger.Transfer) bool { return wanted == nil || wanted.wasSignedAs(t) })
-			outcome.mayBeAnchored = o.use.receipt == nil && o.out == nil || !slices.Equal(o.out, o.use.Transfer) || o.noted != nil || o.mayBeAnchored
-		} else if unadmitted != nil {
+		if unadmitted != nil {
 			outcome.Reason = unadmitted.Error()
-		} else if trial := o.Order; trial.Next(view).Do == once.Rejected {
-			outcome.reject(api.CodeExpired)
+		}
+		q := inquiry{Outcome: outcome, subject: once.Subject{Naming: o.Naming}, evidence: o.Evidence(view), refUser: o.use}
+		if wanted != nil {
+			q.subject.IsUnsigned, q.hasTerms = o.paying == nil, wanted.wasSignedAs
+		}
+		if q.settle(); outcome.Status == Rejected {
+			a.Wallet.orders.drop(o, 0)
+		}
+		if u := o.use; u != nil {
+			outcome.mayBeAnchored = u.receipt == nil && o.out == nil || !slices.Equal(o.out, u.Transfer) || o.noted != nil || o.mayBeAnchored
 		}
 		if outcome.Transfer == nil && wanted != nil && wanted.check(a.key) == nil {
 			standIn := a.transferOf(&order{ref: o.ref, payment: wanted}, once.Draft{Fee: wanted.Fee})

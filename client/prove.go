@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -67,10 +66,8 @@ func (c *Client) confirmByBlock(ctx context.Context, receipt *Receipt, outcomes 
 	return nil
 }
 
-// proveRejected looks for proof that a sender's transfers can never be confirmed. There are two
-// kinds: a balance proof that shows the nonce still unused when the transfer had expired, and proof
-// that another transfer with that nonce is confirmed. A used nonce alone proves nothing, since this
-// very transfer may have used it. A transfer with a ref may need others: see proveRefs.
+// proveRejected gathers evidence about a sender's transfers that have no receipts of their own, the cheapest first, until each is
+// decided. A used nonce alone proves nothing, since this very transfer may have used it.
 func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed []*Outcome) error {
 	account, err := c.proveSender(ctx, sender, claimed)
 	if errors.Is(err, ErrUnknownAccount) {
@@ -78,57 +75,49 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 	} else if err != nil {
 		return err
 	}
-	withRefs := slices.DeleteFunc(slices.Clone(claimed), func(o *Outcome) bool { return !o.Transfer.HasRef() })
-	if err := c.proveRefs(ctx, account, sender, withRefs); err != nil {
+	all := make([]*inquiry, len(claimed))
+	for i, o := range claimed {
+		all[i] = inquiryInto(o)
+		all[i].takeSender(account)
+	}
+	if err := c.askForRefUsers(ctx, sender, account.Account, all); err != nil {
+		return err
+	} else if err := c.readSinceClaims(ctx, sender, account.Account, all); err != nil {
+		return err
+	} else if err := c.readSinceNonces(ctx, sender, account.Account, all); err != nil {
 		return err
 	}
-	used := map[uint64][]*Outcome{}
-	for _, o := range pendingOf(claimed) {
-		switch t, nonce := o.Transfer, o.Transfer.SignedNonce(); {
-		case t.Ref().IsNamed() && account.ends(t) == api.CodeKeysChanged:
-			o.Reason = ReasonKeysChanged
-		case !isExact(t) || t.Ref().IsNamed():
-		case nonce < account.Nonce:
-			used[nonce] = append(used[nonce], o)
-		case (account.Fenced || account.Rekeyed) && isFencedOff(t):
-			o.reject(api.CodeFenced)
-		case account.ends(t) != "":
-			o.reject(account.ends(t))
-		}
+	return c.askForNonceUsers(ctx, sender, all)
+}
+
+// lacksNonceUser reports whether it would decide the inquiry to know what has used its nonce.
+func (q *inquiry) lacksNonceUser() bool {
+	return q.evidence.NonceIsUsed && !q.Transfer.Ref().IsNamed()
+}
+
+// askForNonceUsers looks in the sender's history for the transfers that name the nonces of some inquiries, and proves those.
+func (c *Client) askForNonceUsers(ctx context.Context, sender ledger.Key, all []*inquiry) (err error) {
+	waiting, nonces := map[uint64][]*inquiry{}, map[uint64][]*Outcome{}
+	for _, q := range undecided(all, (*inquiry).lacksNonceUser) {
+		nonce := q.Transfer.SignedNonce()
+		waiting[nonce], nonces[nonce] = append(waiting[nonce], q), []*Outcome{}
 	}
-	if account.Fenced && len(used) > 0 {
-		if err := c.proveByCount(ctx, account.Account, sender, used); err != nil {
-			return err
-		}
-	}
-	blocks, unfinished := c.findUsers(ctx, sender, used)
+	blocks, unfinished := c.findUsers(ctx, sender, nonces)
 	for _, users := range blocks {
 		if err == nil {
 			err = c.proveConfirmed(ctx, users)
 		}
 		for _, user := range users {
-			for _, o := range used[user.Transfer.SignedNonce()] {
-				o.yieldTo(user)
+			for _, q := range waiting[user.Transfer.SignedNonce()] {
+				if first := users[0]; user.Paid() {
+					q.nonceUser = &use{user.entry(user.Transfer.Ref()), user.Receipt}
+					q.precedesRefs = user.Height == first.Height && !first.Receipt.Proof.Header.Epoch.Has(ledger.RefTransfers)
+					q.settle()
+				}
 			}
 		}
 	}
 	return cmp.Or(err, unfinished)
-}
-
-// yieldTo decides an outcome from another transfer with the same sender and nonce. If that one is
-// confirmed, this one is either the same payment at another fee, and so paid, or else rejected.
-func (o *Outcome) yieldTo(user *Outcome) {
-	switch {
-	case !user.Paid():
-	case user.ID == o.ID || samePayment(user.Transfer, o.Transfer): // calling it rejected would have it paid again
-		*o = *user
-	case user.Transfer.HasRef():
-		o.lostToRef()
-	case equalButForFee(user.Transfer, o.Transfer):
-		o.Reason = fmt.Sprintf("its nonce was used by %s, which differs only in its fee; neither has a tag, so only the sender knows whether they are one payment", user.ID)
-	default:
-		o.reject(api.CodeNonceUsed)
-	}
 }
 
 // findUsers returns the transfers that are said to have used some of a sender's nonces, by the

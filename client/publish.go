@@ -105,11 +105,6 @@ func (w *Wallet) behindClose(ctx context.Context, u use) use {
 	return u
 }
 
-// withholdForTerms is for an outcome whose ref has paid a transfer that nobody can show, and so perhaps other terms.
-func (o *Outcome) withholdForTerms(u use) {
-	o.Reason = fmt.Sprintf("its ref has paid the transfer %s and will pay no other, but no gateway shows whether that had these terms", u.ID)
-}
-
 // checkNamesAll fails if the account has old transfers that were only accepted. That was said of this wallet's orders, and
 // another wallet may be asked for a ref that one of them paid.
 func (w *Wallet) checkNamesAll(ctx context.Context, book once.Checkpoint) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -72,6 +73,14 @@ func (s *span) extend() (to once.Checkpoint, missing int64) {
 		sent = append(sent, e.sent())
 	}
 	return once.Extend(s.from, s.to, sent, s.client.predatesRefs())
+}
+
+// isWholeFrom reports whether the span has a receipt for each nonce that was used after a later checkpoint than its own first.
+func (s *span) isWholeFrom(from once.Checkpoint) bool {
+	later := *s
+	later.from = from
+	_, missing := later.extend()
+	return missing == 0
 }
 
 // complete reads until the span is whole, and returns the checkpoint at its end. If something is left out, each gateway
@@ -177,15 +186,18 @@ func claimOf(t ledger.Transfer) once.Checkpoint {
 
 // claimBelow looks in a sender's history for a claim from which a span takes in a nonce. A transfer that has used the nonce
 // without naming it has such a claim. Otherwise it returns the lowest that it has come across, or nil.
-func (c *Client) claimBelow(ctx context.Context, sender ledger.Key, nonce uint64) (lowest *once.Checkpoint, _ error) {
-	_, err := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
+//
+// Anyone can sign a transfer under a policy of their own, so only its receipt shows that a claim is the sender's.
+func (c *Client) claimBelow(ctx context.Context, sender ledger.Key, nonce uint64) (*once.Checkpoint, error) {
+	var lowest ledger.Transfer
+	_, unfinished := c.searchHistory(ctx, sender, true, func(entries []api.Transfer) bool {
 		for _, entry := range entries {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
-			if err != nil || t.From() != sender || t.IsRow() && t.HasRef() { // only its bulk's signature shows its claim
+			if err != nil || t.From() != sender {
 				continue
 			}
-			if !isExact(t) && (lowest == nil || t.SignedNonce() < lowest.Nonce) && c.checkSigned(t) == nil {
-				lowest = new(claimOf(t))
+			if t.Since() > 0 && (lowest == nil || t.SignedNonce() < lowest.SignedNonce()) {
+				lowest = t
 			}
 			if t.SignedNonce() <= nonce {
 				return true
@@ -193,5 +205,14 @@ func (c *Client) claimBelow(ctx context.Context, sender ledger.Key, nonce uint64
 		}
 		return false
 	})
-	return lowest, err
+	if lowest == nil {
+		return nil, unfinished
+	}
+	receipt, err := c.receipt(ctx, lowest.ID(c.Genesis().ChainID()), "", c.about(lowest, request{tokenless: true, goal: decision.Search}))
+	if isRefusal(err) || isUnavailable(err) {
+		return nil, unfinished
+	} else if err != nil {
+		return nil, err
+	}
+	return new(claimOf(receipt.Transfer)), unfinished
 }

@@ -54,9 +54,8 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 		return Outcome{}, err
 	}
 	for misses := 0; ; misses++ {
-		outcome, err := c.checkOnce(ctx, t, paying)
-		if !isUnavailable(err) {
-			c.withholdIfFenced(&outcome)
+		outcome, err := c.checkOnce(ctx, t, c.predatesRefs(), paying)
+		if outcome.mayHideRef = false; !isUnavailable(err) {
 			c.keepFinal(ctx, &outcome)
 			return outcome, err
 		}
@@ -67,8 +66,9 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 	}
 }
 
-func (c *Client) checkOnce(ctx context.Context, t ledger.Transfer, paying bool) (Outcome, error) {
+func (c *Client) checkOnce(ctx context.Context, t ledger.Transfer, mayHideRef, paying bool) (Outcome, error) {
 	outcome := c.newOutcome(t)
+	outcome.mayHideRef = mayHideRef
 	receipt, err := c.receipt(ctx, outcome.ID, "", c.about(t, request{tokenless: paying, goal: decision.Search}))
 	if err == nil {
 		outcome.confirm(receipt)

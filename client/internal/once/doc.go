@@ -9,7 +9,7 @@
 //   - Unanswered stops named refs while a transfer of an earlier release may have paid one.
 //   - Order.Next signs for an exact nonce until the fence has ended the transfers of earlier releases.
 //
-// A gateway's word decides nothing here. It only makes an order look for proof.
+// A gateway's word decides nothing here. It only makes an order look for proof, and Judge alone turns proof into an outcome.
 //
 // The TypeScript client has the same rules. Both must pass the scripted cases of testdata/cases.json.
 package once

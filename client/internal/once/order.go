@@ -32,9 +32,6 @@ const (
 	PaidEarlier = "paid"
 )
 
-// Reused is the reason of an order whose ref has paid other terms.
-const Reused = "ref_reused"
-
 // IsReason reports whether a close may be sent for this reason.
 func IsReason(text string) bool {
 	return slices.Contains([]string{Cancelled, Expired, NonceUsed, NoFunds, Refused}, text)
@@ -150,27 +147,6 @@ type Step struct {
 	Reason string `json:"reason"`
 }
 
-// A Use is a confirmed transfer that has an order's ref, or that an old store has for it.
-type Use struct {
-	SameTerms bool `json:"same_terms"`
-	// IsClose says that it paid nothing, and Memo says why.
-	IsClose bool   `json:"is_close"`
-	Memo    string `json:"memo"`
-}
-
-// Verdict is how a use ends every order with its ref.
-func (u Use) Verdict() Step {
-	switch {
-	case u.IsClose && IsReason(u.Memo):
-		return Step{Do: Rejected, Reason: u.Memo}
-	case u.IsClose:
-		return Step{Do: Rejected, Reason: Cancelled}
-	case u.SameTerms:
-		return Step{Do: Paid}
-	}
-	return Step{Do: Rejected, Reason: Reused}
-}
-
 // Used takes proof that the ref is used. The first proof stands.
 func (o *Order) Used(u Use) {
 	if o.end == nil {
@@ -202,14 +178,28 @@ func (o *Order) Cancel(reason string) {
 	}
 }
 
-// Next returns the next step. After a Sign it takes the draft for signed.
-func (o *Order) Next(v View) Step {
+// clearBy moves Clear up to the account, if nothing can have used the ref meanwhile.
+func (o *Order) clearBy(v View) Checkpoint {
 	isUnborn := o.Naming == Unnamed && o.Signed == nil
 	if (v.Account.Nonce == o.Clear.Nonce || isUnborn) && v.Account.Height > o.Clear.Height {
-		o.Clear = v.Account
+		return v.Account
 	}
-	if o.end == nil && o.Naming == Unnamed && o.Expiry.EndsBy(o.Clear) {
-		o.end = &Step{Do: Rejected, Reason: Expired}
+	return o.Clear
+}
+
+// Evidence is what the order's checkpoint proves of its payment.
+func (o *Order) Evidence(v View) Evidence {
+	if o.Expiry.EndsBy(o.clearBy(v)) {
+		return Evidence{Ends: Expired, IsWhole: true}
+	}
+	return Evidence{}
+}
+
+// Next returns the next step. After a Sign it takes the draft for signed.
+func (o *Order) Next(v View) Step {
+	o.Clear = o.clearBy(v)
+	if verdict := Judge(Subject{Naming: o.Naming}, o.Evidence(v)); o.end == nil && verdict.Do == Rejected {
+		o.end = new(verdict)
 	}
 	switch {
 	case o.end != nil:

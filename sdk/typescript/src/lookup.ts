@@ -3,7 +3,7 @@
 import { MAX_PROOFS_AT_ONCE, sideBySide } from "./deadline.js";
 import { isRefusal, isUnavailable, unanswered } from "./errors.js";
 import { holeAt } from "./incoming.js";
-import { confirm, type Outcome, pendingOf, reached } from "./outcome.js";
+import { confirm, mayHideRef, type Outcome, pendingOf, reached } from "./outcome.js";
 import { type Prover, TRANSFERS_PER_RECEIPT } from "./prover.js";
 import { checkOnce, proveRejected } from "./rejection.js";
 
@@ -53,7 +53,8 @@ export async function lookUp(prover: Prover, outcomes: Outcome[], signal: AbortS
       if (pending.length > MAX_CHECKED_BY_RECEIPT)
         await proveRejected(prover, pending[0]!.transfer.from, pending, signal).catch(unlessHole);
       else
-        for (const o of pending) Object.assign(o, await checkOnce(prover, o.transfer, true, signal).catch(unlessHole));
+        for (const o of pending)
+          Object.assign(o, await checkOnce(prover, o.transfer, true, signal, mayHideRef.has(o)).catch(unlessHole));
       return hole;
     } catch (error) {
       if (!isUnavailable(error)) throw error;

@@ -23,7 +23,7 @@ export interface Outcome {
   id: string;
   status: Status;
   /**
-   * Why it was rejected: `expired`, `nonce_used`, `ref_reused`, or the reason for which its ref was closed. While pending,
+   * Why it was rejected: `expired`, `nonce_used`, `ref_reused`, `not_sent`, or the reason for which its ref was closed. While pending,
    * the last thing heard, unproven.
    */
   reason?: string;
@@ -71,7 +71,17 @@ export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fen
   Object.assign(outcome, { status: "rejected", reason });
 }
 
-export const pendingOf = (outcomes: Outcome[]) => outcomes.filter((o) => o.status === "pending");
+/** The reason of a pending transfer that was signed below rule version 4, and that its sender's first ref transfer has ended. */
+export const FENCED =
+  "this transfer can no longer be confirmed, but its ref may be paid by another; order or cancel the ref to find out";
+
+/** The outcomes that are asked about as payments, for which an earlier release's store may have refs. */
+export const mayHideRef = new WeakSet<Partial<Outcome>>();
+
+/** Whether a transfer is pending, and could still be decided by itself. */
+export const isOpen = ({ status, reason }: Outcome) => status === "pending" && reason !== FENCED;
+
+export const pendingOf = (outcomes: Outcome[]) => outcomes.filter(isOpen);
 
 export function addTo<K, V>(groups: Map<K, V[]>, key: K, value: V): void {
   const group = groups.get(key);

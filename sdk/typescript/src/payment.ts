@@ -163,7 +163,15 @@ export class StoreBehindError extends Error {
 export type Nonces = Pick<StoreBehindError, "first" | "end">;
 
 /** Leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account. */
-export const wasSignedAs = (p: Payment, t: Transfer) =>
+export function wasSignedAs(p: Payment, t: Transfer): boolean {
+  try {
+    return hasTerms(p, t);
+  } catch {
+    return false; // the payment is malformed, and no transfer is
+  }
+}
+
+const hasTerms = (p: Payment, t: Transfer) =>
   t.kind === (p.kind ?? "pay") &&
   equal(t.toKey, parseAddress(p.to)) &&
   equal(t.memo, memoBytes(p)) &&

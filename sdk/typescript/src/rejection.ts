@@ -5,16 +5,16 @@ import { demand, equal } from "./codec.js";
 import { inWaves } from "./deadline.js";
 import { isRefusal, isUnavailable, unanswered } from "./errors.js";
 import { HoleError, OmissionError } from "./incoming.js";
+import { type Inquiry, inquiryInto, settle } from "./inquiry.js";
 import { parseAddress } from "./keys.js";
-import type { Checkpoint } from "./once/book.js";
-import { addTo, confirm, type Outcome, pendingOf, reached, reject } from "./outcome.js";
-import { endOf, KEYS_CHANGED, proveSender, type SenderProof } from "./presentkeys.js";
+import { addTo, confirm, isOpen, mayHideRef, type Outcome, reached } from "./outcome.js";
+import { proveSender } from "./presentkeys.js";
 import { accountPath, type Prover } from "./prover.js";
-import { isNamed } from "./ref.js";
+import { hasRefs, isNamed } from "./ref.js";
 import { searchHistory } from "./search.js";
-import { checkpointOf, claimOf, FalseCheckpointError, predatesRefs, Span } from "./span.js";
-import { isFencedOff, type Transfer } from "./transfer.js";
-import { behindClose, confirmBy, settleBy, type Use, useOf, winnerOf } from "./use.js";
+import { checkpointOf, claimOf, entryOf, FalseCheckpointError, predatesRefs, Span } from "./span.js";
+import type { Transfer } from "./transfer.js";
+import { behindClose, type Use, useOf, winnerOf } from "./use.js";
 import type { Account } from "./verifier.js";
 
 /** Goes without the read token if a payment depends on it. It may then say confirmed of what was shown as anchored. */
@@ -22,8 +22,7 @@ export async function check(prover: Prover, t: Transfer, paying: boolean, signal
   demand(t.isSignedFor(prover.genesis.chainId), "the transfer's sender did not sign it for this chain");
   for (let misses = 0; ; misses++) {
     try {
-      const outcome = await checkOnce(prover, t, paying, signal);
-      withholdIfFenced(prover, outcome);
+      const outcome = await checkOnce(prover, t, paying, signal, predatesRefs(prover));
       await prover.final.keep([outcome], signal);
       return outcome;
     } catch (error) {
@@ -34,8 +33,15 @@ export async function check(prover: Prover, t: Transfer, paying: boolean, signal
   }
 }
 
-export async function checkOnce(prover: Prover, t: Transfer, paying: boolean, signal: AbortSignal): Promise<Outcome> {
+export async function checkOnce(
+  prover: Prover,
+  t: Transfer,
+  paying: boolean,
+  signal: AbortSignal,
+  hidesRef = false,
+): Promise<Outcome> {
   const outcome = prover.newOutcome(t);
+  if (hidesRef) mayHideRef.add(outcome);
   try {
     confirm(
       outcome,
@@ -52,73 +58,41 @@ export async function checkOnce(prover: Prover, t: Transfer, paying: boolean, si
   return outcome;
 }
 
-/** Keeps the end of a transfer that was signed below rule version 4 from passing for the end of its payment. */
-export function withholdIfFenced(prover: Prover, outcome: Outcome): void {
-  if (outcome.status !== "rejected" || outcome.reason !== "fenced" || !predatesRefs(prover)) return;
-  outcome.status = "pending";
-  outcome.reason =
-    "this transfer can no longer be confirmed, but its ref may be paid by another; order or cancel the ref to find out";
-}
-
 /**
- * Looks for proof that a sender's transfers can never be confirmed. There are two kinds: a balance
- * proof that shows the nonce still unused when the transfer had expired, and proof that another
- * transfer with that nonce is confirmed. A used nonce alone proves nothing, since this very transfer
- * may have used it. A transfer with a ref may need others: see `proveRefs`.
+ * Gathers evidence about a sender's transfers that have no receipts of their own, the cheapest first, until each is decided.
+ * A used nonce alone proves nothing, since this very transfer may have used it.
  */
 export async function proveRejected(prover: Prover, sender: string, claimed: Outcome[], signal: AbortSignal) {
-  const account = await proveSender(
-    prover,
-    sender,
-    claimed.map(({ transfer }) => transfer),
-    signal,
-  );
+  const transfers = claimed.map(({ transfer }) => transfer);
+  const account = await proveSender(prover, sender, transfers, signal);
   if (!account) return; // which decides nothing
-  const withRefs = claimed.filter(({ transfer }) => transfer.ref);
-  await proveRefs(prover, sender, account, withRefs, signal);
-  const used = new Map<number, Outcome[]>();
-  for (const outcome of pendingOf(claimed)) {
-    const [t, end] = [outcome.transfer, endOf(outcome.transfer, account)];
-    if (isNamed(t.ref) && end === "keys_changed") outcome.reason = KEYS_CHANGED;
-    if (!t.isExact || isNamed(t.ref)) continue;
-    if (t.nonce < account.nonce) addTo(used, t.nonce, outcome);
-    else if ((account.fenced || account.rekeyed) && isFencedOff(t)) reject(outcome, "fenced");
-    else if (end) reject(outcome, end);
-  }
-  if (account.fenced && used.size > 0)
-    await proveByCount(prover, sender, account, used, signal).catch(unlessUnreadable);
-  const blocks = new Map<number | undefined, Outcome[]>();
-  const unfinished = await prover
-    .findUsers(sender, new Set(used.keys()), blocks, signal)
-    .catch((error) => (isUnavailable(error) ? error : Promise.reject(error)));
-  for (const users of blocks.values()) {
-    await prover.proveConfirmed(users, signal);
-    for (const user of users.filter((u) => reached(u.status)))
-      for (const outcome of used.get(user.transfer.nonce) ?? []) yieldTo(outcome, user);
-  }
-  if (unfinished) throw unfinished;
+  const search = { prover, sender, account, all: claimed.map((outcome) => inquiryInto(outcome, account)), signal };
+  await askForRefUsers(search);
+  await readSinceClaims(search).catch(unlessUnreadable);
+  await readSinceNonces(search).catch(unlessUnreadable);
+  await askForNonceUsers(search);
 }
 
 export const paidBy = ({ ref: _, ...entry }: BookEntry): Outcome => ({ ...entry, status: "confirmed" });
 
-/** Decides an outcome by the confirmed transfer that has used its nonce. */
-export function yieldTo(outcome: Outcome, user: Outcome): void {
-  // Calling it rejected because another fee won would have it paid again.
-  if (outcome.id === user.id || outcome.transfer.isSamePayment(user.transfer))
-    Object.assign(outcome, { reason: undefined }, user);
-  else if (user.transfer.ref) loseToRef(outcome);
-  else if (outcome.transfer.equalButForFee(user.transfer))
-    outcome.reason = `its nonce was used by ${user.id}, which differs only in its fee; neither has a tag, so only the sender knows whether they are one payment`;
-  else reject(outcome, "nonce_used");
+/** One sender's inquiries, and the proof of its account. */
+interface Search {
+  prover: Prover;
+  sender: string;
+  account: Account;
+  all: Inquiry[];
+  signal: AbortSignal;
 }
 
-const loseToRef = (outcome: Outcome) => reject(outcome, isFencedOff(outcome.transfer) ? "fenced" : "nonce_used");
+/** Those that more evidence could decide. */
+const undecided = (all: Inquiry[]) => all.filter((q) => isOpen(q.outcome) && !q.refUser && !q.nonceUser);
 
-async function yieldToUse(prover: Prover, outcome: Outcome, use: Use, signal: AbortSignal): Promise<void> {
-  const mine = outcome.transfer;
-  if (use.id === outcome.id) confirmBy(outcome, use);
-  else if (mine.isClose) Object.assign(outcome, { status: "rejected", reason: "ref_used", rival: use.id });
-  else settleBy(outcome, await behindClose(prover, use, signal), (t) => t.hasTermsOf(mine));
+/** Whether it would decide an inquiry to know what has used its nonce. */
+const lacksNonceUser = ({ evidence, subject }: Inquiry) => evidence.nonceIsUsed && subject.naming !== "named";
+
+async function takeRefUser(prover: Prover, inquiry: Inquiry, use: Use, signal: AbortSignal): Promise<void> {
+  inquiry.refUser = inquiry.subject.isClose ? use : await behindClose(prover, use, signal);
+  settle(inquiry);
 }
 
 /** Drops the failure of a span that no waiting would mend. What it would have decided stays pending. */
@@ -126,81 +100,103 @@ function unlessUnreadable(error: unknown): void {
   if (![HoleError, OmissionError, FalseCheckpointError].some((kind) => error instanceof kind)) throw error;
 }
 
-/**
- * A named ref is decided only by the transfer that has used it, since any machine may order it again. An unnamed one is
- * also rejected if it is in no block up to its expiry, or to a change of its keys.
- */
-async function proveRefs(
-  prover: Prover,
-  sender: string,
-  account: SenderProof,
-  claimed: Outcome[],
-  signal: AbortSignal,
-) {
-  const mayBeUsed = claimed.filter(({ transfer: t }) => t.nonce < account.nonce || isNamed(t.ref));
-  await inWaves(mayBeUsed, signal, async (outcome, signal) => {
-    const receipt = await winnerOf(prover, sender, outcome.transfer.ref!, "search", signal);
-    if (receipt) await yieldToUse(prover, outcome, useOf(receipt), signal);
+/** Settles each inquiry by the sender's proof, and by the user of its ref if a gateway gives one. */
+async function askForRefUsers({ prover, sender, account, all, signal }: Search): Promise<void> {
+  const mayBeUsed = ({ outcome: { transfer: t } }: Inquiry) => t.ref && (t.nonce < account.nonce || isNamed(t.ref));
+  for (const inquiry of all) if (!mayBeUsed(inquiry)) settle(inquiry);
+  await inWaves(all.filter(mayBeUsed), signal, async (inquiry, signal) => {
+    const receipt = await winnerOf(prover, sender, inquiry.outcome.transfer.ref!, "search", signal);
+    if (receipt) await takeRefUser(prover, inquiry, useOf(receipt), signal);
+    else settle(inquiry);
   });
-  const expired = pendingOf(claimed).filter(
-    ({ transfer: t }) => !isNamed(t.ref) && t.since > 0 && t.since <= account.height && endOf(t, account),
+}
+
+/** Reads all that the sender has sent since the claims of unnamed transfers that no later block can have. */
+async function readSinceClaims({ prover, sender, account, all, signal }: Search): Promise<void> {
+  const ended = undecided(all).filter(
+    ({ subject, evidence, outcome: { transfer: t } }) =>
+      subject.naming === "unnamed" && t.since > 0 && t.since <= account.height && evidence.ends,
   );
-  if (expired.length === 0) return;
-  const oldest = expired.reduce((a, b) => (b.transfer.since < a.transfer.since ? b : a));
-  const span = new Span(prover, sender, claimOf(oldest.transfer), checkpointOf(account));
-  if (!(await span.complete(signal).catch(unlessUnreadable))) return;
-  const found = span.byRef();
-  for (const outcome of expired) {
-    const use = found.get(outcome.transfer.ref);
-    if (use) await yieldToUse(prover, outcome, use, signal);
-    else reject(outcome, endOf(outcome.transfer, account)!);
+  if (ended.length === 0) return;
+  const oldest = ended.map(({ outcome }) => outcome.transfer).reduce((a, b) => (b.since < a.since ? b : a));
+  const span = new Span(prover, sender, claimOf(oldest), checkpointOf(account));
+  await span.complete(signal);
+  const [byRef, isWhole] = [span.byRef(), new Map<string, boolean>()]; // a false claim must vouch for no other transfer
+  for (const inquiry of ended) {
+    const t = inquiry.outcome.transfer;
+    const [use, claim] = [byRef.get(t.ref), `${t.since} ${t.nonce}`];
+    if (!isWhole.has(claim)) isWhole.set(claim, span.extend(claimOf(t)).missing === 0);
+    inquiry.evidence.isWhole = isWhole.get(claim);
+    if (use) await takeRefUser(prover, inquiry, use, signal);
+    else settle(inquiry);
   }
 }
 
 /**
- * Decides transfers with exact nonces that an account with refs has used. A ref transfer does not say which nonce it used,
- * so that takes a whole span. It leaves in `used` the nonces below that span.
+ * Is for transfers with exact nonces that an account with refs has used. A ref transfer does not say which nonce it used, so
+ * that takes a whole span. The nonces below that span stay undecided.
  */
-async function proveByCount(
-  prover: Prover,
-  sender: string,
-  account: Account,
-  used: Map<number, Outcome[]>,
-  signal: AbortSignal,
-): Promise<void> {
-  const lowest = [...used.keys()].reduce((a, b) => Math.min(a, b));
+async function readSinceNonces({ prover, sender, account, all, signal }: Search): Promise<void> {
+  const lost = undecided(all).filter(lacksNonceUser);
+  if (!account.fenced || lost.length === 0) return;
+  const lowest = lost.reduce((least, { outcome }) => Math.min(least, outcome.transfer.nonce), Infinity);
   const from = await claimBelow(prover, sender, lowest, signal);
   if (!from || from.height > account.height) return;
   const span = new Span(prover, sender, from, checkpointOf(account));
   await span.complete(signal);
   const exact = [...span.entries.values()].filter(({ transfer }) => transfer.isExact);
-  const [users, byRef] = [new Map(exact.map((e) => [e.transfer.nonce, e])), span.byRef()];
-  for (const [nonce, outcomes] of used) {
-    if (nonce < from.nonce) continue;
-    for (const outcome of outcomes) {
-      const [use, user] = [byRef.get(outcome.transfer.ref), users.get(nonce)];
-      if (use) await yieldToUse(prover, outcome, use, signal);
-      else if (user) yieldTo(outcome, paidBy(user));
-      else loseToRef(outcome);
+  const [byNonce, byRef] = [new Map(exact.map((e) => [e.transfer.nonce, e])), span.byRef()];
+  for (const inquiry of lost) {
+    const { ref, nonce } = inquiry.outcome.transfer;
+    if (byRef.has(ref)) await takeRefUser(prover, inquiry, byRef.get(ref)!, signal);
+    else if (nonce >= from.nonce) {
+      [inquiry.nonceUser, inquiry.evidence.isWhole] = [byNonce.get(nonce), true];
+      settle(inquiry);
     }
-    used.delete(nonce);
   }
+}
+
+/** Looks in the sender's history for the transfers that name the nonces of some inquiries, and proves those. */
+async function askForNonceUsers({ prover, sender, all, signal }: Search): Promise<void> {
+  const [waiting, blocks] = [new Map<number, Inquiry[]>(), new Map<number | undefined, Outcome[]>()];
+  for (const inquiry of undecided(all).filter(lacksNonceUser)) addTo(waiting, inquiry.outcome.transfer.nonce, inquiry);
+  const unfinished = await prover
+    .findUsers(sender, new Set(waiting.keys()), blocks, signal)
+    .catch((error) => (isUnavailable(error) ? error : Promise.reject(error)));
+  for (const users of blocks.values()) {
+    await prover.proveConfirmed(users, signal);
+    const { header } = users[0]!.receipt!;
+    for (const user of users.filter((u) => reached(u.status)))
+      for (const inquiry of waiting.get(user.transfer.nonce) ?? []) {
+        const precedesRefs = user.height === header.height && !hasRefs(header.epoch);
+        inquiry.nonceUser = { ...entryOf(user as Required<Outcome>), receipt: user.receipt, precedesRefs };
+        settle(inquiry);
+      }
+  }
+  if (unfinished) throw unfinished;
 }
 
 /**
  * Looks in a sender's history for a claim from which a span takes in a nonce. A transfer that has used the nonce without
  * naming it has such a claim. Otherwise it returns the lowest that it has come across.
+ *
+ * Anyone can sign a transfer under a policy of their own, so only its receipt shows that a claim is the sender's.
  */
 async function claimBelow(prover: Prover, sender: string, nonce: number, signal: AbortSignal) {
   const key = parseAddress(sender);
-  let lowest = undefined as Checkpoint | undefined;
-  await searchHistory(prover.gateways, { path: accountPath(sender), tokenless: true }, signal, (entries) => {
-    const sent = entries.map(([, t]) => t).filter((t) => equal(t.fromKey, key) && !(t.isRow && t.ref)); // only its bulk's signature shows its claim
-    const end = sent.findIndex((t) => t.nonce <= nonce) + 1;
-    const lower = sent.slice(0, end || undefined).filter((t) => t.since > 0 && t.nonce < (lowest?.nonce ?? Infinity));
-    const signed = lower.sort((a, b) => a.nonce - b.nonce).find((t) => t.verify(prover.genesis.chainId));
-    if (signed) lowest = claimOf(signed);
-    return end > 0;
-  });
-  return lowest;
+  let lowest = undefined as Transfer | undefined;
+  await searchHistory(prover.gateways, { path: accountPath(sender), tokenless: true }, signal, (entries) =>
+    entries.some(([, t]) => {
+      if (!equal(t.fromKey, key)) return false;
+      if (t.since > 0 && t.nonce < (lowest?.nonce ?? Infinity)) lowest = t;
+      return t.nonce <= nonce;
+    }),
+  );
+  if (!lowest) return undefined;
+  return prover
+    .receipt(lowest.id(prover.genesis.chainId), { tokenless: true, goal: "search", ...prover.about(lowest) }, signal)
+    .then(
+      ({ transfer }) => claimOf(transfer),
+      (error) => (isRefusal(error) || isUnavailable(error) ? undefined : Promise.reject(error)),
+    );
 }

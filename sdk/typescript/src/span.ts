@@ -75,8 +75,9 @@ export class Span {
         this.entries.set(e.id, e);
   }
 
-  extend() {
-    return extend(this.#from, this.#to, Array.from(this.entries.values(), sentOf), predatesRefs(this.#prover));
+  /** Counts from its beginning, or from a later checkpoint. */
+  extend(from = this.#from) {
+    return extend(from, this.#to, Array.from(this.entries.values(), sentOf), predatesRefs(this.#prover));
   }
 
   /** Its ref transfers. */

@@ -56,7 +56,7 @@ const FEE_AT = 73;
 const NONCE_AT = 81;
 const VALID_UNTIL_AT = 89;
 const TAG_BYTES = 8;
-const SIGNATURE_BYTES = 64;
+export const SIGNATURE_BYTES = 64;
 /** In a leg of an exchange: 0 for the first or 1 for the second, and then the other's `legHash`. */
 const LINK_BYTES = 1 + 32;
 export const MAX_PLAIN_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;

@@ -6,8 +6,8 @@ import { demand, equal, toHex } from "./codec.js";
 import type { Goal } from "./decision.js";
 import { isRefusal, isUnavailable } from "./errors.js";
 import { parseAddress } from "./keys.js";
-import * as once from "./once/order.js";
-import { confirm, type Outcome } from "./outcome.js";
+import { PAID_EARLIER } from "./once/order.js";
+import type * as once from "./once/verdict.js";
 import { accountPath, type Prover } from "./prover.js";
 import { closeMemo, entryOf } from "./span.js";
 import type { Transfer } from "./transfer.js";
@@ -35,10 +35,8 @@ export async function winnerOf(prover: Prover, sender: string, ref: string, goal
 
 /** The id in a close which says that a transfer of an earlier release paid its ref. */
 export function paidEarlier(t?: Transfer): string | undefined {
-  const at = once.PAID_EARLIER.length;
-  return t?.memo.length === at + 32 && closeMemo(t).startsWith(once.PAID_EARLIER)
-    ? toHex(t.memo.subarray(at))
-    : undefined;
+  const at = PAID_EARLIER.length;
+  return t?.memo.length === at + 32 && closeMemo(t).startsWith(PAID_EARLIER) ? toHex(t.memo.subarray(at)) : undefined;
 }
 
 /** The payment that a use stands for, if it is such a close. */
@@ -52,27 +50,8 @@ export async function behindClose(prover: Prover, use: Use, signal: AbortSignal)
     .then(useOf, () => named);
 }
 
-/** Gives a use the form that the rules take, given whether a payment has the order's terms. */
-export const judge = ({ transfer: t }: Use, hasTerms: (t: Transfer) => boolean): once.Use => ({
-  sameTerms: !t || hasTerms(t),
-  isClose: t?.isClose ?? false,
-  memo: t ? closeMemo(t) : "",
-});
-
-/** Marks an outcome as paid by a use. */
-export function confirmBy(outcome: Partial<Outcome>, { id, transfer, height, blockHash, timeMs, receipt }: Use): void {
-  Object.assign(outcome, { id, status: "confirmed", reason: undefined, height, blockHash, timeMs });
-  outcome.transfer = transfer ?? outcome.transfer;
-  if (receipt) confirm(outcome as Outcome, receipt);
-}
-
-/** Decides an outcome by the use of its ref. With no `hasTerms`, any terms will do. */
-export function settleBy(outcome: Partial<Outcome>, use: Use, hasTerms?: (t: Transfer) => boolean): void {
-  if (hasTerms && !use.transfer) {
-    outcome.reason = `its ref was paid by ${use.id}, and is not paid again; but no gateway gives that transfer, whose terms may differ`;
-    return;
-  }
-  const verdict = once.verdictOf(judge(use, hasTerms ?? (() => true)));
-  if (verdict.do === "paid") confirmBy(outcome, use);
-  else Object.assign(outcome, { status: "rejected", reason: verdict.reason, rival: use.id });
+/** Gives the use of a ref the form that the rules take, given whether a transfer has the payment's terms. With no such test any will do. */
+export function judgedBy({ transfer: t }: Use, hasTerms?: (t: Transfer) => boolean): once.Use {
+  if (!t) return { sameTerms: !hasTerms, isUnseen: !!hasTerms };
+  return { sameTerms: !t.isClose && (hasTerms?.(t) ?? true), isClose: t.isClose, memo: closeMemo(t) };
 }

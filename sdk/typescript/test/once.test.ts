@@ -9,6 +9,7 @@ import { onlyFields } from "../src/fields.js";
 import { begin, carry, type Checkpoint, extend, type Sent, unanswered } from "../src/once/book.js";
 import { looksMinted, mint, mintedAt, mintKeyOf } from "../src/once/mint.js";
 import { type Draft, OrderState, type Step, type View } from "../src/once/order.js";
+import { judge } from "../src/once/verdict.js";
 import { here } from "./devnet.js";
 
 const cases = JSON.parse(readFileSync(here("../../client/internal/once/testdata/cases.json"), "utf8"));
@@ -108,6 +109,15 @@ for (const { name, order: given, script } of cases.orders)
       assert.deepEqual(state.next(view(fields)), step(event.next), `event ${i + 1}`);
     }
   });
+
+test("every scripted verdict", () => {
+  const text = readFileSync(here("../../client/internal/once/testdata/verdicts.json"), "utf8");
+  const inCamelCase = (key: string) => key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  const table = JSON.parse(text.replace(/"\w+":/g, inCamelCase));
+  for (const { name, evidence, verdicts } of table.cases)
+    for (const [subject, want] of Object.entries(verdicts))
+      assert.equal(Object.values(judge(table.subjects[subject], evidence)).join(" "), want, `${subject}: ${name}`);
+});
 
 test("every scripted book", () => {
   for (const c of cases.begin)

@@ -2,6 +2,7 @@
 
 import { endsBy, type Expiry, NEVER } from "../expiry.js";
 import { type Checkpoint, ORIGIN } from "./book.js";
+import { type Decided, type Evidence, judge, type Naming, type Use } from "./verdict.js";
 
 /**
  * How far a claim may lag behind the account when it is signed. The shortest window of a full network is three times as
@@ -9,18 +10,8 @@ import { type Checkpoint, ORIGIN } from "./book.js";
  */
 const CLAIM_LIFE_MS = 20_000;
 
-/** Where a ref came from, and so what is known of its past. */
-export type Naming =
-  | "named" // a text of the caller's, which any machine may have ordered at any time
-  | "minted" // a text from `newRef`, which no transfer before the checkpoint in that text can have
-  | "unnamed"; // random, so that nobody can order it again
-
-/** The memos of closes, each of which is the reason of a rejection. */
-export const REASONS = ["cancelled", "expired", "nonce_used", "insufficient_funds", "refused"];
 /** In the memo of a close, this is followed by the id of the transfer with which an earlier release paid the ref. */
 export const PAID_EARLIER = "paid";
-/** The reason of an order whose ref has paid other terms. */
-export const REUSED = "ref_reused";
 
 /** The transfer that an earlier release's store has for an order's ref, if that is not confirmed. */
 export interface Old {
@@ -65,27 +56,11 @@ export type Obstacle =
   | "fee" // a close would cost more than the limit
   | "old"; // an earlier release's transfer may have paid it
 
-export type Verdict = { do: "paid" } | { do: "rejected"; reason: string };
-
 export type Step =
   | { do: "sign" | "send"; draft: Draft } // sign the draft and send it, or send the last transfer again
   | { do: "follow" } // prove the account, read what it has sent since `clear`, and call `used` or `cleared`
   | { do: "wait"; reason: Obstacle }
-  | Verdict;
-
-/** A confirmed transfer that has an order's ref, or that an old store has for it. */
-export interface Use {
-  sameTerms: boolean;
-  /** It paid nothing, and its memo says why. */
-  isClose: boolean;
-  memo: string;
-}
-
-/** How a use ends every order with its ref. */
-export function verdictOf({ sameTerms, isClose, memo }: Use): Verdict {
-  if (isClose) return { do: "rejected", reason: REASONS.includes(memo) ? memo : "cancelled" };
-  return sameTerms ? { do: "paid" } : { do: "rejected", reason: REUSED };
-}
+  | Decided;
 
 const isSame = (a: Draft, b: Draft) =>
   a.since === b.since && a.nonce === b.nonce && a.fee === b.fee && a.close === b.close;
@@ -113,7 +88,7 @@ export class OrderState {
   private isDoubted = false;
   /** It said so, and `signed` should make way for a newer claim. */
   private isStale = false;
-  private end?: Verdict;
+  private end?: Decided;
 
   constructor(naming: Naming) {
     this.naming = naming;
@@ -121,7 +96,25 @@ export class OrderState {
 
   /** Takes proof that the ref is used. The first proof stands. */
   used(use: Use): void {
-    this.end ??= verdictOf(use);
+    this.endBy({ refUser: use });
+  }
+
+  private endBy(evidence: Evidence): void {
+    const verdict = judge({ naming: this.naming }, evidence);
+    if (verdict.do !== "wait") this.end ??= verdict;
+  }
+
+  /** `clear`, moved up to the account if nothing can have used the ref meanwhile. */
+  private clearBy({ account }: View): Checkpoint {
+    const isUnborn = this.naming === "unnamed" && !this.signed;
+    return (account.nonce === this.clear.nonce || isUnborn) && account.height > this.clear.height
+      ? account
+      : this.clear;
+  }
+
+  /** What the order's checkpoint proves of its payment. */
+  evidence(view: View): Evidence {
+    return endsBy(this.expiry, this.clearBy(view)) ? { ends: "expired", isWhole: true } : {};
   }
 
   /** Takes proof that no transfer up to a checkpoint has the ref. */
@@ -152,11 +145,8 @@ export class OrderState {
 
   /** After the step `sign` it takes the draft for signed. */
   next(view: View): Step {
-    const isUnborn = this.naming === "unnamed" && !this.signed;
-    if ((view.account.nonce === this.clear.nonce || isUnborn) && view.account.height > this.clear.height)
-      this.clear = view.account;
-    if (this.naming === "unnamed" && endsBy(this.expiry, this.clear))
-      this.end ??= { do: "rejected", reason: "expired" };
+    this.clear = this.clearBy(view);
+    this.endBy(this.evidence(view));
     if (this.end) return this.end;
     if (!view.followed && this.mustFollow(view)) return { do: "follow" };
     if (this.old?.fate === "unknown") return { do: "wait", reason: "old" };

@@ -1,13 +1,14 @@
 // Ending payments by closing their refs.
 
 import { demand } from "../codec.js";
+import { inquiryInto, settle } from "../inquiry.js";
 import { lookUp } from "../lookup.js";
-import { ORIGIN } from "../once/book.js";
-import { addTo, type Outcome, pendingOf, reached } from "../outcome.js";
-import type { LastProven } from "../payer.js";
+import { type Checkpoint, ORIGIN } from "../once/book.js";
+import { addTo, isOpen, mayHideRef, type Outcome, pendingOf, reached } from "../outcome.js";
+import { spenderOf } from "../owner.js";
+import type { LastProven, Payer } from "../payer.js";
 import { isNamed, namedRef } from "../ref.js";
-import { withholdIfFenced } from "../rejection.js";
-import { checkpointOf, claimOf } from "../span.js";
+import { checkpointOf, claimOf, predatesRefs } from "../span.js";
 import { isFencedOff, type Transfer } from "../transfer.js";
 import type { Engine } from "./engine.js";
 import { hasTransfer } from "./oldstore.js";
@@ -47,28 +48,27 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
   await payer.proveOrRemember(signal);
   // One that is still ahead then cannot be closed yet.
   if (exact.some(({ transfer }) => transfer.nonce > payer.account.nonce)) await payer.tryRefreshAnew(signal);
+  await markHiddenRefs(engine, exact);
   const { account } = payer; // a transfer whose nonce was free here is closed from here
   const hole = await lookUp(prover, exact, signal);
   if (hole) throw hole;
   const [places, refless] = [new Map<string, number[]>(), [] as Outcome[]];
   for (const [i, t] of transfers.entries()) {
     const ref = texts[i] ? namedRef(payer.sender.account, texts[i]) : t.ref;
-    if (outcomes[i]!.status !== "pending" || (ref && isExact(i) && t.nonce < account.nonce)) continue;
+    if (!isOpen(outcomes[i]!) || (ref && isExact(i) && t.nonce < account.nonce)) continue;
     if (ref && !(isExact(i) && t.nonce > account.nonce)) addTo(places, ref, i);
     else refless.push(outcomes[i]!);
   }
   const groups = [...places.values()];
-  const newOrders = () =>
-    groups.map(([i]) =>
-      closing(texts[i!] ? engine.orders.create(texts[i!]) : orderOf(transfers[i!]!, account), "cancelled"),
-    );
-  for (const [n, { transfer, id, ...fate }] of (await carryOut(engine, newOrders, signal)).entries())
-    for (const i of groups[n]!) {
-      Object.assign(outcomes[i]!, fate);
-      if (reached(fate.status)) Object.assign(outcomes[i]!, { id, transfer: transfer ?? transfers[i] });
-    }
+  const needsOpening = transfers.some((t) => !t.isExact && !isNamed(t.ref) && !vouchesForClaim(payer, t));
+  const opening = needsOpening ? await engine.keeper.opening(account, signal) : ORIGIN;
+  const orderFor = (i: number) =>
+    texts[i] ? engine.orders.create(texts[i]) : orderOf(payer, transfers[i]!, opening, account);
+  let orders: OpenOrder[] = [];
+  const newOrders = () => (orders = groups.map(([i]) => closing(orderFor(i!), "cancelled")));
+  for (const [n, ofRef] of (await carryOut(engine, newOrders, signal)).entries())
+    for (const i of groups[n]!) takeOutcomeOfRef(outcomes[i]!, ofRef, orders[n]!);
   await endRefless(engine, refless, signal);
-  await withholdStrangers(engine, exact);
   await prover.final.keep(
     exact.filter(({ status }) => reached(status)),
     signal,
@@ -76,22 +76,34 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
   return outcomes;
 }
 
-/** A transfer that the fence has ended may have a ref, and that may be paid, unless the store lists it with none. */
-async function withholdStrangers({ payer }: Engine, outcomes: Outcome[]): Promise<void> {
-  const ended = outcomes.filter(({ reason }) => reason === "fenced");
-  const first = ended.reduce((least, { transfer }) => Math.min(least, transfer.nonce), Infinity);
-  const stored = ended.length > 0 && payer.store.byRef ? await payer.storedSince(first) : new Map();
-  for (const outcome of ended) if (!hasTransfer(stored, outcome.transfer)) withholdIfFenced(payer.prover, outcome);
+/** Gives a transfer the outcome of the order that was to close its ref, unless that ref has paid other terms. */
+function takeOutcomeOfRef(outcome: Outcome, { transfer: _, id: _id, ...fate }: RefOutcome, { use }: OpenOrder): void {
+  if (reached(fate.status)) settle({ ...inquiryInto(outcome), refUser: use });
+  if (reached(fate.status) === reached(outcome.status)) Object.assign(outcome, fate);
 }
 
+/** A transfer with a tag may have been signed for a ref, unless the store lists it with none. */
+async function markHiddenRefs({ payer }: Engine, outcomes: Outcome[]): Promise<void> {
+  const tagged = predatesRefs(payer.prover) ? outcomes.filter(({ transfer }) => isFencedOff(transfer)) : [];
+  const first = tagged.reduce((least, { transfer }) => Math.min(least, transfer.nonce), Infinity);
+  const stored = tagged.length > 0 && payer.store.byRef ? await payer.storedSince(first) : new Map();
+  for (const outcome of tagged) if (!hasTransfer(stored, outcome.transfer)) mayHideRef.add(outcome);
+}
+
+/**
+ * Whether the wallet's own keys have signed a transfer's claim. A row has no signature, and anyone can sign for a later
+ * generation, under a policy of their own.
+ */
+const vouchesForClaim = ({ sender }: Payer, t: Transfer) =>
+  !t.isRow && (t.generation === 0 || t.policy?.hex === spenderOf(sender).hex);
+
 /** An order that begins from what a transfer's own claim says. The nonce of an unnamed one with no height is still free. */
-function orderOf(t: Transfer, account: LastProven): OpenOrder {
-  // No signature vouches for the claim in a row.
-  if (isNamed(t.ref) && t.isRow) return new OpenOrder(t.ref!, "named");
-  if (isNamed(t.ref) && t.since > 0) return new OpenOrder(t.ref!, "minted", claimOf(t));
+function orderOf(payer: Payer, t: Transfer, opening: Checkpoint, account: LastProven): OpenOrder {
+  const claim = vouchesForClaim(payer, t) ? claimOf(t) : undefined;
+  if (isNamed(t.ref) && !t.isExact) return new OpenOrder(t.ref!, claim ? "minted" : "named", claim);
   // An earlier release may have signed for its ref too, and that transfer had these terms.
   if (isNamed(t.ref)) return Object.assign(new OpenOrder(t.ref!, "named"), { likeOld: t });
-  const order = new OpenOrder(t.ref!, "unnamed", t.isRow ? ORIGIN : t.since > 0 ? claimOf(t) : checkpointOf(account));
+  const order = new OpenOrder(t.ref!, "unnamed", t.isExact ? checkpointOf(account) : (claim ?? opening));
   order.state.expiry = { validUntil: t.validUntil, deadlineMs: t.deadlineMs };
   order.state.signed = { since: t.since, nonce: t.nonce, fee: t.fee, close: "" };
   return order;

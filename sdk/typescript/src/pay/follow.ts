@@ -56,13 +56,18 @@ export class Bookkeeper {
     if (signal.aborted && !isDone()) throw unanswered("the book has not been brought up to date");
   }
 
+  /** The wallet's account at height 0, given a later proof. Its nonce is above 0 only on a refounded network. */
+  async opening(account: LastProven, signal: AbortSignal): Promise<Checkpoint> {
+    const { prover, address } = this.#payer;
+    if (!prover.genesis.settings.earlierChain || !isInGenesis(prover, account as Account)) return ORIGIN;
+    return checkpointOf(await openingOf(prover, address, true, signal));
+  }
+
   /** Gives the book its first checkpoint on this network. */
   async #begin(account: LastProven, signal: AbortSignal): Promise<void> {
-    const { prover, book, address } = this.#payer;
+    const { prover, book } = this.#payer;
     const { earlierChain } = prover.genesis.settings;
-    let opening = ORIGIN;
-    if (earlierChain && isInGenesis(prover, account as Account))
-      opening = checkpointOf(await openingOf(prover, address, true, signal));
+    const opening = await this.opening(account, signal);
     const { newest: last } = await book.find([], signal);
     if (earlierChain && last?.chainId === earlierChain.chainId) {
       const first = carry(last, (await book.from(last.height + 1, signal)).map(sentOf), earlierChain.height, opening);

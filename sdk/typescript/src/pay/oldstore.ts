@@ -3,13 +3,13 @@
 import { openingOf } from "../audit.js";
 import type { BookEntry } from "../book.js";
 import { equal, toHex } from "../codec.js";
+import { inquiryInto, settle } from "../inquiry.js";
 import { confirmByReceipts, lookUp } from "../lookup.js";
 import { type Checkpoint, unanswered } from "../once/book.js";
 import { type Outcome, pendingOf, reached } from "../outcome.js";
 import { INSTEAD_OF, type Payer } from "../payer.js";
 import { StoreBehindError } from "../payment.js";
 import { isNamed, namedRef, NO_REF } from "../ref.js";
-import { paidBy, yieldTo } from "../rejection.js";
 import { checkpointOf, predatesRefs } from "../span.js";
 import { isFencedOff, type Transfer } from "../transfer.js";
 import { afterLastMark, isReconciledMark, NONCES_PER_MARK } from "./marks.js";
@@ -121,6 +121,7 @@ export class OldStore {
     // On a refounded network, the store's transfers were signed for the earlier one.
     const users = new Map(entries.filter((e) => !earlierChain || e.height === 0).map((e) => [e.transfer.nonce, e]));
     const unread: OpenOrder[] = [];
+    let fencedAt: number | undefined;
     for (const order of orders) {
       const { old, likeOld, state } = order;
       const user = old && users.get(old.nonce);
@@ -131,7 +132,8 @@ export class OldStore {
       } else if (user && equal(user.transfer.unsigned, old.unsigned)) this.#orders.noteUse(order, user);
       else if (user) {
         const outcome = prover.newOutcome(old);
-        yieldTo(outcome, paidBy(user));
+        fencedAt ??= await this.#heightOfFence(signal);
+        settle({ ...inquiryInto(outcome), nonceUser: { ...user, followsRef: user.height > fencedAt } });
         this.#noteFate(order, outcome);
       } else if (old.nonce < book.unread) unread.push(order);
       else if (!earlierChain) state.old = { fate: "open", validUntil: old.validUntil };
@@ -140,6 +142,12 @@ export class OldStore {
     if (unread.length === 0) return;
     if (earlierChain) await this.#judgeByStore(unread, earlierChain.chainId, await this.#vouchedEnd(book, signal));
     else await this.#judgeByChain(unread, signal);
+  }
+
+  /** That of the book's first ref transfer on this network, if it has one. */
+  async #heightOfFence(signal: AbortSignal): Promise<number> {
+    const entries = await this.#payer.book.from(1, signal);
+    return entries.reduce((least, e) => (e.transfer.ref ? Math.min(least, e.height) : least), Infinity);
   }
 
   /** Looks up old transfers that are below the book's beginning, and notes those that paid. */

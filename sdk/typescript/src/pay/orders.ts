@@ -4,7 +4,8 @@
 
 import { sleep, yieldIfDue } from "../deadline.js";
 import type { Checkpoint } from "../once/book.js";
-import { type Draft, type Naming, OrderState, type Step, type View } from "../once/order.js";
+import { type Draft, OrderState, type Step, type View } from "../once/order.js";
+import type { Naming } from "../once/verdict.js";
 import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
 import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
@@ -12,7 +13,7 @@ import { namedRef, newUnnamedRef } from "../ref.js";
 import { checkpointOf, predatesRefs } from "../span.js";
 import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
-import { judge, type Use } from "../use.js";
+import { judgedBy, type Use } from "../use.js";
 import { bodyOfBulk, inBulks } from "./bulks.js";
 
 /** How long a wallet goes on counting an order that no call waits for against its funds. */
@@ -132,7 +133,7 @@ export class Orders {
   }
 
   /** Ends an order. If it was paid in a block, that counts until a proof of the account has the block. */
-  #drop(order: OpenOrder, use?: Use): void {
+  drop(order: OpenOrder, use?: Use): void {
     if (this.byRef.get(order.ref) !== order) return;
     this.byRef.delete(order.ref);
     this.#owed -= order.cost;
@@ -148,15 +149,15 @@ export class Orders {
     this.#prunedAt = height;
     for (const [at, cost] of this.#spent) if (at <= height && this.#spent.delete(at)) this.#owed -= cost;
     const longAgo = performance.now() - ABANDONED_FOR_MS;
-    for (const order of this.byRef.values()) if (order.calls === 0 && order.leftAt < longAgo) this.#drop(order);
+    for (const order of this.byRef.values()) if (order.calls === 0 && order.leftAt < longAgo) this.drop(order);
   }
 
   /** Each call judges the terms for itself. */
   noteUse(order: OpenOrder, use: Use): void {
     if (order.use) return;
-    order.use = use;
-    order.state.used(judge(use, () => true));
-    this.#drop(order, use);
+    order.use = { ...use, transfer: use.transfer ?? order.old }; // the store knows the terms that no gateway shows
+    order.state.used(judgedBy(order.use));
+    this.drop(order, use);
     const { account, prover } = this.#payer;
     // The next order must see the fence, or it would go alone.
     if (!account.fenced && predatesRefs(prover) && use.height > account.height) this.#payer.distrust();
@@ -172,7 +173,7 @@ export class Orders {
     if (use || !out || (out.generation >= keys.generation && (isSpender(standing) || out.approval))) return;
     if (state.naming !== "unnamed" && isSpender(standing)) return state.forget();
     order.isEndedByKeys = true;
-    this.#drop(order);
+    this.drop(order);
   }
 
   /** The order's own part is left to `next`. */
@@ -192,7 +193,7 @@ export class Orders {
   /** After the step `sign`, the caller must give the order to `sign` within the same turn. */
   next(order: OpenOrder, view: View): Step {
     const step = order.state.next(this.#priced(order, view));
-    if (step.do === "rejected") this.#drop(order);
+    if (step.do === "rejected") this.drop(order);
     return step;
   }
 

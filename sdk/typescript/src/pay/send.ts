@@ -2,17 +2,18 @@
 
 import { inWaves, within, yieldIfDue } from "../deadline.js";
 import { HOLE_PATIENCES } from "../incoming.js";
-import { REUSED } from "../once/order.js";
+import { settle } from "../inquiry.js";
+import { REUSED } from "../once/verdict.js";
 import { confirm, type Outcome, reached, type SendOptions } from "../outcome.js";
 import { type Payment, RefReusedError, wasSignedAs } from "../payment.js";
 import { KEYS_CHANGED } from "../presentkeys.js";
 import { proveRejected } from "../rejection.js";
 import { beginCall, MAX_KEPT_RECEIPTS, mayBeAnchored } from "../submit.js";
-import { settleBy } from "../use.js";
 import { Admission, AGAIN } from "./admit.js";
 import { Carrier } from "./carry.js";
 import type { Engine } from "./engine.js";
-import { OpenOrder } from "./orders.js";
+import type { OpenOrder } from "./orders.js";
+import { bodyOfStandIn, signStandIns } from "./standin.js";
 
 /** What has become of a ref. It names a transfer only if one has paid the ref, or the wallet has signed one to pay it. */
 export type RefOutcome = Omit<Outcome, "transfer" | "id"> & Partial<Pick<Outcome, "transfer" | "id">>;
@@ -106,6 +107,7 @@ async function fetchReceipts({ payer: { prover } }: Engine, outcomes: Outcome[],
   );
 }
 
+/** It never throws, since the call may have paid. */
 async function outcomesOf(engine: Engine, { orders, wanted }: Admission, unadmitted?: string): Promise<RefOutcome[]> {
   const [view, { chainId }] = [engine.orders.view(true), engine.payer.prover.genesis];
   const outcomes = orders.map((order, i) => {
@@ -114,28 +116,22 @@ async function outcomesOf(engine: Engine, { orders, wanted }: Admission, unadmit
       status: "pending",
       reason: unadmitted ?? order.reason,
     };
-    const payment = wanted[i];
-    if (order.use) settleBy(outcome, order.use, payment && ((t) => wasSignedAs(payment, t)));
-    else if (!unadmitted && order.state.peek(view).do === "rejected")
-      [outcome.status, outcome.reason] = ["rejected", "expired"];
+    const [payment, { state }] = [wanted[i], order];
+    settle({
+      outcome,
+      subject: { naming: state.naming, isUnsigned: payment && !order.paying },
+      hasTerms: payment && ((t) => wasSignedAs(payment, t)),
+      evidence: state.evidence(view),
+      refUser: order.use,
+    });
+    if (outcome.status === "rejected") engine.orders.drop(order);
     if (order.mayBeAnchored) mayBeAnchored.add(outcome as Outcome);
     return outcome;
   });
   const bare = [...outcomes.keys()].filter((i) => wanted[i] && !outcomes[i]!.transfer);
-  const standIns = bare.map((i) => standInFor(orders[i]!.ref, wanted[i]!));
-  if (bare.length > 0) await engine.payer.inTurn(() => engine.orders.sign(standIns));
-  for (const [n, i] of bare.entries()) outcomes[i]!.transfer = standIns[n]!.out;
+  const bodies = bare.map((i) => bodyOfStandIn(engine, orders[i]!.ref, wanted[i]!));
+  for (const [n, standIn] of (await signStandIns(engine.payer, bodies)).entries())
+    outcomes[bare[n]!]!.transfer = standIn;
   for (const outcome of outcomes) outcome.id ??= outcome.transfer?.id(chainId);
   return outcomes;
-}
-
-/**
- * Each payment needs a transfer by which `check` and `cancel` can find it. If none was signed, it gets one that is never
- * sent, and that no block can take: its claim is always true, and it has expired.
- */
-function standInFor(ref: string, payment: Payment): OpenOrder {
-  const order = Object.assign(new OpenOrder(ref, "named"), { payment });
-  order.state.signed = { since: 0, nonce: 0, fee: 0n, close: "" };
-  order.state.expiry = { validUntil: 1, deadlineMs: 1 };
-  return order;
 }
