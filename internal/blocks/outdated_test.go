@@ -191,7 +191,7 @@ func TestNothingIsCarriedOverWithAPaymentThatWasCancelledInAStallOrHasExpired(t 
 			streamed := slices.Clone(story.Blocks[2].Transfers)
 			streamed[0] = c.first.Sign(story.Genesis.ChainID(), ledger.DevKey(0))
 			w := standsBy(t, story, streamed, len(streamed), 100_000)
-			w.send(ledger.Payment{To: payer, Ref: cancelled.Ref, Nonce: 1 << 16})
+			w.send(ledger.Payment{To: payer, Ref: cancelled.Ref, Nonce: first.SignedNonce()})
 			w.Lead(tenure.Lead{Mandate: story.Blocks[2].Mandate})
 			synctest.Wait()
 			w.order(func() { require.Equal(t, c.carried, w.open.carried.count > 0, name) })

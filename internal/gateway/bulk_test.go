@@ -86,3 +86,18 @@ func TestRowsAreReadFromTheDiskWhereverTheyFallOnItsPages(t *testing.T) {
 	}
 	require.Len(t, as[api.History](s.get("/v1/accounts/"+key(0).String()+"/transfers?limit=1000")).Transfers, len(block))
 }
+
+func TestABulkTransferMayBeSentAgainWithItsOutcome(t *testing.T) {
+	w := newWorld(t)
+	s := w.open()
+	w.seal()
+	for count := 1; count <= 3; count++ {
+		bulk := w.bulk(0, slices.Repeat([]ledger.Row{{To: key(1), Amount: 1}}, count))
+		block := w.placed(bulk)
+		require.Equal(t, api.Pending, as[api.Result](s.settle().send(block[0], "")).Status)
+		pending := as[api.Transfer](s.about(bulk, ""))
+		require.Equal(t, []any{hex.EncodeToString(bulk), bulk.Fee()}, []any{pending.Raw, pending.Fee})
+		w.seal(block...)
+		require.Equal(t, api.Confirmed, as[api.Result](s.settle().send(block[0], "")).Status)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // None of these tests is parallel, since each weighs the heap.
@@ -100,6 +102,20 @@ func TestAWaitIsChargedForAllThatItKeeps(t *testing.T) {
 			requireCharged(t, s, before)
 		})
 	}
+}
+
+func TestAWaitByIDIsChargedForTheBulkTransferThatItFinds(t *testing.T) {
+	const waits = 400
+	w := newWorld(t)
+	s := w.open()
+	w.seal()
+	bulk := w.bulk(0, slices.Repeat([]ledger.Row{{To: key(1), Amount: 1, Memo: make([]byte, ledger.MaxMemoBytes)}}, ledger.MaxBulkRows))
+	w.seal(w.placed(bulk)...)
+	s.settle()
+	before := liveBytes()
+	_, answered := openStreams(t, s, waits, http.MethodGet, "/v1/transfers/"+s.id(bulk)+"?wait=final&timeout=10m", "")
+	s.eventually(func() bool { return s.front.Usage().Waits+int(answered.Load()) == waits })
+	requireCharged(t, s, before)
 }
 
 func TestAnIdleConnectionKeepsNoMoreThanItCountsFor(t *testing.T) {

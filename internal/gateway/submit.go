@@ -202,6 +202,7 @@ func (req *request) stillOpen(parsed []*lookup) []*lookup {
 			l.absent = r.Height
 		} else if req.advance(l); !l.open() {
 			req.checkDecided(l)
+			req.yieldIfDue() // it may have been looked for on the disk
 		}
 	}
 	return slices.DeleteFunc(open, func(l *lookup) bool { return !l.open() })
@@ -225,6 +226,7 @@ func (req *request) toOutbox(fresh []*lookup) {
 // settle records the outbox's answer for a transfer in its lookup.
 func (req *request) settle(l *lookup, err error) {
 	if err == nil {
+		l.signed = true
 		return
 	}
 	if errors.Is(err, pool.ErrBadSignature) {
@@ -269,7 +271,7 @@ var (
 func (req *request) checkDecided(l *lookup) {
 	switch {
 	case l.refusal != nil || l.entry != nil && bytes.Equal(l.entry.Transfer, l.transfer):
-	case !l.transfer.Verify(req.chainID):
+	case !req.isSigned(l):
 		req.refuseSignature(l)
 	case l.rejected != "" && req.held(l.id) == nil:
 		l.refusal = api.NewProblem(l.rejected, ruledOutDetails[l.rejected])

@@ -68,7 +68,8 @@ func (p *Pool) sentAgain(e *entry, g *gateway, owed bool, now moment) {
 		e.moveTo(&p.newExtra(e, e.holder).charge)
 		p.promote(e, to)
 	}
-	if e.holder == to {
+	// As in offerAgain, a repeat costs no signature, so it has a refused sender tried again only at the gateway's rate.
+	if e.holder == to && (!p.wasRefused(e) || g.allows(&g.retries, e, now)) {
 		p.arrive(e)
 	}
 }
@@ -186,7 +187,9 @@ func (p *Pool) counted(e *entry) {
 	for c := e.extra; c != nil; c = c.next {
 		c.holder.queued.remove(&c.held)
 	}
-	p.offer(e)
+	if p.offer(e); p.wasRefused(e) {
+		p.wake(e.sender)
+	}
 }
 
 func (p *Pool) uncounted(e *entry) {

@@ -14,7 +14,7 @@ package pool
 //
 // `owed` is 1 if the gateway has picked these transfers for its promised rate, and otherwise 0. A gateway that receives a
 // batch ignores it, and picks for itself. A producer ignores, and does not acknowledge, a batch from a peer that is not
-// listed.
+// listed. A batch whose transfers cannot be read is acknowledged as an empty one. A bulk transfer's outcome is ignored.
 //
 // # Bounds: transfers on their way
 //

@@ -79,9 +79,8 @@ func (o *Outbox) limitClients() {
 	}
 	for _, h := range o.holders {
 		h.drain.endBeat(beat)
-		// What waits for a nonce is late only if blocks are serving its sender. Otherwise it may be parked on purpose.
 		stranded := h.queued.front()
-		late := allLate || now < h.limitedUntil || isLate(stranded) && stranded.sender.servedAt > stranded.since.height
+		late := allLate || now < h.limitedUntil || isLate(stranded) && o.isInBacklog(stranded)
 		if late && (h.count >= walletEntries || h.limit > 0) && h.client != 0 && limits.interval < leastBeat {
 			perSecond := max(h.drain.perSecond, d.perSecond*float64(h.weight)/float64(max(rivals, h.weight)))
 			h.setLimit(max(int(perSecond*(limits.QueueTime()+allowed).Seconds()), walletEntries))
@@ -94,6 +93,15 @@ func (o *Outbox) limitClients() {
 	if d.limiting {
 		o.admission.shedding.Store(true)
 	}
+}
+
+// isInBacklog reports whether a queued entry is one of many that wait only for nonces which blocks are now working through. Any
+// other may stay for ever, however idle the network, and so says nothing of its client's load.
+func (o *Outbox) isInBacklog(e *entry) bool {
+	s, limits := e.sender, o.limits()
+	isServed := s.servedAt > e.since.height && s.servedAt+uint64(limits.QueueTime()/limits.interval) >= o.pending.height
+	wait, _ := o.waitOf(e)
+	return isServed && s.weight >= walletEntries && (wait == WaitNonce || wait == WaitClaim)
 }
 
 // slowVotes is how much longer than usual the last block took, from its date until now. Transfers that are being voted on are in no

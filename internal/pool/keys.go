@@ -23,7 +23,8 @@ var (
 // readKeys completes the reading of a transfer. It reports false if a block has been committed since the rest was read. A
 // change that is later than the reading's height could have followed the transfer's own block.
 func (r *Reading) readKeys(chain Ledger, t ledger.Transfer) (isSameHeight bool) {
-	if !r.Rekeyed && !accounts.DependsOnKeys(t) {
+	// A row of a bulk transfer has no policy to judge. Its nonce or its ref shows whether a block may have it.
+	if t.IsRow() || !r.Rekeyed && !accounts.DependsOnKeys(t) {
 		return true
 	}
 	isSameHeight = true

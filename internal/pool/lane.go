@@ -92,10 +92,11 @@ func (p *Pool) markTaken(e *entry) {
 // takeByRef picks an entry that is in a lane, or a close that cancels it, unless there is no room.
 func (h *haul) takeByRef(e *entry) {
 	l, t := e.ref.lane, e.transfer()
-	if h.full = !h.fits(t, e.holder.owed); h.full {
+	isOversize := h.isOversize(t)
+	if h.full = !isOversize && !h.fits(t, e.holder.owed); h.full {
 		return
 	}
-	if h.takeCloseOf(e, e.holder.owed) {
+	if isOversize || h.takeCloseOf(e, e.holder.owed) {
 		h.setAside(e)
 	} else if !h.full {
 		h.markTaken(e)
@@ -126,7 +127,7 @@ func (h *haul) takeCloseOf(e *entry, owed bool) bool {
 		if h.full = !h.fits(t, owed); h.full {
 			return false
 		}
-		if rival.ref.refused = h.draft.Apply(t) != nil; !rival.ref.refused {
+		if rival.ref.refused = !h.apply(t); !rival.ref.refused {
 			h.markTaken(rival)
 			h.spend(t)
 			h.took(rival.sender, t)
@@ -147,6 +148,7 @@ func (h *haul) raisedNonce(s *sender) {
 }
 
 // Cancels reports whether the pool has a close for the ref of one of these transfers, other than that transfer itself.
+// One that could not take the transfer's place does not count, or it would have block after block given up, for nothing.
 func (p *Pool) Cancels(transfers []ledger.Transfer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -155,11 +157,20 @@ func (p *Pool) Cancels(transfers []ledger.Transfer) bool {
 	}
 	for _, t := range p.pending.warmed(transfers) {
 		for e := range p.pending.rivalsOf(t).ring() {
-			if e.isClose() && !t.IsClose() && checkKeys(p.config.Ledger, p.pending.rules, e.transfer()) == nil {
+			if e.isClose() && !t.IsClose() && p.pending.couldReplace(e, t) {
 				return true
 			}
 		}
 		p.pending.yield()
 	}
 	return false
+}
+
+// couldReplace reports whether a close could execute in a block that would otherwise have a payment of its ref.
+func (set *pendingSet) couldReplace(e *entry, payment ledger.Transfer) bool {
+	account, _ := set.ledger.Account(e.sender.key)
+	if e.byRef && set.checkClaim(e.transfer(), account) != nil || !e.byRef && e.nonce > max(e.sender.end, payment.SignedNonce()) {
+		return false
+	}
+	return obstacle(set.ledger, set.tipRules(), e.transfer(), account.Frozen, account.Balance) == nil
 }

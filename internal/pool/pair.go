@@ -123,7 +123,7 @@ func (h *haul) takePair(e *entry, owed bool) bool {
 		h.full = true
 		return false
 	}
-	if h.draft.Apply(first) != nil || h.draft.Apply(second) != nil {
+	if !h.apply(first) || !h.apply(second) {
 		return false
 	}
 	h.took(e.sender, first)

@@ -203,20 +203,20 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // obstacleByRef says why an entry that waits by ref cannot be counted now, but for its rivals.
 func (set *pendingSet) obstacleByRef(s *sender, t ledger.Transfer) error {
-	var err error
-	if t.Follows() {
-		err = accounts.CheckFollower(t, s.account, set.newest+1, set.hasLead(t))
-	} else {
-		err = accounts.CheckClaim(t, s.account, set.newest+1, set.floor)
-	}
-	if err != nil {
+	if err := set.checkClaim(t, s.account); err != nil {
 		return err
 	}
-	balance := s.uncommitted()
-	if t.IsClose() { // it may spend the reserve, unless a payment needs that
-		balance = less(balance, s.refs.reserve)
-	}
+	// It must leave the highest reserve that a counted entry needs, as coveredBy demands, though a close needs none itself.
+	balance := less(s.uncommitted(), less(s.refs.reserve, set.rules.ReserveOf(t)))
 	return obstacle(set.ledger, set.rules, t, s.account.Frozen, balance)
+}
+
+// checkClaim says why the claim of a transfer that waits by ref does not hold in the next block.
+func (set *pendingSet) checkClaim(t ledger.Transfer, account accounts.Account) error {
+	if t.Follows() {
+		return accounts.CheckFollower(t, account, set.newest+1, set.hasLead(t))
+	}
+	return accounts.CheckClaim(t, account, set.newest+1, set.floor)
 }
 
 func isLackOfFunds(err error) bool {

@@ -21,6 +21,10 @@ func (set *pendingSet) settle(block *ledger.Block) {
 			s.touched, touched = true, append(touched, s)
 		}
 	}
+	for s := range set.unfinished {
+		touch(s)
+	}
+	clear(set.unfinished)
 	paid := func(key ledger.Key) {
 		touch(set.stuck[key])
 		awaiting := set.awaitingReceiver[key]

@@ -157,20 +157,25 @@ func (d *Draft) applyWithBulks(transfers []ledger.Transfer, f form, refused func
 	}
 }
 
-// applyBulk leaves the draft unchanged on any error but ErrWrongOutcome, after which it cannot be finished.
+// applyBulk leaves the draft unchanged on any error but ErrWrongOutcome, after which it cannot be finished. If the rows
+// have not been read, r is nil. They are then read only once the bulk is known to execute, so that a refusal costs what any other does.
 func (d *Draft) applyBulk(t ledger.Transfer, r *bulkReading, f form) error {
 	sender, stub := d.before(t.From()), &d.seekStubs([]ledger.Transfer{t})[0]
 	if d.finished || d.firstLeg != nil {
 		return d.apply(t, &sender, &sender, stub) // which refuses it
 	}
 	// The fees are set aside first, so that no row spends what a later one needs in order to be skipped.
-	fees := t.FeeEach() * uint64(len(r.rows))
+	fees := t.FeeEach() * uint64(t.RowCount())
 	err := d.check(t, &sender, &sender, stub)
 	if err == nil {
 		err = checkCover(d.latest(&sender).Balance, fees, d.rules.ReserveOf(t))
 	}
 	if err != nil {
 		return err
+	}
+	if r == nil {
+		r = new(bulkReading)
+		r.read(d, []ledger.Transfer{t}, f, false)
 	}
 	from := d.touch(&sender)
 	from.Nonce, from.Fenced = from.Nonce+1, true

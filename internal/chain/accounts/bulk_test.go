@@ -169,3 +169,13 @@ func TestABulkTransferIsRefusedWholeOnlyForItsOwnFaults(t *testing.T) {
 	require.ErrorIs(t, d.Apply(once), ErrRefUsed, "a row with no ref is paid once, by its bulk's")
 	require.Equal(t, Account{Balance: balance - 7, Nonce: 2, Fenced: true}, d.Account(account(0)))
 }
+
+func TestABulkTransferIsRefusedBeforeItsRowsAreRead(t *testing.T) {
+	d := newState(t, 8).Draft(genesis, withBulks)
+	cost := func(transfer ledger.Transfer) float64 {
+		return testing.AllocsPerRun(100, func() { require.Error(t, d.Apply(transfer)) })
+	}
+	dear := ledger.Payment{To: account(1), Amount: 1, Fee: 1 << 50, Ref: ledger.Ref{1}}
+	rows := slices.Repeat([]ledger.Row{{To: account(1), Amount: 1}}, ledger.MaxBulkRows)
+	require.LessOrEqual(t, cost(bulkOf(t, account(0), dear, rows...)), cost(unsigned(t, account(0), dear)))
+}
