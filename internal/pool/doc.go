@@ -27,14 +27,15 @@ package pool
 //   - A batch that is called owed. From: Listed gateways. Time: Twice the promised rate counts as owed, with a burst of 12 s
 //     of the rate. The rest is spare. Memory: 12 s of the promised rate for each gateway. The oldest makes way.
 //   - A producer's pool. From: Wallets, through listed gateways. Time: A transfer costs the same however long any queue is.
-//     Work for many lets go of the lock after 1,024. Memory: 1,048,576 spare transfers, or three of the largest blocks if
+//     Work for many lets go of the lock after 1,024. A call of Take ends after 65,536 refusals. Memory: 1,048,576 spare transfers, or three of the largest blocks if
 //     that is more, at about 700 bytes each. Half may be queued, and the last eighth is for gateways with less than an equal
 //     part. 8 at one nonce, and 8 with one ref, for each gateway and class. A transfer that several have sent counts for each of them.
 //   - `0x30` batch, to a listed gateway. From: Anyone. Time: 1,024 signatures, in turn with wallets', within 1.5 s. Memory:
 //     As one client of the outbox for each address; a listed or named gateway counts as 64. The node sends: An ack.
 //   - A gateway's outbox. From: Wallets. Time: As a pool. Each block, or half second if that is longer, also costs a step for each client that has something
 //     pending. Memory: 524,288 transfers. Queued ones are admitted to half, and the farthest make way when room is needed;
-//     4 at one nonce or with one ref, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked. The node sends: Each transfer goes to
+//     4 at one nonce or with one ref, and 131,072 nonces ahead. Less while blocks are full. 131,072 unchecked.
+//     Of those that blocks have ruled out, the last 65,536 or 64 MiB, and as much again of bulk transfers. The node sends: Each transfer goes to
 //     at most 6 producers and a detour: when it comes, when it becomes executable, and when it becomes owed. A close that
 //     comes in a stall goes once more, first. A queued one goes again to the acting producer, once in a turn.
 //     So do the others if the oldest is overdue; among quick blocks, only if blocks have stopped taking the oldest.

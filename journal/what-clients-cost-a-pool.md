@@ -1,0 +1,30 @@
+# What a client can make a pool do
+
+**The problem.** Ten bugs of e266838b let one account's holder crash, jam or fill a node, most of them for nothing. Earlier random tests had missed them all. They had no least fee, seldom a reserve, no bulk transfer with an outcome, settings that never changed, and they did not go through the wire format.
+
+## Only what was signed
+
+| Option | Verdict |
+|---|---|
+| Refuse a bulk transfer that has an outcome | Confirmed bytes may be sent again anywhere. |
+| Have `Weight` and `Fee` ignore it | Blocks count on both, and the rules are frozen. |
+| A type for cleared transfers, which alone the pool takes | Drafts, frames and lookups would convert to and fro, and a conversion checks nothing. |
+| **Clear it in `decode`, `SubmitFrom` and `Refuses`, and where a gateway parses** | Those are the package's only doors, so no caller can forget. |
+
+A batch that cannot be read is acknowledged whole. Its readable beginning could have been kept, but an entry that is cut short often parses, with its neighbour's bytes as its signature, and would get an honest gateway of the earlier release shunned.
+
+## A run and the reserve
+
+The exact test is that the last entry which is not a close leaves the reserve. Keeping the highest reserve for the whole run, as entries that wait by ref do, needs no field, but leaves a close that could execute with no clock. Searching back for that entry costs a step for each close, which the sender chooses. So each entry counts the closes in a row that end with it. An entry was at its limit of 512 bytes, so its own copy of the transfer gave up 4.
+
+## What a refusal counts as
+
+The first plan counted every refusal by its weight. Then four payments to an account with 16 unfunded bulk transfers would end a call of `Take`, and everybody else would get four turns in 50 ms. So a refusal was made cheap, and counts as one. Only picks count by weight, since their rows are read ahead on other cores.
+
+Counting refusals by nonce brought a danger of its own. A lying gateway could end each call early by repeating owed entries, before any spare one had a turn. So such repeats share the rate that repeats by ref already had.
+
+`maxUnchecked` still counts transfers. It bounds signatures, and the bytes behind them are charged to their requests.
+
+## The model
+
+`TestNothingThatClientsSendJamsAnOutboxOrAPool` and its fuzzer send every kind of transfer through real signatures and frames, while fees, the reserve and the size of blocks change. Its 100 seeds take 4 s. On e266838b all 100 failed: 50 spun, 19 panicked or kept cut bytes, 24 left a batch unanswered, 6 tried a refused sender again for nothing, and 1 denied a confirmed row. Each run stops at its first failure, so the bugs behind those are planted one by one in `testdata/mutants.txt`. It does not weigh memory: that has tests of its own.
