@@ -19,7 +19,7 @@ type window struct {
 	refuted  map[ledger.Key]time.Time        // when each peer last sent a certificate that failed, and that may be a later set's
 
 	leftTurn    *ledger.Turn // the one before the current, if its locks are still counted
-	missedLocks int          // how many proposals of this node's were refused for a lock that it had not heard of
+	missedLocks int          // how many of this node's turns in a row were refused for a lock that it had not heard of
 	recountAt   time.Time    // when the votes of past forgers become needed; zero if none wait
 
 	cast   []*Vote   // this signer's votes that may need repeating
