@@ -121,7 +121,9 @@ func TestAnHonestProducerProposesBeforeSignersGiveUpOnIt(t *testing.T) {
 
 						o.missLocks(3)
 						lock := lose(o, o.lock())
-						require.True(t, o.next(lock) || o.next(lock), "having missed locks, it may count on too much patience, but only once")
+						if !o.next(lock) {
+							require.True(t, o.next(lock), "having missed locks, it may count on too much patience, but only once")
+						}
 					}
 				}
 			})
