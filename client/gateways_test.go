@@ -77,7 +77,7 @@ func TestATokenFromTheFutureStopsNoPaymentAndNoCredit(t *testing.T) {
 	onBothPapers(t, func(r *rig) {
 		r.SetPrices(1, 100)
 		config := r.config(r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
-			if request.Header.Get(api.SeenHeader) != "" {
+			if api.Newer(api.LeastToken, request.Header.Get(api.SeenHeader)) != api.LeastToken {
 				return always(refusing(api.CodeBehind, ""))(w, request, honest)
 			}
 			return clienttest.Editing("/batch", func(reply *api.BatchReply) { reply.Bundle = "" })(w, request, honest)

@@ -9,6 +9,10 @@ package api
 // sends it back is never answered from an older state, on any gateway.
 const SeenHeader = "Quillway-Seen"
 
+// LeastToken is the token of a client that has seen next to nothing. No gateway is behind it, and like any token it lets a read
+// rest on the signers' word of the last 2.5 s, in place of a new round trip to them.
+const LeastToken = "0000000000000000-1"
+
 // MaxBatch is the most transfers that one batch may hold.
 const MaxBatch = 8192
 

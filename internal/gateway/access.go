@@ -322,5 +322,5 @@ func (req *request) payable(in *payableInput) (api.Payable, error) {
 		return api.Payable{}, err
 	}
 	account, height := req.chain.Account(key)
-	return api.Payable{Open: account.Balance != 0 || account.Nonce != 0, Frozen: account.Frozen, Unadmitted: account.Unadmitted, Height: height}, nil
+	return api.Payable{Open: !account.Empty(), Frozen: account.Frozen, Unadmitted: account.Unadmitted, Height: height}, nil
 }

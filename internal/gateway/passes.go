@@ -100,10 +100,13 @@ func (req *request) checkSignatures(r *reader) error {
 	return nil
 }
 
-// holds reports whether any pass that has not expired is what the caller looks for.
+// holds reports whether any pass that has not ended is what the caller looks for. A change of its account's keys ends all that a pass
+// reads, in its roles too, since that is the one way to withdraw it.
 func (r *reader) holds(wanted func(*ledger.Pass) bool) bool {
 	now := time.Now()
-	return slices.ContainsFunc(r.passes, func(p shownPass) bool { return p.isSigned && now.Before(p.Expires()) && wanted(p.Pass) })
+	return slices.ContainsFunc(r.passes, func(p shownPass) bool {
+		return p.isSigned && now.Before(p.Expires()) && wanted(p.Pass) && r.records().KeysOf(p.Account).Generation == p.Generation
+	})
 }
 
 // speaksFor reports whether a pass is signed under its account's present keys. Those of its master count, since it

@@ -26,7 +26,10 @@ func (req *request) refReceipt(in *refInput) (reply api.Receipt, err error) {
 	}
 	winner, err := req.history.FindRef(account, ref)
 	if winner == nil && err == nil {
-		if _, err = req.present(); err == nil {
+		if err = req.awaitAbsence(); err == nil {
+			_, err = req.bothChains()
+		}
+		if err == nil {
 			winner, err = req.history.FindRef(account, ref)
 		}
 	}

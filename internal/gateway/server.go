@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -124,7 +125,7 @@ func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
 
 // reply makes the whole response to a request.
 func (req *request) reply(body any, err error) front.Result {
-	if err != nil {
+	if err := cmp.Or(req.stillAdmitted(), err); err != nil {
 		return req.refuse(err)
 	}
 	if p, ok := body.(proven); ok {

@@ -28,9 +28,10 @@ func (g *Gateway) followMark(s *state, latest *finality.View) {
 	}
 }
 
-// lacks reports whether a mark may give one of some blocks another status or depth than the state shows.
+// lacks reports whether a mark may give one of some blocks another status or depth than the state shows. After a reorg
+// it may have taken away anchors that the last whole mark had.
 func (s *state) lacks(mark ledger.Mark, of standing.Heights) bool {
-	return mark != s.mark && max(of.First, s.finalHeight()+1) <= min(of.Last, max(mark.Anchored, s.view.AnchoredHeight))
+	return mark != s.mark && max(of.First, s.finalHeight()+1) <= min(of.Last, max(mark.Anchored, s.mark.Anchored, s.view.AnchoredHeight))
 }
 
 // lacksStatuses reports whether a state is behind the node in the statuses that an answer shows. The signers vouch for the
@@ -44,5 +45,10 @@ func (g *Gateway) lacksStatuses(s *state, need standing.Need) bool {
 
 // staysOutdated reports whether the gateway has had time to read some statuses from the base chain, and has not.
 func (s *state) staysOutdated(view *standing.View, of standing.Heights) bool {
-	return s.lacks(s.tip.Mark, of) && time.Since(s.lacksAt) > longestCatchUp || staysBlind(view, of, s)
+	return s.staysWithoutMark(of) || staysBlind(view, of, s)
+}
+
+// staysWithoutMark reports whether the gateway's base node has had time to bear out the mark of some blocks, and has not.
+func (s *state) staysWithoutMark(of standing.Heights) bool {
+	return s.lacks(s.tip.Mark, of) && time.Since(s.lacksAt) > longestCatchUp
 }
