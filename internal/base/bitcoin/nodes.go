@@ -17,8 +17,9 @@ const (
 	lookEvery  = time.Second
 	// A spare takes over once it has been ahead for longer than a block takes to spread.
 	leadLasts = 2 * time.Second
-	// A node that has failed does not take over for being ahead, since it may name blocks that it cannot give.
-	failureCounts = time.Minute
+	// A node that has failed does not take over for being ahead at once, since it may name blocks that it cannot give. It rests
+	// for firstRest, and for twice as long each time that it fails again with no block given between.
+	firstRest, longestRest = time.Second, time.Minute
 )
 
 // SplitURLs returns the URLs of a list. Spaces or commas divide them, but a password may have a comma.
@@ -39,13 +40,17 @@ type nodes struct {
 	mu     sync.Mutex
 	inUse  int
 	height uint64 // as the node in use last gave it
+	// proven is the highest tip that a node has made good, and prover the last that did.
+	proven uint64
+	prover *node
 }
 
 type node struct {
 	*RPC
-	hasOrigin                   atomic.Bool
+	hasOrigin, failedSend       atomic.Bool
 	asking                      bool
 	askedAt, aheadSince, failed time.Time
+	rest                        time.Duration
 }
 
 func (n *nodes) current() *node {
@@ -89,9 +94,60 @@ func (n *nodes) passOver(failed *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.all[n.inUse] == failed {
-		failed.failed = time.Now()
+		failed.fail()
 		n.turnTo((n.inUse + 1) % len(n.all))
 	}
+}
+
+// fail needs the nodes' mu.
+func (n *node) fail() { n.failed, n.rest = time.Now(), min(max(2*n.rest, firstRest), longestRest) }
+
+// madeGood notes that the follower has taken a node's tip, unless it has passed that node over meanwhile.
+func (n *nodes) madeGood(by *node, height uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.all[n.inUse] == by && height > n.proven {
+		n.proven, n.prover, by.rest = height, by, 0
+	}
+}
+
+// isFarBehind reports whether a spare's tip is so far below one that was made good that a wallet would forget its coins.
+func (n *nodes) isFarBehind(height uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return height+undoBlocks <= n.proven && n.all[n.inUse] != n.prover
+}
+
+// mayTakeOver lets the node that has served best come back at once, if the one in use lacks blocks that it gave. It needs n.mu.
+func (n *nodes) mayTakeOver(spare *node) bool {
+	return time.Since(spare.failed) >= spare.rest || spare == n.prover && n.height < n.proven
+}
+
+// offer has the node in use take a transaction. If it refuses, or fails twice in a row, the first spare that does not takes its place.
+// A refusal alone
+// says nothing of the node, since the transaction may be at fault.
+func (n *nodes) offer(ctx context.Context, send func(context.Context, *RPC) error) error {
+	used := n.current()
+	err := send(ctx, used.RPC)
+	switch _, refused := errors.AsType[*refusal](err); {
+	case !used.failedSend.Swap(err != nil) && !refused, err == nil: // one lost reply is no reason to leave the mempool that may have it
+		return err
+	case ctx.Err() != nil:
+		n.passOver(used) // no time is left for a spare
+		return err
+	}
+	for i, spare := range n.all {
+		bounded, cancel := context.WithTimeout(ctx, tipTimeout)
+		takes := spare != used && n.checkChain(bounded, spare) == nil && send(bounded, spare.RPC) == nil
+		if cancel(); takes {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			used.fail()
+			n.turnTo(i)
+			return nil
+		}
+	}
+	return err
 }
 
 // turnTo needs n.mu.
@@ -120,7 +176,7 @@ func (n *nodes) tip(ctx context.Context) (chainTip, error) {
 	defer n.mu.Unlock()
 	n.height = tip.height
 	for i, spare := range n.all {
-		if i != n.inUse && !spare.asking && time.Since(spare.askedAt) >= lookEvery && time.Since(spare.failed) >= failureCounts {
+		if i != n.inUse && !spare.asking && time.Since(spare.askedAt) >= lookEvery && n.mayTakeOver(spare) {
 			spare.asking, spare.askedAt = true, time.Now()
 			go func() {
 				ctx := context.WithoutCancel(ctx)

@@ -103,6 +103,26 @@ func TestTheChainIsFollowedWhileAnyOneNodeKeepsUp(t *testing.T) {
 	}
 }
 
+func TestAFailedCallStrandsNobodyOnASpareThatHasLostItsPeers(t *testing.T) {
+	withNodes(t, func(t *testing.T, source *Source, fakes []*fakeNode) {
+		for height := 6; height < 200; height += 20 { // however often it happens
+			fakes[0].set(height, "dead")
+			follow(t, source, time.Second)
+			require.Equal(t, height > 5+undoBlocks+20, source.nodes.isFarBehind(5), "at %d", height)
+			fakes[0].set(height, "")
+			require.EqualValues(t, height, follow(t, source, 6*time.Second))
+		}
+	})
+}
+
+func TestANodeThatNeverGivesItsBlocksIsTriedEverMoreSeldom(t *testing.T) {
+	withNodes(t, func(t *testing.T, source *Source, fakes []*fakeNode) {
+		fakes[0].set(9, "prunes")
+		follow(t, source, 3*longestRest)
+		require.Equal(t, longestRest, source.nodes.all[0].rest)
+	})
+}
+
 func TestANodeThatHearsOfEachBlockAMomentLateStaysInUse(t *testing.T) {
 	withNodes(t, func(t *testing.T, source *Source, fakes []*fakeNode) {
 		fakes[2].set(5, "hangs")

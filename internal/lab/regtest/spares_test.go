@@ -61,3 +61,16 @@ func TestAProducerLeavesANodeWhoseMempoolItCannotRead(t *testing.T) {
 	require.NoError(t, source.Post(t.Context(), r.bid(0), burnSatoshis))
 	require.Len(t, r.mine().Commitments, 1)
 }
+
+func TestAProducerLeavesANodeThatTakesNoTransactions(t *testing.T) {
+	r := newRig(t)
+	c := r.core()
+	c.answer("sendrawtransaction", "")
+	source := c.withSpare(&r.keys[0])
+	require.Error(t, source.Post(t.Context(), r.bid(0), burnSatoshis))
+	for range 2 {
+		require.NoError(t, source.Post(t.Context(), r.bid(0), burnSatoshis))
+		require.Len(t, r.mine().Commitments, 1)
+	}
+	require.Len(t, c.take("sendrawtransaction"), 2, "it went back to that node")
+}
