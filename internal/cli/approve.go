@@ -97,7 +97,7 @@ func readAsSigner(cmd *cobra.Command, path string) (*service.Config, *service.Ke
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	if err := service.CheckEpoch(cmd.Context(), config, proposal.Follows()); err != nil {
+	if err := service.CheckEpoch(cmd.Context(), config, proposal.Follows(), proposal.Notice); err != nil {
 		return nil, nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	keys, err := service.LoadKeys(service.Signer, config.Key)
