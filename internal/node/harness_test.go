@@ -34,9 +34,10 @@ type cluster struct {
 	standby           *host // a second producer, which runs only if the test starts it
 	baseChain         *simchain.Chain
 
-	mu      sync.Mutex
-	sockets map[ledger.Key]*socket
-	shunned []ledger.Key
+	mu       sync.Mutex
+	sockets  map[ledger.Key]*socket
+	shunned  []ledger.Key
+	unlinked func(a, b ledger.Key) bool // if it is set, it hides links from Connected
 }
 
 // A host is a node's keys and disk, and the node while it runs.
@@ -225,7 +226,9 @@ func (s *socket) Call(ctx context.Context, to ledger.Key, request []byte, _ int)
 func (s *socket) Connected() []ledger.Key {
 	s.cluster.mu.Lock()
 	defer s.cluster.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(s.cluster.sockets)), func(key ledger.Key) bool { return key == s.key })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.cluster.sockets)), func(key ledger.Key) bool {
+		return key == s.key || s.cluster.unlinked != nil && s.cluster.unlinked(s.key, key)
+	})
 }
 
 func (s *socket) Shun(key ledger.Key, _ time.Duration) {

@@ -89,9 +89,6 @@ func TestBelowVersionFourALiarWithALostLockMakesNoRunningNetworkWaitForADeadGate
 
 // Every signer says that it is ready, so the manual allows the restart of any one.
 func TestARestartBesideASignerWithNoLinkToTheGatewayStopsNoReads(t *testing.T) {
-	if knownbug.Expect(t, "too few signers vouch for the gateway") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1, 1, 1)
 		for h, other := range map[*host]*host{c.signers[0]: c.gateway, c.gateway: c.signers[0]} {

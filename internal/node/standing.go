@@ -20,11 +20,13 @@ type surveyor struct {
 	readWaits   chan struct{} // a read has begun to wait for the signers
 	dueSooner   chan struct{} // a message has brought the machine's next step forward
 	paymentCame atomic.Bool
+	movedAt     atomic.Pointer[time.Time] // when blocks last flowed or came, as reportFlow sees it
 	answers     allowance.Table
 	polls       sync.Map // the channel of each call of Attest, by its question
 
 	mu      sync.Mutex
-	machine *standing.Machine // nil at other roles
+	machine *standing.Machine      // nil at other roles
+	relay   *standing.SignersRelay // nil but at a signer
 }
 
 type publishedView struct {
@@ -54,6 +56,8 @@ func (n *Node) openStanding() {
 	if n.config.Role == Gateway {
 		s.readWaits, s.dueSooner = make(chan struct{}, 1), make(chan struct{}, 1)
 		s.machine = standing.New(time.Now(), n.standing, n.gatewayFacts())
+	} else if n.config.Role == Signer {
+		s.relay = standing.NewSignersRelay(n.standing)
 	}
 }
 
@@ -116,11 +120,17 @@ func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	s := &n.surveyor
+	if s.relay != nil {
+		s.mu.Lock()
+		sends := s.relay.Receive(time.Now(), n.chain.Tip(), n.network.Connected, from, message)
+		s.mu.Unlock()
+		n.sendStanding(sends)
+	}
 	if question, ok := message.(*standing.Question); ok {
 		n.answerQuestion(from, question)
 		return nil
 	}
-	s := &n.surveyor
 	if answer, ok := message.(*standing.Answer); s.machine == nil || ok && s.givePoll(from, answer) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package offers
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -34,16 +35,106 @@ func (b *Book) couldSign(ctx context.Context, o *offer) bool {
 	if o.change.Signers != nil && b.isHeldForClocks(ctx) {
 		return false
 	}
-	for _, members := range o.oneOf {
-		asked := make([]ledger.Signer, len(members))
-		for i, m := range members {
-			asked[i] = ledger.Signer{Key: m.Key, Weight: 1}
+	return b.callRoll(ctx, o)
+}
+
+// A word is what one member has said of itself and a switch.
+type word struct {
+	answered, ready bool
+	reach           rollcall.Reach
+}
+
+// A roll has the words of those that an offer waits for.
+type roll struct {
+	*offer
+	links links
+	set   *ledger.SignerSet // that signs after the switch
+	words map[ledger.Key]word
+}
+
+// callRoll asks all at once, since a switch block's pledge waits for the answers, and stops as soon as they are enough.
+func (b *Book) callRoll(ctx context.Context, o *offer) bool {
+	tip := b.Chain.Tip()
+	r := roll{offer: o, links: b.linksFor(tip, o.change), set: cmp.Or(o.next, tip.Signers), words: map[ledger.Key]word{}}
+	asked := map[ledger.Key]ledger.VoteKey{}
+	for _, m := range slices.Concat(o.oneOf...) {
+		asked[m.Key] = ledger.VoteKey{}
+	}
+	for _, key := range r.links.producers {
+		if r.links.newProducers || r.links.producerToGateway {
+			asked[key] = ledger.VoteKey{}
 		}
-		if !b.enoughAreReady(ctx, asked, o.change, func(weight uint64) bool { return weight > 0 }) {
+	}
+	for _, signer := range r.set.Signers {
+		if r.asksSigners() {
+			asked[signer.Key] = signer.VoteKey
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mu sync.Mutex
+	var heard uint64 // which spares a count of all the words at each early one
+	var asking sync.WaitGroup
+	for key, voteKey := range asked {
+		asking.Go(func() {
+			w := b.ask(ctx, ledger.Signer{Key: key, VoteKey: voteKey}, o.change, r.links)
+			mu.Lock()
+			defer mu.Unlock()
+			if i, signs := r.set.Index(key); signs {
+				heard += r.set.Signers[i].Weight
+			}
+			if r.words[key] = w; (!r.asksSigners() || r.set.IsQuorum(heard)) && r.isEnough() {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	if r.isEnough() {
+		return true
+	}
+	b.introduce(o, r.unlinked())
+	return false
+}
+
+func (r *roll) asksSigners() bool { return r.next != nil || r.links.signersToProducer }
+
+func (r *roll) isEnough() bool {
+	for _, members := range r.oneOf {
+		if !slices.ContainsFunc(members, func(m ledger.Member) bool { return r.words[m.Key].ready }) {
 			return false
 		}
 	}
-	return o.next == nil || b.enoughAreReady(ctx, o.next.Signers, o.change, o.next.IsQuorum)
+	if len(r.links.producers) == 0 {
+		return r.hasQuorumFor()
+	}
+	return slices.ContainsFunc(r.links.producers, func(key ledger.Key) bool {
+		w := r.words[key]
+		runs := w.ready || !r.links.newProducers && (w.answered || !r.links.producerToGateway)
+		return runs && r.links.suitProducer(w.reach) && r.hasQuorumFor(key)
+	})
+}
+
+// hasQuorumFor reports whether a quorum could sign the blocks of a producer, if one is given.
+func (r *roll) hasQuorumFor(producer ...ledger.Key) bool {
+	var weight uint64
+	for _, signer := range r.set.Signers {
+		// If the signers and their rules stay, they are no less ready after the switch than before.
+		if w := r.words[signer.Key]; (w.ready || w.answered && r.next == nil) && r.links.suitSigner(w.reach, producer...) {
+			weight += signer.Weight
+		}
+	}
+	return !r.asksSigners() || r.set.IsQuorum(weight)
+}
+
+// unlinked returns the signers and producers that are ready but for their links.
+func (r *roll) unlinked() (keys []ledger.Key) {
+	for key, w := range r.words {
+		_, signs := r.set.Index(key)
+		if w.ready && (signs && !r.links.suitSigner(w.reach, r.links.producers...) || slices.Contains(r.links.producers, key) && !r.links.suitProducer(w.reach)) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // noticeIsFinal reports whether the switch that named those who are joining is final. It goes by the depth on the present
@@ -51,10 +142,6 @@ func (b *Book) couldSign(ctx context.Context, o *offer) bool {
 func (b *Book) noticeIsFinal() bool {
 	switches := b.Chain.Switches()
 	return len(switches) == 0 || b.Tracker.View().Depth(switches[len(switches)-1]) >= ledger.FinalDepth
-}
-
-func (b *Book) enoughAreReady(ctx context.Context, asked []ledger.Signer, change *ledger.Switch, enough func(weight uint64) bool) bool {
-	return holdsOfEnough(ctx, asked, func(ctx context.Context, signer ledger.Signer) bool { return b.IsReadyFor(ctx, signer, change) }, enough)
 }
 
 // holdsOfEnough asks all at once, and stops waiting when the weight of those of whom something holds is enough.
@@ -74,31 +161,36 @@ func holdsOfEnough(ctx context.Context, asked []ledger.Signer, holds func(contex
 	return enough(weight.Load())
 }
 
-// IsReadyFor asks a node whether it follows the chain, knows a switch's rules, and holds its vote key, which is zero in other roles.
+// IsReadyFor asks one signer whether it could carry on after a switch.
 func (b *Book) IsReadyFor(ctx context.Context, signer ledger.Signer, change *ledger.Switch) bool {
+	l := b.linksFor(b.Chain.Tip(), change)
+	w := b.ask(ctx, signer, change, l)
+	return w.ready && l.suitSigner(w.reach, l.producers...)
+}
+
+// ask asks a node whether it follows the chain, knows a switch's rules, and holds its vote key, which is zero in other roles.
+func (b *Book) ask(ctx context.Context, signer ledger.Signer, change *ledger.Switch, l links) (w word) {
 	tip, m, ruleVersion := b.Chain.Tip(), rollcall.Member{Key: signer.Key}, change.Settings.RuleVersion
-	isOutOfReach := make(chan bool, 1) // asked side by side, since a switch block's pledge waits for the answers
-	go func() { isOutOfReach <- change.Signers != nil && b.isOutOfGatewaysReach(ctx, signer.Key) }()
+	var beside sync.WaitGroup
+	if l.signersToProducer || l.producerToGateway {
+		beside.Go(func() { w.reach = b.Roll.AskReach(ctx, signer.Key, l.keys()) })
+	}
 	if ruleVersion != tip.Settings.RuleVersion || m.Key == b.Roll.Self {
 		b.Roll.Ask(ctx, &m)
 	} else if c, err := rollcall.AskCondition(ctx, b.Network, m.Key); err == nil { // one that follows the chain knows its rules
 		m.Condition = c
 	}
-	if <-isOutOfReach {
-		return false
-	}
-	if c := m.Condition; c != nil && c.Fetching > 0 && b.Chain.HasBody(c.Fetching) {
-		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
-	}
+	beside.Wait()
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.BlockInterval())
-	return c != nil && c.UnfitForSwitch(signer.VoteKey, change.Signers != nil) == standing.Ready && c.Height >= tip.Height-min(tip.Height, lag) &&
+	if w.answered = c != nil && ctx.Err() == nil; !w.answered {
+		return w
+	}
+	if c.Fetching > 0 && b.Chain.HasBody(c.Fetching) {
+		return w // those who leave may have the only copies; a block that this signer cannot give holds nothing up
+	}
+	w.ready = c.UnfitForSwitch(signer.VoteKey, change.Signers != nil) == standing.Ready && c.Height >= tip.Height-min(tip.Height, lag) &&
 		(m.Release == nil || m.Release.NewestRules >= ruleVersion)
-}
-
-// isOutOfGatewaysReach reports whether a signer says that it has no listed gateway, though this one has. A set of such signers would
-// vouch for no gateway, so nobody could pay or undo the change. If this signer has none either, they may all be dead, and must be replaceable.
-func (b *Book) isOutOfGatewaysReach(ctx context.Context, key ledger.Key) bool {
-	return key != b.Roll.Self && !b.Roll.Condition().NoGateway && (rollcall.SaysNoGateway(ctx, b.Network, key) || ctx.Err() != nil)
+	return w
 }
 
 // ReportChecked gives the rules a block's verdict. A signer holds its pledge for a switch block back until the next set

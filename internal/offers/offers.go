@@ -64,10 +64,11 @@ type offer struct {
 	oneOf  []ledger.Members  // likewise
 	adds   bool              // it adds members, and so waits until its notice is final
 
-	passedAt time.Time                // when an offer of it was last passed on
-	answered atomic.Bool              // at a signer: the next set could sign, when it was last asked
-	vouched  map[ledger.Key]time.Time // at a producer: when each signer last said so
-	failed   bool                     // at a producer: a turn of its own has ended while its builder had this
+	passedAt     time.Time                // when an offer of it was last passed on
+	introducedAt time.Time                // see introduce
+	answered     atomic.Bool              // at a signer: the next set could sign, when it was last asked
+	vouched      map[ledger.Key]time.Time // at a producer: when each signer last said so
+	failed       bool                     // at a producer: a turn of its own has ended while its builder had this
 }
 
 // waits reports whether the switch needs vouching.
@@ -165,8 +166,7 @@ func (b *Book) Offer(change *ledger.Switch) error {
 func whoMustRun(tip *ledger.Tip, change *ledger.Switch) (set *ledger.SignerSet, oneOf []ledger.Members) {
 	newRules := change.Settings.RuleVersion != tip.Settings.RuleVersion
 	consider := func(now, next ledger.Members) {
-		leaves := func(m ledger.Member) bool { return !next.Has(m.Key) }
-		if len(next) > 0 && (newRules || slices.ContainsFunc(now, leaves)) {
+		if len(next) > 0 && (newRules || loses(now, next)) {
 			oneOf = append(oneOf, next)
 		}
 	}
@@ -238,10 +238,12 @@ func (b *Book) Prompt() (changes []*ledger.Switch) {
 // ToAsk returns the nodes that this signer must stay connected to, in order to ask whether they are ready.
 func (b *Book) ToAsk() (members []peer.Member) {
 	// The next signers must have a listed gateway before the switch, and cannot dial one that does not listen.
-	if isListed := b.Chain.Tip().Settings.Gateways.Has(b.Roll.Self); !b.asks() && (!isListed || !b.isUpToDate()) {
-		return nil
-	}
+	isListed := b.Chain.Tip().Settings.Gateways.Has(b.Roll.Self)
 	for _, o := range b.lookAtOffers() {
+		// A next standing producer dials the next gateways, which cannot know of it yet.
+		if hasPart := isListed || o.change.Settings.Standing.Has(b.Roll.Self); !b.asks() && (!hasPart || !b.isUpToDate()) {
+			continue
+		}
 		if o.next != nil {
 			for _, signer := range o.next.Signers {
 				members = append(members, peer.Member{Key: signer.Key, Address: signer.Address})

@@ -66,6 +66,22 @@ func (b *Book) passOn(o *offer) {
 	}
 }
 
+// introduce sends a switch to next members that lack links. If both ends of a link are new, neither dials until it has the switch.
+func (b *Book) introduce(o *offer, members []ledger.Key) {
+	b.mu.Lock()
+	isDue := len(members) > 0 && time.Since(o.introducedAt) >= passOnEvery
+	if isDue {
+		o.introducedAt = time.Now()
+	}
+	b.mu.Unlock()
+	if isDue {
+		frame := codec.Append([]byte{FrameSwitch}, o.change)
+		for _, key := range members {
+			b.Network.Send(key, peer.Bulk, frame)
+		}
+	}
+}
+
 // ReceiveSwitch takes the body of a FrameSwitch. An error means that no honest peer would have sent it.
 func (b *Book) ReceiveSwitch(body []byte) error {
 	var change ledger.Switch

@@ -7,7 +7,9 @@
 //	release = newest_rule_version:u32 | height:u64 | version:string
 //	condition = phase:u8 | height:u64 | base_height:u64 | time_ms:u64 | base_read:u8 | needs_accounts:u8 | lost_votes:u8 | halted:u8 | disk_full:u8 | vote_key:96 | fetching:u64 | list of awaited:32
 //		| disk_wait_ms:u64 | slowest_disk_ms:u64 | step_ms:u64
-//	reach = no_gateway:u8
+//	reach = no_gateway:u8 | linked:u8 for each key that was asked about
+//
+// A list of up to 512 keys may follow the byte 0x67. Earlier releases ignore it.
 //
 // The phases, from 0, are asking, catching up, sitting out, wary and active. `fetching` is the highest block whose transfers
 // a signer is still fetching, or 0. `awaited` has up to 24 of the members for which its cold start waits.
@@ -47,12 +49,6 @@ func AskCondition(ctx context.Context, network Caller, key ledger.Key) (*standin
 	return condition, codec.Decode(reply, condition)
 }
 
-// SaysNoGateway asks a signer for its Condition's NoGateway. One that does not know the call says nothing.
-func SaysNoGateway(ctx context.Context, network Caller, key ledger.Key) bool {
-	reply, err := network.Call(ctx, key, []byte{frames.CallReach}, maxReportBytes)
-	return err == nil && slices.Equal(reply, []byte{1})
-}
-
 // Member is what a roll call found of one signer or producer.
 type Member struct {
 	Name      string              `json:"name,omitempty"`
@@ -66,6 +62,8 @@ type Member struct {
 	Took      time.Duration       `json:"took_ns,omitempty"`        // to answer
 
 	VoteKey ledger.VoteKey `json:"vote_key,omitzero"` // a signer's, in the set
+
+	NoProducer bool `json:"no_producer,omitempty"` // see FindUnlinked
 
 	DialError    string `json:"dial_error,omitempty"`    // why it is not connected, if that is known
 	OtherVersion bool   `json:"other_version,omitempty"` // it answers, but shares no version of the protocol with this node
@@ -91,10 +89,8 @@ func (r *Roll) Serve(request []byte) (reply []byte, ok bool) {
 		return codec.Encode(new(r.Condition())), true
 	case request[0] == frames.CallApproval:
 		return r.approvalOf(request[1:]), true
-	case request[0] == frames.CallReach && r.Condition().NoGateway:
-		return []byte{1}, true
 	case request[0] == frames.CallReach:
-		return []byte{0}, true
+		return r.serveReach(request[1:]), true
 	}
 	return nil, false
 }

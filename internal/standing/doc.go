@@ -22,4 +22,5 @@ package standing
 //   - A poll, for a proof of the present. The gateway begins at most five a second. Time: one signature is checked for each
 //     signer, and as many again for each gateway that was asked to relay it.
 //   - A relay request. From: anyone, to a listed gateway. Memory: one nonce for each link. The node sends: at most as many
-//     rounds for all askers together as it may begin for itself.
+//     rounds for all askers together as it may begin for itself. A signer takes one only from a listed gateway, and begins at most
+//     eight rounds a second.

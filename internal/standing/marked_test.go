@@ -89,7 +89,7 @@ func TestAPollKeepsOnlyGenuineAnswersThatVouchForTheTip(t *testing.T) {
 func TestAGatewayThatReachesNoQuorumPollsThroughAnother(t *testing.T) {
 	r, nonce := newRig(t, 1, 1), Nonce{1}
 	poll, sends := NewPoll(r.config, r.facts.Tip, []ledger.Key{stranger, helper, r.signers[0]}, nonce)
-	require.Contains(t, sends, Send{[]ledger.Key{helper}, &RelayRequest{nonce}})
+	require.Contains(t, sends, Send{[]ledger.Key{helper, r.signers[0]}, &RelayRequest{nonce}})
 	for _, from := range []ledger.Key{stranger, helper} {
 		require.Nil(t, poll.Quorum(r.facts.Tip))
 		for _, a := range r.signedBy(nonce, vouching(0), 0, 1) {

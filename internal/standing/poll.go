@@ -16,7 +16,8 @@ type Poll struct {
 	allowed map[ledger.Key]int
 }
 
-// NewPoll returns a poll, and the messages that begin it. A gateway that reaches no quorum also asks through other gateways.
+// NewPoll returns a poll, and the messages that begin it. A gateway that reaches no quorum also asks through other
+// gateways, and through signers.
 func NewPoll(config Config, tip *ledger.Tip, connected []ledger.Key, nonce Nonce) (*Poll, []Send) {
 	p := &Poll{config: config, nonce: nonce, answers: map[ledger.Key]*Answer{}, allowed: map[ledger.Key]int{}}
 	var signers, gateways []ledger.Key
@@ -32,10 +33,14 @@ func NewPoll(config Config, tip *ledger.Tip, connected []ledger.Key, nonce Nonce
 	if tip.Signers.IsQuorum(reached) {
 		return p, sends
 	}
-	for _, helper := range gateways {
+	helpers := gateways
+	if tip.Settings.Gateways.Has(config.Self) {
+		helpers = append(helpers, someFrom(signers, int(nonce[0]))...)
+	}
+	for _, helper := range helpers {
 		p.allowed[helper] = len(tip.Signers.Signers)
 	}
-	return p, append(sends, Send{gateways, &RelayRequest{nonce}})
+	return p, append(sends, Send{helpers, &RelayRequest{nonce}})
 }
 
 // Hear takes a signed answer from whoever gave it or passed it on. It checks the signature, or one liar could spoil the proof.

@@ -27,6 +27,8 @@ const (
 	BaseUnread         Reason = "base_unread"
 	NeedsAccounts      Reason = "needs_accounts"
 	Settling           Reason = "settling"
+	NoProducer         Reason = "no_producer"
+	NoBlocks           Reason = "no_blocks"
 )
 
 // Unready says why a gateway's wallets would do better at another.
@@ -50,6 +52,8 @@ type Own struct {
 	LacksHistory   bool
 	Settling       bool // it has caught up, and has yet to follow a window of blocks
 	LacksBase      bool // a gateway has yet to read the base block that the signers had when it started
+	NoProducer     bool // blocks flow, and this signer has a link to no producer
+	NoBlocks       bool // it has long had no new block
 	BadCertificate bool // wallets refuse a gateway's TLS certificate for its dates
 }
 
@@ -70,6 +74,10 @@ func (o Own) Unready(now time.Time) Reason {
 		return WrongVoteKey
 	case o.DiskFull:
 		return DiskFull
+	case o.NoProducer:
+		return NoProducer
+	case o.NoBlocks && o.View == nil: // in a stall, no other gateway would do better
+		return NoBlocks
 	case o.LacksHistory:
 		return HistoryGap
 	case o.Settling:

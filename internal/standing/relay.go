@@ -39,12 +39,45 @@ func (m *Machine) takeRelayRequest(from ledger.Key, request *RelayRequest) {
 }
 
 func (m *Machine) askForOthers(now time.Time) []Send {
-	r, signers := &m.relay, m.facts.Tip.Signers
+	return m.relay.ask(now, m.facts.Tip.Signers, 0, func() []ledger.Key { return m.facts.Connected })
+}
+
+// signersRelayGap keeps a signer's questions within what other signers answer it.
+const signersRelayGap = 125 * time.Millisecond
+
+// A SignersRelay puts the questions of listed gateways to the other signers. No gateway may have a link to one of those, and its
+// word is needed as soon as another signer restarts. It needs no timer, since a gateway that waits keeps asking.
+// It is not safe for concurrent use.
+type SignersRelay struct {
+	config Config
+	relay  relay
+}
+
+// NewSignersRelay returns one with nothing to do.
+func NewSignersRelay(config Config) *SignersRelay { return &SignersRelay{config, newRelay()} }
+
+// Receive takes any message of this package's.
+func (s *SignersRelay) Receive(now time.Time, tip *ledger.Tip, connected func() []ledger.Key, from ledger.Key, message Message) []Send {
+	switch message := message.(type) {
+	case *RelayRequest:
+		if s.config.Knows(tip, from) {
+			s.relay.waiting[from] = message.Nonce
+		}
+	case *Answer:
+		if message.Signed != nil && message.Signed.Signer == from {
+			return s.relay.passOn(from, message)
+		}
+	}
+	return s.relay.ask(now, tip.Signers, signersRelayGap, connected)
+}
+
+// ask begins a round for one of the gateways that wait, if that is due.
+func (r *relay) ask(now time.Time, signers *ledger.SignerSet, leastGap time.Duration, connected func() []ledger.Key) []Send {
 	r.errands = slices.DeleteFunc(r.errands, func(e errand) bool { return now.Sub(e.askedAt) > roundLife })
-	if len(r.waiting) == 0 || now.Sub(r.askedAt) < roundGap(signers) {
+	if len(r.waiting) == 0 || now.Sub(r.askedAt) < roundGap(signers) || now.Sub(r.askedAt) < leastGap {
 		return nil
 	}
-	asker, found := r.next(now, m.facts.Connected)
+	asker, found := r.next(now, connected())
 	if !found {
 		clear(r.waiting) // they have all gone
 		return nil

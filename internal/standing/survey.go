@@ -32,11 +32,12 @@ type survey struct {
 	heardAt map[ledger.Key]time.Time // when each signer last answered, itself and caught up
 	fitAt   map[ledger.Key]time.Time // when it last said, by any route, that it can vote
 
-	askedAt      time.Time // when the signers were last asked
-	wantedAt     time.Time // when a read last began to wait
-	hurried      bool      // no round has begun since then
-	paymentWaits bool      // for a round, which it needs only by the time that its block comes
-	helper       int       // counts the RelayRequests, to send them in turn
+	askedAt       time.Time // when the signers were last asked
+	wantedAt      time.Time // when a read last began to wait
+	hurried       bool      // no round has begun since then
+	paymentWaits  bool      // for a round, which it needs only by the time that its block comes
+	helper        int       // counts the RelayRequests, to send them in turn
+	helpingSigner int       // likewise, those to signers
 }
 
 type round struct {
@@ -104,7 +105,7 @@ func (m *Machine) ask(now time.Time, allSigners bool, isDue func(peer ledger.Key
 	if allSigners {
 		s.askedAt, s.hurried, s.paymentWaits = now, false, false
 		if m.needsHelp(now) {
-			helpers = s.nextHelpers(gateways)
+			helpers = append(s.nextHelpers(gateways), m.signersToHelp(now)...)
 		}
 	}
 	if len(asked)+len(helpers) == 0 {
@@ -130,11 +131,41 @@ func (m *Machine) ask(now time.Time, allSigners bool, isDue func(peer ledger.Key
 func (m *Machine) needsHelp(now time.Time) bool {
 	signers, heard := m.facts.Tip.Signers, uint64(0)
 	for _, signer := range signers.Signers {
-		if now.Sub(m.survey.heardAt[signer.Key]) < 2*roundEvery {
+		if m.survey.hears(now, signer.Key) {
 			heard += signer.Weight
 		}
 	}
 	return !signers.IsQuorum(heard) || heard < signers.Total() && !isWithin(now, m.view.VouchedAt, MaxStaleness/2)
+}
+
+// signersToHelp returns the signers through which a listed gateway asks too, in turn, while it hears no quorum. The other
+// gateways may lack the same links, or there may be none.
+func (m *Machine) signersToHelp(now time.Time) []ledger.Key {
+	s, tip := &m.survey, m.facts.Tip
+	var heard []ledger.Key
+	var weight uint64
+	for _, signer := range tip.Signers.Signers {
+		if s.hears(now, signer.Key) {
+			heard, weight = append(heard, signer.Key), weight+signer.Weight
+		}
+	}
+	if tip.Signers.IsQuorum(weight) || !tip.Settings.Gateways.Has(m.config.Self) {
+		return nil
+	}
+	s.helpingSigner += leastHelpers
+	return someFrom(heard, s.helpingSigner)
+}
+
+// someFrom returns up to leastHelpers keys from a place on, going round.
+func someFrom(keys []ledger.Key, place int) (some []ledger.Key) {
+	for i := range min(len(keys), leastHelpers) {
+		some = append(some, keys[(place+i)%len(keys)])
+	}
+	return some
+}
+
+func (s *survey) hears(now time.Time, signer ledger.Key) bool {
+	return now.Sub(s.heardAt[signer]) < 2*roundEvery
 }
 
 func (s *survey) nextHelpers(gateways []ledger.Key) (helpers []ledger.Key) {

@@ -111,7 +111,7 @@ func TestAGatewayOutOfTouchAsksOnlyThoseItKnows(t *testing.T) {
 
 	r.facts.CaughtUp, r.facts.Contact = true, Contact{}
 	require.Equal(t, map[ledger.Key]int{honest: 2, helper: 5, silent: 10}, askedInASecond(), "a peer is asked until it answers")
-	require.Equal(t, map[ledger.Key]int{helper: 2}, r.askedThrough, "under a quorum answers")
+	require.Equal(t, map[ledger.Key]int{helper: 2, honest: 2}, r.askedThrough, "under a quorum answers")
 	require.False(t, r.view.CutOff)
 
 	delete(r.reports, honest)

@@ -73,7 +73,7 @@ type Checkup struct {
 // own gathers what decides whether a node is ready. It looks at the causes, since their alarms come a moment later.
 func (s *service) own(n *node.Node) standing.Own {
 	own := standing.Own{Condition: n.Condition(), LacksVoteKey: n.LacksVoteKey(), LacksHistory: n.LacksHistory() || n.Alarms().Raised(alarm.HistoryGap)}
-	own.Settling = n.IsSettling()
+	own.Settling, own.NoProducer, own.NoBlocks = n.IsSettling(), n.HasNoProducer(), n.HasNoBlocks()
 	if g := s.gateway.Load(); g != nil {
 		own.View, _ = n.Standing()
 		own.LacksBase = g.WaitsForBase()
