@@ -29,6 +29,8 @@ package votes
 // were lost, and 2 by `--without-witness`. Both last until the signer has caught up. After an accepted loss, votes of its
 // own up to the height `excused` no longer count as lost.
 //
+// `journal.kept` and `guard.kept` are hard links to those two, made at each start: see kept.go.
+//
 // A third register, `chain`, holds the chain id. Once a vote has been cast, a node with another genesis refuses the folder.
 // If `chain` is missing or damaged, it is written again.
 //

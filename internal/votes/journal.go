@@ -75,6 +75,9 @@ func Recreate(disk vfs.FS, dir string, key ledger.Key, record []byte) (*Journal,
 	if err := makeDir(disk, dir); err != nil {
 		return nil, err
 	}
+	if err := dropKept(disk, dir); err != nil { // they would miss the votes to come
+		return nil, err
+	}
 	// The journal goes first. A crash between the two files then leaves a
 	// record of the loss, never a journal that looks complete beside a blank guard.
 	if err := register.Create(disk, disk.PathJoin(dir, fileName), capacityBytes, append(key[:], record...)); err != nil {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	fileName  = "guard"
+	// FileName is that of the guard's file in its folder.
+	FileName = "guard"
 	markBytes = 8 + len(ledger.Hash{}) // a height that was signed, and its hash
 	// The file has a mark for each block that was signed in the last window of heights, the highest first. A signer signs several
 	// before any has a certificate. If the votes are lost in a crash, it must be able to give them all again. Where that
@@ -55,7 +56,7 @@ type Block struct {
 // Create makes the file of a guard that has signed nothing. It is for package
 // votes, which knows when that is safe.
 func Create(disk vfs.FS, dir string) error {
-	return register.Create(disk, disk.PathJoin(dir, fileName), fileBytes, make([]byte, markBytes))
+	return register.Create(disk, disk.PathJoin(dir, FileName), fileBytes, make([]byte, markBytes))
 }
 
 // Check reports whether Open would succeed.
@@ -67,10 +68,25 @@ func Check(disk vfs.FS, dir string) error {
 	return g.Close()
 }
 
+// HighestIn returns the highest block that a guard's file has signed, and writes nothing. A copy gives register.ErrLost.
+func HighestIn(disk vfs.FS, path string) (uint64, error) {
+	value, isCopy, err := register.Peek(disk, path, fileBytes)
+	if err != nil {
+		return 0, err
+	} else if isCopy {
+		return 0, fmt.Errorf("%s %w: it is a copy", path, register.ErrLost)
+	}
+	marks, err := decode(path, value)
+	if err != nil {
+		return 0, err
+	}
+	return marks[0].Height, nil
+}
+
 // Open never creates the file. If that is missing, damaged or visibly a copy,
 // the error is register.ErrLost.
 func Open(disk vfs.FS, dir string, chainID ledger.Hash, secret *ledger.VoteSecret) (*Guard, error) {
-	path := disk.PathJoin(dir, fileName)
+	path := disk.PathJoin(dir, FileName)
 	r, value, err := register.Open(disk, path, fileBytes)
 	if err != nil {
 		return nil, err

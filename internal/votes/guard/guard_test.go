@@ -81,7 +81,7 @@ func TestEachRefusalStandsAlone(t *testing.T) {
 	fault.On()
 	require.ErrorIs(t, sign(6, ledger.Hash{1}), errorfs.ErrInjected)
 
-	require.NoError(t, register.Create(disk, "/"+fileName, markBytes, []byte("short")))
+	require.NoError(t, register.Create(disk, "/"+FileName, markBytes, []byte("short")))
 	require.ErrorIs(t, Check(disk, "/"), register.ErrLost)
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Last returns the last block that a stopped signer has signed. It reads a copy too, since nothing is signed by it.
 func Last(disk vfs.FS, dir string) (height uint64, hash ledger.Hash, isCopy bool, err error) {
-	path := disk.PathJoin(dir, fileName)
+	path := disk.PathJoin(dir, FileName)
 	value, isCopy, err := register.Peek(disk, path, fileBytes)
 	if err != nil {
 		return 0, hash, false, err
