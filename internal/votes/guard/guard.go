@@ -19,7 +19,7 @@ import (
 
 const (
 	// FileName is that of the guard's file in its folder.
-	FileName = "guard"
+	FileName  = "guard"
 	markBytes = 8 + len(ledger.Hash{}) // a height that was signed, and its hash
 	// The file has a mark for each block that was signed in the last window of heights, the highest first. A signer signs several
 	// before any has a certificate. If the votes are lost in a crash, it must be able to give them all again. Where that
