@@ -6,12 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -110,7 +112,7 @@ func reportStale(stale *api.Stale) *staleReport {
 	return &staleReport{stale.Height, stale.Age.Milliseconds()}
 }
 
-// findOutage says why payments are not being confirmed, or nothing if they are. It calls blocks stopped at the
+// findOutage says why payments are not being confirmed or settled, or nothing if they are. It calls blocks stopped at the
 // same age as the alert QuillwayBlocksStopped, which a hand-off does not reach.
 func findOutage(s *api.Status, isStale bool, age, interval time.Duration) string {
 	switch {
@@ -124,6 +126,8 @@ func findOutage(s *api.Status, isStale bool, age, interval time.Duration) string
 	case isStale:
 		return "too few signers vouch for the gateways that answered, so they refuse to show balances, and the chain may have gone on without them. " +
 			"An operator can find the cause with `quillway doctor`"
+	case slices.ContainsFunc(s.Alarms, func(a api.Alarm) bool { return a.Kind == string(finality.FinalityLags) }):
+		return "payments are confirmed, but their statuses have fallen behind the base chain. An operator can find the cause with `quillway doctor`"
 	}
 	return ""
 }

@@ -113,7 +113,8 @@ func (a *auditor) mayBeBehind() error {
 
 // LastBooks returns the books from which a new network can be founded, unless a later block may have been confirmed.
 // Evidence of a fork is no obstacle once the operators have settled it, since the
-// liars may then refuse to be removed, and a new network is all that remains.
+// liars may then refuse to be removed, and a new network is all that remains. Nor is a ref that was paid twice, which any
+// account can bring about, and which leaves the books right.
 func (r *Report) LastBooks() (Books, error) {
 	const fromDisks = "`quillway last-balances` gets them from the nodes' disks"
 	switch {

@@ -162,16 +162,14 @@ func (w *refWindow) hasLapsed(t *transfer, sender holding) bool {
 	return t.nonce < sender.nonce() && (t.since == 0 || t.since < w.floor)
 }
 
-// countRef follows a ref transfer that the rules allow. Anyone can sign a false claim and pay twice, at their own cost. So
-// that is a violation only in a lab, where all the wallets are this project's.
+// countRef follows a ref transfer that the rules allow. They allow a ref to be paid twice on a false claim, but that is as likely
+// to be a wallet's bug as a liar's choice, so somebody must look.
 func (a *auditor) countRef(t *transfer, height, lastUsed uint64) {
 	const repeats = "transfer %s in block %d has the ref %x of %s, which block %d had used, so its claim was false"
 	switch {
-	case a.fails(CheckOnce, lastUsed == 0) && a.Lab != nil:
+	case a.fails(CheckOnce, lastUsed == 0):
 		a.refs.Repeated++
 		a.violate(CheckOnce, repeats, t.id, height, t.ref, t.from.Address(), lastUsed)
-	case lastUsed != 0:
-		a.refs.Repeated++
 	case t.closes():
 		a.refs.Closed++
 	default:

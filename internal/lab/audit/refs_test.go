@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -67,23 +66,20 @@ func TestTheAuditAndTheNodesAgreeOnEveryRefAndEveryRoot(t *testing.T) {
 		b.seal(taken, b.draft.Settings())
 	}
 	report := b.audit()
-	require.NoError(t, report.Err())
+	require.EqualValues(t, report.Refs.Repeated, violations(report.Failed), "only the false claims fail it: %v", report.Err())
 	require.Greater(t, len(refused), 50)
 	require.True(t, report.Refs.Paid > 20 && report.Refs.Closed > 0 && report.Refs.Repeated > 0, "%+v", report.Refs)
 }
 
-func TestARefThatIsPaidAgainByAFalseClaimIsCountedAndFailsALab(t *testing.T) {
+func TestARefThatIsPaidAgainByAFalseClaimFailsTheAudit(t *testing.T) {
 	b := newBazaar(t)
 	b.shrinkWindow(ledger.RefWindow{Blocks: 1})
 	b.confirm(b.byRef(0, 1, 0, 0), b.byRef(1, 1, 0, 0), b.byRef(0, 2, 0, 1, asClose))
 	b.confirm()
 	b.confirm(b.byRef(0, 1, 2, 3))
 	report := b.audit()
-	require.NoError(t, report.Err())
+	require.ErrorContains(t, report.Err(), "its claim was false")
 	require.Equal(t, Refs{Paid: 2, Closed: 1, Repeated: 1}, report.Refs)
-
-	b.lab = func(context.Context) (*LabRecord, error) { return new(LabRecord), nil }
-	require.ErrorContains(t, b.audit().Err(), "its claim was false")
 }
 
 func TestTheAuditHoldsABlockToItsDeadlinesAndACloseToTheLeastFee(t *testing.T) {

@@ -216,7 +216,7 @@ func (a *auditor) report() *Report {
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
 		Alarms: slices.Sorted(maps.Keys(a.alarms)), Totals: a.totals, Refs: a.refs, InBulk: a.inBulk, Kinds: map[ledger.TransferKind]uint64{},
 		Height: a.chain.height(), Transfers: a.chain.places.size(), LastConfirmedHeight: a.said.lastConfirmed.Load(),
-		Replayed: a.chain.state != nil, books: a.books(), behind: a.mayBeBehind(), isSound: a.isSettled && violations(a.failed) == a.provenLies,
+		Replayed: a.chain.state != nil, books: a.books(), behind: a.mayBeBehind(), isSound: a.isSettled && violations(a.failed) == a.provenLies+a.failed[CheckOnce],
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
 	}
 	for kind, count := range a.kinds {
