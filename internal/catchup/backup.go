@@ -11,8 +11,8 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// A Backup has blocks that outlive a node's data: a keeper's bucket, or the newest blocks beside a signer's votes. While the
-// chain is behind it, the node asks it as it would one more peer, believes it no more than a peer, and answers others from it.
+// A Backup has blocks that outlive a node's data: a keeper's bucket, or the newest blocks beside a signer's votes. For
+// whatever the chain lacks, the node asks it as it would one more peer, believes it no more than a peer, and answers others from it.
 type Backup interface {
 	// Top is the height of the newest block that it seems to have. It never waits.
 	Top() uint64
@@ -53,8 +53,8 @@ func (s *Syncer) call(ctx context.Context, to ledger.Key, r request) ([]byte, er
 func (s *Syncer) mayBeInBackup(r request) bool {
 	top, helps := s.backupClaim()
 	switch r.kind {
-	case kindHeads, kindRun:
-		return helps && r.height <= top
+	case kindHeads, kindRun: // a snapshot may have taken the chain past blocks that nothing else has
+		return s.backup != nil && r.height <= top
 	case kindTrace, kindLink: // a keeper that came back from its bucket has skipped heads that no other node has either
 		return s.backup != nil && r.height <= top && (helps || s.chain.FirstHead() > max(min(r.height, r.number), 1))
 	case kindPiece:
@@ -189,6 +189,8 @@ func (s *Syncer) isInBackup(o offer) bool {
 // A BlockLog has some certified blocks on this machine's disk. Its methods return nil for what it lacks.
 type BlockLog interface {
 	Top() uint64
+	// Oldest is a height below which it has no block, or 0 if it has none.
+	Oldest() uint64
 	Signed(height uint64) *ledger.Signed
 	Block(height uint64, hash ledger.Hash) *ledger.Block
 }
@@ -199,6 +201,14 @@ func OnDisk(log BlockLog) Backup { return &diskBackup{BlockLog: log} }
 type diskBackup struct {
 	BlockLog
 	runs runCache
+}
+
+// ownLog returns a signer's copies beside its votes, or nil.
+func (s *Syncer) ownLog() BlockLog {
+	if d, isOnDisk := s.backup.(*diskBackup); isOnDisk {
+		return d.BlockLog
+	}
+	return nil
 }
 
 func (d *diskBackup) Heads(_ context.Context, heights chain.Span) []*ledger.Signed {

@@ -34,6 +34,23 @@ func (s *Syncer) hasNoRoom() bool {
 	return room == chain.Spent || room == chain.Full && !keepsUp && (s.gatewaysChange == nil || !s.gatewaysChange())
 }
 
+// hasRoomForOld reports whether a signer may fetch more of the history that it skipped, of which it has so many bytes already.
+// That never takes the room that it needs in order to vote: it leaves as much for new blocks, besides twice the reserve.
+func (s *Syncer) hasRoomForOld(takenBytes uint64) bool {
+	free, total := s.chain.DiskSpace()
+	reserve := s.chain.Reserve(total)
+	return reserve == 0 || free >= 2*reserve+takenBytes
+}
+
+// fetchedOld returns the bytes of the old blocks that a signer has fetched since the keepers last took any.
+func (s *Syncer) fetchedOld() uint64 {
+	h := &s.hold
+	if released := s.chain.Released(); released > h.fetchedAt {
+		h.fetchedBytes, h.fetchedAt = 0, released
+	}
+	return h.fetchedBytes
+}
+
 func (s *Syncer) switchIsAhead() bool {
 	return s.scouting.head != nil && s.scouting.head.Switch != nil && s.scouting.head.Height > s.chain.Tip().Height && s.tracker.Admits(s.scouting.head.Height, s.scouting.head.Hash)
 }

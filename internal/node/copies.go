@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/internal/votes/locked"
@@ -31,9 +33,18 @@ func (n *Node) openRecent() (err error) {
 // keepRecent saves what no later block has taken along, and drops old copies. An earlier release's go once the lock that this
 // node started with is well below the tip.
 func (n *Node) keepRecent(ctx context.Context) error {
+	var nextLook time.Time
 	for hasOldCopies := true; ; {
-		changed := n.chain.Changed()
-		if isCaughtUp(n.rules()) && !n.lacksRoom() {
+		changed, awaitsKeepers := n.chain.Changed(), n.config.holdsForGateways() && !n.syncer.Holdup().NoKeeper
+		n.recent.SetAwaitsKeepers(awaitsKeepers)
+		if time.Now().After(nextLook) {
+			nextLook = n.watchRecent(awaitsKeepers)
+		}
+		if n.lacksRoom() { // the copies may be what takes it
+			if err := n.recent.Trim(); err != nil {
+				return fmt.Errorf("dropping old blocks from the folder votes: %w", err)
+			}
+		} else if isCaughtUp(n.rules()) {
 			if err := n.recent.Save(); err != nil {
 				return fmt.Errorf("copying a block to the folder votes: %w", err)
 			}
@@ -44,12 +55,28 @@ func (n *Node) keepRecent(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+		case <-time.After(diskCheckInterval):
 		case <-ctx.Done():
 		}
 		if !wait.For(ctx, certificateDelay) {
 			return nil
 		}
 	}
+}
+
+// watchRecent raises an alarm well before the folder votes drops a block that no bucket has. It returns when to look again.
+func (n *Node) watchRecent(awaitsKeepers bool) (next time.Time) {
+	const restsPerLook = 100
+	began, first := time.Now(), max(n.syncer.InSomeBucketBelow(), n.chain.Released(), 1)
+	// Keepers that work lack only the newest segments.
+	if awaitsKeepers && first+2*archive.SegmentBlocks < n.recent.Top() && n.recent.IsShortOfRoom(first) {
+		n.alarms.Raise(alarm.VotesFilling, fmt.Sprintf("no keeper has the blocks from %d on in its bucket, and their copies take over half of the room for "+
+			"this signer's votes; once that is full it drops the oldest, which are lost if every node then loses its data: "+
+			"mend a keeper's bucket, or give the folder votes more disk", first))
+	} else {
+		n.alarms.Clear(alarm.VotesFilling)
+	}
+	return began.Add(restsPerLook * time.Since(began))
 }
 
 // keepLocked copies the block of a new lock, and its unsigned ancestors. A signer with no room tries no copy, since the chain has

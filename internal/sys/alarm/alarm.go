@@ -25,6 +25,7 @@ const (
 	BaseWentBack   Kind = "base_went_back"  // the base role has lost blocks, so nothing is anchored
 	HistoryGap     Kind = "history_gap"     // a node lacks some blocks' transfers that it should keep
 	DiskFull       Kind = "disk_full"       // a signer has room only for a change of signers or settings
+	VotesFilling   Kind = "votes_filling"   // a signer will soon have no room beside its votes for blocks that are in no bucket
 	NoProgress     Kind = "no_progress"     // a call to the disk, or a step of the rules, does not return
 	ArchiveFailing Kind = "archive_failing" // the bucket cannot be read or written
 	ArchiveDamaged Kind = "archive_damaged" // the bucket has lost or changed something
@@ -55,7 +56,7 @@ type condition struct {
 // NewBoard returns an empty Board. Either argument may be nil.
 func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
 	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]condition{}}
-	for _, kind := range []Kind{FutureTip, BlockWithheld, WrongVoteKey, StartBlocked, BaseWentBack, HistoryGap, DiskFull, NoProgress, ArchiveFailing, ArchiveDamaged, CertificateInvalid} {
+	for _, kind := range []Kind{FutureTip, BlockWithheld, WrongVoteKey, StartBlocked, BaseWentBack, HistoryGap, DiskFull, VotesFilling, NoProgress, ArchiveFailing, ArchiveDamaged, CertificateInvalid} {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "quillway_alarm", Help: "1 while an alarm of this kind is raised.", ConstLabels: prometheus.Labels{"kind": string(kind)},
 		}, func() float64 {

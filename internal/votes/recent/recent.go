@@ -59,7 +59,10 @@ type Log struct {
 	records *store.Log
 	top     atomic.Uint64
 	trimmed atomic.Uint64 // the file of the tip when Save last dropped old ones
+	oldest  atomic.Uint64 // see Oldest; 0 until it is looked up again
 	begun   sync.WaitGroup
+
+	hasNoKeepers atomic.Bool
 
 	mu     wait.Mutex
 	copies map[ledger.Hash]blockCopy // above given, or not yet saved
@@ -197,7 +200,7 @@ func (l *Log) has(height uint64, hash ledger.Hash) bool {
 // It also drops old blocks, which no lock then waits for. An error is the disk's.
 func (l *Log) Save() error {
 	if tip := l.chain.Tip(); l.trimmed.Swap(tip.Height/blocksPerFile) != tip.Height/blocksPerFile {
-		if err := l.trim(tip); err != nil {
+		if err := l.Trim(); err != nil {
 			return err
 		}
 	}
@@ -223,7 +226,7 @@ func (l *Log) give(unsigned []*ledger.Block, parts uint64) error {
 	tip := l.chain.Tip()
 	var blocks []*ledger.Block
 	var heads []*ledger.Signed
-	for height := max(l.given, tip.Height-min(tip.Height, lookBack*tip.Window())) + 1; height <= tip.Height; height++ {
+	for height := max(l.given, lookBackFrom(tip)) + 1; height <= tip.Height; height++ {
 		signed, err := l.chain.Signed(height)
 		if err != nil { // a snapshot skipped it
 			continue
@@ -245,7 +248,7 @@ func (l *Log) give(unsigned []*ledger.Block, parts uint64) error {
 	records, end, bytes := recordsOf(blocks, heads, l.end)
 	if len(records) == 0 {
 		return nil
-	} else if err := l.makeRoom(tip, bytes, parts); err != nil {
+	} else if err := l.makeRoom(bytes, parts); err != nil {
 		return err
 	}
 	w := &write{given: tip.Height, done: make(chan struct{})}

@@ -1,6 +1,7 @@
 package recent
 
 import (
+	"cmp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -96,10 +96,37 @@ func (d smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	return usage, err
 }
 
-func TestADeadBucketLeavesMostOfTheDiskFreeAndTheNewestBlocksSaved(t *testing.T) {
+func TestADeadBucketLetsTheLogUseItsRoomAndIsToldOfLongBeforeABlockGoes(t *testing.T) {
 	disk, c := smallDisk{vfs.NewMem(), 8 << 20}, chainOf(100)
 	l, err := Open(disk, "votes", c)
 	require.NoError(t, err)
+	var toldAt, droppedAt uint64
+	for height := uint64(50); height <= 800; height += 10 {
+		c.growTo(t, l, height)
+		usage, err := disk.GetDiskUsage(l.dir)
+		require.NoError(t, err)
+		require.Greater(t, usage.AvailBytes, disk.bytes/5, "the chain may share the disk")
+		require.True(t, c.isIn(l, height) && c.isIn(l, height-40))
+		require.True(t, c.isIn(l, 1) || usage.AvailBytes < disk.bytes*2/5, "a block went with %d bytes free", usage.AvailBytes)
+		require.False(t, l.IsShortOfRoom(height-40), "a keeper has all but those")
+		if l.IsShortOfRoom(1) {
+			toldAt = cmp.Or(toldAt, height)
+		} else {
+			require.Zero(t, toldAt)
+		}
+		if !c.isIn(l, 1) {
+			droppedAt = cmp.Or(droppedAt, height)
+		}
+	}
+	require.NotZero(t, toldAt)
+	require.Less(t, toldAt, droppedAt*3/5)
+}
+
+func TestADeadBucketLeavesMostOfTheDiskFreeIfNoKeeperIsAwaited(t *testing.T) {
+	disk, c := smallDisk{vfs.NewMem(), 8 << 20}, chainOf(100)
+	l, err := Open(disk, "votes", c)
+	require.NoError(t, err)
+	l.SetAwaitsKeepers(false)
 	for height := uint64(50); height <= 600; height += 50 {
 		c.growTo(t, l, height)
 		usage, err := disk.GetDiskUsage(l.dir)
@@ -198,15 +225,10 @@ func TestALockSavesTheCertificatesThatNoBlockHasTakenAlong(t *testing.T) {
 }
 
 func TestTheVotesCoverADeadBucketForAQuarterOfAnHourOfEmptyQuickBlocks(t *testing.T) {
-	if knownbug.Expect(t, "the first block is gone") {
-		return
-	}
 	const blocksInAMinute = 1200
 	c := &fakeChain{isQuick: true}
 	l, err := Open(vfs.NewMem(), "votes", c)
 	require.NoError(t, err)
-	c.growTo(t, l, 13*blocksInAMinute)
-	require.True(t, c.isIn(l, 1))
 	c.growTo(t, l, 15*blocksInAMinute)
 	require.True(t, c.isIn(l, 1), "the first block is gone")
 }
