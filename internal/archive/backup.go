@@ -44,12 +44,17 @@ const cachedRecords = 256
 // A Backup reads a bucket for a chain that may be behind it, and writes nothing. It finds each segment by its name, so no
 // hole hides a later one. It takes any key's manifests, since such a chain cannot know which gateways were listed later.
 // So its caller must check all that it gives, as it would a peer's answers. It is safe for concurrent use.
+//
+// Restores, the last balances and Verify all read through it, so they agree on what a bucket has.
 type Backup struct {
 	archive *Archive // that trusts anyone, has no chain, and is never run
 
 	tail      atomic.Pointer[tail] // nil until the bucket has been listed
 	end       atomic.Uint64        // of the segments, if they went beyond the tail
+	sealed    atomic.Uint64        // the segments are known to go on to just below this height
+	noted     uint64               // the height in the note of its end, once it is Open
 	snapshots atomic.Pointer[[]savedSnapshot]
+	listing   snapshotListing
 	records   *lru.Cache[string, []blockRecord] // by the name of a segment's folder or a tail object
 }
 
@@ -61,7 +66,7 @@ func NewBackup(in bucket.Bucket, genesis *ledger.Genesis) *Backup {
 func newBackup(in *bucket.Limited, genesis *ledger.Genesis) *Backup {
 	nobody := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // it signs nothing
 	b := &Backup{archive: newArchive(Config{Genesis: genesis, Key: nobody}, in)}
-	b.archive.trustsAnyone = true
+	b.archive.trustsAnyone, b.listing.spent = true, map[string]bool{}
 	b.snapshots.Store(new([]savedSnapshot))
 	b.records, _ = lru.New[string, []blockRecord](cachedRecords) // only a size of zero is an error
 	return b
@@ -70,37 +75,53 @@ func newBackup(in *bucket.Limited, genesis *ledger.Genesis) *Backup {
 // Backup is the archive's own bucket, as a chain that is behind it sees it. Run keeps it fresh.
 func (a *Archive) Backup() *Backup { return a.backup }
 
-// Refresh learns how far the bucket goes, and which snapshots it has.
+// Refresh learns how far the bucket goes, and the first time which snapshots it has. Later the snapshots' writer sees to those.
 func (b *Backup) Refresh(ctx context.Context) error {
-	b.records.Purge()         // a segment may have been mended or replaced
-	if b.tail.Load() == nil { // later the snapshots' writer sees to these
-		if err := b.archive.checkGenesis(ctx); err != nil && !errors.Is(err, ErrDamaged) {
-			return err
-		}
-		if _, err := b.listSnapshots(ctx); err != nil {
-			return err
-		}
-	}
-	t, err := b.listTail(ctx)
-	if err == nil && b.tail.Load() == nil {
-		err = b.lookBeyond(ctx, t)
-	}
-	if err == nil {
-		b.tail.Store(t)
-	}
+	_, err := b.refresh(ctx)
 	return err
 }
 
-// Top returns the height of the newest block that the bucket seems to have.
-func (b *Backup) Top() uint64 {
+// refresh also says why the snapshots could not be listed, which keeps nobody from the blocks.
+func (b *Backup) refresh(ctx context.Context) (unlisted, _ error) {
+	b.records.Purge() // a segment may have been mended or replaced
+	isFirst := !b.IsListed()
+	if isFirst {
+		if err := b.archive.checkGenesis(ctx); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, bucket.ErrUnreadable) {
+			return nil, err
+		}
+	}
+	t, err := b.listTail(ctx)
+	if err == nil && isFirst {
+		err = b.lookBeyond(ctx, t)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isFirst {
+		_, unlisted = b.listSnapshots(ctx, max(t.newest.Height, b.end.Load()))
+	}
+	b.tail.Store(t)
+	return unlisted, nil
+}
+
+// lastBlock returns the height of the newest block that seems to be in a segment or in the tail.
+func (b *Backup) lastBlock() uint64 {
 	newest, _ := b.Newest()
 	return max(max(b.end.Load(), 1)-1, newest.Height)
+}
+
+// Top returns the height of the newest block that the bucket seems to have, or to have the accounts after.
+func (b *Backup) Top() uint64 {
+	if saved := *b.snapshots.Load(); len(saved) > 0 {
+		return max(b.lastBlock(), saved[0].Height)
+	}
+	return b.lastBlock()
 }
 
 // Reached returns the height of the newest block that the bucket's writer is known to have had. Whoever begins a segment has
 // the block after it, and a damaged object of the tail still has its name.
 func (b *Backup) Reached() uint64 {
-	reached := max(b.end.Load(), b.Top())
+	reached := max(b.end.Load(), b.Top(), b.noted)
 	if t := b.tail.Load(); t != nil && len(t.spoiled) > 0 {
 		return max(reached, t.spoiled[0].Last)
 	}
@@ -123,9 +144,9 @@ func (b *Backup) lookBeyond(ctx context.Context, t *tail) error {
 	if err == nil && end < listedSegments*SegmentBlocks {
 		folders, err = b.archive.bucket.List(ctx, "segments") // it sees past lost manifests
 	}
-	for _, name := range folders {
-		if first, err := strconv.ParseUint(name, 10, 64); err == nil && first < chain.MaxHeight {
-			end = max(end, first+SegmentBlocks)
+	for _, name := range slices.Backward(slices.Sorted(slices.Values(folders))) {
+		if first, err := strconv.ParseUint(name, 10, 64); err == nil && end <= first && first < chain.MaxHeight && !b.isSetAside(ctx, first/SegmentBlocks) {
+			end = first + SegmentBlocks
 		}
 	}
 	b.end.Store(end)
@@ -137,15 +158,18 @@ var ErrEmpty = errors.New("it has neither a genesis nor any block; check its add
 
 // Open is Refresh for a bucket that somebody has named, perhaps by mistake. It fails if nothing there is of this chain.
 // It returns the bucket's name, which a copy shares until a gateway starts on it, or zero if that is lost.
-func (b *Backup) Open(ctx context.Context) (name ledger.Hash, _ error) {
-	if err := b.Refresh(ctx); err != nil {
+func (b *Backup) Open(ctx context.Context) (name ledger.Hash, err error) {
+	if b.noted, err = b.archive.readEnd(ctx); err != nil { // first, since a gateway may be writing
 		return name, err
+	}
+	if unlisted, err := b.refresh(ctx); err != nil || unlisted != nil {
+		return name, cmp.Or(err, unlisted)
 	}
 	if b.Top() == 0 && b.archive.checkGenesis(ctx) != nil {
 		return name, ErrEmpty
 	}
 	data, err := b.archive.get(ctx, nameObject, 0, int64(len(name)))
-	if copy(name[:], data); errors.Is(err, ErrDamaged) {
+	if copy(name[:], data); errors.Is(err, ErrDamaged) || errors.Is(err, bucket.ErrUnreadable) {
 		return name, nil
 	}
 	return name, err
@@ -158,7 +182,7 @@ func (b *Backup) Writer(ctx context.Context) (_ ledger.Key, known bool, _ error)
 	for end := top; end > top-min(top, lastFew); end-- {
 		if m, err := b.archive.readManifest(ctx, span{end - 1, 1}, 0); err == nil {
 			return m.signer, true, nil
-		} else if !errors.Is(err, ErrDamaged) {
+		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, bucket.ErrUnreadable) {
 			return ledger.Key{}, false, err
 		}
 	}
@@ -196,6 +220,11 @@ func (b *Backup) Heads(ctx context.Context, heights chain.Span) []*ledger.Signed
 	for _, record := range b.recordsIn(ctx, heights) {
 		if at := record.Height - heights.First; heads[at] == nil {
 			heads[at] = new(record.Signed)
+		}
+	}
+	for _, s := range *b.snapshots.Load() {
+		if at := s.Height - heights.First; at < heights.Len() && heads[at] == nil {
+			heads[at] = new(s.Signed)
 		}
 	}
 	return heads
@@ -244,7 +273,7 @@ func (b *Backup) readRecords(ctx context.Context, heights chain.Span) (found []*
 	return found, cmp.Or(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrDamaged) })...)
 }
 
-// segmentRecords returns those of all a segment's manifests, whole or partial.
+// segmentRecords returns those of all a segment's manifests, whole or partial. The spare stands in for a whole one that cannot be had.
 func (b *Backup) segmentRecords(ctx context.Context, segment uint64) (records []blockRecord, _ error) {
 	s := span{segment, 1}
 	if cached, ok := b.records.Get(s.folder()); ok {
@@ -255,7 +284,15 @@ func (b *Backup) segmentRecords(ctx context.Context, segment uint64) (records []
 		return nil, err
 	}
 	for _, missing := range append([]blockSet{0}, partial...) {
-		if m, err := b.archive.readManifest(ctx, s, missing); err == nil {
+		m, err := b.archive.readManifest(ctx, s, missing)
+		if missing == 0 && (errors.Is(err, ErrDamaged) || errors.Is(err, bucket.ErrUnreadable)) {
+			if spare, unread := b.archive.readSpare(ctx, s); unread == nil {
+				m, err = spare, nil
+			} else if errors.Is(err, ErrDamaged) && !errors.Is(unread, bucket.ErrUnreadable) {
+				err = unread
+			}
+		}
+		if err == nil {
 			records = append(records, m.blocks...)
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err

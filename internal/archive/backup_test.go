@@ -304,7 +304,7 @@ func (b lockedBucket) DeleteAll(ctx context.Context, folder string) error {
 	return b.testBucket.DeleteAll(ctx, folder)
 }
 
-func TestABucketThatRefusesDeletesStaysSmallEnoughToListAndIsABackupToItsLastSegment(t *testing.T) {
+func TestABucketThatRefusesDeletesStaysAWholeBackupAndIsTrimmedOnceItAllowsThem(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, in := tell(12, 1), lockedBucket{newBucket(), new(atomic.Bool)}
 		x, n := s.live(t, in, 1)
@@ -319,22 +319,41 @@ func TestABucketThatRefusesDeletesStaysSmallEnoughToListAndIsABackupToItsLastSeg
 			require.NoError(t, in.Bucket.Put(t.Context(), o.name(), nil))
 		}
 		time.Sleep(2 * relistInterval)
-		count := len(in.list(t, tailFolder))
+		n.stop()
+		x, n = s.live(t, in, 10*SegmentBlocks)
+		require.False(t, x.Backup().TailHasStopped())
 		n.growTo(11*SegmentBlocks+5, 50*time.Millisecond)
 		time.Sleep(5 * time.Second)
-		require.Len(t, in.list(t, tailFolder), count)
-		require.EqualValues(t, 11*SegmentBlocks-1, NewBackup(in, s.genesis).refreshed(t).Top())
+		require.EqualValues(t, 11*SegmentBlocks+5, s.restored(t, in.testBucket).lastBlock())
+		require.Less(t, len(x.Backup().tail.Load().objects), maxTailObjects/2, "memory must not grow with what cannot be deleted")
 
 		in.unlocked.Store(true)
-		for len(in.list(t, tailFolder)) >= maxTailObjects {
-			time.Sleep(10 * time.Second)
-		}
-		time.Sleep(2 * lastRetry)
-		require.EqualValues(t, 11*SegmentBlocks+5, x.Backup().Top())
+		time.Sleep(time.Minute)
+		require.Less(t, len(in.list(t, tailFolder)), maxTailObjects-100, "what it had forgotten is listed again")
 	})
 }
 
 func (b *Backup) refreshed(t *testing.T) *Backup {
 	require.NoError(t, b.Refresh(t.Context()))
 	return b
+}
+
+func TestAKeeperMendsTheOpeningBalancesAndTheSpareManifests(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(3, 1), newBucket()
+		_, first := s.live(t, in, 3*SegmentBlocks)
+		time.Sleep(time.Minute)
+		first.stop()
+		for _, name := range []string{balancesObject, span{1, 1}.spareName()} {
+			for _, harm := range []harm{gone, halved, func(b []byte) []byte { b[len(b)-1] ^= 1; return b }} {
+				sound := in.harm(t, name, harm)
+				_, n := s.live(t, in, 3*SegmentBlocks)
+				time.Sleep(2 * relistInterval)
+				n.stop()
+				found, err := in.Get(t.Context(), name, 0, int64(len(sound))+1)
+				require.NoError(t, err)
+				require.Equal(t, sound, found, name)
+			}
+		}
+	})
 }

@@ -9,6 +9,8 @@ package archive
 //	segments/FIRST/blocks-HASH        their pages, in objects of about 16 MB
 //	segments/FIRST/index-HASH         their index, in parts; the hash is that of the part's directory
 //	segments/FIRST/rival-ROOT         the manifest that a rival chain had there; nothing reads it
+//	spares/FIRST                      a copy of the segment's whole manifest, which a Backup reads if that is damaged (spares.go)
+//	end                               height:u64 | its complement:u64; the tail has gone at least that far (end.go)
 //	tail/FIRST-LAST-HASH              blocks that are in no segment yet; the hash is the last block's (tail.go)
 //	rivals/FIRST-LAST-HASH            a rival chain's object of the tail; nothing reads it
 //	rivals/segments/FIRST/...         its segments, if an operator set them aside (rivals.go); nothing reads them
@@ -31,6 +33,7 @@ package archive
 //	blank-KEY                         that gateway's signed note of where its archive goes on after lost heads (blank.go)
 //	strays/HEIGHT-HASH                a whole block that was on the disk among lost heads; the hash is the block's (strays.go)
 //	probe                             random bytes, written only to learn whether a server that fails to read an object works otherwise
+//	probe-empty                       nothing, written only to learn whether a mount on which a write hangs takes others
 //
 // Lists and integers are as in docs/reference/formats.md.
 //
@@ -92,6 +95,7 @@ package archive
 //   - A refusal, or a listing. From: The bucket's server. Time: 10 s. Memory: 64 KiB of a refusal, and 4 MiB of each page of
 //     a listing, which keeps 100,000 names of 255 bytes.
 //   - A request that hangs. From: The bucket. Time: It is left behind at its limit. Memory: 16 threads for one object at each
-//     try, and 1,024 threads and 256 MiB of writes in all; after that, requests fail at once.
+//     try, and 1,024 threads and 256 MiB of writes in all; after that, requests fail at once. While one write hangs, another
+//     object's waits for an empty one to succeed.
 //   - A hole that nobody can fill. Time: One segment at a time, and each at most once in 16 s. Memory: About 300 bytes for
 //     each segment. The node sends: A call for one block to each peer.

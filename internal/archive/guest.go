@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // Listed gateways refuse the manifests of one that was never listed. So in their bucket, or in a copy of it, that one is a
@@ -54,6 +56,20 @@ func (s *sealer) heedClaim(ctx context.Context) error {
 		s.bucket.claimed.Store(true)
 	}
 	return err
+}
+
+const guestsFolder = "guests"
+
+func guestFolder(key ledger.Key) string { return path.Join(guestsFolder, key.String()) }
+
+// SeeAs comes before Open. If a gateway has been a guest in the bucket, it lays that one's folder over the rest.
+func (b *Backup) SeeAs(ctx context.Context, gateway ledger.Key) (isGuest bool, _ error) {
+	in := b.archive.bucket
+	names, err := in.Limited.List(ctx, guestFolder(gateway))
+	if len(names) > 0 {
+		in.folder, in.isGuest = guestFolder(gateway), func() bool { return true }
+	}
+	return len(names) > 0, err
 }
 
 // A sharedBucket lays a guest's folder over the rest of a bucket.
@@ -102,6 +118,24 @@ func (b *sharedBucket) List(ctx context.Context, folder string) (names []string,
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names))), nil
+}
+
+// Sizes implements bucket.Bucket.
+func (b *sharedBucket) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for _, place := range slices.Backward(b.places(folder)) {
+		more, err := b.Limited.Sizes(ctx, place)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(sizes, more)
+	}
+	return sizes, nil
+}
+
+// Delete implements bucket.Bucket.
+func (b *sharedBucket) Delete(ctx context.Context, name string) error {
+	return b.Limited.Delete(ctx, b.places(name)[0])
 }
 
 // Put implements bucket.Bucket.

@@ -3,16 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 
-	"golang.org/x/mod/sumdb/tlog"
-
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -23,8 +18,6 @@ const (
 	// batchesAtOnce are read for one answer, and each has at most maxBatchBytes.
 	batchesAtOnce = 12
 	maxBatchBytes = 4 << 20
-	// maxLooseBlocks bounds the heads that one path may read above the segments that have been found.
-	maxLooseBlocks = 1 << 13
 )
 
 func batchName(baseHeight uint64) string { return fmt.Sprintf("%s/%012d", linksFolder, baseHeight) }
@@ -58,7 +51,7 @@ func (a *Archive) readBatch(ctx context.Context, baseHeight uint64) (links linkB
 // writeLinks writes the newest batch again as it grows, since each anchor that no batch covers costs a restore several round
 // trips. After a start, or a change of the bucket, it begins with the last batch that is there.
 func (w *snapshotWriter) writeLinks(ctx context.Context) error {
-	if epoch := locked(&w.table, func() uint64 { return w.table.epoch }); w.nextBatch == 0 || epoch != w.linksEpoch {
+	if epoch := w.table.currentEpoch(); w.nextBatch == 0 || epoch != w.linksEpoch {
 		starts, err := w.listBatches(ctx)
 		if err != nil {
 			return err
@@ -94,29 +87,13 @@ func (b *Backup) LinkBatches(ctx context.Context, baseHeight uint64) [][]byte {
 	return batches
 }
 
-// ProveHistory is Chain.ProveHistory by the bucket's manifests and heads, and so is unchecked.
-func (b *Backup) ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error) {
-	isFar := func() bool { return b.archive.catalog.Load().segments()*SegmentBlocks+maxLooseBlocks < inHeaderAt }
-	if isFar() {
-		if err := b.archive.discover(ctx); err != nil || isFar() {
-			return nil, errors.Join(chain.ErrNotFound, err)
+// Links returns the unchecked links of LinkBatches.
+func (b *Backup) Links(ctx context.Context, baseHeight uint64) (links []finality.Link) {
+	for _, data := range b.LinkBatches(ctx, baseHeight) {
+		var batch linkBatch
+		if codec.Decode(data, &batch) == nil {
+			links = append(links, batch...)
 		}
 	}
-	c := b.archive.catalog.Load()
-	return prove(height, inHeaderAt, func(level int, n uint64) (tlog.Hash, bool, error) {
-		if level >= segmentLevel && (n+1)<<level <= c.segments()*SegmentBlocks {
-			return c.tree[tlog.StoredHashIndex(level-segmentLevel, int64(n))], true, nil
-		} else if level > segmentLevel {
-			return tlog.Hash{}, false, nil
-		}
-		var leaves []ledger.Hash
-		for _, head := range b.Heads(ctx, chain.Span{First: n << level, Last: (n+1)<<level - 1}) {
-			if head == nil {
-				return tlog.Hash{}, false, chain.ErrNotFound
-			}
-			hash := head.Hash()
-			leaves = append(leaves, ledger.LeafHash(hash[:]))
-		}
-		return tlog.Hash(ledger.MerkleRoot(leaves)), true, nil
-	})
+	return links
 }

@@ -72,9 +72,14 @@ func (s span) manifestName(missing blockSet) string {
 	return s.folder() + "/manifest"
 }
 
-// spareName is that of a merged manifest's copy. The smaller indexes are soon deleted, so without either a gateway that
-// starts must read the manifest of every segment.
-func (s span) spareName() string { return s.folder() + "/spare-manifest" }
+// spareName is that of a manifest's copy. For a segment's, see spares.go. The smaller indexes are soon deleted, so without either
+// of a merged one's, a gateway that starts must read the manifest of every segment.
+func (s span) spareName() string {
+	if s.count == 1 {
+		return fmt.Sprintf("%s/%012d", sparesFolder, s.firstHeight())
+	}
+	return s.folder() + "/spare-manifest"
+}
 
 // A manifest describes a span's index and, if that is one segment, its blocks. It never changes.
 type manifest struct {
@@ -253,7 +258,7 @@ func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
 			return err
 		}
 	}
-	if m.count > 1 {
+	if m.count > 1 || m.missing == 0 && a.keepsSpares() {
 		if err := a.put(ctx, m.spareName(), data); err != nil && !errors.Is(err, errNotKept) {
 			return err
 		}

@@ -110,6 +110,7 @@ func (m *merger) advance(ctx context.Context, whole span, inputs []*manifest) er
 func (m *merger) sweep(ctx context.Context, c *catalog) error {
 	names, err := m.bucket.List(ctx, indexesFolder)
 	if err != nil {
+		m.swept = time.Now() // so that no merge waits for a folder that cannot be listed
 		return err
 	}
 	var replaced []span

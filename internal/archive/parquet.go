@@ -158,6 +158,13 @@ func footerOf(file []byte) []byte {
 	return rest[end-length : end]
 }
 
+// emptyTableFile is a file with no rows, which queries pass over.
+func emptyTableFile() []byte {
+	var file bytes.Buffer
+	_ = parquet.Write[row](&file, nil) // a buffer takes every write
+	return file.Bytes()
+}
+
 const tableFolder = "transfers"
 
 func tableFile(date string, first uint64) string {

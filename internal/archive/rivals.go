@@ -22,7 +22,9 @@ const rivalsFolder = "rivals"
 // SetAside has a bucket end before the block at which a chain that was given up forks. The blocks from there on go under rivals/,
 // since wallets may have been told of them, and whatever was worked out from them is deleted. It returns the heights that it took
 // out. No gateway may run on the bucket meanwhile. If it fails, it has lost nothing and can be run again.
-func SetAside(ctx context.Context, in bucket.Bucket, genesis *ledger.Genesis, fork uint64) (_ chain.Span, err error) {
+//
+// If the gateway has been a guest in the bucket, only its own objects are moved. It may be zero.
+func SetAside(ctx context.Context, in bucket.Bucket, gateway ledger.Key, genesis *ledger.Genesis, fork uint64) (_ chain.Span, err error) {
 	if fork == 0 {
 		return chain.Span{}, errors.New("no chain forks at the genesis; the first block is 1")
 	}
@@ -32,16 +34,48 @@ func SetAside(ctx context.Context, in bucket.Bucket, genesis *ledger.Genesis, fo
 		}
 	}
 	b := NewBackup(in, genesis)
+	if _, err := b.SeeAs(ctx, gateway); err != nil {
+		return chain.Span{}, err
+	}
 	if _, err := b.Open(ctx); err != nil {
 		return chain.Span{}, err
 	}
 	losers := chain.Span{First: fork, Last: b.Top()}
-	for _, step := range []func(context.Context, uint64) error{b.checkNotFinal, b.keepShared, b.dropDerived, b.moveSegments, b.moveTail} {
+	for _, step := range []func(context.Context, uint64) error{b.checkNotFinal, b.keepShared, b.dropDerived, b.moveSegments, b.moveTail, b.lowerEnd} {
 		if err := step(ctx, fork); err != nil {
 			return chain.Span{}, err
 		}
 	}
 	return losers, nil
+}
+
+// tombstone takes the place of an object that the bucket's credentials do not let go. Every reader takes it for damage.
+const tombstone = "set aside\n"
+
+// remove deletes an object, or else writes something harmless over it. A gateway's credentials need allow no more than that.
+func (a *Archive) remove(ctx context.Context, name string, harmless []byte) error {
+	if a.bucket.Delete(ctx, name) == nil {
+		return nil
+	} else if err := a.bucket.Put(ctx, name, harmless); err != nil {
+		return fmt.Errorf("%s can be neither deleted nor written over: %w", name, err)
+	}
+	return nil
+}
+
+// isSetAside reports whether a segment's folder has only what SetAside could not delete.
+func (b *Backup) isSetAside(ctx context.Context, segment uint64) bool {
+	if data, _ := b.archive.get(ctx, span{segment, 1}.manifestName(0), 0, int64(len(tombstone))+1); string(data) != tombstone {
+		return false
+	}
+	records, err := b.segmentRecords(ctx, segment)
+	return err == nil && len(records) == 0
+}
+
+func (b *Backup) lowerEnd(ctx context.Context, fork uint64) error {
+	if b.noted < fork {
+		return nil
+	}
+	return b.archive.bucket.Put(ctx, endObject, endNote(fork-1))
 }
 
 // checkNotFinal catches a height that is far too low. The links are of final anchors, though not of the last few.
@@ -98,10 +132,10 @@ func (b *Backup) dropDerived(ctx context.Context, fork uint64) error {
 			}
 			remove := in.DeleteAll
 			if folder == peaksFolder {
-				remove = in.Delete
+				remove = func(ctx context.Context, name string) error { return b.archive.remove(ctx, name, []byte(tombstone)) }
 			}
 			if err := remove(ctx, path.Join(folder, name)); err != nil {
-				return err
+				return fmt.Errorf("deleting %s: %w", path.Join(folder, name), err)
 			}
 		}
 	}
@@ -140,6 +174,8 @@ func (b *Backup) moveSegment(ctx context.Context, s span) error {
 		data, err := a.getExactly(ctx, path.Join(s.folder(), name), 0, bytes)
 		if err != nil {
 			return err
+		} else if string(data) == tombstone {
+			continue
 		}
 		if hash := sha256.Sum256(data); path.Join(s.folder(), name) == s.manifestName(0) { // an earlier fork may have left one there
 			name = fmt.Sprintf("%s-%x", name, hash[:16])
@@ -150,16 +186,26 @@ func (b *Backup) moveSegment(ctx context.Context, s span) error {
 	}
 	m, err := a.readManifest(ctx, s, 0)
 	if errors.Is(err, ErrDamaged) {
+		m, err = a.readSpare(ctx, s)
+	}
+	if errors.Is(err, ErrDamaged) {
 		m = new(manifest)
 	} else if err != nil {
 		return err
 	}
 	for _, name := range tableFiles(m) { // or queries would count both chains
-		if err := a.bucket.Delete(ctx, name); err != nil {
+		if err := a.remove(ctx, name, emptyTableFile()); err != nil {
 			return err
 		}
 	}
-	return a.bucket.DeleteAll(ctx, s.folder())
+	if err := a.remove(ctx, s.spareName(), []byte(tombstone)); err != nil || a.bucket.DeleteAll(ctx, s.folder()) == nil {
+		return err
+	}
+	partial, err := a.listPartial(ctx, s.first)
+	for _, missing := range append(partial, 0) { // the other objects are of no use without these
+		err = cmp.Or(err, a.bucket.Put(ctx, s.manifestName(missing), []byte(tombstone)))
+	}
+	return err
 }
 
 func (b *Backup) moveTail(ctx context.Context, fork uint64) error {
@@ -175,7 +221,7 @@ func (b *Backup) moveTail(ctx context.Context, fork uint64) error {
 			return err
 		}
 		if err := b.archive.bucket.Delete(ctx, o.name()); err != nil {
-			return err
+			return fmt.Errorf("deleting %s: %w", o.name(), err)
 		}
 	}
 	return nil

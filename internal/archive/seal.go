@@ -75,6 +75,9 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
+	if err := s.bucket.CheckWrites(ctx); err != nil { // or each try would make the segment again, and hold it until it had failed
+		return false, err
+	}
 	sealed := make([]*manifest, s.together(next, due))
 	errs := make([]error, len(sealed))
 	var sealers errgroup.Group

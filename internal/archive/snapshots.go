@@ -1,10 +1,8 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path"
@@ -20,10 +18,6 @@ import (
 
 const (
 	snapshotsFolder = "snapshots"
-	genesisObject   = "genesis.json"
-	// The opening balances are cut into objects of balancesPieces, since one upload is held in memory.
-	balancesObject = "balances.bin"
-	balancesPieces = 16
 
 	// Snapshots take snapshotBytesPerSecond of the link on average, unless that puts them closer together than
 	// leastSnapshotInterval or further apart than mostSnapshotInterval. A restore replays the blocks since the last.
@@ -34,11 +28,9 @@ const (
 	uploadBytesPerSecond = 16 << 20
 	// keptSnapshots of the newest stay in the bucket, and as many of the newest that are final.
 	keptSnapshots = 2
-	// maxListedSnapshots bounds how many a listing reads, and maxPieces what a manifest may name.
-	maxListedSnapshots = 16
-	maxPieces          = 1 << 16
-	// These have room for the most signers, producers and gateways.
-	maxGenesisBytes          = 2 << 20
+	// maxPieces bounds what a manifest may name.
+	maxPieces = 1 << 16
+	// maxSnapshotManifestBytes has room for the most signers, producers and gateways.
 	maxSnapshotManifestBytes = 2 << 20
 )
 
@@ -61,13 +53,6 @@ func (s *savedSnapshot) folder() string {
 
 func pieceName(index int) string { return fmt.Sprintf("piece-%05d", index) }
 
-func balancesName(part uint32) string {
-	if part == 0 {
-		return balancesObject
-	}
-	return fmt.Sprintf("%s.%05d", balancesObject, part)
-}
-
 // readSnapshot returns ErrDamaged unless a folder has a manifest, and every piece at the size that it names.
 func (a *Archive) readSnapshot(ctx context.Context, folder string) (*savedSnapshot, error) {
 	s := new(savedSnapshot)
@@ -82,34 +67,6 @@ func (a *Archive) readSnapshot(ctx context.Context, folder string) (*savedSnapsh
 		}
 	}
 	return s, err
-}
-
-// listSnapshots learns which snapshots are whole, and returns the folders of the others.
-func (b *Backup) listSnapshots(ctx context.Context) (others []string, _ error) {
-	names, err := b.archive.bucket.List(ctx, snapshotsFolder)
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(names)
-	var whole []savedSnapshot
-	for _, name := range slices.Backward(names[max(0, len(names)-maxListedSnapshots):]) {
-		switch s, err := b.archive.readSnapshot(ctx, snapshotsFolder+"/"+name); {
-		case err == nil:
-			whole = append(whole, *s)
-		case errors.Is(err, ErrDamaged):
-			others = append(others, snapshotsFolder+"/"+name)
-		default:
-			return nil, err
-		}
-	}
-	if _, err := b.archive.getExactly(ctx, balancesObject, 0, 1); err == nil {
-		genesis := b.archive.config.Genesis
-		whole = append(whole, savedSnapshot{genesis.Tip().Signed, make([]size, accounts.Pieces(genesis.Opening.Accounts))})
-	} else if !errors.Is(err, ErrDamaged) {
-		return nil, err
-	}
-	b.snapshots.Store(&whole)
-	return others, nil
 }
 
 // Snapshots lists the bucket's whole snapshots, newest first. The opening balances count as one, at height 0.
@@ -133,13 +90,29 @@ func (b *Backup) SnapshotPiece(ctx context.Context, height uint64, index uint32)
 	}
 }
 
+func (b *Backup) checkPiece(ctx context.Context, s *savedSnapshot, index uint32) error {
+	piece, err := b.SnapshotPiece(ctx, s.Height, index)
+	if err != nil {
+		return err
+	}
+	if header, err := accounts.CheckPiece(piece, s.StateRoot); err != nil || header.Index != index {
+		name := s.folder() + "/" + pieceName(int(index))
+		if s.Height == 0 {
+			name = balancesName(index / balancesPieces)
+		}
+		return damaged(name)
+	}
+	return nil
+}
+
 // A snapshotWriter copies the chain's snapshots to the bucket, with the files that the network was founded on.
 type snapshotWriter struct {
 	*Archive
 	looked                time.Time
-	nextBatch, linksEpoch uint64 // see writeLinks
-	lastBatch             []byte // as it was last written at nextBatch
-	opened                bool   // it has tried the opening balances, and this node has no sound file of them
+	nextBatch, linksEpoch uint64    // see writeLinks
+	lastBatch             []byte    // as it was last written at nextBatch
+	balancesDue           time.Time // see writeBalances
+	balancesEpoch         uint64
 }
 
 func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
@@ -147,78 +120,20 @@ func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
 		return false, nil
 	}
 	unexchanged := w.exchangeAddresses(ctx)
-	unfinished, err := w.backup.listSnapshots(ctx)
-	if err != nil || !w.backsUp() {
+	unfinished, unlisted := w.backup.listSnapshots(ctx, w.backup.Top())
+	if unlisted = cmp.Or(unlisted, w.backup.listing.failure); !w.backsUp() {
 		w.looked = time.Now().Add(tailInterval - relistInterval)
-		return false, errors.Join(err, unexchanged)
+		return false, errors.Join(unlisted, unexchanged)
 	}
 	ctx = bucket.WithPace(ctx, uploadBytesPerSecond)
 	if err := w.writeGenesis(ctx); err != nil {
 		return false, err
 	}
-	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.writeLinks(ctx), w.prune(ctx, unfinished), unexchanged)
+	err = errors.Join(w.writeNewest(ctx), w.writeBalances(ctx), w.writeLinks(ctx), w.prune(ctx, unfinished), unlisted, unexchanged)
 	if err == nil {
 		w.looked = time.Now()
 	}
 	return false, err
-}
-
-func (a *Archive) genesisFile() []byte {
-	data, _ := json.MarshalIndent(a.config.Genesis, "", "  ") // every field can be encoded
-	return append(data, '\n')
-}
-
-// checkGenesis returns ErrDamaged if the bucket has no genesis, and another error if it has another network's.
-func (a *Archive) checkGenesis(ctx context.Context) error {
-	data, err := a.get(ctx, genesisObject, 0, maxGenesisBytes)
-	if err != nil || bytes.Equal(data, a.genesisFile()) { // parsing checks every signer's key
-		return err
-	}
-	switch found, err := ledger.ParseGenesis(data); {
-	case err != nil:
-		return damaged(genesisObject)
-	case found.ChainID() != a.chainID:
-		return otherChain(genesisObject, found.ChainID())
-	}
-	return nil
-}
-
-func otherChain(object string, chainID ledger.Hash) error {
-	return fmt.Errorf("%s is of chain %s; give each network a bucket or a prefix of its own", object, chainID.Short())
-}
-
-func (w *snapshotWriter) writeGenesis(ctx context.Context) error {
-	if err := w.checkGenesis(ctx); !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	return w.put(ctx, genesisObject, w.genesisFile())
-}
-
-// writeBalances writes the first object last, so that it stands for all.
-func (w *snapshotWriter) writeBalances(ctx context.Context) error {
-	if w.opened || slices.ContainsFunc(w.backup.Snapshots(), func(s chain.Snapshot) bool { return s.Height == 0 }) {
-		return nil
-	}
-	var first, object []byte
-	var index uint32
-	err := w.config.Node.ReadSnapshot(0, func(piece []byte) (err error) {
-		object, index = append(object, piece...), index+1
-		if part := (index - 1) / balancesPieces; part == 0 {
-			first = object
-		} else if index%balancesPieces == 0 || index == accounts.Pieces(w.config.Genesis.Opening.Accounts) {
-			err = w.put(ctx, balancesName(part), object)
-		}
-		if index%balancesPieces == 0 {
-			object = nil
-		}
-		return err
-	})
-	if w.opened = isNotOnDisk(err); w.opened {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return w.put(ctx, balancesObject, first)
 }
 
 func isNotOnDisk(err error) bool {
@@ -255,12 +170,21 @@ func (w *snapshotWriter) writeNewest(ctx context.Context) error {
 		s.pieceBytes = append(s.pieceBytes, size(len(piece)))
 		return w.put(ctx, s.folder()+"/"+pieceName(len(s.pieceBytes)-1), piece)
 	})
+	if err == nil {
+		err = w.put(ctx, s.folder()+"/manifest", codec.Encode(s))
+	}
+	if err == nil {
+		w.backup.noteSnapshot(*s)
+		return nil
+	}
+	// The pieces would take the room that the tail needs. Another gateway may have finished them, or a write that seemed to fail.
+	if _, unread := w.readSnapshot(ctx, s.folder()); errors.Is(unread, ErrDamaged) {
+		_ = w.bucket.DeleteAll(ctx, s.folder()) // or else prune does, once a later one is whole
+	}
 	if isNotOnDisk(err) { // the chain has replaced it meanwhile, or will
 		return nil
-	} else if err != nil {
-		return err
 	}
-	return w.put(ctx, s.folder()+"/manifest", codec.Encode(s))
+	return err
 }
 
 // intervalAfter is how long the next snapshot waits after the newest of some. It goes by that one's bytes, since the pieces
@@ -295,7 +219,10 @@ func (w *snapshotWriter) prune(ctx context.Context, unfinished []string) (err er
 	}
 	for _, folder := range folders {
 		// The manifest goes first, so that what is left is never taken for a damaged snapshot.
-		err = errors.Join(err, w.bucket.Delete(ctx, folder+"/manifest"), w.bucket.DeleteAll(ctx, folder))
+		failure := errors.Join(w.bucket.Delete(ctx, folder+"/manifest"), w.bucket.DeleteAll(ctx, folder))
+		if err = cmp.Or(err, failure); failure == nil && len(ours) > 0 && folder < ours[0].folder() {
+			w.backup.listing.spent[folder] = true
+		}
 	}
 	return err
 }

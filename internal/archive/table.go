@@ -75,6 +75,8 @@ func locked[T any](t *table, use func() T) T {
 
 func (t *table) get(it item) finding { return locked(t, func() finding { return t.findings[it] }) }
 
+func (t *table) currentEpoch() uint64 { return locked(t, func() uint64 { return t.epoch }) }
+
 func (t *table) wasRead(segment uint64) bool {
 	return locked(t, func() bool { return t.read.Covers(only(segment)[0]) })
 }
@@ -120,7 +122,7 @@ func (t *table) forgetChecks() {
 // beginCheck comes before a check's first read, and its result after the last. If the checks have been forgotten between the
 // two, the bucket may have lost what was read first, and the check counts for nothing.
 func (t *table) beginCheck(segment uint64, reads bool) (passed func()) {
-	epoch := locked(t, func() uint64 { return t.epoch })
+	epoch := t.currentEpoch()
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()

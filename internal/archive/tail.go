@@ -28,7 +28,7 @@ const (
 	relistInterval = 10 * time.Second
 	// A sealer that is further behind than tailBacklog and a segment gets no help from the tail, which would only hold the newest blocks up.
 	tailBacklog = time.Minute
-	// A tail that cannot be trimmed stops at maxTailObjects, so that it can still be listed.
+	// The tail stops once maxTailObjects wait for a segment, so that it can still be listed.
 	maxTailObjects = 10_000
 	// maxTailBlocks and maxTailHeadsBytes bound the heads in one object, and maxTailBytes all of it.
 	maxTailBlocks     = 256
@@ -58,6 +58,8 @@ type tail struct {
 	objects []tailObject // by their last blocks, rising
 	newest  ledger.Anchor
 	spoiled []tailObject // those above the newest that are damaged; their names still show how far the chain went
+	// lacksOld says that the bucket may have more objects, whose blocks should all be in segments.
+	lacksOld bool
 }
 
 func byLastBlock(a, b tailObject) int { return cmp.Compare(a.Last, b.Last) }
@@ -70,36 +72,11 @@ func (t *tail) meeting(heights chain.Span) []tailObject {
 	return slices.DeleteFunc(slices.Clone(t.objects), func(o tailObject) bool { return o.Last < heights.First || heights.Last < o.First })
 }
 
-// listTail passes over objects at the top that are damaged, so that the writer makes them again.
-func (b *Backup) listTail(ctx context.Context) (*tail, error) {
-	sizes, err := b.archive.bucket.Sizes(ctx, tailFolder)
-	if err != nil {
-		return nil, err
-	}
-	t := new(tail)
-	for name := range sizes {
-		if o, ok := parseTailObject(name); ok {
-			t.objects = append(t.objects, o)
-		}
-	}
-	slices.SortFunc(t.objects, byLastBlock)
-	for ; len(t.objects) > 0; t.objects = t.objects[:len(t.objects)-1] {
-		if records, err := b.tailRecords(ctx, t.objects[len(t.objects)-1]); err == nil {
-			t.newest = records[len(records)-1].Anchor()
-			break
-		} else if !errors.Is(err, ErrDamaged) {
-			return nil, err
-		}
-		t.spoiled = append(t.spoiled, t.objects[len(t.objects)-1])
-	}
-	return t, nil
-}
-
 // changeTail notes a write or a deletion.
 func (b *Backup) changeTail(change func(*tail)) {
 	for {
 		old := b.tail.Load()
-		next := &tail{objects: slices.Clone(old.objects), newest: old.newest}
+		next := &tail{objects: slices.Clone(old.objects), newest: old.newest, lacksOld: old.lacksOld}
 		if change(next); b.tail.CompareAndSwap(old, next) {
 			return
 		}
@@ -166,17 +143,15 @@ type tailWriter struct {
 	*Archive
 	listed, began time.Time
 	even          time.Time // when the bucket last had every block of the chain
+	isUnlisted    bool      // the last listing failed
 }
 
 func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 	if w.config.Node == nil {
 		return false, nil
 	}
-	if time.Since(w.listed) >= relistInterval {
-		if err := w.backup.Refresh(ctx); err != nil {
-			return false, err
-		}
-		w.listed = time.Now()
+	if err := w.relist(ctx); err != nil {
+		return false, err
 	}
 	changed := w.config.Node.Changed()
 	w.packed.forgetUpTo(w.Through())
@@ -185,8 +160,8 @@ func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 		w.noteLag(0)
 		return false, nil
 	}
-	if count := len(w.backup.tail.Load().objects); count >= maxTailObjects {
-		return false, fmt.Errorf("it has %d objects under %s/; let the gateway delete there", count, tailFolder)
+	if w.backup.TailHasStopped() {
+		return false, fmt.Errorf("%d objects under %s/ wait for their segments; see what keeps the gateway from archiving", maxTailObjects, tailFolder)
 	}
 	if len(w.unsaved()) == 0 {
 		wait.Unless(ctx, idleInterval, changed)
@@ -212,6 +187,25 @@ func (w *tailWriter) step(ctx context.Context) (worked bool, err error) {
 	w.noteLag(time.Since(w.even))
 	w.even = w.began
 	return true, nil
+}
+
+// relist fails only until the tail has been listed once. After that, no block waits for a listing that fails.
+func (w *tailWriter) relist(ctx context.Context) error {
+	if next, known := w.Next(); known {
+		w.backup.sealed.Store(max(w.backup.sealed.Load(), next))
+	}
+	if time.Since(w.listed) < relistInterval {
+		return nil
+	}
+	err := w.backup.Refresh(ctx)
+	if !w.backup.IsListed() {
+		return err
+	}
+	if w.listed = time.Now(); err == nil || w.isUnlisted {
+		w.noteFailure("read the tail of", err)
+	}
+	w.isUnlisted = err != nil
+	return nil
 }
 
 // noteLag raises the alarm for a bucket that takes every write, and too slowly.
@@ -274,6 +268,7 @@ func (b *Backup) writeTail(ctx context.Context, w *Archive, heights chain.Span, 
 	} else if err != nil {
 		return next, err
 	}
+	w.failedReads.forget(o.name())
 	w.writtenBytes.Add(float64(len(data)))
 	b.changeTail(func(t *tail) {
 		t.objects = append(t.objects, o)
@@ -304,6 +299,10 @@ func (a *Archive) trimTail(ctx context.Context) (worked bool, err error) {
 		}
 		if err == nil || errors.Is(err, ErrDamaged) {
 			err = a.bucket.Delete(ctx, o.name())
+			a.deletesFail.Store(err != nil)
+		}
+		if a.deletesFail.Load() && len(t.objects) >= maxTailObjects/2 {
+			a.forgetOldTail(o)
 		}
 		if err == nil {
 			a.backup.changeTail(func(t *tail) {
@@ -313,6 +312,23 @@ func (a *Archive) trimTail(ctx context.Context) (worked bool, err error) {
 		return true, err
 	}
 	return false, nil
+}
+
+// forgetOldTail makes room in memory while the bucket refuses deletes. It keeps the object that is being tried, and any that a
+// repair may need.
+func (a *Archive) forgetOldTail(tried tailObject) {
+	c, recent := a.catalog.Load(), min(a.backup.recentTailFrom(), a.Through())
+	a.backup.changeTail(func(t *tail) {
+		t.lacksOld = true
+		t.objects = slices.DeleteFunc(t.objects, func(o tailObject) bool {
+			for segment := o.First / SegmentBlocks; segment <= o.Last/SegmentBlocks; segment++ {
+				if a.table.get(segmentItem(segment)) != (finding{}) || c.inBlank(segment) {
+					return false
+				}
+			}
+			return o != tried && o.Last < recent
+		})
+	})
 }
 
 // isSafeInSegments reads back those of some blocks' segments that this process has not.

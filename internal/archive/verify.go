@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,8 +10,9 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -41,33 +43,52 @@ type verifier struct {
 
 	hasTable, needsTable bool                // the bucket has files for SQL; it has a segment that would have some
 	linked               map[uint64][]linked // by the height of the head
+	holes, headless      chain.Coverage      // the blocks that it lacks, given up or not; those of them whose heads it lacks too
+	unspared             int
 }
 
 // Verify walks a bucket from the genesis to its newest block, and writes nothing. It checks each object's size, or if deep its
 // bytes and every certificate. The genesis may be nil, to take the bucket's. An error means that the bucket could not be read.
-func Verify(ctx context.Context, options Options, genesis *ledger.Genesis, deep bool) (_ *Report, err error) {
+//
+// It sees the bucket as a gateway does, which matters if that is a guest. With none, it checks what every guest sees too.
+func Verify(ctx context.Context, options Options, gateway ledger.Key, genesis *ledger.Genesis, deep bool) (_ *Report, err error) {
 	if genesis == nil {
 		if genesis, err = readGenesis(ctx, options.Bucket); err != nil {
 			return nil, err
 		}
 	}
-	v := &verifier{Backup: NewBackup(options.Bucket, genesis), Report: Report{ChainID: genesis.ChainID()}, deep: deep, tip: genesis.Tip()}
-	v.archive.config.Lost = options.Lost
-	if _, err := v.Open(ctx); err != nil {
-		return nil, err
+	report, err := verifyAs(ctx, options, gateway, genesis, deep)
+	if err != nil || gateway != (ledger.Key{}) {
+		return report, err
 	}
-	v.Through = v.Top()
-	for _, o := range v.tail.Load().spoiled {
-		if o.Last > v.Through {
-			_ = v.note(damaged(o.name()))
+	guests, err := (&bucket.Limited{Bucket: options.Bucket}).List(ctx, guestsFolder)
+	for _, name := range guests {
+		var guest ledger.Key
+		if err != nil || guest.UnmarshalText([]byte(name)) != nil {
+			continue
+		}
+		var theirs *Report
+		if theirs, err = verifyAs(ctx, options, guest, genesis, deep); err == nil {
+			for _, fault := range slices.DeleteFunc(theirs.Faults, func(fault string) bool { return slices.Contains(report.Faults, fault) }) {
+				report.fault("with %s/ laid over the rest, %s", guestFolder(guest), fault)
+			}
 		}
 	}
-	days, err := v.archive.bucket.List(ctx, tableFolder)
+	return report, err
+}
+
+func verifyAs(ctx context.Context, options Options, gateway ledger.Key, genesis *ledger.Genesis, deep bool) (*Report, error) {
+	v := &verifier{Backup: NewBackup(options.Bucket, genesis), Report: Report{ChainID: genesis.ChainID()}, deep: deep, tip: genesis.Tip()}
+	v.archive.config.Lost = options.Lost
+	if _, err := v.SeeAs(ctx, gateway); err != nil {
+		return nil, err
+	}
+	days, err := v.archive.bucket.Limited.List(ctx, v.archive.bucket.places(tableFolder)[0])
 	if err != nil {
 		return nil, err
 	}
 	v.hasTable = len(days) > 0 && !options.NoParquet
-	for _, check := range []func(context.Context) error{v.checkStart, v.checkIndexes, v.checkLinks, v.walk} {
+	for _, check := range []func(context.Context) error{v.findEnd, v.checkStart, v.checkAddresses, v.checkIndexes, v.checkLinks, v.walk, v.checkRestore} {
 		if err := check(ctx); err != nil {
 			return nil, err
 		}
@@ -75,7 +96,33 @@ func Verify(ctx context.Context, options Options, genesis *ledger.Genesis, deep 
 	if v.needsTable && !v.hasTable && !options.NoParquet {
 		v.Notes = append(v.Notes, "it has no files for SQL; a gateway writes them when it starts on it, unless archive.parquet is false")
 	}
+	if v.unspared > 0 {
+		v.Notes = append(v.Notes, fmt.Sprintf("%d segments have no sound copy of their manifest under %s/; a listed gateway writes them as it runs", v.unspared, sparesFolder))
+	}
 	return &v.Report, nil
+}
+
+// findEnd learns how far the bucket should go.
+func (v *verifier) findEnd(ctx context.Context) error {
+	if _, err := v.Open(ctx); err != nil {
+		return err
+	}
+	if newest, _ := v.Newest(); v.Top() > newest.Height { // a gateway that runs may be writing the blocks up to there
+		wait.For(ctx, 2*tailInterval)
+		if err := v.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	v.Through = max(v.Top(), v.noted)
+	for _, o := range v.tail.Load().spoiled {
+		if o.Last > v.lastBlock() {
+			_ = v.note(damaged(o.name()))
+		}
+	}
+	if _, found := v.Newest(); !found {
+		v.fault("it has no tail, so its newest blocks are missing")
+	}
+	return nil
 }
 
 func readGenesis(ctx context.Context, in bucket.Bucket) (*ledger.Genesis, error) {
@@ -102,8 +149,8 @@ func (v *verifier) checkStart(ctx context.Context) error {
 	if err := v.note(v.archive.checkGenesis(ctx)); err != nil {
 		return err
 	}
-	others, err := v.listSnapshots(ctx)
-	if err != nil {
+	others, err := v.listSnapshots(ctx, v.Through)
+	if err = cmp.Or(err, v.UnreadSnapshot()); err != nil {
 		return err
 	}
 	for _, folder := range others { // one with no manifest is still being written, or deleted
@@ -128,24 +175,45 @@ func (v *verifier) checkStart(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(v.Report.Snapshots) == 0 && v.tip.Genesis.Opening.Dev == nil {
-		v.fault("it has neither a whole snapshot nor %s", balancesObject)
+	if !slices.ContainsFunc(*v.snapshots.Load(), func(s savedSnapshot) bool { return s.Height == 0 }) && v.tip.Genesis.Opening.Dev == nil {
+		v.fault("%s is missing or empty; a gateway writes it only if it has that file itself", balancesObject)
 	}
-	if _, found := v.Newest(); !found {
-		v.fault("it has no tail, so its newest blocks are missing")
+	if len(v.Report.Snapshots) == 0 || v.Report.Snapshots[0] == 0 {
+		v.Notes = append(v.Notes, "it has no whole snapshot, as on a new network, so a restore replays every block")
 	}
 	return nil
 }
 
-func (v *verifier) checkPiece(ctx context.Context, s *savedSnapshot, index uint32) error {
-	piece, err := v.SnapshotPiece(ctx, s.Height, index)
-	if err != nil {
-		return err
+// checkAddresses checks the members' records, which only a restore in which all have moved needs.
+func (v *verifier) checkAddresses(ctx context.Context) error {
+	saved, err := v.archive.get(ctx, addressesObject, 0, peer.MaxAddressBookBytes)
+	if errors.Is(err, ErrDamaged) {
+		v.Notes = append(v.Notes, "it has no "+addressesObject+", so a restore finds members only where the settings list them")
+		return nil
 	}
-	if header, err := accounts.CheckPiece(piece, s.StateRoot); err != nil || header.Index != index {
-		return damaged(fmt.Sprintf("piece %d of the accounts after block %d", index, s.Height))
+	book := peer.NewAddressBook(v.ChainID)
+	if book.Merge(saved); err == nil && !bytes.Equal(book.Encode(), saved) {
+		err = damaged(addressesObject)
 	}
-	return nil
+	return v.note(err)
+}
+
+// checkRestore checks that a restore gets past the blocks that are given up, which takes a snapshot above them.
+func (v *verifier) checkRestore(ctx context.Context) error {
+	if len(v.holes) == 0 || len(v.Faults) > 0 {
+		return nil
+	}
+	last := v.holes[len(v.holes)-1].Last
+	if len(v.Report.Snapshots) == 0 || v.Report.Snapshots[0] < last {
+		v.fault("no snapshot lies above block %d, which is given up, so a restore would stop there", last)
+		return nil
+	}
+	for _, lost := range v.headless {
+		if v.Bridge(ctx, lost.First-1, v.Report.Snapshots[0]) == nil {
+			v.fault("nothing leads past the lost heads of blocks %d to %d, so a restore would stop there", lost.First, lost.Last)
+		}
+	}
+	return ctx.Err()
 }
 
 // A linked head is one that a batch of links has.
@@ -199,6 +267,10 @@ func (v *verifier) checkIndexes(ctx context.Context) error {
 			}
 			return none, a.suspectPart(a.indexes.CheckSize(ctx, run.index(), part))
 		})
+		if run.count > 1 { // its spare may have stood in for it
+			_, err := a.readManifest(ctx, run.span, 0)
+			errs = append(errs, err)
+		}
 		if err := cmp.Or(errs...); err != nil && (a.discover(ctx) != nil || a.catalog.Load().runAt(run.first).span == run.span) {
 			if err := v.note(err); err != nil {
 				return err
@@ -214,12 +286,13 @@ type stretch struct {
 	whole  blockSet // those that it has with their transfers
 	damage error
 
+	isUnspared  bool
 	needsTable  bool
 	tableDamage error
 }
 
 func (v *verifier) walk(ctx context.Context) error {
-	var lacking []chain.Span
+	var lacking, headless []chain.Span
 	for first, end := uint64(0), v.Through/SegmentBlocks+1; first < end; first += readsAtOnce {
 		stretches, errs := inParallel(int(min(readsAtOnce, end-first)), func(i int) (*stretch, error) { return v.read(ctx, first+uint64(i)) })
 		for i, s := range stretches {
@@ -230,11 +303,23 @@ func (v *verifier) walk(ctx context.Context) error {
 				return err
 			}
 			v.needsTable = v.needsTable || s.needsTable
+			if s.isUnspared {
+				v.unspared++
+			}
 			v.follow(s.heads[:])
+			var lost blockSet
+			for at, head := range s.heads {
+				if head == nil {
+					lost |= 1 << at
+				}
+			}
+			headless = append(headless, lost.in(first+uint64(i))...)
 			lacking = append(lacking, (^s.whole).in(first+uint64(i))...)
 		}
 	}
-	v.Lacking = chain.Cover(lacking...).Without(union(v.archive.givenUp(), chain.Coverage{{First: 0, Last: 0}, {First: v.Through + 1, Last: chain.MaxHeight}}))
+	outside := chain.Coverage{{First: 0, Last: 0}, {First: v.Through + 1, Last: chain.MaxHeight}}
+	v.holes, v.headless = chain.Cover(lacking...).Without(outside), chain.Cover(headless...).Without(outside)
+	v.Lacking = v.holes.Without(v.archive.givenUp())
 	for _, s := range v.Lacking {
 		v.fault("it lacks blocks %d to %d", s.First, s.Last)
 	}
@@ -268,9 +353,14 @@ func (v *verifier) read(ctx context.Context, segment uint64) (*stretch, error) {
 		m, err = a.readFullestPartial(ctx, segment)
 	}
 	if errors.Is(err, ErrDamaged) { // the blocks that are lacking show it
+		copy(s.heads[:], v.Heads(ctx, in.heights()))
 		return s, nil
 	} else if err != nil {
 		return nil, err
+	}
+	if m.missing == 0 {
+		_, err := a.readSpare(ctx, in)
+		s.isUnspared = err != nil
 	}
 	s.damage = v.checkBlocks(ctx, m.blocks)
 	for i := range m.blocks {

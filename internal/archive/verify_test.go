@@ -17,7 +17,9 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -32,7 +34,7 @@ func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
 	s, in := chaintest.New(t, simchain.NewGenesis(time.Minute), 3).Grow(100).Renew().Grow(5*SegmentBlocks+10), newBucket()
 	blocks := s.Open(vfs.NewMem())
 	keeper := New(Config{
-		Options: Options{Bucket: in}, Genesis: s.Genesis, Chain: blocks, Node: caughtUp{blocks}, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil),
+		Options: Options{Bucket: in, Addresses: peer.NewAddressBook(s.Genesis.ChainID())}, Genesis: s.Genesis, Chain: blocks, Node: caughtUp{blocks}, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil),
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -63,7 +65,7 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, in := signedBucket(t)
 		verify := func(deep bool, lost ...chain.Span) *Report {
-			report, err := Verify(t.Context(), Options{Bucket: in, Lost: lost}, s.Genesis, deep)
+			report, err := Verify(t.Context(), Options{Bucket: in, Lost: lost}, ledger.Key{}, s.Genesis, deep)
 			require.NoError(t, err)
 			return report
 		}
@@ -87,7 +89,11 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 			{span{0, 1}.folder() + "/index", lastByteGone, false, "/index-"},
 			{span{0, 4}.folder() + "/index", lastByteGone, false, "indexes/"},
 			{span{0, 4}.folder() + "/index", func(b []byte) []byte { b[len(b)-1] ^= 1; return b }, true, "indexes/"},
+			{span{0, 4}.folder() + "/manifest", gone, false, "indexes/"},
+			{span{0, 4}.folder() + "/manifest", flipped, false, "indexes/"},
 			{genesisObject, gone, false, genesisObject},
+			{addressesObject, halved, false, addressesObject},
+			{tailFolder, gone, false, " to 330"},
 			{tailFolder + "/000000000320", gone, false, "lacks blocks 320 to 320"},
 			{tailFolder + "/000000000320", lastByteGone, false, "lacks blocks 320 to 320"},
 			{tailFolder, func([]byte) []byte { return []byte{} }, false, tailFolder + "/"},
@@ -113,9 +119,61 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 
 		in.lose(t, 1)
 		require.Empty(t, verify(true, span{1, 1}.heights()).Faults, "what has been given up is no fault")
+		require.NoError(t, in.DeleteAll(t.Context(), sparesFolder))
+		require.Contains(t, strings.Join(verify(false, span{1, 1}.heights()).Faults, ""), "nothing leads past the lost heads of blocks 64 to 127")
+		require.NoError(t, in.DeleteAll(t.Context(), snapshotsFolder))
+		require.Contains(t, strings.Join(verify(false, span{1, 1}.heights()).Faults, ""), "no snapshot lies above block 127")
 		require.NoError(t, in.DeleteAll(t.Context(), tailFolder))
 		require.Contains(t, verify(false).Faults[0], "no tail")
-		_, err := Verify(t.Context(), Options{Bucket: newBucket()}, s.Genesis, false)
+		_, err := Verify(t.Context(), Options{Bucket: newBucket()}, ledger.Key{}, s.Genesis, false)
 		require.ErrorIs(t, err, ErrEmpty)
+	})
+}
+
+func TestVerifyDemandsTheOpeningBalancesOfANetworkThatWasFoundedOnAFile(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 1), newBucket()
+		s.genesis.Opening.Dev = nil
+		s.live(t, in, SegmentBlocks)
+		for _, harm := range []harm{gone, func([]byte) []byte { return []byte{} }} {
+			sound := in.harm(t, balancesObject, harm)
+			report, err := Verify(t.Context(), Options{Bucket: in}, ledger.Key{}, s.genesis, false)
+			require.NoError(t, err)
+			require.Contains(t, strings.Join(report.Faults, ""), balancesObject+" is missing or empty")
+			require.NoError(t, in.Bucket.Put(t.Context(), balancesObject, sound))
+		}
+	})
+}
+
+func TestVerifyAndSetAsideSeeWhatAGuestHasWritten(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := signedBucket(t)
+		guest := ledger.KeyOf(ledgertest.Key("guest"))
+		blocks := s.Grow(7 * SegmentBlocks).Open(vfs.NewMem())
+		s.Tell(blocks, s.Height())
+		visitor := New(Config{Options: Options{Bucket: in, Trust: []ledger.Key{ledger.KeyOf(ledgertest.Key("a"))}}, Genesis: s.Genesis, Chain: blocks, Key: ledgertest.Key("guest")})
+		visitor.bucket.isGuest = func() bool { return true }
+		for sealing, worked := (&sealer{Archive: visitor}), true; worked; {
+			var err error
+			worked, err = sealing.step(t.Context())
+			require.NoError(t, err)
+		}
+		verify := func(as ledger.Key) *Report {
+			report, err := Verify(t.Context(), Options{Bucket: in}, as, s.Genesis, false)
+			require.NoError(t, err)
+			return report
+		}
+		require.Empty(t, verify(guest).Faults)
+		require.EqualValues(t, 7*SegmentBlocks-1, verify(guest).Through)
+
+		in.harm(t, in.named(path.Join(guestFolder(guest), span{6, 1}.folder(), "blocks"))[0], gone)
+		require.Contains(t, strings.Join(verify(guest).Faults, ""), "lacks blocks 384 to 447")
+		require.Contains(t, strings.Join(verify(ledger.Key{}).Faults, ""), guestFolder(guest))
+		require.Empty(t, verify(ledger.KeyOf(ledgertest.Key("a"))).Faults, "the host needs nothing of its guest's")
+
+		_, err := SetAside(t.Context(), in, guest, s.Genesis, 4*SegmentBlocks)
+		require.NoError(t, err)
+		require.Empty(t, in.list(t, path.Join(guestFolder(guest), "segments")))
+		require.Empty(t, verify(ledger.KeyOf(ledgertest.Key("a"))).Faults)
 	})
 }

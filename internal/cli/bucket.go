@@ -33,7 +33,8 @@ func newVerifyBucketCommand() *cobra.Command {
 Give the bucket's folder or s3:// URL, or else a gateway's config. It checks that each
 object is there at its full size, and that the heads are one chain. With --deep it
 reads every byte, and checks every certificate. It writes nothing, and the gateway
-may be running. It exits with 0 only if the bucket is whole.`,
+may be running. It exits with 0 only if the bucket is whole. That includes what the
+gateway has written as a guest, or with no config, what every guest has.`,
 		Example: "  quillway bucket verify --config gateway/config.toml\n  quillway bucket verify 's3://history/main?region=eu-west-1' --deep",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,7 +42,7 @@ may be running. It exits with 0 only if the bucket is whole.`,
 			if err != nil {
 				return err
 			}
-			report, err := archive.Verify(cmd.Context(), *options, genesis, deep)
+			report, err := archive.Verify(cmd.Context(), *options, named.key, genesis, deep)
 			if err != nil {
 				return fmt.Errorf("cannot read the bucket: %w", err)
 			}
@@ -76,6 +77,9 @@ run it again.`,
 				return err
 			}
 			if gateway := named.gateway; gateway != nil {
+				if named.key == (ledger.Key{}) {
+					return fmt.Errorf("cannot read %s, which says whether this gateway is a guest in its bucket; if it is none, give the bucket's address in place of --config", gateway.Key)
+				}
 				if err := checkOwner(gateway); err != nil {
 					return err
 				}
@@ -85,7 +89,7 @@ run it again.`,
 				}
 				defer lock.Close()
 			}
-			losers, err := archive.SetAside(cmd.Context(), options.Bucket, genesis, fork)
+			losers, err := archive.SetAside(cmd.Context(), options.Bucket, named.key, genesis, fork)
 			if err != nil {
 				return fmt.Errorf("setting blocks aside: %w", err)
 			}
@@ -107,6 +111,7 @@ run it again.`,
 type namedBucket struct {
 	configPath, genesisPath string
 	gateway                 *service.Config // once it is open, if a config was read
+	key                     ledger.Key      // that gateway's, if its file can be read
 }
 
 func (n *namedBucket) addFlags(command *cobra.Command) {
@@ -128,6 +133,9 @@ func (n *namedBucket) open(cmd *cobra.Command, args []string) (options *archive.
 			return nil, nil, fmt.Errorf("%s is not the config of a gateway that keeps history", n.configPath)
 		}
 		n.genesisPath = cmp.Or(n.genesisPath, n.gateway.Genesis)
+		if keys, err := service.LoadKeys(n.gateway.Role, n.gateway.Key); err == nil {
+			n.key = keys.Key()
+		}
 	}
 	if len(args) == 1 {
 		options.Bucket, err = service.OpenBucket(args[0])

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -29,7 +30,19 @@ func shortcutDepth(tip *ledger.Tip, traceBlocks uint64) uint64 {
 }
 
 func (r *rules) isDeep(baseHeight uint64) bool {
-	return baseHeight <= r.fork.Tip().Height && r.fork.Tip().Height-baseHeight >= r.shortcutDepth
+	depth := r.shortcutDepth
+	if r.headsAreLost && r.tip.Height == 0 {
+		depth = ledger.FinalDepth
+	}
+	return baseHeight <= r.fork.Tip().Height && r.fork.Tip().Height-baseHeight >= depth
+}
+
+// lostHeadsTimeout is how long an empty node waits for one anchor's heads before it judges every final anchor by its link, as it
+// would with the least TraceBlocks. If every node has lost its data, a hole in the buckets may have taken those heads for good.
+const lostHeadsTimeout = 30 * time.Second
+
+func (r *rules) noteLostHeads(check *ancestryCheck) {
+	r.headsAreLost = r.headsAreLost || r.tip.Height == 0 && r.now.Sub(check.opened) >= lostHeadsTimeout
 }
 
 // maySkip reports whether a link alone may decide the awaited anchor: its head was pruned, or it is above the

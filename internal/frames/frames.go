@@ -73,6 +73,7 @@ const (
 	MarkProof            = 0x69 // marks
 	AnswerWithBucket     = 0x70 // tenure
 	CallAudit            = 0x71 // catchup
+	AnswerWithName       = 0x77 // tenure
 	Approval             = 0x7a // offers
 	Hush                 = 0x7c // tenure
 	Probe                = 0x6f // tenure

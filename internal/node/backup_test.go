@@ -26,13 +26,19 @@ import (
 type farBucket struct {
 	bucket.Bucket
 	down atomic.Bool
+	only atomic.Value // a folder, outside which it takes nothing
 }
 
 func (b *farBucket) Put(ctx context.Context, name string, data []byte) error {
-	if !wait.For(ctx, 80*time.Millisecond) || b.down.Load() {
+	if !wait.For(ctx, 80*time.Millisecond) || b.down.Load() || b.refuses(name) {
 		return errors.New("the bucket is down")
 	}
 	return b.Bucket.Put(ctx, name, data)
+}
+
+func (b *farBucket) refuses(name string) bool {
+	only, _ := b.only.Load().(string)
+	return only != "" && !strings.HasPrefix(name, only)
 }
 
 func (b *farBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -48,6 +54,7 @@ type backedUpCluster struct {
 	bucket      *farBucket
 	paid        uint64
 	keepersLead time.Duration // how long before the others it starts again
+	patience    time.Duration // beyond the usual, for a restore
 }
 
 func startBackedUp(t *testing.T, interval time.Duration, edits ...func(*Config)) *backedUpCluster {
@@ -96,7 +103,7 @@ func (c *backedUpCluster) loseEveryData() {
 	time.Sleep(c.keepersLead)
 	startAll(append(c.signers, c.producer)...)
 	c.pay()
-	require.Less(c.t, time.Since(began), 30*time.Second)
+	require.Less(c.t, time.Since(began), 30*time.Second+c.patience)
 	hash, err := c.gateway.Chain().HashAt(last.Height)
 	require.NoError(c.t, err)
 	require.Equal(c.t, last.Hash, hash)
@@ -142,6 +149,44 @@ func TestADeadBucketStopsNoBlockAndTheVotesCoverItsAbsence(t *testing.T) {
 	})
 }
 
+func TestBlocksThatOnlyTheVotesHaveReachTheBucketThoughARestoreSkipsThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs hundreds of blocks")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startBackedUp(t, 200*time.Millisecond)
+		c.pay()
+		time.Sleep(3 * time.Second)
+		c.bucket.only.Store("snapshots/")
+		var paid []ledger.Hash
+		for saved := uint64(0); saved < 300; time.Sleep(5 * time.Second) {
+			paid = append(paid, c.payment(c.paid).ID(c.genesis.ChainID()))
+			if c.pay(); len(c.gateway.Archive().Backup().Snapshots()) > 0 {
+				saved = c.gateway.Archive().Backup().Snapshots()[0].Height
+			}
+		}
+		c.anchor()
+		c.loseEveryData()
+
+		t.Log("Only now can the keeper take them, and no node's data has them.")
+		for _, h := range c.hosts() {
+			h.stop()
+			for height := uint64(0); height < 256; height++ {
+				_ = h.config.FS.Remove(fmt.Sprintf("data/chain/bodies/%012d.log", height))
+			}
+		}
+		c.bucket.only.Store("")
+		startAll(c.hosts()...)
+		c.until("the bucket is whole", func() bool { return c.gateway.Archive().WholeBelow() > 300 })
+		for _, id := range paid[:len(paid)/2] {
+			found, err := c.gateway.Archive().Find(t.Context(), id, 0, 255)
+			require.NoError(t, err)
+			require.NotNil(t, found)
+		}
+	})
+}
+
 // Its old anchors are judged by the links in the bucket, so the time that a restore takes does not grow with the heads.
 func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T) {
 	if testing.Short() {
@@ -165,6 +210,35 @@ func TestAnOldChainComesBackFromItsBucketWithoutReadingItsOldHeads(t *testing.T)
 			c.until("it has every hash", func() bool { _, err := h.Chain().ProveHistory(1, h.Chain().Tip().Height); return err == nil })
 		}
 	})
+}
+
+func TestARestoreEndsInPaymentsWhateverBecameOfOneSegmentsHeads(t *testing.T) {
+	t.Parallel()
+	for _, lost := range [][]string{{"segments/000000000064/manifest"}, {"segments/000000000064", "spares/000000000064", "indexes"}} {
+		t.Run(lost[0], func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := startBackedUp(t, 200*time.Millisecond)
+				for c.pay(); c.gateway.Chain().Tip().Height < 400; c.anchor() {
+					time.Sleep(4 * time.Second)
+					c.pay()
+				}
+				time.Sleep(12 * time.Second)
+				c.pay()
+				c.bucket.down.Store(true)
+				for _, name := range lost {
+					require.NoError(t, c.bucket.DeleteAll(t.Context(), name))
+				}
+				if len(lost) > 1 {
+					c.patience = 30 * time.Second // for heads that may only be slow
+				}
+				c.loseEveryData()
+				if len(lost) == 1 {
+					c.until("no transfer is lost", func() bool { return c.gateway.Archive().WholeBelow() > 400 })
+				}
+			})
+		})
+	}
 }
 
 type linkBatch []finality.Link
@@ -240,4 +314,46 @@ func TestNoBlockIsConfirmedBeforeAQuorumHasItAndAllButAWindowOfCertificatesBesid
 			})
 		})
 	}
+}
+
+// A smallVotes disk has so much room for a signer's copies of blocks.
+type smallVotes struct{ vfs.FS }
+
+func (d smallVotes) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	const totalBytes = 2 << 20
+	if !strings.HasPrefix(dir, "votes") {
+		return d.FS.GetDiskUsage(dir)
+	}
+	usage := vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}
+	names, err := d.List(dir)
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(dir, name)); err == nil {
+			usage.AvailBytes -= min(usage.AvailBytes, uint64(info.Size()))
+		}
+	}
+	return usage, err
+}
+
+func TestSignersRaiseAnAlarmBeforeTheirVotesDropABlockThatIsInNoBucket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs a thousand blocks")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newKept(t, func(g *ledger.Genesis) { g.BlockIntervalMillis = 200 })
+		signer, dead := c.signers[0], &farBucket{Bucket: c.buckets[0]}
+		signer.config.FS, c.keepers[0].config.Archive.Bucket = smallVotes{signer.config.FS}, dead
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for the requests that a stop leaves behind
+		startAll(c.everyone()...)
+		c.confirm(0)
+		dead.down.Store(true)
+		stopAll(c.keepers[1:]...)
+		for !signer.Alarms().Raised(alarm.VotesFilling) {
+			require.Less(t, signer.Chain().Tip().Height, uint64(3000))
+			time.Sleep(time.Second)
+		}
+		require.NotNil(t, signer.recent.Signed(1))
+		dead.down.Store(false)
+		c.until("the alarm ends", func() bool { return !signer.Alarms().Raised(alarm.VotesFilling) })
+	})
 }

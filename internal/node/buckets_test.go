@@ -64,7 +64,7 @@ func newKept(t *testing.T, amend ...func(*ledger.Genesis)) *keptCluster {
 	for _, h := range c.keepers {
 		b := &darkBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
 		c.buckets = append(c.buckets, b)
-		h.config.KeepBodies, h.config.Archive, h.config.BucketIsOutside = true, &archive.Options{Bucket: b, NoParquet: true}, true
+		h.config.KeepBodies, h.config.Archive = true, &archive.Options{Bucket: b, NoParquet: true, IsOutside: func() bool { return true }}
 	}
 	for _, h := range c.everyone() {
 		h.config.FS = vfs.NewCrashableMem()
@@ -234,7 +234,7 @@ func TestBucketsStandInOnlyByTheSettingAndOnlyIfMostAreOutside(t *testing.T) {
 				k := runningKept(t, c.amend...)
 				stopAll(k.everyone()...)
 				for _, h := range k.keepers[:c.inside] {
-					h.config.BucketIsOutside = false
+					h.config.Archive.IsOutside = nil
 				}
 				living := k.everyone(k.signers[3])
 				startAll(living...)
@@ -243,4 +243,54 @@ func TestBucketsStandInOnlyByTheSettingAndOnlyIfMostAreOutside(t *testing.T) {
 			})
 		})
 	}
+}
+
+// sharing has the first two keepers use one bucket.
+func sharing(t *testing.T, amend ...func(*ledger.Genesis)) *keptCluster {
+	c := newKept(t, amend...)
+	c.keepers[1].config.Archive.Bucket = c.buckets[0]
+	startAll(c.everyone()...)
+	c.confirm(0)
+	time.Sleep(5 * time.Second)
+	stopAll(c.everyone()...)
+	return c
+}
+
+func TestOneDeadBucketOfTwoStopsNoColdStartThoughTwoKeepersShareIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := sharing(t)
+		dead := bucket.Folder{FS: vfs.NewMem(), Dir: "unmounted", MustExist: true}
+		c.keepers[0].config.Archive.Bucket, c.keepers[1].config.Archive.Bucket = dead, dead
+		startAll(c.everyone()...)
+		c.requireBlocksWithin(45 * time.Second)
+	})
+}
+
+func TestASharedBucketAloneStandsInForNobodyInWhateverOrderItsKeepersStart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := sharing(t, withStandIns)
+		startAll(c.everyone(c.keepers[1:]...)...)
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			c.keepers[1].stop()
+			c.keepers[1].start()
+		}
+		requireWaitFor(c.keepers[2], c.everyone(c.keepers[2])...)
+	})
+}
+
+func TestAKeeperStandsInThoughItsBucketIsMountedAfterItsStart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := runningKept(t, withStandIns)
+		stopAll(c.everyone()...)
+		var mounted atomic.Bool
+		c.keepers[1].config.Archive.IsOutside = mounted.Load
+		startAll(c.everyone(c.signers[3], c.keepers[2])...)
+		time.Sleep(10 * time.Second)
+		mounted.Store(true)
+		c.requireBlocksWithin(20 * time.Second)
+	})
 }

@@ -36,11 +36,12 @@ func (n *Node) ownBucket() func() tenure.Bucket {
 		return nil
 	}
 	return func() tenure.Bucket {
-		if backup := n.archive.Backup(); backup.IsListed() {
+		backup, identity := n.archive.Backup(), n.archive.Identity()
+		if backup.IsListed() && identity.IsRead {
 			newest, _ := backup.Newest()
-			return tenure.Bucket{Newest: newest, Reached: backup.Reached(), Stopped: backup.TailHasStopped(), Outside: n.config.BucketIsOutside}
+			return tenure.Bucket{Newest: newest, Reached: backup.Reached(), Stopped: backup.TailHasStopped(), Outside: identity.IsOutside, Name: identity.Name}
 		}
-		return tenure.Bucket{Unread: true}
+		return tenure.Bucket{Unread: true, Name: identity.Name}
 	}
 }
 

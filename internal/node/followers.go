@@ -23,7 +23,7 @@ func (n *Node) isStranger(key ledger.Key) bool {
 func (n *Node) IsStranger(key ledger.Key) bool { return n.isStranger(key) }
 
 func mayTellStranger(frame byte) bool {
-	return frame == frames.Query || frame == frames.Answer || frame == frames.AnswerWithBucket
+	return frame == frames.Query || frame == frames.Answer || frame == frames.AnswerWithBucket || frame == frames.AnswerWithName
 }
 
 // mayHearStranger leaves out all by which it could produce a block. If it wins an election, it fails as a silent producer does.

@@ -62,7 +62,7 @@ func TestAStrangerToAPrivateNetworkIsSentNothingAndMayOnlyCallTheRoll(t *testing
 		}
 		c.confirm(1)
 		require.NoError(t, errors.Join(strangers.Close(), followers.Close()))
-		require.Empty(t, bytes.Trim(stranger.heard, string([]byte{frames.Query, frames.Answer, frames.AnswerWithBucket})))
+		require.Empty(t, bytes.Trim(stranger.heard, string([]byte{frames.Query, frames.Answer, frames.AnswerWithBucket, frames.AnswerWithName})))
 		require.Contains(t, follower.heard, byte(frames.Status))
 	})
 }

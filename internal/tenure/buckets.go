@@ -1,6 +1,7 @@
 package tenure
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyport/quillway/ledger"
@@ -16,6 +17,7 @@ type Bucket struct {
 	Reached uint64        // the height that its writer is known to have had; a segment, or a damaged object's name, may show one beyond the tail
 	Stopped bool          // its tail takes no more blocks, and so is no witness of the last ones
 	Outside bool          // it is S3, or a folder on another device than the gateway's data
+	Name    ledger.Hash   // as it was last read, perhaps before this start; zero if it never was
 }
 
 // A Reading is what an answer says of the sender's bucket.
@@ -80,12 +82,17 @@ func (m *Machine) heedOwnBucket() {
 	}
 }
 
-// sendAnswer adds the reading, which takes a frame that earlier releases ignore. So before rule version 4 a whole answer
-// also goes in the old frame. An Unread one does not, and such a node waits for the bucket as it would for the gateway.
+// sendAnswer adds the bucket's name, and its reading. Each takes a frame that some earlier release ignores, so the answer goes
+// again without it. An Unread one does not go in the oldest frame, and such a node waits for the bucket as it would for the gateway.
 func (m *Machine) sendAnswer(to ledger.Key, answer Answer, reading Reading) {
 	if reading != NoTail {
 		withReading := answer
 		withReading.Bucket = reading
+		if name := m.bucket().Name; name != (ledger.Hash{}) {
+			withName := withReading
+			withName.BucketName = &name
+			m.sendTo(to, &withName)
+		}
 		m.sendTo(to, &withReading)
 	}
 	if reading == NoTail || reading != Unread && !m.tip.Settings.Has(ledger.StandIns) {
@@ -106,19 +113,35 @@ func (m *Machine) withReading(gateways ledger.Members, readings ...Reading) []le
 	})
 }
 
+// countBuckets returns how many separate buckets some gateways have. One that has not named its bucket counts as having its own.
+func (m *Machine) countBuckets(gateways []ledger.Key) int {
+	buckets := map[ledger.Hash]bool{}
+	for _, key := range gateways {
+		var name ledger.Hash
+		if a := m.recovery.answered[key]; key == m.self && m.bucket != nil {
+			name = m.bucket().Name
+		} else if a != nil && a.BucketName != nil {
+			name = *a.BucketName
+		}
+		buckets[cmp.Or(name, ledger.Hash(key))] = true
+	}
+	return len(buckets)
+}
+
 // unreadBuckets lists the gateways for whose buckets a cold start waits. One dead bucket must not stop blocks, so once half
 // of them have been read, the rest get only Timing.Buckets. A block that has reached more than half is then still found.
 func (m *Machine) unreadBuckets() []ledger.Key {
 	gateways, r := m.tip.Settings.Gateways, &m.recovery
 	unread, read := m.withReading(gateways, Unread), m.withReading(gateways, Read, ReadOutside)
-	if len(read) >= len(unread) && !r.quorumAt.IsZero() && m.now.Sub(latest(r.quorumAt, r.unreadAt)) >= m.timing.Buckets {
+	isHalfRead := 2*m.countBuckets(read) >= m.countBuckets(slices.Concat(read, unread))
+	if isHalfRead && !r.quorumAt.IsZero() && m.now.Sub(latest(r.quorumAt, r.unreadAt)) >= m.timing.Buckets {
 		return nil
 	}
 	return unread
 }
 
 // hasStandIns reports whether buckets take the place of the members that are missing, as the signers may choose. More than half
-// of the keepers must have read a bucket that would not go back with their disks. So a block survives if a member that has
+// of the keepers' buckets must have been read, and be such as would not go back with their disks. So a block survives if a member that has
 // answered remembers it, or if it has reached half of the keepers' buckets.
 //
 // A signer whose lost votes were accepted takes no stand-ins, since it is known that disks have gone back.
@@ -127,5 +150,10 @@ func (m *Machine) hasStandIns() bool {
 		return false
 	}
 	keepers := m.tip.Settings.Keepers()
-	return 2*len(m.withReading(keepers, ReadOutside)) > len(keepers)
+	return 2*m.countBuckets(m.withReading(keepers, ReadOutside)) > m.countBuckets(keepers.Keys())
+}
+
+// mayYetStandIn reports whether to ask a keeper again that has answered. Its bucket may since have been mounted, mended or moved.
+func (m *Machine) mayYetStandIn(peer ledger.Key, answered *Answer) bool {
+	return answered.Bucket != ReadOutside && m.lacksWitness() && m.tip.Settings.StandIns() && m.tip.Settings.Keepers().Has(peer)
 }

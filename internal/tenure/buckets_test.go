@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
@@ -182,4 +183,55 @@ func TestStandInsExcuseNobodyFromTheBaseChain(t *testing.T) {
 	s.answersStarting(1, 2)
 	s.wait(time.Minute)
 	require.True(t, s.State().NeedsBase)
+}
+
+// keepersName has each keeper answer as one with a named bucket does. The name is a letter, in upper case if it has been read.
+func (s *subject) keepersName(buckets string) {
+	for keeper, letter := range buckets {
+		reading := tenure.Unread
+		if unicode.IsUpper(letter) {
+			reading = tenure.ReadOutside
+		}
+		for _, name := range []*ledger.Hash{{byte(unicode.ToLower(letter))}, nil} {
+			answer := s.answer(1, tenure.Status{})
+			answer.Starting, answer.Bucket, answer.BucketName = true, reading, name
+			answer.Signature = ledger.Sign(keeperKeys[keeper], answer.Statement().Message(s.chainID))
+			decoded, err := tenure.Decode(tenure.Encode(answer))
+			require.NoError(s.t, err)
+			s.hear(ledger.KeyOf(keeperKeys[keeper]), decoded)
+		}
+	}
+}
+
+func TestAColdStartCountsASharedBucketOnce(t *testing.T) {
+	for _, c := range []struct {
+		keepers         int
+		buckets         string // the keepers beyond these are dead
+		standIn, goesOn bool
+	}{
+		{3, "aaB", false, true}, {3, "abC", false, false}, {4, "AAbc", false, false}, {4, "AAAb", false, true}, {4, "AaBc", false, true},
+		{3, "AA", true, false}, {3, "AB", true, true}, {4, "AAB", true, true}, {4, "AAA", true, false}, {3, "AAb", true, false},
+	} {
+		s := keptBy(t, tenure.Signer, c.keepers, c.standIn)
+		if s.answersStarting(1, 2); !c.standIn {
+			s.answersStarting(3)
+		}
+		s.keepersName(c.buckets)
+		s.wait(time.Minute)
+		s.wait(time.Minute)
+		require.Equal(t, c.goesOn, s.State().Phase == tenure.Active, "%+v", c)
+	}
+}
+
+func TestAKeeperStandsInOnceItsBucketIsOutsideWhateverItSaidBefore(t *testing.T) {
+	for _, before := range []tenure.Reading{tenure.NoTail, tenure.Unread, tenure.Read} {
+		s := keptBy(t, tenure.Signer, 3, true)
+		s.answersStarting(1, 2)
+		s.keepersAnswer(tenure.ReadOutside, before)
+		s.wait(time.Minute)
+		s.requirePhase(tenure.Wary)
+		s.keepersAnswer(tenure.ReadOutside, tenure.ReadOutside)
+		s.wait(tenure.DefaultTiming.Wary)
+		s.requirePhase(tenure.Active)
+	}
 }

@@ -18,6 +18,8 @@ package tenure
 //   - answer. From, to: any, the asker. Layout: `0x07 | nonce:32 | status | switch:anchor? | starting:flag | signature:64`.
 //   - answer with a bucket. From, to: gateway, the asker. Layout: `0x70`, an answer's fields, and `reading:u8`. That is 1 if the
 //     gateway has yet to read its bucket, 2 if the status covers the bucket's tail, and 3 if that bucket is also outside.
+//   - answer with a name. From, to: gateway, the asker. Layout: `0x77`, the fields of `0x70`, and `bucket_name:32`. The same answer
+//     follows as `0x70`, for earlier releases.
 //   - accusation. From, to: any. Layout: `0x08 | evidence`.
 //   - proof. From, to: producer, all; teller, signers. Layout: `0x09 | proof`: a new pledge, lock or signature certificate. Under a
 //     window, listed gateways get no lock certificate.
@@ -58,7 +60,8 @@ package tenure
 //   - `0x06` query. From: Anyone. Time: One signature. The node sends: One answer, or an abstention.
 //   - `0x07` answer. From: Counts from signers. Time: As a status. While a node is coming back, a pairing for each signer in
 //     4 s. Memory: One for each signer; at a signer that has lost its votes, one for each peer.
-//   - `0x70` answer with a bucket. As an answer. A listed gateway counts twice at most: before it has read its bucket, and after.
+//   - `0x70`, `0x77` answer with a bucket. As an answer. A listed gateway counts three times at most: before it has read its bucket,
+//     after, and once that can stand in.
 //   - `0x0b` abstention. From: Counts from signers, once each, while a node is coming back. Time: As an answer. Memory: One
 //     flag for each signer.
 //   - `0x08` accusation. From: Anyone. Time: Two pairings each: 8 at once, and then 4 a second, signers' first. Memory:

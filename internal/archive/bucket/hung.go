@@ -30,6 +30,9 @@ const (
 // NameObject identifies a bucket, and is read all the time to learn whether the bucket is up.
 const NameObject = "name"
 
+// emptyObject is written only to learn whether the bucket takes writes.
+const emptyObject = "probe-empty"
+
 // ErrHung means that a request was not made, because the same one or too many others have never returned.
 var ErrHung = errors.New("the bucket hangs; check its server or its mount")
 
@@ -45,6 +48,9 @@ func reading(name string) kind { return kind{verb: "get", name: name} }
 func (k kind) pause(last, hungFor time.Duration) time.Duration {
 	if k.name == NameObject {
 		return max(namePause, hungFor/namePauseDivisor)
+	}
+	if k.name == emptyObject { // every other write may be waiting for it
+		return max(firstPause, 2*last)
 	}
 	return max(firstPause, pauseGrowth*last)
 }
@@ -136,6 +142,19 @@ func (all *lanes) countHung(k kind, l *lane, more int) {
 		l.pause = k.pause(l.pause, time.Since(l.hungSince))
 		l.closedUntil = time.Now().Add(l.pause)
 	}
+}
+
+func (all *lanes) has(k kind) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.inUse[k] != nil
+}
+
+// holdsData reports whether some write that is not empty hangs.
+func (all *lanes) holdsData() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.hungBytes > 0
 }
 
 // hungFor returns how long some request of a kind has been hung.

@@ -18,6 +18,8 @@ const (
 	folderTime = 2 * time.Minute
 	// verdictTime lets a server finish its own retries. SeaweedFS takes 13 s, and is asked twice.
 	verdictTime = time.Minute
+	// patientListTime is enough to step over the markers of some years' deleted objects.
+	patientListTime = time.Hour
 )
 
 // Limited gives every request to a Bucket a time limit, which progress puts off (progress.go). Nothing can interrupt a
@@ -61,11 +63,26 @@ func within[T any](ctx context.Context, l *Limited, k kind, limit time.Duration,
 
 // Put implements Bucket.
 func (l *Limited) Put(ctx context.Context, name string, data []byte) error {
-	_, err := within(ctx, l, kind{"put", name, len(data)}, timeFor(int64(len(data))), func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Put(ctx, name, data) })
+	k := kind{"put", name, len(data)}
+	if len(data) > 0 && !l.lanes.has(k) { // a write that is repeated has a pause of its own
+		if err := l.CheckWrites(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := within(ctx, l, k, timeFor(int64(len(data))), func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Put(ctx, name, data) })
 	if err == nil {
 		l.lanes.forget(reading(name)) // any that hang are reading the old file
 	}
 	return err
+}
+
+// CheckWrites makes no request unless a write hangs. It then fails unless an empty one succeeds. On a mount that is frozen, each
+// write of a new name would otherwise keep its data.
+func (l *Limited) CheckWrites(ctx context.Context) error {
+	if !l.lanes.holdsData() {
+		return nil
+	}
+	return l.Put(ctx, emptyObject, nil)
 }
 
 // Get implements Bucket.
@@ -92,6 +109,11 @@ func (l *Limited) Sync(ctx context.Context, folder string) error {
 // List implements Bucket.
 func (l *Limited) List(ctx context.Context, folder string) ([]string, error) {
 	return within(ctx, l, kind{verb: "list", name: folder}, leastTime, func(ctx context.Context) ([]string, error) { return l.Bucket.List(ctx, folder) })
+}
+
+// ListPatiently is List for a folder that nobody is waiting for.
+func (l *Limited) ListPatiently(ctx context.Context, folder string) ([]string, error) {
+	return within(ctx, l, kind{verb: "list all", name: folder}, patientListTime, func(ctx context.Context) ([]string, error) { return l.Bucket.List(ctx, folder) })
 }
 
 // Sizes implements Bucket.

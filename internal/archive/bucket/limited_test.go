@@ -140,3 +140,20 @@ func TestARequestThatGetsOnIsNotCutOff(t *testing.T) {
 		})
 	})
 }
+
+func TestAFrozenMountKeepsTheDataOfOneWriteHoweverManyFollow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen, thaw := context.WithCancel(t.Context())
+		defer thaw()
+		in, data := folderThat(func(errorfs.Op) error { <-frozen.Done(); return nil }), make([]byte, 1<<20)
+		for try := range 200 {
+			require.Error(t, in.Put(t.Context(), fmt.Sprint(try), data))
+			time.Sleep(15 * time.Second)
+		}
+		synctest.Wait()
+		require.Equal(t, len(data), in.lanes.hungBytes)
+		thaw()
+		synctest.Wait()
+		require.NoError(t, in.Put(t.Context(), "later", data))
+	})
+}

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// maxListed and maxNameBytes bound what a server can make a listing hold.
-	maxListed    = 100_000
+	// MaxListed and maxNameBytes bound what a server can make a listing hold.
+	MaxListed    = 100_000
 	maxNameBytes = 255
 	// A page of a listing has a thousand keys of at most 1 KiB, and a refusal a few lines.
 	maxListingBytes = 4 << 20
@@ -39,10 +39,26 @@ func (t boundedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	case err != nil:
 	case response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxRefusalBytes)
+		if response.StatusCode == http.StatusNotFound {
+			return doubtNotFound(response)
+		}
 	case request.Header.Get("Range") == "":
 		response.Body = http.MaxBytesReader(nil, response.Body, maxListingBytes)
 	}
 	return response, err
+}
+
+// doubtNotFound turns a proxy's own page of "not found" into a failure of that proxy. The library would take it for the server's
+// word that an object is missing.
+func doubtNotFound(response *http.Response) (*http.Response, error) {
+	body, err := io.ReadAll(response.Body)
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	if response.Body = io.NopCloser(bytes.NewReader(body)); len(body) > 0 && !bytes.Contains(body, []byte("<Code>")) {
+		response.StatusCode = http.StatusBadGateway
+	}
+	return response, nil
 }
 
 // S3 is a Bucket on a server.
@@ -72,6 +88,9 @@ func OpenS3(location string) (*S3, error) {
 	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, errors.New("a bucket's endpoint is a URL such as http://127.0.0.1:8333")
 	}
+	if strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("a bucket's endpoint has no path, so leave out %q; the bucket and its prefix come after s3://", endpoint.Path)
+	}
 	providers := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}
 	if isAWS(endpoint.Hostname()) { // only AWS knows its machines' roles
 		providers = append(providers, new(credentials.IAM))
@@ -99,7 +118,10 @@ func (s *S3) Create(ctx context.Context) error {
 	if exists || err != nil {
 		return err
 	}
-	return s.core.MakeBucket(ctx, s.name, minio.MakeBucketOptions{})
+	if err = s.core.MakeBucket(ctx, s.name, minio.MakeBucketOptions{}); minio.ToErrorResponse(err).Code == minio.BucketAlreadyOwnedByYou {
+		return nil
+	}
+	return err
 }
 
 // partBytes is the least that S3 allows in each part of an upload.
@@ -111,6 +133,11 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 		// A bucket with Object Lock refuses an upload that has no checksum.
 		options := minio.PutObjectOptions{DisableMultipart: !inParts, PartSize: partBytes, NumThreads: 1, SendContentMd5: true, ContentType: "application/octet-stream"}
 		_, err := s.core.Client.PutObject(ctx, s.name, path.Join(s.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+		if minio.ToErrorResponse(err).Code == minio.NoSuchUpload { // the request that ends an upload fails if it is repeated
+			if found, unread := s.Get(ctx, name, 0, int64(len(data))+1); unread == nil && bytes.Equal(found, data) {
+				return nil
+			}
+		}
 		return err
 	}
 	inParts := s.needsParts.Load()
@@ -199,9 +226,12 @@ func (*S3) Sync(context.Context, string) error { return nil }
 
 // list visits the objects and folders just below a folder. It reports whether those were all.
 func (s *S3) list(ctx context.Context, folder string, visit func(name string, object minio.ObjectInfo)) (whole bool, _ error) {
-	count, prefix := 0, path.Join(s.prefix, folder)+"/"
-	for object := range s.core.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(prefix, "/")}) {
-		if object.Err != nil || count == maxListed {
+	count, options := 0, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(s.prefix, folder)+"/", "/")}
+	if start := StartOf(ctx); start != "" {
+		options.StartAfter = options.Prefix + start
+	}
+	for object := range s.core.ListObjectsIter(ctx, s.name, options) {
+		if object.Err != nil || count == MaxListed {
 			return false, object.Err
 		}
 		if name := path.Base(object.Key); len(name) <= maxNameBytes {
@@ -227,14 +257,18 @@ func (s *S3) Sizes(ctx context.Context, folder string) (map[string]int64, error)
 		}
 	})
 	if !whole {
-		return nil, cmp.Or(err, fmt.Errorf("the folder %s has over %d objects", folder, maxListed))
+		return nil, cmp.Or(err, fmt.Errorf("the folder %s has over %d objects", folder, MaxListed))
 	}
 	return sizes, nil
 }
 
 // Delete implements Bucket.
 func (s *S3) Delete(ctx context.Context, name string) error {
-	return s.core.RemoveObject(ctx, s.name, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+	err := s.core.RemoveObject(ctx, s.name, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // as some servers answer, also to a request that was repeated on its way
+		return nil
+	}
+	return err
 }
 
 // DeleteAll implements Bucket.

@@ -172,3 +172,64 @@ func TestAnObjectThatIsRefusedForItsSizeGoesInParts(t *testing.T) {
 		require.Equal(t, want == nil, taken.Load() >= 12<<20)
 	}
 }
+
+func served(t *testing.T, handle http.HandlerFunc) *bucket.S3 {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	s, err := bucket.OpenS3("s3://history/main?region=here&endpoint=" + server.URL)
+	require.NoError(t, err)
+	return s
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, "<Error><Code>"+code+"</Code></Error>")
+}
+
+// The server gives each request the answer that it would give to the second of two.
+func TestARequestThatWasRepeatedOnItsWayStillSucceeds(t *testing.T) {
+	object := make([]byte, 12<<20)
+	s := served(t, func(w http.ResponseWriter, r *http.Request) {
+		sent, _ := io.Copy(io.Discard, r.Body)
+		switch w.Header().Set("ETag", `"0"`); {
+		case sent > 6<<20:
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		case r.URL.Query().Has("uploads"):
+			_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		case r.Method == http.MethodPost:
+			refuse(w, http.StatusNotFound, "NoSuchUpload")
+		case r.Method == http.MethodDelete:
+			refuse(w, http.StatusNotFound, "NoSuchKey")
+		case r.Method == http.MethodHead:
+			w.WriteHeader(http.StatusNotFound)
+		case r.Method == http.MethodGet:
+			http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(object))
+		case !r.URL.Query().Has("partNumber"):
+			refuse(w, http.StatusConflict, "BucketAlreadyOwnedByYou")
+		}
+	})
+	require.NoError(t, s.Create(t.Context()))
+	require.NoError(t, s.Delete(t.Context(), "object"))
+	require.NoError(t, s.Put(t.Context(), "object", object))
+	require.Error(t, s.Put(t.Context(), "object", bytes.Repeat([]byte{1}, len(object))), "that upload was lost")
+}
+
+func TestAProxysOwnNotFoundIsNoWordOfAnObject(t *testing.T) {
+	_, err := served(t, http.NotFound).Get(t.Context(), "object", 0, 1)
+	require.Error(t, err)
+	require.False(t, errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrUnreadable), err)
+	_, err = served(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusNotFound, "NoSuchKey") }).Get(t.Context(), "object", 0, 1)
+	require.ErrorIs(t, err, bucket.ErrMissing)
+}
+
+func TestAListingBeginsAtItsStartAndAnEndpointHasNoPath(t *testing.T) {
+	var start atomic.Value
+	_, err := served(t, func(w http.ResponseWriter, r *http.Request) {
+		start.Store(r.URL.Query().Get("start-after"))
+		_, _ = io.WriteString(w, "<ListBucketResult></ListBucketResult>")
+	}).Sizes(bucket.WithStart(t.Context(), "0007"), "tail")
+	require.NoError(t, err)
+	require.Equal(t, "main/tail/0007", start.Load())
+	_, err = bucket.OpenS3("s3://history?endpoint=http://127.0.0.1:1/some/path")
+	require.ErrorContains(t, err, "has no path")
+}

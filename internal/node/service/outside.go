@@ -9,7 +9,7 @@ import (
 )
 
 // bucketIsOutside reports whether a gateway's bucket would stay as it is if the disk of its data were rolled back. A mount that
-// hangs must not keep the gateway from starting, and one that does not answer while the data folder does is another device.
+// hangs must not keep the gateway from starting, so one that is slow to answer does not count for now.
 func (c *Config) bucketIsOutside() bool {
 	if c.Archive.Bucket == "" {
 		return false
@@ -19,7 +19,8 @@ func (c *Config) bucketIsOutside() bool {
 	}
 	data, known := nearestDevice(c.Data)
 	var other uint64
-	return known && (!wait.AtMost(time.Second, func() { other, _ = nearestDevice(c.Archive.Bucket) }) || other != data)
+	var found bool
+	return known && wait.AtMost(time.Second, func() { other, found = nearestDevice(c.Archive.Bucket) }) && found && other != data
 }
 
 // nearestDevice returns the device of as much of a path as exists.

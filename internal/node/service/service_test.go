@@ -136,6 +136,10 @@ func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
 		require.NoError(t, err)
 		options, err := config.archiveOptions(disk)
 		require.NoError(t, err)
+		if options != nil {
+			require.Equal(t, config.bucketIsOutside(), options.IsOutside())
+			options.IsOutside = nil // functions cannot be compared
+		}
 		return options
 	}
 	require.Equal(t, &archive.Options{

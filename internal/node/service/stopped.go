@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -200,7 +201,8 @@ func (n *Stopped) HighestAnchor(aboveBase uint64) (uint64, error) {
 
 // JudgeAnchors judges the node's copy of the base chain by its own chain, and by any heads that follow its tip. It also
 // reports whether the View covers all of that copy, which it does not if an anchor names a block that the chain lacks.
-func (n *Stopped) JudgeAnchors(following []ledger.Head) (view *finality.View, whole bool, err error) {
+// Anchors whose heads the chain has skipped are judged by their links: those that the node has kept, or else moreLinks'.
+func (n *Stopped) JudgeAnchors(following []ledger.Head, moreLinks func(baseHeight uint64) [][]finality.Link) (view *finality.View, whole bool, err error) {
 	s := n.service
 	tracker, err := finality.New(finality.Config{
 		Genesis: s.genesis, Self: n.Key, Chain: n.Chain, Base: n.base, TraceBlocks: s.config.TraceBlocks, Trusted: s.config.TrustedBlock, FS: s.env.FS, Dir: n.path(node.FinalityDir),
@@ -208,9 +210,34 @@ func (n *Stopped) JudgeAnchors(following []ledger.Head) (view *finality.View, wh
 	if err != nil {
 		return nil, false, fmt.Errorf("reading the anchors: %w", err)
 	}
-	err = tracker.Show(following)
+	err = cmp.Or(showLinks(tracker, n.Chain.FirstHead(), moreLinks), tracker.Show(following))
 	view = tracker.View()
 	return view, view.Fork.Tip().Hash == n.base.Fork().Tip().Hash, errors.Join(err, tracker.Close())
+}
+
+// showLinks answers the tracker's wants for the links of anchors below the chain's first head, for as long as it can.
+func showLinks(tracker *finality.Tracker, firstHead uint64, moreLinks func(baseHeight uint64) [][]finality.Link) error {
+	const atOnce, atOnceBytes = 2048, 4 << 20
+	for last := (finality.Want{}); ; {
+		wanted := tracker.View().Wanted
+		at := slices.IndexFunc(wanted, func(w finality.Want) bool { return w.BaseHeight > 0 && w.Height < firstHead })
+		if at < 0 || wanted[at] == last {
+			return nil
+		}
+		last = wanted[at]
+		answers := func(links []finality.Link) bool {
+			return slices.ContainsFunc(links, func(l finality.Link) bool { return l.Answers(last) })
+		}
+		lists := [][]finality.Link{tracker.Links(last.BaseHeight, atOnce, atOnceBytes)}
+		if !answers(lists[0]) {
+			lists = moreLinks(last.BaseHeight)
+		}
+		if i := slices.IndexFunc(lists, answers); i >= 0 {
+			if err := tracker.ShowLinks(lists[i]); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // Close unlocks the folders.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -180,7 +181,7 @@ type backedUp struct{ *chain.Chain }
 func (backedUp) CaughtUp() bool                    { return true }
 func (backedUp) LinkBatch(uint64) ([]byte, uint64) { return nil, 0 }
 
-// backedUp returns a bucket with every block of a chain of 129, and a snapshot at block 128 or 64.
+// backedUp returns a bucket with every block of a chain of 129, and a snapshot at block 128.
 func (r *ruin) backedUp() string {
 	const last = 2*archive.SegmentBlocks + 1
 	blocks, dir := r.Grow(last).Open(vfs.NewMem()), r.t.TempDir()
@@ -194,11 +195,12 @@ func (r *ruin) backedUp() string {
 	defer stop()
 	running.Go(func() { _ = blocks.Run(ctx) })
 	r.Tell(blocks, last)
-	require.Eventually(r.t, func() bool { return len(blocks.Snapshots()) > 0 }, 5*time.Minute, 10*time.Millisecond)
+	require.Eventually(r.t, func() bool { return len(blocks.Snapshots()) > 0 && blocks.Snapshots()[0].Height == last-1 }, 5*time.Minute, 10*time.Millisecond)
 	running.Go(func() { _ = keeper.Run(ctx, nil) })
 	require.Eventually(r.t, func() bool {
-		report, err := archive.Verify(ctx, archive.Options{Bucket: bucket.Folder{FS: vfs.Default, Dir: dir}}, nil, true)
-		return err == nil && len(report.Faults) == 0 && report.Through == last && len(report.Snapshots) > 0 && keeper.Through() == last-2
+		report, err := archive.Verify(ctx, archive.Options{Bucket: bucket.Folder{FS: vfs.Default, Dir: dir}}, ledger.Key{}, nil, true)
+		_, unnoted := os.Stat(filepath.Join(dir, "end"))
+		return err == nil && unnoted == nil && len(report.Faults) == 0 && report.Through == last && slices.Contains(report.Snapshots, last-1) && keeper.Through() == last-2
 	}, 5*time.Minute, 50*time.Millisecond)
 	return dir
 }

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,8 +10,14 @@ import (
 )
 
 // checkFurther fails if a tip shows a bucket that goes beyond this disk's last block, and the walk has not had that bucket. No flag
-// overrides it: if that bucket has gone since, its tip is made again.
+// overrides it: if that bucket has gone since, its tip is made again. Nor does one pass over a later snapshot that seems sound.
 func (d *disk) checkFurther(all members, tips []Tip, last uint64) error {
+	for _, b := range d.buckets {
+		if b.unusableAt > last {
+			return fmt.Errorf("this disk ends at block %d, and the bucket %s has the accounts after block %d, but %w. Give another bucket with --bucket. "+
+				"If none has that, move snapshots/ out of this one to give those payments up", last, cmp.Or(b.address, "of this gateway"), b.unusableAt, b.unusable)
+		}
+	}
 	for _, t := range tips {
 		isRead := func(b *openBucket) bool { return b.name == t.BucketName && b.Top()+1 >= t.BucketEnd }
 		if t.BucketEnd > last+1 && !slices.ContainsFunc(d.buckets, isRead) {

@@ -86,8 +86,8 @@ func TipOf(ctx context.Context, node *service.Stopped) (Tip, error) {
 }
 
 // findSigned looks for the signed blocks that follow the disk's last, and whose certificates nobody has.
-func (d *disk) findSigned(others []Tip) (err error) {
-	if d.anchors, d.allAnchors, err = d.JudgeAnchors(nil); err != nil {
+func (d *disk) findSigned(ctx context.Context, others []Tip) (err error) {
+	if d.anchors, d.allAnchors, err = d.JudgeAnchors(nil, d.links(ctx)); err != nil {
 		return err
 	}
 	if err := d.carry(); err != nil {
@@ -124,13 +124,13 @@ func (d *disk) findSigned(others []Tip) (err error) {
 func (d *disk) end() uint64 { return d.tip.Height + uint64(len(d.signed)) }
 
 // judgeSigned judges the anchors again, since they may name blocks that have been found.
-func (d *disk) judgeSigned() (err error) {
+func (d *disk) judgeSigned(ctx context.Context) (err error) {
 	var heads []ledger.Head
 	for _, block := range d.signed {
 		heads = append(heads, block.Head)
 	}
 	if len(heads) > 0 {
-		d.anchors, d.allAnchors, err = d.JudgeAnchors(heads)
+		d.anchors, d.allAnchors, err = d.JudgeAnchors(heads, d.links(ctx))
 	}
 	return err
 }
@@ -145,14 +145,14 @@ func examine(ctx context.Context, node *service.Stopped, others []Tip) (*disk, e
 	}
 	last := node.Chain.Tip()
 	d.tip.Height, d.tip.Hash = last.Height, last.Hash
-	if err := d.findSigned(others); err != nil {
+	if err := d.findSigned(ctx, others); err != nil {
 		return nil, err
 	}
 	reached, err := node.Chain.Reached()
 	if err != nil {
 		return nil, err
 	}
-	if err := d.judgeSigned(); err != nil {
+	if err := d.judgeSigned(ctx); err != nil {
 		return nil, err
 	}
 	anchored := sort.Search(math.MaxInt, func(height int) bool { return !d.anchors.HasAnchorAbove(uint64(height)) })

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -28,6 +29,9 @@ type openBucket struct {
 	writer  *ledger.Key // of its newest segment, if it has any
 	address string      // empty for the node's own
 	failure error       // of its last read
+	// unusable says why a snapshot that seems sound could not be installed, and unusableAt has its height.
+	unusable   error
+	unusableAt uint64
 }
 
 func (b *openBucket) block(ctx context.Context, height uint64, passes func(*ledger.Signed) bool) (block *ledger.Block, signed *ledger.Signed, _ error) {
@@ -39,6 +43,11 @@ func (b *openBucket) block(ctx context.Context, height uint64, passes func(*ledg
 func (d *disk) openBuckets(ctx context.Context) error {
 	open := func(in bucket.Bucket, address string) (err error) {
 		b := &openBucket{Backup: archive.NewBackup(in, d.Chain.Tip().Genesis), address: address}
+		if address == "" {
+			if _, err := b.SeeAs(ctx, d.Key); err != nil {
+				return err
+			}
+		}
 		if b.name, err = b.Open(ctx); err != nil {
 			return err
 		}
@@ -85,6 +94,9 @@ func (d *disk) walk(ctx context.Context, tips []Tip) error {
 		return err
 	}
 	for _, b := range d.buckets {
+		if b.Reached() > d.Chain.Tip().Height { // a snapshot might have led past what stopped the replay
+			b.failure = cmp.Or(b.failure, b.UnreadSnapshot())
+		}
 		if b.failure != nil && b.address != "" {
 			return fmt.Errorf("reading the bucket %s: %w", b.address, b.failure)
 		} else if b.address == "" {
@@ -164,7 +176,13 @@ func (d *disk) jump(ctx context.Context) error {
 		if err := d.addHeads(ctx, o.Height); err != nil {
 			return err
 		}
-		if err := d.install(ctx, o.from, o.Height); !errors.Is(err, chain.ErrStale) && !errors.Is(err, chain.ErrInvalid) {
+		err := d.install(ctx, o.from, o.Height)
+		if last := d.Chain.LastHead().Height; err != nil && last < o.Height {
+			err = fmt.Errorf("no bucket has a sound head of block %d, which belongs in segments/%012d: %w", last+1, (last+1)/archive.SegmentBlocks*archive.SegmentBlocks, errUnusable)
+		}
+		if errors.Is(err, errUnusable) && o.from.unusable == nil {
+			o.from.unusable, o.from.unusableAt = err, o.Height
+		} else if !errors.Is(err, errUnusable) && !errors.Is(err, chain.ErrStale) && !errors.Is(err, chain.ErrInvalid) {
 			return err
 		}
 	}
@@ -191,13 +209,41 @@ func (d *disk) addHeads(ctx context.Context, height uint64) error {
 			}
 			heads, last = append(heads, candidates[at]), last.After(*candidates[at])
 		}
-		if err := d.Chain.AddHeads(heads); errors.Is(err, chain.ErrInvalid) || err == nil && uint64(len(heads)) < heights.Len() {
+		if err := d.Chain.AddHeads(heads); errors.Is(err, chain.ErrInvalid) {
 			break
 		} else if err != nil {
 			return err
 		}
+		if uint64(len(heads)) < heights.Len() {
+			if crossed, err := d.crossLostHeads(ctx, height); !crossed {
+				return err
+			}
+			last = d.Chain.LastHead()
+		}
 	}
 	return ctx.Err()
+}
+
+// crossLostHeads takes the chain's heads past some that no source has, to one that the same signers have certified.
+func (d *disk) crossLostHeads(ctx context.Context, upTo uint64) (crossed bool, _ error) {
+	for _, b := range d.buckets {
+		if bridge := b.Bridge(ctx, d.Chain.LastHead().Height, upTo); bridge != nil {
+			if err := d.Chain.SkipTo(bridge.Heads, bridge.Peaks); !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrStale) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, ctx.Err()
+}
+
+// links returns what the buckets have of the links from a base height on.
+func (d *disk) links(ctx context.Context) func(baseHeight uint64) [][]finality.Link {
+	return func(baseHeight uint64) (lists [][]finality.Link) {
+		for _, b := range d.buckets {
+			lists = append(lists, b.Links(ctx, baseHeight))
+		}
+		return lists
+	}
 }
 
 // leadsOn returns the test for a certified head that follows a tip.
@@ -211,10 +257,14 @@ func leadsOn(tip *ledger.Tip) func(*ledger.Signed) bool {
 	}
 }
 
-// install returns ErrStale or ErrInvalid if the snapshot cannot be had.
+var errUnusable = errors.New("the snapshot cannot be used without it")
+
+// install returns ErrStale or ErrInvalid if the snapshot is damaged, and errUnusable if it may be sound.
 func (d *disk) install(ctx context.Context, from *openBucket, height uint64) error {
 	install, err := d.Chain.BeginInstall(height)
-	if err != nil {
+	if errors.Is(err, chain.ErrNoMandate) {
+		return fmt.Errorf("the head with the producer's mandate is lost: %w", errUnusable)
+	} else if err != nil {
 		return err
 	}
 	defer install.Abort()
@@ -223,6 +273,8 @@ func (d *disk) install(ctx context.Context, from *openBucket, height uint64) err
 			piece, err := from.SnapshotPiece(ctx, height, index)
 			if errors.Is(err, archive.ErrDamaged) || errors.Is(err, chain.ErrNotFound) {
 				return chain.ErrStale
+			} else if errors.Is(err, bucket.ErrUnreadable) {
+				return fmt.Errorf("%w: %w", err, errUnusable)
 			} else if err != nil {
 				return fmt.Errorf("reading the snapshot of block %d: %w", height, err)
 			}
