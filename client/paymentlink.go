@@ -66,7 +66,7 @@ func (l Link) Text(chainID ledger.Hash) (string, error) {
 	return text + "&chain=" + chainID.String()[:linkChainDigits], nil
 }
 
-// ParseLink refuses a link for another network, and one with any field that it does not know.
+// ParseLink refuses a link for another network, one that does not end with its network, and one with any field that it does not know.
 func ParseLink(text string, chainID ledger.Hash) (l Link, err error) {
 	text = strings.TrimSpace(text)
 	if len(text) > maxLinkBytes || len(text) < len(LinkScheme) || !strings.EqualFold(text[:len(LinkScheme)], LinkScheme) {
@@ -89,6 +89,8 @@ func ParseLink(text string, chainID ledger.Hash) (l Link, err error) {
 	}
 	if chain := fields.Get("chain"); !linkChain.MatchString(chain) {
 		return Link{}, errors.New("the link names no network, so it may be cut short")
+	} else if !strings.HasSuffix(query, "&chain="+chain) {
+		return Link{}, errors.New("the link does not end with its chain, so it may be cut short; ask for one that does")
 	} else if !strings.HasPrefix(chainID.String(), chain) {
 		return Link{}, fmt.Errorf("the link is for another network: chain %s, and not %s", chain[:8], chainID.Short())
 	}

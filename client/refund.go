@@ -35,6 +35,17 @@ func RefundedID(memo []byte) (id ledger.Hash, says bool) {
 	return ledger.Hash(rest), true
 }
 
+// IsRefundNamed reports whether a memo is that of a refund with this name, of any payment.
+func IsRefundNamed(memo []byte, name string) bool {
+	_, isRefund := RefundedID(memo)
+	return isRefund && bytes.HasSuffix(memo, hashOfName(name))
+}
+
+func hashOfName(name string) []byte {
+	hashed := sha256.Sum256([]byte(name))
+	return hashed[:refundNameBytes]
+}
+
 // NewRefund returns the payment that gives back some of one that this account has received, or with an amount of 0 all that is left.
 // It goes to the sender, or to the home of the pocket that paid. Pass it to this wallet's Send.
 //
@@ -52,8 +63,7 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 	if err != nil {
 		return Payment{}, err
 	}
-	hashed := sha256.Sum256([]byte(name))
-	refund := Payment{To: payer, Memo: slices.Concat([]byte(refundMark), id[:], hashed[:refundNameBytes])}
+	refund := Payment{To: payer, Memo: slices.Concat([]byte(refundMark), id[:], hashOfName(name))}
 	for number, left := 1, receipt.Transfer.Amount(); ; number++ {
 		refund.Ref = fmt.Sprintf("refund/%s/%d", id, number)
 		earlier, err := w.client.winner(ctx, w.key, ledger.NamedRef(w.key, refund.Ref), decision.ProveAbsent)

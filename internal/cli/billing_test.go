@@ -34,7 +34,7 @@ func TestTheGuideToBillingWorks(t *testing.T) {
 	s.quillway(0, "send --from dev:20 "+strings.Replace(link, "expires=1", "expires=", 1)) // this machine signed it in time
 	elsewhere.quillway(0, "send --from dev:20 "+request("2USD --to shop --memo b"))
 	require.Contains(t, elsewhere.quillway(1, "send --from dev:20 "+request("3USD --to shop --memo b")), "ref")
-	elsewhere.quillway(0, "send --from dev:21 --pain001 "+s.dir+"/order.xml")
+	elsewhere.quillway(0, "send --from dev:21 --resent --pain001 "+s.dir+"/order.xml")
 	require.Contains(t, s.quillway(1, "send --from dev:22 --pain001 order.xml"), "is to be paid from")
 	require.Equal(t, balance+200, s.account("shop").Balance)
 
@@ -69,15 +69,18 @@ func TestAnEndToEndIDThatComesInAnotherOrderDoesNotPassForPaid(t *testing.T) {
 	}
 	earlier, later := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 	s.quillway(1, order(s, "draft", earlier, "RENT")+" --fee 9000000000USD")
-	for _, on := range []*shell{s, s, newShell(t, s.network)} {
-		require.Contains(t, on.quillway(0, order(on, "january", earlier, "RENT")), "1 paid")
+	for range 2 {
+		require.Contains(t, s.quillway(0, order(s, "january", earlier, "RENT")), "1 paid")
 	}
 
 	for _, flag := range []string{" --dry-run", "", " --ref february"} {
 		require.Contains(t, s.quillway(1, order(s, "february", earlier, "RENT", "gas")+flag), `"RENT" was in the order "january"`)
 	}
 	restored := newShell(t, s.network)
-	require.Contains(t, restored.quillway(1, order(restored, "february", later, "RENT", "gas")), "before this order was made")
+	for _, made := range []time.Time{earlier, later} {
+		require.Contains(t, restored.quillway(1, order(restored, "february", made, "RENT", "gas")), "no record of the order")
+	}
+	require.Contains(t, restored.quillway(0, order(restored, "january", earlier, "RENT")+" --resent"), "1 paid")
 	require.Equal(t, before+100, s.account("dev:40").Balance)
 
 	require.Contains(t, s.quillway(0, order(s, "january, mended", earlier, "RENT", "gas")+" --resent"), "2 paid")

@@ -67,10 +67,11 @@ func (o *office) annHas(amount uint64) {
 func TestAMachineWithNoRecordPaysNoRowAgainUnderAnotherRef(t *testing.T) {
 	o := newOffice(t)
 	require.NoError(t, o.pay("ANN,5,004471\nANN,7,\nANN,9,\n", "--ref january"))
-	for rows, flags := range map[string]string{"ANN,5,4471\n": "--ref january", "ANN,7,\n": "", "ANN,9,\n": "--ref february --dry-run"} {
+	for rows, flags := range map[string]string{"ANN,5,4471\n": "--ref again", "ANN,7,\n": "", "ANN,9,\n": "--ref february --dry-run"} {
 		o.loseRecord()
 		require.ErrorContains(t, o.pay(rows, flags), "no record of")
 	}
+	require.ErrorContains(t, o.pay("ANN,5,4471\n", "--ref january"), `may repeat a payment of the payout "january"`)
 	require.NoError(t, o.pay("ANN,9,\nANN,1,\nANN,7,\nANN,5,004471\n", "--ref january"), "it knows the rows, in any order")
 	o.annHas(5 + 7 + 9 + 1)
 
@@ -78,8 +79,9 @@ func TestAMachineWithNoRecordPaysNoRowAgainUnderAnotherRef(t *testing.T) {
 	require.NoError(t, o.pay("ANN,7,\n", "--ref february --record-checked --dry-run"))
 	require.Error(t, o.pay("ANN,7,\n", "--ref february"), "a dry run notes nothing")
 	require.NoError(t, o.pay("ANN,7,\n", "--ref february --record-checked"))
-	require.NoError(t, o.pay("ANN,9,\n", "--ref march"), "it asks only once")
-	o.annHas(22 + 7 + 9)
+	require.NoError(t, o.pay("ANN,7,\n", "--ref march"), "it asks only once about a payment")
+	require.ErrorContains(t, o.pay("ANN,5,4471\n", "--ref april"), "no record of", "nobody was shown that one")
+	o.annHas(22 + 7 + 7)
 }
 
 func TestARefoundedNetworkTakesOverTheRecordOfTheEarlierOne(t *testing.T) {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -28,13 +32,17 @@ func newCancelCommand() *cobra.Command {
 		Use:   "cancel (ID | --ref NAME | --all)",
 		Short: "Try to stop a pending transfer, or all of an account's",
 		Long: `Race a pending payment with a close of its ref, and say which won. It succeeds only
-if the payment is proven rejected. The close costs the least fee, and the ref is then
-never paid, from any machine. --all cancels every pending payment that this machine
-has signed for the account.
+if all that it is asked for is proven rejected. A close costs the least fee, and the ref
+is then never paid, from any machine. It looks at the key's accounts in all currencies,
+unless --from names one.
 
---ref takes a payment's ref, or a payout's name. For a payout it cancels each pending row,
-and no machine then signs another row under that name. Cancel a payout on the machine
-that runs it, since no other knows which rows it has signed.
+--all cancels all that this machine has ordered and that is still pending: payments,
+the rows of payouts, and orders for co-signers that it has drafted, signed or submitted.
+
+--ref takes a payment's ref, the name of a payout or a refund, or a link's memo. It
+cancels what this machine has ordered under that name, and closes the name, so that no
+machine then signs anything more under it. Run it on the machine that pays, since no
+other knows what that one has signed.
 
 Below rule version 4 the rival is a payment of 1 to yourself under the same nonce. Those
 are confirmed in order, so if earlier transfers are pending it names them and stops.`,
@@ -49,12 +57,23 @@ are confirmed in order, so if earlier transfers are pending it names them and st
 	}
 	f.bind(command, time.Minute)
 	f.bindPayer(command, defaultKey, fromUsage)
-	command.Flags().BoolVar(&f.all, "all", false, "cancel every transfer that this machine has signed for the account, and that is still pending")
-	command.Flags().StringVar(&f.ref, "ref", "", "cancel the payment or payout that has this `name`, even if it has yet to be ordered")
+	command.Flags().BoolVar(&f.all, "all", false, "cancel all that this machine has signed or ordered for the key, and that is still pending")
+	command.Flags().StringVar(&f.ref, "ref", "", "cancel the payment, payout or refund that has this `name`, even if it has yet to be ordered")
 	command.Flags().BoolVar(&f.separateRefs, "separate-refs", false, "close a name even if this wallet has used it from another account")
 	bindTrials(command, &f.trials)
 	command.Flags().StringVar(&f.maxFee, "max-fee", "", "the greatest `amount` to pay for each cancellation (default: whatever the least fee is)")
 	return command
+}
+
+// A cancellation is what has become of one account's orders.
+type cancellation struct {
+	source
+	outcomes []client.Outcome
+	// name is the outcome of the close of --ref itself, if that was no single payment's ref.
+	name *client.Outcome
+	// isNeverPaid says that the account could close nothing, and could pay nothing.
+	isNeverPaid bool
+	unstopped   error // what it could not end
 }
 
 func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
@@ -62,160 +81,254 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 	if f.maxFee == "" { // it needs the currency only to show amounts, and must reach a gateway before an outage ends
 		known = known.within(time.Second)
 	}
-	from, err := f.source(f.from, 0, known)
+	named, err := f.source(f.from, 0, known)
 	if err != nil {
 		return err
 	}
-	p, err := f.openPayer(ctx, c, from)
+	accounts, err := f.accountsWithOrders(c, named, known, args)
 	if err != nil {
 		return err
 	}
-	defer p.store.Close()
-	p.separateRefs, p.trials, p.separateNetwork = f.separateRefs, f.trials, c.Genesis().Opening.Dev != nil
-	outcomes, isPayout, err := f.cancelNamed(ctx, p, args)
+	done, err := f.cancelEach(ctx, c, accounts, accounts, args)
+	// A name is closed wherever a later command with this --from could use it. That can wait for the race above.
+	if err == nil && f.ref != "" && slices.ContainsFunc(done, func(d cancellation) bool { return d.name != nil || d.isNeverPaid }) {
+		var rest []source
+		if rest, err = f.otherCurrencies(currenciesOf(ctx, c), named, accounts); err == nil {
+			var more []cancellation
+			more, err = f.cancelEach(ctx, c, rest, slices.Concat(accounts, rest), args)
+			done = append(done, more...)
+		}
+	}
 	if earlier, ok := errors.AsType[*client.EarlierOpenError](err); ok {
-		return fmt.Errorf("%w. With --all it cancels every one.%s", err, listPayments(c, earlier.Transfers, p.shown()))
+		return fmt.Errorf("%w. With --all it cancels every one.%s", err, listPayments(c, earlier.Transfers, accounts[len(done)].shown()))
+	} else if err != nil && len(done) > 0 {
+		return exitError{fmt.Errorf("it is not cancelled in every currency yet; run the same command again, or name one as NAME@CODE: %w", err), exitUndecided}
+	} else if err != nil {
+		return err
 	}
-	if err == nil {
-		err = f.report(cmd, outcomes, isPayout, p.shown())
+	return f.conclude(cmd, done)
+}
+
+// accountsWithOrders returns the key's accounts that have ordered what is to be cancelled, or else the one that --from names.
+func (f *cancelFlags) accountsWithOrders(c *client.Client, named source, known currencies, args []string) (accounts []source, _ error) {
+	ring, err := keyring.Default()
+	if err != nil {
+		return nil, err
+	}
+	all := f.inCurrencies(named, known, known.known)
+	for _, account := range all {
+		if len(all) > 1 && f.hasOrdered(c, ring.Account(c.Genesis().ChainID(), account.address), args) {
+			accounts = append(accounts, account)
+		}
+	}
+	if accounts == nil {
+		return []source{named}, nil
+	}
+	return accounts, nil
+}
+
+// hasOrdered is true too if the account's files are damaged, so that the cancellation reports that.
+func (f *cancelFlags) hasOrdered(c *client.Client, folder keyring.Account, args []string) bool {
+	records, err := client.ReadFileStore(folder.StorePath())
+	notes, unread := folder.Orders()
+	switch {
+	case unread != nil, err != nil && !errors.Is(err, fs.ErrNotExist):
+		return true
+	case f.all:
+		planned, err := readPlanned(folder)
+		return len(records)+len(notes)+len(planned) > 0 || err != nil
+	case f.ref != "":
+		found, err := readNamed(folder, f.ref, byRef(records))
+		return !found.isEmpty() || err != nil
+	}
+	return slices.ContainsFunc(notes, func(note keyring.OrderNote) bool { return note.ID.String() == args[0] }) ||
+		slices.ContainsFunc(records, func(r client.Record) bool { return r.Transfer.ID(c.Genesis().ChainID()).String() == args[0] })
+}
+
+// inCurrencies returns the accounts that --from may mean: one if it has @CODE, and otherwise its account in each currency.
+func (f *cancelFlags) inCurrencies(named source, known currencies, list ledger.Currencies) []source {
+	accounts := []source{named}
+	for number := 1; named.name == f.from && number < len(list); number++ {
+		if account, err := f.source(f.from, uint8(number), known); err == nil && account.address != named.address { // a link may lack one
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
+}
+
+// otherCurrencies returns the accounts that --from may mean, by the network's present settings, but for some.
+func (f *cancelFlags) otherCurrencies(known currencies, named source, but []source) ([]source, error) {
+	if named.name != f.from {
+		return nil, nil
+	}
+	list, err := known.later(math.MaxInt64)
+	return slices.DeleteFunc(f.inCurrencies(named, known, list), func(a source) bool {
+		return slices.ContainsFunc(but, func(b source) bool { return a.address == b.address })
+	}), err
+}
+
+// cancelEach cancels from some accounts, which are among all those of this command.
+func (f *cancelFlags) cancelEach(ctx context.Context, c *client.Client, accounts, all []source, args []string) (done []cancellation, _ error) {
+	for _, account := range accounts {
+		p, err := f.openPayer(ctx, c, account)
+		if err != nil {
+			return done, err
+		}
+		p.separateRefs, p.trials, p.separateNetwork = f.separateRefs, f.trials, c.Genesis().Opening.Dev != nil
+		d := cancellation{source: account}
+		switch {
+		case f.ref != "":
+			err = p.adviseReconciling(p.cancelByName(ctx, &d, f.ref, all))
+		case f.all:
+			err = p.cancelAll(ctx, &d)
+		default:
+			err = p.cancelByID(ctx, &d, args[0])
+		}
+		if _ = p.store.Close(); err != nil { // each save was synced
+			return done, err
+		}
+		done = append(done, d)
+	}
+	return done, nil
+}
+
+// conclude reports, and returns nil only if all is proven rejected.
+func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation) error {
+	var rows, all []client.Outcome
+	var unstopped error
+	for _, d := range done {
+		if rows, unstopped = append(rows, d.outcomes...), errors.Join(unstopped, d.unstopped); d.name != nil {
+			all = append(all, *d.name)
+		}
+	}
+	isPayout := len(all) > 0 && len(rows) > 0
+	if all = append(all, rows...); f.ref != "" && len(all) == 0 {
+		return fmt.Errorf("no gateway knows %s, so it cannot pay for a close. Only this machine will refuse the name %q", done[0].address.Address(), f.ref)
+	} else if err := f.report(cmd, done, f.all || isPayout || len(rows) > 1); err != nil {
+		return err
 	}
 	switch {
-	case err != nil:
-		return err
-	case slices.ContainsFunc(outcomes, waitsForReconciling):
+	case unstopped != nil:
+		return exitError{unstopped, exitUndecided}
+	case slices.ContainsFunc(all, waitsForReconciling):
 		return errMayBePaid
-	case slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Pending }):
+	case slices.ContainsFunc(all, isPending):
 		return exitError{errors.New("it is still possible; run the same command again"), exitUndecided}
-	case isPayout && slices.ContainsFunc(outcomes, client.Outcome.Paid):
-		return fmt.Errorf("it is too late for the rows above: %q names a payout, and they are confirmed", f.ref)
-	case slices.ContainsFunc(outcomes, client.Outcome.Paid):
+	case isPayout && slices.ContainsFunc(rows, client.Outcome.Paid):
+		return fmt.Errorf("it is too late for the payments above: %q names a payout, refund or link, and they are confirmed", f.ref)
+	case slices.ContainsFunc(all, client.Outcome.Paid):
 		return errors.New("it is too late: the transfer is confirmed")
 	}
 	return nil
 }
 
-// cancelNamed also reports whether --ref has named a payout.
-func (f *cancelFlags) cancelNamed(ctx context.Context, p *payer, args []string) (_ []client.Outcome, isPayout bool, err error) {
-	var unwanted []ledger.Transfer
-	switch {
-	case f.ref != "":
-		return p.cancelByName(ctx, f.ref)
-	case f.all:
-		unwanted, err = p.openPayments(ctx)
-	default:
-		unwanted, err = p.signedAs(ctx, args[0])
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	outcomes, err := p.CancelAll(ctx, unwanted)
-	return outcomes, false, err
-}
+func isPending(o client.Outcome) bool { return o.Status == client.Pending }
 
-func (f *cancelFlags) report(cmd *cobra.Command, outcomes []client.Outcome, isPayout bool, currency currencyReport) error {
-	if !f.all && !isPayout {
-		if o := outcomes[0]; o.Status == client.Rejected && o.Transfer == nil {
-			cmd.PrintErrf("The ref %q is closed. If another machine has begun a payout with that name, its rows are NOT cancelled: run this there.\n", f.ref)
-		}
-		return showOutcome(cmd, f.asJSON, outcomes[0], currency)
-	}
+func (f *cancelFlags) report(cmd *cobra.Command, done []cancellation, isList bool) error {
 	report := struct {
 		Cancelled int             `json:"cancelled"`
 		Transfers []outcomeReport `json:"transfers"`
 	}{Transfers: []outcomeReport{}}
 	var text strings.Builder
-	for _, o := range outcomes {
-		report.Transfers = append(report.Transfers, reportOutcome(o, currency))
-		switch {
-		case o.Status == client.Rejected:
-			report.Cancelled++
-		case o.Paid() && o.Transfer == nil:
-			fmt.Fprintf(&text, "too late: id %s\n", o.ID)
-		case o.Paid():
-			fmt.Fprintf(&text, "too late: %s to %s, id %s\n", currency.format(o.Transfer.Amount()), o.Transfer.To().Address(), o.ID)
+	var only *client.Outcome // if there is no list: the payment's, or the first name that is not closed
+	var shown currencyReport
+	for _, d := range done {
+		currency := d.shown()
+		if f.tellOfName(cmd, d); len(d.outcomes) > 0 {
+			only, shown = &d.outcomes[0], currency
+		} else if d.name != nil && (only == nil || only.Status == client.Rejected && d.name.Status != client.Rejected) {
+			only, shown = d.name, currency
+		}
+		for _, o := range d.outcomes {
+			report.Transfers = append(report.Transfers, reportOutcome(o, currency))
+			switch {
+			case o.Status == client.Rejected:
+				report.Cancelled++
+			case o.Paid() && o.Transfer == nil:
+				fmt.Fprintf(&text, "too late: id %s\n", o.ID)
+			case o.Paid():
+				fmt.Fprintf(&text, "too late: %s to %s, id %s\n", currency.format(o.Transfer.Amount()), o.Transfer.To().Address(), o.ID)
+			}
 		}
 	}
-	if isPayout {
-		return show(cmd, f.asJSON, report, "%s%d of the %d rows that this machine knows of the payout %q are cancelled.\n", &text, report.Cancelled, len(outcomes), f.ref)
+	switch count := len(report.Transfers); {
+	case !isList && only != nil:
+		return showOutcome(cmd, f.asJSON, *only, shown)
+	case f.ref != "":
+		return show(cmd, f.asJSON, report, "%s%d of the %d payments that this machine knows of under the name %q are cancelled.\n", &text, report.Cancelled, count, f.ref)
+	default:
+		return show(cmd, f.asJSON, report, "%s%d of %d pending transfers are cancelled. Any that were paid before this run stay paid.\n", &text, report.Cancelled, count)
 	}
-	return show(cmd, f.asJSON, report, "%s%d of %d pending transfers are cancelled. Any that were paid before this run stay paid.\n", &text, report.Cancelled, len(outcomes))
 }
 
-// signedAs returns the account's transfer that has an id. One with a ref may have been signed on any machine.
-func (p *payer) signedAs(ctx context.Context, id string) ([]ledger.Transfer, error) {
+func (f *cancelFlags) tellOfName(cmd *cobra.Command, d cancellation) {
+	switch {
+	case d.isNeverPaid:
+		cmd.PrintErrf("%s has never been paid, so only this machine will refuse the name %q there.\n", d.asFrom(), f.ref)
+	case d.name == nil:
+	case d.name.Status == client.Rejected:
+		cmd.PrintErrf("The name %q is closed for %s. Rows that another machine has signed under it are NOT cancelled: run this there.\n", f.ref, d.asFrom())
+	default:
+		cmd.PrintErrf("The name %q is NOT closed for %s: its ref is %s.\n", f.ref, d.asFrom(), d.name.Status)
+	}
+}
+
+// cancelAll ends the payments that are signed, the rows that are planned, and the orders for co-signers.
+func (p *payer) cancelAll(ctx context.Context, d *cancellation) error {
+	open, err := p.openPayments(ctx)
+	if err != nil {
+		return err
+	}
+	planned, unread := readPlanned(p.folder)
+	orders, err := p.openOrders(ctx, func(keyring.OrderNote) bool { return true })
+	if d.unstopped = errors.Join(unread, err); unread == nil && p.folder.Drafted().Partial {
+		d.unstopped = errors.Join(err, fmt.Errorf("%s.drafted is damaged, so an order that has begun may yet be paid; see each to its end, and remove that file", p.folder))
+	}
+	if d.outcomes, err = p.CancelAll(ctx, open); err != nil {
+		return err
+	} else if err := p.closeUnused(ctx, d, slices.Sorted(maps.Keys(planned))); err != nil {
+		return err
+	}
+	return p.endOrders(ctx, d, orders, true)
+}
+
+// closeUnused closes those of some refs that this machine has not signed, and that the book lacks.
+func (p *payer) closeUnused(ctx context.Context, d *cancellation, refs []string) error {
+	refs = slices.DeleteFunc(refs, func(ref string) bool {
+		signed, _ := p.store.Find(ref) // it never fails
+		_, isUsed := p.book.refs().Use(ref)
+		return signed != nil || isUsed
+	})
+	if len(refs) == 0 || p.book == nil {
+		return nil
+	}
+	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, refs...)
+	d.outcomes = append(d.outcomes, closed...)
+	return err
+}
+
+// cancelByID ends the account's transfer or order that has an id. A transfer with a ref may have been signed on any machine.
+func (p *payer) cancelByID(ctx context.Context, d *cancellation, id string) error {
 	signed, err := p.store.Since(0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if i := slices.IndexFunc(signed, func(t ledger.Transfer) bool { return t.ID(p.client.Genesis().ChainID()).String() == id }); i >= 0 {
-		return signed[i : i+1], nil
+		d.outcomes, err = p.CancelAll(ctx, signed[i:i+1])
+		return err
+	}
+	if orders, err := p.openOrders(ctx, func(note keyring.OrderNote) bool { return note.ID.String() == id }); err != nil {
+		return err
+	} else if len(orders) > 0 {
+		return p.endOrders(ctx, d, orders, false)
 	}
 	if hash := new(ledger.Hash); hash.UnmarshalText([]byte(id)) == nil {
 		brief, cancel := context.WithTimeout(ctx, dryRunPatience)
 		defer cancel()
 		if o, _ := p.client.Lookup(brief, *hash); o.Transfer != nil && o.Transfer.HasRef() && o.Transfer.From() == p.Key() {
-			return []ledger.Transfer{o.Transfer}, nil
+			d.outcomes, err = p.CancelAll(ctx, []ledger.Transfer{o.Transfer})
+			return err
 		}
 	}
-	return nil, fmt.Errorf("%q signed no such transfer on this machine; name its sender with --from, and any currency but the first as NAME@CODE", p.name)
-}
-
-// openPayments returns one transfer for each stored payment to another account that could still be made.
-func (p *payer) openPayments(ctx context.Context) (open []ledger.Transfer, _ error) {
-	book, err := p.readBook(ctx)
-	if err != nil {
-		return nil, err
-	} else if book == nil {
-		account, err := p.client.Account(ctx, p.Key())
-		if err != nil {
-			return nil, err
-		}
-		return p.openAfter(account)
-	}
-	texts := map[string]string{} // by payment
-	for text, t := range p.signedByRef() {
-		texts[paymentOf(t)] = text
-	}
-	signed, err := p.store.Since(0)
-	seen := map[string]bool{}
-	for _, t := range signed {
-		text := texts[paymentOf(t)]
-		name := paymentOf(t)
-		if text != "" {
-			name = ledger.NamedRef(p.Key(), text).String()
-		}
-		if !seen[name] && t.To() != t.From() && p.isUndecided(book, text, t) && t.IsSignedFor(p.client.Genesis().ChainID()) {
-			open, seen[name] = append(open, t), true
-		}
-	}
-	return open, err
-}
-
-// paymentOf is the same for all the transfers that were signed for one payment.
-func paymentOf(t ledger.Transfer) string {
-	if t.HasRef() {
-		return t.Ref().String()
-	}
-	return fmt.Sprint(t.SignedNonce(), t.Tag())
-}
-
-// openAfter is openPayments below rule version 4.
-func (p *payer) openAfter(account client.Account) ([]ledger.Transfer, error) {
-	signed, err := p.store.Since(account.Nonce)
-	seen := map[string]bool{}
-	return slices.DeleteFunc(signed, func(t ledger.Transfer) bool {
-		payment := paymentOf(t)
-		isLeftOut := seen[payment] || t.To() == t.From() || t.ExpiredAt(account.Height+1)
-		seen[payment] = seen[payment] || !isLeftOut
-		return isLeftOut
-	}), err
-}
-
-// listPayments gives the first few of some payments, each on a new line.
-func listPayments(c *client.Client, transfers []ledger.Transfer, currency currencyReport) (text string) {
-	const maxShown = 10
-	for _, t := range transfers[:min(len(transfers), maxShown)] {
-		text += fmt.Sprintf("\n  %s to %s, id %s", currency.format(t.Amount()), t.To().Address(), t.ID(c.Genesis().ChainID()))
-	}
-	return text
+	return fmt.Errorf("%q signed no such transfer on this machine; name its sender with --from, and any currency but the first as NAME@CODE", p.name)
 }

@@ -9,62 +9,93 @@ import (
 	"slices"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/iso20022"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// The --ref of `send` is the ref of a single payment, but only the name of a payout, whose rows have other refs. To close a ref
-// that no row has would stop nothing. So `cancel --ref` first finds out what the name stands for.
+// The --ref of `send` is the ref of a single payment, but only the name of a payout or a refund, whose payments have other refs. To
+// close a ref that no payment has would stop nothing. So `cancel --ref` ends all that the name stands for. It then closes the name's
+// own ref, which every command that takes a name looks for before it signs.
 
-// A payoutRecord is what an account's files say of a name as a payout's.
-type payoutRecord struct {
-	name   string
-	roster keyring.Roster
-	signed map[string]ledger.Transfer // its rows, by ref
+// namedOrders are all that an account's files have under a name.
+type namedOrders struct {
+	roster  keyring.Roster
+	single  ledger.Transfer            // whose ref is the name itself
+	signed  map[string]ledger.Transfer // the others, by ref
+	planned []string
 }
 
-func readPayoutRecord(account keyring.Account, name string, signed map[string]ledger.Transfer) (payoutRecord, error) {
-	roster, err := account.Roster(name)
-	// The note of an invented ref looks like that of a payout from before there were rosters.
-	roster.Partial = roster.Partial && !payout.IsInvented(name)
-	rows, listed := map[string]ledger.Transfer{}, keyring.Roster{Refs: roster.Refs}
-	for ref, t := range signed {
-		if listed.MayHave(ref) || payout.IsRowOf(name, ref, t.To()) {
-			rows[ref] = t
+func (n namedOrders) isEmpty() bool {
+	return n.single == nil && len(n.signed)+len(n.planned) == 0 && !n.roster.Partial
+}
+
+func byRef(records []client.Record) map[string]ledger.Transfer {
+	signed := make(map[string]ledger.Transfer, len(records))
+	for _, r := range records {
+		if r.Ref != "" {
+			signed[r.Ref] = r.Transfer
 		}
 	}
-	return payoutRecord{name, roster, rows}, err
+	return signed
 }
 
-func (r payoutRecord) hasBegun() bool { return len(r.signed) > 0 || r.roster.Partial }
+func readNamed(account keyring.Account, name string, signed map[string]ledger.Transfer) (namedOrders, error) {
+	roster, unread := account.Roster(name)
+	planned, err := readPlanned(account)
+	// The note of an invented ref looks like that of a payout from before there were rosters.
+	roster.Partial = roster.Partial && !payout.IsInvented(name)
+	found := namedOrders{roster: roster, single: signed[name], signed: map[string]ledger.Transfer{}}
+	listed, origins := keyring.Roster{Refs: roster.Refs}, account.Origins()
+	isRow := func(ref string) bool { return listed.MayHave(ref) || payout.IsNumberedBy(name, ref) }
+	for ref, t := range signed {
+		if isRow(ref) || client.IsRefundNamed(t.Memo(), name) || iso20022.IsOrigin(origins[ref], name) ||
+			string(t.Memo()) == name && ref == (client.Link{To: t.To(), Memo: name}).Ref() {
+			found.signed[ref] = t
+		}
+	}
+	found.planned = slices.DeleteFunc(slices.Sorted(maps.Keys(planned)), func(ref string) bool { return !isRow(ref) })
+	return found, cmp.Or(unread, err)
+}
 
-// cancelByName cancels the payment or the payout that has a name, and reports whether it was a payout.
-func (p *payer) cancelByName(ctx context.Context, name string) (outcomes []client.Outcome, isPayout bool, _ error) {
-	signed := p.signedByRef()
-	record, err := readPayoutRecord(p.folder, name, signed)
-	single := signed[name]
+// cancelByName ends what the account has ordered under a name, and closes the name. The command does the same for its other accounts.
+func (p *payer) cancelByName(ctx context.Context, d *cancellation, name string, accounts []source) error {
+	found, err := readNamed(p.folder, name, p.signedByRef())
+	isAlone := len(found.signed)+len(found.planned) == 0
 	switch {
 	case err != nil:
-	case record.roster.Partial:
+	case found.roster.Partial:
 		err = fmt.Errorf("nothing was cancelled: %q names a payout, and the list of its rows is lost, or it was run by a release that kept none; use --all", name)
-	case record.hasBegun() && single != nil && record.signed[name] == nil:
-		err = fmt.Errorf("nothing was cancelled: %q names a payout, and also the payment %s; give that id, or use --all", name, single.ID(p.client.Genesis().ChainID()))
-	case record.hasBegun():
-		outcomes, err = p.cancelSigned(ctx, record.signed)
-	case single != nil:
-		outcomes, err = p.cancelSigned(ctx, map[string]ledger.Transfer{name: single})
-		return outcomes, false, p.adviseReconciling(err)
-	default:
-		err = p.refuseMisaimed(name)
+	case found.single != nil && isAlone:
+		d.outcomes, err = p.cancelSigned(ctx, map[string]ledger.Transfer{name: found.single})
+		return err
+	case found.single != nil && found.signed[name] == nil:
+		err = fmt.Errorf("nothing was cancelled: %q names a payout, and also the payment %s; give that id, or use --all", name, found.single.ID(p.client.Genesis().ChainID()))
+	case isAlone:
+		err = p.refuseMisaimed(name, accounts)
+	case len(found.signed) > 0:
+		d.outcomes, err = p.cancelSigned(ctx, found.signed)
 	}
 	if err != nil {
-		return nil, false, p.adviseReconciling(err)
-	} else if slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Pending }) {
-		return outcomes, true, nil // the next run does the rest
+		return err
+	} else if slices.ContainsFunc(d.outcomes, isPending) {
+		d.name = &client.Outcome{Status: client.Pending} // the next run does the rest
+		return nil
 	}
-	outcomes, isPayout, err = p.closeName(ctx, record, outcomes)
-	return outcomes, isPayout, p.adviseReconciling(err)
+	err = p.closeName(ctx, d, name, found)
+	switch {
+	case errors.Is(err, client.ErrNoRefs) && len(d.outcomes) > 0: // nothing can close it
+		return nil
+	case errors.Is(err, client.ErrNoRefs):
+		return fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
+	case isNeverPaid(err) && isAlone:
+		d.isNeverPaid = true
+		return p.folder.NoteCancelled(name)
+	case err != nil && (len(d.outcomes) > 0 || d.name != nil):
+		return exitError{fmt.Errorf("not all that has the name is cancelled yet; run the same command again: %w", err), exitUndecided}
+	}
+	return err
 }
 
 // cancelSigned cancels payments in the order of their nonces. One from the network before a refounding can be named only by its ref.
@@ -81,96 +112,92 @@ func (p *payer) cancelSigned(ctx context.Context, signed map[string]ledger.Trans
 	return p.CancelAll(ctx, transfers)
 }
 
-// closeName takes the outcomes of the rows that this machine has signed under a name, if any, and adds those that another machine
-// has paid. It closes the name itself too, which refuseCancelled goes by, unless there are rows and it comes too late for all.
-func (p *payer) closeName(ctx context.Context, record payoutRecord, rows []client.Outcome) (_ []client.Outcome, isPayout bool, err error) {
-	var book *sentBook
-	if len(rows) > 0 || !p.IsNewRef(record.name) { // a new ref needs no history
-		if book, err = p.readBook(ctx); err != nil && len(rows) > 0 {
-			return nil, true, exitError{fmt.Errorf("the payout's rows are decided, but its name is not closed yet; run the same command again: %w", err), exitUndecided}
-		} else if err != nil {
-			return nil, false, err
-		} else if book == nil && len(rows) > 0 {
-			return rows, true, nil
-		}
-	}
-	if others := p.rowsPaidElsewhere(book, record); len(others) > 0 {
-		paid, err := p.CloseRefs(ctx, client.ReasonCancelled, others...) // which finds them in the book, and sends nothing
-		if rows = append(rows, paid...); err != nil {
-			return nil, true, err
-		}
-	}
-	if len(rows) > 0 && !slices.ContainsFunc(rows, func(o client.Outcome) bool { return !o.Paid() }) {
-		return rows, true, nil
-	}
-	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, record.name)
-	switch {
-	case errors.Is(err, client.ErrNoRefs):
-		return nil, false, fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
-	case err != nil || len(rows) == 0:
-		return closed, false, err
-	case closed[0].Status != client.Rejected && record.signed[record.name] == nil:
-		rows = append(rows, closed...)
-	}
-	return rows, true, nil
-}
-
-// rowsPaidElsewhere returns the refs of a payout's rows that the book has as paid, and that this machine has not signed.
-func (p *payer) rowsPaidElsewhere(book *sentBook, record payoutRecord) []string {
-	if book == nil {
+// closeName closes a name's own ref, and only then reads what other machines have paid under it, so that nothing comes between the two.
+// The close takes a nonce, which ends any order of the payout's that has not begun. One that has begun needs its rows closed.
+func (p *payer) closeName(ctx context.Context, d *cancellation, name string, found namedOrders) error {
+	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, name)
+	if err != nil {
+		return err
+	} else if d.name = &closed[0]; isPending(closed[0]) || found.isEmpty() && p.IsNewRef(name) { // a new ref needs no history
 		return nil
 	}
-	refs, paid := slices.Clone(record.roster.Refs), map[ledger.Key]int{}
-	for ref, e := range book.byRef {
-		if to := e.Transfer.To(); ref.IsNamed() && !e.Transfer.IsClose() {
-			paid[to]++
-			refs = append(refs, payout.NumberedRef(record.name, to, paid[to]))
+	book, err := p.readBook(ctx)
+	if book == nil {
+		return cmp.Or(err, client.ErrBookBehind)
+	}
+	if paid := p.paidElsewhere(book, name, found); len(paid) > 0 {
+		outcomes, err := p.CloseRefs(ctx, client.ReasonCancelled, paid...) // which finds them in the book, and sends nothing
+		if d.outcomes = append(d.outcomes, outcomes...); err != nil {
+			return err
 		}
 	}
-	refs = slices.DeleteFunc(refs, func(ref string) bool {
-		e, isUsed := book.byRef[ledger.NamedRef(p.Key(), ref)]
-		return !isUsed || e.Transfer.IsClose() || record.signed[ref] != nil
-	})
-	slices.Sort(refs)
-	return slices.Compact(refs)
+	for _, e := range book.ByRef {
+		if client.IsRefundNamed(e.Transfer.Memo(), name) && !slices.ContainsFunc(d.outcomes, func(o client.Outcome) bool { return o.ID == e.ID }) {
+			d.outcomes = append(d.outcomes, outcomeOf(e))
+		}
+	}
+	if !slices.ContainsFunc(found.planned, func(ref string) bool { _, isUsed := book.Use(ref); return isUsed }) {
+		return nil
+	}
+	return p.closeUnused(ctx, d, found.planned)
 }
 
-// refuseMisaimed fails if this wallet has used a name from another account or on another network, where a close here stops nothing.
-func (p *payer) refuseMisaimed(name string) error {
+func outcomeOf(e client.Entry) client.Outcome {
+	return client.Outcome{Transfer: e.Transfer, ID: e.ID, Status: client.Confirmed, Height: e.Height, BlockHash: e.BlockHash, Time: e.Time}
+}
+
+// paidElsewhere returns the refs of a payout's rows that the book has as paid, and that this machine has not signed.
+func (p *payer) paidElsewhere(book *sentBook, name string, found namedOrders) (refs []string) {
+	past := payout.Past{Name: name, Planned: map[string]ledger.Transfer{}}
+	for _, ref := range slices.Concat(found.roster.Refs, found.planned) {
+		past.Planned[ref] = nil
+	}
+	past.Learn(maps.Clone(found.signed), book.refs(), nil)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(past.Signed)), func(ref string) bool { return found.signed[ref] != nil })
+}
+
+// refuseMisaimed fails if this wallet has used a name from an account that the command leaves out, or on another network.
+func (p *payer) refuseMisaimed(name string, accounts []source) error {
 	others, err := p.othersThatCount()
 	for _, other := range others {
-		isOwn := other.Address() == p.folder.Address()
-		if p.separateRefs && !isOwn {
+		isHere := other.Chain() == p.folder.Chain()
+		if p.separateRefs && other.Address() != p.folder.Address() || isHere && slices.ContainsFunc(accounts, func(s source) bool { return s.address.Address() == other.Address() }) {
 			continue
 		}
 		records, _ := client.ReadFileStore(other.StorePath()) // files that are damaged must not stop a cancellation
-		signed := map[string]ledger.Transfer{}
-		for _, r := range records {
-			signed[r.Ref] = r.Transfer
-		}
-		if record, _ := readPayoutRecord(other, name, signed); signed[name] == nil && !record.hasBegun() {
+		if found, _ := readNamed(other, name, byRef(records)); found.isEmpty() {
 			continue
-		} else if other.Chain() != p.folder.Chain() {
+		} else if !isHere {
 			return fmt.Errorf("nothing was cancelled: this wallet signed %.160q on the network %s, and may have paid it there. "+
 				"If that network was only a trial, add %s", name, other.Chain(), separating(other))
 		}
-		return fmt.Errorf("nothing was cancelled: this wallet signed %.160q from its account %s; name that with --from, "+
-			"and any currency but the first as NAME@CODE. If you mean another payment, add --separate-refs", name, other.Address())
+		return fmt.Errorf("nothing was cancelled: this wallet signed %.160q from its account %s; name that with --from. "+
+			"If you mean another payment, add --separate-refs", name, other.Address())
 	}
 	return err
 }
 
-// refuseCancelled fails if a payout's name has been closed, and its file has a row that nothing has been signed for.
-func (p *payer) refuseCancelled(book *sentBook, read *payoutFile) error {
-	e, isUsed := book.byRef[ledger.NamedRef(p.Key(), read.Name)]
-	if !isUsed || !e.Transfer.IsClose() || string(e.Transfer.Memo()) != client.ReasonCancelled {
+// refuseNotedCancel fails if a name was cancelled on this machine before the account could close it.
+func (p *payer) refuseNotedCancel(name string) error {
+	cancelled, err := p.folder.Cancelled()
+	if err == nil && cancelled.MayHave(name) {
+		return fmt.Errorf("the name %q was cancelled on this machine, so nothing is paid under it. Nothing was sent. To pay anew, give a new --ref", name)
+	}
+	return err
+}
+
+// refuseClosedName fails if a name is closed, and the ref of a new payment under it is not used yet.
+func (p *payer) refuseClosedName(ctx context.Context, name, ref string) error {
+	if signed, _ := p.store.Find(ref); signed != nil {
+		return nil // to cancel the name was to close this ref too
+	}
+	book, err := p.vouchedBook(ctx)
+	if err != nil {
+		return err
+	} else if _, isUsed := book.refs().Use(ref); isUsed {
 		return nil
+	} else if closed, isClosed := book.refs().CloseOf(name); isClosed {
+		return fmt.Errorf("the name %q was cancelled on %s, so nothing more is paid under it. Nothing was sent. To pay anew, give a new --ref", name, formatTime(closed.Time))
 	}
-	for _, row := range read.Rows {
-		if _, isUsed := book.byRef[ledger.NamedRef(p.Key(), row.Ref)]; !isUsed && read.Signed[row.Ref] == nil {
-			return atLine(row.Line, fmt.Errorf("the name %q was cancelled on %s, so no further row is paid under it. Nothing was sent. "+
-				"Put the rows that are still owed, and no others, in a file with a new --ref", read.Name, formatTime(e.Time)))
-		}
-	}
-	return nil
+	return p.refuseNotedCancel(name)
 }

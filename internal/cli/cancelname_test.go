@@ -59,7 +59,6 @@ func TestCancellingAPayoutByItsNameEndsEachOfItsRowsAndNoOthers(t *testing.T) {
 func TestCancellingAPayoutSaysWhichRowsWerePaid(t *testing.T) {
 	o := newOffice(t)
 	require.NoError(t, o.pay("ANN,5,inv-1\n", "--ref january"))
-	require.ErrorContains(t, o.run("cancel --ref january"), "too late")
 	o.strand("ANN,5,inv-1\nANN,7,inv-2\n", "--ref january")
 	require.ErrorContains(t, o.run("cancel --ref january"), "too late")
 	o.exits(exitRejected, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", "--ref january"))
@@ -67,6 +66,7 @@ func TestCancellingAPayoutSaysWhichRowsWerePaid(t *testing.T) {
 	require.NoError(t, o.pay("ANN,9,\n", "--ref february"))
 	o.loseRecord()
 	require.ErrorContains(t, o.run("cancel --ref february"), "too late")
+	require.ErrorContains(t, o.pay("ANN,9,\nBOB,3,\n", "--ref february"), "was cancelled", "the name is closed, though all its rows were paid")
 	o.annHas(5 + 9)
 }
 

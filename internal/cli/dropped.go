@@ -77,10 +77,16 @@ func (p *payer) tellOfUnpaid(ctx context.Context, cmd *cobra.Command, read payou
 			cmd.PrintErrf("line %d is a note, and is not paid.\n", line)
 		}
 	}
+	var elsewhere []int
 	for _, row := range read.Rows {
-		if read.IsAnothers(row) {
+		if read.IsAnothers(row) && read.IsPaidElsewhere(row.Ref) {
+			elsewhere = append(elsewhere, row.Line)
+		} else if read.IsAnothers(row) {
 			cmd.PrintErrf("line %d: the ref %q was signed outside this payout, and is not paid again.\n", row.Line, row.Ref)
 		}
+	}
+	if len(elsewhere) > 0 {
+		cmd.PrintErrf("Another machine has paid the refs of %d rows, the first on line %d, perhaps in another payout. They are not paid again.\n", len(elsewhere), elsewhere[0])
 	}
 	return signed
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// signedElsewhere fails if a row is new to this account, but the wallet has signed its ref, whole or cut short, from another account, or on
+// signedElsewhere fails if a row is new to this account, but the wallet has signed or planned its ref, whole or cut short, from another account, or on
 // another network. A network that was founded from an earlier one's last balances has another chain id, and what was paid there
 // is still paid. Otherwise it returns what those accounts have signed for the new rows' receivers.
 // The error names every such row, since the flag that passes one passes all.
@@ -41,7 +41,7 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 		if other.Chain() != p.folder.Chain() {
 			where, flag = where+" on the network "+other.Chain(), separating(other)
 		}
-		records, err := client.ReadFileStore(other.StorePath())
+		records, err := readOrdered(other)
 		unended, unread := other.Unended() // after the store, since a ref is noted before it is signed
 		if err := cmp.Or(err, unread); err != nil {
 			refusals = append(refusals, fmt.Errorf("this wallet may have signed the same ref %s: %w. If it has not, add %s", where, err, flag))
@@ -51,9 +51,9 @@ func (p *payer) signedElsewhere(rows ...payout.Row) (map[string]ledger.Transfer,
 		for _, r := range records {
 			if line, found := lines[r.Ref]; found && !repeated[r.Ref] {
 				repeated[r.Ref] = true
-				refusals = append(refusals, atLine(line, fmt.Errorf("this wallet has signed the ref %.160q already, %s", r.Ref, where)))
+				refusals = append(refusals, atLine(line, fmt.Errorf("this wallet has signed the ref %.160q already, or drafted it, %s", r.Ref, where)))
 			}
-			if r.Ref == "" || receivers[r.Transfer.To()] == nil {
+			if r.Ref == "" || r.Transfer == nil || receivers[r.Transfer.To()] == nil {
 				continue
 			}
 			if signed[r.Ref] = r.Transfer; !unended.MayHave(r.Ref) {
@@ -126,12 +126,29 @@ type guardedStore struct {
 	*client.FileStore
 	guard     func(save func()) error // if set, it makes each save of refs, or refuses it
 	neverPaid keyring.Roster
+	overruled map[string]ledger.Transfer // as in payout.Past
+}
+
+// Find implements client.Store.
+func (s *guardedStore) Find(ref string) (ledger.Transfer, error) {
+	if t, isOverruled := s.overruled[ref]; isOverruled {
+		return t, nil
+	}
+	return s.FileStore.Find(ref)
 }
 
 // NeverPaid implements client.VouchingStore.
 func (s *guardedStore) NeverPaid(ref string) bool { return s.neverPaid.MayHave(ref) }
 
 func (s *guardedStore) Save(records []client.Record) (err error) {
+	if len(s.overruled) > 0 {
+		records = slices.Clone(records)
+		for i := range records {
+			if _, isOverruled := s.overruled[records[i].Ref]; isOverruled {
+				records[i].Ref = "" // the store takes one transfer for a text
+			}
+		}
+	}
 	if s.guard == nil || !slices.ContainsFunc(records, func(r client.Record) bool { return r.Ref != "" }) {
 		return s.FileStore.Save(records)
 	}

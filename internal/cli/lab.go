@@ -28,7 +28,7 @@ func addLab(root *cobra.Command) {
 	root.Example = `  quillway demo                    watch a small network survive a crash and a reorg
   quillway devnet --dir devnet     run a network of your own on this machine
   quillway load --dir devnet --rate 1000 --duration 30s`
-	addGroup(root, "Try it, and try to break it:",
+	addGroup(root, labGroup,
 		newDemoCommand(), newDevnetCommand(), newFaultCommand(), newLoadCommand(), newAbuseCommand(), newFloodCommand(), newIntrudeCommand(),
 		newAuditCommand(), newDrillCommand(), newSimulateCommand(),
 	)

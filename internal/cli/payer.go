@@ -52,11 +52,12 @@ type payer struct {
 	folder  keyring.Account
 	store   *client.FileStore
 	guarded guardedStore
-	book    *sentBook // nil until readBook has read it
+	book    *sentBook // as it was last read, or nil
+	signers []crypto.Signer
 	// earlier is the account on the network that this one was refounded from, whose record the store has taken over.
-	earlier   keyring.Account
-	sharesKey bool
-	unreached error // why proveAccount failed
+	earlier                 keyring.Account
+	sharesKey, isBeforeRefs bool
+	unreached               error // why proveAccount failed
 	// These narrow what signedElsewhere looks at.
 	separateRefs, separateNetwork bool // the latter sets every other network aside
 	trials                        trials
@@ -142,7 +143,7 @@ func (f *payerFlags) openPayer(ctx context.Context, c *client.Client, from sourc
 	if err != nil {
 		return nil, err
 	}
-	p := &payer{source: from, client: c, folder: ring.Account(c.Genesis().ChainID(), from.address)}
+	p := &payer{source: from, client: c, signers: signers, folder: ring.Account(c.Genesis().ChainID(), from.address)}
 	if err := p.inherit(ctx); err != nil {
 		return nil, err
 	}

@@ -356,7 +356,10 @@ func TestASlipOnTheCommandLineDropsNoGuard(t *testing.T) {
 		"freeze ana --order=": "--order is empty", "keys new nómina": "not a key's name", "keys new payroll.mx": "not a key's name",
 		"send --dir none --csv a.csv --ref --dry-run": "--ref has no value", "send ana 5 --dir none --memo --order=a.json": "--memo has no value",
 		"send ana 5 --dir none --ref -h": "--ref has no value", "send ana 5 --dir none --ref --dryrun": "--ref has no value",
-		"notify add a.csv --state --create": "--state has no value", "order sign a.json -o --json": "-o has no value",
+		"send --csv a.csv --csv b.csv": "--csv is given twice", "send ana 5 --from=a --json --from b": "--from is given twice",
+		"cancel --ref a --ref b": "--ref is given twice", "order sign a.json -oa --out b": "--out is given twice",
+		"genesis check g.json --balances a --balances b": "--balances is given twice",
+		"notify add a.csv --state --create":              "--state has no value", "order sign a.json -o --json": "-o has no value",
 	} {
 		_, err := execute(t.Context(), newRootCommand(), strings.Fields(line))
 		require.ErrorContains(t, err, want, line)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,29 +32,60 @@ func (o payoutOrder) merge(other orderFile) error {
 	return errMixedOrders
 }
 
-// writePayout drafts a file's payments for co-signers.
-func (f *sendFlags) writePayout(ctx context.Context, cmd *cobra.Command, p *payer, read payoutFile, payments []client.Payment) error {
-	if err := cmp.Or(p.unproven, p.checkAgain(read), p.refuseUnchecked()); err != nil {
+// draft writes the payout's unpaid rows as an order for co-signers.
+func (r *payoutRun) draft(ctx context.Context, cmd *cobra.Command) error {
+	if err := cmp.Or(r.unproven, r.check()); err != nil {
 		return err
 	}
-	payout, err := p.DraftPayout(ctx, payments)
+	turn, err := r.nextTurn()
+	if err != nil {
+		return err
+	}
+	for _, places := range turn.Closing {
+		return atLine(r.read.Rows[places[0]].Line, errors.New("its payout, or an earlier row for its receiver, has been cancelled or rejected, so it is never paid under this name. "+
+			"No order was written. Put it in a file with a new --ref"))
+	}
+	all := slices.Sorted(slices.Values(slices.Concat(turn.Used, turn.Free, slices.Concat(turn.Lines...))))
+	order, err := r.draftInTurn(ctx, all, turn.Unequal(r.read.Rows))
 	if errors.Is(err, client.ErrAllPaid) {
-		return show(cmd, f.asJSON, map[string]int{"count": 0}, "Every row is paid already, so no order was written.\n")
-	} else if err != nil {
-		return withFrozenLines(err, read.Rows)
-	}
-	refs := make([]string, len(payments))
-	for i := range payments {
-		refs[i] = payments[i].Ref
-	}
-	if err := p.folder.NoteDrafted(refs); err != nil {
-		return err
-	} else if err := writeDocument(f.order, encodeOrder(payout)); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", f.order)
+		return show(cmd, r.flags.asJSON, map[string]int{"count": 0}, "Every row is paid already, so no order was written.\n")
 	} else if err != nil {
 		return err
+	} else if err := r.notePlanned(ctx, order); err != nil {
+		return err
 	}
-	return showOrder(cmd, f.asJSON, payoutOrder{payout}, currenciesOf(ctx, p.client), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", f.order))
+	file, tracked := r.flags.order, track(payoutOrder{order})
+	tracked.Payout = r.read.Name
+	if err := tracked.note(); err != nil {
+		return err
+	} else if err := writeDocument(file, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
+		tracked.folder.ForgetOrder(tracked.ID)
+		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", file)
+	} else if err != nil {
+		return err
+	}
+	return showOrder(cmd, r.flags.asJSON, payoutOrder{order}, currenciesOf(ctx, r.client), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", file))
+}
+
+// draftInTurn drafts some rows, and puts those whose order matters in the first part. That part needs the account's exact nonce, so no
+// other machine's row can come between the reading of the book and them. Any later part could be overtaken.
+func (r *payoutRun) draftInTurn(ctx context.Context, all, inTurn []int) (*ledger.Payout, error) {
+	order, err := r.draftRows(ctx, all)
+	if err != nil || len(inTurn) == 0 || len(order.Preview()) == 1 {
+		return order, err
+	}
+	isInTurn := make([]bool, len(r.read.Rows))
+	for _, i := range inTurn {
+		isInTurn[i] = true
+	}
+	order, err = r.draftRows(ctx, slices.Concat(inTurn, slices.DeleteFunc(all, func(i int) bool { return isInTurn[i] })))
+	if err != nil {
+		return nil, err
+	} else if room := order.Preview()[0].RowCount(); room < len(inTurn) {
+		return nil, atLine(r.read.Rows[inTurn[room]].Line, fmt.Errorf("%d unpaid rows have no ref, and share a receiver with a different row. An order can hold only %d such rows, "+
+			"since another machine could number them otherwise. No order was written. Give each unpaid row a ref, in a column named ref", len(inTurn), room))
+	}
+	return order, nil
 }
 
 func showPayout(cmd *cobra.Command, asJSON bool, order payoutOrder, known currencies, last string) error {
@@ -103,11 +135,56 @@ func listRows(cmd *cobra.Command, order orderFile, known currencies) error {
 	return out.WriteAll(lines)
 }
 
+// refuseFrozenRows fails if a part that may yet be confirmed pays a receiver who has been frozen since the draft.
+func refuseFrozenRows(ctx context.Context, c *client.Client, order payoutOrder) error {
+	parts, err := order.Finish()
+	if err != nil {
+		return err
+	}
+	if settings, err := c.Settings(ctx); err != nil || settings.Currencies().Of(parts[0].Currency()).Freezer == (ledger.Key{}) {
+		return err
+	}
+	var receivers []ledger.Key
+	var partOf []int
+	for n, part := range parts {
+		for _, row := range part.Rows() {
+			receivers, partOf = append(receivers, row.To), append(partOf, n)
+		}
+	}
+	err = c.NewKeylessWallet(parts[0].From(), parts[0].Policy(), nil).Prepare(ctx, receivers...)
+	frozen, isFrozen := errors.AsType[*client.FrozenReceiversError](err)
+	if !isFrozen {
+		return err
+	}
+	var lines strings.Builder
+	isDecided := map[int]bool{}
+	for _, i := range frozen.Payments {
+		if _, isAsked := isDecided[partOf[i]]; !isAsked {
+			o, _ := c.Check(ctx, parts[partOf[i]]) // one that cannot be checked may be pending
+			isDecided[partOf[i]] = o.Paid() || o.Status == client.Rejected
+		}
+		if !isDecided[partOf[i]] {
+			fmt.Fprintf(&lines, "\n  row %d: %s", i+1, receivers[i].Address())
+		}
+	}
+	if lines.Len() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w:%s\nThis run has sent nothing. Add --even-if-frozen, or stop the order with `quillway cancel`, and draft the other rows again", client.ErrReceiverFrozen, &lines)
+}
+
 func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, order payoutOrder, wait client.Status, asJSON bool) error {
 	const maxShown = 10
 	if err := readAsCosigner(c, order.Preview()[0]); err != nil {
 		return err
 	}
+	if evenIfFrozen, _ := cmd.Flags().GetBool("even-if-frozen"); !evenIfFrozen {
+		if err := refuseFrozenRows(ctx, c, order); err != nil && ctx.Err() == nil { // too late to send, so the rows end pending
+			return err
+		}
+	}
+	tracked := track(order)
+	warnIfUnnoted(cmd, tracked.submitting())
 	outcomes, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait})
 	if outcomes == nil || errors.Is(stopped, client.ErrNeedsPass) && !outcomes[0].Paid() { // it has sent nothing
 		return stopped
@@ -138,6 +215,9 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 	}
 	if err := show(cmd, asJSON, report, "%s%d paid, %d skipped, %d pending, %d rejected.\n", text, report.Paid, len(report.Skipped), report.Pending, report.Rejected); err != nil {
 		return exitError{err, exitUndecided}
+	}
+	if report.Pending == 0 {
+		tracked.end(outcomes[0], client.Confirmed)
 	}
 	switch {
 	case stopped != nil:

@@ -53,9 +53,9 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	writeWages := func(name string, count int) {
 		file := new(strings.Builder)
 		for i := range count {
-			fmt.Fprintf(file, "%s,0.07,%d\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), i)
+			fmt.Fprintf(file, "%s,0.07,%d,wage-%[2]d\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), i)
 		}
-		s.write(name, "to,amount,memo\n"+file.String())
+		s.write(name, "to,amount,memo,ref\n"+file.String())
 	}
 	writeWages("wages.csv", rows)
 	writeWages("early.csv", 10)
@@ -160,6 +160,9 @@ func TestAnApprovedPayoutWaitsOutAFreeze(t *testing.T) {
 	s.quillway(0, "freeze firm"+freezer)
 	require.Contains(t, s.quillway(exitUndecided, "order submit signed --timeout 2s"), "2 pending")
 	s.quillway(0, "unfreeze firm"+freezer)
+	s.quillway(0, "freeze dev:22"+freezer)
+	require.Contains(t, s.quillway(1, "order submit signed"), "row 2: "+s.address("dev:22"), "its receiver was frozen after the draft")
+	s.quillway(0, "unfreeze dev:22"+freezer)
 	require.Contains(t, s.quillway(0, "order submit signed"), "2 paid")
 	s.write("b.csv", "to,amount\n"+s.address("dev:22")+",3.00\n")
 	require.Contains(t, s.quillway(1, "send --csv b.csv --from firm --order b.order"), "--ref", "it may be the same payout")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,7 @@ func restoredHome(s *shell) {
 	s.write("payroll.csv", row+row+row)
 	if s.hasRefs() {
 		require.Contains(s, s.quillway(0, payroll+" --dry-run"), "An earlier run signed 2 of them, which leaves 10 to pay")
-		require.Contains(s, s.quillway(1, "send --csv payroll.csv --from dev:86"), "3 new rows have the receiver and amount of a payment whose ref this machine has no record of")
+		require.Contains(s, s.quillway(1, "send --csv payroll.csv --from dev:86"), "may repeat 3 payments whose refs this machine has no record of")
 		s.quillway(0, rent)
 		s.quillway(0, payroll)
 		s.quillway(0, "reconcile --from dev:86")
@@ -33,9 +34,10 @@ func restoredHome(s *shell) {
 
 		s.env = append(s.env, "HOME="+home) // which lacks the third row
 		s.write("payroll.csv", row)
-		s.quillway(1, payroll+" --ref april")
-		s.quillway(0, payroll+" --ref april --record-checked")
-		s.quillway(0, payroll+" --ref may")
+		named := strings.Replace(payroll, "march", "april", 1)
+		s.quillway(1, named)
+		s.quillway(0, named+" --record-checked")
+		s.quillway(0, strings.Replace(payroll, "march", "may", 1))
 		s.spent("dev:86", 301, 8)
 		return
 	}

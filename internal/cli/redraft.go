@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,18 +25,25 @@ type trackedOrder struct {
 }
 
 func track(order orderFile) trackedOrder {
-	legs, terms := order.preview(), ""
+	legs := order.preview()
+	first := legs[0]
+	note := keyring.OrderNote{ID: order.ID(), Nonce: first.SignedNonce(), At: time.Now(), ValidUntil: first.ValidUntil(), DeadlineMillis: first.DeadlineMillis()}
+	if first.IsBulk() {
+		note.Terms, note.Parts, legs = unequalTerms(note.ID), len(legs), nil // its rows have refs, so an equal one pays nothing twice
+	}
 	for _, t := range legs {
 		to := t.To()
 		if t.Kind() == ledger.Hold {
 			to = t.Pocket().Payee
 		}
-		terms += fmt.Sprintf("%d %s %d %x;", t.Kind(), to, t.Amount(), t.Memo())
+		note.Terms += fmt.Sprintf("%d %s %d %x;", t.Kind(), to, t.Amount(), t.Memo())
 	}
 	ring, err := keyring.Default()
-	note := keyring.OrderNote{ID: order.ID(), Terms: terms, Nonce: legs[0].SignedNonce(), At: time.Now()}
-	return trackedOrder{note, ring.Account(order.ChainID(), legs[0].From()), err, len(legs) > 1}
+	return trackedOrder{note, ring.Account(order.ChainID(), first.From()), err, len(legs) > 1}
 }
+
+// unequalTerms are those of a note that is only for `cancel` to find.
+func unequalTerms(id ledger.Hash) string { return fmt.Sprint("only ", id) }
 
 func (o trackedOrder) notes() ([]keyring.OrderNote, error) {
 	if o.noFolder != nil {
@@ -54,7 +62,7 @@ func (o trackedOrder) note() error {
 // warnIfUnnoted does not stop the command, since anyone may draft or submit an order, even with no wallet.
 func warnIfUnnoted(cmd *cobra.Command, err error) {
 	if err != nil {
-		cmd.PrintErrf("This machine cannot note the order, and so will not stop an equal one: %v\n", err)
+		cmd.PrintErrf("This machine cannot note the order, and so can neither cancel it nor stop an equal one: %v\n", err)
 	}
 }
 
@@ -65,7 +73,9 @@ func (o trackedOrder) refuseRedraft(isNonceChosen bool) error {
 	for _, earlier := range notes {
 		switch {
 		case !earlier.IsSubmitted && o.At.Sub(earlier.At) > draftsCountFor:
-			o.folder.ForgetOrder(earlier.ID)
+			if earlier.Nonce < o.Nonce { // `cancel` must still find any other
+				o.folder.ForgetOrder(earlier.ID)
+			}
 		case earlier.Terms == o.Terms && earlier.Nonce != o.Nonce && !isNonceChosen:
 			return fmt.Errorf("an equal order of %s may have been paid, so no order was written. To see what became of it, submit it again, or run `quillway status %s`. "+
 				"If this is another payment, or that one was never made, %s", earlier.At.UTC().Format(time.DateOnly), earlier.ID, o.howToInsist())
@@ -90,8 +100,27 @@ func (o trackedOrder) drafted() error {
 	return err
 }
 
+// earlier returns the note that this very order has, if it has one.
+func (o trackedOrder) earlier() (note keyring.OrderNote, isNoted bool) {
+	notes, _ := o.notes() // the next draft reports that
+	if i := slices.IndexFunc(notes, func(note keyring.OrderNote) bool { return note.ID == o.ID }); i >= 0 {
+		return notes[i], true
+	}
+	return note, false
+}
+
+// signing notes an order that this machine may never see again, and so it stops no equal draft.
+func (o trackedOrder) signing() error {
+	if _, isNoted := o.earlier(); isNoted {
+		return nil
+	}
+	o.Terms = unequalTerms(o.ID)
+	return o.note()
+}
+
 func (o trackedOrder) submitting() error {
-	o.IsSubmitted = true
+	earlier, _ := o.earlier()
+	o.IsSubmitted, o.Payout = true, earlier.Payout
 	return o.note()
 }
 

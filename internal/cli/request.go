@@ -157,7 +157,11 @@ payment a --ref of its own.
 				if err := cmp.Or(err, p.unproven); err != nil {
 					return client.Payment{}, err
 				}
-				return p.NewRefund(ctx, id, amount, f.ref)
+				refund, err := p.NewRefund(ctx, id, amount, f.ref)
+				if err == nil && f.ref != "" {
+					err = p.refuseClosedName(ctx, f.ref, refund.Ref)
+				}
+				return refund, err
 			})
 		}),
 	}

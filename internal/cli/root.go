@@ -82,12 +82,25 @@ func Run(ctx context.Context, words []string, stdout, stderr io.Writer) error {
 
 func execute(ctx context.Context, root *cobra.Command, words []string) (*cobra.Command, error) {
 	root.SetArgs(words)
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return refuseMissingValues(cmd.Flags(), words) }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := refuseMissingValues(cmd.Flags(), words); err != nil || isOfLab(cmd) {
+			return err
+		}
+		return refuseRepeats(cmd.Flags(), words)
+	}
 	command, err := root.ExecuteContextC(ctx)
 	if errors.Is(err, client.ErrWrongKeys) {
 		err = fmt.Errorf("%w; see `quillway rekey show` and `quillway keys link`", err)
 	}
 	return command, err
+}
+
+// labGroup heads the commands that run and attack test networks.
+const labGroup = "Try it, and try to break it:"
+
+// isOfLab reports whether a command's flags only tune a test, whose scripts override their own defaults.
+func isOfLab(cmd *cobra.Command) bool {
+	return cmd.GroupID == labGroup || cmd.HasParent() && isOfLab(cmd.Parent())
 }
 
 // Main runs the command that the process was given, and exits if it fails. The release may be empty.

@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/tools/iso20022"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
@@ -23,18 +22,16 @@ import (
 type sendFlags struct {
 	networkFlags
 	payerFlags
-	memo, ref, csv, order string
-	fee, expectTotal      string
-	// readBook, if set, is asked when a payout has rows that this machine has not signed.
-	readBook                        func() (*sentBook, error)
+	memo, ref, csv, order           string
+	fee, expectTotal                string
 	expires                         time.Duration
 	began                           time.Time // the command, from which --expires counts
 	validFor, nonce                 uint64
 	dryRun, sharedKey, evenIfFrozen bool
 	separateRefs, recordChecked     bool
 	trials                          trials
-	pain                            string // an ISO 20022 file, which stands in for csv
-	origins                         map[string]iso20022.Origin
+	pain                            string            // an ISO 20022 file, which stands in for csv
+	origins                         map[string]string // of its payments, as in iso20022.Order
 	resent                          bool
 	onlyMatches                     bool // the file is compared with confirmed payments, which settle how it reads
 	wait                            client.Status
@@ -159,7 +156,7 @@ the same command with --max-fee to sign it again with that fee.
 	f.bindRef(command, "your own `name` for this payment or payout")
 	command.MarkFlagsMutuallyExclusive("csv", "memo")
 	flags.StringVar(&f.pain, "pain001", "", "pay every credit transfer of this ISO 20022 `file`, each by its EndToEndId")
-	flags.BoolVar(&f.resent, "resent", false, "with --pain001: a payment whose EndToEndId an earlier order had is that same payment, and not a new one")
+	flags.BoolVar(&f.resent, "resent", false, "with --pain001: a payment whose EndToEndId has been paid is that same payment, and not a new one")
 	for _, flag := range []string{"csv", "memo", "amounts", "order"} {
 		command.MarkFlagsMutuallyExclusive("pain001", flag)
 	}
@@ -310,12 +307,15 @@ func (f *sendFlags) sendOne(ctx context.Context, cmd *cobra.Command, p *payer, p
 	}
 	if earlier, _ := p.store.Find(payment.Ref); earlier != nil {
 		cmd.PrintErrln("An earlier run signed this payment. Following that one, and not paying again.")
-	} else if p.unproven != nil {
-		return p.unproven
+	} else if err := cmp.Or(p.unproven, p.refuseNotedCancel(payment.Ref)); err != nil {
+		return err
 	}
 	payment.Expires = f.timeLeft()
 	outcomes, err := p.confirm(ctx, []client.Payment{payment}, func() error { return cmp.Or(check(), p.refuseUnchecked()) }, client.Options{Wait: f.wait})
 	if err != nil {
+		if order != nil && !errors.Is(err, client.ErrMayBeStored) {
+			order.refused()
+		}
 		return err
 	}
 	if order != nil {

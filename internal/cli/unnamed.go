@@ -17,6 +17,7 @@ type unnamedOrder struct {
 	payer *payer
 	mark  []byte
 	ref   string
+	isNew bool // this run has invented the ref
 }
 
 func markOf(payment client.Payment) []byte {
@@ -47,8 +48,8 @@ func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client
 	if err != nil || f.ref != "" && (last == nil || last.Ref != f.ref) {
 		return nil, err
 	}
-	if f.ref == "" && last != nil && !p.isRetry(ctx, last, f.wait) {
-		return nil, fmt.Errorf("an earlier run signed an equal payment and gave up waiting for it, so this could be a retry or a second payment. Nothing was sent. "+
+	if order.isNew = last == nil; f.ref == "" && last != nil && !p.isRetry(ctx, last, f.wait) {
+		return nil, fmt.Errorf("an earlier run may have made an equal payment, and did not see it to its end, so this could be a retry or a second payment. Nothing was sent. "+
 			"To pay anew, add a new --ref. To follow the earlier one, add --ref %s; once that has finished, this question is not asked again", last.Ref)
 	}
 	order.ref, err = p.folder.InventRef(order.mark, minter{p, ctx})
@@ -60,16 +61,28 @@ func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client
 
 // isRetry reports whether a command plainly carries on the last: it is the same and comes soon, or that payment is still not made.
 func (p *payer) isRetry(ctx context.Context, last *keyring.Ending, wait client.Status) bool {
+	signed, _ := p.store.Find(last.Ref)
+	if signed == nil { // the run was refused, or this folder is a copy from before it signed
+		book, err := p.vouchedBook(ctx)
+		_, isUsed := book.refs().Use(last.Ref)
+		return err == nil && !isUsed
+	}
 	hasMovedOn := last.IsPaid && p.store.CountRefs() != last.Refs
 	if last.Wait == string(wait) && time.Since(last.At).Abs() < retryWithin && !hasMovedOn {
 		return true
 	}
-	signed, _ := p.store.Find(last.Ref)
-	if signed == nil || last.IsPaid {
-		return signed == nil // there is nothing to follow
+	if last.IsPaid {
+		return false
 	}
 	outcome, err := p.client.Check(ctx, signed)
 	return err == nil && !outcome.Paid()
+}
+
+// refused forgets the ref of a run that has signed nothing, so that no backup has it when a later run pays it.
+func (o *unnamedOrder) refused() {
+	if signed, _ := o.payer.store.Find(o.ref); signed == nil && o.isNew {
+		_ = o.payer.folder.Forget(o.mark) // the next run then looks for it in the book
+	}
 }
 
 // awaits notes that the payment is made, in case the run is killed while it waits for more.

@@ -259,7 +259,7 @@ func fullDisk(s *shell) {
 	s.expect(status, s.command(s.Context(), "sh", "-c", "ulimit -f 8; quillway send --from dev:32 --csv pay.csv"))
 	s.spent("dev:32", 0, 0)
 	s.quillway(0, "send --from dev:32 --csv pay.csv")
-	s.spent("dev:32", 50*100, 1+50+s.head())
+	s.spent("dev:32", 50*100, 1+50+1) // the rows follow a bulk transfer, or else a head
 }
 
 // inFront returns the flags for a gateway that gives its own answers on some paths, and passes the rest on.

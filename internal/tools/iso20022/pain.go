@@ -79,14 +79,14 @@ type Order struct {
 	Debtor ledger.Key
 	// CSV is its payments as a payout. Each is on the line that it has in the XML, unless several share one.
 	CSV []byte
-	// Origins are by EndToEndId.
-	Origins map[string]Origin
+	// Origins tell a payment from that of another order which has the same EndToEndId, as each month's rent may. They give, for each
+	// id, the message's id and date, and the day that it asks for.
+	Origins map[string]string
 }
 
-// An Origin tells a payment from that of another order which has the same EndToEndId, as each month's rent may.
-type Origin struct {
-	Order    string    // the message's id and date, and the day that it asks for
-	Earliest time.Time // what was paid before this was not paid from this order
+// IsOrigin reports whether one of Order.Origins is of the message with an id.
+func IsOrigin(origin, messageID string) bool {
+	return strings.HasPrefix(origin, fmt.Sprintf("%.35q of ", messageID))
 }
 
 // ReadPain001 takes versions 09 to 12. It refuses the whole if any part is for a day that has not come.
@@ -99,8 +99,7 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 	if len(document.Header) == 1 {
 		head = document.Header[0]
 	}
-	created, _ := parseTime(head.Created, now.Location())
-	order, text := &Order{Origins: map[string]Origin{}}, bytes.NewBufferString("to,amount,memo,ref\n")
+	order, text := &Order{Origins: map[string]string{}}, bytes.NewBufferString("to,amount,memo,ref\n")
 	rows, line, all := csv.NewWriter(text), 2, []credit(nil)
 	for i, b := range document.Batches {
 		debtor, err := b.check(now)
@@ -110,10 +109,7 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 		if err != nil {
 			return nil, fmt.Errorf("PmtInf %.35q: %w", b.ID, err)
 		}
-		origin := Origin{fmt.Sprintf("%.35q of %.35s, for %s", head.ID, strings.TrimSpace(head.Created), b.date()), created}
-		if due, _ := parseTime(b.date(), now.Location()); due.After(created) {
-			origin.Earliest = due
-		}
+		origin := fmt.Sprintf("%.35q of %.35s, for %s", head.ID, strings.TrimSpace(head.Created), b.date())
 		for _, c := range b.Payments {
 			row, err := c.row()
 			if err != nil {

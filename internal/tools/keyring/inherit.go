@@ -1,7 +1,6 @@
 package keyring
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -34,7 +33,7 @@ func (a Account) Inherit(earlier Account) error {
 		return err
 	}
 	var files []string
-	for _, suffix := range []string{".refs", ".payouts", ".drafted", ".origins", ".jsonl.book", ".jsonl.checkpoint", ".jsonl"} {
+	for _, suffix := range []string{".refs", ".payouts", ".drafted", ".planned", ".others", ".cancelled", ".origins", ".jsonl.book", ".jsonl.checkpoint", ".jsonl"} {
 		err := filepath.WalkDir(string(earlier)+suffix, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				files = append(files, path)
@@ -60,19 +59,6 @@ func (a Account) Inherit(earlier Account) error {
 	}
 	return nil
 }
-
-func (a Account) checkedPath() string { return string(a) + ".checked" }
-
-// Checked returns the height up to which a person has compared the payments that other machines made with their own books, and
-// whether one has. A note that is lost or damaged only has them asked again.
-func (a Account) Checked() (height uint64, isChecked bool) {
-	data, err := os.ReadFile(a.checkedPath())
-	isChecked = err == nil && json.Unmarshal(data, &height) == nil
-	return height, isChecked
-}
-
-// NoteChecked durably replaces what Checked returns.
-func (a Account) NoteChecked(height uint64) error { return writeJSON(a.checkedPath(), height) }
 
 // neverPaidPath is not inherited, since what the earlier network never paid this one may have.
 func (a Account) neverPaidPath() string { return string(a) + ".never-paid" }

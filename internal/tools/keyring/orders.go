@@ -12,13 +12,18 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// An OrderNote stands for an order for co-signers that this wallet has drafted or submitted, and whose end it has not shown.
+// An OrderNote stands for an order for co-signers that this wallet has drafted, signed or submitted, and whose end it has not shown.
 type OrderNote struct {
 	ID          ledger.Hash `json:"id"`
 	Terms       string      `json:"terms"` // equal for two orders that may be for one debt
 	Nonce       uint64      `json:"nonce"`
 	At          time.Time   `json:"at"`
 	IsSubmitted bool        `json:"submitted"`
+	// Earlier releases noted none of the rest.
+	ValidUntil     uint64 `json:"valid_until,omitempty"`
+	DeadlineMillis uint64 `json:"deadline_ms,omitempty"`
+	Parts          int    `json:"parts,omitempty"`  // of a payout
+	Payout         string `json:"payout,omitempty"` // its name, if it was drafted here
 }
 
 func (a Account) ordersPath() string { return string(a) + ".orders" }

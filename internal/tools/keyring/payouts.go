@@ -63,20 +63,52 @@ func (a Account) Unended() (Roster, error) {
 	return r, err
 }
 
-// Drafted returns the refs of the rows that this machine has drafted for co-signers, which its store never sees. A note that is lost or
-// damaged only has a person asked about their payments.
-func (a Account) Drafted() []string {
+// PlannedPath is the file of a client.FileStore with the rows that the account has drafted for co-signers, or is to sign in their
+// turn. They bear no signature. The lock of the account's own store guards it.
+func (a Account) PlannedPath() string { return string(a) + ".planned" }
+
+// Drafted returns the refs of the rows that an earlier release drafted for co-signers. It is partial if the note is damaged.
+func (a Account) Drafted() Roster {
 	r, _ := readRoster(string(a) + ".drafted")
-	return r.Refs
+	return r
 }
 
-// NoteDrafted durably adds to what Drafted returns. The caller holds the store.
-func (a Account) NoteDrafted(refs []string) error {
-	return Roster{Refs: a.Drafted()}.saveWith(string(a)+".drafted", refs...)
+// OtherPayments returns the ids of payments that another machine made, which a person was shown and found to be no row's.
+// A note that is lost or damaged only has them asked again.
+func (a Account) OtherPayments() Roster {
+	r, _ := readRoster(string(a) + ".others")
+	return Roster{Refs: r.Refs}
 }
+
+// NoteOtherPayments durably adds to what OtherPayments returns. The caller holds the store.
+func (a Account) NoteOtherPayments(ids ...string) error {
+	return a.OtherPayments().saveWith(string(a)+".others", ids...)
+}
+
+// Cancelled returns the names that were cancelled while the account had never been paid, and so could not close them on the chain.
+func (a Account) Cancelled() (Roster, error) {
+	r, err := readRoster(a.cancelledPath())
+	if r.Partial {
+		return r, fmt.Errorf("%s is damaged; remove it, and run `quillway cancel --ref` again for each name that must stay unpaid", a.cancelledPath())
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	}
+	return r, err
+}
+
+// NoteCancelled durably adds to what Cancelled returns. The caller holds the store.
+func (a Account) NoteCancelled(name string) error {
+	r, err := a.Cancelled()
+	if err != nil {
+		return err
+	}
+	return r.saveWith(a.cancelledPath(), name)
+}
+
+func (a Account) cancelledPath() string { return string(a) + ".cancelled" }
 
 // Origins names, for each ref that came in a bank's order to pay, the order that it was signed from. A note that is lost or
-// damaged leaves only the dates on the chain to tell two orders apart.
+// damaged has a person asked.
 func (a Account) Origins() map[string]string {
 	var origins map[string]string
 	if data, err := os.ReadFile(string(a) + ".origins"); err != nil || json.Unmarshal(data, &origins) != nil || origins == nil {

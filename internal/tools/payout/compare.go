@@ -13,23 +13,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A Past is what a wallet knows of a payout, and of the payments around it, before a file is run.
-type Past struct {
-	Name    string
-	IsGiven bool // the user gave the name; otherwise it is a guess from the file
-	// IsReconciled says that reconcile has taken this very file. Only that leaves a payout with some of a file's rows unsigned.
-	IsReconciled bool
-	Kin          Kin // nil if there are none
-	// Signed is all that the account has signed, by ref.
-	Signed map[string]ledger.Transfer
-	// Elsewhere is what the wallet has signed from its other accounts, and on other networks.
-	Elsewhere map[string]ledger.Transfer
-	// MayHaveHad reports whether a ref that the user chose may have stood in an earlier file of this payout.
-	MayHaveHad func(ref string) bool
-	// MayBeCut reports whether a file that an earlier release paid ended in a ref, with no line end.
-	MayBeCut func(ref string) bool
-}
-
 // Kin are the other payouts that have had one of a file's refs.
 type Kin interface {
 	HasPayout(name string) bool
@@ -51,7 +34,7 @@ func absenteeOf(ref string, t ledger.Transfer) absentee {
 
 // Compare fails, and names the line, unless each row is either just as it was signed, or surely a payment that never was.
 // It never takes two refs for one, since 004471 and 4471 may be two invoices. The user must say which is meant.
-func (p Past) Compare(rows []Row, currency ledger.Currency) error {
+func (p *Past) Compare(rows []Row, currency ledger.Currency) error {
 	if len(p.Elsewhere) == 0 && p.isAllIn(rows) {
 		return p.checkRows(rows, currency)
 	}
@@ -82,11 +65,11 @@ func (p Past) Compare(rows []Row, currency ledger.Currency) error {
 	if err := p.refuseGuess(rows, inFile, currency); err != nil {
 		return err
 	}
-	return cmp.Or(p.checkRows(rows, currency), p.refuseJoined(unsigned, absent))
+	return cmp.Or(p.checkRows(rows, currency), p.refuseJoined(rows, unsigned, absent))
 }
 
 // isAllIn reports whether each ref that the account has signed is some row's.
-func (p Past) isAllIn(rows []Row) bool {
+func (p *Past) isAllIn(rows []Row) bool {
 	left := len(p.Signed)
 	for i := 0; left > 0 && left <= len(rows)-i; i++ {
 		if p.Signed[rows[i].Ref] != nil {
@@ -96,7 +79,7 @@ func (p Past) isAllIn(rows []Row) bool {
 	return left == 0
 }
 
-func (p Past) checkRows(rows []Row, currency ledger.Currency) error {
+func (p *Past) checkRows(rows []Row, currency ledger.Currency) error {
 	for _, row := range rows {
 		if err := p.checkRow(row, currency); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
@@ -107,7 +90,7 @@ func (p Past) checkRows(rows []Row, currency ledger.Currency) error {
 
 // refuseGuess fails if the payout's name is a guess, and the file lacks a row that the payout has signed. It may then be a new
 // export under an old name, whose rows with no ref would pass for paid.
-func (p Past) refuseGuess(rows []Row, inFile map[string]bool, currency ledger.Currency) error {
+func (p *Past) refuseGuess(rows []Row, inFile map[string]bool, currency ledger.Currency) error {
 	i := slices.IndexFunc(rows, func(row Row) bool { return row.numbered })
 	if i < 0 || p.IsGiven {
 		return nil
@@ -121,31 +104,35 @@ func (p Past) refuseGuess(rows []Row, inFile map[string]bool, currency ledger.Cu
 	return nil
 }
 
-func (p Past) isOwn(a absentee) bool {
-	return a.numbered && a.payout == p.Name || !a.numbered && p.MayHaveHad(a.ref)
+func (p *Past) isOwn(a absentee) bool {
+	return a.numbered && a.payout == p.Name || !a.numbered && (p.MayHaveHad(a.ref) || p.paidElsewhere[a.ref])
 }
 
-func (p Past) checkRow(row Row, currency ledger.Currency) error {
+func (p *Past) checkRow(row Row, currency ledger.Currency) error {
 	switch t := p.Signed[row.Ref]; {
 	case t == nil && !row.numbered && ruined.MatchString(row.Ref):
 		return fmt.Errorf("the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Ref, restoreRefs)
 	case t == nil:
 	case !row.wasSignedAs(t):
-		which := "it"
-		if row.numbered { // its ref says only whom it pays
-			which = "a row for its receiver, on this line or another,"
-		}
-		return fmt.Errorf("%w: %s was signed as %s to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
-			"under a new --ref. With this file, a new --ref would pay every row again", client.ErrRefReused, which, currency.Format(t.Amount()), t.To().Address(), t.Memo())
-	case row.mayEndMemo && p.IsAnothers(row):
-		return fmt.Errorf("another payout has signed the ref %.80q, which could also be the end of this row's memo. If it is, put the whole memo in quotes, and the row will be paid. "+
+		return changedError(row, t, currency)
+	case row.mayEndMemo && (p.IsAnothers(row) || p.paidElsewhere[row.Ref]):
+		return fmt.Errorf("another payout may have signed the ref %.80q, which could also be the end of this row's memo. If it is, put the whole memo in quotes, and the row will be paid. "+
 			"If it is a ref, delete the row, or put the ref in quotes", row.Ref)
 	}
 	return nil
 }
 
-// IsAnothers reports whether another payout has signed a row's ref, so that this one will not pay it.
-func (p Past) IsAnothers(row Row) bool {
+func changedError(row Row, signed ledger.Transfer, currency ledger.Currency) error {
+	which := "it"
+	if row.numbered { // its ref says only whom it pays
+		which = "a row for its receiver, on this line or another,"
+	}
+	return fmt.Errorf("%w: %s was signed as %s to %s, with the memo %q; put that row back as it was, and pay any correction from a file of its own, "+
+		"under a new --ref. With this file, a new --ref would pay every row again", client.ErrRefReused, which, currency.Format(signed.Amount()), signed.To().Address(), signed.Memo())
+}
+
+// IsAnothers reports whether another payout may have signed a row's ref, so that this one will not pay it.
+func (p *Past) IsAnothers(row Row) bool {
 	return !row.numbered && p.Signed[row.Ref] != nil && !p.MayHaveHad(row.Ref)
 }
 
@@ -155,7 +142,7 @@ func (r Row) Extends(ref string, t ledger.Transfer) bool {
 }
 
 // refuseWholeRef fails if one of a receiver's unsigned rows may have been paid from a file that broke off inside the row's ref.
-func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
+func (p *Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
 	for _, a := range absent {
 		if a.numbered || !p.MayBeCut(a.ref) {
 			continue
@@ -173,7 +160,7 @@ func (p Past) refuseWholeRef(unsigned []Row, absent []absentee) error {
 // refuseRepeat fails if one of a receiver's unsigned rows may be one of that receiver's absent payments. Within a payout it is enough
 // that the amounts are equal, however the refs are spelt. A name that is only a guess does not say where the payout ends,
 // so then every payment counts. A name that the user gave says that other payouts' payments are others, unless the refs are alike.
-func (p Past) refuseRepeat(unsigned []Row, absent []absentee, all []Row) error {
+func (p *Past) refuseRepeat(unsigned []Row, absent []absentee, all []Row) error {
 	byAmount, byWords := map[uint64]*Row{}, map[string]*Row{}
 	var withNoRef *Row
 	var respelt spellings
@@ -225,7 +212,7 @@ func wordsOf(ref string) string {
 	return strings.Join(word.FindAllString(strings.ToLower(norm.NFKC.String(ref)), -1), " ")
 }
 
-func (p Past) repeatError(row Row, earlier absentee, all []Row) error {
+func (p *Past) repeatError(row Row, earlier absentee, all []Row) error {
 	advice := "say with --ref which payout this file is; a new name pays every row again that has no ref of its own"
 	if p.IsGiven {
 		advice = "pay it from a file of its own, with a new --ref"

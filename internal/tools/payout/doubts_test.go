@@ -53,7 +53,8 @@ func TestACellThatMayQualifyTheAmountIsTakenForTextOnlyUnderAHeader(t *testing.T
 		_, err := settled([]byte(addresses.Replace(text)), "pay", Amounts{Currency: known[0], Known: known}, total)
 		return err
 	}
-	for _, cell := range []string{"MXN", "eur", `"MXN"`, "Points", "BTC", "USDT", "DR", "Dr.", "D", "debit", "€", "MX$", "zł", "BOB"} {
+	for _, cell := range []string{"MXN", "eur", `"MXN"`, "Points", "BTC", "USDT", "DR", "Dr.", "D", "debit", "€", "MX$", "zł", "BOB",
+		"pesos", "Pesos mexicanos", "New Zealand dollars", "U.S. Dollar", "dólares", "euros", "złoty", "centavos"} {
 		for _, row := range []string{"ANN,20.00," + cell + "\n", "ANN\t20.00\t" + cell + "\tID1\n", "ANN,20.00,ID1," + cell + "\n"} {
 			require.ErrorContains(t, check(row, "20.00"), "begin the file with the header", row)
 		}

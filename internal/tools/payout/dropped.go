@@ -43,7 +43,7 @@ type Dropped struct {
 }
 
 // absentees returns the signed payments that are no row of the file, and that pass a test, by nonce.
-func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []absentee) {
+func (p *Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []absentee) {
 	if p.isAllIn(f.Rows) {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (p Past) absentees(f *File, counts func(ledger.Transfer) bool) (absent []ab
 
 // Dropped returns, by nonce, the open payments that may have left the file. The payout's own and its kin's count always. All others count if the
 // file may be a mended copy under another name: it has another payout's ref, or a note or a new row for an open payment's receiver.
-func (p Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dropped) {
+func (p *Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dropped) {
 	open, awaited, mayBeCopy := p.absentees(f, isOpen), map[ledger.Key]bool{}, false
 	if len(open) == 0 {
 		return nil
@@ -81,12 +81,12 @@ func (p Past) Dropped(f *File, isOpen func(ledger.Transfer) bool) (dropped []Dro
 	return dropped
 }
 
-func (p Past) isKins(a absentee) bool {
+func (p *Past) isKins(a absentee) bool {
 	return p.Kin != nil && (a.numbered && p.Kin.HasPayout(a.payout) || p.Kin.MayHaveRef(a.ref))
 }
 
 // SignedNotes returns, by line, the payments that a note may have been signed as: this payout's to its receiver, and any whose ref it holds.
-func (p Past) SignedNotes(f *File) map[int][]ledger.Transfer {
+func (p *Past) SignedNotes(f *File) map[int][]ledger.Transfer {
 	if f.notes == nil {
 		return nil
 	}

@@ -10,13 +10,16 @@ import (
 
 // refuseJoined fails if a payout that has begun gains a row which equals a payment from outside it, as when two payouts are joined in
 // one file. A payout's first file may hold such rows, or no salary could be paid in its second month.
-func (p Past) refuseJoined(unsigned map[ledger.Key][]Row, absent map[ledger.Key][]absentee) error {
-	if p.IsReconciled || !p.hasBegun() {
+// If another machine has paid some of its rows, only a person can say whether the rest were in that machine's file.
+func (p *Past) refuseJoined(rows []Row, unsigned map[ledger.Key][]Row, absent map[ledger.Key][]absentee) error {
+	mayBeUnfinished := len(p.paidElsewhere) > 0
+	if p.IsReconciled || mayBeUnfinished && p.IsChecked || !p.hasBegun() {
 		return nil
 	}
 	var lines []int
+	isPlanned := p.plannedAmong(rows)
 	for to, others := range absent {
-		lines = append(lines, linesEqualTo(others, unsigned[to])...)
+		lines = append(lines, linesEqualTo(others, slices.DeleteFunc(slices.Clone(unsigned[to]), isPlanned))...)
 	}
 	if len(lines) == 0 {
 		return nil
@@ -26,11 +29,37 @@ func (p Past) refuseJoined(unsigned map[ledger.Key][]Row, absent map[ledger.Key]
 	if len(lines) > 1 {
 		more = fmt.Sprintf(" So may the lines %v.", lines[1:])
 	}
+	advice := "move it to a file of its own, with a new --ref"
+	if mayBeUnfinished {
+		advice += "; or if it was in the file from which another machine began this payout, add --record-checked"
+	}
 	return fmt.Errorf("line %d is new to the payout %q, and may repeat an equal payment from outside it.%s Nothing was sent. If such a row was paid there, take it out. "+
-		"If not, move it to a file of its own, with a new --ref", lines[0], p.Name, more)
+		"If not, %s", lines[0], p.Name, more, advice)
 }
 
-func (p Past) hasBegun() bool {
+// plannedAmong returns a test of whether a row stood in a file that this payout has planned. Numbers move, so it goes by the terms.
+func (p *Past) plannedAmong(rows []Row) func(Row) bool {
+	spare := map[terms]int{}
+	for ref, t := range p.Planned {
+		if t != nil && IsRowOf(p.Name, ref, t.To()) {
+			spare[termsOf(t)]++
+		}
+	}
+	for i := 0; len(spare) > 0 && i < len(rows); i++ {
+		if rows[i].numbered {
+			spare[rows[i].terms()]--
+		}
+	}
+	return func(row Row) bool {
+		if !row.numbered {
+			return row.wasSignedAs(p.Planned[row.Ref]) && p.MayHaveHad(row.Ref)
+		}
+		count, isPlanned := spare[row.terms()]
+		return isPlanned && count >= 0
+	}
+}
+
+func (p *Past) hasBegun() bool {
 	for ref, t := range p.Signed {
 		if p.isOwn(absenteeOf(ref, t)) {
 			return true

@@ -92,8 +92,8 @@ func CurrencyOf(data []byte) (number uint8) {
 }
 
 // Parse reads a whole payout, or nothing. A row's ref is its ref column if it has one. Otherwise it
-// is the payout's name, the receiver, and how many such rows name that receiver before it: not the
-// line, which moves, nor the amount, whose correction would then be paid as well.
+// is the payout's name, the receiver and a number, which is right only for a payout that has not begun: see Past.Learn.
+// It leaves out the amount, whose correction would otherwise be paid as well.
 func Parse(data []byte, name string, amounts Amounts) (*File, error) {
 	f := &File{amounts: amounts}
 	if err := f.read(data); err != nil {

@@ -29,13 +29,13 @@ func TestARowOfASortedFileGetsTheRefThatItWasSignedUnder(t *testing.T) {
 	rows, err := parse("ANN,6\nANN,5\nANN,7\n", "pay")
 	require.NoError(t, err)
 	ref := func(number int) string { return NumberedRef("pay", ledger.Key{1}, number) }
-	newPayout(true, map[string]ledger.Transfer{ref(1): fiveToAnn}).Recognise(rows)
+	newPayout(true, nil).Learn(map[string]ledger.Transfer{ref(1): fiveToAnn}, nil, rows)
 	require.Equal(t, []string{ref(2), ref(1), ref(3)}, []string{rows[0].Ref, rows[1].Ref, rows[2].Ref})
 }
 
-func newPayout(isGiven bool, signed map[string]ledger.Transfer) Past {
+func newPayout(isGiven bool, signed map[string]ledger.Transfer) *Past {
 	none := func(string) bool { return false }
-	return Past{Name: "pay", IsGiven: isGiven, Signed: signed, MayHaveHad: none, MayBeCut: none}
+	return &Past{Name: "pay", IsGiven: isGiven, Signed: signed, MayHaveHad: none, MayBeCut: none, Answers: Answers{IsOther: func(ledger.Hash) bool { return false }}}
 }
 
 func mayBeSame(a, b string) bool {

@@ -5,8 +5,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	iso4217 "golang.org/x/text/currency"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -23,6 +25,26 @@ var (
 	sumLike = regexp.MustCompile(`^(?:\p{Sc}|[A-Z]{3} ?)?-?\d[\d,]*[.,]\d\d(?: ?(?:\p{Sc}|[A-Z]{3}))?$`)
 )
 
+// moneyWords are what people call currencies and their parts, in the commoner languages, with no accents.
+var moneyWords = strings.Fields(`
+	peso dollar dolar dolare dollari dollaro buck euro pound sterling libra livre pfund quid franc franco franken yen yuan renminbi won
+	real reai reale sol sole bolivar bolivare boliviano quetzal quetzale lempira cordoba colon colone guarani balboa rupee rupia rupiah
+	rouble ruble rublo rubel hryvnia zloty zlotych koruna krona krone kroner kronor forint lira lire leu lei lev leva dinar dinare dirham
+	riyal rial shekel naira cedi shilling rand kwacha birr baht ringgit dong taka tenge bitcoin satoshi ether tether
+	cent centavo centimo centime centesimi pence penny pennie paise kopek`)
+
+// unaccented writes the letters of those words without their marks.
+var unaccented = strings.NewReplacer("á", "a", "é", "e", "í", "i", "ó", "o", "ú", "u", "ł", "l", ".", "")
+
+// namesMoney reports whether a cell is a currency's name, with at most two more words that may say whose: pesos mexicanos, New Zealand dollars.
+func namesMoney(cell string) bool {
+	if strings.ContainsAny(cell, "0123456789") {
+		return false
+	}
+	words := strings.FieldsFunc(unaccented.Replace(norm.NFC.String(strings.ToLower(cell))), func(r rune) bool { return !unicode.IsLetter(r) })
+	return len(words) <= 3 && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(moneyWords, strings.TrimSuffix(word, "s")) })
+}
+
 // checkUnnamed fails if a cell that no header names may say something about the row's money. The row's own currency changes nothing.
 func checkUnnamed(cell string, own ledger.Currency, all ledger.Currencies) error {
 	if cell == "" || strings.EqualFold(cell, own.Code) {
@@ -32,7 +54,7 @@ func checkUnnamed(cell string, own ledger.Currency, all ledger.Currencies) error
 		return fmt.Errorf("%.70q is a second address, so either could be meant", cell)
 	}
 	_, notISO := iso4217.ParseISO(coinLike.ReplaceAllString(cell, "$1"))
-	if notISO == nil || unitLike.MatchString(cell) || slices.ContainsFunc(all, func(c ledger.Currency) bool { return strings.EqualFold(cell, c.Code) }) {
+	if notISO == nil || unitLike.MatchString(cell) || namesMoney(cell) || slices.ContainsFunc(all, func(c ledger.Currency) bool { return strings.EqualFold(cell, c.Code) }) {
 		return fmt.Errorf("%q could be a currency or a mark of debit, which would be ignored: the address alone decides the currency", cell)
 	}
 	return nil

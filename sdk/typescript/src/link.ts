@@ -60,7 +60,7 @@ export class Link implements LinkTerms {
     this.expires = new Date(1000 * second);
   }
 
-  /** Refuses a link for another network, and one with any field that it does not know. */
+  /** Refuses a link for another network, one that does not end with its network, and one with an unknown field. */
   static parse(text: string, chainId: string): Link {
     const [, address, query = ""] = /^quillway:([^?]*)(?:\?(.*))?$/is.exec(text.trim()) ?? [];
     demand(
@@ -72,6 +72,10 @@ export class Link implements LinkTerms {
     demand(
       /^[0-9a-f]+$/.test(chain) && chain.length === CHAIN_DIGITS,
       "the link names no network, so it may be cut short",
+    );
+    demand(
+      query.endsWith(`&chain=${chain}`),
+      "the link does not end with its chain, so it may be cut short; ask for one that does",
     );
     demand(
       chainId.startsWith(chain),
