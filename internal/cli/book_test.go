@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -24,11 +23,12 @@ type office struct {
 	*testing.T
 	*clienttest.Network
 	flags, dir string
-	ctx        context.Context // of its commands
+	ctx        context.Context  // of its commands
+	said       *strings.Builder // by the last
 }
 
 func newOffice(t *testing.T) *office {
-	o := &office{T: t, dir: t.TempDir(), ctx: t.Context()}
+	o := &office{T: t, dir: t.TempDir(), ctx: t.Context(), said: new(strings.Builder)}
 	t.Chdir(o.dir)
 	t.Setenv("XDG_CACHE_HOME", o.dir)
 	o.moveTo(clienttest.New(nil))
@@ -47,8 +47,9 @@ func (o *office) loseRecord() { o.Setenv("QUILLWAY_HOME", o.TempDir()) }
 
 func (o *office) run(line string) error {
 	root := newRootCommand()
-	root.SetOut(io.Discard)
-	root.SetErr(io.Discard)
+	o.said.Reset()
+	root.SetOut(o.said)
+	root.SetErr(o.said)
 	root.SetArgs(strings.Fields(line + o.flags))
 	return root.ExecuteContext(o.ctx)
 }

@@ -3,36 +3,195 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// strand runs a payout through a gateway that loses what is posted to it, and stops the run once that has happened.
-func (o *office) strand(rows, flags string) {
+func isPost(request *http.Request) bool {
+	return request.Method == http.MethodPost && strings.Contains(request.URL.Path, "/transfers")
+}
+
+// through returns the office with another gateway.
+func (o *office) through(ctx context.Context, gateway *httptest.Server) *office {
+	other := *o
+	other.flags, other.ctx = regexp.MustCompile(`http://\S+`).ReplaceAllString(o.flags, gateway.URL), ctx
+	return &other
+}
+
+// lose runs a command through a gateway that keeps what is posted to it, and stops the command once that has happened. The gateway
+// passes it on at the call of deliver.
+func (o *office) lose(command func(lossy *office) error) (deliver func()) {
 	o.Helper()
 	ctx, stop := context.WithCancel(o.Context())
 	defer stop()
+	var posts sync.Map
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost && strings.Contains(request.URL.Path, "/transfers") {
-			stop()
-			http.Error(w, "lost", http.StatusServiceUnavailable)
-		} else {
+		if !isPost(request) {
 			o.ServeHTTP(w, request)
+			return
 		}
+		body, _ := io.ReadAll(request.Body) // one that is cut short is refused
+		posts.Store(string(body), request.URL.Path)
+		stop()
+		http.Error(w, "lost", http.StatusServiceUnavailable)
 	}))
 	defer gateway.Close()
-	lossy := *o
-	lossy.flags, lossy.ctx = " --from dev:0 --gateways "+gateway.URL+" --genesis "+o.Genesis.ChainID().String(), ctx
-	o.exits(exitUndecided, lossy.pay(rows, flags))
+	o.exits(exitUndecided, command(o.through(ctx, gateway)))
+	return func() {
+		for body, path := range posts.Range {
+			o.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(o.Context(), http.MethodPost, path.(string), strings.NewReader(body.(string))))
+		}
+		o.Seal()
+	}
+}
+
+func (o *office) strand(rows, flags string) (deliver func()) {
+	o.Helper()
+	return o.lose(func(lossy *office) error { return lossy.pay(rows, flags) })
+}
+
+// approve drafts an order, signs it, and returns the command that submits it.
+func (o *office) approve(draft func() error) (submit func(*office) error) {
+	require.NoError(o, draft())
+	order, err := readOrder(o.Genesis, []string{"draft.order"})
+	require.NoError(o, err)
+	require.NoError(o, order.Sign(ledger.DevKey(0)))
+	require.NoError(o, os.WriteFile("signed.order", encodeOrder(order), 0o600))
+	return func(o *office) error {
+		anyone := *o
+		anyone.flags = strings.Replace(o.flags, " --from dev:0", "", 1)
+		return anyone.run("order submit signed.order")
+	}
+}
+
+// After a cancellation that succeeds, every signed byte is posted and the command is repeated.
+func TestNothingIsPaidAfterACancellationSucceeds(t *testing.T) {
+	ann := ledger.Key{1}.Address()
+	line := func(text string) func(*office) error { return func(o *office) error { return o.run(text) } }
+	file := func(rows string) func(*office) func(*office) error {
+		return func(*office) func(*office) error { return func(o *office) error { return o.pay(rows, "--ref may") } }
+	}
+	many, _, _ := rowsToAnn(20)
+	for name, order := range map[string]struct {
+		prepare func(*office) func(*office) error
+		ways    string
+	}{
+		"a payment":             {func(*office) func(*office) error { return line("send " + ann + " 5 --ref may") }, "before name all"},
+		"a payout":              {file("ANN,5,inv-1\nBOB,7,\n"), "before name all"},
+		"rows that wait":        {file("ANN,5,\nANN,7,\n"), "before name all"},
+		"rows that go together": {file(many), "before name all"},
+		"a link": {func(o *office) func(*office) error {
+			link, err := client.Link{To: ledger.Key{1}, Amount: 5, Memo: "may"}.Text(o.Genesis.ChainID())
+			require.NoError(t, err)
+			return line("send " + link)
+		}, "name all"},
+		"a refund": {func(o *office) func(*office) error { return line("refund " + o.deposit(50) + " 5 --ref may") }, "before name all"},
+		"an approved payout": {func(o *office) func(*office) error {
+			return o.approve(func() error { return o.pay("ANN,5,\nANN,7,\n", "--ref may --order draft.order") })
+		}, "before name all"},
+		"an order": {func(o *office) func(*office) error {
+			return o.approve(func() error { return o.run("send " + ann + " 5 --order draft.order") })
+		}, "all"},
+		"an order for a later nonce": {func(o *office) func(*office) error {
+			return o.approve(func() error { return o.run("send " + ann + " 5 --nonce 2 --order draft.order") })
+		}, "all"},
+	} {
+		for way := range strings.FieldsSeq(order.ways) {
+			t.Run(name+", "+way, func(t *testing.T) {
+				o, deliver := newOffice(t), func() {}
+				command := order.prepare(o)
+				if way != "before" {
+					deliver = o.lose(command)
+				}
+				require.NoError(t, o.run(map[bool]string{true: "cancel --all", false: "cancel --ref may"}[way == "all"]))
+				deliver()
+				require.Error(t, command(o))
+				for _, sent := range o.Sent(ledger.KeyOf(ledger.DevKey(0))) {
+					require.True(t, sent.IsClose(), "%d was paid", sent.Amount())
+				}
+			})
+		}
+	}
+}
+
+// deposit pays the office's account, and returns the payment's id.
+func (o *office) deposit(amount uint64) string {
+	chainID := o.Genesis.ChainID()
+	t := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(0)), Amount: amount}.Sign(chainID, ledger.DevKey(1))
+	o.Seal(t)
+	return t.ID(chainID).String()
+}
+
+func TestCancelEndsAPayoutThatHasBegunOrSaysThatItCannot(t *testing.T) {
+	var rows strings.Builder
+	for i := range ledger.MaxBulkRows + 3 {
+		fmt.Fprintf(&rows, "ANN,1,inv-%d\n", i)
+	}
+	for _, way := range []string{"--all", "--ref may"} {
+		o := newOffice(t)
+		clerks := os.Getenv("QUILLWAY_HOME")
+		submit := o.approve(func() error { return o.pay(rows.String(), "--ref may --order draft.order") })
+		o.loseRecord()
+		o.lose(submit)()
+		paid, _ := o.Account(ledger.Key{1})
+		require.NotZero(t, paid)
+		require.ErrorContains(t, o.run("cancel --all"), "has begun", "this machine has only submitted it")
+
+		t.Setenv("QUILLWAY_HOME", clerks)
+		if err := o.run("cancel " + way); way == "--all" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "too late")
+		}
+		o.exits(exitRejected, submit(o))
+		o.annHas(paid)
+	}
+}
+
+func TestAPayoutThatAnotherMachineHasCancelledSendsNoPendingRowAgain(t *testing.T) {
+	o := newOffice(t)
+	const rows = "ANN,5,inv-1\nANN,7,\n"
+	payers := os.Getenv("QUILLWAY_HOME")
+	o.strand(rows, "--ref may")
+	o.loseRecord()
+	require.NoError(t, o.run("cancel --ref may"))
+	require.Contains(t, o.said.String(), "are NOT cancelled")
+	t.Setenv("QUILLWAY_HOME", payers)
+	o.exits(exitRejected, o.pay(rows, "--ref may"))
+	o.annHas(0)
+}
+
+func TestANameIsCancelledInEveryCurrencyOfItsKey(t *testing.T) {
+	t.Parallel()
+	s := withMoney(t, func(*devnet.Options) {})
+	s.quillway(0, "keys new firm")
+	s.quillway(0, "send firm 10USD --from dev:20")
+	s.write("pesos.csv", "to,amount\n"+s.address("dev:4@MXN")+",1.00\n")
+	require.Contains(t, s.quillway(0, "cancel --ref april --from firm"), "firm@MXN has never been paid")
+	s.quillway(0, "send firm@MXN 20MXN --from dev:3")
+	require.Contains(t, s.quillway(1, "send --csv pesos.csv --ref april --from firm"), "was cancelled")
+	s.quillway(0, "cancel --ref may --from dev:3")
+	require.Contains(t, newShell(t, s.network).quillway(1, "send --csv pesos.csv --ref may --from dev:3"), "was cancelled")
+
+	s.cutShort(os.Kill, false, "send --csv pesos.csv --ref june --from firm")
+	require.Contains(t, s.quillway(1, "cancel --ref june --from firm@USD"), "name that with --from")
+	require.Contains(t, s.quillway(0, "cancel --all --from firm"), "1 of 1 pending")
+	s.quillway(exitRejected, "send --csv pesos.csv --ref june --from firm")
 }
 
 func (o *office) exits(status int, err error) {

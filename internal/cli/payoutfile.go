@@ -86,7 +86,7 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile, steps [
 	}
 	if err != nil {
 		return err
-	} else if len(steps) == 0 {
+	} else if read.NoteCells = read.CellsOfNotes(); len(steps) == 0 {
 		p.learn(read, nil)
 	} else if err := steps[0](read); err != nil {
 		return err

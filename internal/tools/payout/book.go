@@ -111,6 +111,9 @@ func (p *Past) learnOthers(rows []Row) {
 			learn(rows[i].Ref)
 		}
 	}
+	for _, cell := range p.NoteCells {
+		learn(cell)
+	}
 	// A close does not say whose row it ends. An earlier release may have paid a number and not those below it.
 	mayHaveCloses, most := false, map[ledger.Key]int{}
 	for _, e := range p.unknown {

@@ -36,6 +36,20 @@ func notesByAddress(data []byte, lines []int) map[ledger.Key][]note {
 	return notes
 }
 
+// CellsOfNotes returns what may have been the refs of the rows that have been made notes.
+func (f *File) CellsOfNotes() (cells []string) {
+	for _, notes := range f.notes {
+		for _, n := range notes {
+			for cell := range strings.FieldsFuncSeq(n.text, func(r rune) bool { return strings.ContainsRune(",;\t", r) }) {
+				if cell = strings.Trim(cell, "\r\" #"); cell != "" {
+					cells = append(cells, cell, strings.Fields(cell + " .")[0]) // a remark may follow it
+				}
+			}
+		}
+	}
+	return cells
+}
+
 // A Dropped is a signed payment that is no row of a file, but may have been one.
 type Dropped struct {
 	ledger.Transfer

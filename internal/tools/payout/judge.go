@@ -29,6 +29,8 @@ type Past struct {
 	MayHaveHad func(ref string) bool
 	// MayBeCut reports whether a file that an earlier release paid ended in a ref, with no line end.
 	MayBeCut func(ref string) bool
+	// NoteCells are those of the lines that the file sets aside, any of which may be a ref.
+	NoteCells []string
 	// Origins name the bank's order that each ref is in now, if the file is a pain.001, and NotedOrigins the one that it was signed from.
 	Origins, NotedOrigins map[string]string
 	Answers
