@@ -81,6 +81,12 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 			}
 			return refund, nil
 		}
+		if stored, err := w.store.Find(refund.Ref); err != nil {
+			return Payment{}, err
+		} else if earlier.Transfer.IsClose() && stored != nil && bytes.Equal(stored.Memo(), refund.Memo) {
+			refund.Amount = stored.Amount()
+			return refund, nil
+		}
 		left -= min(left, earlier.Transfer.Amount()) // a close has none
 	}
 }

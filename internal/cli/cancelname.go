@@ -153,7 +153,7 @@ func (p *payer) paidElsewhere(book *sentBook, name string, found namedOrders) (r
 		past.Planned[ref] = nil
 	}
 	past.Learn(maps.Clone(found.signed), book.refs(), nil)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(past.Signed)), func(ref string) bool { return found.signed[ref] != nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(past.Signed)), func(ref string) bool { return found.signed[ref] != nil && past.Overruled[ref] == nil })
 }
 
 // refuseMisaimed fails if this wallet has used a name from an account that the command leaves out, or on another network.

@@ -186,7 +186,7 @@ func TestANameIsCancelledInEveryCurrencyOfItsKey(t *testing.T) {
 	s.quillway(0, "send firm@MXN 20MXN --from dev:3")
 	require.Contains(t, s.quillway(1, "send --csv pesos.csv --ref april --from firm"), "was cancelled")
 	s.quillway(0, "cancel --ref may --from dev:3")
-	require.Contains(t, newShell(t, s.network).quillway(1, "send --csv pesos.csv --ref may --from dev:3"), "was cancelled")
+	require.Contains(t, newShell(t, s.network).quillway(1, "send --csv "+s.dir+"/pesos.csv --ref may --from dev:3"), "was cancelled")
 
 	s.cutShort(os.Kill, false, "send --csv pesos.csv --ref june --from firm")
 	require.Contains(t, s.quillway(1, "cancel --ref june --from firm@USD"), "name that with --from")

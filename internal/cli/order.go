@@ -275,6 +275,7 @@ soon. Otherwise whoever signs last could wait for the rate to move. Offline, giv
 			if err := signOrder(order, maySign(order.preview()[0]), keys); err != nil {
 				return err
 			}
+			warnIfUnnoted(cmd, track(order).signing())
 			out = cmp.Or(out, fmt.Sprintf("%s-%s.order", order.ID().Short(), ledger.LeafHash(encodeOrder(order)).Short()))
 			if err := writeDocument(out, encodeOrder(order)); err != nil {
 				return err
@@ -336,7 +337,7 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			if err != nil {
 				return fmt.Errorf("%w; `quillway order show` says who has yet to sign", err)
 			} else if payout, ok := order.(payoutOrder); ok {
-				return submitPayout(ctx, cmd, c, payout, wait, f.asJSON)
+				return submitPayout(ctx, cmd, c, payout, wait, f.asJSON, evenIfFrozen)
 			}
 			t, known := transfers[0], currenciesOf(ctx, c)
 			currency := known.shown(t.Currency())

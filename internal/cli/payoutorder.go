@@ -173,12 +173,12 @@ func refuseFrozenRows(ctx context.Context, c *client.Client, order payoutOrder) 
 	return fmt.Errorf("%w:%s\nThis run has sent nothing. Add --even-if-frozen, or stop the order with `quillway cancel`, and draft the other rows again", client.ErrReceiverFrozen, &lines)
 }
 
-func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, order payoutOrder, wait client.Status, asJSON bool) error {
+func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, order payoutOrder, wait client.Status, asJSON, evenIfFrozen bool) error {
 	const maxShown = 10
 	if err := readAsCosigner(c, order.Preview()[0]); err != nil {
 		return err
 	}
-	if evenIfFrozen, _ := cmd.Flags().GetBool("even-if-frozen"); !evenIfFrozen {
+	if !evenIfFrozen {
 		if err := refuseFrozenRows(ctx, c, order); err != nil && ctx.Err() == nil { // too late to send, so the rows end pending
 			return err
 		}

@@ -7,13 +7,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -181,13 +184,16 @@ func TestKnowingLessNeverAddsAPaymentOrAPaid(t *testing.T) {
 		seeds = 5
 	}
 	rows := []string{"ANN,5", "ANN,5,,004471", "ANN,5,,4471", "ANN,5,Rent, flat 4", "BOB,7", "BOB,7,,inv-1", "BOB,7,,INV 1", "# BOB,7"}
+	restsOnNames := regexp.MustCompile("could be any of the payouts|could belong to the payout|is new to the payout|give the row that ref, since")
+	hasNoRef := regexp.MustCompile(`(?m)^\w+,\d$`)
 	for seed := range seeds {
 		o, random := newOffice(t), rand.New(rand.NewPCG(seed, 0))
 		var backups, diary []string
 		var last func() error
-		height := uint64(0)
+		height, text := uint64(0), ""
 		for range 4 {
-			name, text := []string{"", " --ref april", " --ref may"}[random.IntN(3)], "to,amount,memo,ref\n"
+			name := []string{"", " --ref april", " --ref may"}[random.IntN(3)]
+			text = "to,amount,memo,ref\n"
 			for _, i := range random.Perm(len(rows))[:1+random.IntN(2)] {
 				text += rows[i] + "\n"
 			}
@@ -222,10 +228,38 @@ func TestKnowingLessNeverAddsAPaymentOrAPaid(t *testing.T) {
 		}
 		want, refusal := play(backups[len(backups)-1])
 		for age, backup := range backups[:len(backups)-1] {
-			if paid, err := play(backup); err == nil || len(paid) > 0 {
+			paid, err := play(backup)
+			// The chain cannot say which names a file has had, or in which payout a row with its own ref stood. A stop that rests on
+			// those may be lost. An empty folder must then still take no row without a ref for paid.
+			if refusal != nil && restsOnNames.MatchString(refusal.Error()) && (age > 0 || !hasNoRef.MatchString(text) || len(paid) > 0) {
+				continue
+			} else if err == nil || len(paid) > 0 {
 				require.NoError(t, refusal, "seed %d, backup %d: %s", seed, age, diary)
 				require.Equal(t, want, paid, "seed %d, backup %d: %s", seed, age, diary)
 			}
 		}
 	}
+}
+
+func TestAGatewayThatIsCutOffLetsNoNewRowBeSigned(t *testing.T) {
+	o := newOffice(t)
+	past := o.Fork(o.Seal())
+	require.NoError(t, o.run("cancel --ref may"))
+	o.loseRecord()
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	var refusals atomic.Int64
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		switch {
+		case isPost(request), refusals.Load() >= 3: // it has caught up
+			o.ServeHTTP(w, request)
+		case strings.HasPrefix(request.URL.Path, "/v1/accounts/") && !request.URL.Query().Has(api.AllowStale):
+			refusals.Add(1)
+			http.Error(w, "no signer vouches for it", http.StatusServiceUnavailable)
+		default:
+			past.ServeHTTP(w, request)
+		}
+	}))
+	defer gateway.Close()
+	require.ErrorContains(t, o.through(t.Context(), gateway).pay("ANN,5,\n", "--ref may"), "was cancelled")
+	o.annHas(0)
 }

@@ -113,7 +113,7 @@ before it pays someone whom another payout has paid.
 The file is UTF-8 text, with commas, semicolons or tabs between its cells. Its count
 and total are shown before anything is paid. --dry-run stops there, and
 --expect-total pays nothing unless the total is the one that you give. A file that
-could be read in two ways, or whose last line has no end, is paid only with that flag.
+could be read in two ways is paid only with that flag. End the last line, too.
 
 A link from "quillway request" is paid once, however often it is given. Quote it.
 --dry-run shows what it asks for, and --expect-total holds it to an amount.

@@ -35,7 +35,7 @@ func absenteeOf(ref string, t ledger.Transfer) absentee {
 // Compare fails, and names the line, unless each row is either just as it was signed, or surely a payment that never was.
 // It never takes two refs for one, since 004471 and 4471 may be two invoices. The user must say which is meant.
 func (p *Past) Compare(rows []Row, currency ledger.Currency) error {
-	if len(p.Elsewhere) == 0 && p.isAllIn(rows) {
+	if len(p.Elsewhere) == 0 && len(p.unknown) == 0 && p.isAllIn(rows) {
 		return p.checkRows(rows, currency)
 	}
 	inFile, unsigned := make(map[string]bool, len(rows)), map[ledger.Key][]Row{}
@@ -89,7 +89,8 @@ func (p *Past) checkRows(rows []Row, currency ledger.Currency) error {
 }
 
 // refuseGuess fails if the payout's name is a guess, and the file lacks a row that the payout has signed. It may then be a new
-// export under an old name, whose rows with no ref would pass for paid.
+// export under an old name, whose rows with no ref would pass for paid. If only the book has paid such a row, any payment with an
+// unknown ref may be the one that the file lacks.
 func (p *Past) refuseGuess(rows []Row, inFile map[string]bool, currency ledger.Currency) error {
 	i := slices.IndexFunc(rows, func(row Row) bool { return row.numbered })
 	if i < 0 || p.IsGiven {
@@ -99,6 +100,13 @@ func (p *Past) refuseGuess(rows []Row, inFile map[string]bool, currency ledger.C
 		if !inFile[ref] && p.isOwn(absenteeOf(ref, t)) {
 			return fmt.Errorf("line %d could belong to the payout %q, or to a new one: that payout may have signed %s to %s, and this file has no such row. "+
 				"Say with --ref which payout this file is; a new name pays every row again", rows[i].Line, p.Name, currency.Format(t.Amount()), t.To().Address())
+		}
+	}
+	i = slices.IndexFunc(rows, func(row Row) bool { return row.numbered && p.paidElsewhere[row.Ref] })
+	for _, e := range p.unknown {
+		if i >= 0 && !e.Transfer.IsClose() {
+			return fmt.Errorf("line %d could belong to the payout %q, which has been run elsewhere, or to a new one: this machine has no record of that payout's other rows. "+
+				"Say with --ref which payout this file is; a new name pays every row again", rows[i].Line, p.Name)
 		}
 	}
 	return nil

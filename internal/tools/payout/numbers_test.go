@@ -221,3 +221,15 @@ func TestAMachineGoesOnWhenAnotherHasPaidItsRowsUnderOtherNumbers(t *testing.T) 
 		}
 	}
 }
+
+func TestANewRowNeedsABookThatIsVouchedFor(t *testing.T) {
+	rows, err := parse("ANN,97\n", "pay")
+	require.NoError(t, err)
+	past := newPayout(true, nil)
+	past.Learn(map[string]ledger.Transfer{}, &Book{Account: modelAccount}, rows)
+	_, err = past.Judge(rows, ledger.Currency{})
+	require.ErrorIs(t, err, ErrUnvouched)
+	past.Learn(map[string]ledger.Transfer{modelRefs[0]: modelTransfers['a']}, past.Book, rows)
+	_, err = past.Judge(rows, ledger.Currency{})
+	require.NoError(t, err, "a row that is signed may go to a gateway in an outage")
+}
