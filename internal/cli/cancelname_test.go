@@ -183,11 +183,12 @@ func TestANameIsCancelledInEveryCurrencyOfItsKey(t *testing.T) {
 	s.quillway(0, "send firm 10USD --from dev:20")
 	s.write("pesos.csv", "to,amount\n"+s.address("dev:4@MXN")+",1.00\n")
 	require.Contains(t, s.quillway(0, "cancel --ref april --from firm"), "firm@MXN has never been paid")
-	s.quillway(0, "send firm@MXN 20MXN --from dev:3")
+	s.quillway(0, "send firm@MXN 100MXN --from dev:3")
 	require.Contains(t, s.quillway(1, "send --csv pesos.csv --ref april --from firm"), "was cancelled")
 	s.quillway(0, "cancel --ref may --from dev:3")
 	require.Contains(t, newShell(t, s.network).quillway(1, "send --csv "+s.dir+"/pesos.csv --ref may --from dev:3"), "was cancelled")
 
+	s.quillway(0, "send --csv pesos.csv --ref june --from firm --dry-run")
 	s.cutShort(os.Kill, false, "send --csv pesos.csv --ref june --from firm")
 	require.Contains(t, s.quillway(1, "cancel --ref june --from firm@USD"), "name that with --from")
 	require.Contains(t, s.quillway(0, "cancel --all --from firm"), "1 of 1 pending")

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,21 @@ type payoutFile struct {
 	*payout.File
 	*payout.Past
 	passed []payout.Doubt // by --record-checked
+	digest [sha256.Size]byte
+	// isFinished says that an earlier run saw each row of this very file paid, under the number that the store has for it.
+	isFinished bool
+}
+
+// finishedMark names the network, since a refounding may lose payments and keeps the marks.
+func (read payoutFile) finishedMark(p *payer) []byte {
+	return fmt.Appendf(nil, "finished %q %x on %s", read.Name, read.digest, p.folder.Chain())
+}
+
+// noteFinished spares the next run of a file the reading of the whole book, and so it may fail.
+func (p *payer) noteFinished(read payoutFile, outcomes []client.Outcome) {
+	if !read.isFinished && !p.isBeforeRefs && len(read.Overruled) == 0 && !slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return !o.Paid() }) {
+		_, _ = p.folder.Ref(read.Name, read.finishedMark(p))
+	}
 }
 
 // errDryRun keeps a dry run from noting which payout its file belongs to, since later runs would go by that.
@@ -31,6 +47,7 @@ var errDryRun = errors.New("a dry run")
 // readPayout reads a file, and has it judged. With no --ref, it recognises a file that was run before by its contents, or else by
 // its name. Of the steps, the first adds what the chain knows, and the others are further checks. A file that fails is not noted.
 func (f *sendFlags) readPayout(p *payer, data []byte, steps ...func(*payoutFile) error) (read payoutFile, err error) {
+	read.digest = sha256.Sum256(data)
 	_, err = p.folder.Payout(f.ref, filepath.Base(f.csv), data, func(name string) error {
 		roster, err := p.folder.Roster(name)
 		if err != nil {
@@ -125,7 +142,11 @@ func (f *sendFlags) learn(ctx context.Context, p *payer, read *payoutFile) error
 		return !isUsed
 	}
 	if !f.dryRun && !slices.ContainsFunc(read.Rows, isNew) {
-		if _, err := p.keptBook(ctx); err != nil {
+		if name, _ := p.folder.GivenRef(read.finishedMark(p)); name != "" && read.SetAside == nil {
+			p.learn(read, nil)
+			read.isFinished = true
+			return nil
+		} else if _, err := p.keptBook(ctx); err != nil {
 			return err
 		} else if read.SetAside != nil || slices.ContainsFunc(read.Rows, isOpen) {
 			_, _ = p.readBook(ctx) // the wallet meets the same failure, and the rows are then pending

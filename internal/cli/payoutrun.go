@@ -108,7 +108,7 @@ func (r *payoutRun) round(ctx context.Context) (goesOn bool, _ error) {
 	for _, line := range turn.Lines {
 		longest, lined = max(longest, len(line)), lined+len(line)
 	}
-	if _, _ = r.usesRefs(ctx); r.isBeforeRefs { // one machine has the key, and nonces order its rows
+	if _, _ = r.usesRefs(ctx); r.isBeforeRefs || r.read.isFinished { // nonces order the rows, or nothing is left to order
 		_, err := r.send(ctx, slices.Sorted(slices.Values(append(due, slices.Concat(turn.Lines...)...))))
 		return false, err
 	}

@@ -263,3 +263,23 @@ func TestAGatewayThatIsCutOffLetsNoNewRowBeSigned(t *testing.T) {
 	require.ErrorContains(t, o.through(t.Context(), gateway).pay("ANN,5,\n", "--ref may"), "was cancelled")
 	o.annHas(0)
 }
+
+func TestAPayoutThatAnotherMachineBeganIsNotJoinedUnasked(t *testing.T) {
+	for _, north := range []string{"ANN,5,\n", "ANN,5,inv-1\n"} {
+		o := newOffice(t)
+		require.NoError(t, o.pay(north, "--ref north"))
+		o.loseRecord()
+		require.NoError(t, o.pay("BOB,7,\n", "--ref south"))
+		require.ErrorContains(t, o.pay(north+"BOB,7,\n", "--ref north"), "line 3 is new to the payout")
+		require.NoError(t, o.pay(north+"BOB,7,\n", "--ref north --record-checked"))
+	}
+}
+
+func TestANewExportMustBeNamedAfterARestore(t *testing.T) {
+	for _, leaves := range []string{"BOB,7,\n", "BOB,7,inv-1\n"} {
+		o := newOffice(t)
+		require.NoError(t, o.pay("ANN,5,\n"+leaves, ""))
+		o.loseRecord()
+		require.ErrorContains(t, o.pay("ANN,5,\n", ""), "Say with --ref which payout")
+	}
+}

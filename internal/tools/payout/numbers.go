@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -63,7 +64,9 @@ func termsOf(t ledger.Transfer) terms { return terms{t.To(), t.Amount(), string(
 
 func (r *Row) terms() terms { return terms{r.To, r.Amount, string(r.Memo)} }
 
-func (r *Row) wasSignedAs(t ledger.Transfer) bool { return t != nil && termsOf(t) == r.terms() }
+func (r *Row) wasSignedAs(t ledger.Transfer) bool {
+	return t != nil && t.To() == r.To && t.Amount() == r.Amount && bytes.Equal(t.Memo(), r.Memo)
+}
 
 // IsNumbered reports whether the file gives the row no ref.
 func (r *Row) IsNumbered() bool { return r.numbered }
@@ -162,7 +165,8 @@ type Turn struct {
 // Next returns the turn of the rows that are not decided. It fails if another file has paid a row under this name that this one
 // lacks, and this one has a row left for that receiver, which may be its correction.
 func (p *Past) Next(rows []Row, isDecided func(place int) bool, currency ledger.Currency) (Turn, error) {
-	turn, lineOf := Turn{Closing: map[string][]int{}}, map[ledger.Key]int{}
+	turn, lineOf := Turn{Closing: map[string][]int{}}, make(map[ledger.Key]int, len(rows))
+	places := make([]int, len(rows)) // most lines have one row, and need no memory of their own
 	cancellation, strays := p.closeOf(p.Name), p.strays(rows)
 	for i := range rows {
 		row := &rows[i]
@@ -184,10 +188,11 @@ func (p *Past) Next(rows []Row, isDecided func(place int) bool, currency ledger.
 		case !row.numbered:
 			turn.Free = append(turn.Free, i)
 		default:
-			if _, hasLine := lineOf[row.To]; !hasLine {
-				lineOf[row.To], turn.Lines = len(turn.Lines), append(turn.Lines, nil)
+			if n, hasLine := lineOf[row.To]; hasLine {
+				turn.Lines[n] = append(turn.Lines[n], i)
+			} else {
+				places[i], lineOf[row.To], turn.Lines = i, len(turn.Lines), append(turn.Lines, places[i:i+1:i+1])
 			}
-			turn.Lines[lineOf[row.To]] = append(turn.Lines[lineOf[row.To]], i)
 		}
 	}
 	for _, line := range turn.Lines {
