@@ -83,19 +83,27 @@ func (anyBaseBlock) Holds(context.Context, ledger.Hash) (bool, error) { return t
 // fetchReceipt waits for a status. With no base chain to trust it settles for a receipt that claims
 // the status, which its holder can prove later.
 func fetchReceipt(ctx context.Context, config client.Config, id ledger.Hash, wait client.Status) (*client.Receipt, error) {
-	blind := config.Base == nil
-	if blind {
-		config.Base, config.SignerCache = anyBaseBlock{}, nil // what it calls final must not be saved; config.Verifier keeps the signers
-	}
 	c, err := client.New(config)
 	if err != nil {
 		return nil, err
+	} else if config.Base != nil || !wait.Reached(client.Anchored) {
+		return c.Receipt(ctx, id, wait)
 	}
-	receipt, err := c.Receipt(ctx, id, wait)
-	if err == nil && blind {
-		receipt.Depth = 0
+	config.Base, config.SignerCache = anyBaseBlock{}, nil // what it calls final must not be saved; config.Verifier keeps the signers
+	blind, err := client.New(config)
+	if err != nil {
+		return nil, err
 	}
-	return receipt, err
+	claiming, err := blind.Receipt(ctx, id, wait)
+	if err != nil {
+		return nil, err
+	}
+	// Only the client with the cache knows which blocks have been proven final.
+	if known, err := c.Receipt(ctx, id, ""); err != nil || client.Status(known.Claimed()).Reached(wait) {
+		return known, err
+	}
+	claiming.Depth = 0
+	return claiming, nil
 }
 
 func (b headersAndCheckpoints) HeightOf(ctx context.Context, block ledger.Hash, landmarks ledger.BaseHeights) (uint64, error) {
