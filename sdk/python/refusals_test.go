@@ -65,6 +65,11 @@ func TestThePythonClientRefusesOldProofsAndFrozenReceivers(t *testing.T) {
 	require.Contains(t, pay(free, 59*time.Second), "out of date")
 	replayed.Store(nil)
 	require.Contains(t, pay(ledger.Key{}, 0), "nobody's")
+	network.SetPrices(0, 300)
+	require.Contains(t, pay(newcomer, 0, "--even-if-frozen"), "at least the reserve of 300")
+	network.SetPrices(0, clienttest.Opening-249)
+	require.Contains(t, pay(free, 0), "does not cover")
+	network.SetPrices(0, 0)
 	_, nonce := network.Account(ledger.KeyOf(ledger.DevKey(1)))
 	require.Zero(t, nonce)
 
