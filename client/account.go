@@ -74,7 +74,8 @@ type accountRead struct {
 	Account
 	settings  string // unchecked
 	isOld     bool
-	isVouched bool // by the gateway's word
+	isVouched bool      // by the gateway's word
+	repliedAt time.Time // as in a stamp
 }
 
 // account completes a request whose path is only more of the query. It takes no proof that is older than maxAge.
@@ -102,6 +103,7 @@ func (c *Client) account(ctx context.Context, key ledger.Key, r request, maxAge 
 		if err == nil && s.stale != nil {
 			err = oldAnswerError{read.Height}
 		}
+		read.repliedAt = s.date
 		read.settings, read.isOld, read.isVouched = reply.Settings, err != nil, s.stale == nil || !r.oldProofWillDo
 		return err
 	})

@@ -67,13 +67,20 @@ func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 }
 
 func (w *Wallet) errReused(text string, t ledger.Transfer) error {
-	return fmt.Errorf("%w: %q was to %s %s, with the amount %s and memo %q", ErrRefReused, text, t.Kind(), t.To().Address(), w.currency.Format(t.Amount()), t.Memo())
+	return w.errReusedFor(text, termsOf(t))
+}
+
+func (w *Wallet) errReusedFor(text string, p Payment) error {
+	return fmt.Errorf("%w: %q was to %s %s, with the amount %s and memo %q", ErrRefReused, text, p.kind(), p.To.Address(), w.currency.Format(p.Amount), p.Memo)
 }
 
 // admit finds out which refs are used, checks the other payments, and signs those. It does that for all or for none.
 func (a *admission) admit(ctx context.Context) error {
 	if err := a.client.verifier.Err(); err != nil {
 		return err // no outcome could be proven
+	}
+	if err := a.checkRetriedReceivers(ctx); err != nil {
+		return err
 	}
 	// A book that is behind or that cannot vouch may still have every ref, and the call then needs no gateway.
 	if err := a.consultBook(ctx, a.fresh(hasPast)); err != nil && !isStoreBehind(err) {
@@ -202,8 +209,11 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	open := &a.Wallet.orders
-	if a.account.Height > open.prunedAt {
-		open.prune(a.account.Height)
+	if account.Height < open.prunedAt { // what was spent since that proof is no longer counted
+		account = a.account
+	}
+	if account.Height > open.prunedAt {
+		open.prune(account.Height)
 	}
 	if err := a.checkNotReused(); err != nil {
 		return err
@@ -214,6 +224,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 		if err := cmp.Or(err, a.checkFreeFunds(cost, account)); err != nil {
 			return err
 		}
+		a.setDependentsApart(c.payments)
 	}
 	var opened, signing []*order
 	view := a.view()
@@ -253,10 +264,9 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 	}
 	for i, o := range a.orders {
 		if shared := open.byRef[o.ref]; shared != nil && !o.isUsed() {
-			if a.orders[i] = shared; o.Closing != "" {
-				shared.Cancel(o.Closing)
-			} else if p := a.wanted[i]; p != nil && p.Expires > 0 {
-				a.closeBy(shared, a.began.Add(p.Expires))
+			if a.orders[i] = shared; shared != o {
+				shared.goesAlone = shared.goesAlone || o.goesAlone
+				a.join(shared, a.wanted[i], o.Closing)
 			}
 		}
 		a.orders[i].calls++
@@ -266,23 +276,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 
 var errAdmitAgain = errors.New("another call had an order when this one looked")
 
-// checkNotReused is called with w.mu held.
-func (a *admission) checkNotReused() error {
-	for i, o := range a.orders {
-		var earlier ledger.Transfer
-		if shared := a.Wallet.orders.byRef[o.ref]; o.isUsed() {
-			earlier = o.use.Transfer
-		} else if shared != nil {
-			earlier = shared.paying
-		}
-		if p := a.wanted[i]; p != nil && earlier != nil && !earlier.IsClose() && !p.wasSignedAs(earlier) {
-			return a.errReused(o.text, earlier)
-		}
-	}
-	return nil
-}
-
-// price fills in an order's fee and expiry. A payment that has been signed before keeps what it had. The caller holds w.mu.
+// price fills in an order's fee and expiry. A payment that has been signed before begins with what it had, and this call is its retry. The caller holds w.mu.
 func (a *admission) price(o *order, place int, remembered bool) {
 	p := o.payment
 	if len(a.orders) > transfersPerReceipt && !o.goesAlone {
@@ -293,29 +287,21 @@ func (a *admission) price(o *order, place int, remembered bool) {
 		o.GuessedAt = a.account.Height
 	}
 	if t := o.old; t != nil {
-		p.Amount, o.Fee = t.Amount(), t.Fee()
-		if a.client.earlierChain().ChainID != (ledger.Hash{}) {
-			o.Fee = max(p.Fee, a.leastFee(*p))
+		if p.Amount = t.Amount(); a.client.earlierChain().ChainID == (ledger.Hash{}) {
+			o.Fee = cmp.Or(p.Fee, t.Fee())
 		}
 	}
 	if t := o.noted; t != nil {
 		p.Amount, o.Fee, o.GuessedAt = t.Amount(), t.Fee(), 0
-		if o.Expiry = (once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}); p.Expires == 0 {
-			o.CloseAtMillis = 0
-		}
-		if t.DeadlineMillis() != 0 {
-			a.closeBy(o, time.UnixMilli(int64(t.DeadlineMillis())))
+		o.Expiry, o.CloseAtMillis = once.Expiry{Height: t.ValidUntil(), DateMillis: t.DeadlineMillis()}, 0
+		if now := time.Now(); t.DeadlineMillis() != 0 {
+			o.CloseAtMillis = a.millisAt(now) + uint64(max(int64(t.DeadlineMillis())-a.chainTimeAt(now).UnixMilli(), 0))
 		}
 		if !t.IsRow() && (t.Since() > 0 || o.Clear.Nonce == t.SignedNonce()) { // the same bytes go again, unless they have lapsed
 			o.Signed, o.out, o.paying = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}, t, t
 		}
+		a.join(o, p, "")
 	}
-}
-
-// closeBy shortens an order's time, and never lengthens it. The caller holds w.mu.
-func (w *Wallet) closeBy(o *order, end time.Time) {
-	at := w.millisAt(time.Now().Add(max(time.Until(end), 0)))
-	o.CloseAtMillis = min(cmp.Or(o.CloseAtMillis, at), at)
 }
 
 // noteRefs tells a Journal of the refs that it lacks. The caller holds w.mu.

@@ -3,12 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -18,7 +18,8 @@ import (
 // was skipped is signed again by itself, and takes the path that tells why it waits.
 //
 // A skipped row costs its fee. So a bulk's ref is a hash of its rows' refs: of two runs that send the same rows, the ledger takes one bulk.
-// Rows go in the order of their refs, so that this holds however each run's file is sorted.
+// Rows go in the order of their refs, so that this holds however each run's file is sorted. A bulk that is given up stays valid, so
+// whatever replaces it has its ref too, until that is proven used.
 
 const (
 	// leastBulkRows is the fewest that are worth a bulk transfer.
@@ -36,6 +37,54 @@ var errBulkTooLong = errors.New("it takes no request as long as this bulk transf
 type bulk struct {
 	transfer ledger.Transfer
 	orders   []*order
+	tie      *tie
+}
+
+// A tie is the ref that a bulk transfer shares with all that replace it. The ledger takes only one of them, so no row is both
+// paid in one and skipped in another. Wallet.mu guards isUsed.
+type tie struct {
+	ref    ledger.Ref
+	isUsed bool
+}
+
+// openTie is nil unless a bulk transfer with the order's row may still be confirmed.
+func (o *order) openTie() *tie {
+	if o.tie == nil || o.tie.isUsed {
+		return nil
+	}
+	return o.tie
+}
+
+// askAfterTies looks for the receipts of bulk transfers that are said to have used some refs.
+func (w *Wallet) askAfterTies(ctx context.Context, ties []*tie) {
+	eachAtOnce(ties, func(t *tie) {
+		if receipt, _ := w.client.winner(ctx, w.key, t.ref, decision.Try); receipt != nil {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			t.isUsed = true
+		}
+	})
+}
+
+func isBulkGivenUp(o *Outcome) bool { return o.Status == Rejected && o.Transfer.IsBulk() }
+
+// setDependentsApart keeps out of bulk transfers each payment that may need another of its call to open its receiver. As a row it
+// could come first, and be skipped. By itself it waits. The caller holds w.mu.
+func (a *admission) setDependentsApart(payments []Payment) {
+	rules := a.openingRules()
+	isSmall := func(p Payment) bool { return p.kind() == ledger.Pay && !rules.opensAnyone(p) }
+	if len(payments) <= transfersPerReceipt || !slices.ContainsFunc(payments, isSmall) {
+		return
+	}
+	opened := map[ledger.Key]bool{}
+	for _, p := range payments {
+		if !isSmall(p) {
+			opened[p.To] = true
+		}
+	}
+	for i, p := range payments {
+		a.orders[i].goesAlone = a.orders[i].goesAlone || opened[p.To] && isSmall(p)
+	}
 }
 
 // postWeight is what a transfer counts as in a request. A bulk transfer goes by its bytes, since its rows cost a gateway no
@@ -65,7 +114,7 @@ func (c *Client) lowestCeiling() int {
 
 // mayBeRow reports whether an order's draft may go in a bulk transfer.
 func (o *order) mayBeRow() bool {
-	return !o.goesAlone && o.Signed.Close == "" && o.Signed.Since > 0 && o.payment.kind() == ledger.Pay
+	return (!o.goesAlone || o.openTie() != nil) && o.Signed.Close == "" && o.Signed.Since > 0 && o.payment.kind() == ledger.Pay
 }
 
 // shared is what the rows of one bulk transfer have in common. It is zero for an order that must go alone.
@@ -73,13 +122,14 @@ type shared struct {
 	once.Draft
 	once.Expiry
 	generation uint32
+	tie        *tie
 }
 
 func (w *Wallet) sharedOf(o *order) shared {
 	if !o.mayBeRow() {
 		return shared{}
 	}
-	return shared{*o.Signed, o.Expiry, w.generationOf(o)}
+	return shared{*o.Signed, o.Expiry, w.generationOf(o), o.openTie()}
 }
 
 // sortedForBulks puts together the orders that may share a signature, by their refs. Any with no name keep their own order.
@@ -114,15 +164,19 @@ func (w *Wallet) sortedForBulks(orders []*order) []*order {
 // caller holds w.mu.
 func (w *Wallet) inBulks(orders []*order) (groups [][]*order) {
 	mostListed, mostInBlock := min(mostListedBytes, w.client.lowestCeiling()*ledger.WeightBytes-2*ledger.MaxTransferBytes), w.settings.MaxBulkBlockBytes()
-	if len(orders) <= transfersPerReceipt || !w.settings.Has(ledger.BulkTransfers) {
-		mostListed = 0
-	} else {
+	isLarge, ties := len(orders) > transfersPerReceipt && w.settings.Has(ledger.BulkTransfers), map[*tie]bool{}
+	for _, o := range orders {
+		if t := o.openTie(); t != nil && !ties[t] {
+			ties[t], t.isUsed = true, w.mayHaveUsed(t.ref)
+		}
+	}
+	if isLarge || len(ties) > 0 {
 		orders = w.sortedForBulks(orders)
 	}
 	for len(orders) > 0 {
 		count, listed, shared := 0, 0, w.sharedOf(orders[0])
 		for _, o := range orders[:min(len(orders), ledger.MaxBulkRows)] {
-			if !o.mayBeRow() || w.sharedOf(o) != shared {
+			if !o.mayBeRow() || w.sharedOf(o) != shared || !isLarge && shared.tie == nil {
 				break
 			}
 			listed += listedRowBytes + len(o.payment.Memo)
@@ -131,7 +185,7 @@ func (w *Wallet) inBulks(orders []*order) (groups [][]*order) {
 			}
 			count++
 		}
-		if count < leastBulkRows {
+		if count == 0 || count < leastBulkRows && shared.tie == nil {
 			count = 1
 		}
 		groups, orders = append(groups, orders[:count:count]), orders[count:]
@@ -142,8 +196,8 @@ func (w *Wallet) inBulks(orders []*order) (groups [][]*order) {
 // signGroup signs one order's draft, or a bulk transfer of several. It may run on any goroutine while its caller holds w.mu.
 func (w *Wallet) signGroup(orders []*order) (err error) {
 	first := orders[0]
-	p := w.transferOf(first, *first.Signed)
-	if len(orders) == 1 {
+	p, tied := w.transferOf(first, *first.Signed), w.sharedOf(first).tie
+	if len(orders) == 1 && tied == nil {
 		first.bulk = nil
 		first.out, err = w.signPayment(p)
 		return err
@@ -152,21 +206,25 @@ func (w *Wallet) signGroup(orders []*order) (err error) {
 	for i, o := range orders {
 		rows[i] = ledger.Row{To: o.payment.To, Amount: o.payment.Amount, Memo: o.payment.Memo, Ref: o.ref}
 	}
-	if p.Memo, p.Ref = nil, refOfBulk(rows); w.mayHaveUsed(p.Ref) { // so each row is paid already, or was skipped
-		for i := 0; i < len(orders) && err == nil; i++ {
-			err = w.signGroup(orders[i : i+1])
+	if tied == nil {
+		tied = &tie{ref: refOfBulk(rows)}
+		if first.tie != nil && first.tie.ref == tied.ref || w.mayHaveUsed(tied.ref) { // so each row is paid already, or was skipped
+			for i := 0; i < len(orders) && err == nil; i++ {
+				err = w.signGroup(orders[i : i+1])
+			}
+			return err
 		}
-		return err
 	}
+	p.Memo, p.Ref = nil, tied.ref
 	if p, err = p.InBulk(w.client.Genesis().ChainID(), w.key, rows); err != nil {
 		return err
 	}
-	b := &bulk{orders: slices.Clone(orders)}
+	b := &bulk{orders: slices.Clone(orders), tie: tied}
 	if b.transfer, err = w.signPayment(p); err != nil {
 		return err
 	}
 	for i, row := range b.transfer.AppendRows(nil) {
-		orders[i].out, orders[i].bulk = row, b
+		orders[i].out, orders[i].bulk, orders[i].tie = row, b, tied
 	}
 	return nil
 }
@@ -177,9 +235,7 @@ func refOfBulk(rows []ledger.Row) ledger.Ref {
 	for i := range rows {
 		refs = append(refs, rows[i].Ref[:]...)
 	}
-	sum := sha256.Sum256(refs)
-	sum[0] &= 0x7f
-	return ledger.Ref(sum[:])
+	return hashedRef(refs)
 }
 
 func (w *Wallet) mayHaveUsed(ref ledger.Ref) bool {
@@ -218,7 +274,7 @@ func (c *carrier) isWhole(b *bulk, view once.View) bool {
 		if o.payment != nil && c.account.Proof != nil {
 			view.LeastFee = c.leastFee(*o.payment)
 		}
-		if trial := o.Order; o.bulk != b || o.isEndedByKeys || trial.Next(view).Do != once.Send {
+		if trial := o.Order; o.bulk != b || b.tie.isUsed || o.isEndedByKeys || trial.Next(view).Do != once.Send {
 			return false
 		}
 	}
@@ -257,6 +313,7 @@ func (c *carrier) collectBulks() []Entry {
 	defer c.mu.Unlock()
 	for i, outcome := range paid {
 		b := c.bulks[outcome]
+		b.tie.isUsed = true
 		for j, e := range entries[i][1:] {
 			if o := b.orders[j]; e.Transfer.Kind() == ledger.Pay {
 				o.mayBeAnchored = outcome.mayBeAnchored

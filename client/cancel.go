@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,8 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 	if err := w.lookUp(ctx, exact); err != nil {
 		return outcomes, err
 	}
-	places, closing := map[ledger.Ref][]int{}, []int(nil)
+	var closing []*Outcome
+	var named []string
 	for i, o := range all {
 		t, ref := o.Transfer, o.Transfer.Ref()
 		if texts[i] != "" {
@@ -125,35 +127,49 @@ func (w *Wallet) closeAll(ctx context.Context, transfers []ledger.Transfer) ([]O
 		case !o.isOpen(), texts[i] == "" && t.HasRef() && !ref.IsNamed() && isExact(t) && t.SignedNonce() < account.Nonce:
 		case ref.IsZero(), !ref.IsNamed() && isExact(t) && t.SignedNonce() > account.Nonce:
 			refless = append(refless, o)
-		case places[ref] == nil:
-			closing = append(closing, i)
-			fallthrough
 		default:
-			places[ref] = append(places[ref], i)
+			closing, named = append(closing, o), append(named, texts[i])
 		}
 	}
 	opening, err := w.openingIfNeeded(ctx, transfers, account)
-	if err != nil {
-		return outcomes, err
-	}
-	var orders []*order
-	closed, err := w.carryOut(ctx, Options{}, func() []*order {
-		orders = nil
-		for _, i := range closing {
-			orders = append(orders, w.orderToClose(transfers[i], texts[i], opening, account))
-		}
-		return orders
-	})
-	for n, outcome := range closed {
-		for _, i := range places[orders[n].ref] {
-			w.takeOutcomeOfRef(all[i], outcome, orders[n])
-		}
+	if err == nil {
+		err = w.closeRefsOf(ctx, closing, func(i int) *order { return w.orderToClose(closing[i].Transfer, named[i], opening, account) })
 	}
 	if err == nil {
 		err = w.endRefless(ctx, refless)
 	}
+	if failure := w.closeHeirs(ctx, exact); ctx.Err() == nil {
+		err = cmp.Or(err, failure)
+	}
 	w.client.keepFinal(ctx, exact...)
 	return outcomes, err
+}
+
+// closeRefsOf decides each of some outcomes by closing the ref of its order. Several may have one ref.
+func (w *Wallet) closeRefsOf(ctx context.Context, outcomes []*Outcome, orderOf func(int) *order) error {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	var orders []*order
+	places := make([]int, len(outcomes))
+	closed, err := w.carryOut(ctx, Options{}, func() []*order {
+		orders = nil
+		byRef := map[ledger.Ref]int{}
+		for i := range outcomes {
+			o := orderOf(i)
+			place, isKnown := byRef[o.ref]
+			if !isKnown {
+				o.Cancel(ReasonCancelled)
+				place, byRef[o.ref], orders = len(orders), len(orders), append(orders, o)
+			}
+			places[i] = place
+		}
+		return orders
+	})
+	for i := 0; i < len(outcomes) && err == nil; i++ {
+		w.takeOutcomeOfRef(outcomes[i], closed[places[i]], orders[places[i]])
+	}
+	return err
 }
 
 // takeOutcomeOfRef gives a transfer the outcome of the order that was to close its ref, unless that ref has paid other terms.
@@ -203,7 +219,6 @@ func (w *Wallet) orderToClose(t ledger.Transfer, text string, opening once.Check
 	case isExact(t): // an earlier release may have signed for its ref too, and that transfer had these terms
 		o.Naming, o.Clear, o.isClear, o.likeOld = once.Named, once.Checkpoint{}, false, t
 	}
-	o.Cancel(ReasonCancelled)
 	return o
 }
 

@@ -222,7 +222,7 @@ func (c *carrier) signAgain(orders []*order) error {
 func (c *carrier) explainWait(reason string) string {
 	switch reason {
 	case once.ForFee:
-		return fmt.Sprintf("closing its ref takes a fee of %s, which is above the limit", c.currency.Format(c.currency.MinFee))
+		return fmt.Sprintf("closing its ref takes a fee of %s, which is above the limit, or with no limit the payment's own fee; cancel it, or allow that much", c.currency.Format(c.currency.MinFee))
 	case once.ForOld:
 		return "a transfer was signed for it by an earlier release or on the earlier network, and no gateway gives the blocks that show what became of that"
 	}
@@ -304,12 +304,14 @@ func (c *carrier) dropDecided() {
 // whenDisputed is told of transfers that a gateway says can never be confirmed, with its codes.
 func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes []string) {
 	var orders, asked, misKeyed []*order
+	var ties []*tie
 	c.mu.Lock()
 	for i, outcome := range outcomes {
+		if b := c.bulks[outcome]; b != nil && codes[i] == api.CodeRefUsed && !slices.Contains(ties, b.tie) {
+			ties = append(ties, b.tie)
+		}
 		for _, o := range c.ordersOf(outcome) {
 			o.Heard(codes[i])
-			// The bulk that has used this one's ref had the same rows, so it has skipped any that it did not pay.
-			o.goesAlone = o.goesAlone || o.bulk != nil && codes[i] == api.CodeRefUsed
 			if orders = append(orders, o); codes[i] == api.CodeRefUsed || o.Naming == once.Minted {
 				asked = append(asked, o)
 			}
@@ -320,6 +322,7 @@ func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes [
 	}
 	c.mu.Unlock()
 	c.askWinners(ctx, asked)
+	c.askAfterTies(ctx, ties)
 	if orders = c.unused(orders); len(orders) > 0 && c.tryRefresh(ctx, time.Now()) == nil {
 		c.collect(ctx) // which the book then need not read
 		c.followKeys(ctx, misKeyed)

@@ -149,7 +149,8 @@ func (w *Wallet) checkGlimpse(reply *api.Account) *Wallet {
 		return nil
 	}
 	return &Wallet{
-		client: c, key: w.key, policy: w.policy, madeAt: w.madeAt, provenAt: time.Now(), settings: settings, currency: currencyOf(settings, w.key),
+		client: c, key: w.key, policy: w.policy, madeAt: w.madeAt, dated: dating{date: proof.Header.Time(), at: time.Now()},
+		settings: settings, currency: currencyOf(settings, w.key),
 		account: Account{Balance: held.Balance, Nonce: held.Nonce, Height: proof.Header.Height, Proof: proof, Frozen: held.Frozen, Fenced: held.Fenced, Rekeyed: held.Rekeyed},
 		openers: settings.Openers().Of(w.key.Currency()),
 	}

@@ -11,12 +11,14 @@ type fundsInUseError struct{ error }
 func (fundsInUseError) Unwrap() error { return ErrFundsInUse }
 
 // checkFreeFunds refuses new payments that a proven account does not cover beside the open orders. An open order that the
-// account no longer covers, as when another wallet has spent its funds, holds none. The caller holds w.mu.
+// account no longer covers, as when another wallet has spent its funds, holds none. Nor does one that no call will sign again,
+// if its transfer has lapsed. The caller holds w.mu.
 func (w *Wallet) checkFreeFunds(cost uint64, account Account) error {
 	spare, held := account.Balance-min(account.Balance, w.reserve()), w.orders.owed
 	if cost > spare-min(spare, held) {
+		view := w.view()
 		for _, o := range w.orders.byRef {
-			if o.cost > max(spare, w.spare()) { // a newer proof may have admitted it
+			if o.calls == 0 && o.HasLapsed(view) || o.cost > max(spare, w.spare()) { // a newer proof may have admitted it
 				held -= o.cost
 			}
 		}

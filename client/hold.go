@@ -29,16 +29,6 @@ func (p Payment) addressed() Payment {
 	return p
 }
 
-func allAddressed(payments []Payment) []Payment {
-	if slices.ContainsFunc(payments, func(p Payment) bool { return p.holds() || p.rekeys() }) {
-		payments = slices.Clone(payments)
-		for i, p := range payments {
-			payments[i] = p.addressed()
-		}
-	}
-	return payments
-}
-
 func (p Payment) holds() bool { return p.Kind == ledger.Hold }
 
 // checkPocket is the part of check that concerns pockets.

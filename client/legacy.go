@@ -114,7 +114,7 @@ func (w *legacyWallet) sendAll(ctx context.Context, payments []Payment, options 
 		w.withholdRejections(ctx, outcomes)
 	}
 	if w.usesRefs(ctx) {
-		w.handOver(ctx, withTimeLeft(payments, began), outcomes, options)
+		w.handOver(ctx, began, payments, outcomes, options)
 	}
 	_ = w.client.Await(ctx, outcomes, options.Wait) // SendAll has checked that status
 	return outcomes, nil
@@ -125,7 +125,7 @@ func withTimeLeft(payments []Payment, orderedAt time.Time) []Payment {
 	payments = slices.Clone(payments)
 	for i, p := range payments {
 		if p.Expires > 0 {
-			payments[i].Expires = max(p.Expires-time.Since(orderedAt), time.Millisecond)
+			payments[i].Expires = max(p.Expires-timeBetween(orderedAt, time.Now()), time.Millisecond)
 		}
 	}
 	return payments
@@ -133,7 +133,7 @@ func withTimeLeft(payments []Payment, orderedAt time.Time) []Payment {
 
 // handOver has the ledger decide the payments that the switch found unpaid. The store has the transfer of each that has a ref. One
 // that has none is ordered anew only once the fence is proven to have ended its transfer.
-func (w *legacyWallet) handOver(ctx context.Context, payments []Payment, outcomes []Outcome, options Options) {
+func (w *legacyWallet) handOver(ctx context.Context, began time.Time, payments []Payment, outcomes []Outcome, options Options) {
 	var unnamed []*Outcome
 	for i, o := range outcomes {
 		if !o.Paid() {
@@ -149,13 +149,17 @@ func (w *legacyWallet) handOver(ctx context.Context, payments []Payment, outcome
 	var places []*Outcome
 	for i, o := range outcomes {
 		if o.Status == Pending && payments[i].Ref != "" || o.Status == Rejected && o.Reason == api.CodeFenced {
-			again, places = append(again, payments[i]), append(places, &outcomes[i])
+			p := payments[i]
+			if p.Ref == "" {
+				p.heir = w.heirOf(o.Transfer)
+			}
+			again, places = append(again, p), append(places, &outcomes[i])
 		}
 	}
 	if again == nil {
 		return
 	}
-	anew, err := w.payAll(ctx, again, Options{Progress: options.Progress})
+	anew, err := w.payAll(ctx, withTimeLeft(again, began), Options{Progress: options.Progress})
 	for i, o := range places {
 		if err == nil {
 			*o = anew[i]

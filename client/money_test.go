@@ -274,7 +274,7 @@ func TestAProofFromAGatewayThatIsCutOffDoesNotMakeAPaymentExpire(t *testing.T) {
 
 		r.Skew = -365 * 24 * time.Hour // the wallet's clock is a year ahead
 		height := r.Seal()
-		require.Equal(r, height+24*60*30+5, r.pays(r.wallet(r.honest), payment).Transfer.ValidUntil())
+		require.Equal(r, height+5, r.pays(r.wallet(r.honest), payment).Transfer.ValidUntil())
 	})
 }
 

@@ -35,6 +35,7 @@ type order struct {
 	out           ledger.Transfer // the last that was signed
 	paying        ledger.Transfer // the last of those that is no close
 	bulk          *bulk           // of which out is a row, or nil
+	tie           *tie            // of the last bulk transfer that it was signed in, or nil
 	goesAlone     bool            // it is signed by itself
 	use           *use
 	reason        string // why it is still pending, for people
@@ -130,7 +131,9 @@ func (w *Wallet) applyUse(o *order, u use) {
 	if u.Transfer == nil {
 		u.Transfer = o.old // the store knows the terms that no gateway shows
 	}
-	o.use = &u
+	if o.use = &u; w.account.Proof != nil && u.Height > w.account.Height {
+		w.noteDate(u.Time, false)
+	}
 	o.Used(u.judgedBy(nil))
 	if u.Transfer != nil && w.orders.byRef[o.ref] == o {
 		cost := min(u.Transfer.Cost(), o.cost) // a close takes only its fee
@@ -168,9 +171,6 @@ func (w *Wallet) view() once.View {
 		CloseFee: w.currency.MinFee, FeeLimit: w.feeLimit, PricesProven: w.pricesProven,
 	}
 }
-
-// millisAt is the wallet's own clock, which nobody can set. It is never 0.
-func (w *Wallet) millisAt(t time.Time) uint64 { return uint64(t.Sub(w.madeAt).Milliseconds()) + 1 }
 
 // next is called with w.mu held.
 func (w *Wallet) next(o *order, view once.View) once.Step {
@@ -223,13 +223,16 @@ func (w *Wallet) setExpiry(o *order, orderedAt time.Time, place int) {
 	}
 	var span time.Duration
 	if o.Expiry, span = w.expiryOf(*o.payment, orderedAt, usual); span > 0 {
-		o.CloseAtMillis = w.millisAt(orderedAt.Add(span))
+		o.CloseAtMillis = w.millisAt(orderedAt) + uint64(span.Milliseconds())
 	}
 }
 
 // expiryOf returns a payment's expiry under rules with deadlines, and the time that it gives, if it gives one. The usual
 // time is for a payment that names no end. The caller holds w.mu.
 func (w *Wallet) expiryOf(p Payment, orderedAt time.Time, usual time.Duration) (expiry once.Expiry, span time.Duration) {
+	if w.account.Proof == nil { // only a retry of an early payment comes before the first proof
+		return once.Expiry{Height: w.lastHeight(Payment{ValidUntil: p.ValidUntil}, 0)}, p.Expires
+	}
 	if span = p.Expires; p.ValidUntil != 0 || p.ValidFor != 0 {
 		expiry.Height = w.lastHeight(p, 0)
 	} else {
@@ -238,12 +241,7 @@ func (w *Wallet) expiryOf(p Payment, orderedAt time.Time, usual time.Duration) (
 	if span == 0 {
 		return expiry, 0
 	}
-	// The chain's date has moved on since the proof, even if this machine's clock is behind it. A clock that is ahead makes
-	// the payment last longer, by at most a day.
-	header := &w.account.Proof.Header
-	now := header.Time().Add(orderedAt.Sub(w.provenAt))
-	now = now.Add(min(max(orderedAt.Sub(now), 0), 24*time.Hour))
-	height, date := ledger.ExpiryAfter(header, w.settings.BlockInterval(w.client.Genesis()), now, span)
+	height, date := ledger.ExpiryAfter(&w.account.Proof.Header, w.settings.BlockInterval(w.client.Genesis()), w.chainTimeAt(orderedAt), span)
 	return once.Expiry{Height: min(cmp.Or(expiry.Height, height), height), DateMillis: date}, span
 }
 

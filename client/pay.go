@@ -22,7 +22,9 @@ func (w *Wallet) payAll(ctx context.Context, payments []Payment, options Options
 		for i, p := range payments {
 			orders[i] = w.newOrder(p.Ref)
 			orders[i].payment, orders[i].ref = &p, cmp.Or(p.early, orders[i].ref)
-			orders[i].goesAlone = options.Singly
+			if orders[i].goesAlone = options.Singly; p.heir != nil {
+				orders[i].ref, orders[i].Naming, orders[i].Clear, orders[i].isClear = p.heir.ref, once.Minted, p.heir.clear, true
+			}
 		}
 		return orders
 	})

@@ -776,7 +776,8 @@ func TestARetryMayShortenAPaymentsTimeButNotLengthenIt(t *testing.T) {
 					wallet = c.NewWallet(ledger.DevKey(0), store)
 				}
 				again := r.send(wallet, payment)
-				require.Equal(r, []any{client.ReasonExpired, first.ID}, []any{again.Reason, again.ID})
+				require.Equal(r, []any{client.ReasonExpired, times[0] == times[2]}, []any{again.Reason, again.ID == first.ID})
+				require.Equal(r, began.Add(times[2]*time.Second).UnixMilli(), int64(again.Transfer.DeadlineMillis()))
 				require.InDelta(r, times[2]*time.Second, time.Since(began), float64(100*time.Millisecond))
 			})
 		}

@@ -151,9 +151,12 @@ func (w *Wallet) readAccount(ctx context.Context, r request) error {
 	}
 	isRecent := w.client.ageOf(&account.Proof.Header, began) <= w.client.oldestProof()
 	w.pricesProven = w.pricesProven || isRecent
-	w.provenAt, w.isRough = time.Now(), r.oldProofWillDo
+	w.isRough = r.oldProofWillDo
+	w.noteProof(read, read.isVouched && isRecent)
 	w.client.cadence.set(&account.Proof.Header, settings.BlockInterval(w.client.Genesis()))
-	w.believeGlimpse()
+	if w.believeGlimpse(); !account.Fenced {
+		w.unfenced = account.checkpoint()
+	}
 	if w.account = account; read.isVouched {
 		w.readAt = began
 	}

@@ -181,7 +181,9 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 		}
 		at := last.from
 		if len(pendingOf(pending)) < len(pending) {
-			p.misses, idle = 0, 0
+			if p.misses, idle = 0, 0; slices.ContainsFunc(pending, isBulkGivenUp) { // a liar could have it signed anew for ever
+				route.noteMiss(at)
+			}
 			continue
 		}
 		// A gateway that is stopping ends its waits early. Nothing is wrong with the transfers, so they go on at once.

@@ -73,16 +73,24 @@ type Payment struct {
 
 	isFirstHold bool       // its pocket is not known to have had one
 	early       ledger.Ref // of the order that signEarly has opened for it
+	heir        *heir      // if it is ordered anew, after the fence has ended its transfer
 }
 
 func (p Payment) kind() ledger.TransferKind { return cmp.Or(p.Kind, ledger.Pay) }
 
 func (p Payment) setsFreeze() bool { return p.Kind.ByFreezer() }
 
-// wasSignedAs leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
-func (p Payment) wasSignedAs(t ledger.Transfer) bool {
-	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && t.HoldSeconds() == p.holdSeconds() && isSameChange(t.Approval(), p.Approval) &&
-		(t.Amount() == p.Amount || !p.kind().NeedsAmount() && t.Amount() > p.Amount)
+// termsOf returns what a transfer's ref stands for.
+func termsOf(t ledger.Transfer) Payment {
+	return Payment{Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo(), Approval: t.Approval(), HoldFor: time.Duration(t.HoldSeconds()) * time.Second}
+}
+
+func (p Payment) wasSignedAs(t ledger.Transfer) bool { return p.hasTermsOf(termsOf(t)) }
+
+// hasTermsOf leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
+func (p Payment) hasTermsOf(t Payment) bool {
+	return t.kind() == p.kind() && t.To == p.To && bytes.Equal(t.Memo, p.Memo) && t.holdSeconds() == p.holdSeconds() && isSameChange(t.Approval, p.Approval) &&
+		(t.Amount == p.Amount || !p.kind().NeedsAmount() && t.Amount > p.Amount)
 }
 
 // Checked returns the payment with the receiver that its pocket or approval implies, or says why that account could never send it.
@@ -182,8 +190,7 @@ func (w *Wallet) lastHeight(p Payment, usual uint64) uint64 {
 		return p.ValidUntil
 	}
 	// It counts from where the chain can be by now, since the proof may be old, and the payment must not be born expired.
-	// A clock that is ahead makes the payment last longer, by at most a day.
-	now := w.account.Height + w.blocksIn(min(max(time.Since(w.account.Proof.Header.Time()), 0), 24*time.Hour))
+	now := w.account.Height + w.blocksIn(max(w.chainTimeAt(time.Now()).Sub(w.account.Proof.Header.Time()), 0))
 	return now + min(cmp.Or(p.ValidFor, usual), math.MaxInt64)
 }
 

@@ -36,6 +36,10 @@ type Leg struct {
 //
 // It has the pockets' next nonces, so of the quotes that are open at once only one can be confirmed.
 func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64) (*ledger.Trade, error) {
+	life, err := c.tradeLife(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var legs [2]ledger.Payment
 	for i, leg := range [...]Leg{first, second} {
 		if leg.Amount == 0 {
@@ -43,7 +47,7 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 		}
 		payment := Payment{Kind: ledger.Take, Pocket: leg.Pocket, Amount: leg.Amount, Memo: leg.Memo, EvenIfFrozen: leg.EvenIfFrozen, ValidFor: blocks}
 		if blocks == 0 {
-			payment.Expires = TradeLife
+			payment.Expires = life
 		}
 		take, err := c.NewOrder(ctx, Draft{Payment: payment})
 		if err != nil {
@@ -51,7 +55,7 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 		}
 		legs[i] = take.Preview().Payment()
 	}
-	blocks, err := c.tradeBlocks(ctx, blocks)
+	blocks, err = c.tradeBlocks(ctx, blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +109,15 @@ func (c *Client) tradeBlocks(ctx context.Context, chosen uint64) (uint64, error)
 		return 0, err
 	}
 	return max(TradeBlocks, uint64(TradeLife/settings.BlockInterval(c.Genesis()))), nil
+}
+
+// tradeLife returns how long an exchange that does not say stays valid.
+func (c *Client) tradeLife(ctx context.Context) (time.Duration, error) {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return max(TradeLife, TradeBlocks*settings.BlockInterval(c.Genesis())), nil
 }
 
 func isLeg(t ledger.Transfer) bool { return t != nil && t.Kind() == ledger.Exchange }

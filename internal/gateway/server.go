@@ -168,7 +168,7 @@ func (req *request) complete(response front.Response) front.Response {
 	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,
 			front.Field{Name: "access-control-allow-origin", Value: "*"},
-			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", " + api.StaleHeader + ", Retry-After"})
+			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", " + api.StaleHeader + ", Retry-After, Date"})
 	}
 	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
 		header = append(header, front.Field{Name: "retry-after", Value: "1"})

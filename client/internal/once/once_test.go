@@ -57,6 +57,7 @@ type cases struct {
 type event struct {
 	View          map[string]json.RawMessage // each replaces that field of the view, whole
 	Heard, Cancel string
+	Join          *once.Retry
 	Cleared       *once.Checkpoint
 	Used          *once.Use
 	Next          *once.Step
@@ -88,6 +89,9 @@ func TestEveryScriptedOrder(t *testing.T) {
 				}
 				if e.Cancel != "" {
 					order.Cancel(e.Cancel)
+				}
+				if e.Join != nil {
+					order.Join(*e.Join)
 				}
 				if e.Cleared != nil {
 					order.Cleared(*e.Cleared)

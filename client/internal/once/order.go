@@ -1,6 +1,7 @@
 package once
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -93,9 +94,10 @@ type Order struct {
 	// Signed is the last transfer that was signed.
 	Signed *Draft `json:"signed"`
 
-	isDoubted bool // a gateway says that Signed can never be confirmed, and nobody has looked yet
-	isStale   bool // it said so, and Signed should make way for a newer claim
-	end       *Step
+	isOwnClose bool // nobody has asked for the close
+	isDoubted  bool // a gateway says that Signed can never be confirmed, and nobody has looked yet
+	isStale    bool // it said so, and Signed should make way for a newer claim
+	end        *Step
 }
 
 // A View is what the wallet knows when it asks for an order's next step.
@@ -136,7 +138,7 @@ const (
 // Why an order waits.
 const (
 	ForNonce = "nonce" // one transfer at a time may have the account's exact nonce
-	ForFee   = "fee"   // a close would cost more than the limit
+	ForFee   = "fee"   // a close would cost more than the caller has allowed
 	ForOld   = "old"   // an earlier release's transfer may have paid it
 )
 
@@ -173,9 +175,53 @@ func (o *Order) Forget() { o.Signed.Fee = math.MaxUint64 } // no draft is like t
 
 // Cancel has the order race its payment with a close. The first reason stands.
 func (o *Order) Cancel(reason string) {
+	o.Closing, o.isOwnClose = cmp.Or(o.Closing, reason), false
+}
+
+// giveUp is Cancel, by the wallet's own decision.
+func (o *Order) giveUp(reason string) {
 	if o.Closing == "" {
-		o.Closing = reason
+		o.Closing, o.isOwnClose = reason, true
 	}
+}
+
+// A Retry is what a later call asks of an order that it finds open. A field that it leaves out is zero.
+type Retry struct {
+	Closing       string `json:"closing"`
+	Expiry        Expiry `json:"expiry"`
+	CloseAtMillis uint64 `json:"close_at_ms"`
+	Fee           uint64 `json:"fee"`
+}
+
+// Join has the order heed a retry. The earlier of each end stands, and a fee that is named replaces the order's.
+func (o *Order) Join(r Retry) {
+	if r.Closing != "" {
+		o.Cancel(r.Closing)
+	}
+	if r.Fee != 0 {
+		o.Fee, o.GuessedAt = r.Fee, 0
+	}
+	o.CloseAtMillis = earlierOf(o.CloseAtMillis, r.CloseAtMillis)
+	expiry := Expiry{earlierOf(o.Expiry.Height, r.Expiry.Height), earlierOf(o.Expiry.DateMillis, r.Expiry.DateMillis)}
+	if expiry != o.Expiry && o.Signed != nil && o.Signed.Close == "" {
+		o.Forget()
+	}
+	o.Expiry = expiry
+}
+
+// earlierOf takes 0 for never.
+func earlierOf(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// IsOver reports whether the order will send its payment no more.
+func (o *Order) IsOver(v View) bool {
+	trial := *o
+	trial.closeIfOver(v)
+	return trial.Closing != ""
+}
+
+// HasLapsed reports whether no block can take the order's last transfer, because it has expired or its nonce is used.
+func (o *Order) HasLapsed(v View) bool {
+	return o.Evidence(v).Ends != "" || o.Signed != nil && o.Signed.Since == 0 && o.Signed.Nonce < o.Clear.Nonce
 }
 
 // clearBy moves Clear up to the account, if nothing can have used the ref meanwhile.
@@ -212,7 +258,7 @@ func (o *Order) Next(v View) Step {
 	o.closeIfOver(v)
 	draft := o.draft(v)
 	switch {
-	case draft.Close != "" && v.FeeLimit != nil && draft.Fee > *v.FeeLimit:
+	case draft.Close != "" && draft.Fee > o.mostCloseFee(v):
 		return Step{Do: Wait, Reason: ForFee}
 	case draft.Since == 0 && v.NonceTaken:
 		return Step{Do: Wait, Reason: ForNonce}
@@ -251,11 +297,11 @@ func (o *Order) mustFollow(v View) bool {
 func (o *Order) closeIfOver(v View) {
 	switch {
 	case o.Old != nil && o.Old.Fate == Displaced:
-		o.Cancel(NonceUsed)
+		o.giveUp(NonceUsed)
 	case o.Old != nil && Expiry{Height: o.Old.ValidUntil}.EndsBy(o.Clear):
-		o.Cancel(Expired)
+		o.giveUp(Expired)
 	case o.Expiry.EndsBy(v.Account), o.CloseAtMillis != 0 && v.NowMillis >= o.CloseAtMillis:
-		o.Cancel(Expired)
+		o.giveUp(Expired)
 	}
 }
 
@@ -269,8 +315,7 @@ func (o *Order) draft(v View) Draft {
 		// Only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.
 		d.Since = 0
 	}
-	if d.Close == "" {
-		o.raiseFee(v)
+	if o.raiseFee(v); d.Close == "" {
 		d.Fee = o.Fee
 	}
 	if last := o.Signed; last != nil && last.Fee == d.Fee && last.Close == d.Close && !o.isStale && (last.Since > 0 || last.Nonce == d.Nonce) {
@@ -279,11 +324,23 @@ func (o *Order) draft(v View) Draft {
 	return d
 }
 
+// mostCloseFee is the limit, if there is one. Otherwise whoever asks for a close agrees to the fee in force, and a close that
+// nobody has asked for costs no more than the payment would have.
+func (o *Order) mostCloseFee(v View) uint64 {
+	switch {
+	case v.FeeLimit != nil:
+		return *v.FeeLimit
+	case o.isOwnClose:
+		return o.Fee
+	}
+	return math.MaxUint64
+}
+
 func (o *Order) raiseFee(v View) {
 	isPriced := v.PricesProven && v.Account.Height > o.GuessedAt
 	mayRise := o.GuessedAt != 0 && isPriced
 	if v.FeeLimit != nil {
-		mayRise = v.LeastFee <= *v.FeeLimit
+		o.Fee, mayRise = min(o.Fee, *v.FeeLimit), v.LeastFee <= *v.FeeLimit
 	}
 	if mayRise {
 		o.Fee = max(o.Fee, v.LeastFee)

@@ -1,5 +1,6 @@
 // Beginning a transfer whose keys are elsewhere.
 
+import { Clock } from "./clock.js";
 import { demand, equal, InvalidError } from "./codec.js";
 import type { Deadline } from "./deadline.js";
 import { endsBy } from "./expiry.js";
@@ -83,7 +84,13 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   const address = toAddress(from);
   prover.gateways.passes?.knowPocket(terms.pocket);
   await prover.account(address, false, signal); // the amount, the fee and the nonce must rest on a recent proof
-  const { account, settings } = await prover.accountAndSettings(address, genesis.settings, "absent", signal);
+  const { account, settings, repliedAtMs } = await prover.accountAndSettings(
+    address,
+    genesis.settings,
+    "absent",
+    signal,
+  );
+  const clock = new Clock(prover.gateways.currentWithinMs).noteProof(account.header.timeMs, true, repliedAtMs);
   const currency = currencyIn(settings, currencyOf(from));
   const isKeyed = account.rekeyed && mayHaveRef(kind);
   const spender = isKeyed ? spenderOf({ policy, account: from }) : undefined;
@@ -96,15 +103,10 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   const [priced] = await checkHolds(prover, [{ ...terms, amount: 1n }], () => true, signal);
   const [least, reserve] = [leastFee(priced!, currency), isPocket(from) ? 0n : currency.reserve];
   const { fee = least, nonce = account.nonce } = terms;
-  const clocks = {
-    header: account.header,
-    intervalMs: intervalOf(settings, genesis),
-    nowMs: Date.now(),
-    sinceProofMs: 0,
-  };
+  const clocks = { header: account.header, intervalMs: intervalOf(settings, genesis), nowMs: clock.chainMs() };
   const { validUntil, deadlineMs } = hasRefs(settings)
     ? expiryOf(terms, ORDER_LIFE_MS, clocks)
-    : { validUntil: lastHeightOf(terms, ORDER_LIFE_MS, account, settings, genesis), deadlineMs: 0 };
+    : { validUntil: lastHeightOf(terms, ORDER_LIFE_MS, clocks), deadlineMs: 0 };
   demand(fee >= least, `the least fee is ${currency.format(least)}`);
   demand(kind !== "take" || fee === least, `a take pays exactly the least fee, which is ${currency.format(least)}`);
   demand(nonce >= account.nonce, `nonce ${nonce} has been used, and the account's next is ${account.nonce}`);
@@ -161,11 +163,12 @@ async function blocksOf(
 
 export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: TradeOptions, signal: AbortSignal) {
   for (const leg of legs) onlyFields(leg, "a leg", ["pocket", "amount", "memo", "evenIfFrozen"]);
-  const takes = await Promise.all(
-    legs.map(({ pocket, amount, memo, evenIfFrozen }) =>
-      draftOrder(prover, { kind: "take", pocket, amount, memo, evenIfFrozen, expiresMs: TRADE_LIFE_MS }, signal),
-    ),
-  );
+  const [{ pocket }, { genesis }] = [legs[0], prover];
+  demand(pocket, "each leg of an exchange needs a pocket");
+  prover.gateways.passes?.knowPocket(pocket);
+  const { settings } = await prover.accountAndSettings(pocket.address, genesis.settings, "absent", signal);
+  const expiresMs = Math.max(TRADE_LIFE_MS, TRADE_BLOCKS * intervalOf(settings, genesis));
+  const takes = await Promise.all(legs.map((leg) => draftOrder(prover, { ...leg, kind: "take", expiresMs }, signal)));
   const blocks = await blocksOf(prover, takes[0]!.from, options, signal);
   // It counts from a proven height and not by the clock, so that an old proof can only shorten it.
   const validUntil = prover.gateways.proven + blocks;

@@ -1,6 +1,7 @@
 // What a wallet has proven of its account, and what it may therefore sign.
 
 import { type Book, type BookEntry, type Checkpoint, MemoryBook } from "./book.js";
+import { Clock, instant } from "./clock.js";
 import { demand, equal, toHex } from "./codec.js";
 import type { Currency } from "./currency.js";
 import { unlessAborted, within } from "./deadline.js";
@@ -33,6 +34,7 @@ import {
   intervalOf,
   type Priced,
   type Standing,
+  type Start,
   WrongKeysError,
 } from "./terms.js";
 import type { Terms, Transfer } from "./transfer.js";
@@ -75,9 +77,10 @@ export class Payer {
   sharesKey = false;
 
   account: LastProven = { balance: 0n, nonce: 0, height: 0 };
+  /** The last proof from before the account had sent a ref transfer. */
+  unfenced = this.account;
   keys: OwnKeys = FIRST_KEYS;
-  /** When that came, by `performance.now()`. */
-  provenAt = 0;
+  readonly clock: Clock;
   /** Proven, and no older than the account. */
   settings: Settings;
   /** A proof of these settings was recent when it was read, and no receipt has named others since. */
@@ -111,6 +114,13 @@ export class Payer {
     this.receivers = new Receivers(prover, this.address);
     this.book = store.book ?? new MemoryBook();
     this.settings = prover.genesis.settings;
+    this.clock = new Clock(prover.gateways.currentWithinMs);
+  }
+
+  /** What the expiry of a payment counts from. It needs a proof of the account. */
+  startAt(orderedAt = instant()): Start {
+    const intervalMs = intervalOf(this.settings, this.prover.genesis);
+    return { header: this.account.header!, intervalMs, nowMs: this.clock.chainMs(orderedAt) };
   }
 
   /** As it was last proven. */
@@ -244,8 +254,8 @@ export class Payer {
     const [began, number] = [Date.now(), ++this.#reads.begun];
     const reading = this.prover
       .accountAndSettings(this.address, this.settings, goal, signal, oldProofWillDo, onNearest)
-      .then(async ({ account, settings, isVouched }) => {
-        const [cameAt, known] = [performance.now(), this.keys];
+      .then(async ({ account, settings, isVouched, repliedAtMs }) => {
+        const [cameAt, known] = [instant(), this.keys];
         const keys =
           account.rekeyed && (await readOwnKeys(this.prover, this.address, spenderOf(this.sender), known, signal));
         return this.inTurn(async () => {
@@ -257,7 +267,9 @@ export class Payer {
           this.prover.cadence.set(account.header.nextSettings, intervalOf(settings, this.prover.genesis));
           const isRecent = this.prover.present.ageMs(account.header, began) <= this.prover.oldestProofMs;
           this.pricesProven = isRecent || (this.pricesProven && settings === this.settings);
-          [this.account, this.settings, this.provenAt] = [account, settings, cameAt];
+          [this.account, this.settings] = [account, settings];
+          if (!account.fenced) this.unfenced = account;
+          this.clock.noteProof(account.header.timeMs, isVouched && isRecent, repliedAtMs, cameAt);
           if (isVouched) this.#readAt = began;
           this.onRead(isVouched && isRecent);
         });
@@ -401,8 +413,11 @@ export class Payer {
     return INSTEAD_OF + rejected.id(this.prover.genesis.chainId);
   }
 
-  reusedError(ref: string | undefined, t: Transfer): RefReusedError {
-    const named = `to ${t.kind} ${t.to}, with the amount ${this.currency.format(t.amount)}`;
+  reusedError(
+    ref: string | undefined,
+    { kind = "pay", to, amount }: Pick<Terms, "kind" | "to" | "amount">,
+  ): RefReusedError {
+    const named = `to ${kind} ${to}, with the amount ${this.currency.format(BigInt(amount))}`;
     return new RefReusedError(`the ref "${ref}" already names another payment: ${named}`);
   }
 

@@ -162,22 +162,32 @@ export class StoreBehindError extends Error {
 /** Nonces from `first` up to, and not including, `end`. */
 export type Nonces = Pick<StoreBehindError, "first" | "end">;
 
-/** Leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account. */
-export function wasSignedAs(p: Payment, t: Transfer): boolean {
+/**
+ * Compares a payment with a transfer, or with another payment. It leaves out what the wallet may choose: the fee, the expiry, and
+ * the amount with which a freeze opens an account.
+ */
+export function wasSignedAs(p: Payment, t: Transfer | Payment): boolean {
   try {
-    return hasTerms(p, t);
+    return (
+      (t.kind ?? "pay") === (p.kind ?? "pay") &&
+      equal("toKey" in t ? t.toKey : parseAddress(t.to), parseAddress(p.to)) &&
+      equal(memoBytes(t), memoBytes(p)) &&
+      (t.holdSeconds ?? 0) === (p.holdSeconds ?? 0) &&
+      (BigInt(t.amount) === BigInt(p.amount) || (!needsAmount(p.kind) && t.amount > p.amount)) &&
+      isSameChange(t.approval, p.approval)
+    );
   } catch {
     return false; // the payment is malformed, and no transfer is
   }
 }
 
-const hasTerms = (p: Payment, t: Transfer) =>
-  t.kind === (p.kind ?? "pay") &&
-  equal(t.toKey, parseAddress(p.to)) &&
-  equal(t.memo, memoBytes(p)) &&
-  t.holdSeconds === (p.holdSeconds ?? 0) &&
-  (t.amount === BigInt(p.amount) || (!needsAmount(p.kind) && t.amount > p.amount)) &&
-  isSameChange(t.approval, p.approval);
+/** UTF-8 has one spelling for every half of a surrogate pair, so two texts that differ only there would be one. */
+export function checkWholeCharacters(text: unknown, what: string): void {
+  if (typeof text === "string" && /\p{Surrogate}/u.test(text))
+    throw new InvalidPaymentError(
+      `${what} has half of a character, as when a text is cut inside an emoji; if it has been ordered before, its toWellFormed() names that payment`,
+    );
+}
 
 export function checkRefs(payments: Pick<Payment, "ref">[]): void {
   const seen = new Set<string>();
@@ -187,13 +197,15 @@ export function checkRefs(payments: Pick<Payment, "ref">[]): void {
       typeof ref === "string" && utf8(ref).length <= MAX_REF_BYTES,
       `a ref is text of at most ${MAX_REF_BYTES} bytes`,
     );
+    checkWholeCharacters(ref, "a ref");
     if (seen.has(ref)) throw new RefReusedError(`two payments have the ref "${ref}"`);
     seen.add(ref);
   }
 }
 
 /** Refuses a new payment that no block could hold. A stored one is exempt, since its rules may have allowed it. */
-export function checkNew(from: Uint8Array, { kind = "pay", to, amount, approval }: Payment): void {
+export function checkNew(from: Uint8Array, { kind = "pay", to, amount, approval, memo }: Payment): void {
+  checkWholeCharacters(memo, "a memo");
   const receiver = parseAddress(to);
   try {
     checkNewReceiver(kind, from, receiver, amount);

@@ -43,3 +43,10 @@ export const isNamed = (ref?: string) => ref !== undefined && ref >= "8";
 
 /** For how many blocks the ledger remembers a ref, at most. */
 export const windowBlocksOf = ({ refWindow }: { refWindow?: { blocks: number } }) => refWindow?.blocks || 4096;
+
+/** An unnamed ref that follows from some bytes. */
+export function hashedRef(domain: string, bytes: Uint8Array): string {
+  const sum = hashOf(domain, bytes);
+  sum[0]! &= 0x7f;
+  return toHex(sum.subarray(0, REF_BYTES));
+}

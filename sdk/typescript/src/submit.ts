@@ -131,6 +131,8 @@ export async function decideAll(
       }
       if (left < pending.length) {
         [misses, hasHurried] = [0, false];
+        // A liar could have a bulk transfer signed anew for ever.
+        if (pending.some(({ status, transfer }) => status === "rejected" && transfer.listing)) route.noteMiss(at!);
         continue;
       }
       // Nothing is wrong with the transfers if a gateway that is stopping ends their wait, so they go on at once.

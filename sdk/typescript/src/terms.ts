@@ -142,20 +142,6 @@ export function checkControl({ kind = "pay", approval }: Priced, standing: Stand
   }
 }
 
-/**
- * The height that is so long ahead. It counts from where the chain can be by now, since the proof may be old, and a
- * transfer must not be born expired. A clock that is ahead adds at most a day.
- */
-export function heightIn(
-  ms: number,
-  { header }: Pick<Account, "header">,
-  settings: Settings,
-  genesis: Genesis,
-): number {
-  const ageMs = Math.min(Math.max(Date.now() - header.timeMs, 0), DAY_MS);
-  return header.height + Math.floor((ageMs + ms) / intervalOf(settings, genesis));
-}
-
 export const intervalOf = ({ pace }: Settings, { file }: Genesis) => pace?.intervalMs || file.block_interval_ms;
 
 /** When a payment or an order is to end. With neither field it lasts as long as is usual. */
@@ -181,35 +167,29 @@ export const spanOf = ({ expiresMs, validUntil }: Ending, usualMs: number) =>
 
 const earlierOf = (chosen: Ending["validUntil"], height: number) => (chosen && chosen < height ? chosen : height);
 
-/** The last height for an ending, under rules that know no other end. */
-export function lastHeightOf(
-  ending: Ending,
-  usualMs: number,
-  account: Pick<Account, "header">,
-  settings: Settings,
-  genesis: Genesis,
-) {
-  const spanMs = spanOf(ending, usualMs);
-  if (spanMs === 0) return ending.validUntil ?? 0;
-  const roundingUp = ending.expiresMs ? intervalOf(settings, genesis) - 1 : 0;
-  return earlierOf(ending.validUntil, heightIn(spanMs + roundingUp, account, settings, genesis));
+/** A recent block, the interval in force after it, and the chain's date when a transfer is ordered. */
+export interface Start {
+  header: Account["header"];
+  intervalMs: number;
+  nowMs: number;
 }
 
 /**
- * The expiry for an ending, under rules with deadlines. It counts from `nowMs` on this machine's clock, which was
- * `sinceProofMs` after the header came. The chain's date has moved on by so much even if that clock is behind. A clock
- * that is ahead makes the transfer last longer, by at most a day.
+ * The last height for an ending, under rules that know no other end. It counts from where the chain can be by now, since the
+ * proof may be old, and a transfer must not be born expired.
  */
-export function expiryOf(
-  ending: Ending,
-  usualMs: number,
-  from: { header: Account["header"]; intervalMs: number; nowMs: number; sinceProofMs: number },
-): Expiry {
+export function lastHeightOf(ending: Ending, usualMs: number, { header, intervalMs, nowMs }: Start) {
+  const spanMs = spanOf(ending, usualMs);
+  if (spanMs === 0) return ending.validUntil ?? 0;
+  const [ageMs, roundingUp] = [Math.max(nowMs - header.timeMs, 0), ending.expiresMs ? intervalMs - 1 : 0];
+  return earlierOf(ending.validUntil, header.height + Math.floor((ageMs + spanMs + roundingUp) / intervalMs));
+}
+
+/** The expiry for an ending, under rules with deadlines. */
+export function expiryOf(ending: Ending, usualMs: number, { header, intervalMs, nowMs }: Start): Expiry {
   const spanMs = spanOf(ending, usualMs);
   if (spanMs === 0) return { ...NEVER, validUntil: ending.validUntil ?? 0 };
-  const chainMs = from.header.timeMs + from.sinceProofMs;
-  const nowMs = chainMs + Math.min(Math.max(from.nowMs - chainMs, 0), DAY_MS);
-  const { validUntil, deadlineMs } = expiryAfter(from.header, from.intervalMs, nowMs, spanMs);
+  const { validUntil, deadlineMs } = expiryAfter(header, intervalMs, nowMs, spanMs);
   return { validUntil: earlierOf(ending.validUntil, validUntil), deadlineMs };
 }
 

@@ -9,6 +9,7 @@ import { onlyFields } from "../src/fields.js";
 import { begin, carry, type Checkpoint, extend, type Sent, unanswered } from "../src/once/book.js";
 import { looksMinted, mint, mintedAt, mintKeyOf } from "../src/once/mint.js";
 import { type Draft, OrderState, type Step, type View } from "../src/once/order.js";
+import { dateOf, yieldsTo } from "../src/once/reading.js";
 import { judge } from "../src/once/verdict.js";
 import { here } from "./devnet.js";
 
@@ -95,10 +96,11 @@ for (const { name, order: given, script } of cases.orders)
   test(name, () => {
     const [state, fields] = [order(given), {}];
     for (const [i, event] of script.entries()) {
-      onlyFields(event, "an event", ["view", "heard", "cancel", "cleared", "used", "next"]);
+      onlyFields(event, "an event", ["view", "heard", "cancel", "join", "cleared", "used", "next"]);
       Object.assign(fields, event.view);
       if (event.heard) state.heard(event.heard);
       if (event.cancel) state.cancel(event.cancel);
+      if (event.join) state.join(order(event.join));
       if (event.cleared) state.cleared(checkpoint(event.cleared));
       if (event.used) {
         const use = filled(event.used, { same_terms: false, is_close: false, memo: "" });
@@ -110,10 +112,20 @@ for (const { name, order: given, script } of cases.orders)
     }
   });
 
+/** Reads a table whose fields differ from this client's only in their spelling. */
+function tableIn(file: string) {
+  const text = readFileSync(here(`../../client/internal/once/testdata/${file}`), "utf8");
+  return JSON.parse(text.replace(/"\w+":/g, (key) => key.replace(/_(.)/g, (_, letter) => letter.toUpperCase())));
+}
+
+test("every scripted reading", () => {
+  const { dates, yields } = tableIn("readings.json");
+  for (const c of dates) assert.equal(dateOf(c.reading), c.want, c.name);
+  for (const c of yields) assert.equal(yieldsTo(c.reading, c.dateMs, c.isNewest), c.want, c.name);
+});
+
 test("every scripted verdict", () => {
-  const text = readFileSync(here("../../client/internal/once/testdata/verdicts.json"), "utf8");
-  const inCamelCase = (key: string) => key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-  const table = JSON.parse(text.replace(/"\w+":/g, inCamelCase));
+  const table = tableIn("verdicts.json");
   for (const { name, evidence, verdicts } of table.cases)
     for (const [subject, want] of Object.entries(verdicts))
       assert.equal(Object.values(judge(table.subjects[subject], evidence)).join(" "), want, `${subject}: ${name}`);

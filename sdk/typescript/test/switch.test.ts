@@ -58,6 +58,19 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
     };
   },
 
+  async "a cancel agrees with a call that is open at the switch"(me, to) {
+    const [kept, store] = [new Map<string, Transfer>(), new CheckpointStore()];
+    const front = withholding(kept, ({ tag }) => tag.length > 0);
+    const paying = through(devnet, front).wallet(me, store).send({ to, amount: 10n }, patient);
+    while (kept.size === 0) await honest.status(patient);
+    return async () => {
+      const [old] = kept.values();
+      const paid = await paying;
+      assert.equal((await devnet.connect().wallet(me, store).cancel(old!, patient)).id, paid.id);
+      assert.equal(fate(paid), "paid");
+    };
+  },
+
   async "a call that is open at the switch pays each of its payments once"(me, to) {
     const [kept, store] = [new Map<string, Transfer>(), new CheckpointStore()];
     const wallet = through(

@@ -1,11 +1,14 @@
 // Calls that begin below rule version 4, and find that the network has switched.
 
+import type { Instant } from "../clock.js";
 import { lookUp } from "../lookup.js";
 import { type Outcome, reached, type SendOptions } from "../outcome.js";
-import { endRefless } from "../pay/cancel.js";
+import { endRefless, heirRefOf } from "../pay/cancel.js";
 import type { Engine } from "../pay/engine.js";
+import { OpenOrder } from "../pay/orders.js";
 import { payAll } from "../pay/send.js";
 import type { Payment } from "../payment.js";
+import { checkpointOf } from "../span.js";
 import { type LegacyWallet, MayBeStoredError, SwitchedError } from "./wallet.js";
 
 /** Gives what the old engine's work gives, unless the wallet sees the switch before or during it. Then the new one's counts. */
@@ -30,9 +33,10 @@ export async function sendAcross(
   engine: Engine,
   payments: Payment[],
   options: SendOptions,
+  began: Instant,
   signal: AbortSignal,
 ) {
-  const [{ payer }, began] = [engine, performance.now()];
+  const { payer } = engine;
   const outcomes = await legacy.sendAll(payments, options, signal).catch((error) => {
     if (!(error instanceof SwitchedError) && (error instanceof MayBeStoredError || !payer.hasSeenRefs)) throw error;
   });
@@ -48,12 +52,14 @@ export async function sendAcross(
     .then((hole) => hole ?? endRefless(engine, unnamed, signal))
     .catch(explain(unnamed));
   const again = unpaid.filter((i) => payments[i]!.ref || outcomes[i]!.reason === "fenced");
+  const heirOf = ({ transfer }: Outcome) => new OpenOrder(heirRefOf(transfer), "minted", checkpointOf(payer.unfenced));
   const anew = await payAll(
     engine,
     again.map((i) => payments[i]!),
     options,
     began,
     signal,
+    (n) => (payments[again[n]!]!.ref ? undefined : heirOf(outcomes[again[n]!]!)),
   ).catch(explain(again.map((i) => outcomes[i]!)));
   for (const [n, outcome] of anew?.entries() ?? []) outcomes[again[n]!] = outcome;
   return outcomes;

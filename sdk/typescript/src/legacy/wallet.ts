@@ -644,9 +644,9 @@ export class LegacyWallet {
   }
 
   #lastHeight(p: Payment, nonce: number) {
-    const { header, nonce: first } = this.#payer.account;
+    const { nonce: first } = this.#payer.account;
     const usualMs = usualLifeMs(p, this.#payer.currency, nonce - first);
-    return lastHeightOf(p, usualMs, { header: header! }, this.#payer.settings, this.#prover.genesis);
+    return lastHeightOf(p, usualMs, this.#payer.startAt());
   }
 
   /**

@@ -53,7 +53,7 @@ export interface View {
 /** Why an order sends nothing for now. */
 export type Obstacle =
   | "nonce" // one transfer at a time may have the account's exact nonce
-  | "fee" // a close would cost more than the limit
+  | "fee" // a close would cost more than the caller has allowed
   | "old"; // an earlier release's transfer may have paid it
 
 export type Step =
@@ -61,6 +61,17 @@ export type Step =
   | { do: "follow" } // prove the account, read what it has sent since `clear`, and call `used` or `cleared`
   | { do: "wait"; reason: Obstacle }
   | Decided;
+
+/** What a later call asks of an order that it finds open. A field that it leaves out is 0 or empty. */
+export interface Retry {
+  closing: string;
+  expiry: Expiry;
+  closeAtMs: number;
+  fee: bigint;
+}
+
+/** Takes 0 for never. */
+const earlierOf = <T extends number | bigint>(a: T, b: T) => (!a || (b && b < a) ? b : a);
 
 const isSame = (a: Draft, b: Draft) =>
   a.since === b.since && a.nonce === b.nonce && a.fee === b.fee && a.close === b.close;
@@ -84,6 +95,8 @@ export class OrderState {
   /** The last transfer that was signed. */
   signed?: Draft;
 
+  /** Nobody has asked for the close. */
+  private isOwnClose = false;
   /** A gateway says that `signed` can never be confirmed, and nobody has looked yet. */
   private isDoubted = false;
   /** It said so, and `signed` should make way for a newer claim. */
@@ -135,7 +148,29 @@ export class OrderState {
 
   /** Has the order race its payment with a close. The first reason stands. */
   cancel(reason: string): void {
-    this.closing ||= reason;
+    [this.closing, this.isOwnClose] = [this.closing || reason, false];
+  }
+
+  /** Heeds a retry. The earlier of each end stands, and a fee that is named replaces the order's. */
+  join({ closing, expiry, closeAtMs, fee }: Retry): void {
+    if (closing) this.cancel(closing);
+    if (fee) [this.fee, this.guessedAt] = [fee, 0];
+    this.closeAtMs = earlierOf(this.closeAtMs, closeAtMs);
+    const validUntil = earlierOf(this.expiry.validUntil, expiry.validUntil);
+    const deadlineMs = earlierOf(this.expiry.deadlineMs, expiry.deadlineMs);
+    const isSooner = BigInt(validUntil) !== BigInt(this.expiry.validUntil) || deadlineMs !== this.expiry.deadlineMs;
+    if (isSooner && this.signed && !this.signed.close) this.forget();
+    this.expiry = { validUntil, deadlineMs };
+  }
+
+  /** Whether it will send its payment no more. */
+  isOver(view: View): boolean {
+    return !!(this.closing || this.whyGiveUp(view));
+  }
+
+  /** Whether no block can take its last transfer, because that has expired or its nonce is used. */
+  hasLapsed(view: View): boolean {
+    return !!this.evidence(view).ends || (this.signed?.since === 0 && this.signed.nonce < this.clear.nonce);
   }
 
   /** The step that `next` would give. */
@@ -150,9 +185,9 @@ export class OrderState {
     if (this.end) return this.end;
     if (!view.followed && this.mustFollow(view)) return { do: "follow" };
     if (this.old?.fate === "unknown") return { do: "wait", reason: "old" };
-    this.closeIfOver(view);
+    if (!this.closing && (this.closing = this.whyGiveUp(view))) this.isOwnClose = true;
     const draft = this.draft(view);
-    if (draft.close && view.feeLimit !== undefined && draft.fee > view.feeLimit) return { do: "wait", reason: "fee" };
+    if (draft.close && draft.fee > this.mostCloseFee(view)) return { do: "wait", reason: "fee" };
     if (draft.since === 0 && view.nonceTaken) return { do: "wait", reason: "nonce" };
     if (this.signed && isSame(this.signed, draft)) return { do: "send", draft };
     [this.signed, this.isStale] = [draft, false];
@@ -181,20 +216,28 @@ export class OrderState {
   }
 
   /**
-   * Gives up a payment that has had its time. Another machine may order a named ref with a later deadline, so only a
+   * The memo of a close for a payment that has had its time, or else nothing. Another machine may order a named ref with a later deadline, so only a
    * close can prove that it is never paid. A close also ends the wait while the chain's dates stand still.
    */
-  private closeIfOver({ account, nowMs }: View): void {
-    if (this.old?.fate === "displaced") this.cancel("nonce_used");
-    else if (this.old?.validUntil && this.old.validUntil <= this.clear.height) this.cancel("expired");
-    else if (endsBy(this.expiry, account) || (this.closeAtMs > 0 && nowMs >= this.closeAtMs)) this.cancel("expired");
+  private whyGiveUp({ account, nowMs }: View): string {
+    if (this.old?.fate === "displaced") return "nonce_used";
+    if (this.old?.validUntil && this.old.validUntil <= this.clear.height) return "expired";
+    return endsBy(this.expiry, account) || (this.closeAtMs > 0 && nowMs >= this.closeAtMs) ? "expired" : "";
+  }
+
+  /**
+   * The limit, if there is one. Otherwise whoever asks for a close agrees to the fee in force, and a close that nobody has asked
+   * for costs no more than the payment would have.
+   */
+  private mostCloseFee({ feeLimit }: View): bigint | number {
+    return feeLimit ?? (this.isOwnClose ? this.fee : Infinity);
   }
 
   /** The transfer that should be out now. It keeps the last one's claim for as long as that may be good. */
   private draft(view: View): Draft {
     const { clear, closing: close, signed: last } = this;
     if (this.isAhead) return last!;
-    if (!close) this.raiseFee(view);
+    this.raiseFee(view);
     const fee = close ? view.closeFee : this.fee;
     if (last?.fee === fee && last.close === close && !this.isStale && (last.since > 0 || last.nonce === clear.nonce))
       return last;
@@ -205,6 +248,7 @@ export class OrderState {
   private raiseFee({ pricesProven, account, leastFee, feeLimit }: View): void {
     const isPriced = pricesProven && account.height > this.guessedAt;
     const mayRise = feeLimit === undefined ? this.guessedAt !== 0 && isPriced : leastFee <= feeLimit;
+    if (feeLimit !== undefined && this.fee > feeLimit) this.fee = feeLimit;
     if (mayRise && leastFee > this.fee) this.fee = leastFee;
     if (isPriced) this.guessedAt = 0;
   }

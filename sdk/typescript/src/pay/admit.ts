@@ -1,5 +1,7 @@
 // One call's orders, from when it is given them until they have been signed.
 
+import { type Instant, instant } from "../clock.js";
+import { NEVER } from "../expiry.js";
 import { checkHolds } from "../holds.js";
 import { OmissionError } from "../incoming.js";
 import { mustStop } from "../lineage.js";
@@ -8,7 +10,9 @@ import { type LastProven, mayPass, type Payer } from "../payer.js";
 import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
 import { checkTakers } from "../presentkeys.js";
 import { MAX_KEPT_RECEIPTS } from "../submit.js";
-import { expiryOf, intervalOf, leastFee, ReceiverFrozenError, spanOf } from "../terms.js";
+import { BelowReserveError, expiryOf, leastFee, NotOpenedError, ReceiverFrozenError, spanOf } from "../terms.js";
+import { needsAmount } from "../transfer.js";
+import { setDependentsApart } from "./bulks.js";
 import type { Engine } from "./engine.js";
 import { type OpenOrder } from "./orders.js";
 
@@ -23,11 +27,11 @@ export class Admission {
   readonly orders: OpenOrder[];
   /** The payment of each order, unless that is only to be closed. */
   readonly wanted: (Payment | undefined)[];
-  /** When they were ordered, by `performance.now()`. */
-  readonly began: number;
+  /** When they were ordered. */
+  readonly began: Instant;
   readonly #engine: Engine;
 
-  constructor(engine: Engine, orders: OpenOrder[], began: number) {
+  constructor(engine: Engine, orders: OpenOrder[], began = instant()) {
     [this.#engine, this.orders, this.began] = [engine, orders, began];
     this.wanted = orders.map(({ payment }) => payment);
   }
@@ -37,7 +41,7 @@ export class Admission {
     const { payer, minter } = this.#engine;
     if (!this.orders.some(({ text }) => text)) return;
     for (const order of this.orders) {
-      const at = minter.looksMinted(order.text) && (await minter.mintedAt(order.text));
+      const at = !order.isClear && minter.looksMinted(order.text) && (await minter.mintedAt(order.text));
       if (at) order.noteMinted(at);
     }
     const stored = await payer.inTurn(() => payer.recall(this.orders.map((o) => o.payment ?? { ref: o.text })));
@@ -48,6 +52,7 @@ export class Admission {
   async admit(signal: AbortSignal): Promise<void> {
     const { payer, keeper, orders } = this.#engine;
     await payer.prover.verifier.knownSigners(); // it throws if no outcome could be proven
+    await this.#checkRetriedReceivers(signal);
     // A book that is behind or that cannot vouch may still have every ref, and the call then needs no gateway.
     await keeper.consult(this.#fresh().filter(hasPast), signal).catch((error) => {
       if (!(error instanceof StoreBehindError)) throw error;
@@ -79,6 +84,33 @@ export class Admission {
     if (mustStop(error) || error instanceof RefReusedError) return false;
     if (error instanceof StoreBehindError) return this.#fresh().every(({ old }) => old);
     return (signal.aborted || error instanceof OmissionError) && this.orders.some(hasPast);
+  }
+
+  /** Refuses to send an open order again to a receiver that has been frozen since, unless it has been paid. */
+  async #checkRetriedReceivers(signal: AbortSignal): Promise<void> {
+    const { payer, keeper, orders } = this.#engine;
+    if (!payer.currency.freezer) return;
+    const ask = () => {
+      const view = orders.view(true);
+      const isRetried = (i: number) => orders.byRef.get(this.orders[i]!.ref)?.state.isOver(view) === false;
+      const retried = this.wanted.filter((p, i): p is Payment => !!p && needsAmount(p.kind) && isRetried(i));
+      return payer.receivers
+        .check(retried, () => true, payer.currency, signal)
+        .catch((error) => {
+          // Another open order may open the account.
+          if (!(error instanceof BelowReserveError || error instanceof NotOpenedError)) throw error;
+        });
+    };
+    await ask().catch(async (error) => {
+      if (!(error instanceof ReceiverFrozenError)) throw error;
+      await payer.refresh(0, signal);
+      await keeper.follow(
+        this.orders.flatMap(({ ref }) => orders.byRef.get(ref) ?? []),
+        payer.account,
+        signal,
+      );
+      await ask();
+    });
   }
 
   /** The orders that are neither decided nor open already. */
@@ -116,11 +148,12 @@ export class Admission {
    */
   async #accept(account: LastProven, checked: Map<OpenOrder, Payment> | undefined, remembered: boolean): Promise<void> {
     const { payer, orders: open } = this.#engine;
+    if (account.height < open.prunedAt) ({ account } = payer); // what was spent since that proof is no longer counted
     open.prune(account.height);
     const shared = this.orders.map((order) => (order.use ? order : (open.byRef.get(order.ref) ?? order)));
-    for (const [i, { use, paying, text }] of shared.entries()) {
-      const [wanted, earlier] = [this.wanted[i], use ? use.transfer : paying];
-      if (wanted && earlier && !earlier.isClose && !wasSignedAs(wanted, earlier))
+    for (const [i, { use, paying, payment, text }] of shared.entries()) {
+      const [wanted, earlier] = [this.wanted[i], use ? use.transfer : (paying ?? payment)];
+      if (wanted && earlier && earlier !== wanted && !use?.transfer?.isClose && !wasSignedAs(wanted, earlier))
         throw payer.reusedError(text, earlier);
     }
     const fresh = this.#fresh();
@@ -131,6 +164,7 @@ export class Admission {
       (i) => this.#isNew(this.orders[i]!),
     );
     open.checkFreeFunds(cost, account.balance);
+    setDependentsApart(payer, this.orders);
     const view = open.view(true);
     for (const [i, order] of fresh.entries()) {
       // So that any of them can share a bulk transfer.
@@ -142,44 +176,58 @@ export class Admission {
     await open.sign(fresh.filter((order) => open.next(order, view).do === "sign"));
     for (const order of fresh) open.open(order);
     for (const [i, order] of shared.entries()) {
-      order.state.cancel(this.orders[i]!.state.closing);
-      const expiresMs = this.wanted[i]?.expiresMs;
-      if (expiresMs) closeBy(order, this.began + expiresMs);
+      if (order !== this.orders[i]) join(payer, order, this.orders[i]!, this.began);
       order.calls++;
       this.orders[i] = order;
     }
   }
 }
 
-/** Shortens an order's time, and never lengthens it. */
-function closeBy({ state }: OpenOrder, atMs: number): void {
-  state.closeAtMs = Math.min(state.closeAtMs || Infinity, atMs);
+/** When to stop waiting for a payment, by the wallet's own clock, or 0 for never. */
+export function closeAt({ clock }: Payer, payment: Payment, usualMs: number, began: Instant): number {
+  const spanMs = spanOf(payment, usualMs);
+  return spanMs && clock.ownMs(began) + spanMs;
+}
+
+/**
+ * Has an open order heed a later call's. Its payment's fields count so:
+ *
+ * - `kind`, `to`, `amount`, `memo`, `approval`, `pocket` and `holdSeconds` must be the same, or the call throws;
+ * - of `expiresMs` and `validUntil`, the earlier end stands;
+ * - a `fee` that is named replaces the order's, within the limit;
+ * - `evenIfFrozen` is each call's own, as is the check that it waives.
+ */
+function join(payer: Payer, order: OpenOrder, { payment, state, goesAlone }: OpenOrder, began: Instant): void {
+  const retry = { closing: state.closing, expiry: NEVER, closeAtMs: 0, fee: 0n };
+  if (payment && order.payment) {
+    // Only a retry of an early payment comes before the first proof.
+    retry.expiry = payer.account.header
+      ? expiryOf(payment, 0, payer.startAt(began))
+      : { ...NEVER, validUntil: payment.validUntil ?? 0 };
+    [retry.closeAtMs, retry.fee] = [closeAt(payer, payment, 0, began), BigInt(payment.fee ?? 0)];
+  }
+  order.goesAlone ||= goesAlone;
+  order.state.join(retry);
 }
 
 /**
  * Fills in the fee and expiry of a payment that was ordered at a time, with so many before it in its call. One that an earlier
- * release has signed keeps its amount and its fee.
+ * release has signed keeps its amount, and its fee unless one is named.
  */
 export function price(
   payer: Payer,
   order: OpenOrder,
   payment: Payment,
-  began: number,
+  began: Instant,
   place: number,
   remembered: boolean,
 ): void {
-  const { account, provenAt, settings, currency, prover } = payer;
-  const [{ state, old }, usualMs] = [order, usualLifeMs(payment, currency, place)];
-  const [spentMs, spanMs] = [performance.now() - began, spanOf(payment, usualMs)];
-  state.expiry = expiryOf(payment, usualMs, {
-    header: account.header!,
-    intervalMs: intervalOf(settings, prover.genesis),
-    nowMs: Date.now() - spentMs,
-    sinceProofMs: began - provenAt,
-  });
-  if (spanMs > 0) closeBy(order, began + spanMs);
+  const [{ account, currency, prover }, { state, old }] = [payer, order];
+  const usualMs = usualLifeMs(payment, currency, place);
+  state.expiry = expiryOf(payment, usualMs, payer.startAt(began));
+  state.closeAtMs = closeAt(payer, payment, usualMs, began);
   const [asked, least] = [BigInt(payment.fee ?? 0), leastFee(payment, currency)];
-  state.fee = old && !prover.genesis.settings.earlierChain ? old.fee : asked > least ? asked : least;
+  state.fee = old && !prover.genesis.settings.earlierChain ? asked || old.fee : asked > least ? asked : least;
   if (remembered && !payment.fee) state.guessedAt = account.height;
   order.payment = old ? { ...payment, amount: old.amount } : payment;
 }

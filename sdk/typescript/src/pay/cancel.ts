@@ -4,10 +4,10 @@ import { demand } from "../codec.js";
 import { inquiryInto, settle } from "../inquiry.js";
 import { lookUp } from "../lookup.js";
 import { type Checkpoint, ORIGIN } from "../once/book.js";
-import { addTo, isOpen, mayHideRef, type Outcome, pendingOf, reached } from "../outcome.js";
+import { FENCED, isOpen, mayHideRef, type Outcome, pendingOf, reached } from "../outcome.js";
 import { spenderOf } from "../owner.js";
 import type { LastProven, Payer } from "../payer.js";
-import { isNamed, namedRef } from "../ref.js";
+import { hashedRef, isNamed, namedRef } from "../ref.js";
 import { checkpointOf, claimOf, predatesRefs } from "../span.js";
 import { isFencedOff, type Transfer } from "../transfer.js";
 import type { Engine } from "./engine.js";
@@ -52,28 +52,64 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
   const { account } = payer; // a transfer whose nonce was free here is closed from here
   const hole = await lookUp(prover, exact, signal);
   if (hole) throw hole;
-  const [places, refless] = [new Map<string, number[]>(), [] as Outcome[]];
+  const [places, refless] = [[] as number[], [] as Outcome[]];
   for (const [i, t] of transfers.entries()) {
     const ref = texts[i] ? namedRef(payer.sender.account, texts[i]) : t.ref;
     if (!isOpen(outcomes[i]!) || (ref && isExact(i) && t.nonce < account.nonce)) continue;
-    if (ref && !(isExact(i) && t.nonce > account.nonce)) addTo(places, ref, i);
+    if (ref && !(isExact(i) && t.nonce > account.nonce)) places.push(i);
     else refless.push(outcomes[i]!);
   }
-  const groups = [...places.values()];
   const needsOpening = transfers.some((t) => !t.isExact && !isNamed(t.ref) && !vouchesForClaim(payer, t));
   const opening = needsOpening ? await engine.keeper.opening(account, signal) : ORIGIN;
   const orderFor = (i: number) =>
     texts[i] ? engine.orders.create(texts[i]) : orderOf(payer, transfers[i]!, opening, account);
-  let orders: OpenOrder[] = [];
-  const newOrders = () => (orders = groups.map(([i]) => closing(orderFor(i!), "cancelled")));
-  for (const [n, ofRef] of (await carryOut(engine, newOrders, signal)).entries())
-    for (const i of groups[n]!) takeOutcomeOfRef(outcomes[i]!, ofRef, orders[n]!);
+  await closeRefsOf(
+    engine,
+    places.map((i) => [outcomes[i]!, () => orderFor(i)]),
+    signal,
+  );
   await endRefless(engine, refless, signal);
+  await closeHeirs(engine, exact, signal).catch((error) => signal.aborted || Promise.reject(error));
   await prover.final.keep(
     exact.filter(({ status }) => reached(status)),
     signal,
   );
   return outcomes;
+}
+
+/** Decides each of some outcomes by closing the ref of its order. Several may have one ref. */
+async function closeRefsOf(engine: Engine, all: [Outcome, () => OpenOrder][], signal: AbortSignal): Promise<void> {
+  if (all.length === 0) return;
+  let [orders, places] = [[] as OpenOrder[], [] as number[]];
+  const newOrders = () => {
+    const byRef = new Map<string, number>();
+    orders = [];
+    places = all.map(([, newOrder]) => {
+      const order = newOrder();
+      if (!byRef.has(order.ref)) byRef.set(order.ref, orders.push(closing(order, "cancelled")) - 1);
+      return byRef.get(order.ref)!;
+    });
+    return orders;
+  };
+  const closed = await carryOut(engine, newOrders, signal);
+  for (const [i, [outcome]] of all.entries()) takeOutcomeOfRef(outcome, closed[places[i]!]!, orders[places[i]!]!);
+}
+
+/**
+ * A payment with no ref that is open at the switch to rule version 4 is ordered anew under this ref, once the fence has ended
+ * its transfer. So whoever cancels that transfer can close this ref, and the ledger decides between the two.
+ */
+export const heirRefOf = ({ tag }: Transfer) => hashedRef("heir-ref", tag);
+
+/** Decides the payments of those transfers that the fence has ended, and that had no ref. */
+function closeHeirs(engine: Engine, outcomes: Outcome[], signal: AbortSignal): Promise<void> {
+  const fenced = predatesRefs(engine.payer.prover) ? outcomes.filter(({ reason }) => reason === "fenced") : [];
+  for (const outcome of fenced) [outcome.status, outcome.reason] = ["pending", FENCED];
+  return closeRefsOf(
+    engine,
+    fenced.map((o) => [o, () => new OpenOrder(heirRefOf(o.transfer), "named")]),
+    signal,
+  );
 }
 
 /** Gives a transfer the outcome of the order that was to close its ref, unless that ref has paid other terms. */

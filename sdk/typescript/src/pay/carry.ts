@@ -11,6 +11,7 @@ import { proveKeys } from "../presentkeys.js";
 import { NO_REF } from "../ref.js";
 import { FalseCheckpointError } from "../span.js";
 import { decideAll, mayBeAnchored } from "../submit.js";
+import { winnerOf } from "../use.js";
 import type { Engine } from "./engine.js";
 import { entryFor } from "./oldstore.js";
 import { type Bulk, type OpenOrder, unused } from "./orders.js";
@@ -69,7 +70,7 @@ export class Carrier {
   /** Says whether to pause before the next, if this one has decided nothing. */
   async #makeAttempt(whole: AbortSignal): Promise<boolean> {
     const { payer } = this.#engine;
-    const [now, paying] = [performance.now(), this.#pending.filter(({ state }) => !state.closing && state.closeAtMs)];
+    const [now, paying] = [payer.clock.ownMs(), this.#pending.filter(({ state }) => !state.closing && state.closeAtMs)];
     const times = paying.map(({ state }) => state.closeAtMs);
     const nextCloseAt = times.reduce((least, at) => (at > now ? Math.min(least, at) : least), Infinity);
     // A timer may fire a millisecond early.
@@ -85,7 +86,7 @@ export class Carrier {
         if (await payer.tryRefreshAnew(signal)) await this.#lookAt(this.#pending, signal);
       }
       this.#dropDecided();
-      return !turn && performance.now() < nextCloseAt;
+      return !turn && payer.clock.ownMs() < nextCloseAt;
     } finally {
       this.#attempt.close();
       // The next order gets the exact nonce, since this one may be stuck.
@@ -187,7 +188,7 @@ export class Carrier {
   #isWhole(bulk: Bulk, view: View): boolean {
     const { payer, orders } = this.#engine;
     const isDue = (o: OpenOrder) => o.bulk === bulk && !o.isEndedByKeys && orders.peek(o, view).do === "send";
-    return bulk.transfer.weight <= payer.prover.routes.lowestCeiling && bulk.orders.every(isDue);
+    return !bulk.tie.isUsed && bulk.transfer.weight <= payer.prover.routes.lowestCeiling && bulk.orders.every(isDue);
   }
 
   /** The orders that one of the attempt's outcomes is for. */
@@ -199,7 +200,7 @@ export class Carrier {
     const { currency } = this.#engine.payer;
     if (obstacle === "nonce") return "it waits for the account's first transfer with a ref";
     if (obstacle === "fee")
-      return `closing its ref takes a fee of ${currency.format(currency.minFee)}, which is above maxFee`;
+      return `closing its ref takes a fee of ${currency.format(currency.minFee)}, which is above maxFee, or with none the payment's own fee; cancel it, or allow that much`;
     return "an earlier release signed a transfer for it, and no gateway gives the blocks that show what became of that";
   }
 
@@ -216,6 +217,7 @@ export class Carrier {
     }
     for (const [outcome, bulk] of this.#bulks) {
       if (!reached(outcome.status)) continue;
+      bulk.tie.isUsed = true;
       entries.push(entryFor(outcome.transfer.ref!, outcome));
       for (const [i, transfer] of outcome.transfer.rows().entries()) {
         const [order, id] = [bulk.orders[i]!, transfer.id(payer.prover.genesis.chainId)];
@@ -269,20 +271,28 @@ export class Carrier {
     for (const [outcome, code] of codes)
       for (const order of unused(this.#ordersOf(outcome))) {
         order.state.heard(code);
-        // The bulk that has used this one's ref had the same rows, so it has skipped any that it did not pay.
-        order.goesAlone ||= !!order.bulk && code === "ref_used";
         doubted.push(order);
         if (code === "ref_used" || order.state.naming === "minted") asked.push(order);
         if (code === "keys_changed" || code === "wrong_keys") misKeyed.push(order);
       }
     if (misKeyed.length > 0) payer.doubtKeys();
     await keeper.askWinners(asked, signal);
+    await this.#askAfterTies(codes, signal);
     if (unused(doubted).length > 0 && (await payer.tryRefreshAnew(signal))) {
       this.#collect();
       await this.#followKeys(misKeyed, signal);
       await this.#followIfAsked(unused(doubted), signal);
     }
     await this.#revise([...codes.keys()]);
+  }
+
+  /** Looks for the receipts of the bulk transfers that are said to have used the refs of others. */
+  async #askAfterTies(codes: Map<Outcome, string>, signal: AbortSignal): Promise<void> {
+    const { prover, address } = this.#engine.payer;
+    const ties = [...codes].flatMap(([outcome, code]) => (code === "ref_used" && this.#bulks.get(outcome)?.tie) || []);
+    await inWaves([...new Set(ties)], signal, async (tie, signal) => {
+      if (await winnerOf(prover, address, tie.ref, "try", signal).catch(() => undefined)) tie.isUsed = true;
+    });
   }
 
   /** Follows a read of the account, for orders that a gateway has refused for their keys. An overtaken rekey is closed. */

@@ -6,6 +6,7 @@
 // claim in its `newRef` text, or else an exact nonce, for which the wallet knows by itself that no transfer before it has the ref.
 
 import type * as api from "../api.js";
+import type { Instant } from "../clock.js";
 import { demand, equal, fromHex, Reader } from "../codec.js";
 import { sleep, unlessAborted, Watchdog, within } from "../deadline.js";
 import { checkRules } from "../lineage.js";
@@ -17,39 +18,40 @@ import { readSettings } from "../settings.js";
 import { checkpointOf } from "../span.js";
 import { MemoryStore } from "../store.js";
 import { leastFee } from "../terms.js";
-import { Admission, price } from "./admit.js";
+import { Admission, closeAt, price } from "./admit.js";
 import type { Engine } from "./engine.js";
 import type { OpenOrder } from "./orders.js";
 
 export class EarlyPayment {
   readonly #engine: Engine;
-  readonly #order: OpenOrder;
+  readonly order: OpenOrder;
   readonly #payment: Payment;
-  readonly #began: number;
+  readonly #began: Instant;
   /** The read of the account, which goes on in the background. */
   #scout?: { ended: Promise<unknown>; watchdog: Watchdog };
 
   /** Returns nothing unless these payments are a new client's first, and are one plain payment. */
-  static of(engine: Engine, [payment, other]: Payment[], began: number): EarlyPayment | undefined {
+  static of(engine: Engine, [payment, other]: Payment[], began: Instant): EarlyPayment | undefined {
     const { prover, account } = engine.payer;
     const isPlain = payment && !other && (payment.kind ?? "pay") === "pay";
     return isPlain && prover.survey.isOverdue && !account.proof ? new EarlyPayment(engine, payment, began) : undefined;
   }
 
-  private constructor(engine: Engine, payment: Payment, began: number) {
+  private constructor(engine: Engine, payment: Payment, began: Instant) {
     [this.#engine, this.#payment, this.#began] = [engine, payment, began];
-    this.#order = Object.assign(engine.orders.create(payment.ref), { payment });
+    this.order = Object.assign(engine.orders.create(payment.ref), { payment });
   }
 
   /** Opens the order if it can do so before the survey ends, and returns its ref. Otherwise the payment goes the usual way. */
   async sign(signal: AbortSignal): Promise<string | undefined> {
-    const [{ payer, orders }, order] = [this.#engine, this.#order];
+    const [{ payer, orders }, order] = [this.#engine, this.order];
     const drafted = await this.#draft(signal).catch(() => undefined); // the usual way reports what is wrong
     if (!drafted) return;
     return payer.inTurn(async () => {
       // A survey that has all its answers is worth waiting for, since a claim from that needs no exact nonce.
       if (!payer.prover.survey.isGathering || payer.account.proof || orders.byRef.size > 0) return;
       price(drafted.glimpse, order, this.#payment, this.#began, 0, true);
+      order.state.closeAtMs = closeAt(payer, this.#payment, 0, this.#began); // the glimpse has a clock of its own
       order.state.signed = { ...drafted.claim, fee: order.state.fee, close: "" };
       await orders.sign([order]);
       [order.isClear, order.leftAt] = [true, performance.now()];
@@ -69,9 +71,9 @@ export class EarlyPayment {
 
   /** Throws if there is a reason to refuse the payment, or to ask more. */
   async #draft(signal: AbortSignal): Promise<{ glimpse: Payer; claim: Pick<Draft, "since" | "nonce"> }> {
-    const [{ payer }, payment, { state, text }] = [this.#engine, this.#payment, this.#order];
+    const [{ payer }, payment, { state, text }] = [this.#engine, this.#payment, this.order];
     checkNew(payer.sender.account, payment);
-    await new Admission(this.#engine, [this.#order], this.#began).recall();
+    await new Admission(this.#engine, [this.order], this.#began).recall();
     demand(!text || !(await payer.inTurn(async () => payer.store.find(text))), "it has been signed before");
     const known = state.naming === "unnamed" ? undefined : await this.#knownWithout(signal);
     const glimpse = await this.#check(await this.#askNearest(signal));
@@ -96,7 +98,7 @@ export class EarlyPayment {
    * it in the book. It throws if the book decides the order, or cannot vouch for it.
    */
   async #knownWithout(signal: AbortSignal): Promise<number> {
-    const [{ payer, keeper }, order] = [this.#engine, this.#order];
+    const [{ payer, keeper }, order] = [this.#engine, this.order];
     const { newest, entries } = await payer.findInBook([order.ref], signal);
     if (!newest) return order.state.clear.nonce;
     demand(entries.length === 0, "the book has the ref");
@@ -108,7 +110,7 @@ export class EarlyPayment {
 
   /** Reads the account by the survey, and returns the nearest gateway's reply unless that read ends first. */
   #askNearest(signal: AbortSignal): Promise<api.Account | undefined> {
-    const [{ payer, keeper }, order, watchdog] = [this.#engine, this.#order, new Watchdog(signal, Infinity)];
+    const [{ payer, keeper }, order, watchdog] = [this.#engine, this.order, new Watchdog(signal, Infinity)];
     return within({ signal, timeoutMs: payer.prover.gateways.patienceMs / 4 }, (brief) => {
       return new Promise((resolve) => {
         const read = async () => {
@@ -137,12 +139,13 @@ export class EarlyPayment {
     demand(equal(settings.hash, header.nextSettings), "those are not the settings that the block names");
     checkRules(settings.ruleVersion);
     const glimpse = new Payer(prover, sender, new MemoryStore());
-    return Object.assign(glimpse, { account, settings, maxFee, provenAt: performance.now() });
+    glimpse.clock.noteDate(header.timeMs, false);
+    return Object.assign(glimpse, { account, settings, maxFee });
   }
 
   /** Follows the survey. If the glimpse still holds, an unnamed order need not be followed from the genesis. */
   async #believe({ account, prover, address }: Payer): Promise<void> {
-    const { state } = this.#order;
+    const { state } = this.order;
     const holds = await prover.verifier.balance(account.proof!, address).catch(() => undefined);
     if (holds && account.height > state.clear.height) state.clear = checkpointOf(account);
   }

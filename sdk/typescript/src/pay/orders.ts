@@ -14,7 +14,7 @@ import { checkpointOf, predatesRefs } from "../span.js";
 import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
 import { judgedBy, type Use } from "../use.js";
-import { bodyOfBulk, inBulks } from "./bulks.js";
+import { bodyOfBulk, type Group, inBulks, type Tie } from "./bulks.js";
 
 /** How long a wallet goes on counting an order that no call waits for against its funds. */
 const ABANDONED_FOR_MS = 600_000;
@@ -23,6 +23,7 @@ const ABANDONED_FOR_MS = 600_000;
 export interface Bulk {
   readonly transfer: Transfer;
   readonly orders: OpenOrder[];
+  readonly tie: Tie;
 }
 
 /** A payment with a ref, from when a call is given it until it is decided. Calls for one ref share it. */
@@ -45,6 +46,8 @@ export class OpenOrder {
   paying?: Transfer;
   /** The bulk transfer of which `out` is a row. */
   bulk?: Bulk;
+  /** Of the last bulk transfer that it was signed in. */
+  tie?: Tie;
   /** It is signed by itself. */
   goesAlone = false;
   /** Of the keys under which its draft is signed. */
@@ -100,7 +103,7 @@ export class Orders {
   #owed = 0n;
   /** By the height of its block, while that is above the proof. */
   readonly #spent = new Map<number, bigint>();
-  #prunedAt = 0;
+  prunedAt = 0;
 
   constructor(payer: Payer) {
     this.#payer = payer;
@@ -116,13 +119,17 @@ export class Orders {
 
   /**
    * Refuses new payments that a proven balance does not cover beside the open orders. An open order that the account no
-   * longer covers, as when another wallet has spent its funds, holds none.
+   * longer covers, as when another wallet has spent its funds, holds none. Nor does one that no call will sign again, if its
+   * transfer has lapsed.
    */
   checkFreeFunds(cost: bigint, balance: bigint): void {
     const { account, currency } = this.#payer;
     const [spare, newestSpare] = [balance - currency.reserve, account.balance - currency.reserve];
     let free = spare - this.#owed;
-    if (cost > free) for (const o of this.byRef.values()) if (o.cost > spare && o.cost > newestSpare) free += o.cost;
+    const view = this.view(true);
+    const holdsNone = (o: OpenOrder) =>
+      (o.calls === 0 && o.state.hasLapsed(view)) || (o.cost > spare && o.cost > newestSpare);
+    if (cost > free) for (const o of this.byRef.values()) if (holdsNone(o)) free += o.cost;
     this.#payer.checkFunds(cost, free, cost <= spare ? FundsInUseError : undefined);
   }
 
@@ -137,7 +144,7 @@ export class Orders {
     if (this.byRef.get(order.ref) !== order) return;
     this.byRef.delete(order.ref);
     this.#owed -= order.cost;
-    if (!use || use.height <= this.#prunedAt) return;
+    if (!use || use.height <= this.prunedAt) return;
     const cost = use.transfer?.cost ?? 0n;
     this.#spent.set(use.height, (this.#spent.get(use.height) ?? 0n) + cost);
     this.#owed += cost;
@@ -145,8 +152,8 @@ export class Orders {
 
   /** Takes the height of a proof of the account. */
   prune(height: number): void {
-    if (height <= this.#prunedAt) return;
-    this.#prunedAt = height;
+    if (height <= this.prunedAt) return;
+    this.prunedAt = height;
     for (const [at, cost] of this.#spent) if (at <= height && this.#spent.delete(at)) this.#owed -= cost;
     const longAgo = performance.now() - ABANDONED_FOR_MS;
     for (const order of this.byRef.values()) if (order.calls === 0 && order.leftAt < longAgo) this.drop(order);
@@ -159,6 +166,7 @@ export class Orders {
     order.state.used(judgedBy(order.use));
     this.drop(order, use);
     const { account, prover } = this.#payer;
+    if (account.proof && use.height > account.height) this.#payer.clock.noteDate(use.timeMs, false);
     // The next order must see the fence, or it would go alone.
     if (!account.fenced && predatesRefs(prover) && use.height > account.height) this.#payer.distrust();
     if (use.transfer?.approval && use.transfer.to === this.#payer.address && use.height > account.height) {
@@ -181,7 +189,7 @@ export class Orders {
     const { account, prover, currency, maxFee: feeLimit, pricesProven } = this.#payer;
     const fees = { leastFee: 0n, closeFee: currency.minFee, feeLimit, pricesProven };
     return {
-      nowMs: performance.now(),
+      nowMs: this.#payer.clock.ownMs(),
       account: checkpointOf(account),
       earlier: predatesRefs(prover),
       nonceTaken: false,
@@ -224,18 +232,17 @@ export class Orders {
   /** Signs the drafts that orders have just taken for signed. It signs all or none. The caller has the turn. */
   async sign(orders: OpenOrder[]): Promise<void> {
     for (const o of orders) o.generation = this.#generationOf(o);
-    const [groups, signed] = [inBulks(this.#payer, orders), [] as Transfer[]];
+    const signed: Transfer[] = [];
+    let groups: Group<OpenOrder>[];
     try {
+      groups = await inBulks(this.#payer, orders);
       while (signed.length < groups.length) {
         if (signed.length > 0) await sleep(0);
         const bodies: Uint8Array[] = [];
         for (let count = 0; count < SIGNATURES_PER_TASK && signed.length + bodies.length < groups.length;) {
-          const at = signed.length + bodies.length;
-          const bulk = groups[at]!.length > 1 ? await bodyOfBulk(this.#payer, groups[at]!) : undefined;
-          if (!bulk && groups[at]!.length > 1) groups.splice(at, 1, ...groups[at]!.map((o) => [o]));
-          const group = groups[at]!;
-          bodies.push(bulk ?? this.bodyOf(group[0]!, group[0]!.state.signed!));
-          count += group.length;
+          const { orders, tie } = groups[signed.length + bodies.length]!;
+          bodies.push(tie ? bodyOfBulk(this.#payer, orders, tie) : this.bodyOf(orders[0]!, orders[0]!.state.signed!));
+          count += orders.length;
         }
         signed.push(...(await signAll(this.#payer.sender, bodies)));
       }
@@ -247,10 +254,11 @@ export class Orders {
       throw error;
     }
     for (const [i, transfer] of signed.entries()) {
-      const bulk = transfer.listing && { transfer, orders: groups[i]! };
+      const { orders, tie } = groups[i]!;
+      const bulk = tie && { transfer, orders, tie };
       const outs = bulk ? transfer.rows() : [transfer];
-      for (const [j, o] of groups[i]!.entries()) {
-        [o.out, o.bulk] = [outs[j]!, bulk];
+      for (const [j, o] of orders.entries()) {
+        [o.out, o.bulk, o.tie] = [outs[j]!, bulk, tie ?? o.tie];
         if (!o.out.isClose) o.paying = o.out;
       }
       if (bulk) await yieldIfDue();

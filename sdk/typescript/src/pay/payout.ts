@@ -18,7 +18,7 @@ import { check } from "../rejection.js";
 import { currencyIn } from "../settings.js";
 import { MemoryStore, type Store } from "../store.js";
 import { pursue } from "../submit.js";
-import { checkEnding, expiryOf, InsufficientFundsError, intervalOf, ORDER_LIFE_MS } from "../terms.js";
+import { checkEnding, expiryOf, InsufficientFundsError, ORDER_LIFE_MS } from "../terms.js";
 import { bodyOf, memoBytes, type Transfer } from "../transfer.js";
 import { fitsInBulk } from "./bulks.js";
 import { Engine } from "./engine.js";
@@ -74,7 +74,7 @@ export async function draftPayout(
   const unpaid = orders.filter(({ use }) => !use);
   if (unpaid.length === 0) return undefined;
 
-  const [left, { currency, settings, keys }] = [unpaid.map(({ payment }) => payment), payer];
+  const [left, { currency, keys }] = [unpaid.map(({ payment }) => payment), payer];
   for (const payment of left) checkNew(account, payment);
   await payer.receivers.check(left, () => true, currency, signal);
   const spare = proven.balance > currency.reserve ? proven.balance - currency.reserve : 0n;
@@ -83,12 +83,6 @@ export async function draftPayout(
     spare,
   );
 
-  const clocks = {
-    header: proven.header!,
-    intervalMs: intervalOf(settings, prover.genesis),
-    nowMs: Date.now(),
-    sinceProofMs: 0,
-  };
   const fixed = {
     kind: "bulk",
     to: payer.address,
@@ -96,7 +90,7 @@ export async function draftPayout(
     fee: fee ?? currency.minFee,
     generation: keys.generation,
   } as const;
-  const expiry = expiryOf({ expiresMs }, ORDER_LIFE_MS, clocks);
+  const expiry = expiryOf({ expiresMs }, ORDER_LIFE_MS, payer.startAt());
   const signers = keys.generation > 0 || isMarked(account) ? spenderOf(payer.sender).bytes : new Uint8Array();
   const rows = unpaid.map(({ payment: p, ref }) => ({
     toKey: parseAddress(p.to),

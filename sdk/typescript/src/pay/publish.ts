@@ -89,7 +89,7 @@ async function oldVerdicts(engine: Engine, signal: AbortSignal): Promise<Map<str
   const olds = stored
     .filter(([text, t]) => !t.ref && !text.startsWith(INSTEAD_OF))
     .map(([text]) => orders.create(text));
-  await new Admission(engine, olds, 0).recall();
+  await new Admission(engine, olds).recall();
   await keeper.consult(olds, signal);
   const [memos, view] = [new Map<string, string>(), { ...orders.view(true), account: ORIGIN }];
   for (const { ref, text, use, state } of olds) {

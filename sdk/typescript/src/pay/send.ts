@@ -1,5 +1,6 @@
 // From a call's orders to its outcomes.
 
+import { type Instant, instant } from "../clock.js";
 import { inWaves, within, yieldIfDue } from "../deadline.js";
 import { HOLE_PATIENCES } from "../incoming.js";
 import { settle } from "../inquiry.js";
@@ -18,23 +19,19 @@ import { bodyOfStandIn, signStandIns } from "./standin.js";
 /** What has become of a ref. It names a transfer only if one has paid the ref, or the wallet has signed one to pay it. */
 export type RefOutcome = Omit<Outcome, "transfer" | "id"> & Partial<Pick<Outcome, "transfer" | "id">>;
 
-/** `sendAll` where the ledger has refs. The payments were ordered at `began`, by `performance.now()`. */
+/** `sendAll` where the ledger has refs. */
 export async function payAll(
   engine: Engine,
   payments: Payment[],
   options: SendOptions,
-  began: number,
+  began: Instant,
   signal: AbortSignal,
-  /** The ref of the only payment, if its order has been opened early. */
-  early?: string,
+  /** Gives the order of a payment whose ref has been chosen already. */
+  orderFor?: (place: number) => OpenOrder | undefined,
 ) {
   const newOrders = () =>
-    payments.map((payment) =>
-      Object.assign(
-        engine.orders.create(payment.ref),
-        { payment, goesAlone: !!options.singly },
-        early && { ref: early },
-      ),
+    payments.map((payment, i) =>
+      Object.assign(orderFor?.(i) ?? engine.orders.create(payment.ref), { payment, goesAlone: !!options.singly }),
     );
   const outcomes = (await carryOut(engine, newOrders, signal, options, began)) as Outcome[];
   if (outcomes.length > 0 && outcomes.every(({ reason }) => reason === REUSED))
@@ -48,7 +45,7 @@ export function carryOut(
   newOrders: () => OpenOrder[],
   signal: AbortSignal,
   { wait, onProgress, onSigned }: SendOptions = {},
-  began = performance.now(),
+  began = instant(),
 ): Promise<RefOutcome[]> {
   const conclude = beginCall(engine.payer.prover);
   const decide = async (): Promise<RefOutcome[]> => {
@@ -62,7 +59,7 @@ export function carryOut(
       return outcomesOf(engine, admission, String(error));
     }
     onSigned?.();
-    await new Carrier(engine, admission.orders, began, onProgress).deliver(signal);
+    await new Carrier(engine, admission.orders, began.monotonicMs, onProgress).deliver(signal);
     const outcomes = await outcomesOf(engine, admission);
     const isEnded = (o: RefOutcome, i: number) =>
       admission.orders[i]!.isEndedByKeys && o.status === "pending" && o.transfer;

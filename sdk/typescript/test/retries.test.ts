@@ -1,0 +1,89 @@
+// What becomes of a payment that is ordered again, and what it may cost, when calls end early and gateways lie.
+
+import assert from "node:assert/strict";
+import { after, describe, it } from "node:test";
+
+import { Clock } from "../src/clock.js";
+import { InvalidPaymentError, type Payment, PrivateKey, reached, RefReusedError, Transfer } from "../src/index.js";
+import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { answering, through } from "./front.js";
+import { rigOf } from "./rig.js";
+
+const [FEE, RESERVE] = [2n, 10n];
+const devnet = await startDevnet(...`--producers 1 --min-fee ${FEE} --reserve ${RESERVE}`.split(" "));
+const [honest, patient] = [devnet.connect(), { timeoutMs: PATIENCE_MS }];
+const { promise } = rigOf(devnet);
+
+/** A wallet in which a payment is open, since the post of its first call was lost. */
+async function afterLostPost(me: PrivateKey, payment: Payment) {
+  const lost = new AbortController();
+  const wallet = through(devnet, ({ transfers }) => {
+    if (transfers.length === 0 || lost.signal.aborted) return;
+    lost.abort();
+    return answering({ status: "pending", waiting_for: "block" }, transfers);
+  }).wallet(me);
+  await wallet.prepare(patient);
+  const first = await wallet.send(payment, { signal: lost.signal });
+  assert.equal(first.status, "pending");
+  return { wallet, first };
+}
+
+async function feesPaid(me: PrivateKey, amounts: bigint): Promise<bigint> {
+  return OPENING - amounts - (await latest(honest, me.address)).balance;
+}
+
+describe("a wallet", { concurrency: 4 }, () => {
+  after(() => devnet.stop());
+
+  promise("heeds a retry's fee and its earlier end, and refuses other terms", async (me, to) => {
+    const rent = { ref: "rent", to, amount: 50n };
+    const { wallet } = await afterLostPost(me, rent);
+    await assert.rejects(wallet.send({ ...rent, amount: 51n }, patient), RefReusedError);
+    const [validUntil, expiresMs] = [1_000_000, 3_600_000];
+    const { status, transfer } = await wallet.send({ ...rent, fee: 9n, validUntil, expiresMs }, patient);
+    assert.ok(reached(status) && transfer.fee === 9n && transfer.validUntil <= validUntil && transfer.deadlineMs > 0);
+  });
+
+  promise("frees the funds of a payment that has expired", async (me, to) => {
+    const large = { to, amount: (OPENING * 2n) / 3n };
+    const { wallet, first } = await afterLostPost(me, { ...large, expiresMs: 3000 });
+    while ((await honest.check(first.transfer, patient)).status === "pending") await latest(honest, me.address);
+    assert.ok(reached((await wallet.send(large, patient)).status));
+  });
+
+  promise("has no row skipped for want of another that opens its receiver", async (me) => {
+    const payees = Array.from({ length: 60 }, () => PrivateKey.generate().address);
+    const rows = payees.flatMap((to) => [RESERVE, 1n].map((amount) => ({ ref: `${amount} to ${to}`, to, amount })));
+    assert.ok((await honest.wallet(me).sendAll(rows, patient)).every(({ status }) => reached(status)));
+    assert.equal(await feesPaid(me, 60n * (RESERVE + 1n)), 120n * FEE);
+  });
+
+  promise("pays no fee twice, though a gateway calls a bulk transfer's ref used and posts it later", async (me, to) => {
+    const kept: Transfer[] = [];
+    const client = through(devnet, ({ url, transfers }) => {
+      if (url.origin !== devnet.gateways[0] || !transfers.some(({ listing }) => listing)) return;
+      kept.push(...transfers);
+      return answering({ status: "rejected", reason: "ref_used" }, transfers);
+    });
+    const rows = Array.from({ length: 120 }, (_, i) => ({ ref: `row ${i}`, to, amount: RESERVE }));
+    assert.ok((await client.wallet(me).sendAll(rows, patient)).every(({ status }) => reached(status)));
+    await honest.submit(kept, patient);
+    assert.equal(await feesPaid(me, 120n * RESERVE), 120n * FEE);
+  });
+
+  promise("refuses a text with half of a character", async (me, to) => {
+    const [wallet, cut] = [honest.wallet(me), "order 😀".slice(0, -1)];
+    for (const text of [{ ref: cut }, { memo: cut }])
+      await assert.rejects(wallet.send({ to, amount: RESERVE, ...text }, patient), InvalidPaymentError);
+    await assert.rejects(wallet.newRefund("0".repeat(64), { name: cut }), InvalidPaymentError);
+    assert.ok(reached((await wallet.send({ ref: "order 😀", to, amount: RESERVE }, patient)).status));
+  });
+
+  it("counts the time that its device has slept", () => {
+    const clock = new Clock(10_000);
+    const ordered = { monotonicMs: performance.now() + 1000, wallMs: Date.now() + 1000 };
+    const woken = { monotonicMs: ordered.monotonicMs + 1000, wallMs: ordered.wallMs + 61_000 };
+    assert.ok(clock.ownMs(woken) - clock.ownMs(ordered) > 60_000);
+    assert.equal(clock.noteDate(woken.wallMs, true, woken).chainMs(ordered), ordered.wallMs);
+  });
+});
