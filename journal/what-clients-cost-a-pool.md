@@ -28,3 +28,24 @@ Counting refusals by nonce brought a danger of its own. A lying gateway could en
 ## The model
 
 `TestNothingThatClientsSendJamsAnOutboxOrAPool` and its fuzzer send every kind of transfer through real signatures and frames, while fees, the reserve and the size of blocks change. Its 100 seeds take 4 s. On e266838b all 100 failed: 50 spun, 19 panicked or kept cut bytes, 24 left a batch unanswered, 6 tried a refused sender again for nothing, and 1 denied a confirmed row. Each run stops at its first failure, so the bugs behind those are planted one by one in `testdata/mutants.txt`. It does not weigh memory: that has tests of its own.
+
+## Saying that it is stuck
+
+Three of these bugs stopped all payments while `/readyz` said ok. A node now counts two more things as a step that has not ended, so the `no_progress` alarm, `stuck` and the doctor all follow: settling a block, and starvation.
+
+A set is starved if 50 s of blocks have taken nothing from it, while one and the same entry could execute. "Something could execute" was the first idea, but a sender who replaces each transfer through another gateway could then have taken a quiet gateway out of service. The age of the oldest entry would have been raised by every outage. A producer counts only its own blocks, since a gateway may have died before it told the others.
+
+## A panic in the outbox
+
+A gateway outlives a panic in a request, and went on with an outbox that was half changed. Starting an empty one in its place would need every goroutine that has let go of the lock in mid-work to notice. So the node ends with an error, and wallets send again what its restart drops. No input is known to panic. `TestAnOutboxThatAPanicHasLeftHalfChangedEnds` shows it.
+
+## Smaller ones
+
+- A close that could never execute had a stalled block with its payment given up, again and again. It now counts only if it could take the payment's place: `TestACloseThatCannotExecuteCancelsNothing`. A test of carrying over had used such a close, and now uses one at the payment's nonce.
+- A forged transfer with a used ref had the winner read from the disk. Its signature is now checked first, and a batch of such lookups gives up its slot in turn.
+
+## What is left
+
+- **Queued transfers that a producer drops in its own turn** still come a run at a time. Sending them again more often helps only against one that evicts them honestly. A hostile one drops them again, and cannot be blamed, since no gateway knows that it had the missing nonces.
+- **A short deadline** can be run out by a producer that dates its block ahead. Only a tighter rule on dates would end that.
+- **A cancel after a short outage** can lose. To hold payments back for the slowest link would delay every recovery among quick blocks, and was not tried.

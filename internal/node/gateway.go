@@ -17,7 +17,7 @@ import (
 func (n *Node) openGateway(waiting pool.Config, sources *blocks.Sources) {
 	n.outbox = pool.NewOutbox(waiting)
 	sources.Unchecked = n.outbox.Unchecked
-	n.parts = append(n.parts, n.outbox.Run, n.watchBacklog, n.watchStanding, returns.New(n.chain, n.outbox, n.Standing).Run)
+	n.parts = append(n.parts, n.outbox.Run, n.watchStarvation(n.outbox.Starved), n.watchBacklog, n.watchStanding, returns.New(n.chain, n.outbox, n.Standing).Run)
 }
 
 // Outbox takes wallets' transfers. Only a gateway has one.

@@ -15,6 +15,6 @@ func (n *Node) openProducer(waiting pool.Config, sources *blocks.Sources) {
 	sources.Unchecked, sources.Voided = n.pool.Unchecked, n.builder.Voided()
 	bidder := base.Bidder{Genesis: c.Genesis, Base: n.base, Source: c.Source, Key: c.Key, Address: c.Advertise, Burn: c.Burn, Log: c.Log}
 	poster := finality.Poster{Tracker: n.tracker, Key: c.Key, Source: c.Source, Log: c.Log}
-	n.parts = append(n.parts, n.pool.Run, n.builder.Run, n.relay.KeepWarm, bidder.Run, poster.Run)
+	n.parts = append(n.parts, n.pool.Run, n.watchStarvation(n.pool.Starved), n.builder.Run, n.relay.KeepWarm, bidder.Run, poster.Run)
 	n.openMarks()
 }

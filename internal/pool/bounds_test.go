@@ -76,6 +76,16 @@ func TestOnlyTheClosesThatEndARunMaySpendTheReserve(t *testing.T) {
 	})
 }
 
+func TestOnlyTheClosesThatEndARunMaySpendTheReserveAfterAReplacement(t *testing.T) {
+	withRefs(t, options{}, func(r *rig) {
+		r.setPrices(1, 100)
+		r.submit(0, r.cancel(0, 0, atNonce(0), fee(1)), r.cancel(0, 1, atNonce(1), fee(1)),
+			r.order(0, 2, atNonce(2), fee(1), amount(balance-103)), r.cancel(0, 3, atNonce(3), fee(1)))
+		r.blockOf(r.order(0, "dearer", atNonce(0), fee(1)))
+		require.Equal(r, 1, r.gateways[0].pending.executables.length)
+	})
+}
+
 func TestASenderThatCannotBeReconciledHoldsUpNoBlock(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		r.submit(0, pay(0, 0), pay(1, 0))
