@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -34,6 +35,9 @@ type model struct {
 	passed  map[*entry]moment // the clocks that ran through the last block
 }
 
+// heaviest is more than any of a mob's transfers weighs.
+const heaviest = 160
+
 func TestNothingThatClientsSendJamsAnOutboxOrAPool(t *testing.T) {
 	seeds := uint64(100)
 	if testing.Short() {
@@ -63,9 +67,12 @@ func playModel(t *testing.T, seed uint64, script []byte) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go m.outbox.checker.run(ctx)
-		submit := func() { m.outbox.Submit(ctx, m.draw()) }
+		submit := func() {
+			transfers := m.draw()
+			m.outbox.SubmitFrom(ctx, transfers, slices.Repeat([]Client{{ID: 1 + m.dice.Uint64N(3)}}, len(transfers)))
+		}
 		steps := []func(){
-			submit, submit, submit, submit, submit, submit, m.otherGatewaySends, m.otherGatewaySends, m.forward, m.hear,
+			submit, submit, submit, submit, submit, submit, m.otherGatewaySends, m.otherGatewaySends, m.forward, m.hearSome,
 			m.takeSome, m.abandonDraft, m.signOthersBlock, m.signOthersBlock, m.changeSettings, m.sendJunk, func() { m.signFullBlock(ctx) },
 		}
 		for _, choice := range script {
@@ -85,7 +92,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	m.settings.Load().SetCurrencies(currencies)
 	m.shrinkWindow(4)
 	m.commit(t)
-	config := Config{Genesis: genesis, Self: benchGateway, Ledger: m.testLedger, Network: m}
+	config := Config{Genesis: genesis, Self: benchGateway, Ledger: m.testLedger, Network: m, MaxTransfers: oneOf(m.dice, 0, 0, 0, 150)}
 	m.outbox, m.pool = NewOutbox(config), NewPool(config)
 	m.beginDraft()
 	m.outbox.Direct(ledger.Turn{}, ledger.Key{'p'})
@@ -144,6 +151,12 @@ func (m *model) hear() {
 	m.unheard = nil
 }
 
+// hearSome may skip blocks, as a node that has fallen behind does.
+func (m *model) hearSome() {
+	m.unheard = m.unheard[m.dice.IntN(max(len(m.unheard), 1)):]
+	m.hear()
+}
+
 func (m *model) roomLeft() (bytes int) {
 	bytes = int(m.settings.Load().MaxBlockBytes)
 	for _, t := range m.taken {
@@ -163,7 +176,9 @@ func (m *model) fill(weight int) bool {
 
 func (m *model) takeSome() { m.fill(m.dice.IntN(4)) }
 
-func (m *model) beginDraft() { m.draft, m.taken = &triedDraft{Draft: m.Draft(), t: m.t}, nil }
+func (m *model) beginDraft() {
+	m.draft, m.taken = &triedDraft{Draft: m.Draft(), t: m.t, refused: map[string]bool{}}, nil
+}
 
 func (m *model) abandonDraft() {
 	m.pool.Rewind()
@@ -197,16 +212,20 @@ func (m *model) changeSettings() {
 	m.abandonDraft()
 }
 
-// A triedDraft counts what it is asked to apply at once, which is how a pool tries what it doubts.
+// A triedDraft counts the refused transfers that it is again asked to apply at once, which is how a pool tries what it doubts.
 type triedDraft struct {
 	*accounts.Draft
-	t     require.TestingT
-	tries int
+	t       require.TestingT
+	refused map[string]bool
+	retries int
 }
 
 func (d *triedDraft) Apply(t ledger.Transfer) error {
-	d.tries++
+	if d.refused[string(t)] {
+		d.retries++
+	}
 	err := d.Draft.Apply(t)
+	d.refused[string(t)] = err != nil
 	if err != nil && t.RowCount() >= 100 {
 		again := func() { _ = d.Draft.Apply(t) }
 		require.Less(d.t, min(allocatedBy(again), allocatedBy(again)), uint64(len(t)), "a refusal has read the rows")
@@ -222,25 +241,30 @@ func allocatedBy(work func()) (bytes uint64) {
 	return after.TotalAlloc - before.TotalAlloc
 }
 
-// sendJunk has a transfer come that no block can have, once the draft has been offered everything else.
+// sendJunk has transfers come that no block can have, once the draft has been offered everything else. The first is not judged,
+// since the pool reads its sender's account for it, and may so learn of a change.
 func (m *model) sendJunk() {
 	m.hear()
 	from, d := m.dice.IntN(unruly), m.draft
-	if m.fill(ample) {
-		return
+	for ahead := range uint64(2) {
+		if m.fill(ample) {
+			return
+		}
+		junk := m.signed(from, ledger.Payment{To: key(payee), Amount: 1, Nonce: d.Account(key(from)).Nonce + 10_000 + ahead, ValidUntil: d.Height()})
+		m.deliver(ledger.Key{'s'}, message{kind: kindBatch, transfers: []ledger.Transfer{junk}}.encode())
 	}
-	junk := m.signed(from, ledger.Payment{To: key(payee), Amount: 1, Nonce: d.Account(key(from)).Nonce + 10_000, ValidUntil: d.Height()})
-	m.deliver(ledger.Key{'s'}, message{kind: kindBatch, transfers: []ledger.Transfer{junk}}.encode())
-	d.tries = 0
+	d.retries = 0
 	m.fill(ample)
-	require.Zero(m.t, d.tries, "what the draft has refused was tried again, though nothing had changed")
+	require.Zero(m.t, d.retries, "what the draft has refused was tried again, though nothing had changed")
 }
 
 func (m *model) signFullBlock(ctx context.Context) {
 	m.hear()
 	account, height := m.Account(key(bystander))
 	payment := m.signed(bystander, ledger.Payment{To: key(payee), Amount: 1, Fee: m.prices().MinFee, Nonce: account.Nonce, Since: height, Ref: ledger.NewUnnamedRef()})
-	require.NoError(m.t, m.outbox.Submit(ctx, []ledger.Transfer{payment})[0])
+	refusal := m.outbox.Submit(ctx, []ledger.Transfer{payment})[0]
+	isTight := m.outbox.config.MaxTransfers > 0
+	require.True(m.t, refusal == nil || isTight && errors.Is(refusal, ErrOverloaded), "the bystander was refused: %v", refusal)
 	m.forward()
 	clocks := map[*entry]moment{}
 	for e := range m.outbox.pending.executables.all {
@@ -248,7 +272,7 @@ func (m *model) signFullBlock(ctx context.Context) {
 	}
 	full := m.fill(ample)
 	require.False(m.t, full && m.roomLeft() > int(m.settings.Load().MaxBlockBytes)/2, "one entry holds up a block that has room")
-	require.True(m.t, full || slices.ContainsFunc(m.taken, payment.SameID), "the bystander was not paid")
+	require.True(m.t, full || refusal != nil || slices.ContainsFunc(m.taken, payment.SameID), "the bystander was not paid")
 	m.sign(m.taken)
 	m.hear()
 	m.beginDraft()
@@ -264,7 +288,7 @@ func (m *model) signFullBlock(ctx context.Context) {
 }
 
 func (m *model) check(set *pendingSet) {
-	checkPendingSet(m.t, set)
+	checkPendingSetWithin(m.t, set, set.capacity+heaviest) // the last to come may overrun the room
 	checkPairs(m.t, set)
 	require.Empty(m.t, set.unfinished)
 	for s := range set.senders.all {

@@ -76,7 +76,7 @@ func (c *mob) payment(from int) ledger.Payment {
 	}
 	switch c.dice.IntN(8) {
 	case 0:
-		p.Ref, p.Since = ledger.Ref{}, 0
+		p.Ref, p.Since, p.Tag = ledger.Ref{}, 0, make([]byte, oneOf(c.dice, 0, ledger.TagBytes))
 	case 1:
 		p.DeadlineMillis = c.dated.Load() + oneOf[uint64](c.dice, 1000, 5000, 20_000)
 	case 2, 3, 4:
@@ -86,7 +86,7 @@ func (c *mob) payment(from int) ledger.Payment {
 }
 
 func closing(from int, p ledger.Payment, fee uint64) ledger.Payment {
-	p.To, p.Amount, p.Fee, p.Ref[0] = key(from), 0, fee, 1
+	p.To, p.Amount, p.Fee, p.Tag, p.Ref[0] = key(from), 0, fee, nil, 1
 	return p
 }
 
@@ -118,7 +118,7 @@ func (c *mob) rows(count int) []ledger.Row {
 // bulk may come with an outcome, which anybody can fill in.
 func (c *mob) bulk(from int) ledger.Transfer {
 	p := c.payment(from)
-	p.Memo, p.Ref[0] = nil, 1
+	p.Memo, p.Tag, p.Ref[0] = nil, nil, 1
 	p, err := p.InBulk(genesis.ChainID(), key(from), c.rows(oneOf(c.dice, 1, 2, 3, 40, 100)))
 	require.NoError(c.t, err)
 	t := c.signed(from, p)
