@@ -27,7 +27,7 @@ Counting refusals by nonce brought a danger of its own. A lying gateway could en
 
 ## The model
 
-`TestNothingThatClientsSendJamsAnOutboxOrAPool` and its fuzzer send every kind of transfer through real signatures and frames, while fees, the reserve and the size of blocks change. Its 100 seeds take 4 s. On e266838b all 100 failed: 50 spun, 19 panicked or kept cut bytes, 24 left a batch unanswered, 6 tried a refused sender again for nothing, and 1 denied a confirmed row. Each run stops at its first failure, so the bugs behind those are planted one by one in `testdata/mutants.txt`. It does not weigh memory: that has tests of its own.
+`TestNothingThatClientsSendJamsAnOutboxOrAPool` and its fuzzer send every kind of transfer through real signatures and frames, while fees, the reserve and the size of blocks change. Its 100 seeds take 4 s. On e266838b 99 failed: 36 spun, 31 panicked or kept cut bytes, 20 left a batch unanswered, 5 tried a refused sender again for nothing, 4 let one entry hold up a block, 2 denied a confirmed row, and 1 read the rows of a bulk transfer that it refused. With the fixes, 12,000 seeds showed only faults of the model: a full pool may try an entry again when an eviction hands it to another gateway. It does not weigh memory: that has tests of its own.
 
 ## Saying that it is stuck
 

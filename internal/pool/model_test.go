@@ -102,6 +102,8 @@ func newModel(t *testing.T, seed uint64) *model {
 	return m
 }
 
+func (m *model) isTight() bool { return m.pool.config.MaxTransfers > 0 }
+
 // A spinCatcher ends a step that has gone on far longer than the few entries of a model can need.
 type spinCatcher struct {
 	sync.Locker
@@ -247,7 +249,7 @@ func (m *model) sendJunk() {
 	m.hear()
 	from, d := m.dice.IntN(unruly), m.draft
 	for ahead := range uint64(2) {
-		if m.fill(ample) {
+		if m.fill(ample) || m.isTight() { // an eviction can hand an entry to another gateway, in whose line it is tried
 			return
 		}
 		junk := m.signed(from, ledger.Payment{To: key(payee), Amount: 1, Nonce: d.Account(key(from)).Nonce + 10_000 + ahead, ValidUntil: d.Height()})
@@ -263,8 +265,7 @@ func (m *model) signFullBlock(ctx context.Context) {
 	account, height := m.Account(key(bystander))
 	payment := m.signed(bystander, ledger.Payment{To: key(payee), Amount: 1, Fee: m.prices().MinFee, Nonce: account.Nonce, Since: height, Ref: ledger.NewUnnamedRef()})
 	refusal := m.outbox.Submit(ctx, []ledger.Transfer{payment})[0]
-	isTight := m.outbox.config.MaxTransfers > 0
-	require.True(m.t, refusal == nil || isTight && errors.Is(refusal, ErrOverloaded), "the bystander was refused: %v", refusal)
+	require.True(m.t, refusal == nil || m.isTight() && errors.Is(refusal, ErrOverloaded), "the bystander was refused: %v", refusal)
 	m.forward()
 	clocks := map[*entry]moment{}
 	for e := range m.outbox.pending.executables.all {
