@@ -14,7 +14,7 @@ const slowDisk = 500 * time.Millisecond
 
 var stuckCauses = map[standing.Reason]string{
 	standing.DiskHung: "This node's disk hangs. It goes on by itself when the disk answers, and a restart will not help. Check the volumes of its data and votes, and the kernel's log.",
-	standing.Stuck:    "This node's rules are making no progress, or the transfers that wait in it are not, though its disk answers. Save /debug/pprof/goroutine?debug=2 from its admin address " +
+	standing.Stuck: "This node's rules are making no progress, or the transfers that wait in it are not, though its disk answers. Save /debug/pprof/goroutine?debug=2 from its admin address " +
 		"for a bug report, and restart it. If every gateway is stuck, do the same with the producers.",
 }
 
