@@ -10,8 +10,9 @@ import (
 
 // A headerRange is the hashes of the heads that lead from a tip towards a snapshot.
 type headerRange struct {
-	from   uint64 // the tip's height
-	hashes []ledger.Hash
+	from    uint64 // the tip's height
+	hashes  []ledger.Hash
+	signers *ledger.SignerSet // after the first, if the chain skipped to it
 }
 
 // admitted reports whether the tracker admits every head. Checking the last is not enough: a new anchor may

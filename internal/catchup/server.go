@@ -75,7 +75,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if err := codec.Decode(call, &r); err != nil {
 		return nil, err
 	}
-	if r.kind < kindHeads || r.kind > kindHashes {
+	if r.kind < kindHeads || r.kind > kindMandate {
 		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
 	}
 	queue := s.prompt
@@ -94,7 +94,7 @@ func (s *server) reachesBack(r request) bool {
 	switch {
 	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink, r.kind == kindHashes:
 		return true
-	case r.kind == kindOffers:
+	case r.kind == kindOffers, r.kind == kindMandate:
 		return false
 	case r.kind == kindTrace:
 		lowest = min(r.height, r.number)
@@ -131,6 +131,10 @@ func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes i
 		return runs.reply(r, func() *ledger.Block { return s.block(r) })
 	case kindOffers:
 		return encodeOffers(s.chain.Snapshots()), 0
+	case kindMandate:
+		if mandate := s.chain.Tip().Tenure; mandate != nil {
+			return codec.Encode(mandate), 0
+		}
 	case kindPiece:
 		reply, _ = s.chain.SnapshotDifference(r.height, uint32(min(r.number, math.MaxUint32)), r.hash)
 		if len(reply) > 0 {

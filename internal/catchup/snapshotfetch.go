@@ -158,7 +158,10 @@ func (f *snapshotFetch) install(ctx context.Context, height uint64) error {
 	}
 	install, err := f.chain.BeginInstall(height)
 	if errors.Is(err, chain.ErrNoMandate) {
-		return f.retrace(f.ahead.from - 1)
+		if err := f.addMandate(ctx); err != nil {
+			return err
+		}
+		install, err = f.chain.BeginInstall(height)
 	}
 	if err != nil {
 		return fromChain(err)

@@ -19,6 +19,7 @@ const (
 	kindLink   = frames.CallLink   // the link from the head at height, which has this hash unless that is zero, to height number
 	kindHashes = frames.CallHashes // the hashes of tile number that are below height, with their path to its history root
 
+	kindMandate = frames.CallMandate // the last mandate that the peer's chain has carried
 	kindCustody = frames.CallCustody // which blocks' transfers the peer keeps safe, from height on
 	kindAudit   = frames.CallAudit   // a run of the block with this height and hash, from the peer's bucket; number picks it
 )
@@ -63,7 +64,7 @@ func (r *request) maxReplyBytes() int {
 		return accounts.PieceBytes
 	case kindHashes:
 		return maxTileBytes
-	case kindLink:
+	case kindLink, kindMandate:
 		return maxHeadBytes
 	}
 	return maxHeadsBytes + 2*maxHeadBytes

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -12,7 +13,7 @@ import (
 )
 
 // ErrNoMandate means that no head between SkipTo's and a snapshot carries a mandate, so the chain
-// could not say whose turn it is. It must skip to an earlier one.
+// could not say whose turn it is. It needs AddMandate.
 var ErrNoMandate = fmt.Errorf("the heads since the shortcut hold no mandate: %w", ErrStale)
 
 // FirstHead returns the height from which the chain means to have every head. Below it, it is sure
@@ -71,6 +72,33 @@ func checkSkip(tip *ledger.Tip, head *ledger.Signed) error {
 		}
 	}
 	return tip.Signers.Verify(chainID, ledger.Signing(head.Height, after.Hash), head.Certificate)
+}
+
+// AddMandate takes the mandate of LastHead's turn, whose first head SkipTo left out. The caller has verified its certificate.
+func (c *Chain) AddMandate(mandate *ledger.Mandate) error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	ahead := c.ahead.Load()
+	if ahead == nil || ahead.knowsMandate() {
+		return ErrStale
+	}
+	h, tip := *ahead, *ahead.tip
+	if mandate.Turn != tip.Turn || mandate.Epoch != tip.Epoch.Number || mandate.Signers != tip.Epoch.Signers || len(mandate.Ranking) == 0 ||
+		mandate.Producer().Key != tip.Producer {
+		return invalid(tip.Height, errors.New("that is not the mandate of its turn"))
+	}
+	tip.Tenure, h.tip = mandate, &tip
+	c.ahead.Store(&h)
+	return nil
+}
+
+// EpochBegan returns the first height in the epoch of a head, which may be above the tip and up to LastHead.
+func (c *Chain) EpochBegan(height uint64) uint64 {
+	h := cmp.Or(c.ahead.Load(), c.view.Load().headState)
+	if below, _ := h.switchesBelow(height); below > 0 {
+		return h.switches[below-1].height + 1
+	}
+	return 1
 }
 
 // knowsMandate is false from SkipTo until a head carries a mandate.

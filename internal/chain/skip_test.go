@@ -81,4 +81,8 @@ func TestEachCheckOfASkipStandsAlone(t *testing.T) {
 	require.NoError(t, c.AddHeads(s.signed[21:every+1]))
 	_, err := c.BeginInstall(every)
 	require.ErrorIs(t, err, ErrNoMandate)
+	require.ErrorIs(t, c.AddMandate(s.signed[1].Mandate), ErrInvalid, "of the epoch before")
+	require.EqualValues(t, 11, c.EpochBegan(every))
+	require.NoError(t, c.AddMandate(s.signed[11].Mandate))
+	require.Equal(t, whole.Tip().Tenure, c.LastHead().Tenure)
 }

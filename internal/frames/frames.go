@@ -50,6 +50,7 @@ const (
 	CallLinks   = 0x45
 	CallLink    = 0x46
 	CallHashes  = 0x47
+	CallMandate = 0x48
 	CallCustody = 0x4e
 )
 
