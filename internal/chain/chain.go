@@ -28,6 +28,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/sys/patient"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -160,7 +161,7 @@ func Open(config Config) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.snapshots, err = openSnapshots(fs, fs.PathJoin(config.Dir, "snapshots")); err != nil {
+	if c.snapshots, err = openSnapshots(patient.Without(fs), fs.PathJoin(config.Dir, "snapshots")); err != nil {
 		return nil, err
 	}
 	if c.heads, err = store.Open(fs, fs.PathJoin(config.Dir, "heads"), headsPerSegment); err != nil {

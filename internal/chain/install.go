@@ -93,7 +93,7 @@ func (c *Chain) BeginInstall(height uint64) (*Install, error) {
 	}
 	if err != nil {
 		s.endInstall()
-		return nil, err
+		return nil, c.forgiveNoRoom(err)
 	}
 	if s.fetched == nil || s.fetched.keysPath != file.keysPath {
 		s.fetched = &fetched{keysPath: file.keysPath, keyBytes: map[uint32]int{}}
@@ -198,7 +198,7 @@ func (in *Install) Finish() error {
 	}
 	c.snapshots.fetched = nil
 	if err := c.snapshots.complete(file, in.to, height+1); err != nil {
-		return err
+		return c.forgiveNoRoom(err)
 	}
 	return c.restart(height)
 }

@@ -131,7 +131,7 @@ func (in *Install) Put(index uint32, reply []byte) error {
 	defer in.mu.Unlock()
 	if err != nil {
 		in.failed = in.failed || !errors.Is(err, errOtherKeys)
-		return err
+		return in.chain.forgiveNoRoom(err)
 	}
 	in.have[index], in.fetched.keyBytes[index] = true, keyBytes
 	in.held.Delete(index)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/sys/patient"
 )
 
 // scrubbedPieces is how many pieces' old keys each snapshot compares with memory, by turns. With 200 million accounts
@@ -53,6 +54,11 @@ func (c *Chain) writeWaiting(ctx context.Context) error {
 	defer s.filesMu.Unlock()
 	err := c.writeSnapshot(ctx, p)
 	p.frozen.Release()
+	if err = c.forgiveNoRoom(err); errors.Is(err, ErrNoRoom) {
+		c.log.Warn("the disk has no room for a snapshot, so this signer goes on without it", "height", p.tip.Height)
+		_, _ = s.makeRoom(c.Tip().Height) // what is left goes before the next one is written
+		err = errInterrupted
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -66,6 +72,17 @@ func (c *Chain) writeWaiting(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// ErrNoRoom means that a signer's disk was too full for a snapshot. Nothing is lost, and a later one may fit.
+var ErrNoRoom = errors.New("the disk has no room for the snapshot; free some space")
+
+// forgiveNoRoom takes an error from writing a snapshot. Other roles than a signer stop for it.
+func (c *Chain) forgiveNoRoom(err error) error {
+	if c.config.MayHoldLater && patient.IsNoRoom(err) {
+		return errors.Join(ErrNoRoom, err)
+	}
+	return err
 }
 
 var errInterrupted = errors.New("the snapshot was interrupted")

@@ -20,7 +20,6 @@ type surveyor struct {
 	readWaits   chan struct{} // a read has begun to wait for the signers
 	dueSooner   chan struct{} // a message has brought the machine's next step forward
 	paymentCame atomic.Bool
-	movedAt     atomic.Pointer[time.Time] // when blocks last flowed or came, as reportFlow sees it
 	answers     allowance.Table
 	polls       sync.Map // the channel of each call of Attest, by its question
 
