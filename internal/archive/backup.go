@@ -159,7 +159,7 @@ var ErrEmpty = errors.New("it has neither a genesis nor any block; check its add
 // Open is Refresh for a bucket that somebody has named, perhaps by mistake. It fails if nothing there is of this chain.
 // It returns the bucket's name, which a copy shares until a gateway starts on it, or zero if that is lost.
 func (b *Backup) Open(ctx context.Context) (name ledger.Hash, err error) {
-	if b.noted, err = b.archive.readEnd(ctx); err != nil { // first, since a gateway may be writing
+	if b.noted, err = b.archive.readEnd(ctx, endObject); err != nil { // first, since a gateway may be writing
 		return name, err
 	}
 	if unlisted, err := b.refresh(ctx); err != nil || unlisted != nil {

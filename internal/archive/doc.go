@@ -13,6 +13,7 @@ package archive
 //	end                               height:u64 | its complement:u64; the tail has gone at least that far (end.go)
 //	tail/FIRST-LAST-HASH              blocks that are in no segment yet; the hash is the last block's (tail.go)
 //	rivals/FIRST-LAST-HASH            a rival chain's object of the tail; nothing reads it
+//	rivals/end                        like end: where an operator last had the bucket end
 //	rivals/segments/FIRST/...         its segments, if an operator set them aside (rivals.go); nothing reads them
 //	snapshots/HEIGHT-HASH/piece-N     the accounts after that block, as peers send them (snapshots.go)
 //	snapshots/HEIGHT-HASH/manifest    signed head | list of each piece's length:u32

@@ -25,8 +25,8 @@ func endNote(height uint64) []byte {
 }
 
 // readEnd returns 0 if there is no sound note.
-func (a *Archive) readEnd(ctx context.Context) (height uint64, _ error) {
-	data, err := a.getExactly(ctx, endObject, 0, endBytes)
+func (a *Archive) readEnd(ctx context.Context, name string) (height uint64, _ error) {
+	data, err := a.getExactly(ctx, name, 0, endBytes)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, bucket.ErrUnreadable) {
 		return 0, nil
 	} else if err != nil {

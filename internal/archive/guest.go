@@ -62,14 +62,32 @@ const guestsFolder = "guests"
 
 func guestFolder(key ledger.Key) string { return path.Join(guestsFolder, key.String()) }
 
+// Guests returns the gateways that have a folder of their own in the bucket.
+func (b *Backup) Guests(ctx context.Context) (guests []ledger.Key, _ error) {
+	names, err := b.archive.bucket.Limited.List(ctx, guestsFolder)
+	for _, name := range names {
+		if guest := (ledger.Key{}); guest.UnmarshalText([]byte(name)) == nil {
+			guests = append(guests, guest)
+		}
+	}
+	return guests, err
+}
+
+// seeOwnFolder has a running gateway's Backup find what that gateway has written as a guest, wherever the rest lacks an object.
+func (a *Archive) seeOwnFolder(ctx context.Context) error {
+	names, err := a.bucket.Limited.List(ctx, a.bucket.folder)
+	a.backup.archive.bucket.visited.Store(len(names) > 0)
+	return err
+}
+
 // SeeAs comes before Open. If a gateway has been a guest in the bucket, it lays that one's folder over the rest.
-func (b *Backup) SeeAs(ctx context.Context, gateway ledger.Key) (isGuest bool, _ error) {
+func (b *Backup) SeeAs(ctx context.Context, gateway ledger.Key) error {
 	in := b.archive.bucket
 	names, err := in.Limited.List(ctx, guestFolder(gateway))
 	if len(names) > 0 {
 		in.folder, in.isGuest = guestFolder(gateway), func() bool { return true }
 	}
-	return len(names) > 0, err
+	return err
 }
 
 // A sharedBucket lays a guest's folder over the rest of a bucket.

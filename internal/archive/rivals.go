@@ -34,7 +34,7 @@ func SetAside(ctx context.Context, in bucket.Bucket, gateway ledger.Key, genesis
 		}
 	}
 	b := NewBackup(in, genesis)
-	if _, err := b.SeeAs(ctx, gateway); err != nil {
+	if err := b.SeeAs(ctx, gateway); err != nil {
 		return chain.Span{}, err
 	}
 	if _, err := b.Open(ctx); err != nil {
@@ -72,10 +72,35 @@ func (b *Backup) isSetAside(ctx context.Context, segment uint64) bool {
 }
 
 func (b *Backup) lowerEnd(ctx context.Context, fork uint64) error {
-	if b.noted < fork {
-		return nil
+	if b.noted >= fork {
+		if err := b.archive.bucket.Put(ctx, endObject, endNote(fork-1)); err != nil {
+			return err
+		}
 	}
-	return b.archive.bucket.Put(ctx, endObject, endNote(fork-1))
+	return b.archive.bucket.Put(ctx, setAsideEnd, endNote(fork-1))
+}
+
+// setAsideEnd notes where SetAside last left the bucket.
+const setAsideEnd = rivalsFolder + "/" + endObject
+
+// MayHoldLoser reports whether the bucket of a gateway that has given its chain up may still have that chain. It has none
+// if it ends at a final block or where SetAside left it, or if it has one of the blocks that were rivals to that chain.
+func MayHoldLoser(ctx context.Context, in bucket.Bucket, gateway ledger.Key, genesis *ledger.Genesis, final uint64, rivals []ledger.Anchor) (bool, error) {
+	b := NewBackup(in, genesis)
+	if err := b.SeeAs(ctx, gateway); err != nil {
+		return false, err
+	}
+	if _, err := b.Open(ctx); errors.Is(err, ErrEmpty) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	isInBucket := func(rival ledger.Anchor) bool {
+		head := b.Heads(ctx, chain.Span{First: rival.Height, Last: rival.Height})[0]
+		return head != nil && head.Hash() == rival.Hash
+	}
+	leftAt, err := b.archive.readEnd(ctx, setAsideEnd)
+	return b.Top() > max(final, leftAt) && !slices.ContainsFunc(rivals, isInBucket), err
 }
 
 // checkNotFinal catches a height that is far too low. The links are of final anchors, though not of the last few.

@@ -197,6 +197,11 @@ func (w *tailWriter) relist(ctx context.Context) error {
 	if time.Since(w.listed) < relistInterval {
 		return nil
 	}
+	if !w.backup.IsListed() {
+		if err := w.seeOwnFolder(ctx); err != nil {
+			return err
+		}
+	}
 	err := w.backup.Refresh(ctx)
 	if !w.backup.IsListed() {
 		return err

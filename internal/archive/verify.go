@@ -61,26 +61,26 @@ func Verify(ctx context.Context, options Options, gateway ledger.Key, genesis *l
 	if err != nil || gateway != (ledger.Key{}) {
 		return report, err
 	}
-	guests, err := (&bucket.Limited{Bucket: options.Bucket}).List(ctx, guestsFolder)
-	for _, name := range guests {
-		var guest ledger.Key
-		if err != nil || guest.UnmarshalText([]byte(name)) != nil {
-			continue
+	guests, err := NewBackup(options.Bucket, genesis).Guests(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, guest := range guests {
+		theirs, err := verifyAs(ctx, options, guest, genesis, deep)
+		if err != nil {
+			return nil, err
 		}
-		var theirs *Report
-		if theirs, err = verifyAs(ctx, options, guest, genesis, deep); err == nil {
-			for _, fault := range slices.DeleteFunc(theirs.Faults, func(fault string) bool { return slices.Contains(report.Faults, fault) }) {
-				report.fault("with %s/ laid over the rest, %s", guestFolder(guest), fault)
-			}
+		for _, fault := range slices.DeleteFunc(theirs.Faults, func(fault string) bool { return slices.Contains(report.Faults, fault) }) {
+			report.fault("with %s/ laid over the rest, %s", guestFolder(guest), fault)
 		}
 	}
-	return report, err
+	return report, nil
 }
 
 func verifyAs(ctx context.Context, options Options, gateway ledger.Key, genesis *ledger.Genesis, deep bool) (*Report, error) {
 	v := &verifier{Backup: NewBackup(options.Bucket, genesis), Report: Report{ChainID: genesis.ChainID()}, deep: deep, tip: genesis.Tip()}
 	v.archive.config.Lost = options.Lost
-	if _, err := v.SeeAs(ctx, gateway); err != nil {
+	if err := v.SeeAs(ctx, gateway); err != nil {
 		return nil, err
 	}
 	days, err := v.archive.bucket.Limited.List(ctx, v.archive.bucket.places(tableFolder)[0])

@@ -166,6 +166,10 @@ func TestVerifyAndSetAsideSeeWhatAGuestHasWritten(t *testing.T) {
 		require.Empty(t, verify(guest).Faults)
 		require.EqualValues(t, 7*SegmentBlocks-1, verify(guest).Through)
 
+		restored := New(Config{Options: Options{Bucket: in}, Genesis: s.Genesis, Chain: s.Open(vfs.NewMem()), Key: ledgertest.Key("guest"), Alarms: alarm.NewBoard(nil, nil)})
+		require.NoError(t, (&tailWriter{Archive: restored}).relist(t.Context()))
+		require.EqualValues(t, 7*SegmentBlocks-1, restored.Backup().Top(), "a guest that has lost its data helps a restore")
+
 		in.harm(t, in.named(path.Join(guestFolder(guest), span{6, 1}.folder(), "blocks"))[0], gone)
 		require.Contains(t, strings.Join(verify(guest).Faults, ""), "lacks blocks 384 to 447")
 		require.Contains(t, strings.Join(verify(ledger.Key{}).Faults, ""), guestFolder(guest))

@@ -103,6 +103,9 @@ func (s *Syncer) serveBackup(ctx context.Context, from ledger.Key, r request) ([
 const backupHeadsAtOnce = 960
 
 func (s *Syncer) backupHeads(ctx context.Context, r request) (heads signedList) {
+	if first := max(r.height, 1); s.backup.Heads(ctx, chain.Span{First: first, Last: first})[0] == nil { // most requests end here
+		return nil
+	}
 	var bytes int
 	for _, head := range s.backup.Heads(ctx, chain.Span{First: max(r.height, 1), Last: min(r.height+min(r.number, backupHeadsAtOnce)-1, s.backup.Top())}) {
 		if head == nil || head.Height != r.height+uint64(len(heads)) || bytes >= maxHeadsBytes {

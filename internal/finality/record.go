@@ -181,6 +181,31 @@ func save(disk vfs.FS, path string, v codec.Value) error {
 	return nil
 }
 
+// A Dispute is what a stopped tracker that is halted over a rival chain knows of the fork.
+type Dispute struct {
+	Final  uint64          // both chains have the blocks up to here
+	Rivals []ledger.Anchor // of the other chain
+}
+
+// ReadDispute returns nil unless the tracker's folder has an alarm for a rival chain.
+func ReadDispute(disk vfs.FS, dir string) (*Dispute, error) {
+	var r trackerRecord
+	err := load(disk, disk.PathJoin(dir, findingsFile), &r.findings)
+	if err != nil || !slices.ContainsFunc(r.alarms, func(a Alarm) bool { return a.Kind == RivalChain }) {
+		return nil, err
+	}
+	if err := load(disk, disk.PathJoin(dir, finalFile), &r.final); err != nil && !errors.Is(err, errDamaged) {
+		return nil, err
+	}
+	d := &Dispute{Final: r.final.height}
+	for _, rival := range r.rivals {
+		if rival.Verdict == ForksAboveFinal {
+			d.Rivals = append(d.Rivals, rival.Anchor)
+		}
+	}
+	return d, nil
+}
+
 // Acknowledge clears the alarms in a stopped tracker's folder and returns them. The rivals stay as
 // evidence, and do not raise them again. A node whose chain contradicts a valid anchor stays halted.
 func Acknowledge(disk vfs.FS, dir string) ([]Alarm, error) {

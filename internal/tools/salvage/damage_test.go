@@ -15,6 +15,7 @@ import (
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // copyOf returns a copy of a bucket without some objects and folders.
@@ -86,4 +87,19 @@ func TestLinksLeadPastLostHeadsAndNoFlagPassesOverASoundSnapshot(t *testing.T) {
 	survey.Tips = tips(r.survivor(ana, 129), r.survivor(bo, 129))
 	survey.Lost = []string{gateway}
 	survivor.writes(129, survey)
+}
+
+func TestWhatAGuestHasArchivedInACopyCounts(t *testing.T) {
+	r := newRuin(t)
+	whole := r.archivedBy("partner", r.Chain())
+	dir := r.copyOf(whole, "segments/000000000064")
+	own := filepath.Join(dir, "guests", ledger.KeyOf(ledgertest.Key("partner")).String(), "segments", "000000000064")
+	require.NoError(t, os.CopyFS(own, os.DirFS(filepath.Join(whole, "segments", "000000000064"))))
+	require.EqualValues(t, 127, tips(r.keeper(dir, 0))[0].Height)
+
+	survivor, survey := r.survivor(producer, 3), Survey{Lost: []string{ana, bo, gateway}}
+	survivor.buckets = []string{dir}
+	survivor.refuses("blocks up to 129", survey)
+	survey.GiveUpAfter = 127
+	survivor.writes(127, survey)
 }

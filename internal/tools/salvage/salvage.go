@@ -107,7 +107,9 @@ func (d *disk) lastHeight(survey Survey) (uint64, error) {
 		owners = d.settings().Gateways
 	}
 	if survey.GiveUpAfter == 0 && (wanted > last || isUnseen) { // or else no bucket can have more
-		if err := d.checkUnread(all, tips, owners, last); err != nil {
+		if err := d.checkUnread(all, tips, owners, last); err != nil && wanted > last {
+			return 0, fmt.Errorf("%w. That leaves out payments: heads, anchors or votes show blocks up to %d", err, wanted)
+		} else if err != nil {
 			return 0, err
 		}
 	}

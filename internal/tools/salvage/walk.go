@@ -41,22 +41,12 @@ func (b *openBucket) block(ctx context.Context, height uint64, passes func(*ledg
 
 // openBuckets fails for one that was given by its address. The node's own may be lost with the rest, so its tip only says so.
 func (d *disk) openBuckets(ctx context.Context) error {
-	open := func(in bucket.Bucket, address string) (err error) {
-		b := &openBucket{Backup: archive.NewBackup(in, d.Chain.Tip().Genesis), address: address}
-		if address == "" {
-			if _, err := b.SeeAs(ctx, d.Key); err != nil {
-				return err
+	open := func(in bucket.Bucket, address string) error {
+		guests, err := archive.NewBackup(in, d.Chain.Tip().Genesis).Guests(ctx)
+		for _, guest := range append([]ledger.Key{{}}, guests...) {
+			if err == nil {
+				err = d.openAs(ctx, in, address, guest)
 			}
-		}
-		if b.name, err = b.Open(ctx); err != nil {
-			return err
-		}
-		writer, known, err := b.Writer(ctx)
-		if known {
-			b.writer = &writer
-		}
-		if err == nil {
-			d.buckets = append(d.buckets, b)
 		}
 		return err
 	}
@@ -76,6 +66,25 @@ func (d *disk) openBuckets(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// openAs adds a bucket as a guest sees it, whose folder may go on long after the rest has ended. The zero key is no guest.
+func (d *disk) openAs(ctx context.Context, in bucket.Bucket, address string, guest ledger.Key) (err error) {
+	b := &openBucket{Backup: archive.NewBackup(in, d.Chain.Tip().Genesis), address: address}
+	if err := b.SeeAs(ctx, guest); err != nil {
+		return err
+	}
+	if b.name, err = b.Open(ctx); err != nil {
+		return err
+	}
+	writer, known, err := b.Writer(ctx)
+	if known {
+		b.writer = &writer
+	}
+	if err == nil {
+		d.buckets = append(d.buckets, b)
+	}
+	return err
 }
 
 // walk also notes in the tip what the node's own bucket has.
@@ -100,7 +109,8 @@ func (d *disk) walk(ctx context.Context, tips []Tip) error {
 		if b.failure != nil && b.address != "" {
 			return fmt.Errorf("reading the bucket %s: %w", b.address, b.failure)
 		} else if b.address == "" {
-			d.tip.BucketName, d.tip.BucketEnd, d.tip.WentBack, d.tip.BucketUnread = b.name, b.Top()+1, b.Reached() > before, b.failure != nil
+			d.tip.BucketName, d.tip.BucketEnd = b.name, max(d.tip.BucketEnd, b.Top()+1)
+			d.tip.WentBack, d.tip.BucketUnread = d.tip.WentBack || b.Reached() > before, d.tip.BucketUnread || b.failure != nil
 		}
 		if height := d.Chain.Tip().Height; b.Top() > height {
 			d.Log.Warn("a bucket has later blocks than this disk could take; mend the cause if you can, and run this again", "after", height, "bucket_ends", b.Top(),

@@ -1,0 +1,11 @@
+# The loser's keeper fetched the losing chain back from its bucket
+
+**K25. Found by** a model that read the journal of e266838b and wrote none of the code.
+
+**How it showed.** After a rival chain, an operator who skipped `bucket set-aside` started the keeper on no chain. It fetched the loser back, and nodes halted again.
+
+**Cause.** A gateway with no chain cannot tell a loser from a backup.
+
+**Fix.** The next step of the guide, `acknowledge-alarms`, can: the gateway has the alarm for a rival chain, and its chain is gone. It now refuses until the bucket ends at a final block or where `set-aside` left it, or has the rival's block. Setting the blocks aside unasked was rejected, since a gateway on the winning chain may share that bucket. **Still open:** a keeper that never raised the alarm, or whose alarm was cleared or deleted first, leaves no sign.
+
+**Tests.** `TestAKeeperThatGaveItsChainUpStaysHaltedUntilThatIsOutOfItsBucket`.
