@@ -111,6 +111,22 @@ func (c *Currency) BornFrozen(account Key) bool {
 	return c.Closed && account != c.Issuer && account != c.Freezer && account != NetworkAccountOf(account.Currency()) && !account.IsPocket()
 }
 
+// CheckClosedPrices refuses settings that are valid, but under which a dishonest producer could let an account of a closed currency
+// admit itself, by a transfer that costs nothing. A currency that was so before is left alone, so that it holds up no other change.
+// For a genesis, before is nil.
+func (s *Settings) CheckClosedPrices(before *Settings) error {
+	isFree := func(s *Settings, number uint8) bool {
+		c := s.Currencies().Of(number)
+		return c.Closed && c.MinFee == 0 && c.Reserve == 0 && len(s.Openers().Of(number)) == 0
+	}
+	for number, c := range s.Currencies() {
+		if isFree(s, uint8(number)) && (before == nil || !isFree(before, uint8(number))) {
+			return fmt.Errorf("%s is closed, so it needs a least fee or a reserve above 0, or openers; with none, an account could send before it was admitted", c.Code)
+		}
+	}
+	return nil
+}
+
 // A Rise is new supply, which the issuer receives at the end of a switch block, with no transfer.
 type Rise struct {
 	Issuer Key

@@ -92,11 +92,11 @@ func (p *Pool) markTaken(e *entry) {
 // takeByRef picks an entry that is in a lane, or a close that cancels it, unless there is no room.
 func (h *haul) takeByRef(e *entry) {
 	l, t := e.ref.lane, e.transfer()
-	isOversize := h.isOversize(t)
-	if h.full = !isOversize && !h.fits(t, e.holder.owed); h.full {
+	isPassed := h.passesOver(t)
+	if h.full = !isPassed && !h.fits(t, e.holder.owed); h.full {
 		return
 	}
-	if isOversize || h.takeCloseOf(e, e.holder.owed) {
+	if isPassed || h.takeCloseOf(e, e.holder.owed) {
 		h.setAside(e)
 	} else if !h.full {
 		h.markTaken(e)

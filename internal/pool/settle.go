@@ -66,7 +66,7 @@ func (set *pendingSet) settle(block *ledger.Block) {
 		set.yield()
 	}
 	skipped, repriced := block.Height > set.height+1, set.reprice()
-	if skipped || repriced {
+	if skipped || repriced || block.Switch != nil { // any switch may unfreeze a freezer
 		for s := range set.senders.all {
 			touch(s)
 			if repriced {

@@ -121,6 +121,9 @@ func (p *Proposal) checkSettings() error {
 	if err := p.CurrentSettings.CheckSuccessor(p.Settings, p.opening); err != nil {
 		return err
 	}
+	if err := p.Settings.CheckClosedPrices(p.CurrentSettings); err != nil {
+		return err
+	}
 	for _, c := range p.Settings.CurrenciesOn(p.opening) {
 		if slices.Contains(p.CurrentSettings.CurrenciesOn(p.opening), c) && c.MinFee == 0 && c.Reserve == 0 {
 			continue // a genesis may list a free currency that has no money yet
