@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
+	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -307,6 +308,17 @@ func (p *payer) closeUnused(ctx context.Context, d *cancellation, refs []string)
 	return err
 }
 
+// hasNumber reports whether a transfer is a refund's, or that of a payout's row with no ref of its own.
+func (p *payer) hasNumber(t ledger.Transfer) bool {
+	for ref, signed := range p.store.ByRef() {
+		if signed.Ref() == t.Ref() && payout.IsNumbered(ref, t) {
+			return true
+		}
+	}
+	_, isRefund := client.RefundedID(t.Memo())
+	return isRefund
+}
+
 // cancelByID ends the account's transfer or order that has an id. A transfer with a ref may have been signed on any machine.
 func (p *payer) cancelByID(ctx context.Context, d *cancellation, id string) error {
 	signed, err := p.store.Since(0)
@@ -314,7 +326,9 @@ func (p *payer) cancelByID(ctx context.Context, d *cancellation, id string) erro
 		return err
 	}
 	if i := slices.IndexFunc(signed, func(t ledger.Transfer) bool { return t.ID(p.client.Genesis().ChainID()).String() == id }); i >= 0 {
-		d.outcomes, err = p.CancelAll(ctx, signed[i:i+1])
+		if d.outcomes, err = p.CancelAll(ctx, signed[i:i+1]); err == nil && d.outcomes[0].Reason == client.ReasonRefReused && p.hasNumber(signed[i]) {
+			d.unstopped = errors.New("another payment has taken this transfer's number, so the next number may pay it; cancel its payout or refund by name, with --ref")
+		}
 		return err
 	}
 	if orders, err := p.openOrders(ctx, func(note keyring.OrderNote) bool { return note.ID.String() == id }); err != nil {

@@ -50,8 +50,8 @@ func readNamed(account keyring.Account, name string, signed map[string]ledger.Tr
 	listed, origins := keyring.Roster{Refs: roster.Refs}, account.Origins()
 	isRow := func(ref string) bool { return listed.MayHave(ref) || payout.IsNumberedBy(name, ref) }
 	for ref, t := range signed {
-		if isRow(ref) || client.IsRefundNamed(t.Memo(), name) || iso20022.IsOrigin(origins[ref], name) ||
-			string(t.Memo()) == name && ref == (client.Link{To: t.To(), Memo: name}).Ref() {
+		isLink := payout.PaysLink(ref, t)
+		if isLink && string(t.Memo()) == name || !isLink && isRow(ref) || client.IsRefundNamed(t.Memo(), name) || iso20022.IsOrigin(origins[ref], name) {
 			found.signed[ref] = t
 		}
 	}

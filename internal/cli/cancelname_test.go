@@ -273,3 +273,15 @@ func TestCancelDoesNotRejectWhatAnotherNetworkMayHavePaid(t *testing.T) {
 		require.ErrorContains(t, o.run("cancel --ref "+name), "too late")
 	}
 }
+
+func TestARowThatHasOnlyLostItsNumberIsNotCalledCancelled(t *testing.T) {
+	o := newOffice(t)
+	first := os.Getenv("QUILLWAY_HOME")
+	o.strand("ANN,5,\n", "--ref may")
+	id := regexp.MustCompile(`id (\w{64})`).FindStringSubmatch(o.said.String())[1]
+	o.loseRecord()
+	o.strand("ANN,7,\nANN,5,\n", "--ref may")()
+	t.Setenv("QUILLWAY_HOME", first)
+	o.exits(exitUndecided, o.run("cancel "+id))
+	require.ErrorContains(t, o.run("cancel --ref may"), "too late")
+}

@@ -283,3 +283,13 @@ func TestANewExportMustBeNamedAfterARestore(t *testing.T) {
 		require.ErrorContains(t, o.pay("ANN,5,\n", ""), "Say with --ref which payout")
 	}
 }
+
+func TestALinkWhoseBillIsANumberIsNoRowOfAPayout(t *testing.T) {
+	o := newOffice(t)
+	link, err := client.Link{To: ledger.Key{1}, Amount: 5, Memo: "1"}.Text(o.Genesis.ChainID())
+	require.NoError(t, err)
+	require.NoError(t, o.run("send "+link))
+	require.NoError(t, o.pay("ANN,80,\n", ""))
+	require.ErrorContains(t, o.pay("BOB,5,\n", "--ref link"), "kept for the refs of links")
+	o.annHas(85)
+}

@@ -29,7 +29,7 @@ type absentee struct {
 
 func absenteeOf(ref string, t ledger.Transfer) absentee {
 	payout, numbered := payoutOf(ref, t.To())
-	return absentee{t, ref, payout, numbered}
+	return absentee{t, ref, payout, numbered && !PaysLink(ref, t)}
 }
 
 // Compare fails, and names the line, unless each row is either just as it was signed, or surely a payment that never was.

@@ -71,7 +71,7 @@ var ErrUnvouched = errors.New("the signers have not vouched for the account's ne
 // Judge fails unless each row is just as it was signed, or surely a payment that never was. Less knowledge only makes it fail more
 // often: what the chain shows, and the notes do not explain, is put to a person. It returns the doubts that IsChecked has passed.
 func (p *Past) Judge(rows []Row, currency ledger.Currency) ([]Doubt, error) {
-	if err := cmp.Or(p.Compare(rows, currency), p.refuseOtherOrders(rows)); err != nil || p.Book == nil {
+	if err := cmp.Or(p.refuseLinkName(rows), p.Compare(rows, currency), p.refuseOtherOrders(rows)); err != nil || p.Book == nil {
 		return nil, err
 	}
 	fresh := p.newRows(rows)

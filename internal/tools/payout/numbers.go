@@ -3,11 +3,13 @@ package payout
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -37,6 +39,30 @@ func IsRowOf(name, ref string, to ledger.Key) bool {
 	}
 	of, numbered := payoutOf(ref, to)
 	return numbered && of == name
+}
+
+// linkName begins the refs of links, which look like a payout's numbers if a bill's name is a number.
+const linkName = "link"
+
+// PaysLink reports whether a transfer has the ref that a link with its receiver and memo would give it.
+func PaysLink(ref string, t ledger.Transfer) bool {
+	return strings.HasPrefix(ref, linkName) && ref == client.Link{To: t.To(), Memo: string(t.Memo())}.Ref()
+}
+
+// IsNumbered reports whether a transfer's ref is one that some payout has numbered.
+func IsNumbered(ref string, t ledger.Transfer) bool { return absenteeOf(ref, t).numbered }
+
+// refuseLinkName fails if a payout would share its numbers with links. One that an earlier release began may finish.
+func (p *Past) refuseLinkName(rows []Row) error {
+	if p.Name != linkName || !slices.ContainsFunc(rows, func(row Row) bool { return row.numbered }) {
+		return nil
+	}
+	for ref, t := range p.Signed {
+		if IsRowOf(p.Name, ref, t.To()) && !PaysLink(ref, t) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the name %q is kept for the refs of links; give the payout another --ref", linkName)
 }
 
 // IsNumberedBy is IsRowOf for a ref whose receiver is not at hand.
