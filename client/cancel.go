@@ -180,6 +180,9 @@ func (w *Wallet) takeOutcomeOfRef(o *Outcome, ofRef Outcome, closing *order) {
 	w.mu.Unlock()
 	if !ofRef.Paid() {
 		o.Status, o.Reason, o.Rival = ofRef.Status, ofRef.Reason, ofRef.Rival
+		if q.refUser != nil && closesAnother(q.refUser.Transfer, q.memo) {
+			q.settle()
+		}
 	} else if q.settle(); o.Paid() {
 		ofRef.Transfer = o.Transfer
 		*o = ofRef
@@ -219,6 +222,7 @@ func (w *Wallet) orderToClose(t ledger.Transfer, text string, opening once.Check
 	case isExact(t): // an earlier release may have signed for its ref too, and that transfer had these terms
 		o.Naming, o.Clear, o.isClear, o.likeOld = once.Named, once.Checkpoint{}, false, t
 	}
+	o.unwanted = t
 	return o
 }
 

@@ -204,7 +204,11 @@ func (w *legacyWallet) complete(p Payment, nonce uint64) ledger.Payment {
 // expiry is a height, since these rules know no other.
 func (w *legacyWallet) expiry(p Payment, nonce uint64) uint64 {
 	if p.Expires > 0 {
-		byTime := w.lastHeight(Payment{}, uint64((p.Expires-1)/w.settings.BlockInterval(w.client.Genesis()))+1)
+		now := w.chainTimeAt(time.Now())
+		byTime := w.lastHeight(Payment{}, uint64((p.timeFrom(now)-1)/w.settings.BlockInterval(w.client.Genesis()))+1)
+		if !p.EndsAt.IsZero() && !now.Before(p.EndsAt) {
+			byTime = max(w.account.Height, 1) // which no new block has
+		}
 		return min(cmp.Or(w.lastHeight(p, 0), byTime), byTime)
 	} else if !w.mayFreeze() && !p.holds() {
 		return w.lastHeight(p, 0)

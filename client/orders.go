@@ -25,8 +25,9 @@ type order struct {
 	// old is what an earlier release's store has for the ref, and noted what a Journal has.
 	old, noted ledger.Transfer
 	// likeOld is a ref transfer whose text is not known, so that the store cannot be asked for it.
-	likeOld ledger.Transfer
-	earlier ledger.Transfer // what the journal has for its ref from the network before a refounding
+	likeOld  ledger.Transfer
+	earlier  ledger.Transfer // what the journal has for its ref from the network before a refounding
+	unwanted ledger.Transfer // what Cancel was given
 	// publishes says that the order's close is to put on the chain what the old store or the book already says.
 	publishes bool
 
@@ -186,7 +187,7 @@ func (w *Wallet) next(o *order, view once.View) once.Step {
 
 // transferOf returns what to sign for a draft of an order's.
 func (w *Wallet) transferOf(o *order, d once.Draft) ledger.Payment {
-	t := ledger.Payment{To: w.key, Memo: []byte(d.Close)}
+	t := ledger.Payment{To: w.key, Memo: w.closeMemo(o, d.Close)}
 	if p := o.payment; d.Close == "" {
 		t = ledger.Payment{
 			Kind: p.Kind, To: p.To, Amount: p.Amount, Memo: p.Memo, Pocket: p.Pocket, HoldSeconds: p.holdSeconds(), Approval: p.Approval,
@@ -233,7 +234,7 @@ func (w *Wallet) expiryOf(p Payment, orderedAt time.Time, usual time.Duration) (
 	if w.account.Proof == nil { // only a retry of an early payment comes before the first proof
 		return once.Expiry{Height: w.lastHeight(Payment{ValidUntil: p.ValidUntil}, 0)}, p.Expires
 	}
-	if span = p.Expires; p.ValidUntil != 0 || p.ValidFor != 0 {
+	if span = p.timeFrom(w.chainTimeAt(orderedAt)); p.ValidUntil != 0 || p.ValidFor != 0 {
 		expiry.Height = w.lastHeight(p, 0)
 	} else {
 		span = cmp.Or(span, usual)
@@ -242,6 +243,9 @@ func (w *Wallet) expiryOf(p Payment, orderedAt time.Time, usual time.Duration) (
 		return expiry, 0
 	}
 	height, date := ledger.ExpiryAfter(&w.account.Proof.Header, w.settings.BlockInterval(w.client.Genesis()), w.chainTimeAt(orderedAt), span)
+	if !p.EndsAt.IsZero() {
+		date = min(date, uint64(max(p.EndsAt.UnixMilli(), 1)))
+	}
 	return once.Expiry{Height: min(cmp.Or(expiry.Height, height), height), DateMillis: date}, span
 }
 

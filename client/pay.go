@@ -87,7 +87,7 @@ func (a *admission) outcomes(unadmitted error) []Outcome {
 		}
 		q := inquiry{Outcome: outcome, subject: once.Subject{Naming: o.Naming}, evidence: o.Evidence(view), refUser: o.use}
 		if wanted != nil {
-			q.subject.IsUnsigned, q.hasTerms = o.paying == nil, wanted.wasSignedAs
+			q.subject.IsUnsigned, q.hasTerms, q.memo = o.paying == nil, wanted.wasSignedAs, wanted.Memo
 		}
 		if q.settle(); outcome.Status == Rejected {
 			a.Wallet.orders.drop(o, 0)

@@ -116,13 +116,13 @@ func linkNumber(text string) uint64 {
 // Ref is the payer's name for the payment. It leaves out the amount and the expiry, so a bill that is issued again is not paid again.
 func (l Link) Ref() string { return "link/" + l.To.Address() + "/" + l.Memo }
 
-// Payment returns what a wallet sends, which expires with the link. With ErrLinkExpired it returns nothing.
+// Payment returns what a wallet sends, which expires with the link however late it is sent. With ErrLinkExpired it returns nothing.
 func (l Link) Payment() (Payment, error) {
 	p := Payment{Ref: l.Ref(), To: l.To, Amount: l.Amount, Memo: []byte(l.Memo)}
 	if l.Expires.IsZero() {
 		return p, nil
 	} else if left := time.Until(l.Expires); left > 0 {
-		p.Expires = min(left, longestLinkLife)
+		p.Expires, p.EndsAt = min(left, longestLinkLife), l.Expires
 		return p, nil
 	}
 	return Payment{}, ErrLinkExpired

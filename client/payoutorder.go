@@ -23,7 +23,7 @@ var ErrAllPaid = errors.New("every row has been paid already")
 func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.Payout, error) {
 	orders := make([]*order, len(payments))
 	for i, p := range payments {
-		if first := payments[0]; p.Ref == "" || p.kind() != ledger.Pay || p.Fee != first.Fee || p.Expires != first.Expires || p.ValidUntil != first.ValidUntil || p.ValidFor != first.ValidFor {
+		if first := payments[0]; p.Ref == "" || p.kind() != ledger.Pay || p.Fee != first.Fee || p.Expires != first.Expires || !p.EndsAt.Equal(first.EndsAt) || p.ValidUntil != first.ValidUntil || p.ValidFor != first.ValidFor {
 			return nil, fmt.Errorf("payment %d: a payout has plain payments with refs, and one fee and expiry", i+1)
 		}
 		orders[i] = w.newOrder(p.Ref)

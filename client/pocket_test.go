@@ -227,10 +227,16 @@ func TestCheckTradeRefusesALongOptionAndALegThatPaysItsOwnHome(t *testing.T) {
 		for refusal, edit := range map[string]func(a, b *ledger.Payment){
 			"leg 2 pays its own": func(_, b *ledger.Payment) { b.To = b.Pocket.Home },
 			"the rate to move":   func(a, b *ledger.Payment) { a.ValidUntil, b.ValidUntil = a.ValidUntil+6, b.ValidUntil+6 },
-			"expired":            func(a, b *ledger.Payment) { a.ValidUntil, b.ValidUntil = 1, 1 },
+			"no deadline within": func(a, b *ledger.Payment) { a.DeadlineMillis, b.DeadlineMillis = 0, 0 },
+			"wait out an outage": func(a, b *ledger.Payment) {
+				a.DeadlineMillis, b.DeadlineMillis = a.DeadlineMillis+60_000, b.DeadlineMillis+60_000
+			},
+			"expired": func(a, b *ledger.Payment) { a.ValidUntil, b.ValidUntil = 1, 1 },
 		} {
 			a, b := legs[0].Payment(), legs[1].Payment()
-			edit(&a, &b)
+			if edit(&a, &b); !r.hasRefs() && a.ValidUntil == legs[0].ValidUntil() && b.To == legs[1].To() {
+				continue // these rules have no dates
+			}
 			require.ErrorContains(r, r.connect(r.honest).CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0), refusal)
 		}
 	})
@@ -241,7 +247,10 @@ func TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft(t *testing.T)
 		legs, c := r.legs(), r.connect(r.honest)
 		a, b := legs[0].Payment(), legs[1].Payment()
 		a.ValidUntil, b.ValidUntil = a.ValidUntil+3, b.ValidUntil+3
-		a.DeadlineMillis, b.DeadlineMillis = 0, 0 // on paper, three blocks take as long as an exchange has
+		if r.hasRefs() { // on paper, three blocks take as long as an exchange has
+			a.DeadlineMillis += 4000
+			b.DeadlineMillis = a.DeadlineMillis
+		}
 		require.NoError(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0))
 		require.LessOrEqual(r, a.ValidUntil-must(c.Account(r.minute(), ana.Address())).Height, uint64(client.TradeBlocks))
 	})

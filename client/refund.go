@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyport/quillway/client/internal/decision"
+	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -18,9 +21,15 @@ import (
 // whatever a gateway hides. The caller's name for a refund is in its memo:
 //
 //	memo = "refund:" | the payment's id:32 | the first 16 bytes of SHA-256(name)
+//
+// A close of such a ref says which refund it rejects, since the next number would otherwise pay that one after all:
+//
+//	memo = reason | ":" | those 16 bytes, in hex
 const (
 	refundMark      = "refund:"
 	refundNameBytes = 16
+	// mostDraftedRefunds bounds what a wallet remembers of NewRefund.
+	mostDraftedRefunds = 4096
 )
 
 // ErrRefundTooLarge says that less than the amount is left of the payment.
@@ -49,8 +58,12 @@ func hashOfName(name string) []byte {
 // NewRefund returns the payment that gives back some of one that this account has received, or with an amount of 0 all that is left.
 // It goes to the sender, or to the home of the pocket that paid. Pass it to this wallet's Send.
 //
-// The name tells the refunds of one payment apart, and may be empty for one of them. For a name that has been paid it returns that
-// payment again, so both calls can be repeated. If another refund gets in between them, Send returns ErrRefReused, and both should be.
+// The name tells the refunds of one payment apart, and may be empty for one of them. For a name that has been paid or rejected it
+// returns that payment again, so both calls can be repeated. If another refund gets in between them, Send returns ErrRefReused, and
+// both should be.
+//
+// A close that does not say which refund it rejected, such as an earlier release's, may have rejected this one. The error then gives
+// a word to put in the name of each later refund, which shows that the name is newer than the close.
 func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, name string) (Payment, error) {
 	if err := w.needRefs(ctx); err != nil {
 		return Payment{}, err
@@ -64,31 +77,111 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 		return Payment{}, err
 	}
 	refund := Payment{To: payer, Memo: slices.Concat([]byte(refundMark), id[:], hashOfName(name))}
+	var rejected Payment // an earlier release may have paid it all the same, under a later number
+	var nameless ledger.Hash
 	for number, left := 1, receipt.Transfer.Amount(); ; number++ {
-		refund.Ref = fmt.Sprintf("refund/%s/%d", id, number)
+		refund.Ref, refund.Amount = fmt.Sprintf("refund/%s/%d", id, number), cmp.Or(amount, left)
 		earlier, err := w.client.winner(ctx, w.key, ledger.NamedRef(w.key, refund.Ref), decision.ProveAbsent)
 		switch {
 		case err != nil:
 			return Payment{}, err
+		case earlier == nil && rejected.Ref != "":
+			return rejected, nil
 		case earlier == nil && (left == 0 || amount > left):
 			return Payment{}, fmt.Errorf("%w, which is %s", ErrRefundTooLarge, w.format(left))
+		case earlier == nil && nameless != ledger.Hash{} && !strings.Contains(name, nameless.Short()):
+			return Payment{}, fmt.Errorf("the close %s has rejected a refund of this payment, and does not say which, so it may be this one. "+
+				"To pay a new refund, give it a name that has %s in it", nameless, nameless.Short())
 		case earlier == nil:
-			refund.Amount = cmp.Or(amount, left)
+			w.noteRefund(refund)
 			return refund, nil
+		case bytes.Equal(earlier.Transfer.Memo(), refund.Memo) && earlier.Transfer.Amount() != refund.Amount:
+			return Payment{}, fmt.Errorf("%w: a refund of %s; give each refund a name of its own", ErrRefReused, w.format(earlier.Transfer.Amount()))
 		case bytes.Equal(earlier.Transfer.Memo(), refund.Memo):
-			if refund.Amount = earlier.Transfer.Amount(); refund.Amount != cmp.Or(amount, left) {
-				return Payment{}, fmt.Errorf("%w: a refund of %s; give each refund a name of its own", ErrRefReused, w.format(refund.Amount))
-			}
 			return refund, nil
+		case !earlier.Transfer.IsClose():
+			left -= min(left, earlier.Transfer.Amount())
+			continue
 		}
-		if stored, err := w.store.Find(refund.Ref); err != nil {
+		closed, err := w.refundClosedBy(earlier.Transfer, refund.Ref)
+		if err != nil {
 			return Payment{}, err
-		} else if earlier.Transfer.IsClose() && stored != nil && bytes.Equal(stored.Memo(), refund.Memo) {
-			refund.Amount = stored.Amount()
-			return refund, nil
+		} else if closed == "" {
+			nameless = earlier.ID
+		} else if closed == refundNameIn(refund.Memo) && rejected.Ref == "" {
+			rejected = refund
 		}
-		left -= min(left, earlier.Transfer.Amount()) // a close has none
 	}
+}
+
+// refundNameIn returns the hash of a refund's name as a close has it, or nothing for any other memo.
+func refundNameIn(memo []byte) string {
+	if _, isRefund := RefundedID(memo); !isRefund {
+		return ""
+	}
+	return hex.EncodeToString(memo[len(memo)-refundNameBytes:])
+}
+
+// splitClose returns the reason in a close's memo, and the refund that it names, if it names one.
+func splitClose(memo []byte) (reason, refund string) {
+	if reason, refund, _ = strings.Cut(string(memo), ":"); !once.IsReason(reason) || len(refund) != hex.EncodedLen(refundNameBytes) {
+		return string(memo), ""
+	}
+	return reason, refund
+}
+
+// closesAnother reports whether a transfer is the close of another refund than the one with this memo, and so has only taken its number.
+func closesAnother(t ledger.Transfer, memo []byte) bool {
+	if t == nil || !t.IsClose() {
+		return false
+	}
+	_, closed := splitClose(t.Memo())
+	own := refundNameIn(memo)
+	return closed != "" && own != "" && closed != own
+}
+
+// refundClosedBy returns the refund that a close has rejected, by its own word or the store's, or nothing if neither says.
+func (w *Wallet) refundClosedBy(closing ledger.Transfer, ref string) (string, error) {
+	if _, closed := splitClose(closing.Memo()); closed != "" {
+		return closed, nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	stored, err := w.find(ref)
+	if stored == nil {
+		return "", err
+	}
+	return refundNameIn(stored.Memo()), nil
+}
+
+// noteRefund remembers a new refund's name, for a caller that closes it by its ref alone. A ref that two have been given names neither.
+func (w *Wallet) noteRefund(refund Payment) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.refunds == nil || len(w.refunds) >= mostDraftedRefunds {
+		w.refunds = map[string]string{}
+	}
+	name := refundNameIn(refund.Memo)
+	if other, isNoted := w.refunds[refund.Ref]; isNoted && other != name {
+		name = ""
+	}
+	w.refunds[refund.Ref] = name
+}
+
+// closeMemo returns the memo of an order's close. The caller holds w.mu.
+func (w *Wallet) closeMemo(o *order, reason string) []byte {
+	name := w.refunds[o.text]
+	if o.payment != nil {
+		name = refundNameIn(o.payment.Memo)
+	} else if o.unwanted != nil {
+		name = refundNameIn(o.unwanted.Memo())
+	} else if o.noted != nil {
+		name = refundNameIn(o.noted.Memo())
+	}
+	if name == "" || !once.IsReason(reason) {
+		return []byte(reason)
+	}
+	return []byte(reason + ":" + name)
 }
 
 func (w *Wallet) format(amount uint64) string {

@@ -14,7 +14,7 @@ import (
 // A call may be given a ref that the wallet has open, or that its journal has. Each field of the payment then counts so:
 //
 //	Kind, To, Amount, Memo, Approval, Pocket, HoldFor   must be the same, or the call fails with ErrRefReused
-//	Expires, ValidUntil, ValidFor                       the earlier end stands
+//	Expires, EndsAt, ValidUntil, ValidFor               the earlier end stands
 //	Fee                                                 one that is named replaces the order's, within the limit
 //	EvenIfFrozen                                        is each call's own, as is the check that it waives
 

@@ -53,6 +53,8 @@ type Payment struct {
 	// Expires is how long it may take. The wallet then closes its ref, and the outcome is a proof of paid or of never. Below
 	// rule version 4 it is turned into blocks, which an outage stretches.
 	Expires time.Duration
+	// EndsAt cuts Expires short, and needs it. It is signed as the deadline, so no delay and no slow clock carries the payment past it.
+	EndsAt time.Time
 	// ValidUntil is the last height that may include it, or Never. If it is 0, ValidFor counts blocks from now. With none of the three,
 	// the payment lasts for DefaultLifetime if its currency has a freezer, and otherwise for ever.
 	ValidUntil, ValidFor uint64
@@ -77,6 +79,14 @@ type Payment struct {
 }
 
 func (p Payment) kind() ledger.TransferKind { return cmp.Or(p.Kind, ledger.Pay) }
+
+// timeFrom returns how long a payment with Expires may take, if it is ordered at one of the chain's dates.
+func (p Payment) timeFrom(date time.Time) time.Duration {
+	if p.EndsAt.IsZero() {
+		return p.Expires
+	}
+	return max(min(p.Expires, p.EndsAt.Sub(date)), time.Millisecond)
+}
 
 func (p Payment) setsFreeze() bool { return p.Kind.ByFreezer() }
 
@@ -108,6 +118,8 @@ func (p Payment) check(from ledger.Key) error {
 		return errors.New("the payment names no receiver")
 	case p.Amount == 0 && p.kind() == ledger.Pay:
 		return errors.New("the amount must be above 0")
+	case !p.EndsAt.IsZero() && p.Expires == 0:
+		return errors.New("a payment with EndsAt needs Expires, which that cuts short")
 	case p.Expires < 0 || p.Expires > 0 && p.ValidUntil == Never:
 		return errors.New("a payment that expires needs a time above 0, and cannot also be valid for ever")
 	case len(p.Memo) > ledger.MaxMemoBytes:

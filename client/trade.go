@@ -19,6 +19,8 @@ const (
 	TradeBlocks = 15
 	// tradeLagBlocks is how far one party's gateway may be behind the other's. CheckTrade waits for so many blocks.
 	tradeLagBlocks = 5
+	// tradeClockSlack is how far one party's clock may be ahead of the other's.
+	tradeClockSlack = 5 * time.Second
 )
 
 // A Leg is one side of an exchange: what a pocket pays its payee. The pocket pays the least fee too.
@@ -66,7 +68,7 @@ func (c *Client) NewTrade(ctx context.Context, first, second Leg, blocks uint64)
 }
 
 // CheckTrade refuses the tricks that a reader of an exchange could miss: a leg that pays its own home, and an expiry
-// beyond so many blocks, or with 0 beyond TradeLife. Whether the amounts and the payees are those agreed is for you to check.
+// beyond so many blocks, or with 0 beyond TradeLife, by its height or its date. Whether the amounts and the payees are those agreed is for you to check.
 func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uint64) error {
 	if trade.ChainID() != c.Genesis().ChainID() {
 		return fmt.Errorf("the exchange is for another chain, %s", trade.ChainID().Short())
@@ -95,8 +97,24 @@ func (c *Client) CheckTrade(ctx context.Context, trade *ledger.Trade, blocks uin
 		return fmt.Errorf("the exchange expired at %s", time.UnixMilli(int64(legs[0].DeadlineMillis())).UTC().Format(ledger.TimeLayout))
 	case end-now.Height > most:
 		return fmt.Errorf("the exchange is valid for %d more blocks, and not at most %d; whoever signs last could wait so long for the rate to move", end-now.Height, most)
+	case blocks == 0:
+		return c.checkTradeDeadline(ctx, legs[0], &now.Proof.Header)
 	}
 	return nil
+}
+
+// checkTradeDeadline refuses an exchange that only a height ends, where the rules have dates. An outage would stretch it.
+func (c *Client) checkTradeDeadline(ctx context.Context, leg ledger.Transfer, recent *ledger.Header) error {
+	settings, err := c.Settings(ctx)
+	if err != nil || !settings.Has(ledger.RefTransfers) {
+		return err
+	}
+	life, err := c.tradeLife(ctx)
+	latest := max(time.Now().UnixMilli(), int64(recent.TimeMillis)) + (life + tradeClockSlack).Milliseconds()
+	if deadline := leg.DeadlineMillis(); err == nil && (deadline == 0 || deadline > uint64(latest)) {
+		return fmt.Errorf("the exchange has no deadline within %s; whoever signs last could wait out an outage for the rate to move", life)
+	}
+	return err
 }
 
 // tradeBlocks returns an exchange's life in blocks, given the caller's choice or 0.

@@ -18,6 +18,7 @@ type inquiry struct {
 	*Outcome
 	subject  once.Subject
 	hasTerms func(ledger.Transfer) bool
+	memo     []byte // the payment's
 	// evidence leaves the two users to settle, which compares them with the payment.
 	evidence           once.Evidence
 	refUser, nonceUser *use
@@ -34,7 +35,7 @@ func inquiryInto(o *Outcome) *inquiry {
 	} else if t.HasRef() {
 		subject.Naming = once.Unnamed
 	}
-	return &inquiry{Outcome: o, subject: subject, hasTerms: func(other ledger.Transfer) bool { return haveSameTerms(other, t) }}
+	return &inquiry{Outcome: o, subject: subject, memo: t.Memo(), hasTerms: func(other ledger.Transfer) bool { return haveSameTerms(other, t) }}
 }
 
 // undecided returns those of some inquiries that more evidence could decide, and that pass a test.
@@ -57,6 +58,7 @@ func (q *inquiry) settle() {
 	if user != nil {
 		e.RefUser = new(user.judgedBy(q.hasTerms))
 		e.RefUser.IsItself = user.ID == q.ID
+		e.RefUser.IsClose = e.RefUser.IsClose && !closesAnother(user.Transfer, q.memo)
 	} else if user = q.nonceUser; user != nil {
 		t := user.Transfer
 		e.NonceUser = &once.Use{
@@ -106,7 +108,8 @@ func (u use) judgedBy(hasTerms func(ledger.Transfer) bool) once.Use {
 	if u.Transfer == nil {
 		return once.Use{SameTerms: hasTerms == nil, IsUnseen: hasTerms != nil}
 	}
-	return once.Use{SameTerms: hasTerms == nil || hasTerms(u.Transfer), IsClose: u.Transfer.IsClose(), Memo: string(u.Transfer.Memo())}
+	reason, _ := splitClose(u.Transfer.Memo())
+	return once.Use{SameTerms: hasTerms == nil || hasTerms(u.Transfer), IsClose: u.Transfer.IsClose(), Memo: reason}
 }
 
 // haveSameTerms compares what a ref stands for. The rest may change each time that its transfer is signed.

@@ -185,19 +185,3 @@ func (p *payer) refuseNotedCancel(name string) error {
 	}
 	return err
 }
-
-// refuseClosedName fails if a name is closed, and the ref of a new payment under it is not used yet.
-func (p *payer) refuseClosedName(ctx context.Context, name, ref string) error {
-	if signed, _ := p.store.Find(ref); signed != nil {
-		return nil // to cancel the name was to close this ref too
-	}
-	book, err := p.vouchedBook(ctx)
-	if err != nil {
-		return err
-	} else if _, isUsed := book.refs().Use(ref); isUsed {
-		return nil
-	} else if closed, isClosed := book.refs().CloseOf(name); isClosed {
-		return fmt.Errorf("the name %q was cancelled on %s, so nothing more is paid under it. Nothing was sent. To pay anew, give a new --ref", name, formatTime(closed.Time))
-	}
-	return p.refuseNotedCancel(name)
-}

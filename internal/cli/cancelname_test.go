@@ -285,3 +285,24 @@ func TestARowThatHasOnlyLostItsNumberIsNotCalledCancelled(t *testing.T) {
 	o.exits(exitUndecided, o.run("cancel "+id))
 	require.ErrorContains(t, o.run("cancel --ref may"), "too late")
 }
+
+func TestARefundThatLosesItsNumberTakesTheNext(t *testing.T) {
+	o := newOffice(t)
+	refund, first := "refund "+o.deposit(50)+" 5 --ref ", os.Getenv("QUILLWAY_HOME")
+	overtake := sync.OnceFunc(o.lose(func(lossy *office) error { return lossy.run(refund + "cup") }))
+	o.loseRecord()
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if isPost(request) {
+			overtake()
+		}
+		o.ServeHTTP(w, request)
+	}))
+	defer gateway.Close()
+	require.NoError(t, o.through(t.Context(), gateway).run(refund+"saucer"))
+	for range 2 {
+		require.NoError(t, o.run(refund+"cup"))
+		require.NoError(t, o.run(refund+"saucer"))
+		t.Setenv("QUILLWAY_HOME", first)
+	}
+	require.Len(t, o.Sent(ledger.KeyOf(ledger.DevKey(0))), 2)
+}

@@ -127,7 +127,7 @@ func listRows(cmd *cobra.Command, order orderFile, known currencies) error {
 	lines := [][]string{{"to", "amount", "memo"}}
 	for _, row := range payout.Rows() {
 		memo := strconv.QuoteToGraphic(string(row.Memo))
-		if plain := string(row.Memo); memo[1:len(memo)-1] == plain && strings.IndexAny(plain, "=+-@") != 0 {
+		if plain := string(row.Memo); memo[1:len(memo)-1] == plain && strings.IndexAny(plain, "=+-@") != 0 && !strings.Contains(plain, ";") {
 			memo = plain
 		}
 		lines = append(lines, []string{row.To.Address(), currency.format(row.Amount), memo})

@@ -137,8 +137,8 @@ func newRepayCommand() *cobra.Command {
 it pays all that is left. The refunds of one payment never add up to more than it,
 whichever machines make them. Each has the payment's id in its memo.
 
-Running the command again pays nothing more. So give each further refund of one
-payment a --ref of its own.
+Running the command again pays nothing more, even if it was rejected. So give each
+further refund of one payment a --ref of its own.
 
 ` + exitHelp,
 		Example: "  quillway refund 9f2c... --from shop\n  quillway refund 9f2c... 3.00USD --from shop --ref broken-cup",
@@ -148,21 +148,7 @@ payment a --ref of its own.
 			if err := id.UnmarshalText([]byte(args[0])); err != nil {
 				return fmt.Errorf("give the whole id of the transfer: %w", err)
 			}
-			return f.sendMade(ctx, cmd, c, 0, func(p *payer) (client.Payment, error) {
-				var amount uint64
-				var err error
-				if len(args) > 1 {
-					amount, err = p.amounts.Parse(args[1])
-				}
-				if err := cmp.Or(err, p.unproven); err != nil {
-					return client.Payment{}, err
-				}
-				refund, err := p.NewRefund(ctx, id, amount, f.ref)
-				if err == nil && f.ref != "" {
-					err = p.refuseClosedName(ctx, f.ref, refund.Ref)
-				}
-				return refund, err
-			})
+			return f.refund(ctx, cmd, c, id, args[1:])
 		}),
 	}
 	f.bindPayer(command, defaultKey, "the `account` that was paid, such as shop or shop@MXN")
@@ -179,4 +165,50 @@ payment a --ref of its own.
 		return nil
 	})
 	return command
+}
+
+// refund takes an amount, or none. A refund whose number goes to another machine's takes the next.
+func (f *sendFlags) refund(ctx context.Context, cmd *cobra.Command, c *client.Client, id ledger.Hash, amounts []string) error {
+	name, tried := f.ref, ""
+	var lost error
+	for {
+		isOver := false
+		err := f.sendMade(ctx, cmd, c, 0, func(p *payer) (client.Payment, error) {
+			refund, err := p.draftRefund(ctx, id, amounts, name)
+			if isOver = err != nil || refund.Ref == tried; isOver {
+				return refund, cmp.Or(err, lost)
+			}
+			tried = refund.Ref
+			return refund, nil
+		})
+		if lost = err; isOver || !errors.Is(err, client.ErrRefReused) {
+			return err
+		}
+	}
+}
+
+func (p *payer) draftRefund(ctx context.Context, id ledger.Hash, amounts []string, name string) (refund client.Payment, err error) {
+	var amount uint64
+	if len(amounts) > 0 {
+		amount, err = p.amounts.Parse(amounts[0])
+	}
+	if err := cmp.Or(err, p.unproven); err != nil {
+		return refund, err
+	} else if refund, err = p.NewRefund(ctx, id, amount, name); err != nil {
+		return refund, err
+	}
+	signed, _ := p.store.Find(refund.Ref) // it never fails
+	if signed != nil && client.IsRefundNamed(signed.Memo(), name) || signed == nil && name == "" {
+		return refund, nil // to cancel its name here was to close this ref too
+	}
+	book, err := p.vouchedBook(ctx)
+	if _, isUsed := book.refs().Use(refund.Ref); isUsed {
+		if signed != nil { // which has lost this number
+			p.guarded.overruled = map[string]ledger.Transfer{refund.Ref: nil}
+		}
+		return refund, nil
+	} else if closed, isClosed := book.refs().CloseOf(name); isClosed && name != "" {
+		return refund, fmt.Errorf("the name %q was cancelled on %s, so nothing more is paid under it. Nothing was sent. To pay anew, give a new --ref", name, formatTime(closed.Time))
+	}
+	return refund, cmp.Or(err, p.refuseNotedCancel(name))
 }

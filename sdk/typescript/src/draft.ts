@@ -147,6 +147,12 @@ export interface TradeOptions extends Deadline {
   blocks?: number;
 }
 
+/** How far one party's clock may be ahead of the other's. */
+const TRADE_CLOCK_SLACK_MS = 5000;
+
+const tradeLifeMs = (...pace: Parameters<typeof intervalOf>) =>
+  Math.max(TRADE_LIFE_MS, TRADE_BLOCKS * intervalOf(...pace));
+
 async function blocksOf(
   prover: Prover,
   pocket: string,
@@ -167,7 +173,7 @@ export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: Trad
   demand(pocket, "each leg of an exchange needs a pocket");
   prover.gateways.passes?.knowPocket(pocket);
   const { settings } = await prover.accountAndSettings(pocket.address, genesis.settings, "absent", signal);
-  const expiresMs = Math.max(TRADE_LIFE_MS, TRADE_BLOCKS * intervalOf(settings, genesis));
+  const expiresMs = tradeLifeMs(settings, genesis);
   const takes = await Promise.all(legs.map((leg) => draftOrder(prover, { ...leg, kind: "take", expiresMs }, signal)));
   const blocks = await blocksOf(prover, takes[0]!.from, options, signal);
   // It counts from a proven height and not by the clock, so that an old proof can only shorten it.
@@ -203,5 +209,14 @@ export async function checkTrade(prover: Prover, trade: Trade, options: TradeOpt
   demand(
     validUntil - height <= most,
     `the exchange is valid for ${validUntil - height} more blocks, and not at most ${most}; whoever signs last could wait so long for the rate to move`,
+  );
+  if (options.blocks !== undefined) return;
+  // Where the rules have dates, a height alone will not do, since an outage would stretch it.
+  const { settings } = await prover.accountAndSettings(from, prover.genesis.settings, "absent", signal);
+  const lifeMs = tradeLifeMs(settings, prover.genesis);
+  const latestMs = Math.max(Date.now(), header.timeMs) + lifeMs + TRADE_CLOCK_SLACK_MS;
+  demand(
+    !hasRefs(settings) || (deadlineMs > 0 && deadlineMs <= latestMs),
+    `the exchange has no deadline within ${lifeMs / 1000} s; whoever signs last could wait out an outage for the rate to move`,
   );
 }

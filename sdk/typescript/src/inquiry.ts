@@ -4,6 +4,7 @@ import { type Doubt, type Evidence, judge, type Subject } from "./once/verdict.j
 import { confirm, FENCED, mayHideRef, type Outcome } from "./outcome.js";
 import { endOf, KEYS_CHANGED, type SenderProof } from "./presentkeys.js";
 import { isNamed } from "./ref.js";
+import { closesAnother } from "./refundmemo.js";
 import { isFencedOff, type Transfer } from "./transfer.js";
 import { judgedBy, type Use } from "./use.js";
 
@@ -12,6 +13,8 @@ export interface Inquiry<O extends Partial<Outcome> = Outcome> {
   subject: Subject;
   /** With none, any terms will do. */
   hasTerms?: (t: Transfer) => boolean;
+  /** The payment's. */
+  memo?: Uint8Array | string;
   /** It leaves the two users to `settle`, which compares them with the payment. */
   evidence: Evidence;
   refUser?: Use;
@@ -37,6 +40,7 @@ export function inquiryInto(outcome: Outcome, sender?: SenderProof): Inquiry {
   return {
     outcome,
     subject: { naming, isTagged: isFencedOff(t), mayHideRef: mayHideRef.has(outcome), isClose: t.isClose },
+    memo: t.memo,
     hasTerms: (other) => other.hasTermsOf(t),
     evidence: evidence ?? {},
   };
@@ -52,12 +56,17 @@ const DOUBTS: Record<Doubt, (userId?: string) => string> = {
 };
 
 /** Gives the outcome the verdict on what has been gathered so far. */
-export function settle({ outcome, subject, hasTerms, evidence, refUser, nonceUser }: Inquiry<Partial<Outcome>>): void {
+export function settle(inquiry: Inquiry<Partial<Outcome>>): void {
+  const { outcome, subject, hasTerms, memo, evidence, refUser, nonceUser } = inquiry;
   const user = refUser ?? nonceUser;
   const isItself = user?.id === outcome.id;
   const verdict = judge(subject, {
     ...evidence,
-    refUser: refUser && { ...judgedBy(refUser, hasTerms), isItself },
+    refUser: refUser && {
+      ...judgedBy(refUser, hasTerms),
+      isItself,
+      ...(closesAnother(refUser.transfer, memo) && { isClose: false }),
+    },
     nonceUser: nonceUser && { ...compared(nonceUser, outcome.transfer!), isItself },
   });
   if (verdict.do === "paid") confirmBy(outcome, user!);

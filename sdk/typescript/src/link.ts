@@ -99,13 +99,13 @@ export class Link implements LinkTerms {
     return `link/${this.to}/${this.memo}`;
   }
 
-  /** What a wallet sends, which expires with the link. */
+  /** What a wallet sends, which expires with the link however late it is sent. */
   payment(): Payment {
     const { ref, to, amount, memo, expires } = this;
     if (!expires) return { ref, to, amount, memo };
     const leftMs = Number(expires) - Date.now();
     if (leftMs <= 0) throw new LinkExpiredError();
-    return { ref, to, amount, memo, expiresMs: Math.min(leftMs, LONGEST_LIFE_MS) };
+    return { ref, to, amount, memo, expiresMs: Math.min(leftMs, LONGEST_LIFE_MS), endsAtMs: Number(expires) };
   }
 }
 

@@ -49,6 +49,11 @@ export interface Payment extends Terms {
    * Below rule version 4 this is turned into blocks, which an outage stretches.
    */
   expiresMs?: number;
+  /**
+   * A date, in Unix milliseconds, that cuts `expiresMs` short and needs it. It is signed as the deadline, so no delay and no
+   * slow clock carries the payment past it.
+   */
+  endsAtMs?: number;
 }
 
 /**
@@ -68,7 +73,7 @@ export interface Rekey extends Omit<Payment, "to" | "amount"> {
   amount?: bigint;
 }
 
-const PAYMENT_FIELDS = ["ref", "expiresMs", ...TERMS_FIELDS];
+const PAYMENT_FIELDS = ["ref", "expiresMs", "endsAtMs", ...TERMS_FIELDS];
 
 /** Returns a copy, since a caller may fill its object anew while the call is under way. */
 export function addressed(payment: Payment | Hold | Rekey): Payment {
@@ -85,6 +90,7 @@ export function addressed(payment: Payment | Hold | Rekey): Payment {
     memo,
     validUntil,
     expiresMs,
+    endsAtMs,
     holdSeconds,
     evenIfFrozen,
   } = payment as Payment;
@@ -105,6 +111,7 @@ export function addressed(payment: Payment | Hold | Rekey): Payment {
     memo: copyMemo(memo),
     validUntil,
     expiresMs,
+    endsAtMs,
     holdSeconds,
     evenIfFrozen,
   } satisfies Record<keyof Payment, unknown>;

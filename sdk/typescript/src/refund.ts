@@ -4,15 +4,18 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 
-import { concat, demand, equal, fromHex, toHex, utf8 } from "./codec.js";
+import { concat, demand, equal, fromHex, utf8 } from "./codec.js";
+import type { Payer } from "./payer.js";
 import { type Payment, RefReusedError } from "./payment.js";
-import type { Prover } from "./prover.js";
 import { namedRef } from "./ref.js";
+import { MARK, NAME_BYTES, refundNameIn, splitClose } from "./refundmemo.js";
 import type { Transfer } from "./transfer.js";
 import { winnerOf } from "./use.js";
 
-const MARK = utf8("refund:");
-const NAME_BYTES = 16;
+export { refundedId } from "./refundmemo.js";
+
+/** It bounds what a wallet remembers of `newRefund`. */
+const MOST_DRAFTED = 4096;
 
 export interface RefundTerms {
   /** By default all that is left. */
@@ -29,12 +32,6 @@ export class RefundTooLargeError extends Error {
   }
 }
 
-/** The payment that a memo says it refunds. Anyone can write a memo, so check that the money is from that payment's receiver. */
-export const refundedId = (memo: Uint8Array): string | undefined =>
-  memo.length === MARK.length + 32 + NAME_BYTES && equal(memo.subarray(0, MARK.length), MARK)
-    ? toHex(memo.subarray(MARK.length, -NAME_BYTES))
-    : undefined;
-
 /** Whose money a deposit was. */
 function payerOf(t: Transfer, receiver: string): string {
   demand(t.to === receiver, `that transfer is to ${t.to}, and only that account can refund it`);
@@ -46,9 +43,16 @@ function payerOf(t: Transfer, receiver: string): string {
   return t.pocket!.home;
 }
 
+/** Remembers a new refund's name, for a caller that closes it by its ref alone. A ref that two have been given names neither. */
+function remember(drafted: Map<string, string | undefined>, { ref, memo }: Payment): void {
+  if (drafted.size >= MOST_DRAFTED) drafted.clear();
+  const name = refundNameIn(memo);
+  drafted.set(ref!, drafted.has(ref!) && drafted.get(ref!) !== name ? undefined : name);
+}
+
 export async function newRefund(
-  prover: Prover,
-  from: string,
+  { prover, store, address: from }: Payer,
+  drafted: Map<string, string | undefined>,
   id: string,
   { amount, name = "" }: RefundTerms,
   signal: AbortSignal,
@@ -56,15 +60,31 @@ export async function newRefund(
   demand(amount === undefined || (typeof amount === "bigint" && amount > 0n), "the amount must be a bigint above 0");
   const { transfer } = await prover.receipt(id, {}, signal);
   const [to, memo] = [payerOf(transfer, from), concat(MARK, fromHex(id), sha256(utf8(name)).subarray(0, NAME_BYTES))];
+  let rejected: Payment | undefined; // an earlier release may have paid it all the same, under a later number
+  let nameless: string | undefined;
   for (let [number, left] = [1, transfer.amount]; ; number++) {
     const refund = { ref: `refund/${id}/${number}`, to, amount: amount ?? left, memo };
-    const earlier = (await winnerOf(prover, from, namedRef(from, refund.ref), "absent", signal))?.transfer;
-    if (!earlier && (left === 0n || refund.amount > left)) throw new RefundTooLargeError(left);
-    if (!earlier) return refund;
+    const winner = await winnerOf(prover, from, namedRef(from, refund.ref), "absent", signal);
+    if (!winner) {
+      if (rejected) return rejected;
+      if (left === 0n || refund.amount > left) throw new RefundTooLargeError(left);
+      const word = nameless?.slice(0, 8) ?? "";
+      demand(
+        name.includes(word),
+        `the close ${nameless} has rejected a refund of this payment, and does not say which, so it may be this one. To pay a new refund, give it a name that has ${word} in it`,
+      );
+      remember(drafted, refund);
+      return refund;
+    }
+    const earlier = winner.transfer;
     if (equal(earlier.memo, memo)) {
       if (earlier.amount === refund.amount) return refund;
       throw new RefReusedError(`that name is of a refund of ${earlier.amount}; give each refund a name of its own`);
     }
-    left -= earlier.amount < left ? earlier.amount : left; // a close has none
+    left -= earlier.amount < left ? earlier.amount : left;
+    if (!earlier.isClose) continue;
+    const closed = splitClose(earlier).refund ?? refundNameIn((await store.find(refund.ref))?.memo);
+    if (!closed) nameless = winner.id;
+    else if (closed === refundNameIn(memo)) rejected ??= refund;
   }
 }

@@ -150,10 +150,17 @@ export interface Ending {
    * How many milliseconds it may take. Below rule version 4 this is turned into blocks, which an outage stretches.
    */
   expiresMs?: number;
+  /** A date that cuts `expiresMs` short. */
+  endsAtMs?: number;
   validUntil?: number | bigint;
 }
 
-export function checkEnding({ expiresMs, validUntil }: Ending, Refusal: new (message: string) => Error): void {
+export function checkEnding(
+  { expiresMs, endsAtMs, validUntil }: Ending,
+  Refusal: new (message: string) => Error,
+): void {
+  if (endsAtMs !== undefined && !(Number.isSafeInteger(endsAtMs) && endsAtMs > 0 && expiresMs !== undefined))
+    throw new Refusal("endsAtMs is a date in Unix milliseconds, and needs expiresMs, which it cuts short");
   if (expiresMs === undefined) return;
   if (!(Number.isFinite(expiresMs) && expiresMs > 0 && expiresMs <= MAX_EXPIRES_MS))
     throw new Refusal("expiresMs is a number of milliseconds from now, above 0 and at most ten years, and not a date");
@@ -161,9 +168,11 @@ export function checkEnding({ expiresMs, validUntil }: Ending, Refusal: new (mes
     throw new Refusal("with expiresMs it cannot also be valid for ever, as a validUntil of 0 says");
 }
 
-/** The time that an ending gives, or 0 for none. */
-export const spanOf = ({ expiresMs, validUntil }: Ending, usualMs: number) =>
-  expiresMs ?? (validUntil === undefined ? usualMs : 0);
+/** The time that an ending gives from a date, or 0 for none. */
+export function spanOf({ expiresMs, endsAtMs, validUntil }: Ending, usualMs: number, nowMs = Date.now()): number {
+  if (endsAtMs !== undefined) return Math.max(Math.min(expiresMs!, endsAtMs - nowMs), 1);
+  return expiresMs ?? (validUntil === undefined ? usualMs : 0);
+}
 
 const earlierOf = (chosen: Ending["validUntil"], height: number) => (chosen && chosen < height ? chosen : height);
 
@@ -179,18 +188,22 @@ export interface Start {
  * proof may be old, and a transfer must not be born expired.
  */
 export function lastHeightOf(ending: Ending, usualMs: number, { header, intervalMs, nowMs }: Start) {
-  const spanMs = spanOf(ending, usualMs);
+  const spanMs = spanOf(ending, usualMs, nowMs);
   if (spanMs === 0) return ending.validUntil ?? 0;
+  if (nowMs >= (ending.endsAtMs ?? Infinity)) return Math.max(header.height, 1); // which no new block has
   const [ageMs, roundingUp] = [Math.max(nowMs - header.timeMs, 0), ending.expiresMs ? intervalMs - 1 : 0];
   return earlierOf(ending.validUntil, header.height + Math.floor((ageMs + spanMs + roundingUp) / intervalMs));
 }
 
 /** The expiry for an ending, under rules with deadlines. */
 export function expiryOf(ending: Ending, usualMs: number, { header, intervalMs, nowMs }: Start): Expiry {
-  const spanMs = spanOf(ending, usualMs);
+  const spanMs = spanOf(ending, usualMs, nowMs);
   if (spanMs === 0) return { ...NEVER, validUntil: ending.validUntil ?? 0 };
   const { validUntil, deadlineMs } = expiryAfter(header, intervalMs, nowMs, spanMs);
-  return { validUntil: earlierOf(ending.validUntil, validUntil), deadlineMs };
+  return {
+    validUntil: earlierOf(ending.validUntil, validUntil),
+    deadlineMs: Math.min(deadlineMs, ending.endsAtMs ?? Infinity),
+  };
 }
 
 /** The payment would wait behind one whose fee has become too low, and may not be raised. */

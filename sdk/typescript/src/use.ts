@@ -9,6 +9,7 @@ import { parseAddress } from "./keys.js";
 import { PAID_EARLIER } from "./once/order.js";
 import type * as once from "./once/verdict.js";
 import { accountPath, type Prover } from "./prover.js";
+import { splitClose } from "./refundmemo.js";
 import { closeMemo, entryOf } from "./span.js";
 import type { Transfer } from "./transfer.js";
 import type { Receipt } from "./verifier.js";
@@ -53,5 +54,5 @@ export async function behindClose(prover: Prover, use: Use, signal: AbortSignal)
 /** Gives the use of a ref the form that the rules take, given whether a transfer has the payment's terms. With no such test any will do. */
 export function judgedBy({ transfer: t }: Use, hasTerms?: (t: Transfer) => boolean): once.Use {
   if (!t) return { sameTerms: !hasTerms, isUnseen: !!hasTerms };
-  return { sameTerms: !t.isClose && (hasTerms?.(t) ?? true), isClose: t.isClose, memo: closeMemo(t) };
+  return { sameTerms: !t.isClose && (hasTerms?.(t) ?? true), isClose: t.isClose, memo: splitClose(t).reason };
 }

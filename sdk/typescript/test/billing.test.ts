@@ -8,6 +8,7 @@ import {
   InvalidError,
   Link,
   LinkExpiredError,
+  type Payment,
   Pocket,
   Policy,
   PrivateKey,
@@ -58,6 +59,36 @@ describe("a shop", { timeout: 3 * PATIENCE_MS }, () => {
     assert.deepEqual([report.error, report.sameTransfer, report.balance], [undefined, true, "250"]);
     await quillway("send", link, "--from", "dev:9");
     assert.equal((await devnet.connect().account(to, patiently)).balance, 250n);
+  });
+
+  it("signs a link's own end, however late its payment is sent", async () => {
+    const expires = new Date(Date.now() + 600_000);
+    const link = new Link({ to: PrivateKey.dev(43).address, amount: 5n, memo: "seat 14", expires });
+    const wallet = devnet.connect().wallet(PrivateKey.dev(42));
+    const { transfer } = await wallet.send({ ...link.payment(), expiresMs: 3_600_000 }, patiently);
+    assert.equal(transfer.deadlineMs, Number(link.expires));
+    const late = { ...link.payment(), ref: "late", endsAtMs: Date.now() - 60_000 };
+    assert.equal((await wallet.send(late, patiently)).reason, "expired");
+  });
+
+  it("keeps a rejected refund rejected, in Go too, and rejects no other with it", async () => {
+    const [client, owner] = [devnet.connect(), PrivateKey.dev(45)];
+    const { id } = await client.wallet(PrivateKey.dev(44)).send({ to: owner.address, amount: 900n }, patiently);
+    const draft = (name: string) => client.wallet(owner).newRefund(id, { amount: 100n, name, ...patiently });
+    const send = (refund: Payment) => client.wallet(owner).send(refund, patiently);
+    const overtaken = await draft("saucer");
+    assert.equal((await send({ ...(await draft("cup")), validUntil: 1 })).reason, "expired");
+    await assert.rejects(send(overtaken), RefReusedError);
+    assert.ok(reached((await send(await draft("saucer"))).status));
+    assert.equal((await send(await draft("cup"))).reason, "expired");
+    await assert.rejects(quillway("refund", id, "1.00", "--from", "dev:45", "--ref", "cup"), { code: 3 });
+
+    const shop = client.wallet(owner);
+    await shop.closeRefs("cancelled", [(await shop.newRefund(id, { name: "pot", ...patiently })).ref!], patiently);
+    assert.equal((await send(await draft("pot"))).reason, "cancelled");
+    const [nameless] = await client.wallet(owner).closeRefs("cancelled", [(await draft("lid")).ref!], patiently);
+    await assert.rejects(draft("lid"), /does not say which/);
+    assert.ok(reached((await send(await draft(`lid ${nameless!.rival!.slice(0, 8)}`))).status));
   });
 
   it("refunds a pocket's home, and no more than it took, even after Go has refunded some", async () => {

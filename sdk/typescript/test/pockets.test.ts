@@ -122,6 +122,12 @@ describe("pockets", { timeout: 3 * PATIENCE_MS }, () => {
     const trade = await quote();
     await client.checkTrade(trade, slowly);
     await assert.rejects(client.checkTrade(trade), /for the rate to move/);
+    const brief = await client.trade(
+      { pocket: dollars.pocket, amount: 1n },
+      { pocket: pesos.pocket, amount: 1n },
+      { ...slowly, blocks: 15 },
+    );
+    await assert.rejects(client.checkTrade(brief), /no deadline within/);
     const [first, second] = trade.legs.map((leg) => ({ ...leg, to: leg.to, pocket: leg.pocket! }));
     const trick = Trade.create(trade.chainId, first!, { ...second!, to: pesos.pocket.home });
     await assert.rejects(client.checkTrade(trick, slowly), /leg 2 pays its own/);

@@ -193,7 +193,7 @@ export function closeAt({ clock }: Payer, payment: Payment, usualMs: number, beg
  * Has an open order heed a later call's. Its payment's fields count so:
  *
  * - `kind`, `to`, `amount`, `memo`, `approval`, `pocket` and `holdSeconds` must be the same, or the call throws;
- * - of `expiresMs` and `validUntil`, the earlier end stands;
+ * - of `expiresMs`, `endsAtMs` and `validUntil`, the earlier end stands;
  * - a `fee` that is named replaces the order's, within the limit;
  * - `evenIfFrozen` is each call's own, as is the check that it waives.
  */

@@ -8,6 +8,7 @@ import { FENCED, isOpen, mayHideRef, type Outcome, pendingOf, reached } from "..
 import { spenderOf } from "../owner.js";
 import type { LastProven, Payer } from "../payer.js";
 import { hashedRef, isNamed, namedRef } from "../ref.js";
+import { closesAnother } from "../refundmemo.js";
 import { checkpointOf, claimOf, predatesRefs } from "../span.js";
 import { isFencedOff, type Transfer } from "../transfer.js";
 import type { Engine } from "./engine.js";
@@ -65,7 +66,7 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
     texts[i] ? engine.orders.create(texts[i]) : orderOf(payer, transfers[i]!, opening, account);
   await closeRefsOf(
     engine,
-    places.map((i) => [outcomes[i]!, () => orderFor(i)]),
+    places.map((i) => [outcomes[i]!, () => Object.assign(orderFor(i), { unwanted: transfers[i] })]),
     signal,
   );
   await endRefless(engine, refless, signal);
@@ -116,6 +117,7 @@ function closeHeirs(engine: Engine, outcomes: Outcome[], signal: AbortSignal): P
 function takeOutcomeOfRef(outcome: Outcome, { transfer: _, id: _id, ...fate }: RefOutcome, { use }: OpenOrder): void {
   if (reached(fate.status)) settle({ ...inquiryInto(outcome), refUser: use });
   if (reached(fate.status) === reached(outcome.status)) Object.assign(outcome, fate);
+  if (closesAnother(use?.transfer, outcome.transfer.memo)) settle({ ...inquiryInto(outcome), refUser: use });
 }
 
 /** A transfer with a tag may have been signed for a ref, unless the store lists it with none. */

@@ -10,6 +10,7 @@ import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
 import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
 import { namedRef, newUnnamedRef } from "../ref.js";
+import { joinClose, refundNameIn } from "../refundmemo.js";
 import { checkpointOf, predatesRefs } from "../span.js";
 import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
@@ -38,6 +39,8 @@ export class OpenOrder {
   old?: Transfer;
   /** A ref transfer whose text is not known, so that the store cannot be asked for it. */
   likeOld?: Transfer;
+  /** What `cancel` was given. */
+  unwanted?: Transfer;
   /** Its close is to put on the chain what the old store or the book already says. */
   publishes = false;
 
@@ -95,6 +98,8 @@ export class OpenOrder {
 export const unused = (orders: OpenOrder[]) => orders.filter((o) => !o.use);
 
 export class Orders {
+  /** The names that `newRefund` has lately given refs to, as a close has them. */
+  readonly refunds = new Map<string, string | undefined>();
   readonly byRef = new Map<string, OpenOrder>();
   /** Settles when the payment that is out for the account's exact nonce has had its turn. */
   exactTurn?: Promise<void>;
@@ -221,10 +226,15 @@ export class Orders {
     return ((state.naming === "unnamed" && paying) || this.#payer.keys).generation;
   }
 
+  #refundOf({ payment, unwanted, text }: OpenOrder): string | undefined {
+    const named = payment ?? unwanted;
+    return named ? refundNameIn(named.memo) : this.refunds.get(text ?? "");
+  }
+
   bodyOf(order: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
     const [{ ref, payment, state }, { address, sender }, generation] = [order, this.#payer, this.#generationOf(order)];
     const terms = close
-      ? { to: address, amount: 0n, memo: Uint8Array.from(close, (byte) => byte.charCodeAt(0)) }
+      ? { to: address, amount: 0n, memo: joinClose(close, this.#refundOf(order)) }
       : { ...payment!, ...state.expiry };
     return bodyOf(sender.account, { ...terms, fee, nonce, generation, claim: { ref, since } });
   }

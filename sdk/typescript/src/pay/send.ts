@@ -117,6 +117,7 @@ async function outcomesOf(engine: Engine, { orders, wanted }: Admission, unadmit
     settle({
       outcome,
       subject: { naming: state.naming, isUnsigned: payment && !order.paying },
+      memo: payment?.memo,
       hasTerms: payment && ((t) => wasSignedAs(payment, t)),
       evidence: state.evidence(view),
       refUser: order.use,
