@@ -48,7 +48,7 @@ func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.P
 	}
 	terms := w.completeOrder(payments[0], account.Nonce)
 	terms.Memo, terms.Since = nil, account.Height
-	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, w.inParts(unpaid.rows))
+	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, w.inParts(w.openersFirst(unpaid.rows)))
 }
 
 type unpaidRows struct {
@@ -89,6 +89,33 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 		return unpaid, account, ErrAllPaid
 	}
 	return unpaid, account, nil
+}
+
+// surelyOnePart is fewer rows than fill a part, whatever their memos.
+const surelyOnePart = 400
+
+// openersFirst moves to the front each row that may open its receiver for a smaller one. Only a payout's first part is sure to be
+// confirmed before the others, and a small row that came too early would be skipped. The caller holds w.mu.
+func (w *Wallet) openersFirst(rows []ledger.Row) []ledger.Row {
+	rules, isAwaited := w.openingRules(), map[ledger.Key]bool{}
+	opens := func(row ledger.Row) bool { return rules.opensAnyone(Payment{To: row.To, Amount: row.Amount}) }
+	for i := 0; len(rows) > surelyOnePart && i < len(rows); i++ {
+		if !opens(rows[i]) {
+			isAwaited[rows[i].To] = true
+		}
+	}
+	if len(isAwaited) == 0 {
+		return rows
+	}
+	var first, rest []ledger.Row
+	for _, row := range rows {
+		if isAwaited[row.To] && opens(row) {
+			first, isAwaited[row.To] = append(first, row), false
+		} else {
+			rest = append(rest, row)
+		}
+	}
+	return append(first, rest...)
 }
 
 // inParts cuts rows into as few bulk transfers as hold them. The caller holds w.mu.

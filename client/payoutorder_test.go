@@ -131,3 +131,20 @@ func TestABulkTransferIsNotPaidByOneWithItsRefAndOtherRows(t *testing.T) {
 		require.EqualValues(r, 5, r.received())
 	})
 }
+
+func TestNoPartOfAPayoutNeedsAnotherButTheFirstToOpenItsReceiver(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetPrices(1, 5)
+		c, clerk := r.clerk()
+		newcomer, payments := ledger.Key{7}, wages(0, 2100)
+		for i := range payments {
+			payments[i].To, payments[i].Amount = shop, 1
+		}
+		payments[1000].To, payments[1000].Amount, payments[2099].To = newcomer, 5, newcomer
+		parts := must(r.approvedPayout(clerk, payments).Finish())
+		require.Len(r, parts, 3)
+		for _, n := range []int{0, 2, 1} {
+			require.Empty(r, r.submit(c, parts[n]).Transfer.SkippedRows())
+		}
+	})
+}

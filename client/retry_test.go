@@ -51,6 +51,7 @@ func TestARetryHeedsOrRefusesEachFieldOfItsPayment(t *testing.T) {
 		"HoldFor":      {edit: func(p *client.Payment) { p.HoldFor = time.Hour }},
 		"Fee":          {func(p *client.Payment) { p.Fee = 50 }, func(t ledger.Transfer) bool { return t.Fee() == 50 }},
 		"Expires":      {func(p *client.Payment) { p.Expires = 7 * time.Second }, func(t ledger.Transfer) bool { return endsSoon(t) && t.DeadlineMillis() != 0 }},
+		"EndsAt":       {func(p *client.Payment) { p.Expires, p.EndsAt = time.Hour, time.Now().Add(7*time.Second) }, endsSoon},
 		"ValidUntil":   {func(p *client.Payment) { p.ValidUntil = soon }, endsSoon},
 		"ValidFor":     {func(p *client.Payment) { p.ValidFor = 3 }, endsSoon},
 		"EvenIfFrozen": {func(p *client.Payment) { p.EvenIfFrozen = true }, func(ledger.Transfer) bool { return true }},

@@ -81,9 +81,14 @@ func (r *payoutRun) draftInTurn(ctx context.Context, all, inTurn []int) (*ledger
 	order, err = r.draftRows(ctx, slices.Concat(inTurn, slices.DeleteFunc(all, func(i int) bool { return isInTurn[i] })))
 	if err != nil {
 		return nil, err
-	} else if room := order.Preview()[0].RowCount(); room < len(inTurn) {
-		return nil, atLine(r.read.Rows[inTurn[room]].Line, fmt.Errorf("%d unpaid rows have no ref, and share a receiver with a different row. An order can hold only %d such rows, "+
-			"since another machine could number them otherwise. No order was written. Give each unpaid row a ref, in a column named ref", len(inTurn), room))
+	}
+	isFirst := map[ledger.Ref]bool{}
+	for _, row := range order.Preview()[0].Rows() {
+		isFirst[row.Ref] = true
+	}
+	if n := slices.IndexFunc(inTurn, func(i int) bool { return !isFirst[ledger.NamedRef(r.Key(), r.read.Rows[i].Ref)] }); n >= 0 {
+		return nil, atLine(r.read.Rows[inTurn[n]].Line, fmt.Errorf("%d unpaid rows have no ref, and share a receiver with a different row. An order can hold at most %d such rows, "+
+			"since another machine could number them otherwise. No order was written. Give each unpaid row a ref, in a column named ref", len(inTurn), len(isFirst)))
 	}
 	return order, nil
 }

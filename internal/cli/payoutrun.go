@@ -302,6 +302,7 @@ func (r *payoutRun) sendTogether(ctx context.Context, places []int) (client.Stat
 		return "", nil
 	}
 	records := r.recordsOf([]ledger.Transfer{bulk})
+	signed := byRef(records)
 	for i := range records {
 		if earlier, _ := r.guarded.Find(records[i].Ref); earlier != nil {
 			records[i].Ref = ""
@@ -318,9 +319,10 @@ func (r *payoutRun) sendTogether(ctx context.Context, places []int) (client.Stat
 		return "", err
 	}
 	o := outcomes[0]
-	for n := 0; o.Status == client.Pending && n < len(records); n++ {
-		t := records[n].Transfer
-		r.outcomes[places[n]] = client.Outcome{Transfer: t, ID: t.ID(r.client.Genesis().ChainID()), Status: o.Status, Reason: o.Reason}
+	for n := 0; o.Status == client.Pending && n < len(places); n++ {
+		if t := signed[r.read.Rows[places[n]].Ref]; t != nil {
+			r.outcomes[places[n]] = client.Outcome{Transfer: t, ID: t.ID(r.client.Genesis().ChainID()), Status: o.Status, Reason: o.Reason}
+		}
 	}
 	if o.Paid() && len(o.Transfer.SkippedRows()) == 0 {
 		return client.Confirmed, nil
@@ -352,8 +354,9 @@ func (r *payoutRun) signTogether(ctx context.Context, places []int) (_ ledger.Tr
 		return nil, end
 	}
 	order, err := r.DraftPayout(ctx, payments)
-	if err == nil && len(order.Preview()) > 1 {
-		order, err = r.DraftPayout(ctx, payments[:order.Preview()[0].RowCount()])
+	for err == nil && len(order.Preview()) > 1 { // a draft may reorder its rows, so only a whole one is sure to leave no gap
+		payments = payments[:order.Preview()[0].RowCount()]
+		order, err = r.DraftPayout(ctx, payments)
 	}
 	for i := 0; err == nil && order.Missing() > 0 && i < len(r.signers); i++ {
 		err = order.Sign(r.signers[i])

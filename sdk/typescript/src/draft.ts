@@ -153,16 +153,8 @@ const TRADE_CLOCK_SLACK_MS = 5000;
 const tradeLifeMs = (...pace: Parameters<typeof intervalOf>) =>
   Math.max(TRADE_LIFE_MS, TRADE_BLOCKS * intervalOf(...pace));
 
-async function blocksOf(
-  prover: Prover,
-  pocket: string,
-  { blocks }: TradeOptions,
-  signal: AbortSignal,
-): Promise<number> {
-  if (blocks === undefined) {
-    const { settings } = await prover.accountAndSettings(pocket, prover.genesis.settings, "absent", signal);
-    return Math.max(TRADE_BLOCKS, Math.floor(TRADE_LIFE_MS / intervalOf(settings, prover.genesis)));
-  }
+function blocksOf({ blocks }: TradeOptions, ...pace: Parameters<typeof intervalOf>): number {
+  if (blocks === undefined) return Math.max(TRADE_BLOCKS, Math.floor(TRADE_LIFE_MS / intervalOf(...pace)));
   demand(Number.isSafeInteger(blocks) && blocks > 0, "an exchange is valid for a whole number of blocks, above 0");
   return blocks;
 }
@@ -175,7 +167,7 @@ export async function draftTrade(prover: Prover, legs: [Leg, Leg], options: Trad
   const { settings } = await prover.accountAndSettings(pocket.address, genesis.settings, "absent", signal);
   const expiresMs = tradeLifeMs(settings, genesis);
   const takes = await Promise.all(legs.map((leg) => draftOrder(prover, { ...leg, kind: "take", expiresMs }, signal)));
-  const blocks = await blocksOf(prover, takes[0]!.from, options, signal);
+  const blocks = blocksOf(options, settings, genesis);
   // It counts from a proven height and not by the clock, so that an old proof can only shorten it.
   const validUntil = prover.gateways.proven + blocks;
   const [first, second] = takes.map(({ to, amount, fee, nonce, memo, tag, pocket }) => ({
@@ -198,7 +190,10 @@ export async function checkTrade(prover: Prover, trade: Trade, options: TradeOpt
   for (const [i, { isRefund }] of trade.legs.entries())
     demand(!isRefund, `leg ${i + 1} pays its own pocket's home, and so gives the other party nothing`);
   let { height, header } = await prover.account(from, false, signal);
-  const most = await blocksOf(prover, from, options, signal);
+  const { genesis } = prover;
+  const { settings } =
+    options.blocks === undefined ? await prover.accountAndSettings(from, genesis.settings, "absent", signal) : genesis;
+  const most = blocksOf(options, settings, genesis);
   for (let misses = 0; validUntil > height + most && validUntil <= height + most + TRADE_LAG_BLOCKS; misses++) {
     await prover.gateways.pause(misses, signal);
     ({ height, header } = await prover.account(from, false, signal));
@@ -212,8 +207,7 @@ export async function checkTrade(prover: Prover, trade: Trade, options: TradeOpt
   );
   if (options.blocks !== undefined) return;
   // Where the rules have dates, a height alone will not do, since an outage would stretch it.
-  const { settings } = await prover.accountAndSettings(from, prover.genesis.settings, "absent", signal);
-  const lifeMs = tradeLifeMs(settings, prover.genesis);
+  const lifeMs = tradeLifeMs(settings, genesis);
   const latestMs = Math.max(Date.now(), header.timeMs) + lifeMs + TRADE_CLOCK_SLACK_MS;
   demand(
     !hasRefs(settings) || (deadlineMs > 0 && deadlineMs <= latestMs),

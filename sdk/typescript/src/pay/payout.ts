@@ -1,7 +1,7 @@
 // Drafting and sending a payout whose keys are elsewhere.
 
 import { LISTED_ROW_BYTES, Listing, MAX_BULK_ROWS } from "../bulk.js";
-import { concat, demand, InvalidError } from "../codec.js";
+import { concat, demand, InvalidError, toHex } from "../codec.js";
 import { NeedsPassError } from "../errors.js";
 import { endsBy } from "../expiry.js";
 import { onlyFields } from "../fields.js";
@@ -34,6 +34,21 @@ export interface PayoutTerms {
   expiresMs?: number;
   /** The account's store, which spares a read of all that the account has sent. It is needed if that paid below rule version 4. */
   store?: Store;
+}
+
+/** Fewer rows than fill a part, whatever their memos. */
+const SURELY_ONE_PART = 400;
+
+/**
+ * Moves to the front each row that may open its receiver for a smaller one. Only a payout's first part is sure to be confirmed
+ * before the others, and a small row that came too early would be skipped.
+ */
+function openersFirst<Row extends { payment: Payment }>({ receivers, currency }: Payer, rows: Row[]): Row[] {
+  const opens = ({ payment }: Row) => receivers.opensAnyone(payment, currency);
+  const receiverOf = ({ payment }: Row) => toHex(parseAddress(payment.to));
+  const awaited = new Set(rows.length > SURELY_ONE_PART ? rows.filter((row) => !opens(row)).map(receiverOf) : []);
+  const first = new Set(rows.filter((row) => awaited.size > 0 && opens(row) && awaited.delete(receiverOf(row))));
+  return [...first, ...rows.filter((row) => !first.has(row))];
 }
 
 export async function draftPayout(
@@ -92,7 +107,7 @@ export async function draftPayout(
   } as const;
   const expiry = expiryOf({ expiresMs }, ORDER_LIFE_MS, payer.startAt());
   const signers = keys.generation > 0 || isMarked(account) ? spenderOf(payer.sender).bytes : new Uint8Array();
-  const rows = unpaid.map(({ payment: p, ref }) => ({
+  const rows = openersFirst(payer, unpaid).map(({ payment: p, ref }) => ({
     toKey: parseAddress(p.to),
     amount: BigInt(p.amount),
     memo: memoBytes(p),
