@@ -41,3 +41,9 @@ After a slip of an hour, dates move 1 ms a block.
 The height allows one more second, since the first block of a hand-off comes early. In simulated time, with 2 s blocks and dates 0, 10 s and an hour ahead, payments of 3 s were all confirmed, and one of 7 s was provably over after 6 to 10 s.
 
 **What is left:** in an outage during a slip, neither bound moves. Signers could count the outage against the deadline. But payments that are signed after it have the same deadline, since the date has not moved, and would be refused too. A close that is sent in the outage covers the case.
+
+It was looked at again, and has no cure within rule version 4:
+
+- A deadline by the wallet's own clock lies before the chain's date, so no block could have the payment. A second deadline would be a new signed field.
+- Pools could drop what they have held for longer than its span. But a producer seals its next block during the outage, and signers cannot tell that block's payments from new ones.
+- A wallet can now tell a slip from its own slow clock, by a gateway's. It could then refuse every payment with a deadline, but that would stop all tills for up to an hour, though no outage came.
