@@ -28,8 +28,9 @@ type carrier struct {
 	out       map[*Outcome]*order
 	bulks     map[*Outcome]*bulk // which are not in out
 	interrupt context.CancelFunc
-	hasExact  bool // one of its transfers needs the account's exact nonce
-	holdsTurn bool // and the wallet's other calls wait for that one
+	prices    string // as in terms
+	hasExact  bool   // one of its transfers needs the account's exact nonce
+	holdsTurn bool   // and the wallet's other calls wait for that one
 
 	stopped error // a person must act
 }
@@ -85,7 +86,7 @@ func (c *carrier) attempt(whole context.Context) (isQuick bool) {
 	case err != nil:
 		c.stopped = err
 	case len(outcomes) > 0:
-		c.client.decideAll(ctx, c.began, outcomes, Options{Progress: func(int, int) { c.collect(whole) }}, watch{c.whenStuck, c.whenDisputed})
+		c.client.decideAll(ctx, c.began, outcomes, Options{Progress: func(int, int) { c.collect(whole) }}, watch{c.whenStuck, c.whenDisputed, c.prices})
 		c.collect(whole)
 		c.keepReasons()
 	case turn != nil:
@@ -187,6 +188,9 @@ func (c *carrier) plan() (outcomes []*Outcome, turn <-chan struct{}, _ error) {
 	}
 	if err := c.signAgain(signing); err != nil {
 		return nil, nil, err
+	}
+	if c.prices = ""; c.account.Proof != nil && slices.ContainsFunc(sending, (*order).hasGuessedFee) {
+		c.prices = api.PricesMark(c.account.Proof.Header.NextSettings)
 	}
 	posted := map[*bulk]bool{}
 	for _, o := range sending {

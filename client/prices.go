@@ -18,6 +18,9 @@ func (w *Wallet) LimitFee(most uint64) {
 	w.feeLimit = &most
 }
 
+// hasGuessedFee reports whether the order's payment has a fee that may have been lowered since the wallet proved it.
+func (o *order) hasGuessedFee() bool { return o.GuessedAt != 0 && o.Fee > 0 && o.Closing == "" }
+
 // doubtPricesAfter has the next payment prove the prices again, if a receipt shows that the settings have changed.
 func (w *Wallet) doubtPricesAfter(outcomes []Outcome) {
 	w.mu.Lock()

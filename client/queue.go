@@ -41,7 +41,8 @@ type posting struct {
 // so a transfer that is stuck must not travel with fresh ones.
 type terms struct {
 	wait   bool
-	misses int // polls in a row that brought nothing, up to maxMisses
+	misses int    // polls in a row that brought nothing, up to maxMisses
+	prices string // the api.PricesMark of the settings from which a fee was remembered, or empty
 }
 
 const maxMisses = 4
@@ -273,7 +274,7 @@ func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, 
 		c.survey.begin(ctx, r)
 		r = r.waiting(Confirmed, terms.hold(c.config.Patience))
 		if !q.proofTooLong.Swap(false) {
-			r.path += "&proof=true"
+			r.path, r.prices = r.path+"&proof=true", terms.prices
 			r = r.withKnownSigners()
 			if len(transfers) == 1 {
 				r.lone = transfers[0]
@@ -287,7 +288,9 @@ func (q *queue) exchangePiece(ctx context.Context, transfers []ledger.Transfer, 
 	if errors.Is(err, errSlowReply) && weight <= leastPortion {
 		q.proofTooLong.Store(true)
 	}
-	switch {
+	switch problem, _ := errors.AsType[*api.Problem](err); {
+	case r.prices != "" && problem != nil && problem.Code == api.CodeFeeTooHigh: // the wallet must hear of it, and not the next gateway
+		return answer{results: slices.Repeat([]api.Result{{Code: problem.Code, Detail: problem.Detail}}, len(transfers))}, nil
 	case err != nil && q.ceiling.note(transfers, err):
 		return a, errSmallerNext
 	case err != nil:

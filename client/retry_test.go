@@ -276,3 +276,25 @@ func TestAGatewaysClockTellsAStallFromAFastClock(t *testing.T) {
 		})
 	}
 }
+
+func TestALoweredFeeIsPaidAtOnceAndARefusalHoldsNoPaymentUp(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		r.SetPrices(500, 0)
+		liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			isMarked := api.NamesOtherPrices(request.Header.Get("Accept"), ledger.Hash{})
+			if isMarked {
+				clienttest.Reply(w, api.ErrOtherPrices)
+			}
+			return isMarked
+		})
+		wallets := []*client.Wallet{r.empty(), r.empty(), r.empty(liar)}
+		for _, wallet := range wallets {
+			require.NoError(r, wallet.Prepare(r.minute()))
+		}
+		r.pays(wallets[2], five)
+		r.SetPrices(1, 0)
+		r.pays(wallets[0], five)
+		r.paysAll(wallets[1], payout(120))
+		require.EqualValues(r, 500+121, r.feesPaid())
+	})
+}

@@ -160,6 +160,8 @@ type watch struct {
 	stuck func(context.Context, []*Outcome)
 	// disputed, if set, takes the place of the search for proof that transfers are rejected. It gets the gateway's code for each.
 	disputed func(_ context.Context, _ []*Outcome, codes []string)
+	// prices is as in terms. Only the first pass has it, so that a gateway cannot hold the transfers up with it.
+	prices string
 }
 
 // decideAll sends transfers until each is proven confirmed or rejected. The transfers were ordered at since:
@@ -170,7 +172,7 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 	}
 	route, release := c.routeFor(transfersOf(all))
 	defer release()
-	p := posting{since: since, terms: terms{wait: true}}
+	p := posting{since: since, terms: terms{wait: true, prices: w.prices}}
 	stayed := false // after the last wait that decided nothing
 	idle := 0       // such waits in a row
 	for pending := all; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
@@ -180,6 +182,7 @@ func (c *Client) decideAll(ctx context.Context, since time.Time, all []*Outcome,
 			return
 		}
 		at := last.from
+		p.prices = ""
 		if len(pendingOf(pending)) < len(pending) {
 			if p.misses, idle = 0, 0; slices.ContainsFunc(pending, isBulkGivenUp) { // a liar could have it signed anew for ever
 				route.noteMiss(at)

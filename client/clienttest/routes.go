@@ -98,6 +98,8 @@ func (n *Network) submit(request *http.Request, isBatch bool) any {
 	}
 	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
 		return api.NewProblem(api.CodeMalformed, err.Error())
+	} else if api.NamesOtherPrices(request.Header.Get("Accept"), n.tip.NextSettings) {
+		return api.ErrOtherPrices
 	} else if !isBatch {
 		body.Transfers = []string{body.Transfer}
 	}

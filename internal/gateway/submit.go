@@ -86,6 +86,9 @@ func (s *submission) start(query url.Values, lone []byte) front.Result {
 		s.node.AskSignersSoon()
 	}
 	current := s.standing().Current(s.raw.Began)
+	if current && api.NamesOtherPrices(s.raw.Get("accept"), s.now().tip.NextSettings) {
+		return s.refuse(api.ErrOtherPrices)
+	}
 	if s.height, s.old = s.chain.Tip().Height, chain.MaxHeight; current {
 		s.old = s.height
 	}

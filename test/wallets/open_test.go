@@ -38,9 +38,6 @@ func endOfIncoming(t *testing.T, within time.Duration, c *client.Client, account
 }
 
 func TestAnOpenWalletPaysNoFeeThatHasJustBeenLowered(t *testing.T) {
-	if knownbug.Expect(t, "it paid the former fee") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		network := clienttest.New(nil)
 		network.SetPrices(500, 0)

@@ -315,7 +315,7 @@ func (o *Order) draft(v View) Draft {
 		// Only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.
 		d.Since = 0
 	}
-	if o.raiseFee(v); d.Close == "" {
+	if o.updateFee(v); d.Close == "" {
 		d.Fee = o.Fee
 	}
 	if last := o.Signed; last != nil && last.Fee == d.Fee && last.Close == d.Close && !o.isStale && (last.Since > 0 || last.Nonce == d.Nonce) {
@@ -336,16 +336,19 @@ func (o *Order) mostCloseFee(v View) uint64 {
 	return math.MaxUint64
 }
 
-func (o *Order) raiseFee(v View) {
-	isPriced := v.PricesProven && v.Account.Height > o.GuessedAt
-	mayRise := o.GuessedAt != 0 && isPriced
-	if v.FeeLimit != nil {
-		o.Fee, mayRise = min(o.Fee, *v.FeeLimit), v.LeastFee <= *v.FeeLimit
+// updateFee follows the prices: both ways, once, for a fee that was remembered, and otherwise upwards within a limit.
+func (o *Order) updateFee(v View) {
+	isCorrected := o.GuessedAt != 0 && v.PricesProven && v.Account.Height > o.GuessedAt
+	if isCorrected {
+		o.GuessedAt = 0
 	}
-	if mayRise {
+	switch isAllowed := v.FeeLimit == nil || v.LeastFee <= *v.FeeLimit; {
+	case isAllowed && isCorrected:
+		o.Fee = v.LeastFee
+	case isAllowed && v.FeeLimit != nil:
 		o.Fee = max(o.Fee, v.LeastFee)
 	}
-	if isPriced {
-		o.GuessedAt = 0
+	if v.FeeLimit != nil {
+		o.Fee = min(o.Fee, *v.FeeLimit)
 	}
 }

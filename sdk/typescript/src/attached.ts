@@ -23,7 +23,11 @@ const PARTS: [at: number, bytes: number][][] = [
 ];
 
 /** The Accept header of a client that takes proofs as bytes. Its length stays within what a browser sends without asking. */
-export const accept = (short: string, offer = "") => `${ATTACHED_TYPE}, ${short}${offer}, application/json`;
+export const accept = (short: string, offer = "", prices = "") =>
+  `${ATTACHED_TYPE}, ${short}${offer}, application/json${prices}`;
+
+/** Names the settings from which a post's fees were remembered. A gateway that has others keeps nothing of that post. */
+export const pricesMark = (settingsHash: Uint8Array) => `;prices=${toHex(settingsHash.subarray(0, 8))}`;
 
 /** What a client keeps of a balance proof, so that the next can leave that out. It is not trusted: the whole is checked again. */
 export class Held {

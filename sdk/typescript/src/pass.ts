@@ -18,7 +18,7 @@ const MAX_BATCHES_AT_ONCE = 8;
 export async function* pass(
   route: Route,
   unsent: Outcome[],
-  terms: Pick<Posting, "since" | "misses">,
+  terms: Pick<Posting, "since" | "misses" | "prices">,
   patienceMs: number,
   signal: AbortSignal,
 ) {

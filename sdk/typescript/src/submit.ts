@@ -29,6 +29,8 @@ export interface Watch {
   stuck?: (pending: Outcome[]) => Promise<void>;
   /** Takes the place of the search for proof that transfers are rejected. It gets the gateway's code for each. */
   disputed?: (codes: Map<Outcome, string>) => Promise<void>;
+  /** As in a `Posting`. Only the first pass has it, so that a gateway cannot hold the transfers up with it. */
+  prices?: string;
 }
 
 /** The outcomes that a gateway has called anchored or final, or that an earlier call may have sent. */
@@ -92,7 +94,7 @@ export async function decideAll(
   outcomes: Outcome[],
   options: SendOptions,
   signal: AbortSignal,
-  { stuck, disputed }: Watch = {},
+  { stuck, disputed, prices }: Watch = {},
   since = performance.now(), // when they were ordered: calls that an outage kept from signing are not equally old
 ): Promise<void> {
   const transfers = outcomes.map((o) => o.transfer);
@@ -111,7 +113,7 @@ export async function decideAll(
       for await (const { batch, unsent, answer } of pass(
         route,
         pending,
-        { since, misses },
+        { since, misses, prices },
         prover.gateways.patienceMs,
         signal,
       )) {
@@ -129,6 +131,7 @@ export async function decideAll(
         const decided = outcomes.length - left;
         queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
       }
+      prices = undefined;
       if (left < pending.length) {
         [misses, hasHurried] = [0, false];
         // A liar could have a bulk transfer signed anew for ever.

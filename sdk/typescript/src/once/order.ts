@@ -237,7 +237,7 @@ export class OrderState {
   private draft(view: View): Draft {
     const { clear, closing: close, signed: last } = this;
     if (this.isAhead) return last!;
-    this.raiseFee(view);
+    this.updateFee(view);
     const fee = close ? view.closeFee : this.fee;
     if (last?.fee === fee && last.close === close && !this.isStale && (last.since > 0 || last.nonce === clear.nonce))
       return last;
@@ -245,11 +245,12 @@ export class OrderState {
     return { since: this.needsFence(view) ? 0 : clear.height, nonce: clear.nonce, fee, close };
   }
 
-  private raiseFee({ pricesProven, account, leastFee, feeLimit }: View): void {
-    const isPriced = pricesProven && account.height > this.guessedAt;
-    const mayRise = feeLimit === undefined ? this.guessedAt !== 0 && isPriced : leastFee <= feeLimit;
+  /** Follows the prices: both ways, once, for a fee that was remembered, and otherwise upwards within a limit. */
+  private updateFee({ pricesProven, account, leastFee, feeLimit }: View): void {
+    const isCorrected = this.guessedAt !== 0 && pricesProven && account.height > this.guessedAt;
+    if (isCorrected) this.guessedAt = 0;
+    const mustRise = feeLimit !== undefined && leastFee > this.fee;
+    if ((isCorrected || mustRise) && leastFee <= (feeLimit ?? leastFee)) this.fee = leastFee;
     if (feeLimit !== undefined && this.fee > feeLimit) this.fee = feeLimit;
-    if (mayRise && leastFee > this.fee) this.fee = leastFee;
-    if (isPriced) this.guessedAt = 0;
   }
 }

@@ -1,5 +1,6 @@
 // One call's work on its orders, once they have been admitted.
 
+import { pricesMark } from "../attached.js";
 import type { BookEntry } from "../book.js";
 import { inWaves, unlessAborted, Watchdog, within } from "../deadline.js";
 import { HOLE_PATIENCES } from "../incoming.js";
@@ -96,7 +97,10 @@ export class Carrier {
   }
 
   async #send(signal: AbortSignal): Promise<void> {
+    const { account, settings } = this.#engine.payer;
+    const hasGuessedFee = ({ state }: OpenOrder) => state.guessedAt !== 0 && state.fee > 0n && !state.closing;
     const watch = {
+      prices: account.proof && this.#pending.some(hasGuessedFee) ? pricesMark(settings.hash) : undefined,
       stuck: (pending: Outcome[]) => this.#whenStuck(pending, signal),
       disputed: (codes: Map<Outcome, string>) => this.#whenDisputed(codes, signal),
     };
