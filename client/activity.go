@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"iter"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -28,6 +30,7 @@ const (
 	HoldOffered     ActivityType = "hold.offered"    // the account is the pocket's payee, and has nothing until a take
 	HoldTaken       ActivityType = "hold.taken"      // the account is the home of a pocket that has paid its payee
 	HoldCancelled   ActivityType = "hold.cancelled"  // the account is the payee of a pocket whose takers have paid its home
+	HoldSeized      ActivityType = "hold.seized"     // the account is the home or the payee of a pocket from which the amount was seized
 	KeysChanged     ActivityType = "keys.changed"    // its amount, if any, came with the change
 	RekeySent       ActivityType = "rekey.sent"      // the account paid for the change of another's keys
 )
@@ -35,7 +38,7 @@ const (
 // ActivityTypes lists them all.
 var ActivityTypes = []ActivityType{
 	PaymentReceived, PaymentSent, SeizureReceived, AccountSeized, AccountFrozen, AccountUnfrozen, AccountAdmitted, SupplyRaised,
-	HoldSent, HoldReceived, RefundSent, RefundReceived, FreezerActed, FeePaid, HoldOffered, HoldTaken, HoldCancelled, KeysChanged, RekeySent,
+	HoldSent, HoldReceived, RefundSent, RefundReceived, FreezerActed, FeePaid, HoldOffered, HoldTaken, HoldCancelled, HoldSeized, KeysChanged, RekeySent,
 }
 
 // An Activity is one thing that a block did to one account.
@@ -66,6 +69,13 @@ func (b *Block) Activity(watched func(ledger.Key) bool) iter.Seq[Activity] {
 			}
 			if a.Type, a.Account = otherParty(t); a.Type != "" && watched(a.Account) && !yield(a) {
 				return
+			}
+			if terms := b.seized[uint32(i)]; terms != nil {
+				for _, a.Account = range slices.Compact([]ledger.Key{terms.Home, terms.Payee}) {
+					if a.Type = HoldSeized; watched(a.Account) && !yield(a) {
+						return
+					}
+				}
 			}
 		}
 		for i, rise := range b.Rises {
@@ -105,6 +115,20 @@ func typesOf(t ledger.Transfer) (ofSender, ofReceiver ActivityType) {
 		return PaymentSent, ""
 	}
 	return PaymentSent, PaymentReceived
+}
+
+// findSeizedPockets looks up the terms that seizures do not carry. A pocket whose holds no gateway has any more stays unknown,
+// since waiting for it would keep all later blocks from the caller.
+func (c *Client) findSeizedPockets(ctx context.Context, b *Block) error {
+	for i, t := range b.Transfers {
+		if t.Kind() == ledger.Seize && t.From().IsPocket() {
+			if b.seized == nil {
+				b.seized = map[uint32]*ledger.Pocket{}
+			}
+			b.seized[uint32(i)], _ = c.PocketTerms(ctx, t.From())
+		}
+	}
+	return ctx.Err()
 }
 
 // otherParty is the one of a pocket's home and payee that a transfer leaves out. A return does not name the payee.

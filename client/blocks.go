@@ -13,9 +13,11 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A feed that is behind fetches so many blocks at once, and holds so many transfers, or else one block's.
+// A feed that is behind fetches so many blocks at once, and holds so many transfers, or else one block's. A group takes several
+// round trips, so where blocks are quick it is as many as are made in leastGroupTime, which is longer than those take anywhere.
 const (
 	maxBlocksAtOnce    = 16
+	leastGroupTime     = 3 * time.Second
 	maxTransfersAtOnce = 1 << 17
 )
 
@@ -34,6 +36,8 @@ type Block struct {
 	Transfers []ledger.Transfer
 	Settings  *ledger.Settings // in force after it
 	Rises     []ledger.Rise    // of supply, at its end
+
+	seized map[uint32]*ledger.Pocket // by the index of each seizure from a pocket
 }
 
 // Next is the place just after the block.
@@ -125,7 +129,7 @@ func (f *blockFeed) advance(ctx context.Context) error {
 func (f *blockFeed) headers(ctx context.Context) ([]*Block, error) {
 	count := 1
 	if !f.sealedAt.IsZero() {
-		count = int(min(max(time.Since(f.sealedAt)/f.interval-1, 1), maxBlocksAtOnce))
+		count = int(min(max(time.Since(f.sealedAt)/f.interval-1, 1), max(maxBlocksAtOnce, leastGroupTime/f.interval)))
 	}
 	blocks := make([]*Block, count)
 	count, err := sideBySide(ctx, count, func(ctx context.Context, i int) (err error) {
@@ -179,6 +183,9 @@ func (f *blockFeed) give(ctx context.Context, b *Block, transfersSettled <-chan 
 	}
 	if err = <-transfersSettled; err == nil && b.Count == 0 && len(b.Rises) > 0 {
 		err = c.settleHeader(ctx, &b.Header, f.wait)
+	}
+	if err == nil {
+		err = c.findSeizedPockets(ctx, b)
 	}
 	if err != nil {
 		return err

@@ -154,6 +154,22 @@ func TestTheFeedOfBlocksCatchesUpOverALongLinkAndLeavesAGatewayThatCrawls(t *tes
 	})
 }
 
+// A minute of blocks is read in under a minute, though a group's two round trips take as long as 20 blocks.
+func TestAFeedKeepsUpWithQuickBlocksFromAfar(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetSettings(func(s *ledger.Settings) {
+			s.RuleVersion = ledger.NewestRuleVersion
+			s.SetPace(ledger.Pace{IntervalMillis: 100})
+		})
+		for nonce := range uint64(600) {
+			r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 1, Nonce: nonce}))
+		}
+		time.Sleep(time.Hour)
+		told, _, _ := r.activity(r.connect(r.Gateway(delayed(time.Second))), client.BlockCursor{}, shop)
+		require.Len(r, told, 600)
+	})
+}
+
 func TestTheFeedOfBlocksDoesNotKeepGoingBackToAGatewayThatHangs(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.SetSettings(func(s *ledger.Settings) {

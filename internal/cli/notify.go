@@ -28,8 +28,8 @@ func newNotifyCommand() *cobra.Command {
 		Use:   "notify",
 		Short: "Send a signed webhook for all that happens to your accounts",
 		Long: `Follow the chain, prove each block whole, and post what it did to your accounts, in the
-Standard Webhooks form. Each webhook comes at least once, in its account's order, and keeps
-its id. It is sent until the endpoint answers 2xx, and waits in --state meanwhile.
+Standard Webhooks form. Each webhook is sent until the endpoint answers 2xx, and waits in
+--state meanwhile. It keeps its id and its account's order, unless the endpoint refuses it.
 
 First name the accounts, with quillway notify add.
 
@@ -37,8 +37,8 @@ Only payment.received is a deposit. The other types are payment.sent, seizure.re
 account.seized, account.frozen, account.unfrozen, account.admitted, supply.raised,
 hold.sent, hold.received, refund.sent, refund.received, freezer.acted, keys.changed,
 rekey.sent, and fee.paid for a payment to the account itself. A pocket's payee also gets
-hold.offered and hold.cancelled, and its home hold.taken. A payment from a pocket to its
-payee has the kind take or exchange in its entry.
+hold.offered and hold.cancelled, its home hold.taken, and both hold.seized. A payment from a
+pocket to its payee has the kind take or exchange in its entry.
 The fees that a producer earns are only in its statement.`,
 		Example: `  echo "whsec_$(openssl rand -base64 32)" > secret
   quillway notify add customers.csv --state notify --create
@@ -179,16 +179,14 @@ whether or not the notifier is running.`,
 			if sameHolder {
 				list = list.ForSameHolders()
 			}
-			if err = change(list, dir); errors.Is(err, notify.ErrNoNetwork) {
+			var unasked error
+			if !notify.HasNetwork(dir) { // the first change's date says where the notifier begins, so even a new account needs the chain's
 				if config, unknown := usualNetwork(cmd); unknown == nil {
-					isChosen := gatewaysFromEnvironment() != nil || os.Getenv("QUILLWAY_DIR") != ""
-					if list, err = list.Asking(dir, config, isChosen); err == nil {
-						err = change(list, dir)
-					}
+					list, unasked = list.Asking(dir, config, gatewaysFromEnvironment() != nil || os.Getenv("QUILLWAY_DIR") != "")
 				}
 			}
-			if errors.Is(err, notify.ErrNoNetwork) {
-				return fmt.Errorf("%w. Start the notifier first, or name its network in QUILLWAY_GATEWAYS and QUILLWAY_GENESIS", err)
+			if err = change(list, dir); errors.Is(err, notify.ErrNoNetwork) {
+				return fmt.Errorf("%w. Start the notifier first, or name its network in QUILLWAY_GATEWAYS and QUILLWAY_GENESIS", cmp.Or(unasked, err))
 			}
 			if err != nil {
 				return err

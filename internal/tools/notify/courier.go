@@ -43,6 +43,7 @@ type line struct {
 	first, saved, end uint64
 	failures          uint8
 	restsFor          uint8 // ticks
+	failsAtUsualURL   bool
 	refusals
 	gone *gone
 }
@@ -90,6 +91,7 @@ type courier struct {
 	later   map[ledger.Key][]*line // those of the lines that are not of an account's first holder
 	lanes   map[laneID]*lane
 	resting []*line
+	failing int // lines whose last visit failed at the usual url
 	// nextAside is above the since of every line that was set aside.
 	nextAside uint32
 	start     func(laneID) // starts a worker; nil unless run is running
@@ -146,6 +148,9 @@ func (c *courier) release(webhooks []webhook) {
 // that has been removed are kept until it comes back. The caller holds c.mu.
 func (c *courier) schedule(l *line) {
 	id, most := laneID{c.accounts.urlOf(l.account), l.failures > 0}, c.concurrency
+	if id.url == "" {
+		c.noteFailing(l, false)
+	}
 	if id.url == "" || c.start == nil {
 		c.resting = append(c.resting, l)
 		return
@@ -258,6 +263,7 @@ type visit struct {
 	delivered   uint64
 	progressed  bool // some message has left the line, if only a piece
 	failed      bool
+	url         string        // of its last message, or empty if the account is removed
 	isSearching bool          // for the entry on which the endpoint crashes
 	gaveWay     bool          // to another holder's older webhook
 	isGone      bool          // see gone
@@ -286,7 +292,7 @@ func (c *courier) deliver(ctx context.Context, h holder, v *visit) error {
 			return err
 		}
 		url, err := c.urlFor(h.account, refIn(message))
-		if v.failed = url == ""; v.failed {
+		if v.url, v.failed = url, url == ""; v.failed {
 			return err
 		}
 		if v.gaveWay, err = c.wouldOvertake(h, message, url); v.gaveWay || err != nil {
@@ -318,6 +324,20 @@ func (c *courier) replaceWorker(id laneID) {
 	}
 }
 
+// noteFailing ends the usual url's failure once no line fails there, as when their urls are mended. The caller holds c.mu.
+func (c *courier) noteFailing(l *line, fails bool) {
+	switch {
+	case fails == l.failsAtUsualURL:
+	case fails:
+		c.failing++
+	default:
+		if c.failing--; c.failing == 0 && c.sender.monitor != nil {
+			c.sender.monitor.failingSince.Store(nil)
+		}
+	}
+	l.failsAtUsualURL = fails
+}
+
 func (c *courier) finish(l *line, v visit) {
 	c.waiting.Add(-int64(v.delivered))
 	c.mu.Lock()
@@ -325,6 +345,7 @@ func (c *courier) finish(l *line, v visit) {
 	if l.first, l.refusals = l.first+v.delivered, v.refusals; v.progressed {
 		l.failures = 0
 	}
+	c.noteFailing(l, v.failed && v.url == c.accounts.usualURL)
 	if v.isGone {
 		l.gone = &gone{c.accounts.urlOf(l.account), v.saved, goneRest}
 	}

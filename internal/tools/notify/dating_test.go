@@ -76,7 +76,7 @@ func TestAnAddressChangesHandsOnlyIfTheSignersProveTheNewestBlock(t *testing.T) 
 			waiting := must(in.waiting())
 			require.Len(t, waiting, map[bool]int{false: 1, true: 3}[want == nil])
 			for _, name := range waiting[1:] {
-				_, date, err := in.parse(name)
+				_, date, _, err := in.parse(name)
 				require.NoError(t, err)
 				require.True(t, date.After(newest), "a deposit that was made already would go to the new holder")
 			}
@@ -126,7 +126,7 @@ func TestOnlyAChangeThatNeedsADateWaitsForTheTime(t *testing.T) {
 
 func TestNoHolderIsOverlookedWhileTheNotifierMovesItsFiles(t *testing.T) {
 	in, listed := inbox{vfs.NewMem(), "/state"}, newAccounts("")
-	q := must(openQueue(in.dir, ledger.Hash{}, "", in.disk))
+	q := must(openQueue(in.dir, ledger.Hash{}, in.disk))
 	defer func() { require.NoError(t, q.close()) }()
 	for i := range uint64(6) {
 		list := listOf("%s,ana", dev(i))
@@ -157,4 +157,15 @@ func TestBeforeTheFirstRunAHolderChangesOnlyIfANetworkIsNamed(t *testing.T) {
 		}
 		require.Len(t, must(in.waiting()), 4)
 	})
+}
+
+func TestANewFolderAsksWhereToBeginIfTheClockWasSetBackSinceItsAccountsWereAdded(t *testing.T) {
+	f := newFirm(t)
+	f.From = 0
+	f.redate(5 * time.Minute)
+	f.pay(both, 1)
+	require.ErrorContains(t, f.begin(), "give --from")
+	f.From = 1
+	f.start()
+	f.gets("ana", 1)
 }

@@ -50,7 +50,7 @@ func TestEachStatusOfAPaymentHasAnIDOfItsOwn(t *testing.T) {
 
 func TestAnAccountRestsAsLongAsItsEndpointAsksUpToTheLongestRest(t *testing.T) {
 	f := newFirm(t)
-	q := must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk))
+	q := must(openQueue(f.Dir, f.Genesis.ChainID(), f.disk))
 	defer func() { require.NoError(t, q.close()) }()
 	ana := holder{account: dev(1)}
 	require.NoError(t, q.add([]webhook{{holder: ana, message: []byte("msg_0123456789abcdef0123456789abcdef{}")}}, q.state))

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
@@ -30,7 +31,7 @@ type Monitor struct {
 	accounts     atomic.Int64
 	height       atomic.Uint64 // of the last block whose webhooks are in the queue
 	blockTime    atomic.Pointer[time.Time]
-	failingSince atomic.Pointer[time.Time] // nil unless the last request to Config.URL failed
+	failingSince atomic.Pointer[time.Time] // nil unless the last request to Config.URL failed, and some webhook still waits for that url
 	now          func() time.Time
 }
 
@@ -102,7 +103,7 @@ func (m *Monitor) trouble() string {
 	return ""
 }
 
-func (m *Monitor) queued(block *client.Block) {
+func (m *Monitor) queued(block *ledger.Header) {
 	at := block.Time()
 	m.height.Store(block.Height)
 	m.blockTime.Store(&at)

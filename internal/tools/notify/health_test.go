@@ -66,3 +66,23 @@ func TestTheNotifiersMetricsThatOperatorsAreGivenExist(t *testing.T) {
 		}
 	}
 }
+
+func TestANotifierIsReadyOnceNothingWaitsForItsFailingEndpoint(t *testing.T) {
+	for name, mend := range map[string]func(*firm){
+		"a mended url": func(f *firm) { f.list("%s,ana,%s/mended", dev(1), f.URL) },
+		"a removal":    func(f *firm) { f.unlist(dev(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirm(t)
+			f.Monitor = NewMonitor()
+			f.play(func(w http.ResponseWriter, r *http.Request, p payload) bool {
+				return r.URL.Path == "/" && refusing("ana")(w, r, p)
+			})
+			f.start()
+			f.pay([]uint64{1}, 5)
+			f.await(func() bool { return f.Monitor.failingSince.Load() != nil })
+			mend(f)
+			f.await(func() bool { return f.Monitor.failingSince.Load() == nil })
+		})
+	}
+}

@@ -33,6 +33,12 @@ func HasFolder(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// HasNetwork reports whether a folder's notifier has noted the gateways that date its changes. See List.Asking.
+func HasNetwork(dir string) bool {
+	_, err := vfs.Default.Stat(inbox{vfs.Default, dir}.path(networkName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // AddTo has the notifier of a folder watch the accounts, whether or not it is running. Once AddTo has returned, no block
 // that is made later is passed without them. An account that is there already takes its new ref and url.
 func (list List) AddTo(dir string) error {
@@ -148,25 +154,34 @@ func (in inbox) waiting() ([]string, error) {
 }
 
 // parse reads a change's name. A date by this machine's clock that is yet to come shows that the clock has since been set back.
-func (in inbox) parse(name string) (number uint64, putAt time.Time, _ error) {
+// It is given as the present, and ahead says by how much it was beyond that.
+func (in inbox) parse(name string) (number uint64, putAt time.Time, ahead time.Duration, _ error) {
 	var millis int64
 	if _, err := fmt.Sscanf(name, "%d-%d-", &number, &millis); err != nil {
-		return 0, putAt, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
+		return 0, putAt, 0, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
 	}
-	if !strings.Contains(name, byChain) {
-		millis = min(millis, time.Now().UnixMilli())
+	if putAt = time.UnixMilli(millis); !strings.Contains(name, byChain) {
+		ahead = max(time.Until(putAt), 0)
 	}
-	return number, time.UnixMilli(millis), nil
+	return number, putAt.Add(-ahead), ahead, nil
 }
 
-// oldest returns when the first change that waits was put, or else the present.
+// oldest returns the earliest date of a change that waits, or else the present. It fails if some change may be older than it says.
 func (in inbox) oldest() (time.Time, error) {
 	names, err := in.waiting()
-	if err != nil || len(names) == 0 {
-		return time.Now(), err
+	oldest := time.Now()
+	for _, name := range names {
+		_, putAt, ahead, err := in.parse(name)
+		switch {
+		case err != nil:
+			return oldest, err
+		case ahead > time.Second:
+			return oldest, errors.New("this machine's clock has been set back since accounts were added, so their first deposits could be passed over; give --from a block from before they were handed out")
+		case putAt.Before(oldest):
+			oldest = putAt
+		}
 	}
-	_, putAt, err := in.parse(names[0])
-	return putAt, err
+	return oldest, err
 }
 
 // put dates a change by this machine's clock.
@@ -180,7 +195,7 @@ func (in inbox) putAt(date time.Time, by string, change *pebble.Batch) error {
 	}
 	var last uint64
 	if len(names) > 0 {
-		if last, _, err = in.parse(names[len(names)-1]); err != nil {
+		if last, _, _, err = in.parse(names[len(names)-1]); err != nil {
 			return err
 		}
 	}
@@ -209,7 +224,7 @@ func (in inbox) write(draftName, name string, data []byte) error {
 func (in inbox) empty(apply func(change []byte, putAt time.Time) error) (changes int, _ error) {
 	names, err := in.waiting()
 	for _, name := range names {
-		_, putAt, err := in.parse(name)
+		_, putAt, _, err := in.parse(name)
 		if err != nil {
 			return 0, err
 		}

@@ -21,7 +21,7 @@ type folder struct {
 }
 
 func newFolder(t *testing.T) folder {
-	f := folder{t, &notifier{queue: must(openQueue("/state", ledger.Hash{}, "", vfs.NewMem()))}}
+	f := folder{t, &notifier{queue: must(openQueue("/state", ledger.Hash{}, vfs.NewMem()))}}
 	t.Cleanup(func() { require.NoError(t, f.queue.close()) })
 	f.restart()
 	return f
@@ -145,7 +145,7 @@ func TestAChangeThatKeepsTheHolderMovesNoHandOverWhateverItsDate(t *testing.T) {
 
 func TestNoMendIsLeftToANotifierThatWouldStoreItUnread(t *testing.T) {
 	dir, list := t.TempDir(), listOf("%s,ana,http://ana", dev(1))
-	older := must(openQueue(dir, ledger.Hash{}, "", vfs.Default))
+	older := must(openQueue(dir, ledger.Hash{}, vfs.Default))
 	require.NoError(t, list.AddTo(dir))
 	require.ErrorContains(t, list.ForSameHolders().AddTo(dir), "restart it")
 	require.NoError(t, older.close())
@@ -173,7 +173,7 @@ func TestMendingLeavesOutARemovedAccountThatOnlyItsWebhooksShow(t *testing.T) {
 
 func TestAMendIsRefusedForAnAccountOfWhichThereIsNoRecord(t *testing.T) {
 	dir := t.TempDir()
-	f := folder{t, &notifier{queue: must(openQueue(dir, ledger.Hash{}, "", vfs.Default))}}
+	f := folder{t, &notifier{queue: must(openQueue(dir, ledger.Hash{}, vfs.Default))}}
 	f.store(listOf("%s,ana\n%s,cy", dev(1), dev(2)).additions())
 	f.store(listOf("%s,bo", dev(1)).additions())
 	f.store(listOf("%s", dev(1)).removals())
@@ -196,7 +196,7 @@ func TestOnlyTheFoldersOwnNetworkIsAskedForTheTime(t *testing.T) {
 	isAsked := func(named ledger.Hash, isChosen bool) bool {
 		dir := t.TempDir()
 		if named != (ledger.Hash{}) {
-			q := must(openQueue(dir, named, "", vfs.Default))
+			q := must(openQueue(dir, named, vfs.Default))
 			require.NoError(t, q.add(nil, q.state))
 			require.NoError(t, q.close())
 		}

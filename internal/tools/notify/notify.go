@@ -26,6 +26,8 @@ const (
 	DefaultConcurrency = 256
 	retryHoleEvery     = 5 * time.Second
 	reportEvery        = time.Minute
+	// maxUnsynced is how many blocks are read on while the disk syncs earlier ones.
+	maxUnsynced = 32
 )
 
 // Config says what to watch, and whom to tell.
@@ -54,9 +56,16 @@ type notifier struct {
 	queue    *queue
 	courier  *courier
 	accounts *accounts
+	unsynced chan writtenBlock
 
 	// listing is held to change the accounts, and to read them freely.
 	listing sync.Mutex
+}
+
+// A writtenBlock is in the queue, and perhaps not yet on the disk.
+type writtenBlock struct {
+	ledger.Header
+	webhooks []webhook
 }
 
 // Run delivers webhooks until the context ends, or something fails that no waiting could mend.
@@ -64,11 +73,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Monitor == nil {
 		config.Monitor = NewMonitor()
 	}
-	n := &notifier{Config: config, accounts: newAccounts(config.URL)}
-	if n.queue, err = openQueue(n.Dir, n.Client.Genesis().ChainID(), n.CarryOver, n.disk); err != nil {
+	n := &notifier{Config: config, accounts: newAccounts(config.URL), unsynced: make(chan writtenBlock, maxUnsynced)}
+	if n.queue, err = openQueue(n.Dir, n.Client.Genesis().ChainID(), n.disk); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.queue.close()) }()
+	if err := n.joinChain(); err != nil {
+		return err
+	}
 	n.queue.onLeftOut = func(account ledger.Key) {
 		n.Log.Warn("an account stays removed, since its last holder is not known; to watch it again, add it without --same-holder", "account", account.Address())
 	}
@@ -96,6 +108,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.courier.run(ctx, n.takeChanges) })
 	group.Go(func() error { return n.follow(ctx) })
+	group.Go(func() error { return n.releaseSynced(ctx) })
 	return group.Wait()
 }
 
@@ -111,7 +124,7 @@ func (n *notifier) follow(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			if err := n.take(block); err != nil {
+			if err := n.take(ctx, block); err != nil {
 				return err
 			}
 			if time.Since(reportedAt) >= reportEvery {
@@ -126,7 +139,7 @@ func (n *notifier) follow(ctx context.Context) error {
 }
 
 // take empties the inbox after the block has come, so it watches every account that was added before the block was made.
-func (n *notifier) take(block *client.Block) error {
+func (n *notifier) take(ctx context.Context, block *client.Block) error {
 	if err := n.takeChanges(); err != nil {
 		return err
 	}
@@ -139,12 +152,38 @@ func (n *notifier) take(block *client.Block) error {
 	state := n.queue.state
 	state.Next = block.Next()
 	n.courier.number(webhooks)
-	if err := n.queue.add(webhooks, state); err != nil {
+	if err := n.queue.write(webhooks, state); err != nil {
 		return err
 	}
-	n.courier.release(webhooks)
-	n.Monitor.queued(block)
-	return nil
+	select {
+	case n.unsynced <- writtenBlock{block.Header, webhooks}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// releaseSynced lets webhooks go once the disk has them. One sync serves all the blocks that came during the last.
+func (n *notifier) releaseSynced(ctx context.Context) error {
+	for {
+		var blocks []writtenBlock
+		select {
+		case first := <-n.unsynced:
+			blocks = append(blocks, first)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for len(n.unsynced) > 0 {
+			blocks = append(blocks, <-n.unsynced)
+		}
+		if err := n.queue.sync(); err != nil {
+			return err
+		}
+		for _, block := range blocks {
+			n.courier.release(block.webhooks)
+			n.Monitor.queued(&block.Header)
+		}
+	}
 }
 
 func (n *notifier) inbox() inbox { return inbox{cmp.Or(n.disk, vfs.Default), n.Dir} }

@@ -470,13 +470,14 @@ func TestAHoleIsPassedOnlyOnRequestAndOnlyOnce(t *testing.T) {
 
 func TestAFolderServesOneNotifierOfOneChain(t *testing.T) {
 	disk := vfs.NewMem()
-	q := must(openQueue("state", ledger.Hash{1}, "", disk))
+	q := must(openQueue("state", ledger.Hash{1}, disk))
 	require.NoError(t, q.add(nil, q.state))
-	_, err := openQueue("state", ledger.Hash{1}, "", disk)
+	_, err := openQueue("state", ledger.Hash{1}, disk)
 	require.ErrorContains(t, err, "another notifier")
 	require.NoError(t, q.close())
-	_, err = openQueue("state", ledger.Hash{2}, "", disk)
-	require.ErrorContains(t, err, "choose another folder")
+	f := newFirm(t)
+	f.Dir, f.disk, f.Client = "state", disk, f.newClient()
+	require.ErrorContains(t, Run(t.Context(), f.Config), "choose another folder")
 }
 
 func TestAFolderIsCarriedToANewNetworkWithItsAccountsAndWhatWaits(t *testing.T) {
@@ -487,7 +488,7 @@ func TestAFolderIsCarriedToANewNetworkWithItsAccountsAndWhatWaits(t *testing.T) 
 	stop := f.start()
 	f.awaitLog("answered 500")
 	stop()
-	q, earlier := must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk)), ledger.Hash{1}
+	q, earlier := must(openQueue(f.Dir, f.Genesis.ChainID(), f.disk)), ledger.Hash{1}
 	require.NoError(t, q.add(nil, state{ChainID: earlier, Next: client.BlockCursor{Height: 900, Parent: earlier}}))
 	require.NoError(t, q.close())
 

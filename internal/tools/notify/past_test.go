@@ -222,7 +222,7 @@ func TestAFromBeyondTheNewestBlockIsRefusedAndMovesNothing(t *testing.T) {
 
 // begin runs a start as far as the choice of its first block.
 func (f *firm) begin() error {
-	n := &notifier{Config: f.Config, queue: must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk))}
+	n := &notifier{Config: f.Config, queue: must(openQueue(f.Dir, f.Genesis.ChainID(), f.disk))}
 	defer func() { require.NoError(f, n.queue.close()) }()
 	n.Client = f.newClient()
 	return n.begin(f.Context())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -44,4 +45,23 @@ func TestAPickUpIsAPaymentAndARefundIsNot(t *testing.T) {
 		"ana hold.sent hold", "ana hold.taken take", "ana refund.received take", "ana refund.received return",
 		"bo hold.offered hold", "bo payment.received take", "bo hold.cancelled take",
 	}, told)
+}
+
+func TestBothEndsOfAPocketHearOfASeizureFromIt(t *testing.T) {
+	f := newFirm(t)
+	chainID, pocket := f.Genesis.ChainID(), &ledger.Pocket{Home: dev(1), Payee: dev(2), Takers: ledger.SoleKey(dev(3))}
+	freezer, seizer := ledger.DevFreezer(0), ledger.DevSeizer(0)
+	f.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
+		list[0].Issuer, list[0].Freezer, list[0].Seizer = ledger.DevIssuer(0).Address(), freezer.Address(), seizer.Address()
+		return list
+	})
+	hold := ledger.Payment{Kind: ledger.Hold, To: pocket.Address(), Amount: 100, ValidUntil: 9999, Pocket: pocket, HoldSeconds: 3600}
+	f.From = 1 + f.Seal(hold.Sign(chainID, ledger.DevKey(1)), ledger.Payment{To: freezer.Address(), Amount: 1}.Sign(chainID, ledger.DevKey(7)))
+	f.Seal(must(freezer.Sign(chainID, ledger.Payment{Kind: ledger.Freeze, To: pocket.Address()})))
+	seizure := ledger.Payment{Kind: ledger.Seize, To: dev(7), Amount: 60, ValidUntil: 9999}
+	f.Seal(must(seizure.SignAs(chainID, pocket.Address(), seizer.Policy, seizer.Signers...)))
+	f.Types = []client.ActivityType{client.HoldSeized}
+	f.start()
+	f.gets("ana", 60)
+	f.gets("bo", 60)
 }

@@ -63,8 +63,8 @@ type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
 
-// openQueue refuses a folder of another chain, unless that is the one to carry over from.
-func openQueue(dir string, chainID ledger.Hash, carryOver string, disk vfs.FS) (*queue, error) {
+// openQueue gives a new folder to a chain. One that is not new may be of another.
+func openQueue(dir string, chainID ledger.Hash, disk vfs.FS) (*queue, error) {
 	options := &pebble.Options{
 		FS: disk, FormatMajorVersion: pebble.FormatWALSyncChunks, MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, Logger: quiet{pebble.DefaultLogger},
 	}
@@ -80,13 +80,6 @@ func openQueue(dir string, chainID ledger.Hash, carryOver string, disk vfs.FS) (
 	saved, err := q.get(stateKey)
 	if err == nil {
 		err = json.Unmarshal(saved, &q.state)
-	}
-	if q.state.ChainID != chainID && q.state.ChainID.Short() == carryOver {
-		q.state.ChainID, q.state.Next = chainID, client.BlockCursor{Height: 1}
-	} else if q.state.ChainID != chainID {
-		err = fmt.Errorf("%s is of chain %s, not of %s. If this network was founded from that one's last balances, credit by hand its deposits from block %d on, "+
-			"and give --carry-over %[2]s. Otherwise choose another folder, with --from 1 if the addresses were handed out before",
-			dir, q.state.ChainID.Short(), chainID.Short(), q.state.Next.Height)
 	}
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return nil, errors.Join(err, db.Close())
@@ -125,8 +118,19 @@ func (q *queue) message(h holder, number uint64) ([]byte, error) {
 	return q.get(keyOf(h, number))
 }
 
-// add saves webhooks and the state together. A crash leaves both or neither.
+// add is write and then sync.
 func (q *queue) add(webhooks []webhook, next state) error {
+	if err := q.write(webhooks, next); err != nil {
+		return err
+	}
+	return q.sync()
+}
+
+// sync waits until all that has been written would outlast a crash.
+func (q *queue) sync() error { return q.db.LogData(nil, pebble.Sync) }
+
+// write saves webhooks and the state together. A crash leaves both or neither.
+func (q *queue) write(webhooks []webhook, next state) error {
 	messages, size := make(map[place][]byte, len(webhooks)), 0
 	for _, w := range webhooks {
 		messages[place{w.holder, w.number}], size = w.message, size+len(w.message)+64
@@ -144,7 +148,7 @@ func (q *queue) add(webhooks []webhook, next state) error {
 		return err
 	}
 	q.state = next
-	return batch.Commit(pebble.Sync)
+	return batch.Commit(pebble.NoSync)
 }
 
 // rewrite puts a message at a place, which may have had another.

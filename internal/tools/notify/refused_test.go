@@ -142,7 +142,7 @@ func (answer inProcess) RoundTrip(request *http.Request) (*http.Response, error)
 // hangingOn gives an endpoint some webhooks of one account for 15 minutes. It returns the entries that were taken, without repeats.
 func hangingOn(t *testing.T, hangs func(amounts []uint64) bool, webhooks ...[]uint64) (taken []uint64) {
 	synctest.Test(t, func(t *testing.T) {
-		q := must(openQueue("/state", ledger.Hash{1}, "", vfs.NewMem()))
+		q := must(openQueue("/state", ledger.Hash{1}, vfs.NewMem()))
 		defer func() { require.NoError(t, q.close()) }()
 		c := newCourier(q, listOf("%s,ana,http://127.0.0.1", dev(1)).accounts, Config{Log: slog.New(slog.DiscardHandler)})
 		var mu sync.Mutex
@@ -227,7 +227,7 @@ func TestAnEndpointThatIsDownOrShakyKeepsItsOrder(t *testing.T) {
 
 func TestAnEndpointThatIsGoneIsLeftAloneUntilThereIsNewsOrAnotherURL(t *testing.T) {
 	f := newFirm(t)
-	q := must(openQueue(f.Dir, f.Genesis.ChainID(), "", f.disk))
+	q := must(openQueue(f.Dir, f.Genesis.ChainID(), f.disk))
 	defer func() { require.NoError(t, q.close()) }()
 	f.play(answering(http.StatusGone, func(*http.Request, payload) bool { return true }))
 	listed := listOf("%s,ana,%s", dev(1), f.URL).accounts
