@@ -31,10 +31,10 @@ var ErrOmission = errors.New("a gateway has left something out; try again, or wi
 // be left out unnoticed.
 var ErrNoOpening = errors.New("no gateway proves the account's opening balance; list one that has balances.bin, or start from a cursor with a known balance")
 
-var (
-	errBooks  = fmt.Errorf("the history does not add up to the proven balance: %w", ErrOmission)
-	errCursor = errors.New("the cursor's balance and nonce are not the account's at that place")
-)
+// ErrFalseCursor says that the chain does not bear a cursor out. Either it was mistyped, or blocks before it have been replaced.
+var ErrFalseCursor = errors.New("the cursor's balance and nonce are not the account's at that place")
+
+var errBooks = fmt.Errorf("the history does not add up to the proven balance: %w", ErrOmission)
 
 // An audit reads an account's movements, and holds them to its proven balances.
 //
@@ -218,7 +218,7 @@ func (a *audit) addUp(ctx context.Context, s stretch, latest Account, fellShort 
 	case at.Nonce < s.end.Nonce:
 		err = errMissing(at.Nonce)
 	case at.Nonce > s.end.Nonce || at.Balance > s.end.Balance:
-		err = errCursor
+		err = ErrFalseCursor
 	case at.Balance < s.end.Balance:
 		err = fmt.Errorf("credits of %d are missing up to block %d: %w", s.end.Balance-at.Balance, s.end.Height-1, errBooks)
 	}
@@ -271,7 +271,7 @@ func (c Cursor) pass(movements []Movement) (kept []Movement, _ Cursor, _ error) 
 		case m.belowReserve && c.Balance == 0 && c.Nonce == 0:
 			continue // those fees went to the network
 		case m.pays && m.isExact && m.nonce < c.Nonce:
-			return nil, c, errCursor
+			return nil, c, ErrFalseCursor
 		case m.pays && m.nonce > c.Nonce:
 			return nil, c, errMissing(c.Nonce)
 		case c.Balance+m.In < m.Out+m.Fee:

@@ -116,16 +116,22 @@ func TestGatewaysThatLackTheGenesissBalancesAreNotWaitedForWithoutEnd(t *testing
 	})
 }
 
-func TestACursorWithAWrongBalanceIsHeldToTheAccountsBeginning(t *testing.T) {
+func TestACursorWithAWrongBalanceIsHeldToTheAccountsBeginningOrRefused(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(shop, 1, 500, 3)
-		wrong := client.Cursor{Height: 2, Known: true, Balance: 2 * clienttest.Opening}
+		wrong := client.Cursor{Height: 1, Known: true, Balance: 2 * clienttest.Opening}
 		_, _, err := r.creditAll(r.connect(r.omitting(2)), shop, wrong, "")
 		require.ErrorIs(r, err, client.ErrOmission)
 		amounts, _, err := r.creditAll(r.connect(r.honest), shop, wrong, "")
-		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
-		amounts, _, err = r.creditAccepting(r.connect(r.Gateway(firstBlockLost)), shop, wrong, "")
-		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
+		require.Equal(r, []any{[]uint64{1, 500, 3}, nil}, []any{amounts, err})
+
+		r.Log("At any later place, blocks before it may have been replaced by others with deposits.")
+		wrong.Height = 2
+		for _, gateway := range []*clienttest.Gateway{r.honest, r.omitting(2), r.Gateway(firstBlockLost)} {
+			amounts, _, err = r.creditAll(r.connect(gateway), shop, wrong, "")
+			require.ErrorIs(r, err, client.ErrFalseCursor)
+			require.Empty(r, amounts)
+		}
 	})
 }
 

@@ -73,11 +73,11 @@ const MAX_HELD_MOVEMENTS = 1 << 18;
 /** How long an audit goes on without the word of a gateway that has failed to give it. */
 export const EXCUSED_MS = 60_000;
 
-/** The cursor's balance and nonce are not the account's at that place. */
+/** The chain does not bear a cursor out. Either it was mistyped, or blocks before it have been replaced. */
 export class CursorError extends InvalidError {
   override name = "CursorError";
-  constructor() {
-    super("the cursor's balance and nonce are not the account's at that place");
+  constructor(more = "") {
+    super(`the cursor's balance and nonce are not the account's at that place${more}`);
   }
 }
 
@@ -202,11 +202,6 @@ export class Audit {
     this.#isForCredits = wait !== undefined;
     if (wait && wait !== "confirmed") [this.stock.status, this.stock.room] = [wait, MAX_HELD_RECEIPTS];
     this.#excused = prover.gateways.urls.map(() => -Infinity);
-  }
-
-  /** Earlier blocks are read only for the balance that they lead to. */
-  set wantedFrom(height: number) {
-    this.#feed.wantedFrom = height;
   }
 
   /**

@@ -3,7 +3,16 @@
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
 import { UnlinkedError } from "./final.js";
-import { BUNDLE_TRANSFERS, checkStart, compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
+import {
+  BUNDLE_TRANSFERS,
+  checkStart,
+  compare,
+  type Cursor,
+  farther,
+  Feed,
+  HoleError,
+  isBeginning,
+} from "./incoming.js";
 import { reached } from "./outcome.js";
 import { BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
@@ -56,8 +65,12 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
           const gap = { height: latest.height + 1, balance: String(latest.balance), nonce: latest.nonce };
           error.next = { height, index, gap, chain_id };
         }
-        if (!(error instanceof CursorError && isKnown(from))) throw error;
-        [from, audit.wantedFrom] = [{ height, index }, height]; // its balance was mistyped
+        if (!(error instanceof CursorError)) throw error;
+        if (!isKnown(from) || !isBeginning(audit.at))
+          throw new CursorError(
+            `, in block ${height}. Unless it was mistyped, earlier blocks have been replaced, so payments that you have credited may be gone, and others may have come. Compare your credits with a statement, and go on from its next`,
+          );
+        from = { height, index }; // no block before it can have been replaced
         await begin(latest);
         return [];
       });

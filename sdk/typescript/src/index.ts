@@ -2,7 +2,7 @@
 // anything that can be proven. docs/wallets is the guide.
 
 export type * as api from "./api.js";
-export type { Movement } from "./audit.js";
+export { CursorError, type Movement } from "./audit.js";
 export { type BaseChain, type DatedBlock, baseHeaders, baseNode, checkpoints } from "./base.js";
 export { type Book, BookBehindError, type BookEntry, type Checkpoint, mergeCheckpoints } from "./book.js";
 export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions, type ReadOptions } from "./client.js";
@@ -63,6 +63,7 @@ export {
 } from "./verifier.js";
 export { EarlierOpenError, MayBeStoredError, NoStoreError } from "./legacy/wallet.js";
 export type { CloseReason } from "./pay/cancel.js";
+export { isRefusal } from "./pay/refusal.js";
 export type { RefOutcome } from "./pay/send.js";
 export {
   ForeignStoreError,

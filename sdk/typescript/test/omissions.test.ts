@@ -184,6 +184,9 @@ describe("an omitted payment", { concurrency: true }, () => {
     const from = { height: 1, index: 0, balance: String(2n * OPENING), nonce: 0 };
     await assert.rejects(credit(through(omitting), to, { from }), OmissionError);
     assert.deepEqual(await credit(through(truly), to, { from }), [500n, 3n]);
+    // At any later place, blocks before it may have been replaced by others with deposits.
+    const after = { ...from, height: 2, chain_id: honest.genesis.chainId };
+    await assert.rejects(credit(through(truly), to, { from: after }), { name: "CursorError" });
   });
 
   it("is not passed over in silence if no gateway proves the opening balance", slow, async () => {

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// IsRefusal reports whether a wallet's error is a verdict on a payment, from its terms or from what is proven of the ledger. Any
+// other error is a failure to find out, or to sign.
+func IsRefusal(err error) bool {
+	return mayPassOn(err) && !errors.Is(err, errOnlyOldProofs) || errors.Is(err, ErrInvalidPayment) || errors.Is(err, ErrRefReused)
+}
+
+// CheckCloses says why this wallet could not have so many closes confirmed at once, by a proof that is at most a
+// second old. One that is signed all the same waits, and ends its ref whenever the obstacle goes. It is for
+// a caller who closes a ref because of a refusal.
+func (w *Wallet) CheckCloses(ctx context.Context, count int) error {
+	if err := w.refresh(ctx, time.Now().Add(-time.Second)); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fee, err := w.checkTerms([]Payment{{To: w.key}}, make([]ledger.Transfer, 1))
+	if err == nil {
+		account := w.account
+		account.Balance += w.reserve() // which a close may spend
+		err = w.checkFreeFunds(fee*uint64(count), account)
+	}
+	if err != nil {
+		return fmt.Errorf("no ref can be closed now: %w", err)
+	}
+	return nil
+}
