@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
@@ -139,5 +140,37 @@ func TestTheMarkersOfDeletedObjectsHoldUpNeitherTheTailNorAStart(t *testing.T) {
 		require.EqualValues(t, 7*SegmentBlocks, newest.Height)
 		time.Sleep(5 * time.Minute)
 		require.NotContains(t, in.list(t, tailFolder), strings.TrimPrefix(left, tailFolder+"/"), "the old part is listed in the background")
+	})
+}
+
+func TestATailStopsOnlyWhileTooManyObjectsWaitForASegmentAndThenHidesNoSegment(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(6, 1), newBucket()
+		var refusesSegments atomic.Bool
+		refusesSegments.Store(true)
+		in.onPut = func(name string) (bool, error) {
+			if refusesSegments.Load() && strings.HasPrefix(name, "segments/") {
+				return false, errors.New("refused")
+			}
+			return false, nil
+		}
+		x, n := s.live(t, in, 1)
+		n.growTo(200, 50*time.Millisecond)
+		for i := range uint64(maxTailObjects) {
+			last := s.blocks[100+i/100].Hash()
+			o := tailObject{chain.Span{First: 1 + i%100, Last: 100 + i/100}, [16]byte(last[:16])}
+			require.NoError(t, in.Bucket.Put(t.Context(), o.name(), nil))
+		}
+		time.Sleep(relistInterval + time.Second)
+		n.growTo(4*SegmentBlocks+5, 10*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		require.True(t, x.Backup().TailHasStopped())
+		require.EqualValues(t, 200, x.Backup().lastBlock())
+
+		n.behind.Store(true)
+		refusesSegments.Store(false)
+		time.Sleep(3 * lastRetry)
+		require.EqualValues(t, 4*SegmentBlocks-1, NewBackup(in, s.genesis).refreshed(t).lastBlock())
+		require.False(t, x.Backup().TailHasStopped())
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,10 +27,13 @@ func TestWhatHungRequestsKeepIsBounded(t *testing.T) {
 	for name, c := range map[string]struct {
 		objects, bytes int
 		mostHung       int64
+		takesEmpty     bool // only writes with data hang
 	}{
-		"one object":         {1, 1 << 20, 5},
-		"many large objects": {2000, 16 << 20, 16},
-		"many small objects": {2000, 1, 1024},
+		"one object":              {1, 1 << 20, 5, false},
+		"many large objects":      {2000, 16 << 20, 16, false},
+		"only many large objects": {2000, 16 << 20, 16, true},
+		"many small objects":      {2000, 1, 1024, false},
+		"only many small objects": {2000, 1, 1024, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -37,7 +41,7 @@ func TestWhatHungRequestsKeepIsBounded(t *testing.T) {
 				defer thaw()
 				var hung atomic.Int64
 				in, data := folderThat(func(op errorfs.Op) error {
-					if op.Kind != errorfs.OpCreate || frozen.Err() != nil {
+					if op.Kind != errorfs.OpCreate || frozen.Err() != nil || c.takesEmpty && strings.Contains(op.Path, emptyObject) {
 						return nil
 					}
 					hung.Add(1)

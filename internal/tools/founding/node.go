@@ -45,7 +45,7 @@ const (
 
 // HistoryChoices explains Node.History.
 const HistoryChoices = `Choose where the gateway keeps old transfers and their receipts, with --history. Signers drop what
-the keepers have archived, so these are the only copies. Balances never depend on them.
+the keepers have archived, so these are the only copies. A bucket is also a whole backup.
 
   s3://BUCKET/PREFIX  survives the loss of this machine
   FOLDER              survives the loss or restoring of the folder data, and of the machine only if it is a mount from elsewhere
