@@ -36,7 +36,7 @@ func (n *node) seal(order tenure.Seal) {
 			w.counts["block sealed ahead"]++
 		}
 		b := w.makeBlockOf(order, true, isOnTip)
-		b.upTo = max(b.upTo, w.wallets.forwardedTo(n))
+		b.upTo = max(b.upTo, min(w.wallets.forwardedTo(n), w.fullAt(b)))
 		n.sealed, n.wanted[b.hash] = append(n.sealed, b), true
 		n.later(n.writeTime(), func() { n.arrive(b) })
 		n.step(tenure.Sealed{Head: b.head})
