@@ -67,13 +67,23 @@ func (r *rules) markAlarm() (Alarm, bool) {
 		r.tip.Height >= r.unmarked.height+patienceBlocks && r.now.Sub(r.unmarked.since) > patience
 }
 
-// keptForks is how many forks that reorgs have dropped a MarkFollower remembers. The chain's mark is only a block or two late.
-const keptForks = 4
+// A MarkFollower remembers keptForks that reorgs have dropped, since the chain's mark is a block or two late. If blocks have
+// gone on for droppedForkServes with no newer mark, the signers are not reading the base chain, and the old one's anchors are gone.
+const (
+	keptForks         = 4
+	droppedForkServes = 10 * time.Second
+	leastServedBlocks = 5
+)
+
+type recentFork struct {
+	*View        // the last of it
+	until uint64 // if a reorg has dropped it: the last tip under which it serves
+}
 
 // A MarkFollower cuts a node's Views back to the mark of its newest head. Every gateway that has that head and its base
 // block then shows the same statuses, anchors and depths, however much further each has read. The zero value is ready for use.
 type MarkFollower struct {
-	forks []*View // the last View of each recent fork, the newest last
+	forks []recentFork // the newest last
 	mark  ledger.Mark
 	cut   *View // as last returned
 	borne bool
@@ -82,21 +92,27 @@ type MarkFollower struct {
 // Follow returns the latest View as it is to be shown under a tip, and whether that has all of the tip's mark. If not, it has
 // as much as this node's own reading bears out, so that not even every signer's key can make a block final here.
 func (f *MarkFollower) Follow(latest *View, tip *ledger.Tip) (_ *View, whole bool) {
+	for len(f.forks) > 1 && f.forks[0].until < tip.Height {
+		f.forks, f.cut = f.forks[1:], nil
+	}
 	last := len(f.forks) - 1
 	switch {
-	case last >= 0 && f.forks[last] == latest && f.mark == tip.Mark && f.cut != nil:
+	case last >= 0 && f.forks[last].View == latest && f.mark == tip.Mark && f.cut != nil:
 		return f.cut, f.borne
 	case last >= 0 && latest.Fork.Contains(f.forks[last].Fork.Tip().Hash):
-		f.forks[last] = latest
+		f.forks[last].View = latest
 	default:
-		f.forks = append(f.forks[max(0, last+1-keptForks):], latest)
+		if last >= 0 {
+			f.forks[last].until = tip.Height + tip.BlocksIn(droppedForkServes, leastServedBlocks)
+		}
+		f.forks = append(f.forks[max(0, last+1-keptForks):], recentFork{View: latest})
 	}
 	if !tip.Settings.Has(ledger.SignedStatus) {
 		return latest, true
 	}
 	source := latest
-	if i := slices.IndexFunc(f.forks, func(v *View) bool { return v.Fork.Contains(tip.Mark.BaseHash) && v.bearsOut(tip.Mark) }); i >= 0 {
-		source = f.forks[i]
+	if i := slices.IndexFunc(f.forks, func(v recentFork) bool { return v.Fork.Contains(tip.Mark.BaseHash) && v.bearsOut(tip.Mark) }); i >= 0 {
+		source = f.forks[i].View
 	}
 	borne := source.bearsOut(tip.Mark)
 	mark := tip.Mark
@@ -122,6 +138,13 @@ func (v *View) lastUnmarked(genesis *ledger.Genesis) uint64 {
 		return v.Fork.Tip().Height
 	}
 	return v.validAnchors[i].baseHeight - 1
+}
+
+// MarkSuffices reports whether gateways that have a tip all show its mark, and none its own reading. After a switch to
+// SignedStatus that takes a mark of the base block with the switch's anchor, or of a later one.
+func (v *View) MarkSuffices(tip *ledger.Tip) bool {
+	marked := v.validAnchors[:countThrough(v.validAnchors, tip.Mark.BaseHeight)]
+	return tip.Genesis.Settings.Has(ledger.SignedStatus) || len(marked) > 0 && marked[len(marked)-1].settings.Has(ledger.SignedStatus)
 }
 
 // through returns the statuses of v that go no further than a mark.

@@ -92,6 +92,22 @@ func TestAReorgShowsOnlyWithTheMarkThatTellsOfIt(t *testing.T) {
 	requireHeights(t, shown, 0, 0)
 }
 
+func TestADroppedAnchorIsNotShownForLongWhileMarksStandStill(t *testing.T) {
+	w := newWorld(t)
+	w.mine(w.honest.Grow(1).Anchor(1))
+	n, f := w.newNode(1), new(MarkFollower)
+	tip := n.bring(n.newestMark())
+	f.Follow(n.view(), tip)
+	w.reorg(1)
+	latest, ends := n.view(), tip.Height+leastServedBlocks
+	for height := tip.Height; height <= ends+2; height++ {
+		w.honest.Grow(height).Tell(n.chain, height)
+		shown, whole := f.Follow(latest, n.chain.Tip())
+		require.Equal(t, height <= ends, whole)
+		require.Equal(t, height <= ends, shown.AnchoredHeight == 1)
+	}
+}
+
 func TestOnlyTheGatewaysOwnReadingBearsAMarkOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit  func(*ledger.Mark)
@@ -146,6 +162,7 @@ func TestNoStatusFallsWithTheFirstMarksOfANetworkThatHasSwitched(t *testing.T) {
 			shown, _ := follower.Follow(&view, &tip)
 			requireHeights(t, shown, anchored, final)
 		}
+		require.Equal(t, mark.Anchored >= switchHeight, view.MarkSuffices(&tip))
 	}
 	w.bury()
 	w.mine(w.honest.Anchor(2))

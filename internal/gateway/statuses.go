@@ -37,10 +37,10 @@ func (s *state) lacks(mark ledger.Mark, of standing.Heights) bool {
 // lacksStatuses reports whether a state is behind the node in the statuses that an answer shows. The signers vouch for the
 // node's tip, which may be newer than the state's.
 func (g *Gateway) lacksStatuses(s *state, need standing.Need) bool {
-	if !need.Marked {
-		return !need.HasToken && g.hasYetToPublish(s, need.Statuses)
+	if (!need.Marked || g.standing().Compared) && !need.HasToken && g.hasYetToPublish(s, need.Statuses) {
+		return true
 	}
-	return s.lacks(g.chain.Tip().Mark, need.Statuses)
+	return need.Marked && s.lacks(g.chain.Tip().Mark, need.Statuses)
 }
 
 // staysOutdated reports whether the gateway has had time to read some statuses from the base chain, and has not.

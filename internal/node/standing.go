@@ -99,6 +99,7 @@ func (n *Node) gatewayFacts() standing.GatewayFacts {
 	facts := n.facts()
 	return standing.GatewayFacts{
 		Facts: facts, InOffice: n.tracker.InOffice(facts.Tip), AnchorAbove: n.tracker.View().HasAnchorAbove(facts.Tip.Height),
+		MarkLags:  !n.tracker.View().MarkSuffices(facts.Tip),
 		Connected: n.network.Connected(), Waits: n.waits(), BaseLost: n.hasLostBase(facts.Tip),
 	}
 }

@@ -17,6 +17,8 @@ import (
 
 // Readings compares a gateway's reading of the base chain with the others'.
 type Readings struct {
+	// Compared says that gateways may be showing their own readings. That lasts a little beyond a network's first mark.
+	Compared bool
 	// SettledAt is when signers that every quorum needs had no more blocks than the gateway, and no more that was anchored or final.
 	SettledAt time.Time
 	// Elsewhere is what more signers than may lie say that they have. Anchored is 0 unless they also have more of the base chain.
@@ -51,7 +53,7 @@ func (v *View) HasHigherStatus(of Heights, shown Progress) bool {
 // compareBases works out the view's Readings. It reports whether signers have newly shown statuses that the gateway lacks.
 func (m *Machine) compareBases(now time.Time, said tally, was GatewayFacts) (reread bool) {
 	f, v, tip, before := m.facts, &m.view, m.facts.Tip, m.view.Elsewhere
-	if f.Base != was.Base {
+	if v.Compared = true; f.Base != was.Base {
 		v.Doubted = 0
 	}
 	v.Elsewhere = Progress{

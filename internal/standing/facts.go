@@ -48,6 +48,7 @@ type GatewayFacts struct {
 	Facts
 	InOffice    bool         // the base chain shows that the tip's signers have not retired
 	AnchorAbove bool         // the base chain has the certificate of a block above the tip
+	MarkLags    bool         // the tip has a mark, yet gateways may still show their own readings of the base chain
 	BaseLost    bool         // its base node fails, is silent, or seems to have lost its peers
 	Connected   []ledger.Key // members first, and then strangers, oldest link first
 	// PaymentCame says that a payment with no token has come since the last step. Its reply needs a round from after that.

@@ -96,7 +96,7 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 	before := m.facts
 	m.facts = facts
 	m.survey.paymentWaits = m.survey.paymentWaits || facts.PaymentCame
-	if said := m.weigh(now); facts.Tip.HasSignedStatus() {
+	if said := m.weigh(now); facts.Tip.HasSignedStatus() && !facts.MarkLags {
 		out.RereadBase = m.followMark(now, before.Tip.Mark)
 	} else {
 		out.RereadBase = m.compareBases(now, said, before)

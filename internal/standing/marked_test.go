@@ -62,6 +62,20 @@ func TestOnlyTheChainsMarkShowsThatAGatewaysBaseNodeLags(t *testing.T) {
 	require.False(t, r.view.BaseLags)
 }
 
+func TestReadingsAreStillComparedUntilTheMarkCoversTheSwitch(t *testing.T) {
+	r := newRig(t, 1)
+	r.facts.MarkLags = true
+	r.sayAll(Report{Progress: Progress{Anchored: 9, Final: 9, Base: 9}})
+	verdict := func() Verdict {
+		came := r.now
+		r.run(MaxStaleness / 2)
+		return r.view.Judge(r.now, Need{Came: came, Statuses: Heights{5, 5}, Marked: true}, Progress{Height: 9, Anchored: 9})
+	}
+	require.Equal(t, Outdated, verdict(), "another gateway may have shown it as final")
+	r.facts.MarkLags = false
+	require.Equal(t, Met, verdict())
+}
+
 func TestAPollKeepsOnlyGenuineAnswersThatVouchForTheTip(t *testing.T) {
 	r, nonce := newRig(t, 10, 40, 30, 20), Nonce{1}
 	poll, sends := NewPoll(r.config, r.facts.Tip, r.facts.Connected, nonce)

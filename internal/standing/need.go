@@ -52,6 +52,8 @@ func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
 	switch {
 	case !need.Marked:
 		return v.judgeReadings(now, need, shown)
+	case v.Compared && v.judgeReadings(now, need, shown) == Outdated:
+		return Outdated
 	case need.HasToken, !v.VouchedAt.Before(need.Came):
 		return Met
 	}
