@@ -75,7 +75,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if err := codec.Decode(call, &r); err != nil {
 		return nil, err
 	}
-	if r.kind < kindHeads || r.kind > kindMandate {
+	if r.kind < kindHeads || r.kind > kindSwitch {
 		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
 	}
 	queue := s.prompt
@@ -92,7 +92,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 func (s *server) reachesBack(r request) bool {
 	lowest := r.height
 	switch {
-	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink, r.kind == kindHashes:
+	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink, r.kind == kindHashes, r.kind == kindSwitch:
 		return true
 	case r.kind == kindOffers, r.kind == kindMandate:
 		return false
@@ -131,6 +131,8 @@ func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes i
 		return runs.reply(r, func() *ledger.Block { return s.block(r) })
 	case kindOffers:
 		return encodeOffers(s.chain.Snapshots()), 0
+	case kindSwitch:
+		return s.switchBlock(r.number), chargePerHeadBytes
 	case kindMandate:
 		if mandate := s.chain.Tip().Tenure; mandate != nil {
 			return codec.Encode(mandate), 0

@@ -20,6 +20,7 @@ const (
 	kindHashes = frames.CallHashes // the hashes of tile number that are below height, with their path to its history root
 
 	kindMandate = frames.CallMandate // the last mandate that the peer's chain has carried
+	kindSwitch  = frames.CallSwitch  // the block that began epoch number
 	kindCustody = frames.CallCustody // which blocks' transfers the peer keeps safe, from height on
 	kindAudit   = frames.CallAudit   // a run of the block with this height and hash, from the peer's bucket; number picks it
 )
@@ -64,7 +65,7 @@ func (r *request) maxReplyBytes() int {
 		return accounts.PieceBytes
 	case kindHashes:
 		return maxTileBytes
-	case kindLink, kindMandate:
+	case kindLink, kindMandate, kindSwitch:
 		return maxHeadBytes
 	}
 	return maxHeadsBytes + 2*maxHeadBytes

@@ -115,7 +115,7 @@ func (f *epochFlags) bind(cmd *cobra.Command, timeout time.Duration) {
 
 func (f *epochFlags) switches(ctx context.Context, c *client.Client) ([]ledger.Signed, error) {
 	if f.allowStale {
-		return c.NewestSwitches(ctx)
+		return c.LastKnownSwitches(ctx)
 	}
 	switches, err := c.CurrentSwitches(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
@@ -216,7 +216,7 @@ func newProposeCommand(example string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			switches, err := c.NewestSwitches(ctx)
+			switches, err := orPrivateSigners(ctx, c, nil, c.NewestSwitches, switchesOfSigners)
 			if err != nil {
 				return err
 			}

@@ -123,7 +123,7 @@ func prepareChange(ctx context.Context, cmd *cobra.Command, c *client.Client, pr
 			return fmt.Errorf("the notice is final, but beyond that %w", err)
 		}
 	case proposal.Notice != nil:
-		if err := c.OfferSwitch(ctx, changes[1]); err != nil {
+		if err := offerSwitch(ctx, c, proposal, changes[1]); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "No gateway has taken the change yet (%v). If this command ends before it is in effect, run it again.\n", err)
 		}
 	}
@@ -159,13 +159,14 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 		case err != nil || offerErr != nil && time.Since(takenAt) > refusalsLast:
 			return nil, cmp.Or(err, offerErr)
 		}
-		if offerErr = c.OfferSwitch(ctx, change); offerErr == nil {
+		if offerErr = offerSwitch(ctx, c, proposal, change); offerErr == nil {
 			takenAt = time.Now()
 		}
 	}
 }
 
-// giveNotice submits a proposal's notice, and returns once a gateway says that it is final. Signers check that for themselves.
+// giveNotice submits a proposal's notice, and returns once a gateway or the signers say that it is final. Signers check that for
+// themselves. A gateway hears of it only from a later block, and full signers make none but the change.
 func giveNotice(ctx context.Context, c *client.Client, proposal *succession.Proposal, changes []*ledger.Switch) (block *ledger.Signed, err error) {
 	if proposal.Notice != nil {
 		block, err = submitSwitch(ctx, c, proposal, changes[0])
@@ -175,17 +176,24 @@ func giveNotice(ctx context.Context, c *client.Client, proposal *succession.Prop
 	if block == nil {
 		return nil, cmp.Or(err, errors.New("a gateway has not reached the notice's block; run this again"))
 	}
-	for wait.For(ctx, proposal.CurrentSettings.BlockInterval(c.Genesis())) {
-		if status, err := c.Status(ctx); err == nil && status.FinalHeight >= block.Height {
-			return block, nil
+	return orSigners(ctx, c, proposal, func(ctx context.Context) (*ledger.Signed, error) {
+		for wait.For(ctx, proposal.CurrentSettings.BlockInterval(c.Genesis())) {
+			if status, err := c.Status(ctx); err == nil && status.FinalHeight >= block.Height {
+				return block, nil
+			}
 		}
-	}
-	return nil, fmt.Errorf("the notice is in block %d, which is not final yet; run this again to wait for it: %w", block.Height, ctx.Err())
+		return nil, fmt.Errorf("the notice is in block %d, which is not final yet; run this again to wait for it: %w", block.Height, ctx.Err())
+	}, func(ctx context.Context, direct succession.Direct) (*ledger.Signed, error) {
+		return block, direct.AwaitFinal(ctx, block.Switch.Epoch)
+	})
 }
 
 // switchBlock asks one gateway for the block that began the epoch of a proposal, or of its notice. It is nil if there is none.
 func switchBlock(ctx context.Context, c *client.Client, proposal *succession.Proposal, epoch uint64) (*ledger.Signed, error) {
-	_, switches, err := c.Signers(ctx)
+	switches, err := orPrivateSigners(ctx, c, proposal, func(ctx context.Context) (switches []ledger.Signed, err error) {
+		_, switches, err = c.Signers(ctx)
+		return switches, err
+	}, switchesOfSigners)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,7 @@ const (
 	CallLink    = 0x46
 	CallHashes  = 0x47
 	CallMandate = 0x48
+	CallSwitch  = 0x49
 	CallCustody = 0x4e
 )
 

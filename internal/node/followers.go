@@ -2,7 +2,9 @@ package node
 
 import (
 	"errors"
+	"maps"
 
+	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -15,8 +17,10 @@ import (
 var errStranger = errors.New("this network is private, and your node's key is not among its followers; ask the signers to list it")
 
 // isStranger is always false on an open network.
+//
+// The readers of an approved switch count before it is in a block. If the producers are gone, only a newcomer can make that block.
 func (n *Node) isStranger(key ledger.Key) bool {
-	return n.readership != nil && !n.readership.Has(n.chain.Tip(), key)
+	return n.readership != nil && !n.readership.Has(n.chain.Tip(), key) && !n.offers.Admits(key)
 }
 
 // IsStranger reports whether a private network keeps its secrets from a key.
@@ -33,7 +37,7 @@ func mayHearStranger(frame byte) bool {
 
 // mayServeStranger is for the calls besides those of the roll.
 func mayServeStranger(request []byte) bool {
-	return len(request) > 0 && request[0] == frames.CallCustody
+	return len(request) > 0 && catchup.IsPublic(request[0])
 }
 
 // A privateNetwork is the only way from a private network's node to its peers.
@@ -56,6 +60,7 @@ func (n *Node) greetNewReaders(tip *ledger.Tip) {
 	}
 	former := n.readers
 	n.readers = tip.Readers()
+	maps.Copy(n.readers, n.offers.Admitted())
 	for _, key := range n.network.Connected() {
 		if former != nil && n.readers[key] && !former[key] {
 			n.network.Shun(key, 0)

@@ -7,12 +7,14 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -35,21 +37,25 @@ func (*eavesdropper) Serve(context.Context, ledger.Key, []byte) ([]byte, error) 
 	return nil, errors.New("it has nothing")
 }
 
+func newPrivateCluster(t *testing.T, followers ...ledger.Key) *cluster {
+	return newClusterWith(t, func(g *ledger.Genesis) {
+		g.Settings.RuleVersion = ledger.PrivateReads.Since()
+		g.Settings.SetPrivacy(ledger.Privacy{Private: true, Followers: followers})
+		var err error
+		g.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000, Private: true}, nil)
+		require.NoError(t, err)
+	}, 1, 1, 1, 1)
+}
+
 func TestAStrangerToAPrivateNetworkIsSentNothingAndMayOnlyCallTheRoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		strangerKey, followerKey := ledger.Key{1}, ledger.Key{2}
-		c := newClusterWith(t, func(g *ledger.Genesis) {
-			g.Settings.RuleVersion = ledger.PrivateReads.Since()
-			g.Settings.SetPrivacy(ledger.Privacy{Private: true, Followers: []ledger.Key{followerKey}})
-			var err error
-			g.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000, Private: true}, nil)
-			require.NoError(t, err)
-		}, 1, 1, 1, 1)
+		c := newPrivateCluster(t, followerKey)
 		var stranger, follower eavesdropper
 		strangers, followers := c.plug(strangerKey, &stranger), c.plug(followerKey, &follower)
 		c.start()
 		c.confirm(0)
-		public := []byte{frames.CallCustody, frames.CallRelease, frames.CallCondition, frames.CallReach, frames.CallApproval}
+		public := []byte{frames.CallTrace, frames.CallLinks, frames.CallLink, frames.CallSwitch, frames.CallCustody, frames.CallRelease, frames.CallCondition, frames.CallReach, frames.CallApproval}
 		for _, h := range c.hosts() {
 			for first := range 256 {
 				frame := append([]byte{byte(first)}, make([]byte, 64)...)
@@ -64,5 +70,43 @@ func TestAStrangerToAPrivateNetworkIsSentNothingAndMayOnlyCallTheRoll(t *testing
 		require.NoError(t, errors.Join(strangers.Close(), followers.Close()))
 		require.Empty(t, bytes.Trim(stranger.heard, string([]byte{frames.Query, frames.Answer, frames.AnswerWithBucket, frames.AnswerWithName})))
 		require.Contains(t, follower.heard, byte(frames.Status))
+	})
+}
+
+func TestAnApprovedNewcomerCanMakeTheBlockThatListsItOnceTheProducersAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newPrivateCluster(t)
+		c.start()
+		c.confirm(0)
+		c.producer.stop()
+		heir := c.standby
+		heir.config.Advertise = "127.0.0.1:2"
+		heir.start()
+		c.never("a stranger follows the chain", 10*time.Second, func() bool { return heir.Chain().Tip().Height > 0 })
+
+		settings := c.genesis.Settings
+		settings.Standing = ledger.Members{{Name: "heir", Key: heir.key(), Address: heir.config.Advertise}}
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &settings)))
+		c.until("it has caught up", heir.caughtUp)
+		c.until("it is listed", func() bool {
+			require.NoError(t, c.baseChain.Mine(t.Context()))
+			time.Sleep(2 * time.Second)
+			return c.gateway.Chain().Tip().Settings.Standing.Has(heir.key())
+		})
+		c.confirm(1)
+	})
+}
+
+func TestANodeThatHasNotCaughtUpDialsBiddersThatItTakesForStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, bidder := newPrivateCluster(t), ledger.Key{7}
+		n := c.signers[0]
+		n.openScripted()
+		for phase, dials := range map[tenure.Phase]bool{tenure.Asking: true, tenure.Active: false} {
+			n.publish(tenure.State{Phase: phase, Mandate: &ledger.Mandate{Ranking: ledger.Ranking{{Key: bidder}}}})
+			n.wantMembers()
+			require.Equal(t, dials, n.isMember(bidder), phase)
+			require.True(t, n.isStranger(bidder))
+		}
 	})
 }

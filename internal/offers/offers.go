@@ -15,6 +15,8 @@
 package offers
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,12 +59,13 @@ const (
 
 // An offer is an approved switch that no block has carried yet.
 type offer struct {
-	change *ledger.Switch
-	hash   ledger.Hash
-	since  uint64            // the height of the tip when it came
-	next   *ledger.SignerSet // see whoMustRun
-	oneOf  []ledger.Members  // likewise
-	adds   bool              // it adds members, and so waits until its notice is final
+	change  *ledger.Switch
+	hash    ledger.Hash
+	since   uint64              // the height of the tip when it came
+	next    *ledger.SignerSet   // see whoMustRun
+	oneOf   []ledger.Members    // likewise
+	readers map[ledger.Key]bool // of a private network, after the switch
+	adds    bool                // it adds members, and so waits until its notice is final
 
 	passedAt     time.Time                // when an offer of it was last passed on
 	introducedAt time.Time                // see introduce
@@ -194,6 +197,9 @@ func (b *Book) holdSwitch(tip *ledger.Tip, change *ledger.Switch) *offer {
 	o := &offer{change: change, hash: change.Statement().Hash, since: tip.Height, vouched: map[ledger.Key]time.Time{}}
 	o.next, o.oneOf = whoMustRun(tip, change)
 	o.adds = tip.NeedsNotice(change)
+	if tip.Settings.Private() {
+		o.readers = (&ledger.Tip{Signers: cmp.Or(change.Signers, tip.Signers), Settings: change.Settings}).Readers()
+	}
 	defer b.Redial()
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -204,6 +210,23 @@ func (b *Book) holdSwitch(tip *ledger.Tip, change *ledger.Switch) *offer {
 	}
 	b.list = append(b.list[max(0, len(b.list)+1-MaxHeld):], o)
 	return o
+}
+
+// Admits reports whether a pending switch would let a key read a private network. None does at a node that is behind, where
+// retired keys can approve any.
+func (b *Book) Admits(key ledger.Key) bool {
+	return slices.ContainsFunc(b.lookAtOffers(), func(o *offer) bool { return o.readers[key] }) && b.isUpToDate()
+}
+
+// Admitted returns all the keys that it Admits.
+func (b *Book) Admitted() map[ledger.Key]bool {
+	keys := map[ledger.Key]bool{}
+	for _, o := range b.lookAtOffers() {
+		if b.isUpToDate() {
+			maps.Copy(keys, o.readers)
+		}
+	}
+	return keys
 }
 
 // A Held is an offer as others may see it.

@@ -167,6 +167,10 @@ func (r *rig) everyQuestion() map[string]question {
 			switches, err := c.NewestSwitches(ctx)
 			return len(switches), err
 		},
+		"LastKnownSwitches": func(ctx context.Context, c *client.Client) (any, error) {
+			switches, err := c.LastKnownSwitches(ctx)
+			return len(switches), err
+		},
 		"CurrentSwitches": func(ctx context.Context, c *client.Client) (any, error) {
 			switches, err := c.CurrentSwitches(ctx)
 			return len(switches), err

@@ -8,15 +8,16 @@ import (
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/rollcall"
 	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // dial connects to members under a key that is thrown away.
-func (p *Proposal) dial(members []peer.Member, listener answers) (*peer.Mesh, error) {
+func dial(chainID ledger.Hash, sockets peer.Sockets, members []peer.Member, listener answers) (*peer.Mesh, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	mesh, err := peer.Listen(peer.Config{ChainID: p.chainID, Key: key, Sockets: p.Sockets}, listener)
+	mesh, err := peer.Listen(peer.Config{ChainID: chainID, Key: key, Sockets: sockets}, listener)
 	if err == nil {
 		mesh.Want(members)
 	}
@@ -39,7 +40,7 @@ func (t *Tally) Gather(ctx context.Context) error {
 			members = append(members, peer.Member{Key: signer.Key, Address: signer.Address})
 		}
 	}
-	mesh, err := p.dial(members, answers{})
+	mesh, err := dial(p.chainID, p.Sockets, members, answers{})
 	if err != nil {
 		return err
 	}
