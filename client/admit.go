@@ -220,6 +220,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 	}
 	if c != nil {
 		a.markOld(c)
+		a.deferToFirstHolds(c)
 		cost, err := a.checkTerms(c.payments, c.exempt)
 		if err := cmp.Or(err, a.checkFreeFunds(cost, account)); err != nil {
 			return err

@@ -396,17 +396,3 @@ func (c *carrier) revise(outcomes []*Outcome) {
 		}
 	}
 }
-
-// findFirstHolds learns which holds would now be their pockets' first, and so cost more.
-func (c *carrier) findFirstHolds(ctx context.Context, orders []*order) {
-	c.mu.Lock()
-	holds := slices.DeleteFunc(slices.Clone(orders), func(o *order) bool { return o.payment == nil || !o.payment.holds() })
-	c.mu.Unlock()
-	eachAtOnce(holds, func(o *order) {
-		if pocket, err := c.readPocket(ctx, o.payment.To); err == nil {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			o.payment.isFirstHold = pocket.Deadline == 0
-		}
-	})
-}

@@ -54,4 +54,9 @@ func (w *Wallet) noteProof(read accountRead, isNewest bool) {
 }
 
 // chainTimeAt is the date from which a payment that was ordered at a time counts. The caller holds w.mu.
-func (w *Wallet) chainTimeAt(t time.Time) time.Time { return time.UnixMilli(w.readingAt(t).Millis()) }
+func (w *Wallet) chainTimeAt(t time.Time) time.Time {
+	if w.dated.at.IsZero() {
+		return t
+	}
+	return time.UnixMilli(w.readingAt(t).Millis())
+}

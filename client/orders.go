@@ -43,6 +43,8 @@ type order struct {
 	mayBeAnchored bool   // a gateway says so of the use
 	isEndedByKeys bool   // the wallet cannot sign for it under the account's present keys
 
+	feeIfFirst uint64 // what a hold would have paid, had another not been its pocket's first
+
 	isClear bool   // Clear is proven. For a named ref that takes the book.
 	cost    uint64 // what it adds to Wallet.orders.owed
 	calls   int

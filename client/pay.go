@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/client/internal/once"
@@ -17,8 +18,10 @@ import (
 
 // payAll is SendAll where the ledger has refs.
 func (w *Wallet) payAll(ctx context.Context, payments []Payment, options Options) ([]Outcome, error) {
+	var orders []*order
+	began := time.Now()
 	outcomes, err := w.carryOut(ctx, options, func() []*order {
-		orders := make([]*order, len(payments))
+		orders = make([]*order, len(payments))
 		for i, p := range payments {
 			orders[i] = w.newOrder(p.Ref)
 			orders[i].payment, orders[i].ref = &p, cmp.Or(p.early, orders[i].ref)
@@ -28,10 +31,26 @@ func (w *Wallet) payAll(ctx context.Context, payments []Payment, options Options
 		}
 		return orders
 	})
-	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Reason != ReasonRefReused }) {
+	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Reason != ReasonRefReused }) && w.refusesAsReused(orders, began) {
 		return nil, fmt.Errorf("%w: %q was paid by %s, with other terms", ErrRefReused, payments[0].Ref, outcomes[0].Rival)
 	}
 	return outcomes, err
+}
+
+// refusesAsReused is for orders whose refs have all paid other terms. That is an error if it was so when their call began, and the
+// wallet had only failed to know; but one with a journal reports whatever it has signed. It is always an error for a refund, which
+// has lost only its number.
+func (w *Wallet) refusesAsReused(orders []*order, began time.Time) bool {
+	_, isJournal := w.store.(Journal)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !slices.ContainsFunc(orders, func(o *order) bool {
+		if o.paying == nil {
+			return false
+		}
+		_, isRefund := RefundedID(o.paying.Memo())
+		return !isRefund && (isJournal || o.use.Time.After(w.chainTimeAt(began)))
+	})
 }
 
 // carryOut admits some orders, and returns what became of them.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -296,5 +297,53 @@ func TestALoweredFeeIsPaidAtOnceAndARefusalHoldsNoPaymentUp(t *testing.T) {
 		r.pays(wallets[0], five)
 		r.paysAll(wallets[1], payout(120))
 		require.EqualValues(r, 500+121, r.feesPaid())
+	})
+}
+
+func TestOnlyOneOfAWalletsHoldsPaysForANewPocket(t *testing.T) {
+	for _, calls := range []int{1, 5} {
+		withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
+			stalled := r.Gateway(keeping)
+			time.AfterFunc(20*time.Second, func() { stalled.Play(nil) })
+			wallet, before := r.walletOf(ana, stalled), r.balance(ana)
+			wallet.LimitFee(500)
+			var holding sync.WaitGroup
+			for range calls {
+				holding.Go(func() {
+					_, _ = wallet.SendAll(r.within(5*time.Minute), slices.Repeat([]client.Payment{holdIn(forBo, 10, time.Hour)}, 5/calls), client.Options{})
+				})
+			}
+			holding.Wait()
+			require.EqualValues(r, 5*(10+2*pesoFee)+2*pesoReserve, before-r.balance(ana))
+		})
+	}
+}
+
+func TestAHoldPaysForItsPocketIfTheOneThatItWaitedForIsClosed(t *testing.T) {
+	withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
+		front := r.Gateway(keeping)
+		wallet, first := r.walletOf(ana, front), holdIn(forBo, 10, time.Hour)
+		first.Expires = 5 * time.Second
+		go func() {
+			_, _ = wallet.Send(r.minute(), first, client.Options{})
+			front.Play(nil)
+		}()
+		time.Sleep(time.Second)
+		require.EqualValues(r, 2*(pesoFee+pesoReserve), r.pays(wallet, holdIn(forBo, 20, time.Hour)).Transfer.Fee())
+	})
+}
+
+func TestALonePaymentThatLosesItsRefDuringItsCallIsRejected(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		other, front := invoice(1), r.Gateway(keeping)
+		other.Amount++
+		var winner client.Outcome
+		time.AfterFunc(5*time.Second, func() {
+			winner = must(r.empty().Send(r.minute(), other, client.Options{}))
+			front.Play(nil)
+		})
+		lost := r.send(r.empty(front), invoice(1))
+		r.ends(lost, client.Rejected, client.ReasonRefReused)
+		require.Equal(r, winner.ID, lost.Rival)
 	})
 }

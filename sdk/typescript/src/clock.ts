@@ -49,9 +49,9 @@ export class Clock {
     return this.noteDate(Math.max(dateMs, Math.min(repliedAtMs, at.wallMs)), true, at);
   }
 
-  /** The date from which a payment that was ordered at a time counts. It needs a block's date. */
+  /** The date from which a payment that was ordered at a time counts. */
   chainMs(at = instant()): number {
-    return dateOf(this.#reading(at));
+    return this.#dated ? dateOf(this.#reading(at)) : at.wallMs;
   }
 
   #reading(at: Instant): Reading {

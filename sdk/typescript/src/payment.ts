@@ -199,7 +199,10 @@ export function checkWholeCharacters(text: unknown, what: string): void {
 export function checkRefs(payments: Pick<Payment, "ref">[]): void {
   const seen = new Set<string>();
   for (const { ref } of payments) {
-    if (ref === undefined || ref === null || ref === "") continue;
+    if (ref === undefined) continue;
+    // As from a blank cell. Taken for no ref, it would have a retry pay again.
+    if (ref === null || ref === "")
+      throw new InvalidPaymentError("a ref is not empty; for a payment with none, leave it out");
     demand(
       typeof ref === "string" && utf8(ref).length <= MAX_REF_BYTES,
       `a ref is text of at most ${MAX_REF_BYTES} bytes`,

@@ -4,7 +4,17 @@ import assert from "node:assert/strict";
 import { after, describe, it } from "node:test";
 
 import { Clock } from "../src/clock.js";
-import { InvalidPaymentError, type Payment, PrivateKey, reached, RefReusedError, Transfer } from "../src/index.js";
+import {
+  InvalidPaymentError,
+  type Outcome,
+  type Payment,
+  Pocket,
+  Policy,
+  PrivateKey,
+  reached,
+  RefReusedError,
+  Transfer,
+} from "../src/index.js";
 import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 import { answering, through } from "./front.js";
 import { rigOf } from "./rig.js";
@@ -71,9 +81,36 @@ describe("a wallet", { concurrency: 4 }, () => {
     assert.equal(await feesPaid(me, 120n * RESERVE), 120n * FEE);
   });
 
-  promise("refuses a text with half of a character", async (me, to) => {
+  promise("pays for a new pocket once, though its holds overlap and are stuck for a while", async (me) => {
+    const pocket = new Pocket({
+      home: me.address,
+      payee: PrivateKey.dev(9).address,
+      takers: Policy.of(1, [me.publicKey]),
+    });
+    let stuckPosts = 12;
+    const wallet = through(devnet, ({ transfers }) => {
+      if (transfers.length > 0 && stuckPosts-- > 0)
+        return answering({ status: "pending", waiting_for: "funds" }, transfers);
+    }).wallet(me);
+    wallet.maxFee = 1000n;
+    const hold = { kind: "hold", pocket, amount: 5n, holdSeconds: 3600 } as const;
+    await Promise.all([wallet.sendAll([hold, hold], patient), wallet.send(hold, patient)]);
+    assert.equal(await feesPaid(me, 15n), 6n * FEE + 2n * RESERVE);
+  });
+
+  promise("gives an outcome for a lone payment whose ref is paid with other terms during its call", async (me, to) => {
+    let winning: Promise<Outcome> | undefined;
+    const client = through(devnet, async ({ transfers }) => {
+      const win = () => honest.wallet(me).send({ ref: "bill", to, amount: 20n }, patient);
+      if (transfers.length > 0) await (winning ??= latest(honest, me.address).then(win));
+    });
+    const lost = await client.wallet(me).send({ ref: "bill", to, amount: 30n }, patient);
+    assert.deepEqual([lost.reason, lost.rival], ["ref_reused", (await winning!).id]);
+  });
+
+  promise("refuses a blank ref, and a text with half of a character", async (me, to) => {
     const [wallet, cut] = [honest.wallet(me), "order 😀".slice(0, -1)];
-    for (const text of [{ ref: cut }, { memo: cut }])
+    for (const text of [{ ref: cut }, { memo: cut }, { ref: "" }, { ref: null as never }])
       await assert.rejects(wallet.send({ to, amount: RESERVE, ...text }, patient), InvalidPaymentError);
     await assert.rejects(wallet.newRefund("0".repeat(64), { name: cut }), InvalidPaymentError);
     assert.ok(reached((await wallet.send({ ref: "order 😀", to, amount: RESERVE }, patient)).status));

@@ -159,6 +159,7 @@ export class Admission {
     const fresh = this.#fresh();
     const isUnchecked = (o: OpenOrder) => !checked || (this.#isNew(o) && !checked.has(o)) || (hasPast(o) && !o.isClear);
     if (fresh.some(isUnchecked)) throw AGAIN;
+    for (const [order, payment] of checked ?? []) if (this.#isNew(order)) open.firstHolds.defer(order, payment);
     const cost = payer.checkTerms(
       this.orders.map((order) => checked?.get(order) ?? order.payment!),
       (i) => this.#isNew(this.orders[i]!),

@@ -315,7 +315,7 @@ export class Carrier {
     const { payer, keeper } = this.#engine;
     const stuck = pending.flatMap((outcome) => this.#ordersOf(outcome));
     if (await payer.tryRefreshAnew(signal)) {
-      await this.#findFirstHolds(stuck, signal);
+      await this.#engine.orders.firstHolds.find(stuck, signal);
       await this.#followIfAsked(stuck, signal);
     }
     payer.prover.verifier.checkRunning();
@@ -349,13 +349,5 @@ export class Carrier {
       }
     });
     return revising.catch((error) => this.#stop(error));
-  }
-
-  /** Learns which holds would now be their pockets' first, and so cost more. */
-  async #findFirstHolds(some: OpenOrder[], signal: AbortSignal): Promise<void> {
-    const holds = some.flatMap(({ payment }) => (payment?.kind === "hold" ? payment : []));
-    await inWaves(holds, signal, async (hold, signal) => {
-      hold.isFirstHold = !(await this.#engine.payer.prover.accountIfKnown(hold.to, signal, true))?.deadline;
-    }).catch(() => undefined); // they are read again after the next pass
   }
 }

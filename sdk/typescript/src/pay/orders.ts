@@ -16,6 +16,7 @@ import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, type Transfer } from "../transfer.js";
 import { judgedBy, type Use } from "../use.js";
 import { bodyOfBulk, type Group, inBulks, type Tie } from "./bulks.js";
+import { FirstHolds } from "./firstholds.js";
 
 /** How long a wallet goes on counting an order that no call waits for against its funds. */
 const ABANDONED_FOR_MS = 600_000;
@@ -103,6 +104,7 @@ export class Orders {
   readonly byRef = new Map<string, OpenOrder>();
   /** Settles when the payment that is out for the account's exact nonce has had its turn. */
   exactTurn?: Promise<void>;
+  readonly firstHolds: FirstHolds;
   readonly #payer: Payer;
   /** What the open orders may take, and what those have taken that were paid after the last proof. */
   #owed = 0n;
@@ -111,7 +113,7 @@ export class Orders {
   prunedAt = 0;
 
   constructor(payer: Payer) {
-    this.#payer = payer;
+    [this.#payer, this.firstHolds] = [payer, new FirstHolds(payer)];
   }
 
   /** An order that knows nothing of its ref's past. It is not open yet. */

@@ -8,6 +8,7 @@ import { REUSED } from "../once/verdict.js";
 import { confirm, type Outcome, reached, type SendOptions } from "../outcome.js";
 import { type Payment, RefReusedError, wasSignedAs } from "../payment.js";
 import { KEYS_CHANGED } from "../presentkeys.js";
+import { refundedId } from "../refundmemo.js";
 import { proveRejected } from "../rejection.js";
 import { beginCall, MAX_KEPT_RECEIPTS, mayBeAnchored } from "../submit.js";
 import { Admission, AGAIN } from "./admit.js";
@@ -29,12 +30,16 @@ export async function payAll(
   /** Gives the order of a payment whose ref has been chosen already. */
   orderFor?: (place: number) => OpenOrder | undefined,
 ) {
+  let orders: OpenOrder[] = [];
   const newOrders = () =>
-    payments.map((payment, i) =>
+    (orders = payments.map((payment, i) =>
       Object.assign(orderFor?.(i) ?? engine.orders.create(payment.ref), { payment, goesAlone: !!options.singly }),
-    );
+    ));
   const outcomes = (await carryOut(engine, newOrders, signal, options, began)) as Outcome[];
-  if (outcomes.length > 0 && outcomes.every(({ reason }) => reason === REUSED))
+  // It is an error if the ref was used before the call, and always for a refund, which has lost only its number.
+  const isRefused = ({ paying, use }: OpenOrder) =>
+    !paying || refundedId(paying.memo) || use!.timeMs <= engine.payer.clock.chainMs(began);
+  if (outcomes.length > 0 && outcomes.every(({ reason }) => reason === REUSED) && orders.every(isRefused))
     throw new RefReusedError(`the ref "${payments[0]!.ref}" was paid by ${outcomes[0]!.rival}, with other terms`);
   return outcomes;
 }
