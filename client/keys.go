@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,48 +32,11 @@ var ErrMasterStays = errors.New("the keys that are being replaced would stay the
 // ReasonKeysChanged is the Reason of a pending payment with a Ref, whose transfers a change of keys has ended.
 const ReasonKeysChanged = "the account's keys have changed, so this transfer can never be confirmed; order or cancel its ref with the present keys"
 
-// Keys says how often an account's keys had changed, after the block at Height.
-type Keys struct {
-	ledger.Keys
-	Height uint64 // 0 if no gateway knows of any change, which cannot be proven
-}
-
-// Keys proves the generation of an account's keys. Use IsSpender and IsMaster to learn whose they are.
-func (c *Client) Keys(ctx context.Context, account ledger.Key) (Keys, error) {
-	record, err := c.keyRecord(ctx, ledger.KeysRecordOf(account), request{goal: decision.ProveAbsent})
-	return Keys{ledger.KeysIn(record.Nonce), record.Height}, err
-}
-
-// keyRecord gives zeros for a record that no gateway knows.
-func (c *Client) keyRecord(ctx context.Context, address ledger.Key, r request) (Account, error) {
-	read, err := c.account(ctx, address, r, anyAge)
-	if errors.Is(err, ErrUnknownAccount) {
-		return Account{}, nil
-	}
-	return read.Account, err
-}
-
-// IsSpender reports whether a policy signs an account's transfers under these keys. True is proven, and false is the gateways' word.
-func (c *Client) IsSpender(ctx context.Context, account ledger.Key, keys Keys, policy ledger.Policy) (bool, error) {
-	return c.isNamed(ctx, ledger.SpenderRecordOf, account, keys.Generation, policy)
-}
-
-// IsMaster is IsSpender for the policy that approves changes.
-func (c *Client) IsMaster(ctx context.Context, account ledger.Key, keys Keys, policy ledger.Policy) (bool, error) {
-	return c.isNamed(ctx, ledger.MasterRecordOf, account, keys.MasterSince, policy)
-}
-
-func (c *Client) isNamed(ctx context.Context, recordOf func(ledger.Key, uint32, ledger.Policy) ledger.Key, account ledger.Key, since uint32, policy ledger.Policy) (bool, error) {
-	if since == 0 {
-		return policy.IsBehind(account), nil
-	}
-	record, err := c.keyRecord(ctx, recordOf(account, since, policy), request{goal: decision.ProveAbsent, oldProofWillDo: true})
-	return record.Nonce > 0, err
-}
-
 // NewKeyOrder begins an account's next change of keys, and needs no key. It fills in the Generation, and refuses an approver that
 // is not the account's master. Each of the master's keys then calls Sign on a copy, which needs no network. Give what Finish
 // returns to any wallet in the account's currency, as the Approval of a Payment of the kind Rekey.
+//
+// Where the account's Keys are Hidden, a false approver is refused only when the approval is sent.
 func (c *Client) NewKeyOrder(ctx context.Context, change ledger.KeyChange, approver ledger.Policy) (*ledger.KeyOrder, error) {
 	keys, err := c.Keys(ctx, change.Account)
 	if err != nil {
@@ -83,26 +47,25 @@ func (c *Client) NewKeyOrder(ctx context.Context, change ledger.KeyChange, appro
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkMaster(ctx, change.Account, keys, approver); err != nil {
-		return nil, err
+	if !keys.Hidden {
+		if isMaster, err := c.IsMaster(ctx, change.Account, keys, approver); err != nil || !isMaster {
+			return nil, cmp.Or(err, errNotMaster(change.Account))
+		}
 	}
 	// In a first change the master is the key behind the address, which is commonly made to be kept offline.
-	if keys.Generation > 0 && change.Master.IsZero() && !bytes.Equal(change.Spender.Bytes(), approver.Bytes()) {
-		if isSpender, err := c.IsSpender(ctx, change.Account, keys, approver); err != nil {
-			return nil, err
-		} else if isSpender {
-			return nil, ErrMasterStays
-		}
+	if keys.Generation == 0 || !change.Master.IsZero() || bytes.Equal(change.Spender.Bytes(), approver.Bytes()) || keys.Hidden && approver.IsBehind(change.Account) {
+		return order, nil
+	} else if keys.Hidden {
+		return nil, fmt.Errorf("with no pass or key of the account, it cannot be ruled out that %w", ErrMasterStays)
+	}
+	if isSpender, err := c.IsSpender(ctx, change.Account, keys, approver); err != nil || isSpender {
+		return nil, cmp.Or(err, ErrMasterStays)
 	}
 	return order, nil
 }
 
-func (c *Client) checkMaster(ctx context.Context, account ledger.Key, keys Keys, approver ledger.Policy) error {
-	isMaster, err := c.IsMaster(ctx, account, keys, approver)
-	if err == nil && !isMaster {
-		return fmt.Errorf("%w: only the master of %s can approve a change of its keys", ErrWrongKeys, account.Address())
-	}
-	return err
+func errNotMaster(account ledger.Key) error {
+	return fmt.Errorf("%w: only the master of %s can approve a change of its keys", ErrWrongKeys, account.Address())
 }
 
 // checkApprovals refuses each new rekey that is not its account's next change.
@@ -137,7 +100,10 @@ func (c *Client) checkApproval(ctx context.Context, approval ledger.Approval) er
 		return fmt.Errorf("%w: the approval is of change %d of %s, which has had %d; see whose its keys are now, and approve another change if need be",
 			ErrWrongKeys, change.Generation, change.Account.Address(), keys.Generation)
 	}
-	return c.checkMaster(ctx, change.Account, keys, approval.Approver())
+	if isByMaster, err := c.isByMaster(ctx, keys, approval); err != nil || !isByMaster {
+		return cmp.Or(err, errNotMaster(change.Account))
+	}
+	return nil
 }
 
 func (p Payment) rekeys() bool { return p.Kind == ledger.Rekey }
@@ -186,7 +152,7 @@ func (w *Wallet) readKeys(ctx context.Context, account Account, r request) (ownK
 	if !account.Rekeyed || known.areOurs && !known.inDoubt {
 		return ownKeys{generation: known.generation, areOurs: known.areOurs}, nil
 	}
-	record, err := w.client.keyRecord(ctx, ledger.KeysRecordOf(w.key), request{goal: r.goal, tokenless: true, oldProofWillDo: r.oldProofWillDo})
+	record, err := w.client.keysRecord(ctx, w.key, request{goal: r.goal, tokenless: true, oldProofWillDo: r.oldProofWillDo})
 	keys := ownKeys{generation: ledger.KeysIn(record.Nonce).Generation}
 	switch {
 	case err != nil:
@@ -290,7 +256,7 @@ type senderProof struct {
 func (c *Client) proveSender(ctx context.Context, sender ledger.Key, claimed []*Outcome) (proof senderProof, _ error) {
 	r := request{goal: decision.ProveAbsent, tokenless: true}
 	if slices.ContainsFunc(claimed, func(o *Outcome) bool { return o.Transfer.Generation() > 0 }) {
-		record, err := c.keyRecord(ctx, ledger.KeysRecordOf(sender), r)
+		record, err := c.keysRecord(ctx, sender, r)
 		if err != nil {
 			return proof, err
 		}

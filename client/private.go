@@ -14,6 +14,7 @@ import (
 
 // Payable says whether an account is open, and whether it is frozen. It is one gateway's word, since a proof would show the
 // balance. On a private network it needs a pass or key of any account that has been paid: the payer's, unless that is zero.
+// For a pocket it needs that of a party, an opener or the freezer.
 func (c *Client) Payable(ctx context.Context, payer, account ledger.Key) (api.Payable, error) {
 	return c.payable(ctx, payer, account, request{})
 }

@@ -61,11 +61,11 @@ func (c *Client) NewPass(ctx context.Context, r Reader, expires time.Time, wide 
 	if r, err = r.completed(); err != nil {
 		return nil, err
 	}
-	keys, err := c.Account(ctx, ledger.KeysRecordOf(r.Account))
-	if err != nil && !errors.Is(err, ErrUnknownAccount) {
+	keys, err := c.Keys(ctx, r.Account)
+	if err != nil {
 		return nil, err
 	}
-	r.Generation = ledger.KeysIn(keys.Nonce).Generation
+	r.Generation = keys.Generation
 	return c.signPass(r, expires, wide)
 }
 
@@ -218,6 +218,9 @@ func (c *Client) openWithPasses(ctx context.Context, gateway string, r request) 
 			}
 		}
 		response, err := c.send(ctx, gateway, r)
+		if earlier, ok := r.withoutKeysOf(err); ok {
+			response, err = c.send(ctx, gateway, earlier)
+		}
 		if tries > 1 || !isDenied(err) || errors.Is(err, errNotYours) || !slices.ContainsFunc(sources, (*passSource).signs) {
 			return response, err
 		}
@@ -228,8 +231,11 @@ func (c *Client) openWithPasses(ctx context.Context, gateway string, r request) 
 // it has, since one may be a follower's or a seizer's.
 func (c *Client) choosePasses(r request) (_ request, chosen []*passSource, isSure bool, _ error) {
 	accounts, isByID := r.reads, strings.HasPrefix(r.path, "/v1/transfers/") && r.body == nil
-	if rest, ok := strings.CutPrefix(r.path, "/v1/accounts/"); ok && accounts == nil {
-		if account, _ := ledger.ParseAddress(rest[:2*len(ledger.Key{})]); !account.IsKeyRecord() { // the client wrote it
+	if rest, ok := strings.CutPrefix(r.path, "/v1/accounts/"); ok {
+		account, _ := ledger.ParseAddress(rest[:2*len(ledger.Key{})]) // the client wrote it
+		if account.IsPocket() {
+			accounts = append([]ledger.Key{account}, accounts...) // for its terms
+		} else if accounts == nil && !keysOfInPath.MatchString(r.path) {
 			accounts = []ledger.Key{account}
 		}
 	}
@@ -275,7 +281,9 @@ func (c *Client) passOf(ctx context.Context, gateway string, s *passSource, wasR
 	if r.Generation = s.generation; wasRefused || r.Generation == 0 && !r.Policy.IsZero() && !r.Policy.IsBehind(r.Account) {
 		// This takes the gateway's word, since a lie can only have the pass refused.
 		var keys api.Account
-		if _, err := c.exchange(ctx, gateway, request{path: "/v1/accounts/" + ledger.KeysRecordOf(r.Account).String(), tokenless: true}.allowingStale(), &keys); err != nil {
+		ask := generationRequest(r.Account).allowingStale()
+		ask.tokenless = true
+		if _, err := c.exchange(ctx, gateway, ask, &keys); err != nil {
 			return "", err
 		}
 		r.Generation = ledger.KeysIn(keys.Nonce).Generation

@@ -63,6 +63,7 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 		if signed[i] != nil {
 			continue
 		}
+		w.client.KnowPocket(p.Pocket)
 		if spender, matters := p.spender(w.key); matters && mayFreeze {
 			wanted[spender] = isFrozen
 		}

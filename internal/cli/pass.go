@@ -198,15 +198,24 @@ func (k *heldKeys) readerOf(account ledger.Key) (*client.Reader, error) {
 		if policy.IsZero() {
 			wanted = []ledger.Key{account}
 		}
-		held, _ := k.ring.Names()
-		for _, holder := range slices.Concat([]string{name}, k.signers, held) {
-			if key, err := k.ring.Address(holder); err == nil && slices.Contains(wanted, key) {
-				load := sync.OnceValues(func() (ed25519.PrivateKey, error) { return k.ring.Load(holder) })
-				return &client.Reader{Signer: lazyKey{key, load}, Account: account, Policy: policy}, nil
-			}
+		if signer := k.signerAmong(wanted, name); signer != nil {
+			return &client.Reader{Signer: signer, Account: account, Policy: policy}, nil
 		}
 	}
 	return nil, nil
+}
+
+// signerAmong returns nil if the user holds none of some keys. It prefers the one with this name.
+func (k *heldKeys) signerAmong(wanted []ledger.Key, name string) crypto.Signer {
+	held, _ := k.ring.Names()
+	for _, holder := range slices.Concat([]string{name}, k.signers, held) {
+		if _, err := ledger.ParseAddress(holder); err == nil {
+			continue
+		} else if key, err := k.ring.Address(holder); err == nil && slices.Contains(wanted, key) {
+			return lazyKey{key, sync.OnceValues(func() (ed25519.PrivateKey, error) { return k.ring.Load(holder) })}
+		}
+	}
+	return nil
 }
 
 // A lazyKey asks for its passphrase only if it has to sign.

@@ -96,11 +96,16 @@ func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Cl
 			return fmt.Errorf("--new-master: %w", err)
 		}
 	}
-	keys, err := c.Keys(ctx, change.Account)
-	if err != nil {
+	keys, err := readKeys(ctx, c, change.Account, slices.Concat([]string{f.master, f.spender, f.newMaster, named.name}, f.keys), f.keys)
+	switch isNamed := f.newMaster != "" || f.keepMaster; {
+	case err != nil:
 		return err
-	} else if keys.Generation == 0 && f.newMaster == "" && !f.keepMaster {
+	case keys.Generation == 0 && !isNamed:
 		return errors.New("the key behind the address would stay the master, and could undo this change; name another with --new-master, or if that key is safe add --keep-master")
+	case keys.Hidden && (f.master == "" || f.order == ""):
+		return fmt.Errorf("%s is at generation %d of its keys, and none of yours is among them; name its master with --master, and add --order", change.Account.Address(), keys.Generation)
+	case keys.Hidden && !isNamed:
+		return errors.New("with no pass or key of the account, it cannot be ruled out that the keys which are being replaced stay the master; name another with --new-master, or add --keep-master")
 	}
 	if change.Generation = keys.Generation; keys.Generation > 0 && !f.again {
 		if done, err := f.showIfInEffect(ctx, cmd, c, change, ledger.Policy{}); done || err != nil {
@@ -171,7 +176,7 @@ func (f *rekeyFlags) findMaster(ctx context.Context, c *client.Client, ring keyr
 // still. The approver is zero for a change that has none yet.
 func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *client.Client, change ledger.KeyChange, approver ledger.Policy) (bool, error) {
 	keys, err := c.Keys(ctx, change.Account)
-	if err != nil || keys.Generation != change.Generation {
+	if err != nil || keys.Generation != change.Generation || keys.Hidden {
 		return false, err
 	}
 	isSo, err := c.IsSpender(ctx, change.Account, keys, change.Spender)
@@ -184,13 +189,18 @@ func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *c
 	if err != nil || !isSo {
 		return false, err
 	}
+	return true, f.showInEffect(ctx, cmd, c, change, keys.Height)
+}
+
+// showInEffect is given the height of a block that proves it.
+func (f *sendFlags) showInEffect(ctx context.Context, cmd *cobra.Command, c *client.Client, change ledger.KeyChange, height uint64) error {
 	if f.wait != client.Confirmed {
-		if err := awaitHeight(ctx, c, keys.Height, f.wait); err != nil {
-			return true, exitError{fmt.Errorf("the change is in effect, but block %d, which shows that, is not %s yet: %w", keys.Height, f.wait, err), exitUndecided}
+		if err := awaitHeight(ctx, c, height, f.wait); err != nil {
+			return exitError{fmt.Errorf("the change is in effect, but block %d, which shows that, is not %s yet: %w", height, f.wait, err), exitUndecided}
 		}
 	}
-	report := map[string]any{"status": f.wait, "to": change.Account.Address(), "new_generation": keys.Generation, "height": keys.Height}
-	return true, show(cmd, f.asJSON, report, "%s: those are the account's keys already, since its change %d, as proven at block %d\n", f.wait, keys.Generation, keys.Height)
+	report := map[string]any{"status": f.wait, "to": change.Account.Address(), "new_generation": change.Generation, "height": height}
+	return show(cmd, f.asJSON, report, "%s: those are the account's keys already, since its change %d, as proven at block %d\n", f.wait, change.Generation, height)
 }
 
 func awaitHeight(ctx context.Context, c *client.Client, height uint64, wait client.Status) error {
@@ -227,6 +237,8 @@ func (f *sendFlags) sendRekey(ctx context.Context, cmd *cobra.Command, c *client
 	if err != nil || outcomes[0].Status == client.Rejected {
 		if done, waitErr := f.showIfInEffect(ctx, cmd, c, change, order.Approver()); done { // an earlier run sent it
 			return waitErr
+		} else if height := findSponsored(ctx, c, from.address, change); height > 0 {
+			return f.showInEffect(ctx, cmd, c, change, height)
 		} else if err != nil {
 			return err
 		}
@@ -244,70 +256,4 @@ func (f *sendFlags) sendRekey(ctx context.Context, cmd *cobra.Command, c *client
 		cmd.PrintErrf("On the machine that is to spend, run: quillway keys link NAME %s --spender KEY\n", change.Account.Address())
 	}
 	return verdict(f.wait, outcomes...)
-}
-
-func newShowKeysCommand() *cobra.Command {
-	var f networkFlags
-	command := &cobra.Command{
-		Use:   "show ACCOUNT [KEY...]",
-		Short: "Show how often an account's keys have changed, and which keys or policies are its present ones",
-		Long: `Show how often an account's keys have changed, and which of these keys or policies, by
-default all of yours, is its spender or its master. The ledger keeps only their hashes;
-each rekey in "quillway statement" has the keys that it named.`,
-		Args:              cobra.MinimumNArgs(1),
-		ValidArgsFunction: completeKeys,
-		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-			named, err := resolveAccount(args[0], 0, currenciesOf(ctx, c).named)
-			if err != nil {
-				return err
-			}
-			return showKeys(ctx, cmd, c, f.asJSON, named, args[1:])
-		}),
-	}
-	f.bind(command, 30*time.Second)
-	return command
-}
-
-func showKeys(ctx context.Context, cmd *cobra.Command, c *client.Client, asJSON bool, named account, names []string) error {
-	ring, err := keyring.Default()
-	if err == nil && len(names) == 0 {
-		names, err = ring.OwnNames()
-	}
-	if err != nil {
-		return err
-	}
-	keys, err := c.Keys(ctx, named.address)
-	if err != nil {
-		return err
-	}
-	report := struct {
-		Address    string `json:"address"`
-		Generation uint32 `json:"generation"`
-		Height     uint64 `json:"height,omitempty"`
-		Spender    string `json:"spender,omitempty"`
-		Master     string `json:"master,omitempty"`
-	}{Address: named.address.Address(), Generation: keys.Generation, Height: keys.Height}
-	for _, name := range names {
-		policy, err := ring.PolicyOf(name)
-		if err != nil {
-			return err
-		}
-		isSpender, spenderErr := c.IsSpender(ctx, named.address, keys, policy)
-		isMaster, masterErr := c.IsMaster(ctx, named.address, keys, policy)
-		if err := cmp.Or(spenderErr, masterErr); err != nil {
-			return err
-		}
-		if isSpender {
-			report.Spender = name
-		}
-		if isMaster {
-			report.Master = name
-		}
-	}
-	text := "no gateway knows of a change of its keys"
-	if keys.Generation > 0 {
-		text = fmt.Sprintf("generation %d of its keys, proven at block %d", keys.Generation, keys.Height)
-	}
-	const neither = "none of those that were tried"
-	return show(cmd, asJSON, report, "%s: %s\n  spender %s\n  master  %s\n", report.Address, text, cmp.Or(report.Spender, neither), cmp.Or(report.Master, neither))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -27,6 +28,8 @@ const (
 	parties    // to the transfer whose id is in the path; lookups see no other
 	listeners  // to the accounts that a stream names
 	headReader // anyone, but only followers may ask for the block's transfers
+	keyReaders // followers, since the request does not say whose key record it reads
+	sponsors   // whoever shows an approval of an account's next change of keys
 )
 
 // audiences has every operation, by its id.
@@ -47,11 +50,13 @@ var audiences = map[string]audience{
 // passesWanted completes "this call needs".
 var passesWanted = map[audience]string{
 	followers:  "a follower's pass",
-	customers:  "the pass of any account that has been paid",
+	customers:  "the pass of any account that has been paid, and for a pocket that of a party, an opener or the freezer",
 	owners:     "the account's pass, or a follower's",
 	parties:    "the pass of the transfer's sender or receiver, or a follower's",
 	listeners:  "a pass for each account that it names, or a follower's",
 	headReader: "a follower's pass if it asks for the block's transfers",
+	keyReaders: "the parameter keys_of, which wallets of earlier releases lack, or a follower's pass",
+	sponsors:   "an approval of the account's next change, by its master",
 }
 
 // describeAccess gives an operation that may need a pass the parameters for showing one.
@@ -68,6 +73,10 @@ func describeAccess(op *huma.Operation) {
 	if who != followers && who != headReader {
 		add(api.PocketParam, "query", "On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too.")
 	}
+	if op.OperationID == "getAccount" {
+		add(api.KeysOfParam, "query", "On a private network: whose key record this is, as ACCOUNT, or as ACCOUNT.GENERATION.POLICY for that of a spender or master. It is then read with that account's pass. The generation needs no pass, unless it is to be proven.")
+		add(api.ApprovalParam, "query", "With keys_of and no proof: an approval, in hex. The call is refused unless it is the master's, and of the account's next change.")
+	}
 	if who == parties {
 		add(api.AccountParam, "query", "On a private network: an account that you may read, and that the transfer would be from or to. Without it, not_yours stands for not_found.")
 	}
@@ -78,15 +87,19 @@ type admission struct {
 	*reader
 	audience audience
 	accounts []ledger.Key // that it must be able to read
+	payee    ledger.Key   // that customers ask about
+	approval ledger.Approval
 }
 
 func (a *admission) judge() error {
 	ok := true
 	switch a.audience {
-	case followers:
+	case followers, keyReaders:
 		ok = a.isFollower()
+	case sponsors:
+		ok = a.records().CheckApproval(a.approval) == nil
 	case customers:
-		ok = a.isCustomer()
+		ok = a.mayAskAfter(a.payee)
 	case parties:
 		ok = a.isFollower() || a.holds(a.speaksFor)
 	}
@@ -116,33 +129,42 @@ func (req *request) newAdmission(op *huma.Operation, address string, query url.V
 	case parties:
 		address = query.Get(api.AccountParam)
 	}
-	if a.audience == owners || a.audience == parties && address != "" {
+	if a.audience == owners || a.audience == customers || a.audience == parties && address != "" {
 		account, err := ledger.ParseAddress(address)
 		if err != nil {
 			return nil, malformed("%v", err)
-		} else if op.OperationID == "getAccount" && isPublic(account) {
-			return nil, nil
+		} else if err := a.aimAt(account, op, query); err != nil {
+			return nil, err
 		}
-		a.accounts = []ledger.Key{account}
 	}
 	a.reader, err = req.newReader(query)
 	return a, err
 }
 
-// isPublic reports whether anyone may read a record. The fees that the network has taken follow from the blocks' heads,
-// and a wallet needs its account's generation of keys in order to sign a pass.
-func isPublic(account ledger.Key) bool {
-	return account.IsKeyRecord() || account == ledger.NetworkAccountOf(account.Currency())
+// aimAt narrows an admission to the address that its request names.
+func (a *admission) aimAt(address ledger.Key, op *huma.Operation, query url.Values) error {
+	readsRecord := op.OperationID == "getAccount"
+	switch proof, _ := parseFlag(query, "proof"); { // the handler refuses a bad one
+	case a.audience == customers:
+		a.payee = address
+	case readsRecord && address.IsKeyRecord():
+		return a.aimAtKeyRecord(address, query)
+	case readsRecord && !proof && address == ledger.NetworkAccountOf(address.Currency()):
+		a.audience = anyone // the fees follow from the blocks' heads, but a proof would show when the neighbours pay
+	default:
+		a.accounts = []ledger.Key{address}
+	}
+	return nil
 }
 
 // admit runs in a slot. A gateway that lags may lack the change of keys or of followers that a pass needs, so only one that is
 // current refuses.
 func (req *request) admit(a *admission) error {
-	if err := req.checkSignatures(a.reader); err != nil {
+	if err := cmp.Or(req.checkSignatures(a.reader), req.checkApproval(a)); err != nil {
 		return err
 	}
 	err := a.judge()
-	if err != nil && len(a.passes) > 0 {
+	if err != nil && (len(a.passes) > 0 || a.audience == sponsors) {
 		if err = req.awaitAbsence(); err == nil {
 			err = req.findTerms(a)
 		}
@@ -156,9 +178,11 @@ func (req *request) admit(a *admission) error {
 	return err
 }
 
-// findTerms looks for the terms of a pocket that is named by its address alone. Only a hold can open one.
+// findTerms looks for the terms of a pocket that is named by its address alone. They are in its first hold, and only its currency's
+// openers and freezer can send to it before that.
 func (req *request) findTerms(a *admission) error {
-	i := slices.IndexFunc(a.accounts, ledger.Key.IsPocket)
+	named := append(slices.Clip(a.accounts), a.payee)
+	i := slices.IndexFunc(named, ledger.Key.IsPocket)
 	if i < 0 || a.pocket != nil {
 		return nil
 	}
@@ -166,10 +190,13 @@ func (req *request) findTerms(a *admission) error {
 	if err != nil {
 		return err
 	}
-	const firstFew = 4 // a freeze may come before the hold
-	entries, _, err := req.history.Page(chain.Query{Account: a.accounts[i], High: chain.At(s.tip.Height+1, 0), Limit: firstFew})
-	for _, e := range entries {
-		a.pocket = cmp.Or(e.Transfer.Pocket(), a.pocket)
+	const firstFew = 16
+	for q := (&chain.Query{Account: named[i], High: chain.At(s.tip.Height+1, 0), Limit: firstFew}); q != nil && a.pocket == nil && err == nil; {
+		var entries []*history.Entry
+		entries, q, err = req.history.Page(*q)
+		for _, e := range entries {
+			a.pocket = cmp.Or(e.Transfer.Pocket(), a.pocket)
+		}
 	}
 	return err
 }
@@ -181,7 +208,7 @@ func (req *request) serveGuarded(route *ownRoute, parameter string, query url.Va
 	switch {
 	case err != nil:
 		return req.refuse(err)
-	case a == nil || a.isChecked() && a.judge() == nil:
+	case a == nil || a.isChecked() && a.audience != sponsors && a.judge() == nil:
 		req.admission = a
 		return route.handle(req, parameter, query)
 	}

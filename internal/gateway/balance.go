@@ -124,7 +124,7 @@ func (req *request) balance(q balanceQuery, room *balanceRoom) (proven, error) {
 	// This comes before the proof, or an account that has just been opened could have a balance and no proof.
 	account, height := req.chain.Account(q.key)
 	reply, proof := &room.reply, &room.proof
-	*reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen, Fenced: account.Fenced, Rekeyed: account.Rekeyed, Opened: account.Opened, Deadline: account.Deadline, Height: height}
+	*reply = api.Account{Balance: account.Balance, Nonce: req.shownNonce(q.key, account.Nonce), Frozen: account.Frozen, Fenced: account.Fenced, Rekeyed: account.Rekeyed, Opened: account.Opened, Deadline: account.Deadline, Height: height}
 	answer := proven{reply: reply, member: "proof"}
 	if q.proof {
 		if err := req.proveBalance(q, proof); err == nil {

@@ -134,6 +134,22 @@ func (r *reader) isFollower() bool {
 	})
 }
 
+// mayAskAfter reports whether the reader may learn that an address is open, or frozen. The address of a pocket or of a record is a
+// hash of who has dealt with whom, so a guess at that must get no answer.
+func (r *reader) mayAskAfter(address ledger.Key) bool {
+	switch {
+	case address.IsKeyRecord(), address.IsHomeRecord():
+		return r.isFollower()
+	case !address.IsPocket():
+		return r.isCustomer()
+	}
+	settings := r.chain.Tip().Settings
+	freezer, openers := settings.Currencies().Of(address.Currency()).Freezer, settings.Openers().Of(address.Currency())
+	return r.mayRead(address) || r.holds(func(p *ledger.Pass) bool {
+		return p.Wide && (p.Account == freezer || slices.Contains(openers, p.Account)) && r.speaksFor(p)
+	})
+}
+
 // isCustomer reports whether the reader could send money. That takes an account which has been paid, since anyone can make a key.
 func (r *reader) isCustomer() bool {
 	read := r.records()

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,8 +25,9 @@ type Walk struct {
 	Gateway  string
 	Accounts []string // the first is the victim
 	IDs      []string
-	Ref      string // of one of the accounts
-	Height   uint64 // of a block that has paid the victim
+	Ref      string              // of one of the accounts
+	Height   uint64              // of a block that has paid the victim
+	More     map[string][]string // values of other parameters
 	Secrets  []string
 	Timeout  time.Duration // for each request
 }
@@ -59,29 +61,35 @@ func (w Walk) Operations(ctx context.Context) (all []Operation, _ error) {
 }
 
 // With shows a pass, which may be empty. It returns, by the id of each operation that gave a secret away, a request that did.
-func (w Walk) With(ctx context.Context, pass string) (leaks map[string]string, _ error) {
+func (w Walk) With(ctx context.Context, pass string) (map[string]string, error) {
+	leaks := map[string]string{}
+	return leaks, w.Each(ctx, pass, func(op Operation, target string, reply []byte) {
+		if i := slices.IndexFunc(w.Secrets, func(secret string) bool { return bytes.Contains(reply, []byte(secret)) }); i >= 0 {
+			leaks[op.OperationID] = target + " shows " + w.Secrets[i]
+		}
+	})
+}
+
+// Each makes every request with a pass, which may be empty.
+func (w Walk) Each(ctx context.Context, pass string, visit func(op Operation, target string, reply []byte)) error {
 	operations, err := w.Operations(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	leaks = map[string]string{}
 	for _, op := range operations {
 		targets, err := w.targets(op)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, target := range targets {
 			reply, err := w.fetch(ctx, op.Method, target, pass)
 			if err != nil {
-				return nil, err
+				return err
 			}
-			if i := slices.IndexFunc(w.Secrets, func(secret string) bool { return bytes.Contains(reply, []byte(secret)) }); i >= 0 {
-				leaks[op.OperationID] = target + " shows " + w.Secrets[i]
-				break
-			}
+			visit(op, target, reply)
 		}
 	}
-	return leaks, nil
+	return nil
 }
 
 // targets has every combination of the values that the walk knows.
@@ -91,6 +99,7 @@ func (w Walk) targets(op Operation) ([]string, error) {
 		"address": w.Accounts, "account": w.Accounts, "accounts": {strings.Join(w.Accounts, ",")}, "id": w.IDs, "ref": {w.Ref},
 		"height": height, "from": height, "nonce": {strings.Repeat("11", 32)}, "to": {fmt.Sprint(w.Height + 1)},
 	}
+	maps.Copy(values, w.More)
 	targets := []string{op.Path + "?"}
 	for _, p := range op.Parameters {
 		choices := values[p.Name]

@@ -1578,6 +1578,10 @@ export interface operations {
                 pass?: string;
                 /** @description On a private network: the terms of a pocket, in hex. With them its home, payee and takers can read it before its first hold too. */
                 pocket?: string;
+                /** @description On a private network: whose key record this is, as ACCOUNT, or as ACCOUNT.GENERATION.POLICY for that of a spender or master. It is then read with that account's pass. The generation needs no pass, unless it is to be proven. */
+                keys_of?: string;
+                /** @description With keys_of and no proof: an approval, in hex. The call is refused unless it is the master's, and of the account's next change. */
+                approval?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1688,7 +1692,7 @@ export interface operations {
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
-                /** @description On a private network this call needs the pass of any account that has been paid. Put commas between passes. */
+                /** @description On a private network this call needs the pass of any account that has been paid, and for a pocket that of a party, an opener or the freezer. Put commas between passes. */
                 "Quillway-Pass"?: string;
             };
             path: {

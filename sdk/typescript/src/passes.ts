@@ -6,8 +6,8 @@ import { NeedsPassError } from "./errors.js";
 import { onlyFields } from "./fields.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifySignature } from "./keys.js";
 import type { Pocket } from "./pocket.js";
-import { classOf, currencyOf, isMarked, MAX_POLICY_KEYS, Policy } from "./policy.js";
-import { KEY_RECORD_CLASS, keyRecordOf, keysIn } from "./rekey.js";
+import { currencyOf, isMarked, isPocket, MAX_POLICY_KEYS, Policy } from "./policy.js";
+import { keyRecordOf, keysIn } from "./rekey.js";
 
 /** The most that one request shows. */
 const MAX_PASSES = 32;
@@ -97,8 +97,15 @@ export interface Reading {
   isForFollowers?: boolean;
 }
 
+/** The path at which a private network gives anyone the generation of an account's keys, with no proof. */
+export const generationPath = (account: Uint8Array) =>
+  `/v1/accounts/${toHex(keyRecordOf("keys", account))}?proof=false&keys_of=${toHex(account)}`;
+
+/** The parameter that says whose key record a request reads. */
+export const KEYS_OF = /&keys_of=[^&]*/;
+
 /** Asks one gateway for an account, with no proof. */
-type AskAccount = (key: Uint8Array) => Promise<api.Account>;
+type AskAccount = (path: string) => Promise<api.Account>;
 
 export class Passes {
   readonly #chainId: string;
@@ -165,7 +172,8 @@ export class Passes {
   /** If the client has nothing that is made for what is read, it shows all that it has, since one may be a follower's. */
   #choose({ path, body, reads, isForFollowers }: Reading) {
     const [isById, inPath] = [path.startsWith("/v1/transfers/") && !body, /^\/v1\/accounts\/(\w{64})/.exec(path)?.[1]];
-    const named = reads ?? (inPath && classOf(inPath) < KEY_RECORD_CLASS ? [inPath] : []);
+    const isNamed = inPath && (reads ? isPocket(inPath) : !KEYS_OF.test(path)); // a pocket always is, for its terms
+    const named = [...(isNamed ? [inPath] : []), ...(reads ?? [])];
     const [accounts, query, sources] = [named.map((a) => toHex(parseAddress(a))), [] as string[][], [] as Source[]];
     if (accounts.length === 0 && !isById && !isForFollowers) return { query, sources, isSure: true };
     for (const account of accounts) {
@@ -190,7 +198,7 @@ export class Passes {
     // This takes the gateway's word, since a lie can only have the pass refused.
     const generation =
       wasRefused || (source.generation === 0 && !isFirst)
-        ? keysIn((await ask(keyRecordOf("keys", account))).nonce).generation
+        ? keysIn((await ask(generationPath(account))).nonce).generation
         : source.generation;
     while (source.signing) await source.signing.catch(() => {});
     const nowMs = Date.now();

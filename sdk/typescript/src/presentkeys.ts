@@ -2,6 +2,7 @@
 
 import { demand, equal, toHex } from "./codec.js";
 import { inWaves } from "./deadline.js";
+import { NeedsPassError } from "./errors.js";
 import { endsBy } from "./expiry.js";
 import { onlyFields } from "./fields.js";
 import { KeyOrder } from "./keyorder.js";
@@ -21,10 +22,26 @@ export const KEYS_CHANGED =
 export interface ProvenKeys extends Keys {
   /** Of the proof. It is 0 if no gateway knows of any change, which cannot be proven. */
   height: number;
+  /**
+   * The keys have changed, and a private network shows this client no more than how often. The generation is then one
+   * gateway's word, the other numbers are 0, and `hasRole` throws a `NeedsPassError`.
+   */
+  hidden?: true;
 }
 
-export async function proveKeys(prover: Prover, account: string, signal: AbortSignal, oldProofWillDo = false) {
-  const record = await prover.accountIfKnown(toHex(keyRecordOf("keys", parseAddress(account))), signal, oldProofWillDo);
+/** On a private network the proof needs a pass or key of the account. */
+export async function proveKeys(prover: Prover, account: string, signal: AbortSignal): Promise<ProvenKeys> {
+  if (!prover.gateways.passes) return readKeys(prover, account, signal);
+  const told = { generation: await prover.generation(account, signal), masterSince: 0, height: 0 };
+  if (told.generation === 0) return told;
+  return readKeys(prover, account, signal).catch((error) =>
+    error instanceof NeedsPassError ? { ...told, hidden: true } : Promise.reject(error),
+  );
+}
+
+async function readKeys(prover: Prover, account: string, signal: AbortSignal, oldProofWillDo = false) {
+  const address = parseAddress(account);
+  const record = await prover.keyRecord(keyRecordOf("keys", address), [toHex(address)], signal, oldProofWillDo);
   return { ...keysIn(record?.nonce ?? 0), height: record?.height ?? 0 } satisfies ProvenKeys;
 }
 
@@ -34,20 +51,30 @@ export type Role = "spender" | "master";
 export async function hasRole(
   prover: Prover,
   account: string,
-  keys: Keys,
+  keys: Omit<ProvenKeys, "height">,
   role: Role,
   policy: Policy,
   signal: AbortSignal,
 ) {
+  if (keys.hidden) throw new NeedsPassError(`only a pass or key of ${account} shows whose its keys are`);
   const [address, since] = [parseAddress(account), role === "spender" ? keys.generation : keys.masterSince];
   if (since === 0) return isBehind(policy, address);
-  return !!(await prover.accountIfKnown(toHex(keyRecordOf(role, address, since, policy)), signal, true))?.nonce;
+  const record = keyRecordOf(role, address, since, policy);
+  return !!(await prover.keyRecord(record, [toHex(address), `${since}`, policy.hex], signal, true))?.nonce;
 }
 
-async function checkMaster(prover: Prover, account: string, keys: Keys, approver: Policy, signal: AbortSignal) {
-  if (!(await hasRole(prover, account, keys, "master", approver, signal)))
-    throw new WrongKeysError(`only the master of ${account} can approve a change of its keys`);
+/** A sponsor has no pass of the account, and shows the approval. */
+function isByMaster(prover: Prover, keys: ProvenKeys, approval: Approval, signal: AbortSignal): Promise<boolean> {
+  const { account } = approval.change;
+  if (!keys.hidden) return hasRole(prover, account, keys, "master", approval.approver, signal);
+  return prover.generation(account, signal, approval).then(
+    () => true,
+    (error) => (error instanceof NeedsPassError ? false : Promise.reject(error)),
+  );
 }
+
+const notMaster = (account: string) =>
+  new WrongKeysError(`only the master of ${account} can approve a change of its keys`);
 
 /** An account's next change of keys. */
 export interface KeyOrderTerms extends Omit<KeyChange, "generation"> {
@@ -62,13 +89,17 @@ export async function draftKeyOrder(prover: Prover, terms: KeyOrderTerms, signal
   const keys = await proveKeys(prover, account, signal);
   const change = { account, spender, master, generation: keys.generation + 1 };
   const order = new KeyOrder(prover.genesis.chainId, change, approver);
-  await checkMaster(prover, account, keys, approver, signal);
+  // Where the keys are hidden, a false approver is refused only when the approval is sent.
+  if (!keys.hidden && !(await hasRole(prover, account, keys, "master", approver, signal))) throw notMaster(account);
   // In a first change the master is the key behind the address, which is commonly made to be kept offline.
-  if (keys.generation > 0 && !master && spender.hex !== approver.hex)
+  if (keys.generation === 0 || master || spender.hex === approver.hex) return order;
+  const stays = "the keys that are being replaced would stay the master, and could undo this change; name a master too";
+  if (keys.hidden)
     demand(
-      !(await hasRole(prover, account, keys, "spender", approver, signal)),
-      "the keys that are being replaced would stay the master, and could undo this change; name a master too",
+      isBehind(approver, parseAddress(account)),
+      `with no pass or key of the account, it cannot be ruled out that ${stays}`,
     );
+  else demand(!(await hasRole(prover, account, keys, "spender", approver, signal)), stays);
   return order;
 }
 
@@ -89,7 +120,7 @@ async function checkApproval(prover: Prover, approval: Approval, signal: AbortSi
     throw new WrongKeysError(
       `the approval is of change ${generation} of ${account}, which has had ${keys.generation}; see whose its keys are now, and approve another change if need be`,
     );
-  await checkMaster(prover, account, keys, approval.approver, signal);
+  if (!(await isByMaster(prover, keys, approval, signal))) throw notMaster(account);
 }
 
 /**
@@ -141,7 +172,7 @@ export async function readOwnKeys(
   signal: AbortSignal,
 ) {
   if (known.areOurs && !known.inDoubt) return known;
-  const keys = await proveKeys(prover, account, signal, true);
+  const keys = await readKeys(prover, account, signal, true);
   demand(keys.generation > 0, "the account's keys have changed, and no gateway proves how often");
   if (known.areOurs && keys.generation <= known.generation) return { ...known, inDoubt: false };
   const areOurs = await hasRole(prover, account, keys, "spender", policy, signal);
@@ -156,7 +187,7 @@ export type SenderProof = Account & { generation: number };
  * account's block would say nothing of the blocks in between.
  */
 export async function proveSender(prover: Prover, sender: string, transfers: Transfer[], signal: AbortSignal) {
-  const keys = transfers.some((t) => t.generation > 0) ? await proveKeys(prover, sender, signal) : undefined;
+  const keys = transfers.some((t) => t.generation > 0) ? await readKeys(prover, sender, signal) : undefined;
   const account = await prover.accountIfKnown(sender, signal);
   if (!account) return undefined;
   const generation = Math.max(keys && keys.height <= account.height ? keys.generation : 0, Number(account.rekeyed));

@@ -37,6 +37,7 @@ export class Receivers {
    */
   async check<T extends Terms>(payments: T[], isNew: (i: number) => boolean, currency: Currency, signal: AbortSignal) {
     const [seen, checked] = [new Set<string>(), [...payments]];
+    for (const { pocket } of payments) this.#prover.gateways.passes?.knowPocket(pocket);
     const small = [...payments.entries()].filter(
       ([i, p]) =>
         isNew(i) && !seen.has(p.to) && seen.add(p.to) && !this.opensAnyone(p, currency) && !this.#open.has(p.to),

@@ -14,6 +14,7 @@ import {
   type Signer,
   toHex,
   verifyReceipt,
+  WrongKeysError,
 } from "../src/index.js";
 import { findChromium, runInBrowser } from "./browser.js";
 import { here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
@@ -111,6 +112,30 @@ describe("a private network", { timeout: 3 * PATIENCE_MS }, () => {
     await assert.rejects(payer.account(suspect, patiently), NeedsPassError);
   });
 
+  it("hides whose an account's keys are, and lets a sponsor and a new master change them", async () => {
+    const [first, cold, phone] = [PrivateKey.dev(40), PrivateKey.generate(), PrivateKey.generate()];
+    const [account, firm, sole] = [first.address, devnet.connect(), (key: PrivateKey) => Policy.of(1, [key.publicKey])];
+    const approved = async (client: Client, by: PrivateKey, spender: PrivateKey, master?: Policy) => {
+      const order = await client.keyOrder({ account, approver: sole(by), spender: sole(spender), master }, patiently);
+      await order.sign(by);
+      return { kind: "rekey", approval: order.approval() } as const;
+    };
+    const sponsor = firm.wallet(PrivateKey.dev(41));
+    await sponsor.send(await approved(firm, first, PrivateKey.generate()), patiently);
+    await sponsor.send(await approved(firm, first, PrivateKey.generate(), sole(cold)), patiently);
+    assert.deepEqual(await firm.keys(account, patiently), { generation: 2, masterSince: 0, height: 0, hidden: true });
+    await assert.rejects(firm.hasRole(account, "master", sole(cold), patiently), NeedsPassError);
+    await assert.rejects(sponsor.send(await approved(firm, first, first), patiently), WrongKeysError);
+    await assert.rejects(approved(firm, cold, phone), /cannot be ruled out/);
+
+    const hers = new Client({ gateways, genesis, token: firm.token });
+    const asMaster = hers.wallet({ account, signers: [cold] });
+    assert.equal((await asMaster.send(await approved(hers, cold, phone), patiently)).status, "confirmed");
+    const onPhone = hers.wallet({ account, signers: [phone] });
+    assert.equal((await onPhone.send({ to: sponsor.address, amount: 5n }, patiently)).status, "confirmed");
+    assert.equal(await hers.hasRole(account, "master", sole(cold), patiently), true);
+  });
+
   it("shows a pocket to its parties alone, and sends it home", async () => {
     const [home, payee, taker] = [20, 21, 22].map((i) => PrivateKey.dev(i)) as [PrivateKey, PrivateKey, PrivateKey];
     const pocket = new Pocket({ home: home.address, payee: payee.address, takers: Policy.of(1, [taker.publicKey]) });
@@ -125,6 +150,8 @@ describe("a private network", { timeout: 3 * PATIENCE_MS }, () => {
     assert.deepEqual([refund.status === "pending", refund.transfer.amount], [false, 500n]);
     for (const party of [payee, taker])
       assert.equal((await as(party).pocketTerms(pocket.address, patiently)).hex, pocket.hex);
+    assert.equal((await as(payee).payable(pocket.address, patiently)).open, true);
+    await assert.rejects(as(PrivateKey.dev(23)).payable(pocket.address, patiently), NeedsPassError);
     await assert.rejects(as(PrivateKey.dev(23)).pocket(pocket.address, patiently), NeedsPassError);
   });
 
