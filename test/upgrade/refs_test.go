@@ -54,8 +54,10 @@ func TestAPayoutThatWasKilledBeforeTheLedgerHadRefsPaysEachRowOnce(t *testing.T)
 	n.Log("Once its refs are published, a machine with no record pays nobody again.")
 	n.run(next.quillway, "reconcile", "--from", "dev:43", "--publish")
 	require.NoError(n, os.RemoveAll(n.path("home")))
-	_, err := n.try(next.quillway, append(n.payout(staff/3), "--ref", "a slip")...)
-	require.ErrorContains(n, err, fmt.Sprint(staff/3, " new rows have the receiver and amount of a payment"))
+	misnamed := n.payout(staff / 3)
+	misnamed[len(misnamed)-1] = "a slip"
+	_, err := n.try(next.quillway, misnamed...)
+	require.ErrorContains(n, err, fmt.Sprint("new rows may repeat ", staff/3, " payments"))
 	require.Contains(n, string(n.run(next.quillway, n.payout(staff)...)), fmt.Sprint(staff, " paid"))
 	for row := range uint64(staff) {
 		require.EqualValues(n, openingBalance+wage, n.account(devAddress(firstOfStaff+row)).Balance, "row %d must be paid once", row+1)
