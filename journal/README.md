@@ -161,9 +161,11 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 <!-- titles of .; edit those files, and run make pages -->
 
 - [A first payment waits only for the nearest gateway](a-first-payment.md)
+- [A load that keeps to its plan, and an audit that does not wait](a-load-that-keeps-its-plan.md)
 - [A private network](a-private-network.md)
 - [A quorum of keepers](a-quorum-of-keepers.md)
 - [A second try leaves its region](a-second-try-leaves-its-region.md)
+- [A node that gets no blocks says so](a-stuck-node-says-so.md)
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [A bucket is a whole backup](a-whole-backup.md)
 - [Signers vote on a window of heights](a-window-of-heights.md)
@@ -181,6 +183,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Complaints that carry their evidence](complaints-with-evidence.md)
 - [What the fixes cost](costs-of-the-fixes.md)
 - [What the fixes of 72e50e95's bugs cost](costs-since-72e50e95.md)
+- [A cold start counts buckets by their names](counting-buckets-by-name.md)
 - [Counting payments by order](counting-payments-by-order.md)
 - [A deadline is a time](deadlines.md)
 - [Draining a backlog with quick blocks](draining-quick-blocks.md)
@@ -192,14 +195,18 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Gathering approvals](gathering-approvals.md)
 - [Measuring the wait through half-working faults](half-working.md)
 - [Hand-offs that breed](hand-offs-that-breed.md)
+- [Knowing less may add a question, and never a payment](knowing-less.md)
 - [Measurements up to ca594a4f](later-measurements.md)
 - [Links, refunds and bank files](links-refunds-and-bank-files.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [No maintenance window](no-maintenance-window.md)
+- [Numbering a receiver's rows in turn](numbering-in-turn.md)
 - [Old against new](old-against-new.md)
 - [Do the old bugs stay fixed under version 4?](old-bugs-on-version-4.md)
 - [One choice of pace](one-choice-of-pace.md)
+- [One deadline for a turn's first proposal](one-deadline-for-a-first-proposal.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
+- [One function gives every verdict](one-verdict.md)
 - [Overload among quick blocks](overload-among-quick-blocks.md)
 - [A payout in parts](payouts-in-parts.md)
 - [A proof of the present](proof-of-the-present.md)
@@ -210,6 +217,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
 - [Replicas pay by refs on the chain](replicas-pay-by-refs.md)
+- [What a wallet may do unasked](retries-closes-and-deadlines.md)
 - [Room for parallel work](room-for-parallel-work.md)
 - [Every whole run of the checks](runs-of-the-checks.md)
 - [Checks in one runner, longest first](short-checks.md)
@@ -224,15 +232,22 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Suspicions about wallets](suspicions-about-wallets.md)
 - [Tests that got easier](tests-that-got-easier.md)
 - [A signer that thaws among quick blocks](thawing-among-quick-blocks.md)
+- [The last copy of a block may be in `votes`](the-last-copy-of-a-block.md)
 - [The outside check joins the repository](the-outside-check.md)
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [The producer's part of a wait](the-producers-part-of-a-wait.md)
 - [A way past a forged anchor](trusted-block.md)
 - [Are the known bugs fixed, each with a test?](trying-the-known-bugs-fixes.md)
 - [Watching a network](watching-a-network.md)
+- [What a refounding keeps](what-a-refounding-keeps.md)
+- [What a whole bucket is](what-a-whole-bucket-is.md)
+- [What a `cancel` that succeeds means](what-cancel-means.md)
+- [What a client can make a pool do](what-clients-cost-a-pool.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 - [Where the time goes, with 200 signers and quick blocks](where-the-time-goes.md)
 - [Which promises are still broken under rule version 4](which-promises-hold.md)
+- [Who reads a key record](who-reads-a-key-record.md)
+- [A signer's writes wait for room](writes-wait-for-room.md)
 
 <!-- end -->
 

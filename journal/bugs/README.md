@@ -753,6 +753,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Five stops that a new user met](a-new-users-stops.md)
 - [A private gateway said that a paid transfer could never be confirmed](a-paid-transfer-called-ended.md)
 - [A payout that is run again pays one row in each block](a-payout-that-is-run-again-pays-one-row-a-block.md)
+- [An open wallet paid a fee that had just been lowered](a-remembered-fee-that-was-lowered.md)
 - [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
 - [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
 - [An anchor outran the buckets, and the alarm called it forged](an-anchor-outran-the-buckets.md)
@@ -763,6 +764,155 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
 - [A gateway said `behind` for a final receipt](bug-behind-its-own-blocks.md)
 - [The drill `cut-off` expected a token to count after an anchor had landed](bug-cut-off-drill-and-anchors.md)
+- [An approved payout paid a receiver that was frozen after the draft](bug-e266838b-K10.md)
+- [A payout that was cancelled on another machine went on with its pending rows](bug-e266838b-K12.md)
+- [bucket verify passed a copy that lacked its newest objects](bug-e266838b-K13.md)
+- [Anchors and bids stopped beside a healthy spare Bitcoin node](bug-e266838b-K19.md)
+- [The loser's keeper fetched the losing chain back from its bucket](bug-e266838b-K25.md)
+- [Nobody could approve between a notice and its change](bug-e266838b-K28.md)
+- [A mistaken rollback destroyed a signer's votes](bug-e266838b-K3.md)
+- [A row that said `pesos` paid dollars](bug-e266838b-K4.md)
+- [With no right to delete, a bucket stopped being a backup](bug-e266838b-K8.md)
+- [The simulator's blocks took any backlog](bug-e266838b-Q18.md)
+- [A restore skipped blocks that only the votes had, and then deleted them](bug-e266838b-backups-1.md)
+- [One damaged manifest made last-balances give up later payments](bug-e266838b-backups-2.md)
+- [bucket verify passed a copy with no balances.bin](bug-e266838b-backups-3.md)
+- [A keeper never mended the opening balances in its bucket](bug-e266838b-backups-4.md)
+- [bucket verify never looked at a guest's history](bug-e266838b-backups-5.md)
+- [One damaged manifest kept a restored network at block 0](bug-e266838b-backups-7.md)
+- [set-aside needed rights that the manual does not ask for](bug-e266838b-backups-8.md)
+- [A keeper that started before its bucket was mounted never stood in](bug-e266838b-coldstart-1.md)
+- [One unreadable object stopped a keeper's tail and snapshots](bug-e266838b-coldstart-10.md)
+- [One dead bucket that two gateways shared held a cold start up for good](bug-e266838b-coldstart-2.md)
+- [A signer exited when another program filled its disk](bug-e266838b-coldstart-3.md)
+- [A shared bucket counted twice in a cold start, and a block was replaced](bug-e266838b-coldstart-4.md)
+- [One shared bucket stood in for a dead keeper, and a block was replaced](bug-e266838b-coldstart-5.md)
+- [The votes dropped blocks that no bucket had, with no alarm](bug-e266838b-coldstart-6.md)
+- [Sixteen failed uploads hid every whole snapshot](bug-e266838b-coldstart-7.md)
+- [Restored signers filled their disks with old history](bug-e266838b-coldstart-8.md)
+- [One unreadable object made a bucket useless for a restore](bug-e266838b-coldstart-9.md)
+- [In a closed currency with no fee and no reserve, a stranger admitted itself](bug-e266838b-core-1.md)
+- [In such a currency, one free transfer had honest producers deposed with no end](bug-e266838b-core-2.md)
+- [`quillway status` exited with 0, however far statuses lagged the base chain](bug-e266838b-core-3.md)
+- [A gateway said anchored of an anchor that its own base node had dropped](bug-e266838b-core-4.md)
+- [A payment that left just the reserve, and then a close, made every pool spin for good](bug-e266838b-inputs-1.md)
+- [Small payments to an account with unfunded bulk transfers stopped blocks for a minute](bug-e266838b-inputs-2.md)
+- [A gateway said that no block had a row which it had confirmed](bug-e266838b-inputs-3.md)
+- [Lowering `max_block_bytes` below a pending bulk transfer's size stopped all payments](bug-e266838b-inputs-4.md)
+- [Transfers that cost nothing made honest producers lose turn after turn](bug-e266838b-inputs-6.md)
+- [The audit passed a chain on which a ref was paid twice](bug-e266838b-k47.md)
+- [On a private network with openers, an admitted account could not be paid](bug-e266838b-keys-1.md)
+- [A follower who was named by her link got her stolen key listed](bug-e266838b-keys-11.md)
+- [Any customer learnt which agent another had held money for](bug-e266838b-keys-12.md)
+- [On a private network, `rekey --wait final` never ended](bug-e266838b-keys-13.md)
+- [`--as` refused a link that lacked an address in one currency](bug-e266838b-keys-14.md)
+- [A change of keys that had lost was called confirmed](bug-e266838b-keys-15.md)
+- [A wide pass outlived a change of keys](bug-e266838b-keys-2.md)
+- [A wait whose pass ended said `not_found` of a confirmed payment](bug-e266838b-keys-3.md)
+- [A second change of keys left the dropped officers as master](bug-e266838b-keys-4.md)
+- [A stranger learnt which customers spend from an account](bug-e266838b-keys-5.md)
+- [A stranger saw when chosen customers paid](bug-e266838b-keys-6.md)
+- [The audit sent a follower's pass over plain HTTP](bug-e266838b-keys-7.md)
+- [A private network that was refounded by the guide became open](bug-e266838b-keys-8.md)
+- [A private network's "public" tip held customers' payments](bug-e266838b-keys-9.md)
+- [With quick blocks the shipped alerts paged on a healthy network](bug-e266838b-launch-1.md)
+- [A freeze that was signed as an order named no pocket](bug-e266838b-launch-2.md)
+- [One unopened address kept a whole list from being frozen](bug-e266838b-launch-3.md)
+- [The guide to founding failed with a currency, and the summary denied the openers](bug-e266838b-launch-4.md)
+- [With blocks slower than 2 s, an exchange did not get its 15 blocks](bug-e266838b-launch-5.md)
+- [A hold for a payee with no account was confirmed, and could not be taken](bug-e266838b-launch-6.md)
+- [An opening row with no money opened no account](bug-e266838b-launch-8.md)
+- [`order sign` passed an exchange with no deadline](bug-e266838b-launch-9.md)
+- [With a token, a gateway said `not_found` of a paid ref and of its receipt](bug-e266838b-ledgered-1.md)
+- [A gateway that stopped left the proofs out of its last replies](bug-e266838b-ledgered-10.md)
+- [A refund that expired in an outage was paid by the same command](bug-e266838b-ledgered-11.md)
+- [`quillway receipt` took `final` back](bug-e266838b-ledgered-12.md)
+- [last-balances called a sound disk damaged](bug-e266838b-ledgered-13.md)
+- [With `allow_stale=true` and no token, old answers had no mark](bug-e266838b-ledgered-2.md)
+- [A rolling restart beside a signer with no link to the gateways stopped new wallets](bug-e266838b-ledgered-9.md)
+- [A gateway kept up to 8 GB of bulk transfers that had ended unpaid](bug-e266838b-limits-3.md)
+- [A wait by id for a bulk transfer kept 124 kB, and was charged 1.5 kB](bug-e266838b-limits-4.md)
+- [A small bulk transfer with its outcome filled in crashed a gateway](bug-e266838b-limits-5.md)
+- [A bulk transfer of one row with its outcome filled in stopped all payments](bug-e266838b-limits-6.md)
+- [At gateways that had lost their base node, a wallet could not pay a named ref](bug-e266838b-marks-1.md)
+- [After a switch to rule version 4, final at one gateway was followed by anchored at another](bug-e266838b-marks-2.md)
+- [Through a tie on the base chain, a gateway refused statuses and stayed ready](bug-e266838b-marks-4.md)
+- [One failed call stranded a node on a stale spare Bitcoin node for a minute](bug-e266838b-marks-5.md)
+- [A stream went on without telling of a reorg that took its anchor away](bug-e266838b-marks-6.md)
+- [A wait for `final` hung at a gateway that knew that it could not answer](bug-e266838b-marks-7.md)
+- [An approved payout was paid again from another account](bug-e266838b-payouts-1.md)
+- [`--record-checked` passed payments that it had never listed](bug-e266838b-payouts-10.md)
+- [A sorted copy on a second machine paid a fifth of the rows twice](bug-e266838b-payouts-12.md)
+- [After a refounding, a past period had a false statement that was called complete](bug-e266838b-payouts-13.md)
+- [Two joined payouts did not stop if another machine had paid the first](bug-e266838b-payouts-14.md)
+- [After a restore, a new export under an old name left a payee unpaid](bug-e266838b-payouts-15.md)
+- [After a restore, a new payment was shown as confirmed, and was not made](bug-e266838b-payouts-16.md)
+- [A machine whose gateway was cut off paid a cancelled payout](bug-e266838b-payouts-17.md)
+- [A machine whose gateway was cut off paid an invoice again](bug-e266838b-payouts-18.md)
+- [A row was paid twice when another machine's file had gained a row](bug-e266838b-payouts-2.md)
+- [`cancel --all` missed an order that was pending](bug-e266838b-payouts-20.md)
+- [`send --csv A --csv B` paid only the last file](bug-e266838b-payouts-21.md)
+- [Two runs of the very same file paid a row twice](bug-e266838b-payouts-22.md)
+- [Paid rows were called rejected, with advice to pay them anew](bug-e266838b-payouts-3.md)
+- [A refund was paid after `cancel --ref` had succeeded](bug-e266838b-payouts-4.md)
+- [A refund that was proven never to be paid was paid by the same command](bug-e266838b-payouts-5.md)
+- [A payout in pesos was paid after its name was cancelled](bug-e266838b-payouts-6.md)
+- [On a second machine, next month's rent passed for paid](bug-e266838b-payouts-7.md)
+- [On a second machine, a paid row that was made a note was called not paid](bug-e266838b-payouts-8.md)
+- [`cancel --ref` left a name open if all its rows so far were paid](bug-e266838b-payouts-9.md)
+- [The Python client ignored the reserve](bug-e266838b-phones-10.md)
+- [A payment that was given 7 s was made after the phone had slept](bug-e266838b-phones-11.md)
+- [At the switch, `cancel` said `rejected`, and the open call paid all the same](bug-e266838b-phones-12.md)
+- [A change of keys to the address of zeros stuck the money for good](bug-e266838b-phones-13.md)
+- [Two refs with half an emoji were one ref in TypeScript](bug-e266838b-phones-5.md)
+- [A dry run left 0 to pay of a payout that was wholly unpaid](bug-e266838b-phones-9.md)
+- [A link was paid after it had expired](bug-e266838b-public-1.md)
+- [On a bucket that keeps versions, the tail stopped after ten days](bug-e266838b-public-2.md)
+- [A master was made from a passkey that could never leave its device](bug-e266838b-public-3.md)
+- [A new pain.001 passed for paid on a second machine](bug-e266838b-public-4.md)
+- [A link with sorted fields was paid when cut short, and again when whole](bug-e266838b-public-6.md)
+- [A private network whose founders had been replaced never came back from its buckets](bug-e266838b-runbook-1.md)
+- [last-balances left out what a guest had archived](bug-e266838b-runbook-10.md)
+- [With full signers, the submit that replaced a dead keeper waited for ever](bug-e266838b-runbook-2.md)
+- [A private network that lost its producer's key had stopped for good](bug-e266838b-runbook-6.md)
+- [A private network that lost its gateways' keys could never be changed again](bug-e266838b-runbook-7.md)
+- [--allow-stale never worked for the signers or settings of a stopped chain](bug-e266838b-runbook-8.md)
+- [On a private network, a new signer did not find the network by bids](bug-e266838b-runbook-9.md)
+- [A notifier whose syncs took longer than a block fell behind](bug-e266838b-services-10.md)
+- [Nothing said that a refounding sends open holds home](bug-e266838b-services-11.md)
+- [A carried-over notifier delivered a deposit that the new network had given up](bug-e266838b-services-13.md)
+- [A receiver passed over new deposits after blocks were replaced](bug-e266838b-services-14.md)
+- [The notifier began too late if the clock was fast at the first add](bug-e266838b-services-15.md)
+- [A far notifier that waited for final fell behind quick blocks](bug-e266838b-services-9.md)
+- [Among quick blocks, transfers that waited for funds got a client's good payments refused](bug-e266838b-shifts-1.md)
+- [A signer exited as it committed a block on a disk that had just filled](bug-e266838b-shifts-2.md)
+- [After a power cut, the surviving producer was deposed in every turn](bug-e266838b-stalls-1.md)
+- [After a minute of failed turns, a lost lock stopped the chain](bug-e266838b-stalls-2.md)
+- [After a minute of failed turns, one signer with a hung disk stopped the chain](bug-e266838b-stalls-3.md)
+- [A frozen folder bucket grew a gateway's heap again](bug-e266838b-storage-12.md)
+- [Holds that overlapped each paid a new pocket's two reserves](bug-e266838b-tills-1.md)
+- [A run that had signed and sent exited with 1](bug-e266838b-tills-10.md)
+- [TypeScript took an empty or null ref for no ref](bug-e266838b-tills-2.md)
+- [A seizure from a pocket told neither its home nor its payee](bug-e266838b-tills-3.md)
+- [The notifier stayed unready with nothing waiting](bug-e266838b-tills-4.md)
+- [A stall made every hold of a call pay a new pocket's two reserves](bug-e266838b-tills-7.md)
+- [A pocket that was admitted four times could not be read by its address](bug-e266838b-tills-8.md)
+- [A link whose bill was a number stopped later payouts to that shop](bug-e266838b-tills-9.md)
+- [TypeScript's `sendAll` paid, and then threw](bug-e266838b-wallets-1.md)
+- [On a refounded network, a pending payment with no ref could never be decided](bug-e266838b-wallets-10.md)
+- [After the switch, `Check` called paid rows rejected, and pending rows were closed](bug-e266838b-wallets-11.md)
+- [A till whose clock was ahead gave 7 s, and its payment was valid for an hour](bug-e266838b-wallets-12.md)
+- [A gateway with no keys proved a paid transfer rejected](bug-e266838b-wallets-13.md)
+- [A retry in the same wallet ignored its last height and its fee](bug-e266838b-wallets-14.md)
+- [A Go wallet kept its caller's memo, and paid with another payment's](bug-e266838b-wallets-2.md)
+- [A payment that was proven rejected still held the funds](bug-e266838b-wallets-5.md)
+- [A payment with a fee of 1 cost 5,000](bug-e266838b-wallets-6.md)
+- [`Cancel` said `confirmed` of a payment that was never made](bug-e266838b-wallets-7.md)
+- [One machine paid fees twice, and left its payout unfinished](bug-e266838b-wallets-8.md)
+- [One lying gateway had every fee of a payout paid twice](bug-e266838b-wallets-9.md)
+- [An empty node never caught up while one turn had lasted long](bug-e266838b-window-1.md)
+- [With one signer on a hung disk, quick blocks never went on after an outage](bug-e266838b-window-2.md)
+- [A change to signers that could not reach the producers stopped the chain](bug-e266838b-window-3.md)
 - [The early bids of a race among quick blocks came late](bug-early-bids-came-late.md)
 - [A bucket that the lab had frozen still answered](bug-frozen-bucket-answers.md)
 - [Liars and a partition could get a payment a lower status](bug-payment-status-in-a-stall.md)
