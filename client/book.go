@@ -44,7 +44,7 @@ var ErrBookBehind = errors.New("the book lacks the checkpoint from which these e
 // An Entry is a confirmed transfer in a Book.
 type Entry struct {
 	// Ref is the transfer's own, or zero if it has none. Reconcile adds a second entry for a transfer of an earlier release, with
-	// the ref that it paid.
+	// the ref that it paid. A wallet also keeps its notes as entries, whose transfers are not the account's.
 	Ref      ledger.Ref
 	ID       ledger.Hash
 	Transfer ledger.Transfer
@@ -63,7 +63,7 @@ type Checkpoint struct {
 	TimeMillis    uint64
 	// Unread is the nonce below which the book may lack transfers, as it does those in an earlier release's store.
 	Unread uint64
-	// Settled is the nonce below which no transfer has paid a ref that the book does not show.
+	// Settled is kept only for wallets of the last release that share the book. They trust every nonce below it.
 	Settled uint64
 }
 

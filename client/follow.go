@@ -80,7 +80,7 @@ func (w *Wallet) beginBook(ctx context.Context, account Account) error {
 		return err
 	}
 	if last != nil && last.ChainID == earlier.ChainID {
-		entries, err := w.book.From(ctx, last.Height+1)
+		entries, err := w.transfersFrom(ctx, last.Height+1)
 		if err != nil {
 			return err
 		}
@@ -147,7 +147,12 @@ func (w *Wallet) extendBook(ctx context.Context, from once.Checkpoint, account A
 	} else if err != nil {
 		return err
 	}
-	return w.book.Advance(ctx, from.Height, w.checkpointOf(to), slices.Collect(maps.Values(s.entries)))
+	entries := slices.Collect(maps.Values(s.entries))
+	notes, err := w.notesOfCloses(ctx, entries)
+	if err != nil {
+		return err
+	}
+	return w.book.Advance(ctx, from.Height, w.checkpointOf(to), append(entries, notes...))
 }
 
 // keepBookCurrent follows the chain in the background for as long as any call is open, and so until each has called release.
@@ -247,7 +252,23 @@ func (w *Wallet) follow(ctx context.Context, orders []*order, account Account) e
 			w.noteClear(o, account.checkpoint())
 		}
 	}
+	if errors.As(err, new(*HoleError)) && w.takeForNames(apart) {
+		return w.follow(ctx, orders, account)
+	}
 	return cmp.Or(failure, err)
+}
+
+// takeForNames is for refs from NewRef whose span has a hole. Like any other name they then need the book, and a person's word
+// for the hole. It reports whether there were any.
+func (w *Wallet) takeForNames(orders []*order) (isAny bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, o := range orders {
+		if o.Naming == once.Minted && !o.isUsed() {
+			o.Naming, isAny = once.Named, true
+		}
+	}
+	return isAny
 }
 
 // consultBook tells orders what the book, as it is, and the old store have of their refs. It fails with a *StoreBehindError if
@@ -268,16 +289,23 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 	for _, e := range entries {
 		found[e.Ref] = append(found[e.Ref], e)
 	}
+	holesEnd, err := w.endOfHoles(ctx, *book)
+	if err != nil {
+		return err
+	}
 	var named, old []*order
+	closed := map[*order]Entry{}
 	for _, o := range orders {
-		switch e, isUsed := o.decidingEntry(found[o.ref]); {
+		switch e, isUsed := o.decidingEntry(o.candidates(found[o.ref])); {
 		case isUsed && o.publishes:
 			w.noteUse(o, use{Entry: e})
+		case isUsed && o.old != nil && rejects(e.Transfer): // by a machine that may not have known of this one's payment
+			old, closed[o] = append(old, o), e
 		case isUsed:
 			w.noteUse(o, w.behindClose(ctx, use{Entry: e}))
 		case o.Naming != once.Named:
 			w.noteClear(o, *book)
-		case o.earlier != nil && o.earlier.SignedNonce() < book.Unread && !w.wasNeverPaid(o): // it may be among those that the book never saw
+		case o.mayBeUnread(book.Unread, holesEnd) && !w.wasNeverPaid(o):
 			w.noteOld(o, once.Old{Fate: once.Unknown})
 			named = append(named, o)
 		case o.old != nil || o.likeOld != nil:
@@ -290,6 +318,9 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 	if err := w.judgeOld(ctx, old, *book); err != nil {
 		return err
 	}
+	for o, e := range closed {
+		w.noteUse(o, use{Entry: e}) // unless its payment has just been proven
+	}
 	if named = w.unused(named); len(named) == 0 {
 		return nil
 	}
@@ -300,6 +331,29 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 		w.noteClear(o, *book)
 	}
 	return nil
+}
+
+// candidates are those of the book's entries for the order's ref that can decide it. A payment says more than any close. What is to
+// be published is decided only by what this network shows.
+func (o *order) candidates(entries []Entry) []Entry {
+	hasPayment := slices.ContainsFunc(entries, func(e Entry) bool { return !e.Transfer.IsClose() })
+	return slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
+		return o.publishes && !e.isOnThisChain() || !o.publishes && hasPayment && e.Transfer.IsClose()
+	})
+}
+
+// isOnThisChain reports whether the entry's block shows its ref to any wallet.
+func (e Entry) isOnThisChain() bool { return e.Transfer.HasRef() && e.Height > 0 }
+
+// rejects reports whether a transfer is a close that names no payment.
+func rejects(t ledger.Transfer) bool {
+	_, isPublished := PaidEarlier(t)
+	return t.IsClose() && !isPublished
+}
+
+// mayBeUnread reports whether the journal's transfer for an order may be among those that the book never saw.
+func (o *order) mayBeUnread(unread, holesEnd uint64) bool {
+	return o.earlier != nil && o.earlier.SignedNonce() < unread || o.noted != nil && o.noted.SignedNonce() < holesEnd
 }
 
 // askWinners fetches the transfers that are said to have used some refs. Those that it does not find are left to follow.

@@ -202,50 +202,6 @@ func (w *Wallet) heightOfStored(ctx context.Context, nonce uint64) uint64 {
 	return 0
 }
 
-// strangers returns the book's tagged transfers from a nonce on that the store lacks. Any of them may have paid a ref.
-func (w *Wallet) strangers(ctx context.Context, first uint64) ([]Entry, error) {
-	_, refless, err := w.findInBook(ctx, []ledger.Ref{{}})
-	refless = slices.DeleteFunc(refless, func(e Entry) bool {
-		return !isFencedOff(e.Transfer) || e.Transfer.SignedNonce() < first || e.Height > 0 && !w.client.predatesRefs()
-	})
-	if err != nil || len(refless) == 0 {
-		return nil, err
-	}
-	stored, err := w.storedSince(first)
-	return slices.DeleteFunc(refless, func(e Entry) bool { return hasTransfer(stored[e.Transfer.SignedNonce()], e.Transfer) }), err
-}
-
-// checkAnswered returns a *StoreBehindError unless the book and the store show every ref that was paid up to a checkpoint.
-func (w *Wallet) checkAnswered(ctx context.Context, book once.Checkpoint) error {
-	w.mu.Lock()
-	last, sharesKey := w.answered, w.sharesKey
-	w.mu.Unlock()
-	// No tagged transfer follows a fence, so the answer then stands for as long as the book has not been put back.
-	isSame := last != nil && book.Height >= last.Height && book.Unread == last.Unread && book.Settled >= last.Settled
-	if sharesKey || book.Settled >= book.Nonce || isSame && (last.Fenced || last.Nonce == book.Nonce) {
-		return nil
-	}
-	stored, err := w.vouchedEnd(ctx, book)
-	if err != nil {
-		return err
-	}
-	strangers, err := w.strangers(ctx, max(stored, book.Settled))
-	if err != nil {
-		return err
-	}
-	nonces := make([]uint64, len(strangers))
-	for i, e := range strangers {
-		nonces[i] = e.Transfer.SignedNonce()
-	}
-	if first, end := once.Unanswered(book, stored, nonces); end > 0 {
-		return &StoreBehindError{First: first, End: end}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.answered = &book
-	return nil
-}
-
 // judgeOld finds out what had become, by a checkpoint of the book, of the transfers that an earlier release signed for some orders.
 func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkpoint) error {
 	if len(orders) == 0 {
@@ -297,7 +253,7 @@ func (w *Wallet) judgeOld(ctx context.Context, orders []*order, book once.Checkp
 // heightOfFence returns that of the book's first ref transfer on this network, or else the highest that there can be.
 func (w *Wallet) heightOfFence(ctx context.Context) uint64 {
 	height := uint64(math.MaxUint64)
-	entries, _ := w.book.From(ctx, 1) // one that fails shows no fence
+	entries, _ := w.transfersFrom(ctx, 1) // one that fails shows no fence
 	for _, e := range entries {
 		if e.Transfer.HasRef() {
 			height = min(height, e.Height)
@@ -350,21 +306,29 @@ func (w *Wallet) judgeByStore(ctx context.Context, orders []*order, book once.Ch
 		return err
 	}
 	end, err := w.vouchedEnd(ctx, book)
+	if err != nil {
+		return err
+	}
 	w.mu.Lock()
-	mayFreeze := w.mayFreeze()
+	// Signers can give up a freezer, and a genesis does not say that there ever was one. A currency keeps its code.
+	maySeize := w.currency.Code != "" || w.mayFreeze()
 	w.mu.Unlock()
+	earlier, marked := w.client.earlierChain(), afterLastMark(stored)
 	for _, o := range orders {
 		nonce := o.old.SignedNonce()
 		hasRival := slices.ContainsFunc(stored[nonce], func(t ledger.Transfer) bool { return !samePayment(t, o.old) })
-		if err == nil && nonce < end && nonce >= afterLastMark(stored) && !hasRival && !mayFreeze {
-			w.noteUse(o, use{Entry: Entry{Ref: o.ref, ID: o.old.ID(w.client.earlierChain().ChainID), Transfer: o.old}})
-		} else if w.wasNeverPaid(o) {
-			w.noteOld(o, once.Old{Fate: once.Open})
-		} else {
+		switch {
+		case marked <= nonce && nonce < end && !hasRival && !maySeize:
+			w.noteUse(o, use{Entry: Entry{Ref: o.ref, ID: o.old.ID(earlier.ChainID), Transfer: o.old}})
+		case !w.wasNeverPaid(o):
 			w.noteOld(o, once.Old{Fate: once.Unknown})
+		case nonce < end || hasRival || o.old.ExpiredAt(earlier.Height+1): // the wallet may have called it rejected
+			w.noteOld(o, once.Old{Fate: once.Displaced})
+		default:
+			w.noteOld(o, once.Old{Fate: once.Open})
 		}
 	}
-	return err
+	return nil
 }
 
 func (o *Outcome) entry(ref ledger.Ref) Entry {

@@ -10,12 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/client/internal/once"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // ShareKey lets the wallet go on paying when the account has made transfers below rule version 4 that its store lacks. It is
 // off by default, because such a wallet cannot notice that its store was lost or restored, and then pays those refs again. Call
-// it only if something else keeps you from ordering one of them. See journal/restored-stores.md.
+// it only if something else keeps you from ordering one of them. See journal/restored-stores.md. It excuses no
+// transfer with a ref, such as those of the network before a refounding.
 //
 // Below rule version 4 it is also what lets several wallets use one key, at the price of a rejection whenever two take the
 // same nonce, and what lets a wallet with no store take refs.
@@ -48,8 +50,12 @@ func (w *Wallet) missingFromBook(ctx context.Context, behind *StoreBehindError) 
 			missing = append(missing, e.outcome())
 		}
 	}
-	slices.SortFunc(missing, func(a, b Outcome) int { return cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce()) })
-	return missing, cmp.Or(err, unread)
+	return sortedByNonce(missing), cmp.Or(err, unread)
+}
+
+func sortedByNonce(all []Outcome) []Outcome {
+	slices.SortFunc(all, func(a, b Outcome) int { return cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce()) })
+	return all
 }
 
 // readMissing reads transfers that lie below any ref transfer, and so say which nonces they used.
@@ -78,8 +84,7 @@ func (w *Wallet) readMissing(ctx context.Context, behind *StoreBehindError) (mis
 			}
 		}
 	}
-	slices.SortFunc(missing, func(a, b Outcome) int { return cmp.Compare(a.Transfer.SignedNonce(), b.Transfer.SignedNonce()) })
-	if unread > 0 {
+	if missing = sortedByNonce(missing); unread > 0 {
 		return missing, fmt.Errorf("%d of the account's transfers could not be read: %w", unread, cmp.Or(unfinished, ErrOmission))
 	}
 	return missing, nil
@@ -174,6 +179,7 @@ func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) ([]Outco
 // Reconcile lets the wallet pay again after a StoreBehindError. In paid, name the ref of each missing transfer that you
 // might order again: Send then follows that transfer, and pays nothing. By calling it you declare that the other missing
 // transfers paid for nothing that this wallet will be asked to pay. So a new store that gets only new orders needs none.
+// That word covers only the missing transfers, so keep the store that has the others.
 // A lost transfer may yet be confirmed, and the store is then behind again, so call CheckStore afterwards.
 //
 // Below rule version 4 it first cancels whatever is still open, at a fee for each nonce: the store's own transfers, and those that
@@ -203,6 +209,7 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 		return cmp.Or(err, ErrBookBehind)
 	}
 	to := *from
+	var notes []once.Note
 	if isBehind && now.InHole {
 		account := w.provenAccount()
 		if !behind.InHole || account.Nonce != behind.End { // the caller has not been told of all that would be given up
@@ -210,9 +217,15 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 		}
 		to = account.checkpoint()
 		to.Unread = to.Nonce
+		notes = []once.Note{{Ground: once.Read, Range: once.Range{First: from.Unread, End: from.Nonce}}, {Ground: once.Hole, Range: once.Range{First: from.Nonce, End: to.Nonce}}}
 	}
-	to.Settled = min(behind.End, to.Nonce)
-	if err := w.book.Advance(ctx, from.Height, w.checkpointOf(to), names); err != nil {
+	sources, err := w.sourcesAt(ctx, to)
+	if err != nil {
+		return err
+	}
+	sources.Notes = append(sources.Notes, notes...)
+	notes = append(notes, sources.Accept(once.Range{First: behind.First, End: behind.End})...)
+	if err := w.book.Advance(ctx, from.Height, w.checkpointOf(to), append(names, noteEntries(to.Height, notes...)...)); err != nil {
 		return err
 	}
 	return w.noteNamed(paid)

@@ -15,8 +15,8 @@ import (
 // A VouchingStore is a Store that also keeps a person's word on the refs that Unheard lists.
 type VouchingStore interface {
 	Store
-	// NeverPaid reports whether a person has found that the network before this one never paid a ref. The wallet may then pay it.
-	// That word must not be carried over to a further refounding, since this network may have paid the ref by then.
+	// NeverPaid reports whether a person has found that a ref was never paid, by the network before this one or in a hole. The wallet may then pay it.
+	// That word must not be carried over to a further refounding or hole, since the ref may have been paid by then.
 	NeverPaid(ref string) bool
 }
 
@@ -27,28 +27,28 @@ func (w *Wallet) wasNeverPaid(o *order) bool {
 	return vouches && store.NeverPaid(o.text)
 }
 
-// Unheard returns, by nonce, the store's payments that were signed on the network from which this one was refounded, and whose
-// end neither the store nor the book shows. That network cannot be asked, so an order for such a ref stays Pending until a person
-// has found out. If it was paid, tell PaidBeforeRefounding. If not, say so through a VouchingStore.
+// Unheard returns, by nonce, the store's payments whose end neither the store nor the book shows, and that may have been confirmed on
+// the network from which this one was refounded, or in a hole that Reconcile has accepted. Nobody can be asked, so an order for such a
+// ref stays Pending until a person has found out. If it was paid, tell PaidBeforeRefounding. If not, say so through a VouchingStore.
 //
 // It brings the book up to date first. The store must be able to list its refs, with a ByRef method like FileStore's.
 func (w *Wallet) Unheard(ctx context.Context) (unheard []Record, _ error) {
 	if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) {
 		return nil, err
-	} else if w.client.earlierChain().ChainID == (ledger.Hash{}) {
-		return nil, nil
+	}
+	book, _, err := w.findInBook(ctx, nil)
+	if err != nil || book == nil {
+		return nil, err
+	} else if holesEnd, err := w.endOfHoles(ctx, *book); err != nil || holesEnd == 0 && !w.client.isRefounded() {
+		return nil, err
 	}
 	orders, err := w.consultStored(ctx, func(ledger.Transfer) bool { return true })
 	if err != nil && !isStoreBehind(err) {
 		return nil, err
 	}
 	for _, o := range orders {
-		if o.isUsed() || o.Old == nil || o.Old.Fate != once.Unknown {
-			continue
-		} else if o.earlier != nil {
-			unheard = append(unheard, Record{o.text, o.earlier})
-		} else {
-			unheard = append(unheard, Record{o.text, o.old})
+		if !o.isUsed() && o.Old != nil && o.Old.Fate == once.Unknown {
+			unheard = append(unheard, Record{o.text, slices.Concat(o.earlier, o.noted, o.old)}) // it has only one of them
 		}
 	}
 	slices.SortFunc(unheard, func(a, b Record) int {
@@ -57,7 +57,8 @@ func (w *Wallet) Unheard(ctx context.Context) (unheard []Record, _ error) {
 	return unheard, nil
 }
 
-// PaidBeforeRefounding notes in the book that some of the payments that Unheard has listed are in this network's opening balances.
+// PaidBeforeRefounding notes in the book that some of the payments that Unheard has listed were made: in this network's opening
+// balances, or in a hole.
 func (w *Wallet) PaidBeforeRefounding(ctx context.Context, paid []Record) error {
 	unheard, err := w.Unheard(ctx)
 	if err != nil || len(paid) == 0 {
@@ -71,9 +72,17 @@ func (w *Wallet) PaidBeforeRefounding(ctx context.Context, paid []Record) error 
 		if t := listed[r.Ref]; t == nil || !slices.Equal(t, r.Transfer) {
 			return fmt.Errorf("the transfer for %q is not one that Unheard lists", r.Ref)
 		}
-		entries[i] = Entry{Ref: ledger.NamedRef(w.key, r.Ref), ID: r.Transfer.ID(w.client.earlierChain().ChainID), Transfer: r.Transfer}
+		entries[i] = Entry{Ref: ledger.NamedRef(w.key, r.Ref), ID: w.client.IDOfStored(r.Transfer), Transfer: r.Transfer}
 	}
 	return w.book.Add(ctx, entries)
+}
+
+// IDOfStored returns the id of a transfer from a store, which may have been signed for the network before a refounding.
+func (c *Client) IDOfStored(t ledger.Transfer) ledger.Hash {
+	if c.isRefounded() && !t.IsSignedFor(c.Genesis().ChainID()) {
+		return t.ID(c.earlierChain().ChainID)
+	}
+	return t.ID(c.Genesis().ChainID())
 }
 
 // consultStored returns an order for each of the store's refs whose transfer is wanted, with what the book and the store say of it.

@@ -20,7 +20,7 @@ type reconcileFlags struct {
 	networkFlags
 	payerFlags
 	paid, files, payouts, nonces []string
-	wasPaid, neverPaid           []string
+	wasPaid, neverPaid, noRef    []string
 	accept                       uint64
 	trials                       trials
 	publish                      bool
@@ -48,12 +48,14 @@ Each of those payments must then be a row of the file.
 
 Below rule version 4, --accept also cancels the payments that are still pending, at a
 fee for each. From then on, run --publish once on the machine whose record is whole. It
-puts those refs on the chain, at a fee for each, and no machine stops for them again.
+puts those refs on the chain, at a fee for each, and no machine stops for them again. After
+a refounding it does the same for the earlier network's refs. It lists any payments that
+no record has a ref for. If those had none, as with co-signed orders, give --no-ref.
 
-After a refounding it also lists the payments that this machine signed on the earlier
-network and never heard the end of. Those stay pending until you have asked each receiver,
-or looked at the last balances, and given --was-paid or --never-paid. A payment that you
-call never paid is made when you next order it.
+After a refounding or a hole, it also lists the payments that this machine signed and
+never heard the end of. Those stay pending until you have asked each receiver, or looked
+at the last balances, and given --was-paid or --never-paid. A payment that you call never
+paid is made when you next order it, unless it had been cancelled or had expired.
 
 Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 		Example: `  quillway reconcile --from shop
@@ -68,6 +70,9 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 			}
 			if len(f.nonces) > 0 && len(f.nonces) != len(f.files) {
 				return errors.New("give one --nonces for each --csv, in the same order")
+			}
+			if len(f.noRef) > 0 && !f.publish {
+				return errors.New("--no-ref needs --publish")
 			}
 			p, err := f.open(ctx, c)
 			if err != nil {
@@ -95,26 +100,14 @@ Exit status: 0, the key can pay; 2, the record still lacks payments.`,
 	flags.StringArrayVar(&f.nonces, "nonces", nil, "the `nonces` of the missing payments that each --csv made, such as 12-40, or 12-40,45, or none")
 	flags.BoolVar(&f.publish, "publish", false, "put the refs that were decided below rule version 4 on the chain, so that no machine needs this one's record")
 	flags.StringVar(&f.maxFee, "max-fee", "", "the greatest `amount` to pay for each transfer that it sends (default: whatever the least fee is)")
-	flags.StringSliceVar(&f.wasPaid, "was-paid", nil, "the `ids` of listed payments that the network before a refounding has paid, or rest for all others")
-	flags.StringSliceVar(&f.neverPaid, "never-paid", nil, "the `ids` of listed payments that the network before a refounding never paid, or rest for all others")
+	flags.StringSliceVar(&f.wasPaid, "was-paid", nil, "the `ids` of listed payments that were made before a refounding or in a hole, or rest for all others")
+	flags.StringSliceVar(&f.neverPaid, "never-paid", nil, "the `ids` of listed payments that were never made, or rest for all others")
+	flags.StringSliceVar(&f.noRef, "no-ref", nil, "with --publish, the `ids` of listed payments that were made for no ref, or rest for all")
 	for _, flag := range []string{"accept", "paid", "csv"} {
 		command.MarkFlagsMutuallyExclusive("publish", flag, "was-paid")
 		command.MarkFlagsMutuallyExclusive("publish", flag, "never-paid")
 	}
 	return command
-}
-
-func (f *reconcileFlags) publishRefs(ctx context.Context, cmd *cobra.Command, p *payer) error {
-	var report struct {
-		Published int `json:"published"`
-	}
-	var err error
-	if report.Published, err = p.Publish(ctx); errors.As(err, new(*client.StoreBehindError)) {
-		return exitError{p.adviseReconciling(err), exitUndecided}
-	} else if err != nil {
-		return err
-	}
-	return show(cmd, f.asJSON, report, "Published %d refs. Any machine with the key can now pay from %s.\n", report.Published, p.Key().Address())
 }
 
 // open reads the files, and opens the account that would pay them.
@@ -131,7 +124,20 @@ func (f *reconcileFlags) open(ctx context.Context, c *client.Client) (*payer, er
 	if err != nil {
 		return nil, err
 	}
-	return f.openPayer(ctx, c, from)
+	p, err := f.openPayer(ctx, c, from)
+	if err == nil || f.publish {
+		return p, err
+	}
+	// Under rule version 4 nothing else signs, so a clerk or an approver of a policy needs no keys.
+	keyless := f.payerFlags
+	keyless.onlyDrafts = true
+	if p, failure := keyless.openPayer(ctx, c, from); failure == nil {
+		if usesRefs, _ := p.UsesRefs(ctx); usesRefs {
+			return p, nil
+		}
+		_ = p.store.Close() // nothing was written
+	}
+	return nil, err
 }
 
 type reconcileReport struct {
@@ -188,14 +194,14 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 			paid = append(paid, client.Record{Ref: refs[i], Transfer: o.Transfer})
 		}
 	}
-	text := describeMissing(missing, refs, report.Unread, p.shown()) + unheard
+	text := describeMissing(missing, refs, report.Unread, p.shown())
 	if !accepts {
 		report.Accept = new(behind.End - 1)
 		advice := fmt.Errorf("nothing has changed. To pay again, add --accept %d, and name with --paid or --csv whatever you might order again", *report.Accept)
 		if usesRefs, _ := p.UsesRefs(ctx); !usesRefs {
 			advice = fmt.Errorf("%w. That cancels any pending payments", advice)
 		}
-		return errors.Join(show(cmd, f.asJSON, report, "%s", text), doubt, exitError{advice, exitUndecided})
+		return errors.Join(show(cmd, f.asJSON, report, "%s", text+unheard), doubt, exitError{advice, exitUndecided})
 	}
 	if len(f.files) > 0 && report.Unread != "" {
 		return fmt.Errorf("rows of the payout could be paid twice, since %s; try another operator's gateway", report.Unread)
@@ -215,7 +221,9 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 		err = exitError{err, exitUndecided}
 	}
 	report.CanPay = err == nil
-	return errors.Join(show(cmd, f.asJSON, report, "%sAccepted the payments up to nonce %d, and noted %d refs as paid.\n", text, f.accept, len(paid)), err)
+	var unlisted error
+	report.Unheard, unheard, unlisted = p.listUnheard(ctx) // a hole has them only once it is accepted
+	return errors.Join(show(cmd, f.asJSON, report, "%sAccepted the payments up to nonce %d, and noted %d refs as paid.\n%s", text, f.accept, len(paid), unheard), err, unlisted)
 }
 
 // refsOf returns, for each missing payment, the ref that --paid gives it, or nothing.

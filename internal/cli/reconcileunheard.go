@@ -10,31 +10,26 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/ledger"
 )
 
 // theRest, as a value of --was-paid or --never-paid, means every listed payment that the other flag does not name.
 const theRest = "rest"
 
-func (p *payer) earlierID(t ledger.Transfer) ledger.Hash {
-	return t.ID(p.client.Genesis().Settings.Additions().Earlier.ChainID)
-}
-
-// listUnheard reports the payments that only a person can decide after a refounding, for JSON and in words.
+// listUnheard reports the payments that only a person can decide after a refounding or a hole, for JSON and in words.
 func (p *payer) listUnheard(ctx context.Context) (reports []missingReport, _ string, _ error) {
-	if p.earlier == "" {
-		return nil, "", nil // without a second check of the store
+	if book, _, err := p.store.Book().Find(ctx, nil); book == nil || book.Unread == 0 && p.earlier == "" {
+		return nil, "", err // without a second check of the store
 	}
 	unheard, err := p.Unheard(ctx)
 	if len(unheard) == 0 {
 		return nil, "", err
 	}
 	var text strings.Builder
-	text.WriteString("This machine signed these on the earlier network, and never heard their end. They stay pending until you give --was-paid or --never-paid:\n")
+	text.WriteString("This machine signed these, and their end may lie on the earlier network or in a hole of history. They stay pending until you give --was-paid or --never-paid:\n")
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "amount\tto\tmemo\tid\tref")
 	for _, r := range unheard {
-		t, id := r.Transfer, p.earlierID(r.Transfer)
+		t, id := r.Transfer, p.client.IDOfStored(r.Transfer)
 		reports = append(reports, missingReport{reportOutcome(client.Outcome{ID: id, Transfer: t, Status: client.Pending}, p.shown()), r.Ref})
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%q\n", p.shown().format(t.Amount()), t.To().Address(), harmlessMemo(t.Memo()), id, r.Ref)
 	}
@@ -49,7 +44,7 @@ func (f *reconcileFlags) settleUnheard(ctx context.Context, cmd *cobra.Command, 
 	}
 	isListed, isPaid := map[string]bool{theRest: true}, map[string]bool{}
 	for _, r := range unheard {
-		isListed[p.earlierID(r.Transfer).String()] = true
+		isListed[p.client.IDOfStored(r.Transfer).String()] = true
 	}
 	for i, id := range slices.Concat(f.wasPaid, f.neverPaid) {
 		if !isListed[id] {
@@ -62,7 +57,7 @@ func (f *reconcileFlags) settleUnheard(ctx context.Context, cmd *cobra.Command, 
 	var paid []client.Record
 	var unpaid []string
 	for _, r := range unheard {
-		wasPaid, isSaid := isPaid[p.earlierID(r.Transfer).String()]
+		wasPaid, isSaid := isPaid[p.client.IDOfStored(r.Transfer).String()]
 		if !isSaid {
 			wasPaid, isSaid = isPaid[theRest]
 		}
@@ -82,6 +77,6 @@ func (f *reconcileFlags) settleUnheard(ctx context.Context, cmd *cobra.Command, 
 		NeverPaid int `json:"never_paid"`
 		InDoubt   int `json:"in_doubt"`
 	}{len(paid), len(unpaid), len(unheard) - len(paid) - len(unpaid)}
-	return show(cmd, f.asJSON, report, "Noted %d payments as paid, and %d as never paid, which are made when you order them again. %d are still in doubt.\n",
+	return show(cmd, f.asJSON, report, "Noted %d payments as paid, and %d as never paid, which are made when you order them again, unless they had been cancelled or had expired. %d are still in doubt.\n",
 		report.WasPaid, report.NeverPaid, report.InDoubt)
 }

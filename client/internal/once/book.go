@@ -1,11 +1,5 @@
 package once
 
-import (
-	"slices"
-	"strconv"
-	"strings"
-)
-
 // A Checkpoint is an account as it was proven after a block.
 type Checkpoint struct {
 	Height     uint64 `json:"height"`
@@ -15,7 +9,7 @@ type Checkpoint struct {
 
 	// The other two concern only a book. Unread is the nonce below which the book may lack transfers.
 	Unread uint64 `json:"unread"`
-	// Settled is the nonce below which no transfer has paid a ref that the book does not show.
+	// Settled is kept only for wallets of the last release that share the book. They trust every nonce below it.
 	Settled uint64 `json:"settled"`
 }
 
@@ -51,7 +45,7 @@ func Extend(from, account Checkpoint, sent []Sent, earlier bool) (to Checkpoint,
 	for _, s := range sent {
 		isBefore := s.Height <= from.Height || !s.HasRef && s.Nonce < from.Nonce // a book may begin at a nonce whose height it does not know
 		if !isBefore && s.Height <= account.Height {
-			seen[s.ID], to.Settled = true, max(to.Settled, SettledBy(s.Close))
+			seen[s.ID], to.Settled = true, max(to.Settled, SettledBy(s.Close, false))
 		}
 	}
 	if !earlier && from.Settled >= from.Nonce {
@@ -62,40 +56,10 @@ func Extend(from, account Checkpoint, sent []Sent, earlier bool) (to Checkpoint,
 	return to, int64(account.Nonce) - int64(from.Nonce) - int64(len(seen))
 }
 
-const settledMemo = "settled below "
-
-// SettledMemo is the memo of the close which says that each ref that was decided below a nonce has a close of its own.
-func SettledMemo(nonce uint64) string { return settledMemo + strconv.FormatUint(nonce, 10) }
-
-// SettledBy undoes SettledMemo, and returns 0 for any other memo.
-func SettledBy(memo string) uint64 {
-	digits, isSettling := strings.CutPrefix(memo, settledMemo)
-	if nonce, err := strconv.ParseUint(digits, 10, 53); isSettling && err == nil {
-		return nonce
-	}
-	return 0
-}
-
-// Unanswered returns the nonces, from first up to and not including end, among which a transfer may have paid a ref that
-// neither a book nor the old store shows. Named refs must stop unless end is 0.
-//
-// The store answers for all nonces below stored. The strangers are the nonces of the book's tagged transfers that the store lacks.
-func Unanswered(book Checkpoint, stored uint64, strangers []uint64) (first, end uint64) {
-	answered := max(book.Settled, stored)
-	if answered < book.Unread {
-		return answered, book.Nonce
-	}
-	strangers = slices.DeleteFunc(slices.Clone(strangers), func(nonce uint64) bool { return nonce < answered || nonce >= book.Nonce })
-	if len(strangers) == 0 {
-		return 0, 0
-	}
-	return slices.Min(strangers), book.Nonce
-}
-
 // Carry returns the first checkpoint on a refounded network, of a book whose newest on the earlier network is last. The
 // new network opened with the balances after the block at lastHeight. Sent has the book's transfers above last.
 //
-// If the book lacks any transfer up to that block, Unanswered will say so.
+// If the book lacks any transfer up to that block, Unread says so.
 func Carry(last Checkpoint, sent []Sent, lastHeight uint64, opening Checkpoint) Checkpoint {
 	ending := Checkpoint{Height: lastHeight, Nonce: opening.Nonce, Fenced: opening.Fenced}
 	carried, missing := Extend(last, ending, sent, true)

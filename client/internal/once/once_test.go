@@ -124,8 +124,9 @@ func TestEveryScriptedBook(t *testing.T) {
 		}
 	}
 	for _, c := range all.Unanswered {
-		first, end := once.Unanswered(c.Book, c.Stored, c.Strangers)
-		require.Equal(t, [2]uint64{c.First, c.End}, [2]uint64{first, end}, c.Name)
+		published := []once.Note{{Ground: once.Published, Range: once.Range{End: c.Book.Settled}}}
+		doubted := once.Sources{Book: c.Book, Notes: published, Stored: once.Range{End: c.Stored}, Strangers: c.Strangers}.Unexplained()
+		require.Equal(t, []any{c.End > 0, c.First}, []any{len(doubted) > 0, append(doubted, once.Range{})[0].First}, c.Name)
 	}
 	for _, c := range all.Carry {
 		require.Equal(t, c.Want, once.Carry(c.Last, c.Sent, c.LastHeight, c.Opening), c.Name)

@@ -4,7 +4,7 @@ import { Transfer } from "./transfer.js";
 
 /** A confirmed transfer in a `Book`. */
 export interface BookEntry {
-  /** The transfer's own, or `NO_REF`. A transfer of an earlier release may get a second entry, with the ref that it paid. */
+  /** The transfer's own, or `NO_REF`. A transfer of an earlier release may get a second entry, with the ref that it paid. A wallet also keeps its notes as entries. */
   ref: string;
   id: string;
   transfer: Transfer;

@@ -6,7 +6,8 @@ import { test } from "node:test";
 
 import { fromHex } from "../src/codec.js";
 import { onlyFields } from "../src/fields.js";
-import { begin, carry, type Checkpoint, extend, type Sent, unanswered } from "../src/once/book.js";
+import { begin, carry, type Checkpoint, extend, type Sent } from "../src/once/book.js";
+import { accept, parseNote, settledBy, textOfNote, unexplained } from "../src/once/explain.js";
 import { looksMinted, mint, mintedAt, mintKeyOf } from "../src/once/mint.js";
 import { type Draft, OrderState, type Step, type View } from "../src/once/order.js";
 import { dateOf, yieldsTo } from "../src/once/reading.js";
@@ -131,6 +132,19 @@ test("every scripted verdict", () => {
       assert.equal(Object.values(judge(table.subjects[subject], evidence)).join(" "), want, `${subject}: ${name}`);
 });
 
+test("every scripted source", () => {
+  const [table, none] = [
+    tableIn("sources.json"),
+    { notes: [], stored: { first: 0, end: 0 }, inStore: [], strangers: [] },
+  ];
+  for (const c of table.unexplained) assert.deepEqual(unexplained({ ...none, ...c.sources }), c.want, c.name);
+  for (const c of table.accepts) {
+    assert.deepEqual(accept({ ...none, ...c.sources }, c.told), c.want, c.name);
+    assert.deepEqual(parseNote(textOfNote(c.want[0])), c.want[0]);
+  }
+  for (const c of table.closes) assert.equal(settledBy(c.memo, c.inherits), c.want, c.memo);
+});
+
 test("every scripted book", () => {
   for (const c of cases.begin)
     assert.deepEqual(begin(checkpoint(c.opening), c.stored ?? 0), checkpoint(c.want), c.name);
@@ -145,8 +159,10 @@ test("every scripted book", () => {
     if (missing === 0) assert.deepEqual(to, checkpoint(c.want), c.name);
   }
   for (const c of cases.unanswered) {
-    const want = c.end ? { first: c.first ?? 0, end: c.end } : undefined;
-    assert.deepEqual(unanswered(checkpoint(c.book), c.stored ?? 0, c.strangers ?? []), want, c.name);
+    const [book, stored] = [checkpoint(c.book), { first: 0, end: c.stored }];
+    const notes = [{ ground: "published", first: 0, end: book.settled }];
+    const [doubted] = unexplained({ book, notes, stored, inStore: [], strangers: c.strangers });
+    assert.equal(doubted?.first, c.end ? c.first : undefined, c.name);
   }
   for (const c of cases.carry) {
     const first = carry(checkpoint(c.last), (c.sent ?? []).map(sent), c.last_height ?? 0, checkpoint(c.opening));

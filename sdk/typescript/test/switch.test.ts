@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
+import { MemoryBook } from "../src/book.js";
 import {
   namedRef,
   NoRefsError,
@@ -168,6 +169,36 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       assert.deepEqual([again!.id, other!.transfer.nonce, await balanceOf(to)], [first.id, 1, 10n]);
       await assert.rejects(laptop.publish(patient), /without naming the refs/);
       assert.equal(await wallet.publish(patient), 1);
+    };
+  },
+
+  async "an accept vouches for nothing that only the store knows"(me, to) {
+    const [store, rent] = [new CheckpointStore(), { ref: "rent", to, amount: 5n }];
+    await devnet.connect().wallet(me, store).send(rent, patient);
+    const coffee = await devnet.connect().wallet(me).send({ to, amount: 1n }, patient);
+    return async () => {
+      const book = new MemoryBook();
+      const office = devnet.connect().wallet(me, Object.assign(store, { book }));
+      await office.reconcile(await office.checkStore(patient).catch((error) => error), [], patient);
+      await office.checkStore(patient);
+      const storeless = () => devnet.connect().wallet(me, Object.assign(new LastingStore(), { book }));
+      await assert.rejects(storeless().send(rent, patient), StoreBehindError);
+      await assert.rejects(office.publish(patient), new RegExp(coffee.id));
+    };
+  },
+
+  async "a ref that one store rejected and another paid stays paid"(me, to) {
+    const [first, second, rent] = [new CheckpointStore(), new CheckpointStore(), { ref: "rent", to, amount: 5n }];
+    const { client, signal } = stranding(devnet);
+    await client.wallet(me, first).send(rent, { signal });
+    const { id } = await devnet.connect().wallet(me, second).send(rent, patient);
+    return async () => {
+      const wallet = devnet.connect().wallet(me, first);
+      await wallet.reconcile(await wallet.checkStore(patient).catch((error) => error), [], patient);
+      await assert.rejects(wallet.publish(patient), /without naming the refs/);
+      await assert.rejects(devnet.connect().wallet(me).send(rent, patient), StoreBehindError, "no close rejects it");
+      await wallet.closeRefs("cancelled", ["rent"], patient); // as the last release would have done
+      assert.equal((await devnet.connect().wallet(me, second).send(rent, patient)).id, id);
     };
   },
 

@@ -3,6 +3,8 @@
 //
 // This file says when a book is whole.
 
+import { settledBy } from "./explain.js";
+
 /** An account as it was proven after a block. */
 export interface Checkpoint {
   height: number;
@@ -11,7 +13,7 @@ export interface Checkpoint {
   timeMs: number;
   /** The nonce below which a book may lack transfers. */
   unread: number;
-  /** The nonce below which no transfer has paid a ref that a book does not show. */
+  /** Is kept only for wallets of the last release that share the book. They trust every nonce below it. */
   settled: number;
 }
 
@@ -51,7 +53,7 @@ export function extend(from: Checkpoint, account: Checkpoint, sent: Iterable<Sen
     // A book may begin at a nonce whose height it does not know.
     if (s.height <= from.height || (!s.hasRef && s.nonce < from.nonce) || s.height > account.height) continue;
     seen.add(s.id);
-    to.settled = Math.max(to.settled, settledBy(s.close));
+    to.settled = Math.max(to.settled, settledBy(s.close, false));
   }
   if (!earlier && from.settled >= from.nonce) {
     to.settled = Math.max(to.settled, to.nonce);
@@ -60,32 +62,11 @@ export function extend(from: Checkpoint, account: Checkpoint, sent: Iterable<Sen
   return { to, missing: account.nonce - from.nonce - seen.size };
 }
 
-/** The memo of the close which says that each ref that was decided below a nonce has a close of its own. */
-export const settledMemo = (nonce: number) => `settled below ${nonce}`;
-
-export function settledBy(memo: string): number {
-  const nonce = Number(/^settled below (\d+)$/.exec(memo)?.[1]);
-  return Number.isSafeInteger(nonce) ? nonce : 0;
-}
-
-/**
- * The nonces, from `first` up to and not including `end`, among which a transfer may have paid a ref that neither a book
- * nor the old store shows. If there are any, named refs must stop.
- *
- * The store answers for all nonces below `stored`. The strangers are the nonces of the book's tagged transfers that it lacks.
- */
-export function unanswered(book: Checkpoint, stored: number, strangers: number[]) {
-  const answered = Math.max(book.settled, stored);
-  if (answered < book.unread) return { first: answered, end: book.nonce };
-  const first = strangers.reduce((least, nonce) => (nonce < answered ? least : Math.min(least, nonce)), book.nonce);
-  return first < book.nonce ? { first, end: book.nonce } : undefined;
-}
-
 /**
  * The first checkpoint on a refounded network, of a book whose newest on the earlier network is `last`. The new network
  * opened with the balances after the block at `lastHeight`. `sent` has the book's transfers above `last`.
  *
- * If the book lacks any transfer up to that block, `unanswered` will say so.
+ * If the book lacks any transfer up to that block, `unread` says so.
  */
 export function carry(last: Checkpoint, sent: Sent[], lastHeight: number, { nonce, fenced }: Checkpoint): Checkpoint {
   const { to, missing } = extend(last, { ...ORIGIN, height: lastHeight, nonce, fenced }, sent, true);

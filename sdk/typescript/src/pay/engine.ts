@@ -1,4 +1,5 @@
 import type { Payer } from "../payer.js";
+import { Explainer } from "./explain.js";
 import { Bookkeeper } from "./follow.js";
 import { Minter } from "./newref.js";
 import { OldStore } from "./oldstore.js";
@@ -10,6 +11,7 @@ export class Engine {
   readonly orders: Orders;
   readonly minter: Minter;
   readonly old: OldStore;
+  readonly explainer: Explainer;
   readonly keeper: Bookkeeper;
 
   constructor(payer: Payer) {
@@ -17,6 +19,7 @@ export class Engine {
     this.orders = new Orders(payer);
     this.minter = new Minter(payer);
     this.old = new OldStore(payer, this.orders);
-    this.keeper = new Bookkeeper(payer, this.orders, this.old);
+    this.explainer = new Explainer(payer, this.old);
+    this.keeper = new Bookkeeper(payer, this.orders, this.old, this.explainer);
   }
 }

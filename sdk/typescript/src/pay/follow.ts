@@ -1,11 +1,11 @@
 // Keeping the book, and telling orders what it has of their refs.
 
-import { isInGenesis, openingOf } from "../audit.js";
 import { BookBehindError, type BookEntry } from "../book.js";
+import { transfersFrom } from "../booknotes.js";
 import { inWaves, MAX_PROOFS_AT_ONCE, sleep } from "../deadline.js";
 import { OutdatedError, unanswered } from "../errors.js";
 import { HoleError } from "../incoming.js";
-import { begin, carry, type Checkpoint, ORIGIN } from "../once/book.js";
+import { begin, carry, type Checkpoint } from "../once/book.js";
 import { addTo } from "../outcome.js";
 import type { LastProven, Payer } from "../payer.js";
 import { StoreBehindError } from "../payment.js";
@@ -14,7 +14,7 @@ import { NO_REF } from "../ref.js";
 import { Shifts } from "../shifts.js";
 import { checkpointOf, entryOf, predatesRefs, sentOf, Span } from "../span.js";
 import { behindClose, paidEarlier, type Use, useOf, winnerOf } from "../use.js";
-import type { Account } from "../verifier.js";
+import type { Explainer } from "./explain.js";
 import type { OldStore } from "./oldstore.js";
 import { type OpenOrder, type Orders, unused } from "./orders.js";
 
@@ -23,19 +23,27 @@ const FOLLOW_EVERY_MS = 5000;
 /** To begin a book, to extend it, and to find it whole. More rounds mean that the book is losing what it is given. */
 const USUAL_ROUNDS = 3;
 
+/** Whether an entry's block shows its ref to any wallet. */
+export const isOnThisChain = ({ transfer, height }: BookEntry) => transfer.ref !== undefined && height > 0;
+
+/** A payment says more than any close. What is to be published is decided only by what this network shows. */
+const decidingEntry = ({ publishes }: OpenOrder, entries: BookEntry[]) =>
+  publishes ? entries.find(isOnThisChain) : (entries.find(({ transfer }) => !transfer.isClose) ?? entries[0]);
+
 export class Bookkeeper {
   /** The wallet's calls that are open. */
   calls = 0;
   readonly #payer: Payer;
   readonly #orders: Orders;
   readonly #old: OldStore;
+  readonly #explainer: Explainer;
   readonly #advancing = new Shifts();
   /** The book's height when it was last brought up to date. */
   #reached = -1;
   #background?: AbortController;
 
-  constructor(payer: Payer, orders: Orders, old: OldStore) {
-    [this.#payer, this.#orders, this.#old] = [payer, orders, old];
+  constructor(payer: Payer, orders: Orders, old: OldStore, explainer: Explainer) {
+    [this.#payer, this.#orders, this.#old, this.#explainer] = [payer, orders, old, explainer];
   }
 
   /** Makes the book whole up to a proof of the account. Overlapping callers share the work. */
@@ -56,11 +64,9 @@ export class Bookkeeper {
     if (signal.aborted && !isDone()) throw unanswered("the book has not been brought up to date");
   }
 
-  /** The wallet's account at height 0, given a later proof. Its nonce is above 0 only on a refounded network. */
-  async opening(account: LastProven, signal: AbortSignal): Promise<Checkpoint> {
-    const { prover, address } = this.#payer;
-    if (!prover.genesis.settings.earlierChain || !isInGenesis(prover, account as Account)) return ORIGIN;
-    return checkpointOf(await openingOf(prover, address, true, signal));
+  /** See `Explainer.opening`. */
+  opening(account: LastProven, signal: AbortSignal): Promise<Checkpoint> {
+    return this.#explainer.opening(account, signal);
   }
 
   /** Gives the book its first checkpoint on this network. */
@@ -70,7 +76,12 @@ export class Bookkeeper {
     const opening = await this.opening(account, signal);
     const { newest: last } = await book.find([], signal);
     if (earlierChain && last?.chainId === earlierChain.chainId) {
-      const first = carry(last, (await book.from(last.height + 1, signal)).map(sentOf), earlierChain.height, opening);
+      const first = carry(
+        last,
+        (await transfersFrom(book, last.height + 1, signal)).map(sentOf),
+        earlierChain.height,
+        opening,
+      );
       return book.refound(earlierChain.height, this.#payer.forBook(first), signal);
     }
     const end = await this.#old.end(account.nonce);
@@ -92,7 +103,9 @@ export class Bookkeeper {
     const to = await span.complete(signal).catch((error) => {
       throw error instanceof HoleError ? new StoreBehindError(from.nonce, account.nonce, true) : error;
     });
-    await book.advance(from.height, this.#payer.forBook(to), [...span.entries.values()], signal);
+    const entries = [...span.entries.values()];
+    const notes = await this.#explainer.notesOfCloses(entries, signal);
+    await book.advance(from.height, this.#payer.forBook(to), entries.concat(notes), signal);
   }
 
   /** Follows the chain in the background for as long as any call's work lasts. */
@@ -137,8 +150,19 @@ export class Bookkeeper {
     try {
       if (booked.length > 0) await this.advance(account, signal).then(() => this.consult(booked, signal));
     } finally {
-      if (apart.length > 0) await this.#followApart(apart, checkpointOf(account), signal);
+      if (apart.length > 0)
+        await this.#followApart(apart, checkpointOf(account), signal).catch((error) =>
+          this.#takeForNames(apart, error, account, signal),
+        );
     }
+  }
+
+  /** Is for refs from `newRef` whose span has a hole. Like any other name they then need the book, and a person's word for the hole. */
+  async #takeForNames(orders: OpenOrder[], error: unknown, account: LastProven, signal: AbortSignal): Promise<void> {
+    const minted = unused(orders).filter(({ state }) => state.naming === "minted");
+    if (!(error instanceof HoleError) || minted.length === 0) throw error;
+    for (const { state } of minted) state.naming = "named";
+    await this.follow(orders, account, signal);
   }
 
   async #followApart(orders: OpenOrder[], to: Checkpoint, signal: AbortSignal): Promise<void> {
@@ -167,20 +191,18 @@ export class Bookkeeper {
     const [found, named] = [new Map<string, BookEntry[]>(), [] as OpenOrder[]];
     const behind = this.#behindCloses(signal);
     for (const entry of entries) addTo(found, entry.ref, entry);
+    const closed = new Map<OpenOrder, BookEntry>();
     for (const order of orders) {
-      // An old payment says more than the close that published it.
-      const all = found.get(order.ref) ?? [];
-      const entry = order.publishes ? all.find((e) => e.transfer.ref) : (all.find((e) => !e.transfer.ref) ?? all[0]);
-      if (entry) this.#orders.noteUse(order, order.publishes ? entry : await behind(entry));
+      const entry = decidingEntry(order, found.get(order.ref) ?? []);
+      // The machine that closed it may not have known of this one's payment.
+      if (order.old && entry?.transfer.isClose && !paidEarlier(entry.transfer)) closed.set(order, entry);
+      else if (entry) this.#orders.noteUse(order, order.publishes ? entry : await behind(entry));
       else if (order.state.naming === "named") named.push(order);
       else order.noteClear(book);
     }
-    await this.#old.judge(
-      named.filter(({ old, likeOld }) => old ?? likeOld),
-      book,
-      signal,
-    );
-    if (unused(named).length > 0) await this.#old.checkAnswered(book, signal);
+    await this.#old.judge([...named.filter(({ old, likeOld }) => old ?? likeOld), ...closed.keys()], book, signal);
+    for (const [order, entry] of closed) if (!order.use) this.#orders.noteUse(order, entry);
+    if (unused(named).length > 0) await this.#explainer.checkAnswered(book, signal);
     for (const order of unused(named)) order.noteClear(book);
   }
 

@@ -2,20 +2,18 @@
 
 import { openingOf } from "../audit.js";
 import type { BookEntry } from "../book.js";
+import { NO_HASH, transfersFrom } from "../booknotes.js";
 import { equal, toHex } from "../codec.js";
 import { inquiryInto, settle } from "../inquiry.js";
 import { confirmByReceipts, lookUp } from "../lookup.js";
-import { type Checkpoint, unanswered } from "../once/book.js";
+import type { Checkpoint } from "../once/book.js";
 import { type Outcome, pendingOf, reached } from "../outcome.js";
 import { INSTEAD_OF, type Payer } from "../payer.js";
-import { StoreBehindError } from "../payment.js";
 import { isNamed, namedRef, NO_REF } from "../ref.js";
-import { checkpointOf, predatesRefs } from "../span.js";
-import { isFencedOff, type Transfer } from "../transfer.js";
+import { checkpointOf } from "../span.js";
+import type { Transfer } from "../transfer.js";
 import { afterLastMark, isReconciledMark, NONCES_PER_MARK } from "./marks.js";
 import type { OpenOrder, Orders } from "./orders.js";
-
-const NO_HASH = "0".repeat(64);
 
 /** Leaves out the signatures, since other keys of a policy make the same transfer. */
 export const hasTransfer = (stored: Map<number, Transfer[]>, t: Transfer) =>
@@ -30,8 +28,6 @@ export function entryFor(ref: string, outcome: Omit<Outcome, "status">): BookEnt
 export class OldStore {
   readonly #payer: Payer;
   readonly #orders: Orders;
-  /** The last at which `checkAnswered` passed. */
-  #answered?: Checkpoint;
 
   constructor(payer: Payer, orders: Orders) {
     [this.#payer, this.#orders] = [payer, orders];
@@ -57,7 +53,7 @@ export class OldStore {
    * `end`, but 0 for a store from before the earlier network if the book lacks what that network's refs did. The store's own
    * network may have given up its last blocks, so those refs may have used nonces that the store accounts for.
    */
-  async #vouchedEnd(book: Checkpoint, signal: AbortSignal): Promise<number> {
+  async vouchedEnd(book: Checkpoint, signal: AbortSignal): Promise<number> {
     const [end, { prover, store, address }] = [await this.end(book.nonce), this.#payer];
     const { chainId, settings } = prover.genesis;
     if (end === 0 || book.unread === 0 || !settings.earlierChain) return end;
@@ -81,36 +77,6 @@ export class OldStore {
       if (receipt) return receipt.height;
     }
     return 0;
-  }
-
-  /** The book's tagged transfers from a nonce on that the store lacks. Any of them may have paid a ref. */
-  async strangers(first: number, signal: AbortSignal): Promise<BookEntry[]> {
-    const { entries } = await this.#payer.findInBook([NO_REF], signal);
-    const earlier = predatesRefs(this.#payer.prover);
-    const tagged = entries.filter(
-      ({ transfer: t, height }) => isFencedOff(t) && t.nonce >= first && (earlier || !height),
-    );
-    if (tagged.length === 0) return [];
-    const stored = await this.#payer.storedSince(first);
-    return tagged.filter(({ transfer }) => !hasTransfer(stored, transfer));
-  }
-
-  /** Throws a `StoreBehindError` unless the book and the store show every ref that was paid up to a checkpoint. */
-  async checkAnswered(book: Checkpoint, signal: AbortSignal): Promise<void> {
-    const last = this.#answered;
-    // No tagged transfer follows a fence, so the answer then stands for as long as the book has not been put back.
-    const isSame = last && book.height >= last.height && book.unread === last.unread && book.settled >= last.settled;
-    if (this.#payer.sharesKey || book.settled >= book.nonce || (isSame && (last.fenced || last.nonce === book.nonce)))
-      return;
-    const stored = await this.#vouchedEnd(book, signal);
-    const strangers = await this.strangers(Math.max(stored, book.settled), signal);
-    const doubted = unanswered(
-      book,
-      stored,
-      strangers.map(({ transfer }) => transfer.nonce),
-    );
-    if (doubted) throw new StoreBehindError(doubted.first, doubted.end);
-    this.#answered = book;
   }
 
   /** Finds out what had become, by a checkpoint of the book, of the transfers that an earlier release signed for some orders. */
@@ -140,13 +106,13 @@ export class OldStore {
       else state.old = { fate: old.expiredAt(earlierChain.height + 1) ? "displaced" : "open" };
     }
     if (unread.length === 0) return;
-    if (earlierChain) await this.#judgeByStore(unread, earlierChain.chainId, await this.#vouchedEnd(book, signal));
+    if (earlierChain) await this.#judgeByStore(unread, earlierChain.chainId, await this.vouchedEnd(book, signal));
     else await this.#judgeByChain(unread, signal);
   }
 
   /** That of the book's first ref transfer on this network, if it has one. */
   async #heightOfFence(signal: AbortSignal): Promise<number> {
-    const entries = await this.#payer.book.from(1, signal);
+    const entries = await transfersFrom(this.#payer.book, 1, signal);
     return entries.reduce((least, e) => (e.transfer.ref ? Math.min(least, e.height) : least), Infinity);
   }
 
@@ -171,7 +137,9 @@ export class OldStore {
    */
   async #judgeByStore(orders: OpenOrder[], earlierId: string, end: number): Promise<void> {
     const stored = await this.#payer.storedSince(0);
-    const first = this.#payer.currency.freezer ? Infinity : afterLastMark(stored);
+    // Signers can give up a freezer, and a genesis does not say that there ever was one. A currency keeps its code.
+    const { code, freezer } = this.#payer.currency;
+    const first = code || freezer ? Infinity : afterLastMark(stored);
     for (const order of orders) {
       const transfer = order.old!;
       const hasRival = stored.get(transfer.nonce)?.some((t) => !t.isSamePayment(transfer));

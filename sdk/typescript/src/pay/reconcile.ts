@@ -1,9 +1,11 @@
 // Going on after a `StoreBehindError`, where the ledger has refs. It sends nothing, and writes only to the book.
 
 import { BookBehindError, type BookEntry } from "../book.js";
+import { noteEntries } from "../booknotes.js";
 import { demand } from "../codec.js";
 import { confirmByReceipts, lookUp } from "../lookup.js";
 import type { Checkpoint } from "../once/book.js";
+import { accept } from "../once/explain.js";
 import { StoreBehindError } from "../payment.js";
 import { namedRef } from "../ref.js";
 import { paidBy } from "../rejection.js";
@@ -22,18 +24,18 @@ export async function newestOf({ payer }: Engine, signal: AbortSignal): Promise<
 /** Brings the book up to the account's last proof, and checks that it or the store shows what each transfer has paid. */
 export async function checkBook(engine: Engine, signal: AbortSignal): Promise<void> {
   await engine.keeper.advance(engine.payer.account, signal);
-  await engine.old.checkAnswered(await newestOf(engine, signal), signal);
+  await engine.explainer.checkAnswered(await newestOf(engine, signal), signal);
 }
 
 /** Only a transfer with a tag can have paid a ref that the chain does not show. */
 export async function missingFromBook(engine: Engine, behind: StoreBehindError, signal: AbortSignal): Promise<Missing> {
-  const [{ payer, old }, { first, end }, book] = [engine, behind, await newestOf(engine, signal)];
+  const [{ payer, explainer }, { first, end }, book] = [engine, behind, await newestOf(engine, signal)];
   const below = Math.max(Math.min(book.unread, end), first);
   const read =
     first < below && predatesRefs(payer.prover)
       ? await readMissing(payer, { first, end: below }, signal)
       : { missing: [], unread: below - first, isBeyondReach: true }; // they are on the earlier network
-  const strangers = await old.strangers(below, signal);
+  const strangers = await explainer.strangers(below, signal);
   const missing = read.missing.concat(strangers.filter(({ transfer }) => transfer.nonce < end).map(paidBy));
   missing.sort((a, b) => a.transfer.nonce - b.transfer.nonce);
   const inHole = behind.inHole ? Math.max(end - Math.max(book.nonce, first), 0) : 0;
@@ -69,12 +71,11 @@ export async function reconcile(
   const from = await newestOf(engine, signal);
   if (now?.inHole && !(behind.inHole && account.nonce === behind.end)) throw now; // the caller has not been told of all that would be given up
   const to = now?.inHole ? { ...checkpointOf(account), unread: account.nonce } : from;
-  await payer.book.advance(
-    from.height,
-    payer.forBook({ ...to, settled: Math.min(behind.end, to.nonce) }),
-    names,
-    signal,
-  );
+  const read = { ground: "read", first: from.unread, end: from.nonce };
+  const ofHole = now?.inHole ? [read, { ground: "hole", first: from.nonce, end: to.nonce }] : [];
+  const sources = await engine.explainer.sourcesAt(to, signal);
+  const notes = ofHole.concat(accept({ ...sources, notes: sources.notes.concat(ofHole) }, behind));
+  await payer.book.advance(from.height, payer.forBook(to), names.concat(noteEntries(to.height, notes)), signal);
 }
 
 /** The book's entries for what the caller of `reconcile` has named. */

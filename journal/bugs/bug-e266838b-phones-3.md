@@ -1,0 +1,11 @@
+# With a hole, the command line paid a ref again that its own record had
+
+A model that tested e266838b and wrote none of the code found it, as phones-3.
+
+**How it showed.** The book was lost and the block was in a hole. After the only accept that was possible, `send` said that it was not paying again, and paid again.
+
+**Cause.** Only on a refounded network was a journal's ref held back when the book could not show its end.
+
+**Fix.** The book notes each hole that is accepted. A journal's ref that may lie in one stays pending, and `reconcile` lists it for `--was-paid` or `--never-paid`.
+
+**Test.** TestAJournalsRefThatMayLieInAHoleWaitsForAPerson.
