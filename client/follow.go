@@ -76,7 +76,7 @@ func (w *Wallet) beginBook(ctx context.Context, account Account) error {
 		return err
 	}
 	last, _, err := w.book.Find(ctx, nil)
-	if err != nil {
+	if err != nil || last != nil && last.ChainID == w.client.Genesis().ChainID() { // another machine has begun it meanwhile
 		return err
 	}
 	if last != nil && last.ChainID == earlier.ChainID {

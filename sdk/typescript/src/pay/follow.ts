@@ -75,6 +75,7 @@ export class Bookkeeper {
     const { earlierChain } = prover.genesis.settings;
     const opening = await this.opening(account, signal);
     const { newest: last } = await book.find([], signal);
+    if (last?.chainId === prover.genesis.chainId) return; // another machine has begun it meanwhile
     if (earlierChain && last?.chainId === earlierChain.chainId) {
       const first = carry(
         last,
