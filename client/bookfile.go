@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -41,7 +42,8 @@ type fileBook struct {
 	// ahead is the part of the file that was last read, from aheadAt on, since entries are mostly asked for in their order.
 	ahead   []byte
 	aheadAt int64
-	failure error // after a failed write, only reading the file again tells what it holds
+	failure error // the file cannot be read, or is closed
+	unsaved error // a write has failed, so later entries stay in memory
 }
 
 // A linePlace says where a line is, and what the sum was before it.
@@ -69,7 +71,7 @@ func (b *fileBook) with(do func() error) error {
 	if b.failure != nil {
 		return b.failure
 	}
-	if b.file == nil {
+	if b.file == nil && b.unsaved == nil {
 		if err := b.load(); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
@@ -84,7 +86,7 @@ func (b *fileBook) load() error {
 	}
 	b.file = file
 	if b.failure = b.replay(bufio.NewReaderSize(file, longerThanAnyEntry)); b.failure == nil {
-		b.failure = b.cutRest()
+		b.unsaved = b.cutRest()
 	}
 	return b.failure
 }
@@ -94,15 +96,33 @@ func (b *fileBook) cutRest() error {
 	if info, err := b.file.Stat(); err != nil || info.Size() == b.size {
 		return err
 	}
-	data, err := os.ReadFile(b.path)
-	// The chain cannot give again what Reconcile was told, or what is of an earlier network, so a person may want the rest.
-	if err == nil && bytes.Contains(data[min(b.size, int64(len(data))):], []byte("\n")) {
-		err = os.WriteFile(fmt.Sprintf("%s.damaged-%08x", b.path, crc32.ChecksumIEEE(data)), data, 0o600)
+	rest := bufio.NewReader(io.NewSectionReader(b.file, b.size, math.MaxInt64-b.size))
+	err := bufio.ErrBufferFull
+	for errors.Is(err, bufio.ErrBufferFull) {
+		_, err = rest.ReadSlice('\n')
 	}
-	if err != nil {
+	if err == nil {
+		err = b.keepDamaged()
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	return b.file.Truncate(b.size)
+}
+
+// keepDamaged copies the file. The chain cannot give again what Reconcile was told, or what is of an earlier network, so a person
+// may want the lines that are cut.
+func (b *fileBook) keepDamaged() error {
+	sum := crc32.NewIEEE()
+	if _, err := io.Copy(sum, io.NewSectionReader(b.file, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	kept, err := os.OpenFile(fmt.Sprintf("%s.damaged-%08x", b.path, sum.Sum32()), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(kept, io.NewSectionReader(b.file, 0, math.MaxInt64))
+	return errors.Join(err, kept.Close())
 }
 
 // replay takes the good lines at the beginning of the file. The caller holds b.mu.
@@ -238,6 +258,18 @@ func checkpointWords(c Checkpoint) string {
 	return fmt.Sprintf("%x %x %d %d %d %d %d %d ", c.ChainID[:], c.Account[:], c.Height, c.Nonce, fenced, c.TimeMillis, c.Unread, c.Settled)
 }
 
+// save writes, unless an earlier write has failed. What the file has is an older book, and so is true. So only the caller of
+// Reconcile need hear that a change will not last. The caller holds b.mu.
+func (b *fileBook) save(slots []*slot, last string, sync bool) error {
+	if b.unsaved == nil {
+		b.unsaved = b.write(slots, last, sync)
+	}
+	if b.unsaved != nil && sync && len(slots) > 0 {
+		return fmt.Errorf("the book cannot be saved: %w; open the store again", b.unsaved)
+	}
+	return nil
+}
+
 // write appends the lines of some entries, and then one of these words unless they are empty. The caller holds b.mu.
 func (b *fileBook) write(slots []*slot, last string, sync bool) (err error) {
 	const otherBytes = len("entry       \n") + 2*(len(ledger.Ref{})+2*len(ledger.Hash{})+crc32.Size) + 2*len("18446744073709551615")
@@ -262,7 +294,7 @@ func (b *fileBook) write(slots []*slot, last string, sync bool) (err error) {
 		addNumber(uint64(max(e.Time.UnixMilli(), 0)))
 		addHex(e.Transfer)
 		endLine(start)
-		s.entry, s.line = nil, linePlace{b.size + int64(start), uint32(len(lines) - start), sum}
+		s.line = linePlace{b.size + int64(start), uint32(len(lines) - start), sum}
 	}
 	if start := len(lines); last != "" {
 		lines = append(lines, last...)
@@ -274,13 +306,17 @@ func (b *fileBook) write(slots []*slot, last string, sync bool) (err error) {
 	if err == nil {
 		_, err = b.file.WriteAt(lines, b.size)
 	}
-	if b.size += int64(len(lines)); err == nil && sync {
+	if err == nil && sync {
 		err = b.file.Sync()
 	}
 	if err != nil {
-		b.failure = fmt.Errorf("%w; open the store again", err)
+		return err
 	}
-	return b.failure
+	b.size += int64(len(lines))
+	for _, s := range slots {
+		s.entry = nil
+	}
+	return nil
 }
 
 func (b *fileBook) Find(ctx context.Context, refs []ledger.Ref) (*Checkpoint, []Entry, error) {
@@ -298,7 +334,7 @@ func (b *fileBook) From(ctx context.Context, height uint64) ([]Entry, error) {
 }
 
 func (b *fileBook) Add(_ context.Context, entries []Entry) error {
-	return b.with(func() error { return b.write(b.add(entries), "", false) })
+	return b.with(func() error { return b.save(b.add(entries), "", false) })
 }
 
 func (b *fileBook) Advance(_ context.Context, from uint64, to Checkpoint, entries []Entry) error {
@@ -307,14 +343,14 @@ func (b *fileBook) Advance(_ context.Context, from uint64, to Checkpoint, entrie
 		if err != nil {
 			return err
 		}
-		return b.write(added, "checkpoint "+checkpointWords(to), from >= to.Height) // that is Reconcile's, or the first
+		return b.save(added, "checkpoint "+checkpointWords(to), from >= to.Height) // that is Reconcile's, or the first
 	})
 }
 
 func (b *fileBook) Refound(_ context.Context, lastHeight uint64, opening Checkpoint) error {
 	return b.with(func() error {
 		b.refound(lastHeight, opening)
-		return b.write(nil, fmt.Sprintf("refounded %d %s", lastHeight, checkpointWords(opening)), true)
+		return b.save(nil, fmt.Sprintf("refounded %d %s", lastHeight, checkpointWords(opening)), true)
 	})
 }
 

@@ -85,7 +85,7 @@ export class MemoryBook implements Book {
   /** Is awaited before each call. A book that lasts gives `apply` what it has kept. */
   protected async ready(): Promise<void> {}
 
-  /** Is given each change, in order. A change needs a sync only if the chain could not give it again. */
+  /** Is given each change, in order. A change needs a sync only if the chain could not give it again. After one has failed, all must. */
   protected async keep(_change: Change, _needsSync: boolean): Promise<void> {}
 
   /** Returns the change without the rows that the book had. */
@@ -113,6 +113,13 @@ export class MemoryBook implements Book {
     return true;
   }
 
+  /** What was kept is an older book, and so is true. So only the caller of `reconcile` need hear that a change will not last. */
+  async #change(change: Change, needsSync: boolean): Promise<void> {
+    await this.keep(this.apply(change), needsSync).catch((error) => {
+      if (needsSync && change.rows.length > 0) throw error;
+    });
+  }
+
   async find(refs: string[]) {
     await this.ready();
     return { newest: this.#newest, entries: refs.flatMap((ref) => this.#byRef.get(ref) ?? []).map(entryOf) };
@@ -127,18 +134,18 @@ export class MemoryBook implements Book {
 
   async add(entries: BookEntry[]): Promise<void> {
     await this.ready();
-    await this.keep(this.apply({ rows: entries.map(rowOf) }), false);
+    await this.#change({ rows: entries.map(rowOf) }, false);
   }
 
   async advance(from: number, to: Checkpoint, entries: BookEntry[]): Promise<void> {
     await this.ready();
     if (from > (this.#newest?.height ?? 0)) throw new BookBehindError();
     // A checkpoint that goes no further is the first, or that of `reconcile`.
-    await this.keep(this.apply({ rows: entries.map(rowOf), checkpoint: to }), from >= to.height);
+    await this.#change({ rows: entries.map(rowOf), checkpoint: to }, from >= to.height);
   }
 
   async refound(lastHeight: number, opening: Checkpoint): Promise<void> {
     await this.ready();
-    await this.keep(this.apply({ rows: [], checkpoint: opening, lastHeight }), true);
+    await this.#change({ rows: [], checkpoint: opening, lastHeight }, true);
   }
 }

@@ -9,7 +9,8 @@
 // follows a removed one, and the wallet reads the rest from the chain again. For the same reason a process that was frozen
 // until it lost its lock can cost the next one only time.
 
-import { constants, type FileHandle, open, readFile, writeFile } from "node:fs/promises";
+import { createReadStream } from "node:fs";
+import { constants, copyFile, type FileHandle, open } from "node:fs/promises";
 import { crc32 } from "node:zlib";
 
 import { type Change, type Checkpoint, MemoryBook } from "./book.js";
@@ -17,6 +18,7 @@ import { yieldIfDue } from "./deadline.js";
 
 const SUM_BYTES = 9;
 const LINES_PER_TASK = 1024;
+const LONGER_THAN_ANY_ENTRY = 1 << 20;
 const sumText = (sum: number) => `${sum.toString(16).padStart(8, "0")}\n`;
 
 const wordsOf = (c: Checkpoint) =>
@@ -43,8 +45,9 @@ export class FileBook extends MemoryBook {
   #size = 0;
   #sum = 0;
   #lastWrite: Promise<unknown> = Promise.resolve();
-  /** After a failed write, only reading the file again tells what it holds. */
+  /** After a failed write the book goes on in memory. */
   #failure?: Error;
+  #isClosed = false;
 
   constructor(path: string) {
     super();
@@ -52,27 +55,53 @@ export class FileBook extends MemoryBook {
   }
 
   protected override async ready(): Promise<void> {
+    if (this.#isClosed) throw new Error("the store is closed");
     await (this.#loaded ??= this.#load().catch((error) => ((this.#loaded = undefined), Promise.reject(error))));
-    if (this.#failure) throw this.#failure;
   }
 
+  /** Reads the file in pieces, since Node reads none of 2 GiB whole. */
   async #load(): Promise<void> {
-    const data = await readFile(this.#path).catch((error: NodeJS.ErrnoException) =>
-      error.code === "ENOENT" ? Buffer.alloc(0) : Promise.reject(error),
-    );
-    for (let lines = 1, end; (end = data.indexOf("\n", this.#size) + 1) > this.#size + SUM_BYTES; lines++) {
-      const words = data.subarray(this.#size, end - SUM_BYTES);
+    let [rest, isDamaged, hasLostLines] = [Buffer.alloc(0) as Buffer, false, false];
+    try {
+      for await (const piece of createReadStream(this.#path, {
+        start: this.#size,
+        highWaterMark: LONGER_THAN_ANY_ENTRY,
+      })) {
+        rest = isDamaged ? piece : await this.#replay(Buffer.concat([rest, piece]));
+        if ((hasLostLines = rest.includes("\n"))) break;
+        isDamaged ||= rest.length > LONGER_THAN_ANY_ENTRY;
+      }
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "ENOENT") throw error;
+    }
+    if (hasLostLines) await this.#keepDamaged().catch((cause) => this.#fail(cause));
+  }
+
+  /** Takes the good lines at the beginning of some bytes, and returns the rest. */
+  async #replay(data: Buffer): Promise<Buffer> {
+    let start = 0;
+    for (let lines = 1, end; (end = data.indexOf("\n", start) + 1) > start + SUM_BYTES; lines++) {
+      const words = data.subarray(start, end - SUM_BYTES);
       const sum = crc32(words, this.#sum);
       const isWhole = data.toString("latin1", end - SUM_BYTES, end) === sumText(sum);
       const change = isWhole && changeIn(words.toString("latin1").split(" "));
       if (!change) break;
       this.apply(change);
-      [this.#size, this.#sum] = [end, sum];
+      [this.#size, this.#sum, start] = [this.#size + end - start, sum, end];
       if (lines % LINES_PER_TASK === 0) await yieldIfDue();
     }
-    // The chain cannot give again what `reconcile` was told, or what is of an earlier network, so a person may want the rest.
-    if (data.includes("\n", this.#size))
-      await writeFile(`${this.#path}.damaged-${sumText(crc32(data)).trim()}`, data, { mode: 0o600 });
+    return data.subarray(start);
+  }
+
+  /** The chain cannot give again what `reconcile` was told, or what is of an earlier network, so a person may want the rest. */
+  async #keepDamaged(): Promise<void> {
+    let sum = 0;
+    for await (const piece of createReadStream(this.#path)) sum = crc32(piece, sum);
+    await copyFile(this.#path, `${this.#path}.damaged-${sumText(sum).trim()}`);
+  }
+
+  #fail(cause: unknown): Error {
+    return (this.#failure ??= new Error(`the book cannot be saved (${cause}); open the store again`, { cause }));
   }
 
   protected override keep({ rows, checkpoint, lastHeight }: Change, needsSync: boolean): Promise<void> {
@@ -99,11 +128,12 @@ export class FileBook extends MemoryBook {
         at += (await this.#file.write(data, at, data.length - at, offset + at)).bytesWritten;
       if (needsSync) await this.#file.sync();
     } catch (cause) {
-      throw (this.#failure ??= new Error(`the book failed (${cause}); open the store again`, { cause }));
+      throw this.#fail(cause);
     }
   }
 
   async close(): Promise<void> {
+    this.#isClosed = true;
     const closing = this.#lastWrite.then(() => {
       this.#failure ??= new Error("the store is closed");
       return this.#file?.close();
