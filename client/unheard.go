@@ -101,6 +101,7 @@ func (w *Wallet) consultStored(ctx context.Context, isWanted func(ledger.Transfe
 	if _, err := w.newAdmission(orders); err != nil {
 		return nil, err
 	}
+	w.takeForNames(orders) // only the book is asked, and it may lack a minted ref's span
 	return orders, w.consultBook(ctx, orders)
 }
 

@@ -113,6 +113,23 @@ func TestThePythonClientPaysARefOnce(t *testing.T) {
 		}, 1, 250)
 		require.Contains(t, output, "are missing")
 	})
+	t.Run("past a hole, unless that hides one of its own transfers", func(t *testing.T) {
+		s := newTill(t, python, ledger.NewestRuleVersion)
+		holed := func(last uint64) clienttest.Trick {
+			return func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+				isInHole := strings.Contains(r.URL.RawQuery, "from_height=1&")
+				if problem := api.NewProblem(api.CodeUnavailable, "lost"); isInHole {
+					problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: last, Lost: true}
+					clienttest.Reply(w, problem)
+				}
+				return isInHole
+			}
+		}
+		harmless := s.network.Seal()
+		s.pay(withRef("rent"), nil, 0, 250)
+		require.Contains(t, s.pay(withRef("rent"), holed(s.network.Seal()), 1, 250), "are missing")
+		s.pay(withRef("food"), holed(harmless), 0, 500)
+	})
 	t.Run("though another machine pays it first", func(t *testing.T) {
 		s := newTill(t, python, ledger.NewestRuleVersion)
 		rival := s.sentIn(s.pay(withRef("rent"), withheld, 2, 0))
