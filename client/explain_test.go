@@ -154,7 +154,7 @@ func TestPublishingCarriesTheEarlierNetworksRefsOver(t *testing.T) {
 		must(office.start(r.honest).CloseRefs(r.minute(), client.ReasonExpired, invoice(2).Ref))
 		for range 2 {
 			r.refounded(r.Seal())
-			r.stops(r.empty(), invoice(3))
+			require.NotNil(r, r.stops(r.empty(), invoice(3)))
 			require.Equal(r, 2, must(office.start(r.honest).Publish(r.minute())))
 			require.NoError(r, r.empty().CheckStore(r.minute()))
 			require.Equal(r, client.Pending, r.send(r.empty(), invoice(1)).Status, "nothing there shows its terms")
@@ -231,7 +231,7 @@ func TestPaymentsThatHadNoRefAreNoObstacleToPublishing(t *testing.T) {
 		require.NoError(r, wallet.Reconcile(r.minute(), r.stops(wallet, invoice(1)), nil))
 		_, err := wallet.Publish(r.minute(), first.ID)
 		require.ErrorContains(r, err, second.ID.String())
-		r.stops(r.empty(), invoice(1))
+		require.NotNil(r, r.stops(r.empty(), invoice(1)))
 		must(wallet.Publish(r.minute(), first.ID, second.ID))
 		r.pays(r.empty(), invoice(1))
 	})
