@@ -89,6 +89,13 @@ func (c *Client) NewOrder(ctx context.Context, d Draft) (*ledger.Order, error) {
 		return w.legacy.completeOrder(payments[0], nonce).Order(c.Genesis().ChainID(), w.key, d.Policy)
 	}
 	payment := w.completeOrder(payments[0], nonce)
+	if d.takesTurn() && nonce == w.account.Nonce { // which turn is free at a later nonce is not known yet
+		number, err := w.freeTurn(ctx, d.To, 0)
+		if err != nil {
+			return nil, err
+		}
+		payment.Ref = w.turnRef(d.To, number)
+	}
 	if payment.Kind != ledger.Seize {
 		d.Policy = w.policyFor(payment.Generation)
 	}

@@ -18,23 +18,31 @@ import (
 
 // payAll is SendAll where the ledger has refs.
 func (w *Wallet) payAll(ctx context.Context, payments []Payment, options Options) ([]Outcome, error) {
+	if slices.ContainsFunc(payments, Payment.takesTurn) {
+		return w.payInTurns(ctx, payments, options)
+	}
 	var orders []*order
 	began := time.Now()
 	outcomes, err := w.carryOut(ctx, options, func() []*order {
-		orders = make([]*order, len(payments))
-		for i, p := range payments {
-			orders[i] = w.newOrder(p.Ref)
-			orders[i].payment, orders[i].ref = &p, cmp.Or(p.early, orders[i].ref)
-			if orders[i].goesAlone = options.Singly; p.heir != nil {
-				orders[i].ref, orders[i].Naming, orders[i].Clear, orders[i].isClear = p.heir.ref, once.Minted, p.heir.clear, true
-			}
-		}
+		orders = w.ordersFor(payments, options)
 		return orders
 	})
 	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Reason != ReasonRefReused }) && w.refusesAsReused(orders, began) {
 		return nil, fmt.Errorf("%w: %q was paid by %s, with other terms", ErrRefReused, payments[0].Ref, outcomes[0].Rival)
 	}
 	return outcomes, err
+}
+
+func (w *Wallet) ordersFor(payments []Payment, options Options) []*order {
+	orders := make([]*order, len(payments))
+	for i, p := range payments {
+		orders[i] = w.newOrder(p.Ref)
+		orders[i].payment, orders[i].ref = &p, cmp.Or(p.early, orders[i].ref)
+		if orders[i].goesAlone = options.Singly; p.heir != nil {
+			orders[i].ref, orders[i].Naming, orders[i].Clear, orders[i].isClear = p.heir.ref, once.Minted, p.heir.clear, true
+		}
+	}
+	return orders
 }
 
 // refusesAsReused is for orders whose refs have all paid other terms. That is an error if it was so when their call began, and the

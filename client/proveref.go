@@ -16,8 +16,15 @@ import (
 )
 
 // winner returns the receipt of the transfer that has used a ref. It is nil if no gateway gives one, which proves nothing.
-func (c *Client) winner(ctx context.Context, sender ledger.Key, ref ledger.Ref, goal decision.Goal) (receipt *Receipt, err error) {
-	r := request{path: "/v1/accounts/" + sender.String() + "/refs/" + ref.String(), tokenless: true, goal: goal}
+func (c *Client) winner(ctx context.Context, sender ledger.Key, ref ledger.Ref, goal decision.Goal) (*Receipt, error) {
+	return c.winnerBy(ctx, sender, ref, refRequest(sender, ref, goal))
+}
+
+func refRequest(sender ledger.Key, ref ledger.Ref, goal decision.Goal) request {
+	return request{path: "/v1/accounts/" + sender.String() + "/refs/" + ref.String(), tokenless: true, goal: goal}
+}
+
+func (c *Client) winnerBy(ctx context.Context, sender ledger.Key, ref ledger.Ref, r request) (receipt *Receipt, err error) {
 	_, err = call(ctx, c, c.proving(r), func(reply *api.Receipt) (err error) {
 		receipt, err = c.checkReceipt(reply.Receipt)
 		if err == nil && (receipt.Transfer.From() != sender || receipt.Transfer.Ref() != ref) {

@@ -23,7 +23,8 @@ never been paid is opened with the reserve, at the sender's cost. If the currenc
 openers, only they can open one.
 
 A CSV file has the columns address and perhaps memo, with or without a header, and
-may mix currencies. To run it again is safe, and costs only the fees.`
+may mix currencies. To run it again is safe, and costs only the fees. A freeze or an
+unfreeze that is confirmed ends any that an earlier run left pending for that account.`
 
 func newFreezeCommands() []*cobra.Command {
 	return []*cobra.Command{
@@ -305,6 +306,9 @@ func freezeVerdict(goal client.Status, outcomes []client.Outcome) error {
 			return exitError{errors.New("a fee is too low for now; run the same command again, with --max-fee to raise it, which costs only the fees"), exitUndecided}
 		case o.Status == client.Pending:
 			return exitError{errors.New("not confirmed yet; run the same command again, which costs only the fees"), exitUndecided}
+		case o.Reason == client.ReasonRefReused:
+			return exitError{fmt.Errorf("another freeze or unfreeze of %s, which may be a later one, was confirmed meanwhile; see `quillway receipt %s`, and run this again if it should still hold",
+				o.Transfer.To().Address(), o.Rival), exitRejected}
 		case o.Paid() && !o.Status.Reached(goal) && (last == nil || o.Height > last.Height):
 			last = &outcomes[i]
 		}

@@ -29,6 +29,7 @@ import {
 } from "./terms.js";
 import { Trade } from "./trade.js";
 import { checkNewReceiver, copyMemo, mayHaveRef, newTag, type Terms, TERMS_FIELDS } from "./transfer.js";
+import { freeTurn, takesTurn } from "./turns.js";
 
 /** A transfer for co-signers. Its currency is that of `to`. */
 export interface OrderTerms extends Omit<Terms, "amount" | "to"> {
@@ -122,8 +123,9 @@ export async function draftOrder(prover: Prover, given: OrderTerms, signal: Abor
   demand(signed.amount > 0n || (kind ?? "pay") !== "pay", "the amount must be above 0"); // or it could be a close
   // An order needs its exact nonce, so that it never lapses while it waits for signatures. It has a ref where it can,
   // since an account that has used one can send nothing with a tag.
-  const mark =
-    hasRefs(settings) && mayHaveRef(kind) ? { claim: { ref: newUnnamedRef(), since: 0 } } : { tag: newTag() };
+  const knowsTurn = hasRefs(settings) && takesTurn({ kind }) && nonce === account.nonce;
+  const ref = knowsTurn ? (await freeTurn(prover, address, signed.to, 0, signal)).ref : newUnnamedRef();
+  const mark = hasRefs(settings) && mayHaveRef(kind) ? { claim: { ref, since: 0 } } : { tag: newTag() };
   const body = { ...signed, fee, nonce, validUntil, deadlineMs, generation: keys.generation, ...mark };
   const isPlain = mayHaveRef(kind) && !isMarked(from);
   return Order.create(genesis.chainId, from, spender ?? (isPlain ? undefined : policy), body);

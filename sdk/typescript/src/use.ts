@@ -19,9 +19,15 @@ export type Use = Omit<BookEntry, "transfer"> & { transfer?: Transfer; receipt?:
 
 export const useOf = (receipt: Receipt) => ({ ...entryOf(receipt), receipt });
 
+export const refRequest = (sender: string, ref: string, goal: Goal) => ({
+  path: `${accountPath(sender)}/refs/${ref}`,
+  goal,
+  tokenless: true,
+  showsNoStatus: true,
+});
+
 /** The receipt of the transfer that has used a ref. That no gateway gives one proves nothing. */
 export async function winnerOf(prover: Prover, sender: string, ref: string, goal: Goal, signal: AbortSignal) {
-  const path = `${accountPath(sender)}/refs/${ref}`;
   const check = async (reply: api.Receipt) => {
     const receipt = await prover.verifier.receipt(reply.receipt);
     const { fromKey, ref: used } = receipt.transfer;
@@ -30,7 +36,7 @@ export async function winnerOf(prover: Prover, sender: string, ref: string, goal
     return receipt;
   };
   return prover.gateways
-    .call(await prover.proving({ path, goal, tokenless: true, showsNoStatus: true }), signal, check)
+    .call(await prover.proving(refRequest(sender, ref, goal)), signal, check)
     .catch((error) => (isRefusal(error) || isUnavailable(error) ? undefined : Promise.reject(error)));
 }
 

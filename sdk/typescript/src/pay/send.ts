@@ -11,9 +11,11 @@ import { KEYS_CHANGED } from "../presentkeys.js";
 import { refundedId } from "../refundmemo.js";
 import { proveRejected } from "../rejection.js";
 import { beginCall, MAX_KEPT_RECEIPTS, mayBeAnchored } from "../submit.js";
+import { takesTurn } from "../turns.js";
 import { Admission, AGAIN } from "./admit.js";
 import { Carrier } from "./carry.js";
 import type { Engine } from "./engine.js";
+import { payInTurns } from "./freezes.js";
 import type { OpenOrder } from "./orders.js";
 import { bodyOfStandIn, signStandIns } from "./standin.js";
 
@@ -30,6 +32,14 @@ export async function payAll(
   /** Gives the order of a payment whose ref has been chosen already. */
   orderFor?: (place: number) => OpenOrder | undefined,
 ) {
+  if (!orderFor && payments.some(takesTurn))
+    return payInTurns(
+      engine,
+      payments,
+      options,
+      signal,
+      (newOrders, options) => carryOut(engine, newOrders, signal, options, began) as Promise<Outcome[]>,
+    );
   let orders: OpenOrder[] = [];
   const newOrders = () =>
     (orders = payments.map((payment, i) =>
