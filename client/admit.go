@@ -67,11 +67,7 @@ func (w *Wallet) newAdmission(orders []*order) (*admission, error) {
 }
 
 func (w *Wallet) errReused(text string, t ledger.Transfer) error {
-	return w.errReusedFor(text, termsOf(t))
-}
-
-func (w *Wallet) errReusedFor(text string, p Payment) error {
-	return fmt.Errorf("%w: %q was to %s %s, with the amount %s and memo %q", ErrRefReused, text, p.kind(), p.To.Address(), w.currency.Format(p.Amount), p.Memo)
+	return fmt.Errorf("%w: %q was to %s %s, with the amount %s and memo %q", ErrRefReused, text, t.Kind(), t.To().Address(), w.currency.Format(t.Amount()), t.Memo())
 }
 
 // admit finds out which refs are used, checks the other payments, and signs those. It does that for all or for none.

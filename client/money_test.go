@@ -272,6 +272,15 @@ func TestAProofFromAGatewayThatIsCutOffDoesNotMakeAPaymentExpire(t *testing.T) {
 		payment := client.Payment{To: shop, Amount: 1, ValidFor: 5}
 		require.EqualValues(r, 11+5, r.pays(r.wallet(cutOff, r.honest), payment).Transfer.ValidUntil())
 
+		remembering := r.wallet(r.honest)
+		require.NoError(r, remembering.Prepare(r.minute()))
+		var tip uint64
+		for range 10 {
+			time.Sleep(r.Genesis.BlockInterval())
+			tip = r.Seal()
+		}
+		require.Equal(r, tip+5, r.pays(remembering, payment).Transfer.ValidUntil())
+
 		r.Skew = -365 * 24 * time.Hour // the wallet's clock is a year ahead
 		height := r.Seal()
 		require.Equal(r, height+5, r.pays(r.wallet(r.honest), payment).Transfer.ValidUntil())

@@ -31,17 +31,12 @@ func (p Payment) copied() Payment {
 func (a *admission) checkNotReused() error {
 	for i, o := range a.orders {
 		var earlier ledger.Transfer
-		p, shared := a.wanted[i], a.Wallet.orders.byRef[o.ref]
-		switch {
-		case p == nil:
-		case o.isUsed():
+		if shared := a.Wallet.orders.byRef[o.ref]; o.isUsed() {
 			earlier = o.use.Transfer
-		case shared != nil && shared.paying != nil:
+		} else if shared != nil {
 			earlier = shared.paying
-		case shared != nil && shared.payment != nil && !p.hasTermsOf(*shared.payment):
-			return a.errReusedFor(o.text, *shared.payment)
 		}
-		if earlier != nil && !earlier.IsClose() && !p.wasSignedAs(earlier) {
+		if p := a.wanted[i]; p != nil && earlier != nil && !earlier.IsClose() && !p.wasSignedAs(earlier) {
 			return a.errReused(o.text, earlier)
 		}
 	}

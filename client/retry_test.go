@@ -80,22 +80,6 @@ func TestARetryHeedsOrRefusesEachFieldOfItsPayment(t *testing.T) {
 	}
 }
 
-func TestARetryWithOtherTermsDoesNotPayAnOrderThatHadYetToBeSigned(t *testing.T) {
-	onOldPaper(t, func(r *rig) {
-		r.shrinkWindow() // so that named refs go one at a time
-		lossy := r.Gateway(losingPosts)
-		wallet, other := r.empty(lossy), invoice(2)
-		require.NoError(r, wallet.Prepare(r.minute()))
-		go func() { _, _ = wallet.SendAll(r.within(time.Second), invoices(3, 4, 5, 2), client.Options{}) }()
-		time.Sleep(2 * time.Second)
-		lossy.Play(nil)
-		other.Amount++
-		_, err := wallet.Send(r.minute(), other, client.Options{})
-		require.ErrorIs(r, err, client.ErrRefReused)
-		require.Zero(r, r.received())
-	})
-}
-
 func TestAnOrderSharesNoMemoryWithItsCaller(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		payment := invoice(1)
@@ -323,7 +307,8 @@ func TestAHoldPaysForItsPocketIfTheOneThatItWaitedForIsClosed(t *testing.T) {
 	withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
 		front := r.Gateway(keeping)
 		wallet, first := r.walletOf(ana, front), holdIn(forBo, 10, time.Hour)
-		first.Expires = 5 * time.Second
+		first.Expires = 30 * time.Second
+		time.AfterFunc(2*time.Second, func() { r.Seal() }) // so that the prices are proven while the first is open
 		go func() {
 			_, _ = wallet.Send(r.minute(), first, client.Options{})
 			front.Play(nil)

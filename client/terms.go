@@ -90,17 +90,10 @@ func (p Payment) timeFrom(date time.Time) time.Duration {
 
 func (p Payment) setsFreeze() bool { return p.Kind.ByFreezer() }
 
-// termsOf returns what a transfer's ref stands for.
-func termsOf(t ledger.Transfer) Payment {
-	return Payment{Kind: t.Kind(), To: t.To(), Amount: t.Amount(), Memo: t.Memo(), Approval: t.Approval(), HoldFor: time.Duration(t.HoldSeconds()) * time.Second}
-}
-
-func (p Payment) wasSignedAs(t ledger.Transfer) bool { return p.hasTermsOf(termsOf(t)) }
-
-// hasTermsOf leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
-func (p Payment) hasTermsOf(t Payment) bool {
-	return t.kind() == p.kind() && t.To == p.To && bytes.Equal(t.Memo, p.Memo) && t.holdSeconds() == p.holdSeconds() && isSameChange(t.Approval, p.Approval) &&
-		(t.Amount == p.Amount || !p.kind().NeedsAmount() && t.Amount > p.Amount)
+// wasSignedAs leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account.
+func (p Payment) wasSignedAs(t ledger.Transfer) bool {
+	return t.Kind() == p.kind() && t.To() == p.To && bytes.Equal(t.Memo(), p.Memo) && t.HoldSeconds() == p.holdSeconds() && isSameChange(t.Approval(), p.Approval) &&
+		(t.Amount() == p.Amount || !p.kind().NeedsAmount() && t.Amount() > p.Amount)
 }
 
 // Checked returns the payment with the receiver that its pocket or approval implies, or says why that account could never send it.

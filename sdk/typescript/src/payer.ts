@@ -413,11 +413,8 @@ export class Payer {
     return INSTEAD_OF + rejected.id(this.prover.genesis.chainId);
   }
 
-  reusedError(
-    ref: string | undefined,
-    { kind = "pay", to, amount }: Pick<Terms, "kind" | "to" | "amount">,
-  ): RefReusedError {
-    const named = `to ${kind} ${to}, with the amount ${this.currency.format(BigInt(amount))}`;
+  reusedError(ref: string | undefined, t: Transfer): RefReusedError {
+    const named = `to ${t.kind} ${t.to}, with the amount ${this.currency.format(t.amount)}`;
     return new RefReusedError(`the ref "${ref}" already names another payment: ${named}`);
   }
 

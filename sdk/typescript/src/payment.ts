@@ -169,18 +169,15 @@ export class StoreBehindError extends Error {
 /** Nonces from `first` up to, and not including, `end`. */
 export type Nonces = Pick<StoreBehindError, "first" | "end">;
 
-/**
- * Compares a payment with a transfer, or with another payment. It leaves out what the wallet may choose: the fee, the expiry, and
- * the amount with which a freeze opens an account.
- */
-export function wasSignedAs(p: Payment, t: Transfer | Payment): boolean {
+/** Leaves out what the wallet may choose: the fee, the expiry, and the amount with which a freeze opens an account. */
+export function wasSignedAs(p: Payment, t: Transfer): boolean {
   try {
     return (
-      (t.kind ?? "pay") === (p.kind ?? "pay") &&
-      equal("toKey" in t ? t.toKey : parseAddress(t.to), parseAddress(p.to)) &&
-      equal(memoBytes(t), memoBytes(p)) &&
-      (t.holdSeconds ?? 0) === (p.holdSeconds ?? 0) &&
-      (BigInt(t.amount) === BigInt(p.amount) || (!needsAmount(p.kind) && t.amount > p.amount)) &&
+      t.kind === (p.kind ?? "pay") &&
+      equal(t.toKey, parseAddress(p.to)) &&
+      equal(t.memo, memoBytes(p)) &&
+      t.holdSeconds === (p.holdSeconds ?? 0) &&
+      (t.amount === BigInt(p.amount) || (!needsAmount(p.kind) && t.amount > p.amount)) &&
       isSameChange(t.approval, p.approval)
     );
   } catch {

@@ -303,3 +303,12 @@ test("no transfer holds up later ones in silence", { timeout: PATIENCE_MS }, asy
     assert.deepEqual(nonces.slice(0, 2), [0, 0]);
   });
 });
+
+test("an open wallet pays no fee that has just been lowered", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--producers", "1", "--min-fee", "500");
+  t.after(() => devnet.stop());
+  const wallet = devnet.connect().wallet(PrivateKey.dev(0));
+  await wallet.prepare(patiently);
+  await setPrices(devnet, 1n, 0n);
+  assert.equal((await wallet.send({ to: PrivateKey.dev(9).address, amount: 5n }, patiently)).transfer.fee, 1n);
+});

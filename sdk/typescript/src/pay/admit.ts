@@ -151,9 +151,9 @@ export class Admission {
     if (account.height < open.prunedAt) ({ account } = payer); // what was spent since that proof is no longer counted
     open.prune(account.height);
     const shared = this.orders.map((order) => (order.use ? order : (open.byRef.get(order.ref) ?? order)));
-    for (const [i, { use, paying, payment, text }] of shared.entries()) {
-      const [wanted, earlier] = [this.wanted[i], use ? use.transfer : (paying ?? payment)];
-      if (wanted && earlier && earlier !== wanted && !use?.transfer?.isClose && !wasSignedAs(wanted, earlier))
+    for (const [i, { use, paying, text }] of shared.entries()) {
+      const [wanted, earlier] = [this.wanted[i], use ? use.transfer : paying];
+      if (wanted && earlier && !earlier.isClose && !wasSignedAs(wanted, earlier))
         throw payer.reusedError(text, earlier);
     }
     const fresh = this.#fresh();
