@@ -112,9 +112,9 @@ func (r *payoutRun) round(ctx context.Context) (goesOn bool, _ error) {
 		_, err := r.send(ctx, slices.Sorted(slices.Values(append(due, slices.Concat(turn.Lines...)...))))
 		return false, err
 	}
-	if r.hasSent && r.flags.expires > 0 && time.Since(r.flags.began) >= r.flags.expires {
-		turn.Closing[client.ReasonExpired] = slices.Concat(turn.Closing[client.ReasonExpired], slices.Concat(turn.Lines...))
-		turn.Lines, longest = nil, 0
+	if r.flags.expires > 0 && time.Since(r.flags.began) >= r.flags.expires { // as when an outage has kept the rows waiting
+		turn.Closing[client.ReasonExpired] = slices.Concat(turn.Closing[client.ReasonExpired], turn.Free, slices.Concat(turn.Lines...))
+		due, turn.Lines, longest = turn.Used, nil, 0
 	}
 	if longest > 1 && !r.isPlanned {
 		if err := r.plan(ctx, turn); err != nil {
@@ -200,6 +200,9 @@ func (r *payoutRun) close(ctx context.Context, closing map[string][]int) (hasClo
 		}
 		if len(refs) == 0 {
 			continue
+		}
+		if err := r.check(); err != nil {
+			return false, err
 		}
 		outcomes, err := r.CloseRefs(ctx, reason, refs...)
 		if err != nil {

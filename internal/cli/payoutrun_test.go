@@ -293,3 +293,13 @@ func TestALinkWhoseBillIsANumberIsNoRowOfAPayout(t *testing.T) {
 	require.ErrorContains(t, o.pay("BOB,5,\n", "--ref link"), "kept for the refs of links")
 	o.annHas(85)
 }
+
+func TestRowsWhoseTimeIsUpBeforeTheyAreSignedAreClosed(t *testing.T) {
+	many, _, _ := rowsToAnn(20)
+	for _, rows := range []string{"ANN,5,inv-1\nBOB,7,\n", many} {
+		o := newOffice(t)
+		o.exits(exitRejected, o.pay(rows, "--ref may --expires 1ns"))
+		o.exits(exitRejected, o.pay(rows, "--ref may"))
+		o.annHas(0)
+	}
+}
