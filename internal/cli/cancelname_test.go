@@ -33,6 +33,19 @@ func (o *office) through(ctx context.Context, gateway *httptest.Server) *office 
 	return &other
 }
 
+// overtakenBy returns the office with a gateway at which something else comes just before the first post.
+func (o *office) overtakenBy(overtake func()) *office {
+	var once sync.Once
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if isPost(request) {
+			once.Do(overtake)
+		}
+		o.ServeHTTP(w, request)
+	}))
+	o.Cleanup(gateway.Close)
+	return o.through(o.Context(), gateway)
+}
+
 // lose runs a command through a gateway that keeps what is posted to it, and stops the command once that has happened. The gateway
 // passes it on at the call of deliver.
 func (o *office) lose(command func(lossy *office) error) (deliver func()) {
@@ -289,16 +302,10 @@ func TestARowThatHasOnlyLostItsNumberIsNotCalledCancelled(t *testing.T) {
 func TestARefundThatLosesItsNumberTakesTheNext(t *testing.T) {
 	o := newOffice(t)
 	refund, first := "refund "+o.deposit(50)+" 5 --ref ", os.Getenv("QUILLWAY_HOME")
-	overtake := sync.OnceFunc(o.lose(func(lossy *office) error { return lossy.run(refund + "cup") }))
+	overtake := o.lose(func(lossy *office) error { return lossy.run(refund + "cup") })
 	o.loseRecord()
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if isPost(request) {
-			overtake()
-		}
-		o.ServeHTTP(w, request)
-	}))
-	defer gateway.Close()
-	require.NoError(t, o.through(t.Context(), gateway).run(refund+"saucer"))
+	overtaken := o.overtakenBy(overtake)
+	require.NoError(t, overtaken.run(refund+"saucer"))
 	for range 2 {
 		require.NoError(t, o.run(refund+"cup"))
 		require.NoError(t, o.run(refund+"saucer"))

@@ -9,7 +9,6 @@ import (
 	"os"
 	"regexp"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -69,16 +68,10 @@ func TestARunThatLosesANumberToAnotherRowGoesOn(t *testing.T) {
 	for _, count := range []uint64{2, 20} {
 		o := newOffice(t)
 		rising, falling, once := rowsToAnn(count)
-		overtake := sync.OnceFunc(o.strand(falling, "--ref may"))
+		overtake := o.strand(falling, "--ref may")
 		o.loseRecord()
-		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-			if isPost(request) {
-				overtake()
-			}
-			o.ServeHTTP(w, request)
-		}))
-		defer gateway.Close()
-		require.NoError(t, o.through(t.Context(), gateway).pay(rising, "--ref may"))
+		overtaken := o.overtakenBy(overtake)
+		require.NoError(t, overtaken.pay(rising, "--ref may"))
 		require.Equal(t, once, o.annWasPaid())
 	}
 }
@@ -302,4 +295,24 @@ func TestRowsWhoseTimeIsUpBeforeTheyAreSignedAreClosed(t *testing.T) {
 		o.exits(exitRejected, o.pay(rows, "--ref may"))
 		o.annHas(0)
 	}
+}
+
+func TestAReceiversSecondRowIsNotSignedWhileItsFirstIsPending(t *testing.T) {
+	o := newOffice(t)
+	deliver := o.strand("ANN,5,\nANN,7,\nBOB,1,\n", "--ref may")
+	require.Contains(t, o.said.String(), "line 3: pending (it waits for its turn among its receiver's rows)\n")
+	deliver()
+	require.LessOrEqual(t, len(o.annWasPaid()), 1)
+}
+
+func TestARowThatHasLostItsNumberToAStrangerIsNotCalledRejected(t *testing.T) {
+	o := newOffice(t)
+	first := os.Getenv("QUILLWAY_HOME")
+	o.strand("ANN,5,\n", "--ref may")
+	o.loseRecord()
+	overtake := o.strand("ANN,7,\nANN,5,\n", "--ref may")
+	overtaken := o.overtakenBy(overtake)
+	t.Setenv("QUILLWAY_HOME", first)
+	o.exits(exitUndecided, overtaken.pay("ANN,5,\n", "--ref may"))
+	require.Contains(t, o.said.String(), "0 paid, 1 pending, 0 rejected", "the other machine's next number may pay it")
 }
